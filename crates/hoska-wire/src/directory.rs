@@ -1,0 +1,64 @@
+//! The signed, versioned list of a network's relays.
+
+use serde::{Deserialize, Serialize};
+
+use crate::codec;
+use crate::signature::{InvalidSignature, PublicKey, Signature, SigningKey};
+
+const DIRECTORY_CONTEXT: &str = "hoska v1 relay directory";
+
+/// A relay is identified by the key with which it authenticates connections and signs receipts.
+pub type RelayId = PublicKey;
+
+/// One relay of a [`Directory`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RelayEntry {
+    /// The relay's key.
+    pub id: RelayId,
+    /// `host:port`, for devices and other relays.
+    pub address: String,
+    /// The failure domain. A topic's homes are in different zones where possible.
+    pub zone: String,
+    /// A draining relay is home to nothing and hands over what it stores.
+    pub is_draining: bool,
+}
+
+/// The relays of a network and the credentials that they refuse.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Directory {
+    /// A directory replaces any with a lower version.
+    pub version: u64,
+    /// The relays, in no significant order.
+    pub relays: Vec<RelayEntry>,
+    /// The public keys of revoked credentials.
+    pub revoked_credentials: Vec<PublicKey>,
+}
+
+/// A [`Directory`] that has not been verified yet.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SignedDirectory {
+    directory: Directory,
+    signature: Signature,
+}
+
+impl Directory {
+    /// Signs the directory with the operator's key.
+    pub fn sign(self, operator_key: &SigningKey) -> SignedDirectory {
+        let signature = operator_key.sign(DIRECTORY_CONTEXT, &[&codec::encode(&self)]);
+        SignedDirectory { directory: self, signature }
+    }
+
+    /// Returns the entry of a relay.
+    pub fn find_relay(&self, id: &RelayId) -> Option<&RelayEntry> {
+        self.relays.iter().find(|relay| relay.id == *id)
+    }
+}
+
+impl SignedDirectory {
+    /// Returns the directory if `operator_key` signed it.
+    pub fn verify(&self, operator_key: &PublicKey) -> Result<&Directory, InvalidSignature> {
+        let encoding = codec::encode(&self.directory);
+        operator_key.verify(DIRECTORY_CONTEXT, &[&encoding], &self.signature)?;
+        Ok(&self.directory)
+    }
+}

@@ -1,0 +1,20 @@
+//! Everything that devices and relays must agree on, and nothing that can decrypt an event.
+//!
+//! `docs/protocol.md` specifies the event format and `docs/sync.md` the frames.
+
+pub mod codec;
+pub mod digest;
+pub mod directory;
+pub mod envelope;
+pub mod frame;
+pub mod id;
+pub mod network;
+pub mod placement;
+pub mod query;
+pub mod signature;
+
+pub use digest::{Digest, Fingerprint};
+pub use directory::{Directory, RelayEntry, RelayId, SignedDirectory};
+pub use envelope::{Class, Envelope, EnvelopeError, Epoch, Header, KeySeal, Seal, Wrap};
+pub use id::{EventId, KeyPrefix, ShortId, Topic, WrapHint};
+pub use network::{Credential, Network};

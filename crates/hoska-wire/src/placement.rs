@@ -1,0 +1,81 @@
+//! Assigns topics to relays by rendezvous hashing, so that every party computes the same homes.
+
+use std::cmp::Reverse;
+
+use crate::directory::{Directory, RelayEntry, RelayId};
+use crate::id::Topic;
+
+/// The number of partitions. Changing it moves every topic.
+pub const PARTITION_COUNT: u16 = 1024;
+/// The number of relays that store each topic.
+pub const HOME_COUNT: usize = 3;
+/// The number of receipts from distinct relays that make an event saved.
+pub const SAVED_RECEIPT_COUNT: usize = 2;
+
+const SCORE_CONTEXT: &str = "hoska v1 placement score";
+
+/// A set of topics that share their homes, below [`PARTITION_COUNT`].
+pub type Partition = u16;
+
+/// Returns the partition of `topic`.
+pub fn get_partition(topic: &Topic) -> Partition {
+    u16::from_be_bytes([topic.0[30], topic.0[31]]) % PARTITION_COUNT
+}
+
+/// Orders the relays that are not draining for `partition`: [`HOME_COUNT`] homes, then stand-ins.
+pub fn rank_relays(directory: &Directory, partition: Partition) -> Vec<RelayId> {
+    let mut relays: Vec<&RelayEntry> =
+        directory.relays.iter().filter(|relay| !relay.is_draining).collect();
+    relays.sort_by_cached_key(|relay| {
+        let mut hasher = blake3::Hasher::new_derive_key(SCORE_CONTEXT);
+        Reverse(*hasher.update(&partition.to_be_bytes()).update(&relay.id.0).finalize().as_bytes())
+    });
+    // Each home is the highest-scoring relay in a zone that has no home yet, if there is one.
+    for home_index in 1..HOME_COUNT.min(relays.len()) {
+        let (homes, candidates) = relays.split_at_mut(home_index);
+        let is_in_new_zone = |relay: &&RelayEntry| homes.iter().all(|home| home.zone != relay.zone);
+        if let Some(index) = candidates.iter().position(is_in_new_zone) {
+            candidates[..=index].rotate_right(1);
+        }
+    }
+    relays.into_iter().map(|relay| relay.id).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use super::*;
+    use crate::signature::PublicKey;
+
+    fn build_directory(relay_count: u8, zone_count: u8) -> Directory {
+        let build_entry = |index| RelayEntry {
+            id: PublicKey([index; 32]),
+            address: String::new(),
+            zone: (index % zone_count).to_string(),
+            is_draining: false,
+        };
+        let relays = (0..relay_count).map(build_entry).collect();
+        Directory { version: 1, relays, revoked_credentials: Vec::new() }
+    }
+
+    #[test]
+    fn homes_are_in_distinct_zones() {
+        let directory = build_directory(12, 3);
+        for partition in 0..PARTITION_COUNT {
+            let ranking = rank_relays(&directory, partition);
+            let zones: BTreeSet<u8> = ranking[..HOME_COUNT].iter().map(|id| id.0[0] % 3).collect();
+            assert_eq!((ranking.len(), zones.len()), (12, HOME_COUNT));
+        }
+    }
+
+    #[test]
+    fn adding_a_relay_replaces_at_most_one_home() {
+        let (before, after) = (build_directory(11, 1), build_directory(12, 1));
+        for partition in 0..PARTITION_COUNT {
+            let old_homes = &rank_relays(&before, partition)[..HOME_COUNT];
+            let new_homes = &rank_relays(&after, partition)[..HOME_COUNT];
+            assert!(new_homes.iter().all(|id| old_homes.contains(id) || id.0[0] == 11));
+        }
+    }
+}
