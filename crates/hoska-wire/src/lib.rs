@@ -12,6 +12,8 @@ pub mod network;
 pub mod placement;
 pub mod query;
 pub mod signature;
+#[cfg(feature = "tls")]
+pub mod tls;
 
 pub use digest::{Digest, Fingerprint};
 pub use directory::{Directory, RelayEntry, RelayId, SignedDirectory};
