@@ -1,0 +1,89 @@
+//! The configuration file of a relay. `docs/operations.md` lists the fields and their defaults.
+
+use std::net::SocketAddr;
+use std::num::{NonZeroU32, NonZeroUsize};
+use std::path::{Path, PathBuf};
+
+use hoska_wire::signature::PublicKey;
+use serde::{Deserialize, Serialize};
+
+use crate::files::{self, FileError};
+
+/// What a relay process needs to start.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct RelayConfig {
+    /// The relay's secret key. It is outside `data_dir`, so that the relay survives losing that.
+    pub key_file: PathBuf,
+    /// Verifies directories and credentials.
+    pub operator_key: PublicKey,
+    /// The signed directory. The relay reloads it, and also learns newer ones from other relays.
+    pub directory_file: PathBuf,
+    /// The store. It is created if it does not exist.
+    pub data_dir: PathBuf,
+    /// The socket for devices, relays and operators.
+    pub listen_address: SocketAddr,
+    /// The socket for `/metrics`, `/health` and `/ready` over plain HTTP, if any.
+    pub metrics_address: Option<SocketAddr>,
+    /// The number of threads for device connections. Defaults to the core count, at most 4.
+    pub shard_count: Option<NonZeroUsize>,
+    /// Quotas and tuning.
+    #[serde(default)]
+    pub limits: Limits,
+}
+
+/// Quotas and tuning.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Limits {
+    /// The most device connections, standby connections included.
+    pub max_connections: usize,
+    /// The most subscriptions of one connection.
+    pub max_subscriptions: usize,
+    /// The sustained rate of published events of one connection.
+    pub publish_events_per_second: NonZeroU32,
+    /// The sustained rate of published bytes of one connection.
+    pub publish_bytes_per_second: NonZeroU32,
+    /// The sustained rate of broadcasts of one connection.
+    pub broadcasts_per_second: NonZeroU32,
+    /// The relay refuses new events once its stored events have this size.
+    pub max_stored_bytes: Option<u64>,
+    /// The relay refuses new events while its file system has less free space than this.
+    pub min_free_bytes: u64,
+    /// The longest time for which a busy relay delays a delivery to share a write with later ones.
+    pub max_coalescing_delay_ms: u32,
+}
+
+impl Default for Limits {
+    fn default() -> Self {
+        Self {
+            max_connections: 50_000,
+            max_subscriptions: 16_384,
+            publish_events_per_second: const { NonZeroU32::new(10_000).unwrap() },
+            publish_bytes_per_second: const { NonZeroU32::new(16 << 20).unwrap() },
+            broadcasts_per_second: const { NonZeroU32::new(20).unwrap() },
+            max_stored_bytes: None,
+            min_free_bytes: 256 << 20,
+            max_coalescing_delay_ms: 30,
+        }
+    }
+}
+
+impl RelayConfig {
+    /// Reads a TOML file. Relative paths in it are relative to the directory that contains it.
+    pub fn load(path: &Path) -> Result<Self, FileError> {
+        let mut config: Self = toml::from_str(&files::read_text(path)?)
+            .map_err(|error| FileError::invalid(path, error))?;
+        let base = path.parent().unwrap_or(Path::new(""));
+        for path in [&mut config.key_file, &mut config.directory_file, &mut config.data_dir] {
+            *path = base.join(&*path);
+        }
+        Ok(config)
+    }
+
+    /// Writes a TOML file.
+    pub fn save(&self, path: &Path) -> Result<(), FileError> {
+        let text = toml::to_string(self).map_err(|error| FileError::invalid(path, error))?;
+        files::write_atomically(path, text.as_bytes())
+    }
+}

@@ -1,0 +1,82 @@
+//! The small files of relays and operators: keys, directories, network files and configurations.
+
+use std::fs::{self, File};
+use std::io::{self, Write};
+use std::path::{Path, PathBuf};
+
+use hoska_wire::signature::SigningKey;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+/// A file that cannot be read or written.
+#[derive(Debug, thiserror::Error)]
+pub enum FileError {
+    /// The operating system refused an operation.
+    #[error("cannot access {path}: {source}")]
+    Io {
+        /// The file or directory.
+        path: PathBuf,
+        /// The cause.
+        source: io::Error,
+    },
+    /// The contents do not have the expected format.
+    #[error("{path} is invalid: {reason}")]
+    Invalid {
+        /// The file.
+        path: PathBuf,
+        /// The cause.
+        reason: String,
+    },
+}
+
+impl FileError {
+    pub(crate) fn io(path: &Path) -> impl FnOnce(io::Error) -> Self {
+        move |source| Self::Io { path: path.to_owned(), source }
+    }
+
+    pub(crate) fn invalid(path: &Path, reason: impl ToString) -> Self {
+        Self::Invalid { path: path.to_owned(), reason: reason.to_string() }
+    }
+}
+
+/// Reads a key file, which holds a seed as 64 hexadecimal digits.
+pub fn read_key(path: &Path) -> Result<SigningKey, FileError> {
+    let seed = hoska_wire::id::parse_hex(read_text(path)?.trim())
+        .map_err(|_| FileError::invalid(path, "expected a key of 64 hexadecimal digits"))?;
+    Ok(SigningKey::from_seed(&seed))
+}
+
+pub(crate) fn write_key(path: &Path, key: &SigningKey) -> Result<(), FileError> {
+    write_atomically(path, format!("{}\n", hex::encode(key.seed())).as_bytes())
+}
+
+pub(crate) fn read_text(path: &Path) -> Result<String, FileError> {
+    fs::read_to_string(path).map_err(FileError::io(path))
+}
+
+/// Reads a JSON file, such as a signed directory.
+pub fn read_json<T: DeserializeOwned>(path: &Path) -> Result<T, FileError> {
+    serde_json::from_str(&read_text(path)?).map_err(|error| FileError::invalid(path, error))
+}
+
+/// Durably replaces a JSON file, such as a network file. Only its owner can read it.
+pub fn write_json(path: &Path, value: &impl Serialize) -> Result<(), FileError> {
+    let json =
+        serde_json::to_string_pretty(value).map_err(|error| FileError::invalid(path, error))?;
+    write_atomically(path, format!("{json}\n").as_bytes())
+}
+
+/// Durably replaces `path`, creating its parent. The file has the mode 0600 of a temporary file.
+pub(crate) fn write_atomically(path: &Path, contents: &[u8]) -> Result<(), FileError> {
+    let write = || {
+        let path = std::path::absolute(path)?;
+        let parent = path.parent().ok_or(io::ErrorKind::IsADirectory)?;
+        fs::create_dir_all(parent)?;
+        let mut file = tempfile::NamedTempFile::new_in(parent)?;
+        file.write_all(contents)?;
+        file.as_file().sync_all()?;
+        file.persist(&path)?;
+        File::open(parent)?.sync_all()
+    };
+    write().map_err(FileError::io(path))
+}
