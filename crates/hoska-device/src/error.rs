@@ -1,0 +1,111 @@
+//! The errors of device operations.
+
+use std::path::PathBuf;
+
+/// A failed operation. It has changed nothing in the store.
+#[derive(Debug, thiserror::Error)]
+#[non_exhaustive]
+pub enum Error {
+    /// An argument is malformed or exceeds a limit.
+    #[error("invalid {parameter}: {reason}")]
+    InvalidArgument {
+        /// The name of the argument.
+        parameter: &'static str,
+        /// What is wrong with it.
+        reason: String,
+    },
+    /// The device knows no such object.
+    #[error("{kind} {id} was not found")]
+    NotFound {
+        /// `group`, `message`, `operation` and so on.
+        kind: &'static str,
+        /// The ID that was requested.
+        id: String,
+    },
+    /// The membership rules forbid the operation.
+    #[error("operation is not permitted: {0}")]
+    NotPermitted(String),
+    /// The device does not belong to a user yet.
+    #[error("device is not linked to a user")]
+    NotLinked,
+    /// A quota of the store is exhausted. The input was not accepted and can be offered again.
+    #[error("{name} has reached its limit of {limit}")]
+    QuotaExceeded {
+        /// The quota.
+        name: &'static str,
+        /// Its value.
+        limit: u64,
+    },
+    /// The directory has no store.
+    #[error("{} has no device store", .0.display())]
+    StoreMissing(PathBuf),
+    /// The directory already has a store.
+    #[error("{} already has a device store", .0.display())]
+    StoreExists(PathBuf),
+    /// Another process has the store open.
+    #[error("the device store in {} is in use by another process", .0.display())]
+    StoreLocked(PathBuf),
+    /// A later release wrote the store.
+    #[error("device store has format version {found}; this release supports {supported}")]
+    UnsupportedStoreVersion {
+        /// The store's version.
+        found: u32,
+        /// The highest version that this release opens.
+        supported: u32,
+    },
+    /// Stored data does not decode.
+    #[error("device store is corrupt: {0}")]
+    Corrupt(String),
+    /// SQLite failed, for example because the disk is full.
+    #[error("device store failed: {0}")]
+    Store(#[from] rusqlite::Error),
+    /// A file operation failed.
+    #[error("cannot access {}: {source}", path.display())]
+    Io {
+        /// The file or directory.
+        path: PathBuf,
+        /// The cause.
+        source: std::io::Error,
+    },
+    /// The device has shut down.
+    #[error("device has shut down")]
+    Stopped,
+}
+
+/// What a caller can do about an [`Error`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ErrorCategory {
+    /// Correct the arguments.
+    InvalidArgument,
+    /// Correct the ID, or wait until the object arrives.
+    NotFound,
+    /// The user or device lacks the right.
+    NotPermitted,
+    /// The device or its store is in another state than the operation requires.
+    Conflict,
+    /// Retry when there is space.
+    StorageFull,
+    /// A failure of the device.
+    Internal,
+}
+
+impl Error {
+    /// Classifies the error.
+    pub fn category(&self) -> ErrorCategory {
+        match self {
+            Self::InvalidArgument { .. } => ErrorCategory::InvalidArgument,
+            Self::NotFound { .. } | Self::StoreMissing(_) => ErrorCategory::NotFound,
+            Self::NotPermitted(_) => ErrorCategory::NotPermitted,
+            Self::NotLinked | Self::StoreExists(_) | Self::StoreLocked(_) => {
+                ErrorCategory::Conflict
+            }
+            Self::QuotaExceeded { .. } => ErrorCategory::StorageFull,
+            Self::Store(error)
+                if error.sqlite_error_code() == Some(rusqlite::ErrorCode::DiskFull) =>
+            {
+                ErrorCategory::StorageFull
+            }
+            _ => ErrorCategory::Internal,
+        }
+    }
+}

@@ -1,0 +1,11 @@
+//! A Hoska device: the library that applications embed.
+//!
+//! [`Engine`] owns the store and performs every operation without touching the network.
+
+mod engine;
+mod error;
+pub mod model;
+pub mod replica;
+
+pub use engine::{Engine, Environment, ExportCursor};
+pub use error::{Error, ErrorCategory};

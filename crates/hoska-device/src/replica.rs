@@ -1,0 +1,164 @@
+//! The interface between the store and the network. Every method that writes commits durably
+//! before it returns, and changes nothing if it fails.
+
+use std::collections::BTreeSet;
+use std::ops::RangeInclusive;
+use std::time::Duration;
+
+use bytes::Bytes;
+use hoska_wire::frame::Refusal;
+use hoska_wire::{
+    Class, Digest, Envelope, Epoch, EventId, Network, RelayId, ShortId, SignedDirectory, Topic,
+    WrapHint,
+};
+
+use crate::Error;
+
+/// How a device synchronizes a topic.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum TopicMode {
+    /// Its inbox, or a group that it is in or invited to: subscribe, download and upload.
+    Subscribed,
+    /// A group that it is no longer in: download and upload once per connection.
+    Archived,
+    /// Imported for others: only upload what a holder lacks, then [`Replica::finish_carrying`].
+    Carried,
+}
+
+/// A topic that a device synchronizes.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct TopicInterest {
+    /// The topic.
+    pub topic: Topic,
+    /// What to do with it.
+    pub mode: TopicMode,
+    /// Selects this device's wraps.
+    pub wrap_hint: WrapHint,
+    /// The epochs of [`Class::Control`] to compare.
+    pub control_epochs: RangeInclusive<Epoch>,
+    /// The epochs of [`Class::Urgent`] and [`Class::Message`] to compare. `None` for an inbox,
+    /// and for a group until the control events that admit the user are applied.
+    pub message_epochs: Option<RangeInclusive<Epoch>>,
+}
+
+/// What has changed since the last [`Replica::take_changes`].
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Changes {
+    /// [`Replica::list_topics`] may return something new.
+    pub has_new_interests: bool,
+    /// [`Replica::list_uploads`] may return something new.
+    pub has_new_uploads: bool,
+    /// Topics that gained events from a file or another device. Relays may lack those events.
+    pub imported_topics: BTreeSet<Topic>,
+}
+
+/// Orders the upload queue: an event follows its dependencies. Positions are never reused.
+pub type UploadPosition = u64;
+
+/// An event that must be published until it is saved.
+#[derive(Clone, Debug)]
+pub struct Upload {
+    /// Its position in the queue.
+    pub position: UploadPosition,
+    /// The event, with all its wraps.
+    pub envelope: Envelope,
+}
+
+/// The responses of relays to a publish of queued uploads.
+#[derive(Clone, Debug)]
+pub struct UploadReport {
+    /// The uploads.
+    pub positions: Vec<UploadPosition>,
+    /// The distinct relays whose receipts verified. Two complete the uploads.
+    pub relays: Vec<RelayId>,
+    /// The latest refusal, which the operations show until they are saved.
+    pub refusal: Option<Refusal>,
+}
+
+/// A request for something that held events wait for. The replica repeats it with backoff.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Request {
+    /// Fetch events from relays.
+    Fetch {
+        /// Their topic.
+        topic: Topic,
+        /// The events.
+        ids: Vec<EventId>,
+        /// The number of earlier requests, by which the holder is rotated.
+        attempt: u32,
+    },
+    /// Ask the topic's other subscribers for keys or for events that relays lack.
+    Broadcast {
+        /// The topic.
+        topic: Topic,
+        /// The input of their [`Replica::handle_broadcast`].
+        payload: Bytes,
+    },
+}
+
+/// A device's events, as the sync protocol sees them.
+pub trait Replica {
+    /// Returns the relay directory and the credential.
+    fn get_network(&self) -> &Network;
+
+    /// Returns the device's inbox. It is unique to the device, so it can seed the choice of edge.
+    fn get_inbox(&self) -> Topic;
+
+    /// Stores `directory` if the operator signed it and it is newer, and returns whether it did.
+    fn update_directory(&mut self, directory: SignedDirectory) -> Result<bool, Error>;
+
+    /// Returns and resets the change flags. It does no I/O, so call it after every other call.
+    fn take_changes(&mut self) -> Changes;
+
+    /// Lists the topics to synchronize.
+    fn list_topics(&mut self) -> Result<Vec<TopicInterest>, Error>;
+
+    /// Records that relays have every event of a [`TopicMode::Carried`] topic.
+    fn finish_carrying(&mut self, topic: Topic) -> Result<(), Error>;
+
+    /// Records whether the topic's control events are up to date and live. Drafts are sealed only
+    /// while that holds for their group and for the inbox. It is false when the engine opens.
+    fn set_control_synced(&mut self, topic: Topic, is_synced: bool);
+
+    /// Lists the digest of each nonempty epoch, ascending. Digests cover events in every state.
+    fn list_digests(&mut self, topic: Topic, class: Class) -> Result<Vec<(Epoch, Digest)>, Error>;
+
+    /// Lists the IDs that one digest covers, ascending.
+    fn list_ids(&mut self, topic: Topic, class: Class, epoch: Epoch)
+    -> Result<Vec<EventId>, Error>;
+
+    /// Returns those of `ids` that the device has in no state.
+    fn filter_unknown(&mut self, ids: Vec<ShortId>) -> Result<Vec<ShortId>, Error>;
+
+    /// Loads those of `ids` that are stored, in the order given. A key event has all its wraps if
+    /// the device can recompute them; see [`Envelope::is_complete`].
+    fn load_envelopes(&mut self, ids: &[EventId]) -> Result<Vec<Envelope>, Error>;
+
+    /// Passes events from relays, of any topics and with any duplicates, through the gate in one
+    /// commit. A few thousand per call amortize it. A cascade may remain as pending work.
+    fn receive(&mut self, envelopes: Vec<Envelope>) -> Result<(), Error>;
+
+    /// Lists queued uploads of `class` with a position above `after`, ascending, up to
+    /// `max_count` and about `max_bytes` but at least one if there is any.
+    fn list_uploads(
+        &mut self,
+        class: Class,
+        after: UploadPosition,
+        max_count: usize,
+        max_bytes: usize,
+    ) -> Result<Vec<Upload>, Error>;
+
+    /// Records receipts and refusals.
+    fn record_uploads(&mut self, reports: &[UploadReport]) -> Result<(), Error>;
+
+    /// Returns how much more connected time must pass before [`Replica::poll_requests`] has work,
+    /// or `None` if nothing is missing. It does no I/O.
+    fn get_request_delay(&self) -> Option<Duration>;
+
+    /// Advances the connected-time clock by `elapsed`, expires orphans and returns a bounded
+    /// number of due requests. Time without a connection must not be included in `elapsed`.
+    fn poll_requests(&mut self, elapsed: Duration) -> Result<Vec<Request>, Error>;
+
+    /// Answers another subscriber's request, if it is this device's turn, by queuing uploads.
+    fn handle_broadcast(&mut self, topic: Topic, payload: &[u8]) -> Result<(), Error>;
+}
