@@ -34,6 +34,7 @@ define_id!(
 
 /// Who a device is.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 pub struct Identity {
     /// `None` until the device is linked.
     pub user_id: Option<UserId>,
@@ -49,6 +50,7 @@ pub struct Identity {
 
 /// One of the user's devices.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 pub struct LinkedDevice {
     /// The device.
     pub device_id: DeviceId,
@@ -58,6 +60,7 @@ pub struct LinkedDevice {
 
 /// What a member may do.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 #[serde(rename_all = "snake_case")]
 pub enum Role {
     /// Sends and reads.
@@ -69,6 +72,7 @@ pub enum Role {
 
 /// A group to create.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 pub struct NewGroup {
     /// The name.
     pub name: String,
@@ -85,6 +89,7 @@ pub struct NewGroup {
 
 /// An entry of the list of groups.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 pub struct GroupSummary {
     /// The group.
     pub group_id: GroupId,
@@ -98,6 +103,7 @@ pub struct GroupSummary {
 
 /// A group in its current state.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 pub struct GroupDetails {
     /// The fields of its list entry.
     #[serde(flatten)]
@@ -110,6 +116,7 @@ pub struct GroupDetails {
 
 /// A live member of a group.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 pub struct Member {
     /// The user.
     pub user_id: UserId,
@@ -123,6 +130,7 @@ pub struct Member {
 
 /// A position on Earth, in WGS 84 degrees.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 pub struct Location {
     /// From -90 to 90.
     pub latitude: f64,
@@ -132,6 +140,7 @@ pub struct Location {
 
 /// A message to send.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 pub struct NewMessage {
     /// Up to [`MAX_TEXT_LENGTH`] bytes.
     pub text: String,
@@ -151,6 +160,7 @@ pub struct NewMessage {
 
 /// The progress of a send.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 #[serde(rename_all = "snake_case")]
 pub enum OperationState {
     /// A durable draft that waits for the group's control events to be synchronized.
@@ -165,6 +175,7 @@ pub enum OperationState {
 
 /// A send.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 pub struct Operation {
     /// The operation.
     pub operation_id: OperationId,
@@ -184,6 +195,7 @@ pub struct Operation {
 
 /// A file that a message refers to.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 pub struct Attachment {
     /// The file name that the sender chose. It is not a safe path.
     pub name: String,
@@ -195,6 +207,7 @@ pub struct Attachment {
 
 /// An applied message.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 pub struct Message {
     /// The event.
     pub event_id: EventId,
@@ -224,6 +237,7 @@ pub struct Message {
 
 /// The direction of paging through the display order.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 #[serde(rename_all = "snake_case")]
 pub enum Order {
     /// From the oldest message.
@@ -235,6 +249,7 @@ pub enum Order {
 
 /// Consecutive messages of a group.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 pub struct MessagePage {
     /// The messages, in the requested order.
     pub messages: Vec<Message>,
@@ -244,6 +259,7 @@ pub struct MessagePage {
 
 /// What a feed entry records.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 #[serde(rename_all = "snake_case")]
 pub enum Change {
     /// The event is valid and has taken effect.
@@ -260,6 +276,7 @@ pub enum Change {
 
 /// The type of an event.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 #[serde(rename_all = "snake_case")]
 pub enum EventKind {
     /// Creates a group and admits its first members.
@@ -280,6 +297,7 @@ pub enum EventKind {
 
 /// One entry of the durable, append-only feed.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 pub struct FeedEntry {
     /// The position.
     pub sequence: Sequence,
@@ -300,6 +318,7 @@ pub struct FeedEntry {
 
 /// The state of a received event.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 #[serde(rename_all = "snake_case")]
 pub enum EventState {
     /// Waiting for a dependency or a key.
@@ -316,6 +335,7 @@ pub enum EventState {
 
 /// Counts of events by state, and of outstanding work.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 pub struct Status {
     /// Applied events.
     pub applied: u64,
@@ -337,6 +357,7 @@ pub struct Status {
 
 /// Why held events wait.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 #[serde(rename_all = "snake_case")]
 pub enum MissingReason {
     /// The event has not arrived.
@@ -347,6 +368,7 @@ pub enum MissingReason {
 
 /// A root cause of held events.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 pub struct Missing {
     /// The missing event, or the key event whose secret is missing.
     pub event_id: EventId,
@@ -362,6 +384,7 @@ pub struct Missing {
 
 /// The outcome of an import. Each input is counted once.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 pub struct ImportCounts {
     /// New events, now durable.
     pub accepted: u64,

@@ -7,12 +7,43 @@ use serde::ser::{SerializeTuple, Serializer};
 
 #[doc(hidden)]
 pub use serde as __serde;
+#[cfg(feature = "openapi")]
+#[doc(hidden)]
+pub use utoipa as __utoipa;
 
 /// Text that is not an identifier of the expected length.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("invalid ID: expected {digit_count} hexadecimal digits")]
 pub struct ParseIdError {
     digit_count: usize,
+}
+
+// A `cfg` inside `define_id!` would test the features of the calling crate, so there are two macros.
+#[cfg(feature = "openapi")]
+#[doc(hidden)]
+#[macro_export]
+macro_rules! implement_id_schema {
+    ($name:ident, $length:expr) => {
+        const _: () = {
+            use $crate::id::__utoipa::openapi::{ObjectBuilder, RefOr, Schema, Type};
+
+            impl $crate::id::__utoipa::PartialSchema for $name {
+                fn schema() -> RefOr<Schema> {
+                    let pattern = format!("^[0-9a-f]{{{}}}$", 2 * $length);
+                    ObjectBuilder::new().schema_type(Type::String).pattern(Some(pattern)).into()
+                }
+            }
+
+            impl $crate::id::__utoipa::ToSchema for $name {}
+        };
+    };
+}
+
+#[cfg(not(feature = "openapi"))]
+#[doc(hidden)]
+#[macro_export]
+macro_rules! implement_id_schema {
+    ($name:ident, $length:expr) => {};
 }
 
 /// Defines a newtype over a byte array, with hexadecimal text and serde implementations.
@@ -22,6 +53,8 @@ macro_rules! define_id {
         $(#[$attribute])*
         #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
         pub struct $name(pub [u8; $length]);
+
+        $crate::implement_id_schema!($name, $length);
 
         impl ::std::fmt::Display for $name {
             fn fmt(&self, formatter: &mut ::std::fmt::Formatter<'_>) -> ::std::fmt::Result {
