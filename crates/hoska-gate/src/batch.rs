@@ -1,0 +1,165 @@
+//! One transaction: admission, the dependency check and outcomes.
+
+use std::collections::{BTreeMap, HashMap, HashSet};
+
+use hoska_wire::{EventId, Topic};
+use rusqlite::{Connection, OptionalExtension, Params, Row, Transaction};
+
+use crate::counters::{Counters, Counts};
+use crate::feed::Change;
+use crate::{Candidate, Condition, Error, Event, Gate, Origin, Outcome, Ready, State};
+
+/// A transaction on the gate. Dropping it rolls everything back.
+pub struct Batch<'a> {
+    pub(crate) gate: &'a mut Gate,
+    transaction: Transaction<'a>,
+    pub(crate) counters: Counters,
+    /// The current held count of each topic that this batch has touched.
+    pub(crate) held_counts: BTreeMap<Topic, u64>,
+    /// The IDs of candidates that have no state yet.
+    pub(crate) unresolved: HashSet<EventId>,
+    /// Caches the outcomes of dependencies: hundreds of events name the same one.
+    outcomes: HashMap<EventId, Outcome>,
+}
+
+impl<'a> Batch<'a> {
+    pub(crate) fn begin(gate: &'a mut Gate, connection: &'a Connection) -> Result<Self, Error> {
+        Ok(Self {
+            transaction: connection.unchecked_transaction()?,
+            counters: gate.counters,
+            gate,
+            held_counts: BTreeMap::new(),
+            unresolved: HashSet::new(),
+            outcomes: HashMap::new(),
+        })
+    }
+
+    /// Returns the connection, for effects that must commit together with the batch.
+    pub fn connection(&self) -> &Connection {
+        &self.transaction
+    }
+
+    /// Returns the counts, including this batch's changes.
+    pub fn get_counts(&self) -> Counts {
+        self.counters.to_counts()
+    }
+
+    /// Returns the state of an event, or `None` if it is unknown or an unresolved candidate.
+    pub fn get_state(&self, id: EventId) -> Result<Option<State>, Error> {
+        match self.get_outcome(id)? {
+            Some(outcome) => Ok(Some(State::Settled(outcome))),
+            None => self.get_held_state(id),
+        }
+    }
+
+    /// Admits an event, or returns `None` if it is a duplicate. An expired event is admitted again.
+    pub fn offer(&mut self, event: Event) -> Result<Option<Candidate>, Error> {
+        let origin = match self.get_state(event.id)? {
+            None => Origin::New,
+            Some(State::Expired) => {
+                self.execute("DELETE FROM gate_held WHERE id = ?", [event.id.0])?;
+                self.counters.expired -= 1;
+                Origin::Expired
+            }
+            Some(State::Held | State::Settled(_)) => return Ok(None),
+        };
+        Ok(self.unresolved.insert(event.id).then_some(Candidate { event, origin }))
+    }
+
+    /// Returns the candidate if all its dependencies are applied or opaque. Otherwise rejects it,
+    /// if one of them is rejected, or holds it for the first that is missing.
+    pub fn check(
+        &mut self,
+        candidate: Candidate,
+        dependencies: impl IntoIterator<Item = EventId>,
+    ) -> Result<Option<Ready>, Error> {
+        let mut first_missing = None;
+        for id in dependencies {
+            let outcome = match self.outcomes.get(&id) {
+                Some(&outcome) => Some(outcome),
+                None => self.get_outcome(id)?.inspect(|&outcome| {
+                    self.outcomes.insert(id, outcome);
+                }),
+            };
+            match outcome {
+                Some(Outcome::Applied | Outcome::Opaque) => {}
+                Some(Outcome::Rejected) => {
+                    self.reject(candidate, &format!("dependency {id} was rejected"))?;
+                    return Ok(None);
+                }
+                None => first_missing = first_missing.or(Some(id)),
+            }
+        }
+        let Some(id) = first_missing else {
+            return Ok(Some(Ready(candidate)));
+        };
+        self.hold(candidate, Condition { id, facet: Condition::SETTLED })?;
+        Ok(None)
+    }
+
+    /// Records the event as applied, with the processor's `annotation`, and releases its dependents.
+    pub fn settle(&mut self, ready: Ready, annotation: &[u8]) -> Result<(), Error> {
+        self.record_outcome(ready.0, Change::Applied, annotation)
+    }
+
+    /// Records the event as opaque and releases its dependents.
+    pub fn settle_opaque(&mut self, ready: Ready) -> Result<(), Error> {
+        self.counters.opaque += 1;
+        self.record_outcome(ready.0, Change::Opaque, &[])
+    }
+
+    /// Records the event as rejected, with `reason` as its annotation. Its dependents follow.
+    pub fn reject(&mut self, candidate: impl Into<Candidate>, reason: &str) -> Result<(), Error> {
+        self.counters.rejected += 1;
+        self.record_outcome(candidate.into(), Change::Rejected, reason.as_bytes())
+    }
+
+    /// Makes the batch durable, as far as the connection's `synchronous` setting does.
+    pub fn commit(self) -> Result<(), Error> {
+        if !self.unresolved.is_empty() {
+            return Err(Error::Unresolved(self.unresolved.len()));
+        }
+        for (topic, &held_count) in &self.held_counts {
+            self.execute("REPLACE INTO gate_topics VALUES (?, ?)", (topic.0, held_count))?;
+        }
+        self.counters.store(&self.gate.counters, &self.transaction)?;
+        self.transaction.commit()?;
+        self.gate.counters = self.counters;
+        Ok(())
+    }
+
+    fn record_outcome(
+        &mut self,
+        candidate: Candidate,
+        change: Change,
+        annotation: &[u8],
+    ) -> Result<(), Error> {
+        let Event { id, payload, .. } = candidate.event;
+        self.unresolved.remove(&id);
+        self.append_entry(change, id, annotation, &payload)?;
+        self.satisfy(Condition { id, facet: Condition::SETTLED })
+    }
+
+    pub(crate) fn execute(&self, sql: &str, parameters: impl Params) -> Result<usize, Error> {
+        Ok(self.transaction.prepare_cached(sql)?.execute(parameters)?)
+    }
+
+    pub(crate) fn query_optional<T>(
+        &self,
+        sql: &str,
+        parameters: impl Params,
+        read_row: impl FnOnce(&Row<'_>) -> rusqlite::Result<T>,
+    ) -> Result<Option<T>, Error> {
+        Ok(self.transaction.prepare_cached(sql)?.query_row(parameters, read_row).optional()?)
+    }
+
+    pub(crate) fn query_all<T>(
+        &self,
+        sql: &str,
+        parameters: impl Params,
+        read_row: impl FnMut(&Row<'_>) -> rusqlite::Result<T>,
+    ) -> Result<Vec<T>, Error> {
+        let mut statement = self.transaction.prepare_cached(sql)?;
+        Ok(statement.query_map(parameters, read_row)?.collect::<Result<_, _>>()?)
+    }
+}

@@ -1,0 +1,176 @@
+//! The append-only feed, which also stores every settled event.
+
+use bytes::Bytes;
+use hoska_wire::EventId;
+use rusqlite::Row;
+use rusqlite::types::{FromSql, FromSqlError, FromSqlResult, ValueRef};
+
+use crate::{Batch, Error, Outcome};
+
+/// What a feed entry records. The values are stored, and those below 3 are outcomes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Change {
+    /// [`Outcome::Applied`].
+    Applied = 0,
+    /// [`Outcome::Opaque`].
+    Opaque = 1,
+    /// [`Outcome::Rejected`].
+    Rejected = 2,
+    /// A held event has expired.
+    Expired = 3,
+    /// A processor has changed what it shows about an applied event.
+    Flagged = 4,
+}
+
+/// An entry of the feed.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Entry {
+    /// Starts at 1 and has no gaps.
+    pub sequence: u64,
+    /// What happened.
+    pub change: Change,
+    /// The event.
+    pub id: EventId,
+    /// The processor's data for an applied event, or the reason for a rejection.
+    pub annotation: Vec<u8>,
+    /// The payload of an outcome, at most the first 64 bytes of an expired one, or else empty.
+    pub payload: Bytes,
+}
+
+impl FromSql for Change {
+    fn column_result(value: ValueRef<'_>) -> FromSqlResult<Self> {
+        match value.as_i64()? {
+            0 => Ok(Self::Applied),
+            1 => Ok(Self::Opaque),
+            2 => Ok(Self::Rejected),
+            3 => Ok(Self::Expired),
+            4 => Ok(Self::Flagged),
+            other => Err(FromSqlError::OutOfRange(other)),
+        }
+    }
+}
+
+impl Entry {
+    fn read(row: &Row<'_>) -> rusqlite::Result<Self> {
+        Ok(Self {
+            sequence: row.get(0)?,
+            change: row.get(1)?,
+            id: EventId(row.get(2)?),
+            annotation: row.get(3)?,
+            payload: row.get::<_, Vec<u8>>(4)?.into(),
+        })
+    }
+}
+
+impl Batch<'_> {
+    /// Appends a [`Change::Flagged`] entry.
+    pub fn record_flag(&mut self, id: EventId) -> Result<(), Error> {
+        self.counters.notes += 1;
+        self.append_entry(Change::Flagged, id, &[], &[])
+    }
+
+    /// Reads entries with a sequence above `after`, up to `max_count` and about `max_bytes`.
+    pub fn read_feed(
+        &self,
+        after: u64,
+        max_count: usize,
+        max_bytes: usize,
+    ) -> Result<Vec<Entry>, Error> {
+        let mut statement = self
+            .connection()
+            .prepare_cached("SELECT * FROM gate_log WHERE sequence > ? ORDER BY sequence")?;
+        let rows = statement.query_map([after.min(self.counters.last_sequence)], Entry::read)?;
+        let (mut entries, mut byte_count) = (Vec::new(), 0);
+        for entry in rows.take(max_count) {
+            let entry = entry?;
+            byte_count += entry.payload.len();
+            entries.push(entry);
+            if byte_count >= max_bytes {
+                break;
+            }
+        }
+        Ok(entries)
+    }
+
+    /// Returns the entry that records the outcome of an event.
+    pub fn find_entry(&self, id: EventId) -> Result<Option<Entry>, Error> {
+        self.query_optional(
+            "SELECT * FROM gate_log WHERE id = ? AND change < 3",
+            [id.0],
+            Entry::read,
+        )
+    }
+
+    /// Calls `visit` with the ID and annotation of each applied event whose ID starts with `prefix`.
+    pub fn visit_applied<E: From<Error>>(
+        &self,
+        prefix: &[u8],
+        mut visit: impl FnMut(EventId, &[u8]) -> Result<(), E>,
+    ) -> Result<(), E> {
+        let (first, last) = EventId::bound_prefix(prefix);
+        let query = "SELECT id, annotation FROM gate_log
+                     WHERE id BETWEEN ? AND ? AND change < 3 AND change = 0";
+        let mut statement = self.connection().prepare_cached(query).map_err(Error::from)?;
+        let mut rows = statement.query([first.0, last.0]).map_err(Error::from)?;
+        while let Some(row) = rows.next().map_err(Error::from)? {
+            let read_row = || Ok((EventId(row.get(0)?), row.get_ref(1)?.as_blob()?));
+            let (id, annotation) = read_row().map_err(Error::Store)?;
+            visit(id, annotation)?;
+        }
+        Ok(())
+    }
+
+    /// Lists the ID and the first 64 payload bytes of each event, in any state, whose ID starts
+    /// with `prefix`.
+    pub fn list_by_prefix(&self, prefix: &[u8]) -> Result<Vec<(EventId, Vec<u8>)>, Error> {
+        let (first, last) = EventId::bound_prefix(prefix);
+        let query = "SELECT id, substr(payload, 1, 64) FROM gate_log
+                     WHERE id BETWEEN ?1 AND ?2 AND change < 3
+                     UNION ALL
+                     SELECT id, substr(payload, 1, 64) FROM gate_held WHERE id BETWEEN ?1 AND ?2";
+        self.query_all(query, [first.0, last.0], |row| Ok((EventId(row.get(0)?), row.get(1)?)))
+    }
+
+    /// Returns the payload of a settled or held event.
+    pub fn find_payload(&self, id: EventId) -> Result<Option<Bytes>, Error> {
+        let query = "SELECT payload FROM gate_log WHERE id = ?1 AND change < 3
+                     UNION ALL SELECT payload FROM gate_held WHERE id = ?1 AND NOT is_expired";
+        self.query_optional(query, [id.0], |row| row.get::<_, Vec<u8>>(0).map(Bytes::from))
+    }
+
+    /// Replaces the payload of a settled or held event with a more complete copy.
+    pub fn replace_payload(&mut self, id: EventId, payload: &[u8]) -> Result<(), Error> {
+        let parameters = (payload, id.0);
+        self.execute("UPDATE gate_log SET payload = ? WHERE id = ? AND change < 3", parameters)?;
+        self.execute(
+            "UPDATE gate_held SET payload = ? WHERE id = ? AND NOT is_expired",
+            parameters,
+        )?;
+        Ok(())
+    }
+
+    pub(crate) fn get_outcome(&self, id: EventId) -> Result<Option<Outcome>, Error> {
+        let query = "SELECT change FROM gate_log WHERE id = ? AND change < 3";
+        Ok(self.query_optional(query, [id.0], |row| row.get(0))?.map(|change| match change {
+            Change::Applied => Outcome::Applied,
+            Change::Opaque => Outcome::Opaque,
+            _ => Outcome::Rejected,
+        }))
+    }
+
+    pub(crate) fn append_entry(
+        &mut self,
+        change: Change,
+        id: EventId,
+        annotation: &[u8],
+        payload: &[u8],
+    ) -> Result<(), Error> {
+        self.counters.last_sequence += 1;
+        // OR ROLLBACK spares SQLite the statement journal that undoing one insert would need.
+        self.execute(
+            "INSERT OR ROLLBACK INTO gate_log VALUES (NULL, ?, ?, ?, ?)",
+            (change as u8, id.0, annotation, payload),
+        )?;
+        Ok(())
+    }
+}

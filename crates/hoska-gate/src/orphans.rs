@@ -1,0 +1,159 @@
+//! Missing roots: tracking them, scheduling requests for them and giving up on them.
+//!
+//! All times are connected time, a clock that the caller advances only while it is online.
+
+use std::time::Duration;
+
+use hoska_wire::{EventId, Topic};
+use rusqlite::{Row, params};
+
+use crate::{Batch, Condition, Error, State};
+
+/// A root is usually already in flight, so the first request waits this long.
+const FIRST_REQUEST_DELAY_MS: u64 = 300;
+/// The first requests follow each other closely, to try every source within a few seconds.
+const QUICK_REQUEST_COUNT: u32 = 10;
+const QUICK_REQUEST_INTERVAL_MS: u64 = 600;
+const MAX_REQUEST_INTERVAL_MS: u64 = 3_600_000;
+/// The most roots per poll that became due since the previous poll.
+const MAX_TIMELY_ROOTS: usize = 512;
+/// The most roots per poll that were passed over earlier. Each causes a series of timely requests,
+/// so a small number keeps millions of old orphans from crowding out a new one.
+const MAX_OVERDUE_ROOTS: usize = 8;
+const MAX_EXPIRIES_PER_POLL: usize = 4096;
+
+/// A condition that is not itself waiting in the gate.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Root {
+    /// What is missing.
+    pub condition: Condition,
+    /// The topic of its first waiter.
+    pub topic: Topic,
+    /// The number of earlier requests.
+    pub request_count: u32,
+    number: i64,
+    since_ms: u64,
+}
+
+impl Root {
+    fn read(row: &Row<'_>) -> rusqlite::Result<Self> {
+        Ok(Self {
+            number: row.get(0)?,
+            condition: Condition { id: EventId(row.get(1)?), facet: row.get(2)? },
+            topic: Topic(row.get(3)?),
+            request_count: row.get(5)?,
+            since_ms: row.get(6)?,
+        })
+    }
+
+    fn get_backoff_ms(&self) -> u64 {
+        let exponent = self.request_count.saturating_sub(QUICK_REQUEST_COUNT).min(16);
+        (QUICK_REQUEST_INTERVAL_MS << exponent).min(MAX_REQUEST_INTERVAL_MS)
+    }
+}
+
+impl Batch<'_> {
+    /// Requests an event that nothing waits for, unless the gate has it.
+    pub fn request(&mut self, id: EventId, topic: Topic) -> Result<(), Error> {
+        if !self.unresolved.contains(&id)
+            && matches!(self.get_state(id)?, None | Some(State::Expired))
+        {
+            self.register_condition(Condition { id, facet: Condition::SETTLED }, topic)?;
+        }
+        Ok(())
+    }
+
+    /// Lists up to `max_count` roots that held events wait for, each with the number of those.
+    pub fn list_roots(&self, max_count: usize) -> Result<Vec<(Root, u64)>, Error> {
+        self.query_all(
+            "SELECT *, (SELECT count(*) FROM gate_held WHERE condition = number AND is_expired = 0)
+             FROM gate_conditions WHERE state = 0
+             AND EXISTS (SELECT 1 FROM gate_held WHERE condition = number AND is_expired = 0)
+             ORDER BY due_ms LIMIT ?",
+            [max_count],
+            |row| Ok((Root::read(row)?, row.get(8)?)),
+        )
+    }
+
+    /// Returns the connected time until a root is due, or `None` if there is no root.
+    pub fn get_request_delay(&self) -> Result<Option<Duration>, Error> {
+        if self.counters.conditions == 0 {
+            return Ok(None);
+        }
+        let query = "SELECT due_ms FROM gate_conditions WHERE state = 0 ORDER BY due_ms LIMIT 1";
+        let due_ms = self.query_optional(query, [], |row| row.get::<_, u64>(0))?;
+        Ok(due_ms.map(|due| Duration::from_millis(due.saturating_sub(self.counters.connected_ms))))
+    }
+
+    /// Advances connected time, expires the waiters of roots that have been missing for too long,
+    /// and returns a bounded number of other roots to request now.
+    pub fn poll_roots(&mut self, elapsed: Duration) -> Result<Vec<Root>, Error> {
+        let previous_ms = self.counters.connected_ms;
+        let now_ms = previous_ms + elapsed.as_millis() as u64;
+        self.counters.connected_ms = now_ms;
+        let query = "SELECT * FROM gate_conditions WHERE state = 0 AND due_ms BETWEEN ? AND ?
+                     ORDER BY due_ms DESC LIMIT ?";
+        let mut roots =
+            self.query_all(query, (previous_ms + 1, now_ms, MAX_TIMELY_ROOTS), Root::read)?;
+        roots.extend(self.query_all(query, (0, previous_ms, MAX_OVERDUE_ROOTS), Root::read)?);
+
+        let lifetime_ms = self.gate.limits.orphan_lifetime.as_millis() as u64;
+        let mut expiry_budget = MAX_EXPIRIES_PER_POLL;
+        let mut due_roots = Vec::with_capacity(roots.len());
+        for root in roots {
+            if now_ms - root.since_ms >= lifetime_ms {
+                expiry_budget -= self.expire_waiters(root.number, expiry_budget)?;
+                if expiry_budget == 0 || self.abandon_if_unused(&root)? {
+                    continue;
+                }
+            }
+            self.execute(
+                "UPDATE gate_conditions SET request_count = request_count + 1, due_ms = ?
+                 WHERE number = ?",
+                (now_ms + root.get_backoff_ms(), root.number),
+            )?;
+            due_roots.push(root);
+        }
+        Ok(due_roots)
+    }
+
+    /// Returns the number of the row for `condition`, which it creates or revives if necessary.
+    pub(crate) fn register_condition(
+        &mut self,
+        condition: Condition,
+        topic: Topic,
+    ) -> Result<i64, Error> {
+        let Condition { id, facet } = condition;
+        let now_ms = self.counters.connected_ms;
+        let due_ms = now_ms + FIRST_REQUEST_DELAY_MS;
+        let query = "SELECT number, state = 3 FROM gate_conditions WHERE id = ? AND facet = ?";
+        match self.query_optional(query, (id.0, facet), |row| Ok((row.get(0)?, row.get(1)?)))? {
+            Some((number, false)) => Ok(number),
+            Some((number, true)) => {
+                self.execute(
+                    "UPDATE gate_conditions SET state = 0, request_count = 0, since_ms = ?, due_ms = ?
+                     WHERE number = ?",
+                    (now_ms, due_ms, number),
+                )?;
+                Ok(number)
+            }
+            None => {
+                let is_held =
+                    facet == Condition::SETTLED && self.get_held_state(id)? == Some(State::Held);
+                self.execute(
+                    "INSERT OR ROLLBACK INTO gate_conditions VALUES (NULL, ?, ?, ?, ?, 0, ?, ?)",
+                    params![id.0, facet, topic.0, is_held, now_ms, due_ms],
+                )?;
+                self.counters.conditions += 1;
+                Ok(self.connection().last_insert_rowid())
+            }
+        }
+    }
+
+    /// Stops requesting a root unless pinned events still wait for it; returns whether it did.
+    fn abandon_if_unused(&self, root: &Root) -> Result<bool, Error> {
+        let update = "UPDATE gate_conditions SET state = 3 WHERE number = ?1 AND NOT EXISTS
+                      (SELECT 1 FROM gate_held WHERE condition = ?1 AND is_expired = 0)";
+        Ok(self.execute(update, [root.number])? > 0)
+    }
+}
