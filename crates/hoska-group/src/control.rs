@@ -1,0 +1,156 @@
+//! The bodies of create, key and membership events.
+
+use hoska_wire::signature::{InvalidSignature, PublicKey, Signature};
+use hoska_wire::{Class, Envelope, EventId, Seal, Topic, codec};
+use serde::{Deserialize, Serialize};
+
+use crate::crypto::ControlKey;
+use crate::crypto::cipher::{self, Plaintext};
+use crate::error::Rejection;
+use crate::identity::{Author, Contact, LastSeen, UserId, UserLog};
+
+/// The most users in one event, and the most members that an admin's own grant may lead to.
+pub const MAX_MEMBERS: usize = 1000;
+/// The longest group or user name, in bytes.
+pub const MAX_NAME_LENGTH: usize = 256;
+
+/// The purpose of the recovery key's signature over the ID of the key that a leave is under.
+pub(crate) const CREATOR_LEAVE_CONTEXT: &str = "hoska v1 creator leave";
+
+/// What a grant allows.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Role {
+    /// Reads, sends, rotates and leaves.
+    Member,
+    /// Also grants, and removes members and junior admins.
+    Admin,
+}
+
+/// The properties that a group's create event fixes.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct GroupInfo {
+    /// The display name.
+    pub name: String,
+    /// True for a conversation of two fixed users.
+    pub is_direct: bool,
+    /// The group that this one replaces. It is only the creator's claim.
+    pub predecessor: Option<Topic>,
+}
+
+/// The removal of one user.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Removal {
+    /// The target.
+    pub user: UserId,
+    /// The last messages of each of the target's devices, revoked ones included.
+    pub last_seen: Vec<LastSeen>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct ControlBody {
+    pub(crate) author: Author,
+    pub(crate) operation: Operation,
+}
+
+/// `authority` is the event that holds the author's grant.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Operation {
+    /// The first contact is the creator.
+    Create {
+        info: GroupInfo,
+        contacts: Vec<Contact>,
+    },
+    /// `held_keys` is sorted by ID.
+    Rotate {
+        held_keys: Vec<(EventId, ControlKey)>,
+        logs: Vec<UserLog>,
+    },
+    Grant {
+        authority: EventId,
+        grants: Vec<(Contact, Role)>,
+    },
+    Remove {
+        authority: EventId,
+        removals: Vec<Removal>,
+    },
+    Leave {
+        authority: EventId,
+        last_seen: Vec<LastSeen>,
+        recovery_signature: Option<Signature>,
+    },
+}
+
+/// A decrypted control event that has not been validated.
+pub struct ControlEvent {
+    pub(crate) envelope: Envelope,
+    pub(crate) control_key: ControlKey,
+    pub(crate) body: ControlBody,
+    plaintext: Plaintext,
+}
+
+impl ControlEvent {
+    /// Decrypts and decodes `envelope`, which needs none of its dependencies.
+    ///
+    /// `control_key` is the event's own for a create or key event, and that of the header's key for
+    /// a membership event. Check it with [`ControlKey::matches`] first: only then is an error the
+    /// event's fault.
+    pub fn open(envelope: &Envelope, control_key: &ControlKey) -> Result<Self, Rejection> {
+        let header = envelope.header();
+        if header.class != Class::Control {
+            return Err(Rejection::HeaderMismatch("class"));
+        }
+        if header.key_id().is_none() && !control_key.matches(header) {
+            return Err(Rejection::Undecryptable);
+        }
+        let plaintext = cipher::open(envelope, control_key.as_bytes())?;
+        let body: ControlBody = codec::decode(&plaintext.body)?;
+        match (&header.seal, &body.operation) {
+            (Seal::Root { .. }, Operation::Create { .. })
+            | (Seal::Key(_), Operation::Rotate { .. })
+            | (
+                Seal::Member { .. },
+                Operation::Grant { .. } | Operation::Remove { .. } | Operation::Leave { .. },
+            ) => {}
+            _ => return Err(Rejection::HeaderMismatch("seal")),
+        }
+        Ok(Self { envelope: envelope.clone(), control_key: control_key.clone(), body, plaintext })
+    }
+
+    /// Returns the event ID.
+    pub fn id(&self) -> EventId {
+        self.envelope.id()
+    }
+
+    /// Returns the author that the event claims.
+    pub fn author(&self) -> Author {
+        self.body.author
+    }
+
+    /// Returns the control keys that a key event holds for the create or key events before it.
+    ///
+    /// Anyone can forge an unvalidated event. So a held key is only a candidate until it
+    /// [matches](ControlKey::matches) its event's header, and must not displace another candidate.
+    pub fn held_keys(&self) -> &[(EventId, ControlKey)] {
+        match &self.body.operation {
+            Operation::Rotate { held_keys, .. } => held_keys,
+            _ => &[],
+        }
+    }
+
+    pub(crate) fn verify_signature(&self, signer: &PublicKey) -> Result<(), InvalidSignature> {
+        self.plaintext.verify(&self.envelope, signer)
+    }
+}
+
+impl Drop for ControlEvent {
+    fn drop(&mut self) {
+        self.plaintext.erase();
+    }
+}
+
+impl std::fmt::Debug for ControlEvent {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        formatter.debug_tuple("ControlEvent").field(&self.id()).finish()
+    }
+}

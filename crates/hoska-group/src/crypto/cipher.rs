@@ -1,0 +1,72 @@
+//! Sign, then encrypt: the construction that every event body uses.
+
+use aws_lc_rs::aead::{AES_256_GCM, Aad, LessSafeKey, Nonce, UnboundKey};
+use hoska_wire::signature::{InvalidSignature, PublicKey, Signature, SigningKey};
+use hoska_wire::{Envelope, EnvelopeError, Header};
+use zeroize::{Zeroize, Zeroizing};
+
+use crate::error::Rejection;
+
+/// The purpose of the signature in every event. The signed header names the kind of event.
+pub(crate) const SIGNATURE_CONTEXT: &str = "hoska v1 event signature";
+
+/// A decrypted event whose signature has not been checked.
+pub(crate) struct Plaintext {
+    pub(crate) body: Vec<u8>,
+    pub(crate) signature: Signature,
+}
+
+impl Plaintext {
+    /// Checks that `signer` signed the header of `envelope` and the body.
+    pub(crate) fn verify(
+        &self,
+        envelope: &Envelope,
+        signer: &PublicKey,
+    ) -> Result<(), InvalidSignature> {
+        signer.verify(SIGNATURE_CONTEXT, &[envelope.header_bytes(), &self.body], &self.signature)
+    }
+
+    /// Overwrites a body that contains key material.
+    pub(crate) fn erase(&mut self) {
+        self.body.zeroize();
+    }
+}
+
+/// Signs `header` and `body`, and encrypts the body and the signature under `key`.
+pub(crate) fn seal(
+    header: &Header,
+    key: &[u8; 32],
+    signer: &SigningKey,
+    body: &[u8],
+) -> Result<Envelope, EnvelopeError> {
+    let header_bytes = header.encode();
+    let signature = signer.sign(SIGNATURE_CONTEXT, &[&header_bytes, body]);
+    let mut buffer = Vec::with_capacity(body.len() + signature.0.len() + AES_256_GCM.tag_len());
+    buffer.extend_from_slice(body);
+    buffer.extend_from_slice(&signature.0);
+    let (cipher, nonce) = derive_cipher(header, key);
+    cipher
+        .seal_in_place_append_tag(nonce, Aad::from(&header_bytes), &mut buffer)
+        .map_err(|_| EnvelopeError::TooLong(body.len()))?;
+    Envelope::assemble(header, &buffer)
+}
+
+/// Decrypts `envelope` under `key`.
+pub(crate) fn open(envelope: &Envelope, key: &[u8; 32]) -> Result<Plaintext, Rejection> {
+    let mut body = envelope.ciphertext().to_vec();
+    let (cipher, nonce) = derive_cipher(envelope.header(), key);
+    let plaintext = cipher
+        .open_in_place(nonce, Aad::from(envelope.header_bytes()), &mut body)
+        .map_err(|_| Rejection::Undecryptable)?;
+    let (signed, signature) = plaintext.split_last_chunk().ok_or(Rejection::Malformed)?;
+    let (body_length, signature) = (signed.len(), Signature(*signature));
+    body.truncate(body_length);
+    Ok(Plaintext { body, signature })
+}
+
+/// The 192-bit random nonce selects a single-use AES key, so the GCM nonce can be constant.
+fn derive_cipher(header: &Header, key: &[u8; 32]) -> (LessSafeKey, Nonce) {
+    let event_key = Zeroizing::new(*blake3::keyed_hash(key, &header.nonce).as_bytes());
+    let event_key = UnboundKey::new(&AES_256_GCM, &*event_key).expect("the key has 32 bytes");
+    (LessSafeKey::new(event_key), Nonce::assume_unique_for_key([0; 12]))
+}

@@ -1,0 +1,184 @@
+//! The applied control events of one group, and the queries on them.
+
+mod apply;
+mod author;
+mod dag;
+mod frontier;
+mod send;
+mod sharing;
+
+use std::collections::VecDeque;
+use std::sync::{Arc, Mutex, OnceLock, PoisonError};
+
+pub use author::{Authored, create_group};
+use hoska_wire::{Class, Envelope, Epoch, EventId, Topic};
+pub use send::{KeySelection, KeyUsage, MAX_MESSAGES_PER_KEY};
+
+use self::dag::{Dag, NodeIndex};
+use self::frontier::Frontier;
+use crate::control::GroupInfo;
+use crate::crypto::ControlKey;
+use crate::error::Rejection;
+use crate::identity::{Author, GroupCutoff, LastSeen, UserId, UserLog};
+use crate::index_set::IndexSet;
+use crate::membership::{Cutoff, Evaluation, KeyView, Ledger, View};
+
+/// A view of 690 devices takes about 130 KiB, and traffic is under the last few keys.
+const CACHED_VIEW_COUNT: usize = 4;
+
+/// The control DAG of one group on one device. It starts from [`Group::from_create`].
+///
+/// Views are evaluated when they are first needed, so replaying a long history evaluates none.
+#[derive(Clone, Debug)]
+pub struct Group {
+    id: Topic,
+    info: GroupInfo,
+    dag: Dag,
+    ledger: Ledger,
+    views: ViewCache,
+    /// Reset by every change.
+    current_view: OnceLock<Arc<View>>,
+    /// Reset by every event.
+    frontier: OnceLock<Frontier>,
+}
+
+/// The views of recently used sets of changes, the most recent first.
+#[derive(Debug, Default)]
+struct ViewCache(Mutex<VecDeque<(IndexSet, Arc<View>)>>);
+
+impl Clone for ViewCache {
+    fn clone(&self) -> Self {
+        Self(Mutex::new(self.0.lock().unwrap_or_else(PoisonError::into_inner).clone()))
+    }
+}
+
+impl Group {
+    /// Returns the group ID, which is the ID of the create event.
+    pub fn id(&self) -> Topic {
+        self.id
+    }
+
+    /// Returns the name, the kind and the predecessor.
+    pub fn info(&self) -> &GroupInfo {
+        &self.info
+    }
+
+    /// Returns the members and devices that all applied events give.
+    pub fn get_current_view(&self) -> &Arc<View> {
+        self.current_view.get_or_init(|| self.evaluate_view(&self.collect_changes()))
+    }
+
+    /// Returns true if `author` is a live device of a current member.
+    pub fn is_live(&self, author: Author) -> bool {
+        self.get_current_view().find_index(author).is_some()
+    }
+
+    /// Returns true if the control event `id` is applied.
+    pub fn contains(&self, id: EventId) -> bool {
+        self.dag.find_index(id).is_some()
+    }
+
+    /// Returns the applied control events that no other one depends on, by ID.
+    pub fn list_heads(&self) -> Vec<EventId> {
+        self.dag.to_sorted_ids(self.dag.iter_heads())
+    }
+
+    /// Returns the applied key events in the order of application.
+    pub fn list_keys(&self) -> Vec<EventId> {
+        self.dag.iter_nodes().filter(|node| node.is_key()).map(|node| node.id).collect()
+    }
+
+    /// Returns the control key of an applied create or key event.
+    pub fn get_control_key(&self, id: EventId) -> Option<&ControlKey> {
+        self.dag[self.dag.find_index(id)?].control_key()
+    }
+
+    /// Returns the epoch of an applied control event.
+    pub fn get_epoch(&self, id: EventId) -> Option<Epoch> {
+        Some(self.dag[self.dag.find_index(id)?].epoch)
+    }
+
+    /// Returns the view of an applied key event, or `None` if `key_id` is anything else.
+    pub fn get_key_view(&self, key_id: EventId) -> Option<KeyView> {
+        self.dag.find_key(key_id).map(|index| self.build_key_view(index))
+    }
+
+    /// Returns the log of a current or former member, as far as the group knows it.
+    pub fn get_user_log(&self, user: UserId) -> Option<UserLog> {
+        Evaluation::new(&self.ledger, &self.collect_changes(), &[]).merge_logs(user)
+    }
+
+    /// Returns the epoch below which `user` is entitled to no key, or `None` if it has no grant.
+    /// A grant that arrives later can lower it.
+    pub fn find_first_epoch(&self, user: UserId) -> Option<Epoch> {
+        self.ledger.find_first_epoch(user)
+    }
+
+    /// Returns true if both events are applied and `later` is `earlier` or causally follows it.
+    pub fn follows(&self, later: EventId, earlier: EventId) -> bool {
+        let indices = self.dag.find_index(earlier).zip(self.dag.find_index(later));
+        indices.is_some_and(|(earlier, later)| self.dag.precedes(earlier, later))
+    }
+
+    /// Checks the parent of a message under `key_id`. It reads only the parent's header, so the
+    /// verdict is the same where the parent is opaque.
+    pub fn check_parent(&self, key_id: EventId, parent: &Envelope) -> Result<(), Rejection> {
+        let header = parent.header();
+        let parent_key = header.key_id().and_then(|id| self.dag.find_key(id));
+        let is_valid = parent.topic() == self.id
+            && matches!(header.class, Class::Urgent | Class::Message)
+            && parent_key.is_some_and(|key| {
+                self.dag[key].epoch == header.epoch && self.follows(key_id, self.dag[key].id)
+            });
+        is_valid.then_some(()).ok_or(Rejection::InvalidParent(parent.id()))
+    }
+
+    /// Returns a number that grows with every event that can alter [`Self::get_current_view`] or
+    /// [`Self::find_cutoffs`]. Plain rotations do not.
+    pub fn count_changes(&self) -> usize {
+        self.ledger.count_changes()
+    }
+
+    /// Returns every device that the group has known and that is not live now.
+    pub fn list_former_authors(&self) -> Vec<Author> {
+        self.ledger.collect_authors().into_iter().filter(|author| !self.is_live(*author)).collect()
+    }
+
+    /// Returns the cutoffs of `author`: none if it is live, and at least one otherwise.
+    ///
+    /// A message is `after_removal` unless **every** cutoff covers it. So an extra leave or
+    /// revocation by the author or an accomplice can mark more messages, but never fewer.
+    pub fn find_cutoffs(&self, author: Author) -> Vec<Cutoff> {
+        if self.is_live(author) {
+            return Vec::new();
+        }
+        Evaluation::new(&self.ledger, &self.collect_changes(), &[]).list_cutoffs(author)
+    }
+
+    /// Returns this group's part of a revocation of `target`, whose last messages are `last_seen`.
+    pub fn build_cutoff(&self, target: Author, last_seen: Vec<LastSeen>) -> GroupCutoff {
+        GroupCutoff { group: self.id, heads: self.ledger.list_last_grants(target), last_seen }
+    }
+
+    fn collect_changes(&self) -> IndexSet {
+        IndexSet::from_prefix(self.ledger.count_changes())
+    }
+
+    fn build_key_view(&self, index: NodeIndex) -> KeyView {
+        let node = &self.dag[index];
+        let view = self.evaluate_view(&node.changes);
+        KeyView { id: node.id, group: self.id, epoch: node.epoch, view }
+    }
+
+    fn evaluate_view(&self, changes: &IndexSet) -> Arc<View> {
+        let mut views = self.views.0.lock().unwrap_or_else(PoisonError::into_inner);
+        let position = views.iter().position(|(cached, _)| cached == changes);
+        let entry = position.and_then(|position| views.remove(position)).unwrap_or_else(|| {
+            (changes.clone(), Arc::new(Evaluation::new(&self.ledger, changes, &[]).build_view()))
+        });
+        let view = entry.1.clone();
+        views.truncate(CACHED_VIEW_COUNT - 1);
+        views.push_front(entry);
+        view
+    }
+}

@@ -1,0 +1,139 @@
+//! The send rule: which key a device may seal under, and when it rotates instead.
+
+use hoska_wire::EventId;
+use hoska_wire::envelope::hash_wraps;
+
+use super::Group;
+use super::dag::NodeKind;
+use super::frontier::CandidateKey;
+use crate::crypto::wraps::compute_wraps;
+use crate::crypto::{Secret, derive_prefix};
+use crate::error::{AuthorError, Rejection};
+use crate::identity::{DeviceId, LocalDevice, UserLog};
+use crate::membership::{Evaluation, KeyView};
+
+/// A device never seals under a key once it has seen this many messages under it.
+pub const MAX_MESSAGES_PER_KEY: u32 = 500;
+
+/// The message count at which a key's author replaces it. See `journal/rotation-staggering.md`.
+const AUTHOR_ROTATION_COUNT: u32 = 410;
+/// Going back from [`MAX_MESSAGES_PER_KEY`], the share of the other devices that would rotate
+/// halves every this many messages.
+const STAGGER_INTERVAL: u32 = 6;
+/// No other device rotates more than this many intervals early.
+const STAGGER_INTERVAL_COUNT: u32 = 10;
+/// The expected number of wraps that a sender recomputes per key. See `journal/bad-wraps.md`.
+const AUDIT_WRAP_BUDGET: usize = 32;
+
+/// What a device's store has for one key.
+#[derive(Clone, Debug)]
+pub struct KeyUsage {
+    /// The key's secret.
+    pub secret: Secret,
+    /// The number of messages that the device has seen under the key, its own included.
+    pub message_count: u32,
+}
+
+/// The result of the send rule.
+#[derive(Clone, Debug)]
+pub enum KeySelection {
+    /// Seal under this key.
+    Use(KeyView),
+    /// Call [`Group::rotate_key`] with the same parent key, apply the result and select again.
+    Rotate,
+}
+
+impl Group {
+    /// Selects the key for a message. For a reply, `parent_key` is the key of the parent.
+    ///
+    /// `get_usage` returns `None` for a key whose secret the device lacks. The only error is
+    /// [`Rejection::NotLive`]: the device's user was removed, or the device was revoked.
+    pub fn select_key(
+        &self,
+        local: LocalDevice,
+        parent_key: Option<EventId>,
+        mut get_usage: impl FnMut(EventId) -> Option<KeyUsage>,
+    ) -> Result<KeySelection, AuthorError> {
+        if self.lacks_log_entries(local.log) {
+            let (changes, logs) = (self.collect_changes(), std::slice::from_ref(local.log));
+            let keys =
+                Evaluation::new(&self.ledger, &changes, logs).find_member_keys(local.to_author());
+            return keys.map(|_| KeySelection::Rotate).ok_or(Rejection::NotLive.into());
+        }
+        if !self.is_live(local.to_author()) {
+            return Err(Rejection::NotLive.into());
+        }
+        for candidate in &self.get_frontier().keys {
+            let node = &self.dag[candidate.index];
+            if parent_key.is_some_and(|parent_key| !self.follows(node.id, parent_key)) {
+                continue;
+            }
+            let Some(usage) = get_usage(node.id) else { continue };
+            // Moving to a concurrent key instead would sort new messages before older ones.
+            if usage.message_count >= self.compute_rotation_count(candidate, local) {
+                break;
+            }
+            let key = self.build_key_view(candidate.index);
+            let audit = || self.audit_wraps(candidate, &key, local, &usage.secret);
+            if *candidate.has_passed_audit.get_or_init(audit) {
+                return Ok(KeySelection::Use(key));
+            }
+        }
+        Ok(KeySelection::Rotate)
+    }
+
+    /// Returns true if this device authored the key in use and should replace it now, without
+    /// waiting for a message of its own. Ask after applying messages, while connected and synced.
+    ///
+    /// In a hot group, this lets one device rotate before any sender reaches its threshold.
+    pub fn is_rotation_due(
+        &self,
+        local: LocalDevice,
+        count_messages: impl FnOnce(EventId) -> u32,
+    ) -> bool {
+        self.get_frontier().keys.first().map(|key| &self.dag[key.index]).is_some_and(|node| {
+            *node.author == local.to_author() && count_messages(node.id) >= AUTHOR_ROTATION_COUNT
+        })
+    }
+
+    /// Returns true if `log` is a member's and changes the devices that the group knows for it.
+    pub fn lacks_log_entries(&self, log: &UserLog) -> bool {
+        let member = self.get_current_view().find_member(log.user_id());
+        member.is_some_and(|member| member.log.to_union(log).devices() != member.log.devices())
+    }
+
+    fn compute_rotation_count(&self, key: &CandidateKey, local: LocalDevice) -> u32 {
+        let node = &self.dag[key.index];
+        if *node.author == local.to_author() {
+            AUTHOR_ROTATION_COUNT
+        } else {
+            compute_staggered_count(node.id, local.secrets.id())
+        }
+    }
+
+    /// Recomputes all wraps of another device's key: always in a small group, and otherwise with a
+    /// probability that bounds the expected cost. The key's author cannot predict who audits.
+    fn audit_wraps(
+        &self,
+        candidate: &CandidateKey,
+        key: &KeyView,
+        local: LocalDevice,
+        secret: &Secret,
+    ) -> bool {
+        let node = &self.dag[candidate.index];
+        let draw = derive_prefix("hoska v1 wrap audit", &[local.secrets.seed(), &key.id.0]);
+        let is_sampled =
+            u32::from_le_bytes(draw) as usize % key.view.roster.len() < AUDIT_WRAP_BUDGET;
+        if !is_sampled || *node.author == local.to_author() {
+            return true;
+        }
+        let expected = hash_wraps(&compute_wraps(self.id, &key.view.roster, secret));
+        matches!(node.kind, NodeKind::Key { wraps_hash, .. } if wraps_hash == expected)
+    }
+}
+
+/// Returns the message count at which `device` replaces a key that it did not author.
+fn compute_staggered_count(key_id: EventId, device: DeviceId) -> u32 {
+    let draw = u64::from_le_bytes(derive_prefix("hoska v1 rotation rank", &[&key_id.0, &device.0]));
+    MAX_MESSAGES_PER_KEY - STAGGER_INTERVAL * draw.leading_zeros().min(STAGGER_INTERVAL_COUNT)
+}

@@ -1,0 +1,62 @@
+//! Who answers a request, and which keys an answer may contain.
+
+use hoska_wire::EventId;
+
+use super::Group;
+use crate::crypto::{Secret, derive_hash};
+use crate::identity::{Author, DeviceKeys};
+use crate::notice::{MAX_SHARED_KEYS, Notice, SharedKey};
+use crate::request::Request;
+
+impl Group {
+    /// Returns true if `holder` should answer this attempt of `request`.
+    ///
+    /// The other live devices are ranked by a hash. Attempt 0 selects the first of them, attempt 1
+    /// the next two, attempt 2 the next four, and so on; after the last the cycle repeats.
+    pub fn is_responder(&self, holder: Author, request: &Request) -> bool {
+        if holder == request.requester || !self.is_live(holder) || !self.is_live(request.requester)
+        {
+            return false;
+        }
+        let compute_order = |author: Author| {
+            let requester = &request.requester.device.0;
+            derive_hash("hoska v1 responder rank", &[requester, &author.user.0, &author.device.0])
+        };
+        let roster = &self.get_current_view().roster;
+        let others =
+            roster.iter().map(|entry| entry.author).filter(|&other| other != request.requester);
+        let holder_order = compute_order(holder);
+        let rank = others.filter(|&other| compute_order(other) < holder_order).count();
+        let slice_count = (roster.len() - 1).ilog2() + 1;
+        (rank + 1).ilog2() == request.attempt % slice_count
+    }
+
+    /// Selects the keys among `key_ids` that `recipient` may have, as notices to seal to the
+    /// returned device. Returns `None` unless the recipient is live.
+    ///
+    /// Only applied keys are shared: the secret if the recipient's user is entitled to it and
+    /// `get_secret` has it, and otherwise the control key. To transfer the keyring to a new
+    /// sibling, apply the rotation that adds it and pass [`Self::list_keys`].
+    pub fn share_keys(
+        &self,
+        recipient: Author,
+        key_ids: &[EventId],
+        mut get_secret: impl FnMut(EventId) -> Option<Secret>,
+    ) -> Option<(DeviceKeys, Vec<Notice>)> {
+        let recipient_keys = self.get_current_view().find_entry(recipient)?.keys;
+        let select_key = |&key_id: &EventId| {
+            let control_key = self.get_control_key(key_id)?;
+            let is_entitled = |_: &Secret| {
+                self.get_key_view(key_id).is_some_and(|key| key.is_entitled(recipient.user))
+            };
+            let secret = get_secret(key_id).filter(is_entitled);
+            Some((
+                key_id,
+                secret.map_or_else(|| SharedKey::Control(control_key.clone()), SharedKey::Secret),
+            ))
+        };
+        let keys: Vec<_> = key_ids.iter().filter_map(select_key).collect();
+        let to_notice = |keys: &[_]| Notice::KeyShare { group: self.id, keys: keys.to_vec() };
+        Some((recipient_keys, keys.chunks(MAX_SHARED_KEYS).map(to_notice).collect()))
+    }
+}

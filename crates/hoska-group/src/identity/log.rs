@@ -1,0 +1,243 @@
+//! A user: a signed, mergeable DAG of device links and revocations.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use hoska_wire::signature::{InvalidSignature, PublicKey};
+use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
+
+use super::log_entry::{Action, Entry, EntryGraph, EntryId, Statement};
+use super::{DeviceId, DeviceKeys, DeviceSecrets, GroupCutoff, LinkedDevice, RecoveryKey, UserId};
+
+/// The most links and revocations in one serialized log.
+pub const MAX_LOG_ENTRIES: usize = 256;
+
+const ENTRY_CONTEXT: &str = "hoska v1 log entry signature";
+
+/// The links and revocations of one user's devices. Clones share their entries.
+///
+/// Deserialization checks every rule except the signatures, so that a store loads quickly. This
+/// crate calls [`UserLog::verify`] on every log that arrives in a contact, notice or event.
+#[derive(Clone, Debug)]
+pub struct UserLog(Arc<EvaluatedLog>);
+
+#[derive(Debug)]
+struct EvaluatedLog {
+    recovery_key: PublicKey,
+    user_id: UserId,
+    /// Parents precede their children.
+    entries: Vec<(EntryId, Entry)>,
+    /// Sorted by ID.
+    devices: Vec<LinkedDevice>,
+}
+
+/// The key that signs a new entry.
+#[derive(Clone, Copy, Debug)]
+pub enum LogSigner<'a> {
+    /// A live device of the user.
+    Device(&'a DeviceSecrets),
+    /// The user's recovery key.
+    Recovery(&'a RecoveryKey),
+}
+
+/// Why an entry cannot be part of a log.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum LogError {
+    /// The signer or the target of a revocation is unknown, void or revoked.
+    #[error("device {0} is not a live device of this user")]
+    NotLive(DeviceId),
+    /// The device is live or revoked already.
+    #[error("device {0} has already been linked to this user")]
+    AlreadyLinked(DeviceId),
+    /// A revocation names its own signer.
+    #[error("a device cannot revoke itself; use a sibling device or the recovery key")]
+    SelfRevocation,
+    /// The recovery key or the other log belongs to another user.
+    #[error("key or log belongs to user {0}, not to this user")]
+    WrongUser(UserId),
+    /// The log would exceed [`MAX_LOG_ENTRIES`].
+    #[error("user log of {0} entries exceeds the limit of {MAX_LOG_ENTRIES}")]
+    TooLong(usize),
+    /// An entry is repeated or does not follow its parents.
+    #[error("user log entries are repeated or out of causal order")]
+    Unordered,
+}
+
+impl UserLog {
+    /// Creates a user whose only device is `device`.
+    pub fn create(recovery_key: &RecoveryKey, device: DeviceKeys) -> Self {
+        let mut log = Self(Arc::new(EvaluatedLog {
+            recovery_key: recovery_key.0.public_key(),
+            user_id: recovery_key.user_id(),
+            entries: Vec::new(),
+            devices: Vec::new(),
+        }));
+        log.link_device(LogSigner::Recovery(recovery_key), device)
+            .expect("the recovery key may link any device to an empty log");
+        log
+    }
+
+    /// Returns the user ID.
+    pub fn user_id(&self) -> UserId {
+        self.0.user_id
+    }
+
+    /// Returns the devices whose links are not void, revoked ones included, by ID.
+    pub fn devices(&self) -> &[LinkedDevice] {
+        &self.0.devices
+    }
+
+    /// Iterates over the devices that are linked and not revoked, by ID.
+    pub fn iter_live_devices(&self) -> impl Iterator<Item = &LinkedDevice> {
+        self.devices().iter().filter(|device| !device.is_revoked)
+    }
+
+    /// Returns a device whose link is not void.
+    pub fn find_device(&self, id: DeviceId) -> Option<&LinkedDevice> {
+        let index = self.devices().binary_search_by_key(&id, |device| device.id).ok()?;
+        Some(&self.devices()[index])
+    }
+
+    /// Returns true if `device` is linked and not revoked.
+    pub fn is_live(&self, device: DeviceId) -> bool {
+        self.find_device(device).is_some_and(|device| !device.is_revoked)
+    }
+
+    /// Links `device`.
+    pub fn link_device(&mut self, signer: LogSigner, device: DeviceKeys) -> Result<(), LogError> {
+        self.append_entry(signer, Action::Link(device))
+    }
+
+    /// Revokes `device`. In a group that `cutoffs` omits, all of the device's grants become void
+    /// and all of its messages are marked, so the signer should have synced its groups first.
+    pub fn revoke_device(
+        &mut self,
+        signer: LogSigner,
+        device: DeviceId,
+        mut cutoffs: Vec<GroupCutoff>,
+    ) -> Result<(), LogError> {
+        cutoffs.retain(|cutoff| !cutoff.heads.is_empty() || !cutoff.last_seen.is_empty());
+        self.append_entry(signer, Action::Revoke { device, cutoffs })
+    }
+
+    /// Adds the entries of `other` and returns true if they change [`Self::devices`]. Otherwise it
+    /// adds nothing, so a revoked device cannot fill the log with void links.
+    pub fn merge(&mut self, other: &Self) -> Result<bool, LogError> {
+        if other.user_id() != self.user_id() {
+            return Err(LogError::WrongUser(other.user_id()));
+        }
+        let union = self.to_union(other);
+        if union.devices() == self.devices() {
+            return Ok(false);
+        }
+        check_length(union.0.entries.len())?;
+        *self = union;
+        Ok(true)
+    }
+
+    /// Checks the signature of every entry.
+    pub fn verify(&self) -> Result<(), InvalidSignature> {
+        let mut signing_keys = BTreeMap::from([(None, self.0.recovery_key)]);
+        for (id, Entry { statement, signature }) in &self.0.entries {
+            let signing_key = signing_keys.get(&statement.signer).ok_or(InvalidSignature)?;
+            signing_key.verify(ENTRY_CONTEXT, &[&id.0], signature)?;
+            if let Action::Link(keys) = statement.action {
+                signing_keys.insert(Some(keys.derive_id()), keys.signing_key);
+            }
+        }
+        Ok(())
+    }
+
+    pub(crate) fn recovery_key(&self) -> &PublicKey {
+        &self.0.recovery_key
+    }
+
+    /// Iterates over the cutoffs of each revocation of `target`.
+    pub(crate) fn iter_revocations(
+        &self,
+        target: DeviceId,
+    ) -> impl Iterator<Item = &[GroupCutoff]> {
+        self.0.entries.iter().filter_map(move |(_, entry)| match &entry.statement.action {
+            Action::Revoke { device, cutoffs } if *device == target => Some(&cutoffs[..]),
+            _ => None,
+        })
+    }
+
+    /// Returns the log with the entries of both logs, which must be of the same user.
+    pub(crate) fn to_union(&self, other: &Self) -> Self {
+        let known_ids = self.collect_ids();
+        let added: Vec<_> =
+            other.0.entries.iter().filter(|(id, _)| !known_ids.contains(id)).collect();
+        if added.is_empty() {
+            return self.clone();
+        }
+        if known_ids.len() + added.len() == other.0.entries.len() {
+            return other.clone();
+        }
+        let entries: Vec<_> = self.0.entries.iter().chain(added).cloned().collect();
+        let graph = EntryGraph::new(&entries).expect("both logs are in causal order");
+        let devices = graph.list_devices();
+        Self(Arc::new(EvaluatedLog { entries, devices, ..*self.0 }))
+    }
+
+    fn collect_ids(&self) -> BTreeSet<EntryId> {
+        self.0.entries.iter().map(|(id, _)| *id).collect()
+    }
+
+    fn append_entry(&mut self, signer: LogSigner, action: Action) -> Result<(), LogError> {
+        let (signer, signing_key) = match signer {
+            LogSigner::Device(secrets) => (Some(secrets.id()), secrets.signing_key()),
+            LogSigner::Recovery(key) if key.user_id() == self.user_id() => (None, &key.0),
+            LogSigner::Recovery(key) => return Err(LogError::WrongUser(key.user_id())),
+        };
+        let mut heads = self.collect_ids();
+        for parent in self.0.entries.iter().flat_map(|(_, entry)| &entry.statement.parents) {
+            heads.remove(parent);
+        }
+        let statement = Statement { parents: heads.into_iter().collect(), signer, action };
+        let signature = signing_key.sign(ENTRY_CONTEXT, &[&statement.derive_id(self.user_id()).0]);
+        let entries = self.0.entries.iter().map(|(_, entry)| entry.clone());
+        let entries = entries.chain([Entry { statement, signature }]).collect();
+        *self = Self::from_entries(self.0.recovery_key, entries)?;
+        Ok(())
+    }
+
+    fn from_entries(recovery_key: PublicKey, entries: Vec<Entry>) -> Result<Self, LogError> {
+        check_length(entries.len())?;
+        let user_id = UserId::from_recovery_key(&recovery_key);
+        let mut entries: Vec<_> =
+            entries.into_iter().map(|entry| (entry.statement.derive_id(user_id), entry)).collect();
+        entries.shrink_to_fit();
+        let graph = EntryGraph::new(&entries)?;
+        graph.validate()?;
+        let devices = graph.list_devices();
+        Ok(Self(Arc::new(EvaluatedLog { recovery_key, user_id, entries, devices })))
+    }
+}
+
+fn check_length(entry_count: usize) -> Result<(), LogError> {
+    if entry_count > MAX_LOG_ENTRIES { Err(LogError::TooLong(entry_count)) } else { Ok(()) }
+}
+
+/// Logs are equal if they have the same entries, in whichever order they were merged.
+impl PartialEq for UserLog {
+    fn eq(&self, other: &Self) -> bool {
+        self.user_id() == other.user_id() && self.collect_ids() == other.collect_ids()
+    }
+}
+
+impl Eq for UserLog {}
+
+impl Serialize for UserLog {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        let entries: Vec<&Entry> = self.0.entries.iter().map(|(_, entry)| entry).collect();
+        (self.0.recovery_key, entries).serialize(serializer)
+    }
+}
+
+impl<'de> Deserialize<'de> for UserLog {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        let (recovery_key, entries) = Deserialize::deserialize(deserializer)?;
+        Self::from_entries(recovery_key, entries).map_err(de::Error::custom)
+    }
+}

@@ -1,0 +1,39 @@
+//! Devices, users, and the texts that people exchange to introduce them.
+
+mod device;
+mod log;
+mod log_entry;
+mod recovery;
+mod text;
+
+pub use device::{AgreementKey, DeviceId, DeviceKeys, DeviceSecrets, LinkToken};
+pub use log::{LogError, LogSigner, MAX_LOG_ENTRIES, UserLog};
+pub use log_entry::{GroupCutoff, LastSeen, LinkedDevice};
+pub use recovery::{RecoveryKey, UserId};
+use serde::{Deserialize, Serialize};
+pub use text::{Contact, LinkRequest, ParseTextError};
+
+/// One device of one user. A log can link any public keys, so a device ID alone names no user.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Author {
+    /// The user.
+    pub user: UserId,
+    /// The device.
+    pub device: DeviceId,
+}
+
+/// The device that authors an event.
+#[derive(Clone, Copy, Debug)]
+pub struct LocalDevice<'a> {
+    /// Its private keys.
+    pub secrets: &'a DeviceSecrets,
+    /// Its user's log, which may have entries that a group lacks.
+    pub log: &'a UserLog,
+}
+
+impl LocalDevice<'_> {
+    /// Returns the user and device IDs.
+    pub fn to_author(&self) -> Author {
+        Author { user: self.log.user_id(), device: self.secrets.id() }
+    }
+}

@@ -1,0 +1,108 @@
+//! Contacts and link requests, which travel as pasted text or QR codes.
+
+use std::fmt;
+use std::str::FromStr;
+
+use base64::Engine as _;
+use base64::engine::general_purpose::URL_SAFE_NO_PAD;
+use hoska_wire::codec;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+use super::{DeviceKeys, LinkToken, UserLog};
+use crate::crypto::derive_prefix;
+
+const CONTACT_PREFIX: &str = "hoska-contact-";
+const LINK_REQUEST_PREFIX: &str = "hoska-link-";
+const CHECKSUM_LENGTH: usize = 4;
+
+/// What an admin needs to add a user to a group. `Display` and `FromStr` use URL-safe text.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Contact {
+    /// The display name. It is a label that the user's keys do not authenticate.
+    pub name: String,
+    /// The user's devices.
+    pub log: UserLog,
+}
+
+/// What a device needs to link a new sibling. `Display` and `FromStr` use URL-safe text.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LinkRequest {
+    /// The new device's public keys.
+    pub keys: DeviceKeys,
+    /// The link notice echoes this, so that nobody else can link the waiting device.
+    pub token: LinkToken,
+}
+
+/// Text that is not a contact, link request or recovery key.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum ParseTextError {
+    /// The text is of another kind.
+    #[error("text does not start with `{0}`")]
+    Prefix(&'static str),
+    /// The encoding or the checksum is wrong.
+    #[error("{0} is truncated or mistyped")]
+    Corrupt(&'static str),
+    /// The contact's user log is not authentic.
+    #[error("contact has an invalid signature")]
+    InvalidSignature,
+    /// The recovery key has the wrong length or alphabet.
+    #[error("invalid recovery key: expected 72 hexadecimal digits")]
+    RecoveryKeyLength,
+}
+
+impl fmt::Display for Contact {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str(&encode_text(CONTACT_PREFIX, self))
+    }
+}
+
+impl FromStr for Contact {
+    type Err = ParseTextError;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        let contact: Self = decode_text(CONTACT_PREFIX, "contact", text)?;
+        contact.log.verify().map_err(|_| ParseTextError::InvalidSignature)?;
+        Ok(contact)
+    }
+}
+
+impl fmt::Display for LinkRequest {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str(&encode_text(LINK_REQUEST_PREFIX, self))
+    }
+}
+
+impl FromStr for LinkRequest {
+    type Err = ParseTextError;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        decode_text(LINK_REQUEST_PREFIX, "link request", text)
+    }
+}
+
+fn encode_text(prefix: &str, value: &impl Serialize) -> String {
+    let mut bytes = codec::encode(value);
+    bytes.extend(compute_checksum(&bytes));
+    format!("{prefix}{}", URL_SAFE_NO_PAD.encode(bytes))
+}
+
+/// Ignores white space anywhere, because mail and chat programs wrap long lines.
+fn decode_text<T: DeserializeOwned>(
+    prefix: &'static str,
+    kind: &'static str,
+    text: &str,
+) -> Result<T, ParseTextError> {
+    let text = text.replace(char::is_whitespace, "");
+    let payload = text.strip_prefix(prefix).ok_or(ParseTextError::Prefix(prefix))?;
+    let bytes = URL_SAFE_NO_PAD.decode(payload).map_err(|_| ParseTextError::Corrupt(kind))?;
+    bytes
+        .split_last_chunk()
+        .filter(|(encoding, checksum)| **checksum == compute_checksum(encoding))
+        .and_then(|(encoding, _)| codec::decode(encoding).ok())
+        .ok_or(ParseTextError::Corrupt(kind))
+}
+
+fn compute_checksum(encoding: &[u8]) -> [u8; CHECKSUM_LENGTH] {
+    derive_prefix("hoska v1 text checksum", &[encoding])
+}

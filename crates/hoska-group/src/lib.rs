@@ -1,0 +1,42 @@
+//! Event bodies, sealing, and the membership and key rules, as pure functions.
+//!
+//! Nothing here reads a clock, a disk or the network, and randomness is an argument.
+//! `docs/protocol.md` specifies the formats and rules, and `docs/threat-model.md` their limits.
+//!
+//! | Task | Entry points |
+//! |---|---|
+//! | Create a user, link or revoke a device | [`DeviceSecrets`], [`RecoveryKey`], [`UserLog`] |
+//! | Receive a control event | [`unwrap_secret`], [`ControlEvent::open`], [`Group::apply`] |
+//! | Receive messages | [`Group::get_key_view`], [`MessageBatch`], [`Group::check_parent`] |
+//! | Send a message | [`Group::select_key`], [`Group::rotate_key`], [`seal_message`] |
+//! | Change membership | [`create_group`], [`Group::grant`], [`Group::remove`], [`Group::leave`] |
+//! | Mark late messages | [`Group::find_cutoffs`] |
+//! | Repair | [`Request`], [`Group::is_responder`], [`Group::share_keys`], [`Notice`] |
+
+mod control;
+mod crypto;
+mod error;
+mod group;
+mod identity;
+mod index_set;
+mod membership;
+mod message;
+mod notice;
+mod request;
+
+pub use control::{ControlEvent, GroupInfo, MAX_MEMBERS, MAX_NAME_LENGTH, Removal, Role};
+pub use crypto::{ContentKey, ControlKey, Secret, rebuild_wraps, unwrap_secret};
+pub use error::{AuthorError, Rejection};
+pub use group::{Authored, Group, KeySelection, KeyUsage, MAX_MESSAGES_PER_KEY, create_group};
+pub use identity::{
+    AgreementKey, Author, Contact, DeviceId, DeviceKeys, DeviceSecrets, GroupCutoff, LastSeen,
+    LinkRequest, LinkToken, LinkedDevice, LocalDevice, LogError, LogSigner, MAX_LOG_ENTRIES,
+    ParseTextError, RecoveryKey, UserId, UserLog,
+};
+pub use membership::{Cutoff, KeyView, Member, RosterEntry, View};
+pub use message::{
+    Attachment, Content, Location, Message, MessageBatch, MessageDraft, OperationId, open_message,
+    seal_message, verify_messages,
+};
+pub use notice::{MAX_SHARED_KEYS, Notice, ReceivedNotice, SharedKey, open_notice, seal_notice};
+pub use request::{MAX_REQUESTED_IDS, Request, RequestKind};

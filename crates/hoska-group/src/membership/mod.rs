@@ -1,0 +1,15 @@
+//! The membership rules: which grants and devices are live in a given causal past.
+//!
+//! A *change* is a control event that can alter membership: a create or membership event, or a key
+//! event that carries user logs. Plain rotations are not changes, so they cost nothing here.
+
+mod cutoff;
+mod evaluation;
+mod ledger;
+mod permission;
+mod view;
+
+pub use cutoff::Cutoff;
+pub(crate) use evaluation::Evaluation;
+pub(crate) use ledger::Ledger;
+pub use view::{KeyView, Member, RosterEntry, View};

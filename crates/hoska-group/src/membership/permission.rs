@@ -1,0 +1,154 @@
+//! Who may author which control event.
+
+use std::collections::BTreeSet;
+
+use hoska_wire::EventId;
+use hoska_wire::signature::Signature;
+
+use super::Evaluation;
+use super::ledger::{Grant, Rank};
+use crate::control::{
+    CREATOR_LEAVE_CONTEXT, ControlEvent, GroupInfo, MAX_MEMBERS, MAX_NAME_LENGTH, Operation, Role,
+};
+use crate::error::Rejection;
+use crate::identity::{Author, Contact, DeviceKeys, UserId};
+
+/// The create event is the first change of every ledger.
+const CREATE_INDEX: usize = 0;
+
+impl<'a> Evaluation<'a> {
+    /// Checks the author, operation and signatures of `event` against this past, which for a key
+    /// event includes the logs that it carries.
+    pub(crate) fn check_permission(
+        &mut self,
+        event: &ControlEvent,
+        is_direct: bool,
+    ) -> Result<(), Rejection> {
+        let author = event.author();
+        let operation = &event.body.operation;
+        let keys = match operation {
+            Operation::Create { contacts, .. } => find_creator_keys(author, contacts),
+            _ => self.find_member_keys(author),
+        };
+        event.verify_signature(&keys.ok_or(Rejection::NotLive)?.signing_key)?;
+        match operation {
+            Operation::Create { info, contacts } => check_creation(info, contacts),
+            Operation::Rotate { logs, .. } => logs.iter().try_for_each(|log| {
+                self.iter_grants(log.user_id())
+                    .next()
+                    .ok_or(Rejection::NotMember(log.user_id()))?;
+                Ok(log.verify()?)
+            }),
+            Operation::Grant { authority, grants } => {
+                self.find_admin_rank(author.user, *authority)?;
+                let is_new =
+                    |contact: &Contact| self.iter_grants(contact.log.user_id()).count() == 0;
+                if is_direct && grants.iter().any(|(contact, _)| is_new(contact)) {
+                    return Err(Rejection::DirectConversation);
+                }
+                check_contacts(grants.iter().map(|(contact, _)| contact))
+            }
+            Operation::Remove { .. } if is_direct => Err(Rejection::DirectConversation),
+            Operation::Remove { authority, removals } => {
+                let rank = self.find_admin_rank(author.user, *authority)?;
+                check_users(removals.iter().map(|removal| removal.user))?;
+                removals.iter().try_for_each(|removal| self.check_target(removal.user, rank))
+            }
+            Operation::Leave { authority, recovery_signature, .. } => {
+                self.find_authority(author.user, *authority)?;
+                self.check_creator_leave(event, recovery_signature.as_ref())
+            }
+        }
+    }
+
+    /// Returns the keys of `author` if it is a live device of a member.
+    pub(crate) fn find_member_keys(&mut self, author: Author) -> Option<DeviceKeys> {
+        self.list_live_grants(author.user).first()?;
+        self.find_live_device(author)
+    }
+
+    /// Without this check, the creator's revoked phone could backdate a leave that voids every
+    /// later grant and leaves no admin to repair them.
+    fn check_creator_leave(
+        &mut self,
+        event: &ControlEvent,
+        signature: Option<&Signature>,
+    ) -> Result<(), Rejection> {
+        let user = event.author().user;
+        let is_creator = self.ledger.changes[CREATE_INDEX].author.user == user;
+        if !is_creator || !self.is_grant_live(user, CREATE_INDEX) {
+            return Ok(());
+        }
+        let (Some(log), Some(key_id), Some(signature)) =
+            (self.merge_logs(user), event.envelope.header().key_id(), signature)
+        else {
+            return Err(Rejection::RecoveryKeyRequired);
+        };
+        let verdict = log.recovery_key().verify(CREATOR_LEAVE_CONTEXT, &[&key_id.0], signature);
+        verdict.map_err(|_| Rejection::RecoveryKeyRequired)
+    }
+
+    fn find_authority(&mut self, user: UserId, authority: EventId) -> Result<&'a Grant, Rejection> {
+        let mut grants = self.list_live_grants(user).into_iter();
+        grants
+            .find(|grant| self.ledger.changes[grant.change].id == authority)
+            .ok_or(Rejection::NotLive)
+    }
+
+    fn find_admin_rank(&mut self, user: UserId, authority: EventId) -> Result<Rank, Rejection> {
+        let grant = self.find_authority(user, authority)?;
+        (grant.role == Role::Admin).then(|| self.ledger.get_rank(grant)).ok_or(Rejection::NotAdmin)
+    }
+
+    fn check_target(&mut self, target: UserId, author_rank: Rank) -> Result<(), Rejection> {
+        let grants = self.list_live_grants(target);
+        let is_senior = |grant: &&Grant| {
+            grant.role == Role::Admin && self.ledger.get_rank(grant) <= author_rank
+        };
+        if grants.is_empty() {
+            Err(Rejection::NotMember(target))
+        } else if grants.iter().any(is_senior) {
+            Err(Rejection::Outranked(target))
+        } else {
+            Ok(())
+        }
+    }
+}
+
+fn find_creator_keys(author: Author, contacts: &[Contact]) -> Option<DeviceKeys> {
+    let log =
+        contacts.first().map(|creator| &creator.log).filter(|log| log.user_id() == author.user)?;
+    log.iter_live_devices().find(|device| device.id == author.device).map(|device| device.keys)
+}
+
+fn check_creation(info: &GroupInfo, contacts: &[Contact]) -> Result<(), Rejection> {
+    check_name(&info.name)?;
+    if info.is_direct && contacts.len() != 2 {
+        return Err(Rejection::DirectConversation);
+    }
+    check_contacts(contacts.iter())
+}
+
+fn check_contacts<'a>(
+    mut contacts: impl ExactSizeIterator<Item = &'a Contact> + Clone,
+) -> Result<(), Rejection> {
+    check_users(contacts.clone().map(|contact| contact.log.user_id()))?;
+    contacts.try_for_each(|contact| {
+        check_name(&contact.name)?;
+        Ok(contact.log.verify()?)
+    })
+}
+
+fn check_users(mut users: impl ExactSizeIterator<Item = UserId>) -> Result<(), Rejection> {
+    if !(1..=MAX_MEMBERS).contains(&users.len()) {
+        return Err(Rejection::UserCount(users.len()));
+    }
+    let mut seen = BTreeSet::new();
+    users
+        .find(|user| !seen.insert(*user))
+        .map_or(Ok(()), |user| Err(Rejection::DuplicateUser(user)))
+}
+
+fn check_name(name: &str) -> Result<(), Rejection> {
+    if name.len() > MAX_NAME_LENGTH { Err(Rejection::NameTooLong(name.len())) } else { Ok(()) }
+}

@@ -1,0 +1,128 @@
+//! The members and devices that are live in one causal past.
+
+use std::sync::Arc;
+
+use hoska_wire::{Epoch, EventId, Topic};
+
+use super::Evaluation;
+use crate::control::Role;
+use crate::identity::{Author, DeviceKeys, UserId, UserLog};
+
+/// A user with at least one live grant.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Member {
+    /// The user.
+    pub user: UserId,
+    /// The display name in the user's most recent live grant.
+    pub name: Arc<str>,
+    /// The highest role among the user's live grants.
+    pub role: Role,
+    /// The event that holds the most senior live grant of that role.
+    pub grant: EventId,
+    /// The user's devices.
+    pub log: UserLog,
+}
+
+/// A live device of a member.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct RosterEntry {
+    /// The user and the device.
+    pub author: Author,
+    /// The device's public keys.
+    pub keys: DeviceKeys,
+    /// The create or membership event that admits the user.
+    pub grant: EventId,
+}
+
+/// The state that a causal past gives. It does not depend on arrival order.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct View {
+    /// Sorted by user ID.
+    pub members: Vec<Member>,
+    /// Sorted by user ID, then device ID. A message names its author by an index into this.
+    pub roster: Vec<RosterEntry>,
+    /// Covers the live grants, and the members' linked devices with their revocation flags.
+    pub(crate) state_hash: [u8; 32],
+}
+
+/// An applied key event. Clones are cheap and can go to other threads.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct KeyView {
+    /// The key event.
+    pub id: EventId,
+    /// The key's group.
+    pub group: Topic,
+    /// The key's depth.
+    pub epoch: Epoch,
+    /// The users who may read under the key, and the devices that may write. Rotations with no
+    /// change between them share it.
+    pub view: Arc<View>,
+}
+
+impl View {
+    /// Returns a member.
+    pub fn find_member(&self, user: UserId) -> Option<&Member> {
+        let index = self.members.binary_search_by_key(&user, |member| member.user).ok()?;
+        Some(&self.members[index])
+    }
+
+    /// Returns the index of `author` in the roster.
+    pub fn find_index(&self, author: Author) -> Option<usize> {
+        self.roster.binary_search_by_key(&author, |entry| entry.author).ok()
+    }
+
+    /// Returns the roster entry of `author`.
+    pub fn find_entry(&self, author: Author) -> Option<&RosterEntry> {
+        self.find_index(author).map(|index| &self.roster[index])
+    }
+}
+
+impl KeyView {
+    /// Returns true if `user` may read the messages under this key.
+    pub fn is_entitled(&self, user: UserId) -> bool {
+        self.view.find_member(user).is_some()
+    }
+
+    /// Returns the roster entry for a [`crate::Message::author_index`].
+    pub fn get_author(&self, author_index: u32) -> Option<&RosterEntry> {
+        self.view.roster.get(author_index as usize)
+    }
+}
+
+impl Evaluation<'_> {
+    /// Evaluates every user.
+    pub(crate) fn build_view(&mut self) -> View {
+        let ledger = self.ledger;
+        let (mut members, mut roster, mut state) = (Vec::new(), Vec::new(), Vec::new());
+        for &user in ledger.users.keys() {
+            let grants = self.list_live_grants(user);
+            let (Some(oldest), Some(newest)) = (grants.first(), grants.last()) else { continue };
+            let Some(log) = self.merge_logs(user) else { continue };
+            let senior = grants.iter().find(|grant| grant.role == Role::Admin).unwrap_or(oldest);
+            let grant = ledger.changes[senior.change].id;
+
+            // Each item of the state is a one-byte tag and a 32-byte ID.
+            let mut push_item = |tag: u8, id: &[u8; 32]| {
+                state.push(tag);
+                state.extend_from_slice(id);
+            };
+            push_item(b'U', &user.0);
+            for grant in &grants {
+                push_item(b'G', &ledger.changes[grant.change].id.0);
+            }
+            for device in log.devices() {
+                push_item(if device.is_revoked { b'R' } else { b'L' }, &device.id.0);
+            }
+
+            roster.extend(log.iter_live_devices().map(|device| RosterEntry {
+                author: Author { user, device: device.id },
+                keys: device.keys,
+                grant,
+            }));
+            members.push(Member { user, name: newest.name.clone(), role: senior.role, grant, log });
+        }
+        members.shrink_to_fit();
+        roster.shrink_to_fit();
+        View { members, roster, state_hash: blake3::hash(&state).into() }
+    }
+}

@@ -1,0 +1,129 @@
+//! Inbox events: notices that are sealed to one device and signed by their sender.
+
+use hoska_wire::{Class, Envelope, EventId, Header, Seal, Topic, codec};
+use rand::CryptoRng;
+use serde::{Deserialize, Serialize};
+use zeroize::Zeroizing;
+
+use crate::crypto::agreement::AgreementPair;
+use crate::crypto::{ControlKey, Secret, cipher, generate_bytes};
+use crate::error::{AuthorError, Rejection};
+use crate::identity::{Contact, DeviceKeys, DeviceSecrets, LinkToken, UserLog};
+
+/// The most keys that [`crate::Group::share_keys`] puts in one notice.
+pub const MAX_SHARED_KEYS: usize = 2048;
+
+const INBOX_CONTEXT: &str = "hoska v1 inbox key";
+
+/// The body of an inbox event. Anyone who knows a device's public keys can send it one.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Notice {
+    /// The recipient should sync a group. Only the group's control events prove membership.
+    Invitation {
+        /// The group.
+        group: Topic,
+        /// A key event whose view has the recipient.
+        key_id: EventId,
+    },
+    /// The recipient is now a device of a user.
+    Link {
+        /// The token of the recipient's link request.
+        token: LinkToken,
+        /// The user's name, and its log with the new link.
+        contact: Contact,
+        /// The user's groups, each with a key event whose view has the recipient.
+        groups: Vec<(Topic, EventId)>,
+    },
+    /// A newer log of the recipient's user, for [`UserLog::merge`].
+    UserLog(UserLog),
+    /// Keys of one group. Each is only a candidate until it matches its event's header.
+    KeyShare {
+        /// The group.
+        group: Topic,
+        /// The create or key events, with their keys.
+        keys: Vec<(EventId, SharedKey)>,
+    },
+}
+
+/// The part of a key event's material that a device may have.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum SharedKey {
+    /// For a user who is entitled to the messages.
+    Secret(Secret),
+    /// For any other member.
+    Control(ControlKey),
+}
+
+/// A notice with a valid signature.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct ReceivedNotice {
+    /// The device that signed it.
+    pub sender: DeviceKeys,
+    /// The body.
+    pub notice: Notice,
+}
+
+impl SharedKey {
+    /// Returns true if this key belongs to the create or key event with `header`.
+    pub fn matches(&self, header: &Header) -> bool {
+        match self {
+            Self::Secret(secret) => secret.matches(header),
+            Self::Control(control_key) => control_key.matches(header),
+        }
+    }
+}
+
+/// Seals `notice` to the inbox of `recipient`. The sender cannot open the result.
+pub fn seal_notice(
+    sender: &DeviceSecrets,
+    recipient: &DeviceKeys,
+    notice: &Notice,
+    rng: &mut (impl CryptoRng + ?Sized),
+) -> Result<Envelope, AuthorError> {
+    let ephemeral_pair = AgreementPair::from_seed(&Zeroizing::new(generate_bytes(rng)));
+    let key = ephemeral_pair
+        .derive_as_sender(INBOX_CONTEXT, &recipient.agreement_key.0)
+        .ok_or(AuthorError::InvalidRecipient)?;
+    let header = Header {
+        topic: recipient.derive_id().derive_inbox_topic(),
+        class: Class::Control,
+        epoch: 0,
+        seal: Seal::Inbox { ephemeral_key: ephemeral_pair.public_key },
+        dependencies: Vec::new(),
+        nonce: generate_bytes(rng),
+    };
+    let body = Zeroizing::new(codec::encode(&(sender.public_keys(), notice)));
+    Ok(cipher::seal(&header, &key, sender.signing_key(), &body)?)
+}
+
+/// Decrypts a notice for `recipient` and checks its signature and any user log in it. A link notice
+/// is valid only if it echoes the recipient's token and its log has the recipient as a live device.
+pub fn open_notice(
+    envelope: &Envelope,
+    recipient: &DeviceSecrets,
+) -> Result<ReceivedNotice, Rejection> {
+    let Seal::Inbox { ephemeral_key } = &envelope.header().seal else {
+        return Err(Rejection::HeaderMismatch("seal"));
+    };
+    if envelope.topic() != recipient.id().derive_inbox_topic() {
+        return Err(Rejection::HeaderMismatch("topic"));
+    }
+    let key = recipient.agreement_pair().derive_as_recipient(INBOX_CONTEXT, ephemeral_key);
+    let mut plaintext = cipher::open(envelope, key.as_deref().ok_or(Rejection::Undecryptable)?)?;
+    let decoded = codec::decode::<(DeviceKeys, Notice)>(&plaintext.body).map(|(sender, notice)| {
+        plaintext.verify(envelope, &sender.signing_key).map(|()| ReceivedNotice { sender, notice })
+    });
+    plaintext.erase();
+    let received = decoded??;
+    match &received.notice {
+        Notice::Link { token, contact, .. } => {
+            if *token != recipient.to_link_request().token || !contact.log.is_live(recipient.id()) {
+                return Err(Rejection::UnsolicitedLink);
+            }
+            contact.log.verify()?;
+        }
+        Notice::UserLog(log) => log.verify()?,
+        Notice::Invitation { .. } | Notice::KeyShare { .. } => {}
+    }
+    Ok(received)
+}
