@@ -11,6 +11,7 @@ pub mod id;
 pub mod network;
 pub mod placement;
 pub mod query;
+pub mod reconcile;
 pub mod signature;
 #[cfg(feature = "tls")]
 pub mod tls;

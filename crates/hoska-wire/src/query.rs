@@ -74,7 +74,7 @@ pub enum Difference {
         /// The number of events that the requester lacks.
         missing_count: u64,
     },
-    /// The holder's fingerprints of consecutive subranges. It has no event outside them. The
+    /// The holder's fingerprints of ascending subranges. It has no event outside them. The
     /// requester compares a subrange that differs again, or lists it if it is a single epoch.
     Diverged(Vec<(Range, Fingerprint)>),
 }
