@@ -6,6 +6,11 @@ mod engine;
 mod error;
 pub mod model;
 pub mod replica;
+mod runtime;
+pub mod sync;
 
 pub use engine::{Engine, Environment, ExportCursor};
 pub use error::{Error, ErrorCategory};
+pub use runtime::{
+    ConnectFuture, Connector, Device, DeviceOptions, StartError, Stream, TcpConnector,
+};

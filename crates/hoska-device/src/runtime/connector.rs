@@ -1,0 +1,39 @@
+//! Opens the byte streams that carry TLS.
+
+use std::io;
+use std::pin::Pin;
+
+use tokio::io::{AsyncRead, AsyncWrite};
+use tokio::net::TcpStream;
+
+/// A reliable, ordered byte stream.
+pub trait Stream: AsyncRead + AsyncWrite + Send + Unpin {}
+
+impl<T: AsyncRead + AsyncWrite + Send + Unpin> Stream for T {}
+
+/// The result of [`Connector::connect`].
+pub type ConnectFuture = Pin<Box<dyn Future<Output = io::Result<Box<dyn Stream>>> + Send>>;
+
+/// Opens streams, for example through a proxy or over a simulated link.
+///
+/// The future and the stream are polled on the writer thread, inside a tokio runtime that does not
+/// run during a commit. Spawn tasks that need accurate timing on another runtime's handle.
+pub trait Connector: Send + Sync {
+    /// Connects to `address`, which has the form `host:port`.
+    fn connect(&self, address: &str) -> ConnectFuture;
+}
+
+/// Opens plain TCP connections.
+#[derive(Clone, Copy, Debug)]
+pub struct TcpConnector;
+
+impl Connector for TcpConnector {
+    fn connect(&self, address: &str) -> ConnectFuture {
+        let address = address.to_owned();
+        Box::pin(async move {
+            let stream = TcpStream::connect(address).await?;
+            stream.set_nodelay(true)?;
+            Ok(Box::new(stream) as Box<dyn Stream>)
+        })
+    }
+}

@@ -1,0 +1,98 @@
+//! Runs an [`Engine`] and its [`Client`](crate::sync::Client) on one thread with real sockets.
+
+mod clock;
+mod connector;
+mod sockets;
+mod writer;
+
+use std::io;
+use std::sync::Arc;
+
+use tokio::sync::{mpsc, oneshot, watch};
+
+pub use self::connector::{ConnectFuture, Connector, Stream, TcpConnector};
+use self::writer::{Command, Writer};
+use crate::model::Sequence;
+use crate::sync::Connectivity;
+use crate::{Engine, Error};
+
+/// The number of calls that may wait for the writer before further callers are suspended.
+const COMMAND_QUEUE_LENGTH: usize = 256;
+
+/// How a [`Device`] uses the network.
+#[derive(Clone)]
+pub struct DeviceOptions {
+    /// Makes no connections to relays.
+    pub offline: bool,
+    /// Opens the streams over which TLS runs.
+    pub connector: Arc<dyn Connector>,
+}
+
+impl Default for DeviceOptions {
+    fn default() -> Self {
+        Self { offline: false, connector: Arc::new(TcpConnector) }
+    }
+}
+
+/// A device that could not start.
+#[derive(Debug, thiserror::Error)]
+#[non_exhaustive]
+pub enum StartError {
+    /// The operating system refused a thread or an event queue.
+    #[error("cannot start the device's writer thread: {0}")]
+    Thread(#[source] io::Error),
+}
+
+/// A handle to a running device. The device stops when its last handle is dropped.
+///
+/// One thread owns the store and the sockets, so an event that arrives costs one wake-up. The
+/// futures of this type work on any executor.
+#[derive(Clone)]
+pub struct Device {
+    commands: mpsc::Sender<Command>,
+    feed_sequence: watch::Receiver<Sequence>,
+    connectivity: watch::Receiver<Connectivity>,
+}
+
+impl Device {
+    /// Starts the writer thread, which resumes pending work and connects to relays.
+    pub fn start(engine: Engine, options: DeviceOptions) -> Result<Self, StartError> {
+        let (commands, command_receiver) = mpsc::channel(COMMAND_QUEUE_LENGTH);
+        let writer = Writer::new(engine, options, command_receiver);
+        let (feed_sequence, connectivity) = writer.subscribe();
+        writer.spawn().map_err(StartError::Thread)?;
+        Ok(Self { commands, feed_sequence, connectivity })
+    }
+
+    /// Runs `operation` on the writer thread. Once queued, it runs even if the future is dropped.
+    pub async fn call<T: Send + 'static>(
+        &self,
+        operation: impl FnOnce(&mut Engine) -> Result<T, Error> + Send + 'static,
+    ) -> Result<T, Error> {
+        let (sender, receiver) = oneshot::channel();
+        let call = Box::new(move |engine: &mut Engine| {
+            // A caller that has gone needs no result.
+            let _ = sender.send(operation(engine));
+        });
+        self.commands.send(Command::Call(call)).await.map_err(|_| Error::Stopped)?;
+        receiver.await.map_err(|_| Error::Stopped)?
+    }
+
+    /// Watches the sequence of the last durable feed entry. The channel closes at shutdown.
+    pub fn watch_feed(&self) -> watch::Receiver<Sequence> {
+        self.feed_sequence.clone()
+    }
+
+    /// Returns the state of the connections without waiting for the writer.
+    pub fn get_connectivity(&self) -> Connectivity {
+        self.connectivity.borrow().clone()
+    }
+
+    /// Completes the queued calls, closes the connections and waits until the store is unlocked.
+    pub async fn shutdown(&self) {
+        // Sending fails only if the writer has already stopped.
+        let _ = self.commands.send(Command::Stop).await;
+        let mut feed_sequence = self.watch_feed();
+        while feed_sequence.changed().await.is_ok() {}
+    }
+}

@@ -1,0 +1,29 @@
+//! The state of a device's connections, for display.
+
+use hoska_wire::RelayId;
+use serde::Serialize;
+
+/// A snapshot of the connections and of the catch-up.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize)]
+pub struct Connectivity {
+    /// The relay that delivers events, or `None` without a connection.
+    pub edge: Option<RelayId>,
+    /// The relay that audits the edge and replaces it if it fails.
+    pub standby: Option<RelayId>,
+    /// The round-trip time to the edge.
+    pub round_trip_ms: Option<u64>,
+    /// Whether every topic has been compared with a holder and nothing remains to download.
+    pub is_caught_up: bool,
+    /// The events that the catch-up has found and not yet downloaded.
+    pub backlog_remaining: u64,
+    /// The events that the current or latest catch-up has downloaded.
+    pub backlog_downloaded: u64,
+    /// The number of times that the standby has replaced the edge.
+    pub failover_count: u64,
+    /// The bytes of all frames received, without TLS overhead.
+    pub received_bytes: u64,
+    /// The bytes of all frames sent, without TLS overhead.
+    pub sent_bytes: u64,
+    /// Why the latest connection or store operation failed. Cleared when a catch-up completes.
+    pub last_error: Option<String>,
+}

@@ -1,0 +1,35 @@
+//! The device's side of the sync protocol, without I/O. `docs/sync.md` specifies the protocol.
+//!
+//! The caller reports what happens to connections with the `handle_` methods of [`Client`], and
+//! calls [`Client::step`] after that, after any other use of the replica, and at
+//! [`Client::get_deadline`]. Time and randomness are arguments, so a seed reproduces a run.
+
+mod client;
+mod connectivity;
+
+use std::time::Duration;
+
+use hoska_wire::RelayEntry;
+
+pub use self::client::Client;
+pub use self::connectivity::Connectivity;
+
+/// Monotonic time since an arbitrary origin.
+pub type Time = Duration;
+
+/// Identifies a connection of one [`Client`]. IDs are never reused.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct ConnectionId(pub u64);
+
+/// Authenticated, reliable byte streams. No method blocks or reports failure directly.
+pub trait Transport {
+    /// Starts to connect to `relay`, authenticating it by its ID and this device by its credential.
+    /// [`Client::handle_connected`] or [`Client::handle_closed`] reports the result.
+    fn connect(&mut self, connection: ConnectionId, relay: &RelayEntry);
+
+    /// Sends `bytes` on an established connection. The client bounds what is unanswered.
+    fn send(&mut self, connection: ConnectionId, bytes: &[u8]);
+
+    /// Abandons a connection or an attempt, which may already have failed.
+    fn close(&mut self, connection: ConnectionId);
+}
