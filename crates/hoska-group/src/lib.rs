@@ -23,6 +23,8 @@ mod membership;
 mod message;
 mod notice;
 mod request;
+#[cfg(test)]
+mod tests;
 
 pub use control::{ControlEvent, GroupInfo, MAX_MEMBERS, MAX_NAME_LENGTH, Removal, Role};
 pub use crypto::{ContentKey, ControlKey, Secret, rebuild_wraps, unwrap_secret};

@@ -31,8 +31,6 @@ pub enum Notice {
         token: LinkToken,
         /// The user's name, and its log with the new link.
         contact: Contact,
-        /// The user's groups, each with a key event whose view has the recipient.
-        groups: Vec<(Topic, EventId)>,
     },
     /// A newer log of the recipient's user, for [`UserLog::merge`].
     UserLog(UserLog),
@@ -42,6 +40,14 @@ pub enum Notice {
         group: Topic,
         /// The create or key events, with their keys.
         keys: Vec<(EventId, SharedKey)>,
+    },
+    /// The sender has messages that the recipient's user wrote. It goes to the author and not to
+    /// the group, so receipts grow linearly with the group size.
+    Acknowledgment {
+        /// The group.
+        group: Topic,
+        /// The messages.
+        ids: Vec<EventId>,
     },
 }
 
@@ -116,14 +122,14 @@ pub fn open_notice(
     plaintext.erase();
     let received = decoded??;
     match &received.notice {
-        Notice::Link { token, contact, .. } => {
+        Notice::Link { token, contact } => {
             if *token != recipient.to_link_request().token || !contact.log.is_live(recipient.id()) {
                 return Err(Rejection::UnsolicitedLink);
             }
             contact.log.verify()?;
         }
         Notice::UserLog(log) => log.verify()?,
-        Notice::Invitation { .. } | Notice::KeyShare { .. } => {}
+        Notice::Invitation { .. } | Notice::KeyShare { .. } | Notice::Acknowledgment { .. } => {}
     }
     Ok(received)
 }

@@ -39,14 +39,22 @@ pub(crate) fn seal(
     signer: &SigningKey,
     body: &[u8],
 ) -> Result<Envelope, EnvelopeError> {
-    let header_bytes = header.encode();
-    let signature = signer.sign(SIGNATURE_CONTEXT, &[&header_bytes, body]);
+    encrypt(header, key, body, &signer.sign(SIGNATURE_CONTEXT, &[&header.encode(), body]))
+}
+
+/// Encrypts `body` and `signature` under `key`, with `header` as associated data.
+pub(crate) fn encrypt(
+    header: &Header,
+    key: &[u8; 32],
+    body: &[u8],
+    signature: &Signature,
+) -> Result<Envelope, EnvelopeError> {
     let mut buffer = Vec::with_capacity(body.len() + signature.0.len() + AES_256_GCM.tag_len());
     buffer.extend_from_slice(body);
     buffer.extend_from_slice(&signature.0);
     let (cipher, nonce) = derive_cipher(header, key);
     cipher
-        .seal_in_place_append_tag(nonce, Aad::from(&header_bytes), &mut buffer)
+        .seal_in_place_append_tag(nonce, Aad::from(header.encode()), &mut buffer)
         .map_err(|_| EnvelopeError::TooLong(body.len()))?;
     Envelope::assemble(header, &buffer)
 }

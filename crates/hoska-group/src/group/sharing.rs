@@ -8,15 +8,22 @@ use crate::identity::{Author, DeviceKeys};
 use crate::notice::{MAX_SHARED_KEYS, Notice, SharedKey};
 use crate::request::Request;
 
+/// From this attempt on every device answers, so a holder that connects late is asked at once.
+const FIRST_UNRANKED_ATTEMPT: u32 = 12;
+
 impl Group {
     /// Returns true if `holder` should answer this attempt of `request`.
     ///
     /// The other live devices are ranked by a hash. Attempt 0 selects the first of them, attempt 1
-    /// the next two, attempt 2 the next four, and so on; after the last the cycle repeats.
+    /// the next two, attempt 2 the next four, and so on; after the last the cycle repeats. Attempts
+    /// from 12 on select them all.
     pub fn is_responder(&self, holder: Author, request: &Request) -> bool {
         if holder == request.requester || !self.is_live(holder) || !self.is_live(request.requester)
         {
             return false;
+        }
+        if request.attempt >= FIRST_UNRANKED_ATTEMPT {
+            return true;
         }
         let compute_order = |author: Author| {
             let requester = &request.requester.device.0;

@@ -6,8 +6,7 @@ use serde::{Deserialize, Serialize};
 const TEXT: u32 = 0;
 const LOCATION: u32 = 1;
 const ATTACHMENT: u32 = 2;
-const ACKNOWLEDGMENT: u32 = 3;
-const CHUNK: u32 = 4;
+const CHUNK: u32 = 3;
 
 /// The typed payload of a message.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -18,8 +17,6 @@ pub enum Content {
     Location(Location),
     /// The manifest of a file.
     Attachment(Attachment),
-    /// Confirms that the author has these messages.
-    Acknowledgment(Vec<EventId>),
     /// Part of a file, in an event of class `Bulk`.
     Chunk(Vec<u8>),
     /// A placeholder for a type that this version does not know, or a payload that it cannot
@@ -66,7 +63,6 @@ impl Content {
             Self::Text(_) => TEXT,
             Self::Location(_) => LOCATION,
             Self::Attachment(_) => ATTACHMENT,
-            Self::Acknowledgment(_) => ACKNOWLEDGMENT,
             Self::Chunk(_) => CHUNK,
             Self::Unknown { content_type, .. } => *content_type,
         }
@@ -78,7 +74,6 @@ impl Content {
             Self::Text(text) => body.extend_from_slice(text.as_bytes()),
             Self::Location(location) => codec::encode_into(location, body),
             Self::Attachment(attachment) => codec::encode_into(attachment, body),
-            Self::Acknowledgment(ids) => codec::encode_into(ids, body),
             Self::Chunk(payload) | Self::Unknown { payload, .. } => body.extend_from_slice(payload),
         }
     }
@@ -88,7 +83,6 @@ impl Content {
             TEXT => str::from_utf8(payload).ok().map(|text| Self::Text(text.to_owned())),
             LOCATION => codec::decode(payload).ok().map(Self::Location),
             ATTACHMENT => codec::decode(payload).ok().map(Self::Attachment),
-            ACKNOWLEDGMENT => codec::decode(payload).ok().map(Self::Acknowledgment),
             CHUNK => Some(Self::Chunk(payload.to_vec())),
             _ => None,
         };

@@ -1,0 +1,169 @@
+//! The removal promise, tested with cryptography alone: an adversary pools secrets, gets every
+//! ciphertext, and tries every key on every one with no rule in its way.
+
+use std::collections::BTreeSet;
+
+use hoska_wire::{Envelope, EventId};
+
+use super::{Device, create_members, promote};
+use crate::crypto::cipher;
+use crate::*;
+
+/// Returns the IDs of the `envelopes` that the pooled secrets of `devices` decrypt.
+pub(super) fn decrypt_with_pool(devices: &[&Device], envelopes: &[Envelope]) -> BTreeSet<EventId> {
+    let mut pool = BTreeSet::<[u8; 32]>::new();
+    for device in devices {
+        pool.insert(*device.secrets.seed());
+        pool.extend(device.key_secrets.values().map(|secret| *secret.as_bytes()));
+        pool.extend(device.control_keys.values().map(|key| *key.as_bytes()));
+        for envelope in envelopes {
+            let Some(key) = envelope.key_seal() else { continue };
+            let pair = device.secrets.agreement_pair();
+            let pad = pair.derive_as_recipient("hoska v1 wrap", &key.ephemeral_key).unwrap();
+            // Every wrap, whatever its hint.
+            let unwrap =
+                |wrap: hoska_wire::Wrap| std::array::from_fn(|i| wrap.ciphertext[i] ^ pad[i]);
+            pool.extend(envelope.iter_wraps().map(unwrap));
+        }
+    }
+    let (mut pending, mut opened) = (Vec::from_iter(pool.clone()), BTreeSet::new());
+    while let Some(value) = pending.pop() {
+        let secret = Secret::from_bytes(value);
+        for key in [
+            value,
+            *secret.derive_content_key().as_bytes(),
+            *secret.derive_control_key().as_bytes(),
+        ] {
+            for envelope in envelopes.iter().filter(|envelope| cipher::open(envelope, &key).is_ok())
+            {
+                opened.insert(envelope.id());
+                if let Ok(event) = ControlEvent::open(envelope, &ControlKey::from_bytes(key)) {
+                    let held_keys = event.held_keys().iter().map(|(_, key)| *key.as_bytes());
+                    pending.extend(held_keys.filter(|key| pool.insert(*key)));
+                }
+            }
+        }
+    }
+    opened
+}
+
+/// Makes `sender` seal one event of every kind, and returns all that it sealed.
+fn seal_every_kind(sender: &mut Device) -> Vec<Envelope> {
+    let start = sender.applied.len();
+    let joiner = Device::new("joiner");
+    sender.grant(&joiner, Role::Member).unwrap();
+    let first = sender.send("after a grant");
+    sender.remove(&joiner).unwrap();
+    sender.rotate_key();
+    let second = sender.try_send("reply", Some(&first)).unwrap();
+    [&sender.applied[start..], &[first, second]].concat()
+}
+
+/// Checks that `adversaries` decrypt all of `readable` and none of `protected`, given those and
+/// every control event of `member`.
+#[track_caller]
+fn assert_boundary(
+    adversaries: &[&Device],
+    member: &Device,
+    readable: &[Envelope],
+    protected: &[Envelope],
+) {
+    let opened = decrypt_with_pool(adversaries, &[&member.applied, readable, protected].concat());
+    assert!(
+        !readable.is_empty() && readable.iter().all(|envelope| opened.contains(&envelope.id()))
+    );
+    assert!(
+        !protected.is_empty() && protected.iter().all(|envelope| !opened.contains(&envelope.id()))
+    );
+}
+
+#[test]
+fn removed_users_decrypt_nothing_that_is_sealed_after_their_removals_merge() {
+    let [mut alice, mut bob, mut xavier, mut yvonne] =
+        create_members(["alice", "bob", "xavier", "yvonne"]);
+    let tablet = xavier.link_sibling();
+    xavier.rotate_key();
+    alice.pull(&xavier);
+    promote(&mut alice, &mut bob);
+    let earlier = alice.send("earlier");
+    alice.remove(&xavier).unwrap();
+    bob.remove(&yvonne).unwrap();
+    yvonne.request_keys(&alice);
+    xavier.request_keys(&bob);
+    alice.pull(&bob);
+    let message = alice.back_up().send("right after the merge");
+    let sealed = [seal_every_kind(&mut alice), vec![message]].concat();
+    assert_boundary(&[&xavier, &tablet, &yvonne], &alice, &[earlier], &sealed);
+}
+
+#[test]
+fn member_that_left_decrypts_nothing_although_it_did_not_rotate() {
+    let [mut alice, mut bob] = create_members(["alice", "bob"]);
+    let earlier = alice.send("earlier");
+    bob.leave().unwrap();
+    alice.pull(&bob);
+    let sealed = seal_every_kind(&mut alice);
+    assert_boundary(&[&bob], &alice, &[earlier], &sealed);
+}
+
+#[test]
+fn revoked_device_and_its_accomplices_decrypt_nothing_that_follows_the_revocation() {
+    let [mut alice, _] = create_members(["alice", "bob"]);
+    let mut phone = alice.link_sibling();
+    let earlier = alice.send("earlier");
+    phone.pull(&alice);
+    alice.revoke(&phone);
+    let mut sealed = seal_every_kind(&mut alice);
+
+    let (mut accomplice, mallory) = (phone.link_sibling(), Device::new("mallory"));
+    accomplice.grant(&mallory, Role::Admin).unwrap();
+    alice.pull(&accomplice);
+    accomplice.request_keys(&alice);
+    sealed.extend(seal_every_kind(&mut alice));
+    assert_boundary(&[&phone, &accomplice, &mallory], &alice, &[earlier], &sealed);
+}
+
+#[test]
+fn user_added_and_removed_while_the_sender_was_offline_decrypts_nothing_of_it() {
+    let [mut alice, mut bob] = create_members(["alice", "bob"]);
+    promote(&mut alice, &mut bob);
+    let mut carol = Device::new("carol");
+    alice.grant(&carol, Role::Member).unwrap();
+    let earlier = alice.send("earlier");
+    carol.request_keys(&alice);
+    let removal = alice.remove(&carol).unwrap();
+    // Only the grant and the removal arrive, so the old key has the current state again.
+    bob.receive(alice.applied.iter().filter(|event| event.id() != removal.secrets[0].0));
+    let sealed = seal_every_kind(&mut bob);
+    assert_boundary(&[&carol], &bob, &[earlier], &sealed);
+}
+
+#[test]
+fn joiners_decrypt_no_message_that_preceded_their_grants() {
+    let [mut alice, mut bob] = create_members(["alice", "bob"]);
+    let [mut carol, mut dave] = ["carol", "dave"].map(Device::new);
+    let mut earlier = vec![alice.send("first")];
+    bob.rotate_key();
+    earlier.push(bob.send("concurrent with the grant"));
+    alice.grant(&carol, Role::Admin).unwrap();
+    alice.pull(&bob);
+    alice.grant(&dave, Role::Member).unwrap();
+    let later = alice.send("later");
+    carol.request_keys(&alice);
+    dave.request_keys(&alice);
+    assert_boundary(&[&carol, &dave], &alice, &[later], &earlier);
+}
+
+#[test]
+fn readmitted_member_decrypts_no_message_from_its_absence() {
+    let [mut alice, mut bob] = create_members(["alice", "bob"]);
+    let before = alice.send("before");
+    alice.remove(&bob).unwrap();
+    let first = alice.send("during");
+    alice.rotate_key();
+    let second = alice.send("during, under another key");
+    alice.grant(&bob, Role::Member).unwrap();
+    let after = alice.send("after");
+    bob.request_keys(&alice);
+    assert_boundary(&[&bob], &alice, &[before, after], &[first, second]);
+}

@@ -1,0 +1,183 @@
+//! Control events that the authoring functions would refuse to write.
+
+use hoska_wire::envelope::hash_wraps;
+use hoska_wire::{Envelope, EventId, Header, Seal, Topic, codec};
+
+use super::{Device, create_members};
+use crate::control::{ControlBody, Operation};
+use crate::crypto::cipher;
+use crate::*;
+
+/// Seals the last event of `source` again after `change`, signed by `signer`, with commitments
+/// that fit the new header.
+fn forge(
+    source: &Device,
+    signer: &Device,
+    change: impl FnOnce(&mut Header, &mut ControlBody),
+) -> ControlEvent {
+    let original = source.applied.last().unwrap();
+    let event = source.open_control(original).unwrap();
+    let (mut header, mut body) = (original.header().clone(), event.body.clone());
+    change(&mut header, &mut body);
+    let context = header.clone();
+    if let Seal::Key(key) = &mut header.seal {
+        key.control_commitment = event.control_key.commit_to(&context);
+        key.content_commitment =
+            source.key_secrets[&original.id()].derive_content_key().commit_to(&context);
+    }
+    let (key, signing_key) = (event.control_key.as_bytes(), signer.secrets.signing_key());
+    let envelope = cipher::seal(&header, key, signing_key, &codec::encode(&body)).unwrap();
+    ControlEvent::open(&envelope, &event.control_key).unwrap()
+}
+
+#[track_caller]
+fn assert_rejected(device: &Device, event: ControlEvent, expected: Rejection) {
+    let mut group = device.group().clone();
+    assert_eq!(group.apply(&event), Err(expected));
+    assert_eq!(
+        format!("{group:?}"),
+        format!("{:?}", device.group()),
+        "a rejection changes nothing"
+    );
+}
+
+#[test]
+fn invalid_key_events_are_rejected() {
+    let [alice, mut bob] = create_members(["alice", "bob"]);
+    let mallory = Device::new("mallory");
+    bob.rotate_key();
+    let check = |expected, change: &dyn Fn(&mut Header, &mut ControlBody)| {
+        assert_rejected(&alice, forge(&bob, &bob, change), expected);
+    };
+    let set_contents = |held_keys: Vec<(EventId, ControlKey)>, logs: Vec<UserLog>| {
+        move |_: &mut Header, body: &mut ControlBody| {
+            body.operation = Operation::Rotate { held_keys: held_keys.clone(), logs: logs.clone() };
+        }
+    };
+    let (previous_id, unknown_id) = (alice.find_send_key().unwrap(), EventId([0xff; 32]));
+    let held_keys = vec![(previous_id, alice.control_keys[&previous_id].clone())];
+    let wrong_keys = vec![(previous_id, ControlKey::from_bytes([0; 32]))];
+    check(Rejection::MissingControlKey, &set_contents(vec![], vec![]));
+    check(Rejection::MissingControlKey, &set_contents(wrong_keys, vec![]));
+    check(
+        Rejection::NotMember(mallory.user()),
+        &set_contents(held_keys.clone(), vec![mallory.log.clone()]),
+    );
+    check(Rejection::WrongEpoch { actual: 7, expected: 2 }, &|header, _| header.epoch = 7);
+    check(Rejection::HeaderMismatch("topic"), &|header, _| header.topic = Topic([1; 32]));
+    check(Rejection::InvalidDependency(unknown_id), &|header, _| {
+        header.dependencies.push(unknown_id)
+    });
+    check(Rejection::InvalidSignature, &|_, body| body.author = alice.author());
+    check(Rejection::NotLive, &|_, body| body.author = mallory.author());
+
+    let mut bytes = codec::encode(&alice.clone().link_sibling().log);
+    *bytes.last_mut().unwrap() ^= 1;
+    check(
+        Rejection::InvalidSignature,
+        &set_contents(held_keys, vec![codec::decode(&bytes).unwrap()]),
+    );
+}
+
+#[test]
+fn removed_member_cannot_author_a_key_that_follows_its_removal() {
+    let [mut alice, bob] = create_members(["alice", "bob"]);
+    alice.remove(&bob).unwrap();
+    assert_rejected(
+        &alice,
+        forge(&alice, &bob, |_, body| body.author = bob.author()),
+        Rejection::NotLive,
+    );
+}
+
+#[test]
+fn invalid_membership_events_are_rejected() {
+    let [alice, mut bob] = create_members(["alice", "bob"]);
+    bob.leave().unwrap();
+    let (create_id, removal) =
+        (alice.applied[0].id(), Removal { user: bob.user(), last_seen: vec![] });
+    let check = |signer: &Device, operation, expected| {
+        let event = forge(&bob, signer, |_, body| {
+            *body = ControlBody { author: signer.author(), operation }
+        });
+        assert_rejected(&alice, event, expected);
+    };
+    let grants = vec![(bob.to_contact(), Role::Admin)];
+    check(
+        &bob,
+        Operation::Grant { authority: create_id, grants: grants.clone() },
+        Rejection::NotAdmin,
+    );
+    check(&alice, Operation::Grant { authority: EventId([0; 32]), grants }, Rejection::NotLive);
+    let removals = vec![removal.clone(), removal];
+    check(
+        &alice,
+        Operation::Remove { authority: create_id, removals },
+        Rejection::DuplicateUser(bob.user()),
+    );
+
+    let with_dependency = forge(&bob, &bob, |header, _| header.dependencies.push(create_id));
+    assert_rejected(&alice, with_dependency, Rejection::HeaderMismatch("dependencies"));
+    let under_create =
+        forge(&bob, &bob, |header, _| header.seal = Seal::Member { key_id: create_id });
+    assert_rejected(&alice, under_create, Rejection::InvalidDependency(create_id));
+}
+
+#[test]
+fn joiner_cannot_replay_an_old_key_to_become_entitled_to_it() {
+    let [mut alice, _] = create_members(["alice", "bob"]);
+    let (old_key, mut mallory) = (alice.applied[1].clone(), Device::new("mallory"));
+    alice.grant(&mallory, Role::Member).unwrap();
+    mallory.pull(&alice);
+    mallory.rotate_key();
+
+    // Mallory has the old control key, so she can make a valid event around the old wraps.
+    let (own_key, control_key) =
+        (mallory.applied.last().unwrap(), &mallory.control_keys[&old_key.id()]);
+    let mut header = Header { nonce: old_key.header().nonce, ..own_key.header().clone() };
+    let control_commitment = control_key.commit_to(&header);
+    header.seal = Seal::Key(Box::new(hoska_wire::KeySeal {
+        control_commitment,
+        ..old_key.key_seal().unwrap().clone()
+    }));
+    let body = codec::encode(&mallory.open_control(own_key).unwrap().body);
+    let replay =
+        cipher::seal(&header, control_key.as_bytes(), mallory.secrets.signing_key(), &body)
+            .unwrap();
+    let replay = replay.with_wraps(old_key.iter_wraps()).unwrap();
+
+    alice.control_keys.insert(replay.id(), control_key.clone());
+    alice.receive([&replay]);
+    assert!(alice.group().get_key_view(replay.id()).unwrap().is_entitled(mallory.user()));
+    mallory.request_keys(&alice);
+    assert!(!mallory.key_secrets.values().any(|secret| secret.matches(old_key.header())));
+    assert_ne!(alice.find_send_key(), Some(replay.id()));
+}
+
+#[test]
+fn bad_wrap_means_key_missing_and_senders_avoid_that_key() {
+    let [mut alice, mut bob, mut mallory] = create_members(["alice", "bob", "mallory"]);
+    let original_id = mallory.rotate_key();
+    let hint = alice.secrets.id().derive_wrap_hint(alice.group().id());
+    let wraps: Vec<_> =
+        mallory.applied.last().unwrap().iter_wraps().filter(|wrap| wrap.hint == hint).collect();
+    let event = forge(&mallory, &mallory, |header, _| {
+        if let Seal::Key(key) = &mut header.seal {
+            key.wraps_hash = hash_wraps(&wraps);
+        }
+    });
+    let envelope: Envelope = event.envelope.with_wraps(wraps).unwrap();
+    alice.receive([&envelope]);
+    bob.receive([&envelope]);
+    assert!(alice.is_applied(envelope.id()) && bob.held == [envelope.clone()]);
+
+    let key = alice.group().get_key_view(envelope.id()).unwrap();
+    let rebuilt =
+        rebuild_wraps(&envelope.with_wraps([]).unwrap(), &key, &mallory.key_secrets[&original_id]);
+    assert_eq!(rebuilt, Err(AuthorError::BadWraps(envelope.id())));
+    let message = alice.send("not under the bad key");
+    bob.receive(&alice.applied);
+    assert!(bob.held.is_empty() && bob.can_read(&message));
+    bob.request_keys(&alice);
+    assert!(bob.key_secrets.contains_key(&envelope.id()));
+}

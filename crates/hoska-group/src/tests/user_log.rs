@@ -1,0 +1,113 @@
+//! The user log on its own, and the text forms of identities.
+
+use hoska_wire::codec;
+
+use super::Device;
+use crate::*;
+
+fn revoke(signer: &mut Device, target: &Device) -> Result<(), LogError> {
+    signer.log.revoke_device(LogSigner::Device(&signer.secrets), target.secrets.id(), Vec::new())
+}
+
+#[test]
+fn link_by_a_revoked_device_is_void_outside_the_past_of_the_revocation() {
+    let mut laptop = Device::new("alice");
+    let mut phone = laptop.link_sibling();
+    let tablet = phone.link_sibling();
+    laptop.log.merge(&phone.log).unwrap();
+    revoke(&mut laptop, &phone).unwrap();
+    let second_accomplice = phone.link_sibling().link_sibling();
+
+    let union = laptop.log.to_union(&second_accomplice.log);
+    let live_ids: Vec<_> = union.iter_live_devices().map(|device| device.id).collect();
+    assert!(
+        live_ids.len() == 2
+            && union.is_live(laptop.secrets.id())
+            && union.is_live(tablet.secrets.id())
+    );
+    assert_eq!(union, second_accomplice.log.to_union(&laptop.log));
+    assert_eq!(laptop.log.merge(&second_accomplice.log), Ok(false), "void links are not stored");
+}
+
+#[test]
+fn recovery_key_ends_a_mutual_revocation() {
+    let mut laptop = Device::new("alice");
+    let mut phone = laptop.link_sibling();
+    revoke(&mut laptop, &phone).unwrap();
+    revoke(&mut phone, &laptop).unwrap();
+    laptop.log.merge(&phone.log).unwrap();
+    assert_eq!(laptop.log.iter_live_devices().count(), 0);
+
+    let replacement = Device::new("replacement");
+    let signer = LogSigner::Recovery(&laptop.recovery_key);
+    laptop.log.link_device(signer, replacement.secrets.public_keys()).unwrap();
+    // The phone can name the new device only after entries that include its own revocation.
+    assert_eq!(revoke(&mut phone, &replacement), Err(LogError::NotLive(replacement.secrets.id())));
+    phone.log.merge(&laptop.log).unwrap();
+    assert_eq!(revoke(&mut phone, &replacement), Err(LogError::NotLive(phone.secrets.id())));
+}
+
+#[test]
+fn invalid_entries_are_refused_and_change_nothing() {
+    let [mut laptop, stranger] = ["alice", "mallory"].map(Device::new);
+    let phone = laptop.link_sibling();
+    revoke(&mut laptop, &phone).unwrap();
+    let (before, keys) = (laptop.clone(), phone.secrets.public_keys());
+    assert_eq!(revoke(&mut laptop, &before), Err(LogError::SelfRevocation));
+    let mut link = |signer| laptop.log.link_device(signer, keys).unwrap_err();
+    assert_eq!(
+        link(LogSigner::Device(&before.secrets)),
+        LogError::AlreadyLinked(phone.secrets.id())
+    );
+    assert_eq!(
+        link(LogSigner::Device(&stranger.secrets)),
+        LogError::NotLive(stranger.secrets.id())
+    );
+    assert_eq!(
+        link(LogSigner::Recovery(&stranger.recovery_key)),
+        LogError::WrongUser(stranger.user())
+    );
+    assert_eq!(laptop.log.merge(&stranger.log), Err(LogError::WrongUser(stranger.user())));
+    assert_eq!(laptop.log, before.log);
+}
+
+#[test]
+fn contact_with_a_forged_signature_is_refused() {
+    let mut bytes = codec::encode(&Device::new("alice").to_contact());
+    *bytes.last_mut().unwrap() ^= 1;
+    let forged: Contact = codec::decode(&bytes).unwrap();
+    assert_eq!(forged.to_string().parse::<Contact>(), Err(ParseTextError::InvalidSignature));
+}
+
+#[test]
+fn texts_survive_line_wrapping_and_report_truncation() {
+    let alice = Device::new("alice");
+    let (contact, request) =
+        (alice.to_contact().to_string(), alice.secrets.to_link_request().to_string());
+    assert_eq!(
+        format!(" {}\r\n{}\n", &contact[..76], &contact[76..]).parse(),
+        Ok(alice.to_contact())
+    );
+    assert_eq!(request.parse(), Ok(alice.secrets.to_link_request()));
+    assert_eq!(contact[..76].parse::<Contact>(), Err(ParseTextError::Corrupt("contact")));
+    assert_eq!(request.parse::<Contact>(), Err(ParseTextError::Prefix("hoska-contact-")));
+}
+
+#[test]
+fn recovery_key_text_ignores_case_and_separators_and_detects_a_typo() {
+    let key = Device::new("alice").recovery_key;
+    let text = key.to_text();
+    let parse = |text: &str| text.parse::<RecoveryKey>().map(|key| key.user_id());
+    assert_eq!(parse(&text.to_uppercase().replace('-', " ")), Ok(key.user_id()));
+    assert_eq!(parse(&text.replacen('a', "b", 1)), Err(ParseTextError::Corrupt("recovery key")));
+    assert_eq!(parse(&text[1..]), Err(ParseTextError::RecoveryKeyLength));
+}
+
+#[test]
+fn device_secrets_survive_serialization_and_stay_out_of_debug_output() {
+    let alice = Device::new("alice");
+    let restored: DeviceSecrets = codec::decode(&codec::encode(&alice.secrets)).unwrap();
+    assert_eq!(restored.to_link_request(), alice.secrets.to_link_request());
+    assert_eq!(format!("{restored:?}"), format!("DeviceSecrets({:?})", restored.id()));
+    assert!(!format!("{:?}", alice.recovery_key).contains(&alice.recovery_key.to_text()[..8]));
+}
