@@ -92,6 +92,13 @@ impl Device {
     pub async fn shutdown(&self) {
         // Sending fails only if the writer has already stopped.
         let _ = self.commands.send(Command::Stop).await;
+        self.wait_for_stop().await;
+    }
+
+    /// Waits until the writer thread has ended, for any reason.
+    pub async fn wait_for_stop(&self) {
+        // Unlike the feed sequence, a closed queue wakes this task only once.
+        self.commands.closed().await;
         let mut feed_sequence = self.watch_feed();
         while feed_sequence.changed().await.is_ok() {}
     }

@@ -1,10 +1,11 @@
 //! The state of a device's connections, for display.
 
 use hoska_wire::RelayId;
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 
 /// A snapshot of the connections and of the catch-up.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 pub struct Connectivity {
     /// The relay that delivers events, or `None` without a connection.
     pub edge: Option<RelayId>,

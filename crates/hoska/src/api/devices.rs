@@ -1,0 +1,97 @@
+//! This device, and the other devices of its user.
+
+use axum::Json;
+use axum::extract::State;
+use axum::response::NoContent;
+use hoska_device::model::{DeviceId, Identity, LinkedDevice};
+use hoska_device::sync::Connectivity;
+use hoska_device::{Device, Engine};
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+use utoipa_axum::routes;
+
+use super::Routes;
+use super::extract::{JsonBody, Limit, Path};
+use crate::Error;
+
+/// The devices of a user.
+#[derive(Debug, Serialize, Deserialize, ToSchema)]
+pub struct DeviceList {
+    /// Live and revoked devices.
+    pub devices: Vec<LinkedDevice>,
+}
+
+/// A device to link.
+#[derive(Debug, Serialize, Deserialize, ToSchema)]
+pub struct LinkRequest {
+    /// The `link_request` of the new device's identity.
+    pub link_request: String,
+}
+
+/// A device that was linked.
+#[derive(Debug, Serialize, Deserialize, ToSchema)]
+pub struct LinkResponse {
+    /// The new device.
+    pub device_id: DeviceId,
+}
+
+pub(super) fn build_routes() -> Routes {
+    Routes::new()
+        .routes(routes!(get_identity))
+        .routes(routes!(get_connectivity))
+        .routes(routes!(list_devices, link_device))
+        .routes(routes!(revoke_device))
+}
+
+/// Returns who this device is.
+#[utoipa::path(get, path = "/v1/me", responses((status = OK, body = Identity)))]
+async fn get_identity(State(device): State<Device>) -> Result<Json<Identity>, Error> {
+    Ok(Json(device.call(Engine::get_identity).await?))
+}
+
+/// Returns the connections to relays and the progress of catch-up.
+#[utoipa::path(get, path = "/v1/connectivity", responses((status = OK, body = Connectivity)))]
+async fn get_connectivity(State(device): State<Device>) -> Json<Connectivity> {
+    Json(device.get_connectivity())
+}
+
+/// Lists the user's devices.
+#[utoipa::path(get, path = "/v1/devices", params(Limit), responses((status = OK, body = DeviceList)))]
+async fn list_devices(
+    State(device): State<Device>,
+    limit: Limit,
+) -> Result<Json<DeviceList>, Error> {
+    let mut devices = device.call(Engine::list_devices).await?;
+    devices.truncate(limit.get_list_length());
+    Ok(Json(DeviceList { devices }))
+}
+
+/// Links a device to the user and admits it to every group.
+#[utoipa::path(
+    post,
+    path = "/v1/devices",
+    request_body = LinkRequest,
+    responses((status = OK, body = LinkResponse))
+)]
+async fn link_device(
+    State(device): State<Device>,
+    JsonBody(request): JsonBody<LinkRequest>,
+) -> Result<Json<LinkResponse>, Error> {
+    let device_id = device.call(move |engine| engine.link_device(&request.link_request)).await?;
+    Ok(Json(LinkResponse { device_id }))
+}
+
+/// Revokes a sibling device in every group.
+#[utoipa::path(
+    delete,
+    path = "/v1/devices/{device_id}",
+    params(("device_id" = DeviceId, Path)),
+    responses((status = NO_CONTENT))
+)]
+async fn revoke_device(
+    State(device): State<Device>,
+    Path(device_id): Path<DeviceId>,
+) -> Result<NoContent, Error> {
+    device.call(move |engine| engine.revoke_device(device_id)).await?;
+    Ok(NoContent)
+}

@@ -1,0 +1,149 @@
+//! Groups and their members.
+
+use axum::Json;
+use axum::extract::State;
+use axum::response::NoContent;
+use hoska_device::model::{GroupDetails, GroupId, GroupSummary, NewGroup, Role, UserId};
+use hoska_device::{Device, Engine};
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+use utoipa_axum::routes;
+
+use super::Routes;
+use super::extract::{JsonBody, Limit, Path};
+use crate::Error;
+
+/// A group that was created.
+#[derive(Debug, Serialize, Deserialize, ToSchema)]
+pub struct CreatedGroup {
+    /// The new group.
+    pub group_id: GroupId,
+}
+
+/// The groups that a device has joined.
+#[derive(Debug, Serialize, Deserialize, ToSchema)]
+pub struct GroupList {
+    /// The groups, including those that the user is no longer in.
+    pub groups: Vec<GroupSummary>,
+}
+
+/// Users to add to a group.
+#[derive(Debug, Serialize, Deserialize, ToSchema)]
+pub struct NewMembers {
+    /// The `contact` of each user's identity.
+    pub contacts: Vec<String>,
+    /// The role of all of them. The default is `member`.
+    pub role: Option<Role>,
+}
+
+/// The optional body of a removal.
+#[derive(Serialize, Deserialize, ToSchema)]
+pub struct Removal {
+    /// Needed only when a group's creator leaves.
+    pub recovery_key: Option<String>,
+}
+
+/// The groups that a user was removed from.
+#[derive(Debug, Serialize, Deserialize, ToSchema)]
+pub struct AffectedGroups {
+    /// The groups.
+    pub group_ids: Vec<GroupId>,
+}
+
+pub(super) fn build_routes() -> Routes {
+    Routes::new()
+        .routes(routes!(list_groups, create_group))
+        .routes(routes!(get_group))
+        .routes(routes!(add_members))
+        .routes(routes!(remove_member))
+        .routes(routes!(remove_user))
+}
+
+/// Lists groups.
+#[utoipa::path(get, path = "/v1/groups", params(Limit), responses((status = OK, body = GroupList)))]
+async fn list_groups(State(device): State<Device>, limit: Limit) -> Result<Json<GroupList>, Error> {
+    let mut groups = device.call(Engine::list_groups).await?;
+    groups.truncate(limit.get_list_length());
+    Ok(Json(GroupList { groups }))
+}
+
+/// Creates a group. The invited devices join without further calls.
+#[utoipa::path(
+    post,
+    path = "/v1/groups",
+    request_body = NewGroup,
+    responses((status = OK, body = CreatedGroup))
+)]
+async fn create_group(
+    State(device): State<Device>,
+    JsonBody(group): JsonBody<NewGroup>,
+) -> Result<Json<CreatedGroup>, Error> {
+    let group_id = device.call(move |engine| engine.create_group(&group)).await?;
+    Ok(Json(CreatedGroup { group_id }))
+}
+
+/// Returns a group with its live members.
+#[utoipa::path(
+    get,
+    path = "/v1/groups/{group_id}",
+    params(("group_id" = GroupId, Path)),
+    responses((status = OK, body = GroupDetails))
+)]
+async fn get_group(
+    State(device): State<Device>,
+    Path(group_id): Path<GroupId>,
+) -> Result<Json<GroupDetails>, Error> {
+    Ok(Json(device.call(move |engine| engine.get_group(group_id)).await?))
+}
+
+/// Adds members in one membership event.
+#[utoipa::path(
+    post,
+    path = "/v1/groups/{group_id}/members",
+    params(("group_id" = GroupId, Path)),
+    request_body = NewMembers,
+    responses((status = NO_CONTENT))
+)]
+async fn add_members(
+    State(device): State<Device>,
+    Path(group_id): Path<GroupId>,
+    JsonBody(NewMembers { contacts, role }): JsonBody<NewMembers>,
+) -> Result<NoContent, Error> {
+    let role = role.unwrap_or_default();
+    device.call(move |engine| engine.add_members(group_id, &contacts, role)).await?;
+    Ok(NoContent)
+}
+
+/// Removes a member. The user's own ID leaves the group.
+#[utoipa::path(
+    delete,
+    path = "/v1/groups/{group_id}/members/{user_id}",
+    params(("group_id" = GroupId, Path), ("user_id" = UserId, Path)),
+    request_body = Option<Removal>,
+    responses((status = NO_CONTENT))
+)]
+async fn remove_member(
+    State(device): State<Device>,
+    Path((group_id, user_id)): Path<(GroupId, UserId)>,
+    JsonBody(Removal { recovery_key }): JsonBody<Removal>,
+) -> Result<NoContent, Error> {
+    device
+        .call(move |engine| engine.remove_member(group_id, user_id, recovery_key.as_deref()))
+        .await?;
+    Ok(NoContent)
+}
+
+/// Removes a user from every group in which the caller may do so.
+#[utoipa::path(
+    delete,
+    path = "/v1/users/{user_id}/memberships",
+    params(("user_id" = UserId, Path)),
+    responses((status = OK, body = AffectedGroups))
+)]
+async fn remove_user(
+    State(device): State<Device>,
+    Path(user_id): Path<UserId>,
+) -> Result<Json<AffectedGroups>, Error> {
+    let group_ids = device.call(move |engine| engine.remove_user(user_id)).await?;
+    Ok(Json(AffectedGroups { group_ids }))
+}

@@ -1,0 +1,121 @@
+//! Sending and reading messages.
+
+use axum::Json;
+use axum::extract::State;
+use hoska_device::Device;
+use hoska_device::model::{EventId, GroupId, Message, MessagePage, NewMessage, OperationId, Order};
+use serde::{Deserialize, Serialize};
+use utoipa::{IntoParams, ToSchema};
+use utoipa_axum::routes;
+
+use super::Routes;
+use super::extract::{JsonBody, Limit, MAX_BATCH_BODY_SIZE, Path, Query};
+use crate::Error;
+
+/// A message that is durable on the device.
+#[derive(Debug, Serialize, Deserialize, ToSchema)]
+pub struct SentMessage {
+    /// Tracks the message until it is saved.
+    pub operation_id: OperationId,
+}
+
+/// Messages to send in one transaction.
+#[derive(Debug, Serialize, Deserialize, ToSchema)]
+pub struct MessageBatch {
+    /// Up to 10,000 messages.
+    pub messages: Vec<NewMessage>,
+}
+
+/// Messages that are durable on the device.
+#[derive(Debug, Serialize, Deserialize, ToSchema)]
+pub struct SentBatch {
+    /// One operation per message, in the order of the request.
+    pub operation_ids: Vec<OperationId>,
+}
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+struct PagePosition {
+    /// The `next_cursor` of the previous page. Absent or empty for the first page.
+    cursor: Option<String>,
+    /// The direction. The default is `ascending`.
+    #[serde(default)]
+    order: Order,
+}
+
+pub(super) fn build_routes() -> Routes {
+    Routes::new()
+        .routes(routes!(list_messages, send_message))
+        .routes(routes!(send_batch))
+        .routes(routes!(get_message))
+}
+
+/// Sends a message.
+#[utoipa::path(
+    post,
+    path = "/v1/groups/{group_id}/messages",
+    params(("group_id" = GroupId, Path)),
+    request_body = NewMessage,
+    responses((status = OK, body = SentMessage))
+)]
+async fn send_message(
+    State(device): State<Device>,
+    Path(group_id): Path<GroupId>,
+    JsonBody(message): JsonBody<NewMessage>,
+) -> Result<Json<SentMessage>, Error> {
+    let operation_ids =
+        device.call(move |engine| engine.send_messages(group_id, vec![message])).await?;
+    Ok(Json(SentMessage { operation_id: operation_ids[0] }))
+}
+
+/// Sends all of the messages or none.
+#[utoipa::path(
+    post,
+    path = "/v1/groups/{group_id}/messages/batch",
+    params(("group_id" = GroupId, Path)),
+    request_body = MessageBatch,
+    responses((status = OK, body = SentBatch))
+)]
+async fn send_batch(
+    State(device): State<Device>,
+    Path(group_id): Path<GroupId>,
+    JsonBody(batch): JsonBody<MessageBatch, MAX_BATCH_BODY_SIZE>,
+) -> Result<Json<SentBatch>, Error> {
+    let operation_ids =
+        device.call(move |engine| engine.send_messages(group_id, batch.messages)).await?;
+    Ok(Json(SentBatch { operation_ids }))
+}
+
+/// Lists messages in display order. Paging can skip a late arrival; the feed cannot.
+#[utoipa::path(
+    get,
+    path = "/v1/groups/{group_id}/messages",
+    params(("group_id" = GroupId, Path), PagePosition, Limit),
+    responses((status = OK, body = MessagePage))
+)]
+async fn list_messages(
+    State(device): State<Device>,
+    Path(group_id): Path<GroupId>,
+    Query(PagePosition { cursor, order }): Query<PagePosition>,
+    limit: Limit,
+) -> Result<Json<MessagePage>, Error> {
+    let cursor = cursor.filter(|cursor| !cursor.is_empty());
+    let page = device.call(move |engine| {
+        engine.list_messages(group_id, cursor.as_deref(), order, limit.get_page_length())
+    });
+    Ok(Json(page.await?))
+}
+
+/// Returns one message.
+#[utoipa::path(
+    get,
+    path = "/v1/groups/{group_id}/messages/{event_id}",
+    params(("group_id" = GroupId, Path), ("event_id" = EventId, Path)),
+    responses((status = OK, body = Message))
+)]
+async fn get_message(
+    State(device): State<Device>,
+    Path((group_id, event_id)): Path<(GroupId, EventId)>,
+) -> Result<Json<Message>, Error> {
+    Ok(Json(device.call(move |engine| engine.get_message(group_id, event_id)).await?))
+}

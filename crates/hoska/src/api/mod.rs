@@ -1,0 +1,58 @@
+//! The HTTP API of a device, with one module per resource. `docs/api.md` describes it.
+
+mod access;
+pub mod devices;
+pub mod events;
+mod extract;
+pub mod feed;
+pub mod groups;
+pub mod messages;
+mod openapi;
+pub mod operations;
+mod response;
+pub mod transfer;
+
+use std::sync::Arc;
+
+use axum::Router;
+use axum::http::{Method, Uri};
+use axum::middleware::{from_fn, from_fn_with_state};
+use hoska_device::Device;
+use utoipa_axum::router::OpenApiRouter;
+
+pub use self::extract::{MAX_BATCH_BODY_SIZE, MAX_BODY_SIZE};
+pub use self::openapi::build_openapi_document;
+use crate::{Error, ErrorCode};
+
+/// Routes together with their OpenAPI descriptions.
+type Routes = OpenApiRouter<Device>;
+
+/// Builds the API of `device`. Every `/v1` route requires `token`.
+pub fn build_router(device: Device, token: &str) -> Router {
+    Router::from(collect_routes())
+        .method_not_allowed_fallback(reject_method)
+        .route_layer(from_fn_with_state(Arc::from(token), access::require_token))
+        .fallback(reject_path)
+        .layer(from_fn(access::require_local_origin))
+        .with_state(device)
+}
+
+fn collect_routes() -> Routes {
+    Routes::new()
+        .merge(devices::build_routes())
+        .merge(groups::build_routes())
+        .merge(messages::build_routes())
+        .merge(operations::build_routes())
+        .merge(feed::build_routes())
+        .merge(events::build_routes())
+        .merge(transfer::build_routes())
+        .merge(openapi::build_routes())
+}
+
+async fn reject_path(uri: Uri) -> Error {
+    Error::new(ErrorCode::NotFound, format_args!("route {} does not exist", uri.path()))
+}
+
+async fn reject_method(method: Method, uri: Uri) -> Error {
+    Error::new(ErrorCode::MethodNotAllowed, format_args!("{} does not allow {method}", uri.path()))
+}

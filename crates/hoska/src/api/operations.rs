@@ -1,0 +1,56 @@
+//! The progress of sends.
+
+use axum::Json;
+use axum::extract::State;
+use hoska_device::Device;
+use hoska_device::model::{GroupId, Operation, OperationId};
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+use utoipa_axum::routes;
+
+use super::Routes;
+use super::extract::{Limit, Path};
+use crate::Error;
+
+/// Sends that are not saved.
+#[derive(Debug, Serialize, Deserialize, ToSchema)]
+pub struct OperationList {
+    /// Queued, sealed and failed sends, oldest first.
+    pub operations: Vec<Operation>,
+}
+
+pub(super) fn build_routes() -> Routes {
+    Routes::new().routes(routes!(get_operation)).routes(routes!(list_unsaved_operations))
+}
+
+/// Returns a send.
+#[utoipa::path(
+    get,
+    path = "/v1/operations/{operation_id}",
+    params(("operation_id" = OperationId, Path)),
+    responses((status = OK, body = Operation))
+)]
+async fn get_operation(
+    State(device): State<Device>,
+    Path(operation_id): Path<OperationId>,
+) -> Result<Json<Operation>, Error> {
+    Ok(Json(device.call(move |engine| engine.get_operation(operation_id)).await?))
+}
+
+/// Lists a group's queued, sealed and failed sends.
+#[utoipa::path(
+    get,
+    path = "/v1/groups/{group_id}/operations",
+    params(("group_id" = GroupId, Path), Limit),
+    responses((status = OK, body = OperationList))
+)]
+async fn list_unsaved_operations(
+    State(device): State<Device>,
+    Path(group_id): Path<GroupId>,
+    limit: Limit,
+) -> Result<Json<OperationList>, Error> {
+    let operations = device
+        .call(move |engine| engine.list_unsaved_operations(group_id, limit.get_list_length()))
+        .await?;
+    Ok(Json(OperationList { operations }))
+}

@@ -1,0 +1,117 @@
+//! Gives a command the API of a device, whether or not `hoska device` is running.
+
+use std::ops::Deref;
+use std::path::PathBuf;
+use std::thread::{self, JoinHandle};
+use std::time::Duration;
+
+use clap::Args;
+use hoska::client::Client;
+use hoska::process::wait_until;
+use hoska::server::{Endpoint, Server, build_runtime};
+use hoska::{Error, ErrorCode};
+use hoska_device::{Device, DeviceOptions, Engine, Environment};
+use tokio::sync::oneshot;
+
+use super::output::Output;
+
+/// Covers a device that is starting, and another command that has the store open.
+const LOCK_TIMEOUT: Duration = Duration::from_secs(10);
+
+#[derive(Args)]
+pub struct DataDirectory {
+    /// The directory of the device's store
+    #[arg(long = "data-dir", id = "data_dir", env = "HOSKA_DATA_DIR", value_name = "DIRECTORY")]
+    pub path: PathBuf,
+}
+
+/// A client of the running device, or else of an offline device inside this process.
+pub struct Connection {
+    client: Client,
+    embedded_device: Option<EmbeddedDevice>,
+}
+
+/// An offline device that runs on a background thread until it is dropped.
+struct EmbeddedDevice(Option<(oneshot::Sender<()>, JoinHandle<()>)>);
+
+impl DataDirectory {
+    /// The store's lock, not the endpoint file, tells whether a device is running: a killed device
+    /// leaves that file behind, and another program may listen on its port by now.
+    pub fn connect(&self) -> Result<Connection, Error> {
+        let description = format!("the process that uses {} is ready", self.path.display());
+        wait_until(description, LOCK_TIMEOUT, || {
+            match Engine::open(&self.path, Environment::default()) {
+                Ok(engine) => {
+                    hoska::server::remove_endpoint_file(&self.path)?;
+                    Connection::embed(engine).map(Some)
+                }
+                Err(hoska_device::Error::StoreLocked(_)) => match Endpoint::load(&self.path) {
+                    Ok(endpoint) => Ok(Some(Connection {
+                        client: Client::new(endpoint),
+                        embedded_device: None,
+                    })),
+                    Err(error) if error.code == ErrorCode::NotFound => Ok(None),
+                    Err(error) => Err(error),
+                },
+                Err(error) => Err(error.into()),
+            }
+        })
+    }
+}
+
+impl Connection {
+    fn embed(engine: Engine) -> Result<Self, Error> {
+        let runtime = build_runtime()?;
+        let server = runtime.block_on(Server::bind(0))?;
+        let client = Client::new(server.endpoint().clone());
+        let options = DeviceOptions { offline: true, ..DeviceOptions::default() };
+        let device = Device::start(engine, options)?;
+        let (stop_sender, stop_receiver) = oneshot::channel();
+        let thread = thread::spawn(move || {
+            runtime.block_on(async {
+                tokio::spawn(server.serve(device.clone()));
+                let _ = stop_receiver.await;
+                device.shutdown().await;
+            });
+        });
+        Ok(Self { client, embedded_device: Some(EmbeddedDevice(Some((stop_sender, thread)))) })
+    }
+
+    /// Returns whether `hoska device` is running.
+    pub fn is_device_running(&self) -> bool {
+        self.embedded_device.is_none()
+    }
+
+    /// Fails unless `hoska device` is running. `feature` names what needs it.
+    pub fn require_running_device(&self, feature: &str) -> Result<(), Error> {
+        let message = format!("{feature} needs a running device; start `hoska device` first");
+        self.is_device_running().then_some(()).ok_or(Error::new(ErrorCode::Unavailable, message))
+    }
+
+    /// After a write, tells the user if nothing is running that would upload it.
+    pub fn note_pending_upload(&self, output: Output) {
+        if !self.is_device_running() {
+            output.print_note(
+                "Stored on this device only. Run `hoska device` or `hoska export` to deliver it.",
+            );
+        }
+    }
+}
+
+impl Deref for Connection {
+    type Target = Client;
+
+    fn deref(&self) -> &Client {
+        &self.client
+    }
+}
+
+impl Drop for EmbeddedDevice {
+    fn drop(&mut self) {
+        if let Some((stop_sender, thread)) = self.0.take() {
+            drop(stop_sender);
+            // A panic of the thread has been printed already.
+            let _ = thread.join();
+        }
+    }
+}

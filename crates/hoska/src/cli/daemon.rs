@@ -1,0 +1,79 @@
+//! `hoska device` and `hoska relay`, which run until SIGINT or SIGTERM.
+
+use std::path::PathBuf;
+
+use clap::Args;
+use hoska::server::{Server, build_runtime, remove_endpoint_file};
+use hoska::{Error, ErrorCode};
+use hoska_device::{Device, DeviceOptions, Engine, Environment};
+use hoska_relay::RelayConfig;
+use tokio::signal::unix::{SignalKind, signal};
+
+use super::connection::DataDirectory;
+
+#[derive(Args)]
+pub struct DeviceCommand {
+    #[command(flatten)]
+    data_directory: DataDirectory,
+    /// Make no connections
+    #[arg(long)]
+    offline: bool,
+    /// The loopback port of the HTTP API [default: a free one]
+    #[arg(long)]
+    port: Option<u16>,
+}
+
+#[derive(Args)]
+pub struct RelayCommand {
+    /// The relay.toml that `hoska network` wrote
+    #[arg(long, value_name = "FILE")]
+    config: PathBuf,
+}
+
+impl DeviceCommand {
+    pub fn run(self) -> Result<(), Error> {
+        let directory = &self.data_directory.path;
+        // Only the holder of the store's lock may touch the endpoint file.
+        let engine = Engine::open(directory, Environment::default())?;
+        remove_endpoint_file(directory)?;
+        build_runtime()?.block_on(async {
+            let termination = listen_for_termination()?;
+            let server = Server::bind(self.port.unwrap_or(0)).await?;
+            let options = DeviceOptions { offline: self.offline, ..DeviceOptions::default() };
+            let device = Device::start(engine, options)?;
+            server.endpoint().save(directory)?;
+            tracing::info!(url = server.endpoint().url, "device is ready");
+            let result = tokio::select! {
+                result = server.serve(device.clone()) => result,
+                () = termination => Ok(()),
+                // The writer thread has panicked. Exiting lets a supervisor restart the device.
+                () = device.wait_for_stop() => Err(hoska_device::Error::Stopped.into()),
+            };
+            let removal = remove_endpoint_file(directory);
+            device.shutdown().await;
+            result.and(removal)
+        })
+    }
+}
+
+impl RelayCommand {
+    pub fn run(self) -> Result<(), Error> {
+        let config = RelayConfig::load(&self.config)?;
+        build_runtime()?.block_on(async {
+            let result = hoska_relay::serve(config, listen_for_termination()?).await;
+            result.map_err(|error| Error::new(ErrorCode::Internal, error))
+        })
+    }
+}
+
+/// Installs the handlers now, and returns a future that completes on SIGINT or SIGTERM.
+pub fn listen_for_termination() -> Result<impl Future<Output = ()>, Error> {
+    let mut interrupt = signal(SignalKind::interrupt())?;
+    let mut terminate = signal(SignalKind::terminate())?;
+    Ok(async move {
+        tokio::select! {
+            _ = interrupt.recv() => {}
+            _ = terminate.recv() => {}
+        }
+    })
+}

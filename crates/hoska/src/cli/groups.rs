@@ -1,0 +1,177 @@
+//! `hoska group`.
+
+use std::path::PathBuf;
+
+use clap::{ArgGroup, Args, Subcommand};
+use hoska::Error;
+use hoska::api::groups::{AffectedGroups, CreatedGroup, GroupList};
+use hoska::roster::{MAX_ROSTER_SIZE, parse_roster};
+use hoska_device::model::{GroupId, GroupSummary, NewGroup, Role, UserId};
+
+use super::connection::{Connection, DataDirectory};
+use super::input::{read_file, read_recovery_key};
+use super::lookup::{find_group, find_member};
+use super::output::{Output, abbreviate_id, format_variant};
+
+#[derive(Subcommand)]
+pub enum GroupCommand {
+    /// Create a group, with this user as its admin, and print its ID
+    Create {
+        #[command(flatten)]
+        data_directory: DataDirectory,
+        /// The group's name
+        name: String,
+        #[command(flatten)]
+        contacts: Contacts,
+        /// Create a conversation with exactly one contact, which never admits another
+        #[arg(long)]
+        direct: bool,
+        /// The group that this one replaces
+        #[arg(long, value_name = "GROUP")]
+        predecessor: Option<String>,
+    },
+    /// List groups
+    List(DataDirectory),
+    /// Show a group and its members
+    Show(GroupArgument),
+    /// Add members in one membership event
+    #[command(group(ArgGroup::new("source").args(["contacts", "roster"]).required(true).multiple(true)))]
+    Add {
+        #[command(flatten)]
+        group: GroupArgument,
+        #[command(flatten)]
+        contacts: Contacts,
+        /// Let them add and remove members
+        #[arg(long)]
+        admin: bool,
+    },
+    /// Remove a member
+    Remove {
+        #[command(flatten)]
+        group: GroupArgument,
+        /// The member's name, user ID or a prefix of the ID
+        member: String,
+    },
+    /// Remove a user from every group in which this user may
+    RemoveEverywhere {
+        #[command(flatten)]
+        data_directory: DataDirectory,
+        /// The whole user ID
+        user_id: UserId,
+    },
+    /// Leave a group
+    Leave {
+        #[command(flatten)]
+        group: GroupArgument,
+        /// Read the recovery key from standard input, as the group's creator must
+        #[arg(long)]
+        recovery_key: bool,
+    },
+}
+
+#[derive(Args)]
+pub struct GroupArgument {
+    #[command(flatten)]
+    data_directory: DataDirectory,
+    /// The group's name, its ID or a prefix of its ID
+    group: String,
+}
+
+#[derive(Args)]
+pub struct Contacts {
+    /// The contacts that `hoska me` prints on the members' devices
+    #[arg(value_name = "CONTACT")]
+    contacts: Vec<String>,
+    /// A CSV file with a column of contacts
+    #[arg(long, value_name = "FILE")]
+    roster: Option<PathBuf>,
+}
+
+impl GroupCommand {
+    pub fn run(self, output: Output) -> Result<(), Error> {
+        match self {
+            Self::Create { data_directory, name, contacts, direct, predecessor } => {
+                let (contacts, connection) = (contacts.load()?, data_directory.connect()?);
+                let predecessor = predecessor.map(|it| find_group(&connection, &it)).transpose()?;
+                let group_id =
+                    connection.create_group(&NewGroup { name, contacts, direct, predecessor })?;
+                connection.note_pending_upload(output);
+                output.print(&CreatedGroup { group_id }, [group_id])
+            }
+            Self::List(data_directory) => {
+                let list = GroupList { groups: data_directory.connect()?.list_groups()? };
+                output.print(&list, list.groups.iter().map(format_group))
+            }
+            Self::Show(group) => {
+                let (connection, group_id) = group.connect()?;
+                print_group(&connection, group_id, output)
+            }
+            Self::Add { group, contacts, admin } => {
+                let (contacts, (connection, group_id)) = (contacts.load()?, group.connect()?);
+                let role = if admin { Role::Admin } else { Role::Member };
+                connection.add_members(group_id, contacts, role)?;
+                connection.note_pending_upload(output);
+                print_group(&connection, group_id, output)
+            }
+            Self::Remove { group, member } => {
+                let (connection, group_id) = group.connect()?;
+                let user_id = find_member(&connection, group_id, &member)?;
+                connection.remove_member(group_id, user_id, None)?;
+                connection.note_pending_upload(output);
+                print_group(&connection, group_id, output)
+            }
+            Self::RemoveEverywhere { data_directory, user_id } => {
+                let connection = data_directory.connect()?;
+                let groups = AffectedGroups { group_ids: connection.remove_user(user_id)? };
+                connection.note_pending_upload(output);
+                output.print(&groups, [format!("Removed from {} groups", groups.group_ids.len())])
+            }
+            Self::Leave { group, recovery_key } => {
+                let recovery_key = recovery_key.then(|| read_recovery_key(output)).transpose()?;
+                let (connection, group_id) = group.connect()?;
+                let user_id = connection.get_identity()?.user_id;
+                let user_id = user_id.ok_or(hoska_device::Error::NotLinked)?;
+                connection.remove_member(group_id, user_id, recovery_key)?;
+                connection.note_pending_upload(output);
+                print_group(&connection, group_id, output)
+            }
+        }
+    }
+}
+
+impl GroupArgument {
+    pub fn connect(&self) -> Result<(Connection, GroupId), Error> {
+        let connection = self.data_directory.connect()?;
+        let group_id = find_group(&connection, &self.group)?;
+        Ok((connection, group_id))
+    }
+}
+
+impl Contacts {
+    fn load(mut self) -> Result<Vec<String>, Error> {
+        if let Some(path) = &self.roster {
+            let roster = parse_roster(&read_file(path, MAX_ROSTER_SIZE)?)
+                .map_err(|error| Error::invalid_argument(error).add_context(path.display()))?;
+            self.contacts.extend(roster);
+        }
+        Ok(self.contacts)
+    }
+}
+
+fn print_group(connection: &Connection, group_id: GroupId, output: Output) -> Result<(), Error> {
+    let group = connection.get_group(group_id)?;
+    let members = group.members.iter().map(|member| {
+        let (id, role) = (abbreviate_id(member.user_id), format_variant(&member.role));
+        format!("  {id}  {role:6}  {}", member.name)
+    });
+    output.print(&group, [format_group(&group.summary)].into_iter().chain(members))
+}
+
+fn format_group(group: &GroupSummary) -> String {
+    let kind = match group {
+        GroupSummary { is_member: false, .. } => "former",
+        GroupSummary { direct: true, .. } => "direct",
+        _ => "group",
+    };
+    format!("{}  {kind:6}  {}", abbreviate_id(group.group_id), group.name)
+}

@@ -1,0 +1,154 @@
+//! `hoska init`, `hoska me` and `hoska devices`.
+
+use std::path::PathBuf;
+
+use clap::{ArgGroup, Args, Subcommand};
+use hoska::Error;
+use hoska::api::devices::{DeviceList, LinkResponse};
+use hoska_device::model::Identity;
+use hoska_device::{Engine, Environment};
+use serde::Serialize;
+
+use super::connection::DataDirectory;
+use super::input::{read_network_file, read_recovery_key};
+use super::lookup::find_unique;
+use super::output::Output;
+
+#[derive(Args)]
+#[command(group(ArgGroup::new("mode").required(true)))]
+pub struct InitCommand {
+    #[command(flatten)]
+    data_directory: DataDirectory,
+    /// The network file from the operator
+    #[arg(long, value_name = "FILE")]
+    network: PathBuf,
+    /// Create a user with this display name
+    #[arg(long, group = "mode")]
+    name: Option<String>,
+    /// Create a device that waits for `hoska devices link` on another device of the user
+    #[arg(long, group = "mode")]
+    link: bool,
+    /// Create a device for the user whose recovery key is on standard input
+    #[arg(long, group = "mode")]
+    recover: bool,
+}
+
+#[derive(Args)]
+pub struct MeCommand {
+    #[command(flatten)]
+    data_directory: DataDirectory,
+    /// Print only the contact, or the link request of an unlinked device
+    #[arg(long, conflicts_with = "json")]
+    contact: bool,
+}
+
+#[derive(Subcommand)]
+pub enum DevicesCommand {
+    /// List the user's devices
+    List(DataDirectory),
+    /// Link a device to the user, and admit it to every group
+    Link {
+        #[command(flatten)]
+        data_directory: DataDirectory,
+        /// The link request that `hoska init --link` printed
+        link_request: String,
+    },
+    /// Revoke another device of the user in every group
+    Revoke {
+        #[command(flatten)]
+        data_directory: DataDirectory,
+        /// The device's ID or a prefix of it
+        device: String,
+    },
+}
+
+#[derive(Serialize)]
+struct NewIdentity {
+    #[serde(flatten)]
+    identity: Identity,
+    recovery_key: Option<String>,
+}
+
+impl InitCommand {
+    pub fn run(self, output: Output) -> Result<(), Error> {
+        let (directory, environment) = (&self.data_directory.path, Environment::default());
+        let network = read_network_file(&self.network)?;
+        let (mut engine, recovery_key) = if let Some(name) = &self.name {
+            let (engine, recovery_key) =
+                Engine::create_user(directory, network, name, environment)?;
+            (engine, Some(recovery_key))
+        } else if self.recover {
+            let recovery_key = read_recovery_key(output)?;
+            (Engine::recover_user(directory, network, &recovery_key, environment)?, None)
+        } else {
+            (Engine::create_unlinked(directory, network, environment)?, None)
+        };
+        let identity = engine.get_identity()?;
+        let mut lines = format_identity(&identity);
+        lines.extend(recovery_key.iter().map(|key| format!("Recovery key: {key}")));
+        output.print(&NewIdentity { identity, recovery_key }, lines)?;
+        output.print_note(if self.link {
+            "Run `hoska devices link` with the link request on another device of the user."
+        } else if self.recover {
+            "Give the contact to an admin of each group, who admits this device by adding it."
+        } else {
+            "Write the recovery key down and keep it secret. It is not stored and is shown only once."
+        });
+        Ok(())
+    }
+}
+
+impl MeCommand {
+    pub fn run(self, output: Output) -> Result<(), Error> {
+        let identity = self.data_directory.connect()?.get_identity()?;
+        if self.contact {
+            return output.print(&identity, identity.contact.iter().chain(&identity.link_request));
+        }
+        output.print(&identity, format_identity(&identity))
+    }
+}
+
+impl DevicesCommand {
+    pub fn run(self, output: Output) -> Result<(), Error> {
+        match self {
+            Self::List(data_directory) => {
+                let connection = data_directory.connect()?;
+                let own_id = connection.get_identity()?.device_id;
+                let list = DeviceList { devices: connection.list_devices()? };
+                let lines = list.devices.iter().map(|device| {
+                    let state = if device.is_live { "live" } else { "revoked" };
+                    let suffix = if device.device_id == own_id { " (this device)" } else { "" };
+                    format!("{}  {state}{suffix}", device.device_id)
+                });
+                output.print(&list, lines)
+            }
+            Self::Link { data_directory, link_request } => {
+                let connection = data_directory.connect()?;
+                let device_id = connection.link_device(link_request)?;
+                connection.note_pending_upload(output);
+                output.print(&LinkResponse { device_id }, [format!("Linked {device_id}")])
+            }
+            Self::Revoke { data_directory, device } => {
+                let connection = data_directory.connect()?;
+                let device_id = find_unique("device", &device, || {
+                    let ids = connection.list_devices()?.into_iter().map(|it| it.device_id);
+                    Ok(ids.map(|id| (id, id.to_string())))
+                })?;
+                connection.revoke_device(device_id)?;
+                connection.note_pending_upload(output);
+                output.print(&LinkResponse { device_id }, [format!("Revoked {device_id}")])
+            }
+        }
+    }
+}
+
+fn format_identity(identity: &Identity) -> Vec<String> {
+    let fields = [
+        ("Name:", identity.name.clone()),
+        ("User:", identity.user_id.map(|id| id.to_string())),
+        ("Device:", Some(identity.device_id.to_string())),
+        ("Contact:", identity.contact.clone()),
+        ("Link request:", identity.link_request.clone()),
+    ];
+    fields.into_iter().filter_map(|(label, value)| Some(format!("{label:13} {}", value?))).collect()
+}

@@ -1,0 +1,233 @@
+//! `hoska send`, `hoska read`, `hoska follow` and `hoska outbox`.
+
+use std::collections::HashMap;
+use std::io;
+use std::time::Duration;
+
+use clap::Args;
+use hoska::api::operations::OperationList;
+use hoska::client::Client;
+use hoska::{Error, ErrorCode};
+use hoska_device::model::*;
+use jiff::Timestamp;
+use jiff::tz::TimeZone;
+use serde::Serialize;
+
+use super::connection::DataDirectory;
+use super::groups::GroupArgument;
+use super::input::read_bounded;
+use super::lookup::find_group;
+use super::output::{Output, abbreviate_id, format_variant};
+
+#[derive(Args)]
+pub struct SendCommand {
+    #[command(flatten)]
+    group: GroupArgument,
+    /// The text, or `-` to read it from standard input
+    text: String,
+    /// The event ID of the message that this one replies to
+    #[arg(long, value_name = "EVENT_ID")]
+    parent: Option<EventId>,
+    /// Go ahead of any backlog
+    #[arg(long)]
+    urgent: bool,
+    /// Repeating a command with the same key sends nothing
+    #[arg(long, value_name = "KEY")]
+    idempotency_key: Option<String>,
+    /// Wait until two relays store the message; exit with 6 after this many seconds
+    #[arg(long, value_name = "SECONDS", num_args = 0..=1, require_equals = true, default_missing_value = "30")]
+    wait: Option<u32>,
+}
+
+#[derive(Args)]
+pub struct ReadCommand {
+    #[command(flatten)]
+    group: GroupArgument,
+    /// Print the newest messages, up to this many
+    #[arg(long, default_value_t = 50, value_name = "COUNT")]
+    limit: usize,
+    /// Print every message
+    #[arg(long, conflicts_with = "limit")]
+    all: bool,
+}
+
+#[derive(Args)]
+pub struct FollowCommand {
+    #[command(flatten)]
+    data_directory: DataDirectory,
+    /// The group's name, its ID or a prefix of its ID [default: every group]
+    group: Option<String>,
+    /// Start after this feed sequence [default: the newest]
+    #[arg(long, value_name = "SEQUENCE")]
+    after: Option<Sequence>,
+}
+
+#[derive(Args)]
+pub struct OutboxCommand {
+    #[command(flatten)]
+    group: GroupArgument,
+}
+
+impl SendCommand {
+    pub fn run(self, output: Output) -> Result<(), Error> {
+        let text = if self.text == "-" { read_text_from_stdin()? } else { self.text };
+        let (connection, group_id) = self.group.connect()?;
+        if self.wait.is_some() {
+            connection.require_running_device("--wait")?;
+        }
+        let Self { parent, urgent, idempotency_key, .. } = self;
+        let message = NewMessage { text, parent, urgent, idempotency_key, ..NewMessage::default() };
+        let operation_id = connection.send_message(group_id, &message)?;
+        let operation = match self.wait {
+            Some(seconds) => {
+                connection.wait_until_saved(operation_id, Duration::from_secs(seconds.into()))?
+            }
+            None => connection.get_operation(operation_id)?,
+        };
+        connection.note_pending_upload(output);
+        output.print(&operation, [format_operation(&operation)])
+    }
+}
+
+impl ReadCommand {
+    pub fn run(self, output: Output) -> Result<(), Error> {
+        let (connection, group_id) = self.group.connect()?;
+        let mut printer = MessagePrinter::new(&connection, output);
+        if self.all {
+            let mut pages = connection.iter_message_pages(group_id);
+            return pages
+                .try_for_each(|page| page?.iter().try_for_each(|it| printer.print(group_id, it)));
+        }
+        let page = connection.list_messages(group_id, None, Order::Descending, self.limit)?;
+        page.messages.iter().rev().try_for_each(|message| printer.print(group_id, message))
+    }
+}
+
+impl FollowCommand {
+    pub fn run(self, output: Output) -> Result<(), Error> {
+        let connection = self.data_directory.connect()?;
+        connection.require_running_device("hoska follow")?;
+        let filter = self.group.map(|query| find_group(&connection, &query)).transpose()?;
+        let after = self.after.map_or_else(|| connection.get_status().map(|it| it.sequence), Ok)?;
+        let mut printer = MessagePrinter::new(&connection, output);
+        printer.shows_group = filter.is_none();
+        for entry in connection.follow_feed(after)? {
+            let FeedEntry { change, kind, group_id, event_id, .. } = entry?;
+            let Some(group_id) = group_id.filter(|&id| filter.is_none_or(|it| it == id)) else {
+                continue;
+            };
+            match (change, kind) {
+                (Change::Applied, EventKind::Membership) => drop(printer.names.remove(&group_id)),
+                (Change::Applied, EventKind::Message) => {
+                    match connection.get_message(group_id, event_id) {
+                        Ok(message) => printer.print(group_id, &message)?,
+                        // A second copy of a draft, sent from a restored backup, is not shown.
+                        Err(error) if error.code == ErrorCode::NotFound => {}
+                        Err(error) => return Err(error),
+                    }
+                }
+                _ => {}
+            }
+        }
+        Err(Error::new(ErrorCode::Unavailable, "the device has stopped"))
+    }
+}
+
+impl OutboxCommand {
+    pub fn run(self, output: Output) -> Result<(), Error> {
+        let (connection, group_id) = self.group.connect()?;
+        let list = OperationList { operations: connection.list_unsaved_operations(group_id)? };
+        output.print(&list, list.operations.iter().map(format_operation))
+    }
+}
+
+/// Prints messages with the names of their authors.
+struct MessagePrinter<'a> {
+    client: &'a Client,
+    output: Output,
+    shows_group: bool,
+    time_zone: TimeZone,
+    names: HashMap<GroupId, Names>,
+}
+
+struct Names {
+    group: String,
+    members: HashMap<UserId, String>,
+}
+
+#[derive(Serialize)]
+struct GroupMessage<'a> {
+    group_id: GroupId,
+    #[serde(flatten)]
+    message: &'a Message,
+}
+
+impl<'a> MessagePrinter<'a> {
+    fn new(client: &'a Client, output: Output) -> Self {
+        let (time_zone, names) = (TimeZone::system(), HashMap::new());
+        Self { client, output, shows_group: false, time_zone, names }
+    }
+
+    fn print(&mut self, group_id: GroupId, message: &Message) -> Result<(), Error> {
+        let lines =
+            if self.output.is_json() { Vec::new() } else { self.format(group_id, message)? };
+        self.output.print(&GroupMessage { group_id, message }, lines)
+    }
+
+    /// The text is indented, and the author's ID precedes the name that the author chose, so
+    /// neither can imitate another message's first line.
+    fn format(&mut self, group_id: GroupId, message: &Message) -> Result<Vec<String>, Error> {
+        if !self.names.contains_key(&group_id) {
+            let GroupDetails { summary, members, .. } = self.client.get_group(group_id)?;
+            let members = members.into_iter().map(|member| (member.user_id, member.name)).collect();
+            self.names.insert(group_id, Names { group: summary.name, members });
+        }
+        let names = &self.names[&group_id];
+        let time = (i64::try_from(message.sent_at_ms).ok())
+            .and_then(|milliseconds| Timestamp::from_millisecond(milliseconds).ok())
+            .map(|time| self.time_zone.to_datetime(time).strftime("%F %T").to_string());
+        let mut heading = format!(
+            "{}  {} {}",
+            time.as_deref().unwrap_or("(invalid time)"),
+            abbreviate_id(message.author_user_id),
+            names.members.get(&message.author_user_id).map_or("(former member)", String::as_str),
+        );
+        if self.shows_group {
+            heading += &format!(" in {}", names.group);
+        }
+        let text = message.text.as_deref().unwrap_or("(content of an unknown type)");
+        let remarks = list_remarks(message).map(|remark| format!("  [{remark}]"));
+        let text_lines = text.lines().map(|line| format!("    {line}"));
+        Ok([heading].into_iter().chain(remarks).chain(text_lines).collect())
+    }
+}
+
+fn list_remarks(message: &Message) -> impl Iterator<Item = String> {
+    let Message { urgent, after_removal, follows_gap, parent, location, attachment, .. } = message;
+    let remarks = [
+        urgent.then(|| "urgent".to_owned()),
+        after_removal.then(|| "may have been sent after the author's removal".to_owned()),
+        follows_gap.then(|| "an earlier message of this author is missing".to_owned()),
+        parent.map(|parent| format!("reply to {parent}")),
+        location.map(|location| format!("at {}, {}", location.latitude, location.longitude)),
+        attachment.as_ref().map(|file| format!("file {}, {} bytes", file.name, file.size)),
+    ];
+    remarks.into_iter().flatten()
+}
+
+fn format_operation(operation: &Operation) -> String {
+    let fields = [
+        Some(format_variant(&operation.state)),
+        Some(format!("operation {}", operation.operation_id)),
+        operation.event_id.map(|event_id| format!("event {event_id}")),
+        operation.error.clone(),
+        operation.text.as_ref().map(|text| format!("{text:?}")),
+    ];
+    fields.into_iter().flatten().collect::<Vec<_>>().join("  ")
+}
+
+fn read_text_from_stdin() -> Result<String, Error> {
+    let text = String::from_utf8(read_bounded(io::stdin(), MAX_TEXT_LENGTH)?)
+        .map_err(|error| Error::invalid_argument(error).add_context("standard input"))?;
+    Ok(text.trim_end_matches(['\r', '\n']).to_owned())
+}

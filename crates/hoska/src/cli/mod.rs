@@ -1,0 +1,171 @@
+//! The command line, with one module per group of commands. `docs/cli.md` describes it.
+
+mod cluster;
+mod connection;
+mod daemon;
+mod demo;
+mod groups;
+mod identity;
+mod input;
+mod lookup;
+mod messages;
+mod network;
+mod output;
+mod status;
+mod transfer;
+
+use std::io::{self, IsTerminal};
+use std::process::ExitCode;
+
+use clap::{CommandFactory, Parser, Subcommand};
+use hoska::{Error, ErrorCode};
+use tracing::level_filters::LevelFilter;
+
+use self::output::Output;
+
+/// An end-to-end encrypted group messenger that works over untrusted relays, or none.
+#[derive(Parser)]
+#[command(name = "hoska", version)]
+struct Arguments {
+    /// Print results and errors as JSON
+    #[arg(long, global = true)]
+    json: bool,
+    /// The most detailed log records to print: off, error, warn, info, debug or trace
+    #[arg(long, global = true, env = "HOSKA_LOG", value_name = "LEVEL")]
+    log_level: Option<LevelFilter>,
+    #[command(subcommand)]
+    command: Command,
+}
+
+#[derive(Subcommand)]
+enum Command {
+    /// Run relays and devices on this machine, and show the main guarantees under faults
+    Demo(demo::DemoCommand),
+    /// Create a device: for a new user, to be linked, or from a recovery key
+    Init(identity::InitCommand),
+    /// Run a device and its HTTP API
+    Device(daemon::DeviceCommand),
+    /// Show this device's IDs, and its contact or link request
+    Me(identity::MeCommand),
+    /// List, link and revoke the user's devices
+    #[command(subcommand)]
+    Devices(identity::DevicesCommand),
+    /// Create and show groups, and add and remove their members
+    #[command(subcommand)]
+    Group(groups::GroupCommand),
+    /// Send a message
+    Send(messages::SendCommand),
+    /// Print a group's messages in display order
+    Read(messages::ReadCommand),
+    /// Print messages as they are applied
+    Follow(messages::FollowCommand),
+    /// List a group's messages that are queued, not saved yet, or failed
+    Outbox(messages::OutboxCommand),
+    /// Show counts of events, and the connections to relays
+    Status(status::StatusCommand),
+    /// List the events and keys that held events wait for
+    Held(status::HeldCommand),
+    /// Write encrypted events to a file
+    Export(transfer::ExportCommand),
+    /// Read encrypted events from a file
+    Import(transfer::ImportCommand),
+    /// Copy the store, with its secret keys, into a directory
+    Backup(transfer::BackupCommand),
+    /// Create a device from a backup
+    Restore(transfer::RestoreCommand),
+    /// Run a relay
+    Relay(daemon::RelayCommand),
+    /// Run relays on this machine, or show the state of a network's relays
+    #[command(subcommand)]
+    Cluster(cluster::ClusterCommand),
+    /// Create a network, and manage its relays and credentials
+    #[command(subcommand)]
+    Network(network::NetworkCommand),
+    /// Print the OpenAPI document of the HTTP API
+    Openapi,
+    /// Print a completion script for a shell
+    Completions {
+        /// The shell
+        shell: clap_complete::Shell,
+    },
+}
+
+/// Runs the command that the process's arguments name.
+pub fn run() -> ExitCode {
+    let Arguments { json, log_level, command } = Arguments::parse();
+    let is_daemon = matches!(
+        command,
+        Command::Device(_) | Command::Relay(_) | Command::Cluster(cluster::ClusterCommand::Up(_))
+    );
+    let default_level = if is_daemon { LevelFilter::INFO } else { LevelFilter::ERROR };
+    tracing_subscriber::fmt()
+        .with_max_level(log_level.unwrap_or(default_level))
+        .with_writer(io::stderr)
+        .with_ansi(io::stderr().is_terminal())
+        .init();
+
+    let output = Output::new(json);
+    match command.run(output) {
+        Ok(()) => ExitCode::SUCCESS,
+        Err(error) => {
+            let exit_code = get_exit_code(error.code);
+            output.print_error(error);
+            exit_code.into()
+        }
+    }
+}
+
+impl Command {
+    fn run(self, output: Output) -> Result<(), Error> {
+        match self {
+            Self::Demo(command) => command.run(output),
+            Self::Init(command) => command.run(output),
+            Self::Device(command) => command.run(),
+            Self::Me(command) => command.run(output),
+            Self::Devices(command) => command.run(output),
+            Self::Group(command) => command.run(output),
+            Self::Send(command) => command.run(output),
+            Self::Read(command) => command.run(output),
+            Self::Follow(command) => command.run(output),
+            Self::Outbox(command) => command.run(output),
+            Self::Status(command) => command.run(output),
+            Self::Held(command) => command.run(output),
+            Self::Export(command) => command.run(output),
+            Self::Import(command) => command.run(output),
+            Self::Backup(command) => command.run(output),
+            Self::Restore(command) => command.run(output),
+            Self::Relay(command) => command.run(),
+            Self::Cluster(command) => command.run(output),
+            Self::Network(command) => command.run(output),
+            Self::Openapi => output::print_json(&hoska::api::build_openapi_document()),
+            Self::Completions { shell } => {
+                let mut script = Vec::new();
+                clap_complete::generate(shell, &mut Arguments::command(), "hoska", &mut script);
+                output::write_stdout(&script)
+            }
+        }
+    }
+}
+
+/// clap also exits with 2 for invalid arguments.
+fn get_exit_code(code: ErrorCode) -> u8 {
+    match code {
+        ErrorCode::Internal | ErrorCode::MethodNotAllowed => 1,
+        ErrorCode::InvalidArgument | ErrorCode::BodyTooLarge => 2,
+        ErrorCode::NotFound => 3,
+        ErrorCode::NotPermitted | ErrorCode::Unauthorized | ErrorCode::ForbiddenOrigin => 4,
+        ErrorCode::Conflict => 5,
+        ErrorCode::Unavailable => 6,
+        ErrorCode::StorageFull => 7,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn argument_definitions_are_consistent() {
+        Arguments::command().debug_assert();
+    }
+}

@@ -1,0 +1,187 @@
+//! `hoska network`: the operator's commands. Only `publish` connects to relays.
+
+use std::path::PathBuf;
+use std::str::FromStr;
+
+use clap::{Args, Subcommand};
+use hoska::{Error, ErrorCode};
+use hoska_relay::provision::{Operator, RelayFiles, RelaySpec};
+use hoska_relay::{admin, files};
+use hoska_wire::RelayId;
+use hoska_wire::signature::PublicKey;
+use serde_json::json;
+
+use super::cluster::{print_reports, request_from_relays};
+use super::lookup::find_unique;
+use super::output::Output;
+
+#[derive(Subcommand)]
+pub enum NetworkCommand {
+    /// Create the operator key, a network file, and a key and configuration for each relay
+    Create(NewRelays),
+    /// Write a network file with a new credential
+    IssueCredential {
+        #[command(flatten)]
+        root: OperatorDirectory,
+        /// The network file to create
+        #[arg(long, value_name = "FILE")]
+        output: PathBuf,
+    },
+    /// List a credential as revoked in the directory
+    RevokeCredential {
+        #[command(flatten)]
+        root: OperatorDirectory,
+        /// The credential ID that `issue-credential` printed
+        credential: PublicKey,
+    },
+    /// Create a key and configuration for new relays, and add them to the directory
+    AddRelay(NewRelays),
+    /// Move a relay's events to the other relays while it keeps running
+    DrainRelay(ExistingRelay),
+    /// Remove a drained or destroyed relay from the directory
+    RemoveRelay(ExistingRelay),
+    /// Send the directory to the relays, which pass it on to each other and to devices
+    Publish(OperatorDirectory),
+}
+
+#[derive(Args)]
+pub struct OperatorDirectory {
+    /// The directory of the operator key and the signed relay directory
+    #[arg(long = "data-dir", id = "data_dir", value_name = "DIRECTORY")]
+    path: PathBuf,
+}
+
+#[derive(Args)]
+pub struct NewRelays {
+    #[command(flatten)]
+    root: OperatorDirectory,
+    /// HOST:PORT[,zone=NAME][,listen=IP:PORT][,metrics=IP:PORT]
+    #[arg(required = true, value_name = "RELAY", value_parser = parse_relay_spec)]
+    relays: Vec<RelaySpec>,
+}
+
+#[derive(Args)]
+pub struct ExistingRelay {
+    #[command(flatten)]
+    root: OperatorDirectory,
+    /// The relay's address, its ID or a prefix of its ID
+    relay: String,
+}
+
+impl NetworkCommand {
+    pub fn run(self, output: Output) -> Result<(), Error> {
+        match self {
+            Self::Create(NewRelays { root, relays }) => {
+                let operator = Operator::create(&root.path, &relays)?;
+                print_new_relays(&operator, &operator.list_relays(), output)
+            }
+            Self::IssueCredential { root, output: path } => {
+                if path.exists() {
+                    let message = format!("--output {} already exists", path.display());
+                    return Err(Error::new(ErrorCode::Conflict, message));
+                }
+                let network = root.open()?.issue_credential();
+                files::write_json(&path, &network)?;
+                let credential = network.credential.key.public_key();
+                let line = format!("Wrote {} with the credential {credential}", path.display());
+                output.print(&json!({ "network": path, "credential": credential }), [line])
+            }
+            Self::RevokeCredential { root, credential } => {
+                let mut operator = root.open()?;
+                operator.revoke_credential(credential)?;
+                print_new_version(&operator, output)
+            }
+            Self::AddRelay(NewRelays { root, relays }) => {
+                let mut operator = root.open()?;
+                let added = operator.add_relays(&relays)?;
+                print_new_relays(&operator, &added, output)?;
+                note_unpublished_change(output);
+                Ok(())
+            }
+            Self::DrainRelay(relay) => {
+                let (mut operator, id) = relay.open()?;
+                operator.drain_relay(id)?;
+                print_new_version(&operator, output)
+            }
+            Self::RemoveRelay(relay) => {
+                let (mut operator, id) = relay.open()?;
+                operator.remove_relay(id)?;
+                print_new_version(&operator, output)
+            }
+            Self::Publish(root) => publish_directory(&root.open()?, output),
+        }
+    }
+}
+
+impl OperatorDirectory {
+    fn open(&self) -> Result<Operator, Error> {
+        Ok(Operator::open(&self.path)?)
+    }
+}
+
+impl ExistingRelay {
+    fn open(&self) -> Result<(Operator, RelayId), Error> {
+        let operator = self.root.open()?;
+        let relays = operator.directory().relays.iter().map(|it| (it.id, it.address.clone()));
+        let id = find_unique("relay", &self.relay, || Ok(relays))?;
+        Ok((operator, id))
+    }
+}
+
+/// One relay suffices, because relays pass a newer directory on.
+fn publish_directory(operator: &Operator, output: Output) -> Result<(), Error> {
+    let reports = request_from_relays(&operator.get_network(), admin::publish_directory)?;
+    print_reports(&reports, output)?;
+    let version = operator.directory().version;
+    let mut statuses = reports.iter().filter_map(|report| report.status.as_ref());
+    if statuses.any(|status| status.directory_version == version) {
+        return Ok(());
+    }
+    Err(Error::new(ErrorCode::Unavailable, format!("no relay uses directory version {version}")))
+}
+
+fn print_new_relays(
+    operator: &Operator,
+    relays: &[RelayFiles],
+    output: Output,
+) -> Result<(), Error> {
+    let network_file = operator.get_network_file();
+    let mut lines = vec![format!("Network file: {}", network_file.display())];
+    let mut values = Vec::new();
+    for RelayFiles { id, config_file, .. } in relays {
+        let address = operator.directory().find_relay(id).map_or("", |entry| &entry.address);
+        lines.push(format!("{address}: hoska relay --config {}", config_file.display()));
+        values.push(json!({ "id": id, "address": address, "config_file": config_file }));
+    }
+    let version = operator.directory().version;
+    let value = json!({ "network": network_file, "directory_version": version, "relays": values });
+    output.print(&value, lines)
+}
+
+fn print_new_version(operator: &Operator, output: Output) -> Result<(), Error> {
+    let version = operator.directory().version;
+    let line = format!("Signed directory version {version}");
+    output.print(&json!({ "directory_version": version }), [line])?;
+    note_unpublished_change(output);
+    Ok(())
+}
+
+fn note_unpublished_change(output: Output) {
+    output.print_note("Run `hoska network publish` to send the directory to the relays.");
+}
+
+fn parse_relay_spec(text: &str) -> Result<RelaySpec, String> {
+    let mut parts = text.split(',');
+    let mut spec = RelaySpec::new(parts.next().unwrap_or_default());
+    for part in parts {
+        let parse_address =
+            |value| FromStr::from_str(value).map_err(|_| format!("{part:?} has no valid IP:PORT"));
+        match part.split_once('=') {
+            Some(("zone", zone)) => zone.clone_into(&mut spec.zone),
+            Some(("listen", value)) => spec.listen_address = Some(parse_address(value)?),
+            Some(("metrics", value)) => spec.metrics_address = Some(parse_address(value)?),
+            _ => return Err(format!("{part:?} is not zone=, listen= or metrics=")),
+        }
+    }
+    Ok(spec)
+}

@@ -1,0 +1,92 @@
+//! `hoska status` and `hoska held`.
+
+use clap::Args;
+use hoska::Error;
+use hoska::api::events::MissingList;
+use hoska_device::model::{Missing, MissingReason, Status};
+use hoska_device::sync::Connectivity;
+use serde::Serialize;
+
+use super::connection::DataDirectory;
+use super::output::{Output, abbreviate_id};
+
+#[derive(Args)]
+pub struct StatusCommand {
+    #[command(flatten)]
+    data_directory: DataDirectory,
+}
+
+#[derive(Args)]
+pub struct HeldCommand {
+    #[command(flatten)]
+    data_directory: DataDirectory,
+    /// The most causes to list
+    #[arg(long, default_value_t = 50, value_name = "COUNT")]
+    limit: usize,
+}
+
+#[derive(Serialize)]
+struct StatusReport {
+    #[serde(flatten)]
+    status: Status,
+    /// `None` unless `hoska device` is running.
+    connectivity: Option<Connectivity>,
+}
+
+impl StatusCommand {
+    pub fn run(self, output: Output) -> Result<(), Error> {
+        let connection = self.data_directory.connect()?;
+        let status = connection.get_status()?;
+        let connectivity =
+            connection.is_device_running().then(|| connection.get_connectivity()).transpose()?;
+        let Status { applied, opaque, held, rejected, expired, pending, unsaved, .. } = status;
+        let mut lines = vec![
+            format!(
+                "Events:     {applied} applied, {opaque} opaque, {held} held, {rejected} rejected, \
+                 {expired} expired"
+            ),
+            format!("Work:       {pending} pending, {unsaved} unsaved"),
+            format!("Connection: {}", format_connectivity(connectivity.as_ref())),
+        ];
+        let last_error = connectivity.as_ref().and_then(|it| it.last_error.as_ref());
+        lines.extend(last_error.map(|error| format!("Last error: {error}")));
+        output.print(&StatusReport { status, connectivity }, lines)
+    }
+}
+
+impl HeldCommand {
+    pub fn run(self, output: Output) -> Result<(), Error> {
+        let missing = self.data_directory.connect()?.list_missing(self.limit)?;
+        if missing.is_empty() {
+            output.print_note("Nothing is missing.");
+        }
+        let list = MissingList { missing };
+        output.print(&list, list.missing.iter().map(format_missing))
+    }
+}
+
+fn format_connectivity(connectivity: Option<&Connectivity>) -> String {
+    let Some(connectivity) = connectivity else { return "device is not running".to_owned() };
+    let Some(edge) = connectivity.edge else { return "offline".to_owned() };
+    let standby = connectivity.standby.map(|id| abbreviate_id(id).to_string());
+    let progress = if connectivity.is_caught_up {
+        "caught up".to_owned()
+    } else {
+        let Connectivity { backlog_downloaded, backlog_remaining, .. } = connectivity;
+        format!("catching up: {backlog_downloaded} events downloaded, {backlog_remaining} left")
+    };
+    let standby = standby.as_deref().unwrap_or("none");
+    format!("relay {}, standby {standby}, {progress}", abbreviate_id(edge))
+}
+
+fn format_missing(missing: &Missing) -> String {
+    let Missing { event_id, group_id, reason, waiting_count, request_count } = missing;
+    let cause = match reason {
+        MissingReason::Event => "event",
+        MissingReason::Key => "the secret of key",
+    };
+    format!(
+        "{waiting_count} events of group {} wait for {cause} {event_id} (requested {request_count} times)",
+        abbreviate_id(group_id)
+    )
+}

@@ -1,0 +1,267 @@
+//! A blocking client with one method per route of the HTTP API.
+
+mod transport;
+mod wait;
+
+use std::io::{BufRead, BufReader, Read};
+use std::path::Path;
+
+use hoska_device::model::*;
+use hoska_device::sync::Connectivity;
+use hoska_device::transfer::ImportReport;
+use ureq::http::{Method, header};
+use ureq::{BodyReader, SendBody};
+
+use self::transport::{Transport, describe_invalid_response, parse_response};
+use crate::Error;
+use crate::api::devices::{DeviceList, LinkRequest, LinkResponse};
+use crate::api::events::{EventStatus, MissingList};
+use crate::api::feed::{EVENT_STREAM_TYPE, FeedPage};
+use crate::api::groups::{AffectedGroups, CreatedGroup, GroupList, NewMembers, Removal};
+use crate::api::messages::{MessageBatch, SentBatch, SentMessage};
+use crate::api::operations::OperationList;
+use crate::api::transfer::{BackupRequest, ExportRequest, NDJSON_TYPE, SEQUENCE_HEADER};
+use crate::server::Endpoint;
+
+/// Calls one device. Clones share a pool of connections.
+#[derive(Clone)]
+pub struct Client(Transport);
+
+/// An export that is being downloaded.
+pub struct Export {
+    /// The `after` of the next incremental export.
+    pub sequence: Sequence,
+    /// The NDJSON. Reading fails if the device stops before the end.
+    pub reader: BodyReader<'static>,
+}
+
+impl Client {
+    /// Creates a client. It connects on the first call.
+    pub fn new(endpoint: Endpoint) -> Self {
+        Self(Transport::new(endpoint))
+    }
+
+    /// Returns the URL and the token.
+    pub fn endpoint(&self) -> &Endpoint {
+        &self.0.endpoint
+    }
+
+    /// Returns who the device is.
+    pub fn get_identity(&self) -> Result<Identity, Error> {
+        self.0.get("/v1/me")
+    }
+
+    /// Returns the connections to relays and the progress of catch-up.
+    pub fn get_connectivity(&self) -> Result<Connectivity, Error> {
+        self.0.get("/v1/connectivity")
+    }
+
+    /// Lists the user's devices.
+    pub fn list_devices(&self) -> Result<Vec<LinkedDevice>, Error> {
+        Ok(self.0.get::<DeviceList>("/v1/devices")?.devices)
+    }
+
+    /// Links a device.
+    pub fn link_device(&self, link_request: String) -> Result<DeviceId, Error> {
+        Ok(self.0.post::<LinkResponse>("/v1/devices", &LinkRequest { link_request })?.device_id)
+    }
+
+    /// Revokes a sibling in every group.
+    pub fn revoke_device(&self, device_id: DeviceId) -> Result<(), Error> {
+        self.0.delete(&format!("/v1/devices/{device_id}")).map(drop)
+    }
+
+    /// Creates a group.
+    pub fn create_group(&self, group: &NewGroup) -> Result<GroupId, Error> {
+        Ok(self.0.post::<CreatedGroup>("/v1/groups", group)?.group_id)
+    }
+
+    /// Lists groups.
+    pub fn list_groups(&self) -> Result<Vec<GroupSummary>, Error> {
+        Ok(self.0.get::<GroupList>("/v1/groups")?.groups)
+    }
+
+    /// Returns a group.
+    pub fn get_group(&self, group_id: GroupId) -> Result<GroupDetails, Error> {
+        self.0.get(&format!("/v1/groups/{group_id}"))
+    }
+
+    /// Adds members in one event.
+    pub fn add_members(
+        &self,
+        group_id: GroupId,
+        contacts: Vec<String>,
+        role: Role,
+    ) -> Result<(), Error> {
+        let path = format!("/v1/groups/{group_id}/members");
+        self.0.send_json(Method::POST, &path, &NewMembers { contacts, role: Some(role) }).map(drop)
+    }
+
+    /// Removes a member or leaves. Only a group's creator needs `recovery_key`, to leave.
+    pub fn remove_member(
+        &self,
+        group_id: GroupId,
+        user_id: UserId,
+        recovery_key: Option<String>,
+    ) -> Result<(), Error> {
+        let path = format!("/v1/groups/{group_id}/members/{user_id}");
+        self.0.send_json(Method::DELETE, &path, &Removal { recovery_key }).map(drop)
+    }
+
+    /// Removes a user from every group in which the caller may, and returns those groups.
+    pub fn remove_user(&self, user_id: UserId) -> Result<Vec<GroupId>, Error> {
+        let response = self.0.delete(&format!("/v1/users/{user_id}/memberships"))?;
+        Ok(parse_response::<AffectedGroups>(response)?.group_ids)
+    }
+
+    /// Sends a message.
+    pub fn send_message(
+        &self,
+        group_id: GroupId,
+        message: &NewMessage,
+    ) -> Result<OperationId, Error> {
+        let path = format!("/v1/groups/{group_id}/messages");
+        Ok(self.0.post::<SentMessage>(&path, message)?.operation_id)
+    }
+
+    /// Sends all of `messages` or none.
+    pub fn send_batch(
+        &self,
+        group_id: GroupId,
+        messages: Vec<NewMessage>,
+    ) -> Result<Vec<OperationId>, Error> {
+        let path = format!("/v1/groups/{group_id}/messages/batch");
+        Ok(self.0.post::<SentBatch>(&path, &MessageBatch { messages })?.operation_ids)
+    }
+
+    /// Returns a send.
+    pub fn get_operation(&self, operation_id: OperationId) -> Result<Operation, Error> {
+        self.0.get(&format!("/v1/operations/{operation_id}"))
+    }
+
+    /// Lists a group's queued, sealed and failed sends, oldest first.
+    pub fn list_unsaved_operations(&self, group_id: GroupId) -> Result<Vec<Operation>, Error> {
+        Ok(self.0.get::<OperationList>(&format!("/v1/groups/{group_id}/operations"))?.operations)
+    }
+
+    /// Lists messages in display order. `cursor` is the `next_cursor` of the previous page.
+    pub fn list_messages(
+        &self,
+        group_id: GroupId,
+        cursor: Option<&str>,
+        order: Order,
+        limit: usize,
+    ) -> Result<MessagePage, Error> {
+        let order = match order {
+            Order::Ascending => "ascending",
+            Order::Descending => "descending",
+        };
+        let query = format!("order={order}&limit={limit}&cursor={}", cursor.unwrap_or_default());
+        self.0.get(&format!("/v1/groups/{group_id}/messages?{query}"))
+    }
+
+    /// Iterates over all messages of a group from the oldest, in pages.
+    pub fn iter_message_pages(
+        &self,
+        group_id: GroupId,
+    ) -> impl Iterator<Item = Result<Vec<Message>, Error>> {
+        let mut next_cursor = Some(String::new());
+        std::iter::from_fn(move || {
+            let cursor = next_cursor.take()?;
+            let page = self.list_messages(group_id, Some(&cursor), Order::Ascending, 1000);
+            Some(page.map(|page| {
+                next_cursor = page.next_cursor;
+                page.messages
+            }))
+        })
+    }
+
+    /// Lists all messages of a group from the oldest.
+    pub fn list_all_messages(&self, group_id: GroupId) -> Result<Vec<Message>, Error> {
+        Ok(self.iter_message_pages(group_id).collect::<Result<Vec<_>, _>>()?.concat())
+    }
+
+    /// Returns one message.
+    pub fn get_message(&self, group_id: GroupId, event_id: EventId) -> Result<Message, Error> {
+        self.0.get(&format!("/v1/groups/{group_id}/messages/{event_id}"))
+    }
+
+    /// Reads up to `limit` entries of the feed after `after`.
+    pub fn read_feed(&self, after: Sequence, limit: usize) -> Result<Vec<FeedEntry>, Error> {
+        Ok(self.0.get::<FeedPage>(&format!("/v1/feed?after={after}&limit={limit}"))?.entries)
+    }
+
+    /// Reads the feed from its start to its current end.
+    pub fn read_whole_feed(&self) -> Result<Vec<FeedEntry>, Error> {
+        let mut entries: Vec<FeedEntry> = Vec::new();
+        loop {
+            let page =
+                self.read_feed(entries.last().map_or(0, |it| it.sequence), MAX_PAGE_LENGTH)?;
+            if page.is_empty() {
+                return Ok(entries);
+            }
+            entries.extend(page);
+        }
+    }
+
+    /// Iterates over the feed after `after`, blocking for new entries until the device stops.
+    pub fn follow_feed(
+        &self,
+        after: Sequence,
+    ) -> Result<impl Iterator<Item = Result<FeedEntry, Error>> + use<>, Error> {
+        let request = self.0.build_request(Method::GET, &format!("/v1/feed?after={after}"));
+        let response =
+            self.0.send_request(request.header(header::ACCEPT, EVENT_STREAM_TYPE), ())?;
+        let lines = BufReader::new(response.into_body().into_reader()).lines();
+        Ok(lines.filter_map(|line| match line {
+            Ok(line) => {
+                let data = line.strip_prefix("data:")?;
+                Some(serde_json::from_str(data).map_err(describe_invalid_response))
+            }
+            Err(error) => Some(Err(describe_invalid_response(error))),
+        }))
+    }
+
+    /// Returns the state of a received event.
+    pub fn get_event_state(&self, event_id: EventId) -> Result<EventState, Error> {
+        Ok(self.0.get::<EventStatus>(&format!("/v1/events/{event_id}"))?.state)
+    }
+
+    /// Counts events by state, and outstanding work.
+    pub fn get_status(&self) -> Result<Status, Error> {
+        self.0.get("/v1/status")
+    }
+
+    /// Lists what held events wait for.
+    pub fn list_missing(&self, limit: usize) -> Result<Vec<Missing>, Error> {
+        Ok(self.0.get::<MissingList>(&format!("/v1/held?limit={limit}"))?.missing)
+    }
+
+    /// Seals queued drafts, and exports held events and the events of the feed after `after`.
+    pub fn export_events(&self, after: Sequence) -> Result<Export, Error> {
+        let response = self.0.send_json(Method::POST, "/v1/export", &ExportRequest { after })?;
+        let sequence = (response.headers().get(SEQUENCE_HEADER))
+            .and_then(|value| value.to_str().ok()?.parse().ok())
+            .ok_or_else(|| describe_invalid_response(format_args!("no {SEQUENCE_HEADER}")))?;
+        Ok(Export { sequence, reader: response.into_body().into_reader() })
+    }
+
+    /// Returns the lines of [`Client::export_events`], without their line feeds.
+    pub fn export_lines(&self, after: Sequence) -> Result<Vec<String>, Error> {
+        let lines = BufReader::new(self.export_events(after)?.reader).lines();
+        lines.collect::<Result<_, _>>().map_err(describe_invalid_response)
+    }
+
+    /// Imports NDJSON, and returns once its events are durable.
+    pub fn import_events(&self, mut reader: impl Read) -> Result<ImportReport, Error> {
+        let request = self.0.build_request(Method::POST, "/v1/import");
+        let request = request.header(header::CONTENT_TYPE, NDJSON_TYPE);
+        parse_response(self.0.send_request(request, SendBody::from_reader(&mut reader))?)
+    }
+
+    /// Copies the store into `directory`.
+    pub fn create_backup(&self, directory: &Path) -> Result<(), Error> {
+        let directory = std::path::absolute(directory).map_err(Error::for_path(directory))?;
+        self.0.send_json(Method::POST, "/v1/backup", &BackupRequest { directory }).map(drop)
+    }
+}
