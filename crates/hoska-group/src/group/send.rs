@@ -137,3 +137,55 @@ fn compute_staggered_count(key_id: EventId, device: DeviceId) -> u32 {
     let draw = u64::from_le_bytes(derive_prefix("hoska v1 rotation rank", &[&key_id.0, &device.0]));
     MAX_MESSAGES_PER_KEY - STAGGER_INTERVAL * draw.leading_zeros().min(STAGGER_INTERVAL_COUNT)
 }
+
+#[cfg(test)]
+mod tests {
+
+    use rand::rngs::StdRng;
+    use rand::{RngExt, SeedableRng};
+
+    use super::*;
+
+    const SENDER_COUNT: usize = 690;
+
+    /// Returns the key events per 500 messages in a group of equally active senders, where every
+    /// event takes as long as `delay` messages to reach the other devices.
+    fn simulate_hot_group(delay: u32, is_author_connected: bool) -> f64 {
+        let mut rng = StdRng::seed_from_u64(1);
+        let devices: Vec<DeviceId> = (0..SENDER_COUNT).map(|_| DeviceId(rng.random())).collect();
+        let (mut key_count, mut message_count) = (0, 0);
+        for _ in 0..500 {
+            let key_id = EventId(rng.random());
+            let mut rotators = std::collections::BTreeSet::new();
+            let mut replaced_at = u32::MAX;
+            let mut sent_count = 0_u32;
+            while sent_count < replaced_at {
+                let (sender, seen_count) =
+                    (rng.random_range(1..SENDER_COUNT), sent_count.saturating_sub(delay));
+                if is_author_connected && seen_count >= AUTHOR_ROTATION_COUNT {
+                    rotators.insert(0);
+                }
+                if seen_count >= compute_staggered_count(key_id, devices[sender]) {
+                    rotators.insert(sender);
+                }
+                if !rotators.is_empty() {
+                    replaced_at = replaced_at.min(sent_count + delay);
+                }
+                sent_count += 1;
+            }
+            key_count += rotators.len();
+            message_count += sent_count;
+        }
+        key_count as f64 * f64::from(MAX_MESSAGES_PER_KEY) / f64::from(message_count)
+    }
+
+    #[test]
+    fn hot_group_stays_within_the_rotation_budget() {
+        for delay in [0, 1, 2, 5, 10, 20, 40, 60, 80] {
+            let [connected, absent] = [true, false].map(|flag| simulate_hot_group(delay, flag));
+            println!("delay {delay}: {connected:.2} with the key's author, {absent:.2} without");
+            assert!(delay > 40 || connected <= 1.3);
+            assert!(delay > 1 || absent <= 1.3);
+        }
+    }
+}
