@@ -1,6 +1,7 @@
 //! Key material and the constructions that seal bodies and wrap secrets.
 
 pub(crate) mod agreement;
+pub(crate) mod batch;
 pub(crate) mod cipher;
 mod keys;
 pub(crate) mod wraps;

@@ -1,13 +1,11 @@
 //! Validates messages in batches. Signature verification bounds the catch-up rate.
 
-use ed25519_zebra::batch::{Item, Verifier};
 use hoska_wire::signature::hash_for_signing;
 use hoska_wire::{Class, Envelope};
-use rand::SeedableRng;
-use rand::rngs::StdRng;
 
 use super::{Message, decode_body};
 use crate::crypto::ContentKey;
+use crate::crypto::batch::{Equation, find_invalid};
 use crate::crypto::cipher::{self, SIGNATURE_CONTEXT};
 use crate::error::Rejection;
 use crate::membership::KeyView;
@@ -19,9 +17,10 @@ use crate::membership::KeyView;
 #[derive(Default)]
 pub struct MessageBatch {
     verdicts: Vec<Result<Message, Rejection>>,
-    /// The signatures of the messages that have passed every other check, with their indices.
-    signatures: Vec<(usize, Item)>,
-    transcript: blake3::Hasher,
+    /// The signatures of the messages that have passed every other check.
+    equations: Vec<Equation>,
+    /// The index into `verdicts` of each equation.
+    verdict_indices: Vec<usize>,
 }
 
 impl MessageBatch {
@@ -34,15 +33,8 @@ impl MessageBatch {
 
     /// Returns one verdict per message, in the order of [`Self::push`].
     pub fn verify(mut self) -> Vec<Result<Message, Rejection>> {
-        let mut rng = StdRng::from_seed(self.transcript.finalize().into());
-        let mut verifier = Verifier::new();
-        self.signatures.iter().for_each(|(_, item)| verifier.queue(item.clone()));
-        if self.signatures.len() < 2 || verifier.verify(&mut rng).is_err() {
-            for (index, item) in self.signatures {
-                if item.verify_single().is_err() {
-                    self.verdicts[index] = Err(Rejection::InvalidSignature);
-                }
-            }
+        for index in find_invalid(&self.equations) {
+            self.verdicts[self.verdict_indices[index]] = Err(Rejection::InvalidSignature);
         }
         self.verdicts
     }
@@ -59,9 +51,9 @@ impl MessageBatch {
         let signer =
             key.get_author(message.author_index).ok_or(Rejection::NotLive)?.keys.signing_key;
         let hash = hash_for_signing(SIGNATURE_CONTEXT, &[envelope.header_bytes(), &plaintext.body]);
-        self.transcript.update(&signer.0).update(&plaintext.signature.0).update(&hash);
-        let item = Item::from((signer.0.into(), plaintext.signature.0.into(), &hash));
-        self.signatures.push((self.verdicts.len(), item));
+        let point = &key.view.signing_points[message.author_index as usize];
+        self.equations.push(Equation::parse(signer, point, &hash, &plaintext.signature)?);
+        self.verdict_indices.push(self.verdicts.len());
         Ok(message)
     }
 }
