@@ -100,7 +100,7 @@ impl Writer {
         mut timer: Pin<&mut Sleep>,
     ) -> Poll<Progress> {
         if self.clock.start_iteration() {
-            self.client.handle_suspension(&mut self.engine, self.clock.get_time());
+            self.client.handle_suspension(&mut self.engine);
         }
         let mut is_busy = match self.poll_commands(context) {
             Poll::Ready(Progress::Stopped) => return Poll::Ready(Progress::Stopped),

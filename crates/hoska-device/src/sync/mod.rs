@@ -4,8 +4,18 @@
 //! calls [`Client::step`] after that, after any other use of the replica, and at
 //! [`Client::get_deadline`]. Time and randomness are arguments, so a seed reproduces a run.
 
+mod audit;
+mod backoff;
+mod candidates;
 mod client;
 mod connectivity;
+mod link;
+mod links;
+mod publisher;
+mod reconciler;
+mod session;
+mod subscriptions;
+mod window;
 
 use std::time::Duration;
 

@@ -1,0 +1,105 @@
+//! Dispatches the frames of relays. Nothing here touches the store.
+
+use hoska_wire::frame::{MAX_BROADCAST_LENGTH, RelayFrame, SubscriptionMode};
+use hoska_wire::{Class, Topic};
+
+use super::Client;
+use crate::sync::reconciler::{Response, SYNCED_CLASSES, UploadPolicy};
+use crate::sync::{ConnectionId, Time};
+
+/// Further broadcasts and directories before the next step are dropped. Both are repeated.
+const MAX_PENDING_NOTICES: usize = 64;
+
+impl Client {
+    /// Reports bytes from a connection. Empty `bytes` report progress that the transport cannot
+    /// deliver yet, such as part of a TLS record.
+    ///
+    /// Events accumulate until [`Client::step`], so the caller bounds what it reads between steps.
+    pub fn handle_bytes(&mut self, connection: ConnectionId, bytes: &[u8], now: Time) {
+        let Some(link) = self.links.get_mut(connection) else { return };
+        self.received_bytes += bytes.len() as u64;
+        match link.receive(bytes, now) {
+            Ok(frames) => frames.into_iter().for_each(|it| self.handle_frame(connection, it, now)),
+            Err(error) => self.links.fail_link(connection, &error.to_string(), now),
+        }
+    }
+
+    fn handle_frame(&mut self, connection: ConnectionId, frame: RelayFrame, now: Time) {
+        let mut sessions = self.edge.iter_mut().chain(&mut self.standby);
+        let session = sessions.find(|session| session.connection == connection);
+        match (frame, session) {
+            (RelayFrame::Welcome, _) => self.links.handle_welcome(connection, now),
+            (RelayFrame::Close(refusal), _) => {
+                self.links.handle_close_frame(connection, &refusal, now)
+            }
+            (RelayFrame::Directory(directory), _)
+                if self.directories.len() < MAX_PENDING_NOTICES =>
+            {
+                self.directories.push(directory);
+            }
+            (RelayFrame::Receipt { request_id, receipt }, _) => {
+                self.publisher.handle_receipt(
+                    (connection, request_id),
+                    receipt,
+                    &mut self.links,
+                    now,
+                );
+            }
+            (RelayFrame::Refused { request_id, refusal, .. }, session) => {
+                if let Some(session) = session {
+                    session.reconciler.handle_refusal(request_id, &refusal, now);
+                }
+                self.publisher.handle_refusal((connection, request_id), refusal, &self.links, now);
+            }
+            (RelayFrame::Answer { request_id, holder, is_complete, answer }, Some(session)) => {
+                let round_trip = self.links.get(connection).map(|link| link.round_trip);
+                let response = Response { holder, is_complete, answer };
+                let (round_trip, arrivals) = (round_trip.unwrap_or_default(), &mut self.arrivals);
+                session.reconciler.handle_answer(request_id, response, round_trip, arrivals, now);
+            }
+            (RelayFrame::Deliver { handle, envelope }, Some(session)) => {
+                let topic = self.subscriptions.find_topic(handle);
+                let envelope = topic.and_then(|_| session.expand_delivery(handle, &envelope));
+                match envelope.filter(|envelope| Some(envelope.topic()) == topic) {
+                    Some(envelope) if envelope.header().class == Class::Bulk => {}
+                    Some(envelope) => self.arrivals.push(envelope),
+                    None => self.links.fail_link(connection, "delivered a corrupt event", now),
+                }
+            }
+            (RelayFrame::Announce(announcements), Some(_)) => {
+                for (handle, ids) in announcements {
+                    if let Some(topic) = self.subscriptions.find_topic(handle)
+                        && !self.audit.add_announcement(topic, ids)
+                    {
+                        self.schedule_audits(topic, &SYNCED_CLASSES, now);
+                    }
+                }
+            }
+            (RelayFrame::Resync(handles), Some(session)) => {
+                let mode = session.mode;
+                for handle in handles {
+                    if let Some(topic) = self.subscriptions.find_topic(handle) {
+                        self.handle_resync(topic, mode, now);
+                    }
+                }
+            }
+            (RelayFrame::Broadcast { handle, payload }, _)
+                if self.broadcasts.len() < MAX_PENDING_NOTICES
+                    && payload.len() <= MAX_BROADCAST_LENGTH =>
+            {
+                self.broadcasts
+                    .extend(self.subscriptions.find_topic(handle).map(|it| (it, payload)));
+            }
+            _ => {}
+        }
+    }
+
+    fn handle_resync(&mut self, topic: Topic, mode: SubscriptionMode, now: Time) {
+        match (mode, &mut self.edge) {
+            (SubscriptionMode::Deliver, Some(edge)) => {
+                edge.reconciler.schedule_rounds(topic, &SYNCED_CLASSES, UploadPolicy::Confirm, now);
+            }
+            _ => self.schedule_audits(topic, &SYNCED_CLASSES, now),
+        }
+    }
+}

@@ -1,0 +1,325 @@
+//! The sync client: connects the links, the two sessions, the publisher and the replica.
+
+mod catch_up;
+mod frames;
+mod requests;
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use hoska_wire::frame::SubscriptionMode;
+use hoska_wire::{Class, Envelope, SignedDirectory, Topic};
+use rand::SeedableRng;
+use rand::rngs::StdRng;
+
+use super::audit::Audit;
+use super::links::Links;
+use super::publisher::Publisher;
+use super::reconciler::UploadPolicy;
+use super::session::Session;
+use super::subscriptions::Subscriptions;
+use super::{ConnectionId, Connectivity, Time, Transport};
+use crate::Error;
+use crate::replica::Replica;
+
+/// The delay before a catch-up downloads again what the store could not take.
+const STORE_RETRY_DELAY: Duration = Duration::from_secs(1);
+
+/// Keeps a [`Replica`] synchronized with the relays of its network.
+pub struct Client {
+    links: Links,
+    subscriptions: Subscriptions,
+    edge: Option<Session>,
+    standby: Option<Session>,
+    publisher: Publisher,
+    audit: Audit,
+    /// Input that waits for the next step.
+    arrivals: Vec<Envelope>,
+    broadcasts: Vec<(Topic, Bytes)>,
+    directories: Vec<SignedDirectory>,
+    has_new_interests: bool,
+    /// Connected time that the replica has not been told of.
+    unreported_time: Duration,
+    request_time: Option<Time>,
+    store_retry_time: Option<Time>,
+    last_step_time: Option<Time>,
+    is_caught_up: bool,
+    received_bytes: u64,
+    rng: StdRng,
+}
+
+impl Client {
+    /// Creates a client that connects at its first step. `seed` determines all jitter.
+    pub fn new(replica: &impl Replica, seed: u64) -> Self {
+        let mut rng = StdRng::seed_from_u64(seed);
+        Self {
+            links: Links::new(
+                replica.get_network(),
+                replica.get_inbox(),
+                StdRng::from_rng(&mut rng),
+            ),
+            subscriptions: Subscriptions::default(),
+            edge: None,
+            standby: None,
+            publisher: Publisher::new(StdRng::from_rng(&mut rng)),
+            audit: Audit::default(),
+            arrivals: Vec::new(),
+            broadcasts: Vec::new(),
+            directories: Vec::new(),
+            has_new_interests: true,
+            unreported_time: Duration::ZERO,
+            request_time: None,
+            store_retry_time: None,
+            last_step_time: None,
+            is_caught_up: false,
+            received_bytes: 0,
+            rng,
+        }
+    }
+
+    /// Closes the connections at the next step and opens no more, or resumes connecting.
+    pub fn set_offline(&mut self, is_offline: bool) {
+        self.links.is_offline = is_offline;
+    }
+
+    /// Reports that the handshake of [`Transport::connect`] has completed.
+    pub fn handle_connected(&mut self, connection: ConnectionId, now: Time) {
+        self.links.handle_connected(connection, now);
+    }
+
+    /// Reports that a connection or an attempt has failed.
+    pub fn handle_closed(&mut self, connection: ConnectionId, reason: &str, now: Time) {
+        self.links.fail_link(connection, reason, now);
+    }
+
+    /// Reports that the process has not run for a while. Its connections may be dead and its
+    /// membership stale, so it reconnects and seals nothing until it has caught up.
+    pub fn handle_suspension(&mut self, replica: &mut impl Replica) {
+        self.links.close_all();
+        self.edge = None;
+        self.mark_unsynced(replica);
+    }
+
+    /// Commits the input that has accumulated, runs the timers and sends what follows from both.
+    ///
+    /// A store error loses nothing: relays keep what could not be committed, and the client
+    /// downloads it again. The error appears in [`Connectivity::last_error`].
+    pub fn step(&mut self, replica: &mut impl Replica, transport: &mut impl Transport, now: Time) {
+        let elapsed = now.saturating_sub(self.last_step_time.replace(now).unwrap_or(now));
+        if self.edge.is_some() {
+            self.unreported_time += elapsed;
+        }
+        self.store_retry_time = self.store_retry_time.filter(|time| *time > now);
+        self.expire_queries(now);
+        self.links.advance(now);
+        if !self.arrivals.is_empty() {
+            // The link works on the next pages and publishes while this thread commits.
+            self.send_output(replica, transport, now);
+        }
+        if let Err(error) = self.commit_input(replica, now) {
+            self.restart_downloads(replica, &error, now);
+        }
+        self.send_output(replica, transport, now);
+        if let Err(error) = self.publisher.commit_reports(replica, now) {
+            self.record_store_error(&error);
+        }
+    }
+
+    /// Returns the latest time for the next [`Client::step`], or `None` if only input needs one.
+    pub fn get_deadline(&self) -> Option<Time> {
+        let Some(now) = self.last_step_time else { return Some(Time::ZERO) };
+        let sessions = self.edge.iter().chain(&self.standby);
+        let session_deadlines = sessions.flat_map(|session| {
+            let link = self.links.get(session.connection);
+            [
+                session.reconciler.get_deadline(),
+                link.and_then(|link| session.get_query_timeout(link)),
+            ]
+        });
+        // Nothing that reads the store runs before the retry time.
+        let store_deadlines =
+            session_deadlines.chain([self.audit.get_deadline(), self.request_time]);
+        let store_deadline = self.store_retry_time.or_else(|| store_deadlines.flatten().min());
+        [self.links.get_deadline(now), self.publisher.get_deadline(), store_deadline]
+            .into_iter()
+            .flatten()
+            .min()
+    }
+
+    /// Returns the state of the connections and of the catch-up.
+    pub fn get_connectivity(&self) -> Connectivity {
+        let edge = self.links.edge().and_then(|connection| self.links.get(connection));
+        let standby = self.links.standby().and_then(|connection| self.links.get(connection));
+        let reconciler = self.edge.as_ref().map(|session| &session.reconciler);
+        Connectivity {
+            edge: edge.map(|link| link.relay),
+            standby: standby.map(|link| link.relay),
+            round_trip_ms: edge.map(|link| link.round_trip.as_millis() as u64),
+            is_caught_up: self.is_caught_up,
+            backlog_remaining: reconciler.map_or(0, |it| it.count_remaining_events()),
+            backlog_downloaded: reconciler.map_or(0, |it| it.downloaded_count),
+            failover_count: self.links.failover_count,
+            received_bytes: self.received_bytes,
+            sent_bytes: self.links.sent_bytes,
+            last_error: self.links.last_error.clone(),
+        }
+    }
+
+    fn commit_input(&mut self, replica: &mut impl Replica, now: Time) -> Result<(), Error> {
+        if !self.arrivals.is_empty() {
+            replica.receive(std::mem::take(&mut self.arrivals))?;
+        }
+        if self.store_retry_time.is_some() {
+            return Ok(());
+        }
+        while let Some(directory) = self.directories.last() {
+            if replica.update_directory(directory.clone())? {
+                self.links.adopt_directory(replica.get_network());
+            }
+            self.directories.pop();
+        }
+        for (topic, payload) in std::mem::take(&mut self.broadcasts) {
+            replica.handle_broadcast(topic, &payload)?;
+        }
+        self.follow_changes(replica, now)?;
+        self.advance_catch_up(replica, now)?;
+        self.request_missing(replica, now)?;
+        // Finishing a carried topic or expiring orphans may have changed the topics again.
+        self.follow_changes(replica, now)
+    }
+
+    fn send_output(
+        &mut self,
+        replica: &mut impl Replica,
+        transport: &mut impl Transport,
+        now: Time,
+    ) {
+        self.follow_roles(replica, now);
+        self.collect_changes(replica, now);
+        if let Err(error) = self.publisher.dispatch(replica, &mut self.links, now) {
+            self.record_store_error(&error);
+        }
+        for session in self.edge.iter_mut().chain(&mut self.standby) {
+            if let Some(link) = self.links.get_mut(session.connection) {
+                session.reconciler.dispatch_queries(|build| link.send_request(build), now);
+            }
+        }
+        self.links.flush(transport, now);
+    }
+
+    fn collect_changes(&mut self, replica: &mut impl Replica, now: Time) {
+        let changes = replica.take_changes();
+        self.has_new_interests |= changes.has_new_interests;
+        if changes.has_new_uploads {
+            self.publisher.notice_new_uploads();
+        }
+        // Without an edge, the first comparison of the next connection finds the imported events.
+        if let Some(edge) = &mut self.edge {
+            for topic in changes.imported_topics {
+                edge.reconciler.schedule_rounds(topic, &Class::ALL, UploadPolicy::Always, now);
+            }
+        }
+    }
+
+    /// Makes the subscriptions and the rounds follow the replica's topics.
+    fn follow_changes(&mut self, replica: &mut impl Replica, now: Time) -> Result<(), Error> {
+        self.follow_roles(replica, now);
+        self.collect_changes(replica, now);
+        if !self.has_new_interests || self.links.is_offline {
+            return Ok(());
+        }
+        let changes = self.subscriptions.replace_interests(replica.list_topics()?);
+        self.has_new_interests = false;
+        for old in changes.iter().filter_map(|(old, _)| old.as_ref()) {
+            if !self.subscriptions.is_subscribed(old.topic) {
+                replica.set_control_synced(old.topic, false);
+            }
+        }
+        for session in self.edge.iter_mut().chain(&mut self.standby) {
+            session.update_topics(&changes, now);
+            if let Some(link) = self.links.get_mut(session.connection) {
+                self.subscriptions
+                    .build_frames(&changes, session.mode)
+                    .iter()
+                    .for_each(|it| link.send(it));
+            }
+        }
+        Ok(())
+    }
+
+    /// Starts a session for each connection that has a new role.
+    fn follow_roles(&mut self, replica: &mut impl Replica, now: Time) {
+        for connection in self.links.take_failures() {
+            self.publisher.handle_closed(connection, now);
+        }
+        let get_connection = |session: &Option<Session>| session.as_ref().map(|it| it.connection);
+        if get_connection(&self.edge) != self.links.edge() {
+            // A standby has been subscribed all along, so its promotion leaves the device synced.
+            if self.links.edge().is_none() || self.links.edge() != get_connection(&self.standby) {
+                self.mark_unsynced(replica);
+            }
+            self.is_caught_up = false;
+            self.edge =
+                self.links.edge().map(|id| self.start_session(id, SubscriptionMode::Deliver, now));
+            self.publisher.handle_new_edge(&self.links);
+        }
+        if get_connection(&self.standby) != self.links.standby() {
+            let standby = self.links.standby();
+            self.standby = standby.map(|id| self.start_session(id, SubscriptionMode::Audit, now));
+            self.schedule_all_audits(now);
+        }
+    }
+
+    fn start_session(
+        &mut self,
+        connection: ConnectionId,
+        mode: SubscriptionMode,
+        now: Time,
+    ) -> Session {
+        let mut session = Session::new(connection, mode, StdRng::from_rng(&mut self.rng));
+        let changes = self.subscriptions.list_as_changes();
+        session.update_topics(&changes, now);
+        if let Some(link) = self.links.get_mut(connection) {
+            self.subscriptions
+                .build_frames(&changes, mode)
+                .iter()
+                .for_each(|frame| link.send(frame));
+        }
+        session
+    }
+
+    fn mark_unsynced(&mut self, replica: &mut impl Replica) {
+        self.is_caught_up = false;
+        self.subscriptions
+            .iter_subscribed()
+            .for_each(|topic| replica.set_control_synced(topic, false));
+    }
+
+    fn expire_queries(&mut self, now: Time) {
+        for session in self.edge.iter().chain(&self.standby) {
+            let link = self.links.get(session.connection);
+            if link.and_then(|link| session.get_query_timeout(link)).is_some_and(|time| now >= time)
+            {
+                self.links.fail_link(session.connection, "query timed out", now);
+            }
+        }
+    }
+
+    fn restart_downloads(&mut self, replica: &mut impl Replica, error: &Error, now: Time) {
+        self.record_store_error(error);
+        self.mark_unsynced(replica);
+        let start_time = *self.store_retry_time.get_or_insert(now + STORE_RETRY_DELAY);
+        for session in self.edge.iter_mut().chain(&mut self.standby) {
+            session.restart_rounds(
+                &self.subscriptions,
+                StdRng::from_rng(&mut self.rng),
+                start_time,
+            );
+        }
+    }
+
+    fn record_store_error(&mut self, error: &Error) {
+        tracing::warn!(%error, "store operation failed and will be retried");
+        self.links.last_error = Some(error.to_string());
+    }
+}

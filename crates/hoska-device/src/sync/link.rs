@@ -1,0 +1,141 @@
+//! One connection to a relay: framing, and the measurements from which its timeouts follow.
+
+use std::time::Duration;
+
+use bytes::BytesMut;
+use hoska_wire::RelayId;
+use hoska_wire::codec::{self, DecodeError};
+use hoska_wire::frame::{DeviceFrame, RelayFrame, RequestId};
+
+use super::Time;
+
+/// The least time by which a heartbeat may be late.
+const MIN_TOLERANCE: Duration = Duration::from_millis(750);
+/// Leaves time for a failover and a catch-up within the ten-second promise.
+const MAX_TOLERANCE: Duration = Duration::from_secs(4);
+/// A late heartbeat raises the tolerance for this long.
+const LATENESS_MEMORY: Duration = Duration::from_secs(60);
+/// A drained input buffer above this capacity is freed, so that an idle device stays small.
+const MAX_IDLE_CAPACITY: usize = 16 << 10;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Phase {
+    Connecting,
+    /// The transport is established. `Hello` is sent at the next flush.
+    Connected,
+    AwaitingWelcome(Time),
+    Welcomed,
+}
+
+pub(super) struct Link {
+    pub relay: RelayId,
+    pub phase: Phase,
+    pub started_at: Time,
+    pub round_trip: Duration,
+    /// When the last byte arrived, whether or not it completed a frame.
+    pub last_progress: Time,
+    /// When a byte last arrived that left a frame incomplete.
+    pub last_partial_frame: Time,
+    /// Frames that have not been passed to the transport.
+    pub output: Vec<u8>,
+    heartbeat_interval: Option<Duration>,
+    /// The most by which a silence has recently exceeded the heartbeat interval, and when.
+    peak_lateness: (Duration, Time),
+    input: BytesMut,
+    next_request_id: RequestId,
+}
+
+impl Link {
+    pub fn new(relay: RelayId, now: Time) -> Self {
+        Self {
+            relay,
+            phase: Phase::Connecting,
+            started_at: now,
+            round_trip: Duration::ZERO,
+            last_progress: now,
+            last_partial_frame: now,
+            output: Vec::new(),
+            heartbeat_interval: None,
+            peak_lateness: (Duration::ZERO, now),
+            input: BytesMut::new(),
+            next_request_id: 0,
+        }
+    }
+
+    pub fn handle_connected(&mut self, now: Time) {
+        self.phase = Phase::Connected;
+        // TCP and TLS take one round trip each.
+        self.round_trip = now.saturating_sub(self.started_at) / 2;
+        self.last_progress = now;
+    }
+
+    pub fn handle_welcome(&mut self, now: Time) {
+        if let Phase::AwaitingWelcome(hello_time) = self.phase {
+            self.round_trip = now.saturating_sub(hello_time);
+            self.phase = Phase::Welcomed;
+        }
+    }
+
+    pub fn send(&mut self, frame: &DeviceFrame) {
+        codec::write_frame(frame, &mut self.output);
+    }
+
+    pub fn send_request(
+        &mut self,
+        build_frame: impl FnOnce(RequestId) -> DeviceFrame,
+    ) -> RequestId {
+        let request_id = self.next_request_id;
+        self.next_request_id = request_id.wrapping_add(1);
+        self.send(&build_frame(request_id));
+        request_id
+    }
+
+    /// Asks for a heartbeat now and after every silence of `interval`.
+    pub fn request_heartbeats(&mut self, interval: Duration) {
+        self.heartbeat_interval = Some(interval);
+        self.send(&DeviceFrame::Heartbeat { interval_ms: interval.as_millis() as u32 });
+    }
+
+    /// Restarts the silence, because the relay has not yet been asked for the current interval.
+    pub fn restart_silence(&mut self, now: Time) {
+        self.last_progress = now;
+    }
+
+    pub fn receive(&mut self, bytes: &[u8], now: Time) -> Result<Vec<RelayFrame>, DecodeError> {
+        let silence = now.saturating_sub(self.last_progress);
+        let lateness = silence.saturating_sub(self.heartbeat_interval.unwrap_or(Duration::MAX));
+        if lateness >= self.peak_lateness.0 || now > self.peak_lateness.1 + LATENESS_MEMORY {
+            self.peak_lateness = (lateness, now);
+        }
+        self.last_progress = now;
+        self.input.extend_from_slice(bytes);
+        let mut frames = Vec::new();
+        let mut is_large = false;
+        while let Some(payload) = codec::split_frame(&mut self.input)? {
+            is_large |= payload.len() > MAX_IDLE_CAPACITY;
+            frames.push(codec::decode(&payload)?);
+        }
+        if is_large {
+            self.input = BytesMut::from(&self.input[..]);
+        }
+        if frames.is_empty() && !self.input.is_empty() {
+            self.last_partial_frame = now;
+        }
+        Ok(frames)
+    }
+
+    /// Returns by how much the relay may be late before it is presumed to have failed.
+    pub fn get_tolerance(&self) -> Duration {
+        (self.round_trip * 3).max(self.peak_lateness.0 * 2).clamp(MIN_TOLERANCE, MAX_TOLERANCE)
+    }
+
+    /// Returns when the next heartbeat is due if nothing else arrives.
+    pub fn get_heartbeat_time(&self) -> Time {
+        self.last_progress + self.heartbeat_interval.unwrap_or_default()
+    }
+
+    /// Returns when the link counts as silent if nothing arrives.
+    pub fn get_silence_time(&self) -> Time {
+        self.get_heartbeat_time() + self.get_tolerance()
+    }
+}

@@ -1,0 +1,407 @@
+//! Keeps an edge and a standby connected, and decides when the standby takes over.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use hoska_wire::frame::{DeviceFrame, PROTOCOL_VERSION, Refusal};
+use hoska_wire::placement::{get_partition, rank_relays};
+use hoska_wire::signature::Signature;
+use hoska_wire::{Directory, Network, RelayEntry, RelayId, Topic, codec};
+use rand::RngExt;
+use rand::rngs::StdRng;
+
+use super::backoff::draw_retry_delay;
+use super::candidates::Candidates;
+use super::link::{Link, Phase};
+use super::{ConnectionId, Time, Transport};
+
+const EDGE_HEARTBEAT_INTERVAL: Duration = Duration::from_millis(500);
+const STANDBY_HEARTBEAT_INTERVAL: Duration = Duration::from_secs(2);
+/// An attempt that takes longer than this is joined by one to the next relay.
+const ATTEMPT_STAGGER: Duration = Duration::from_secs(1);
+/// Ends an attempt, and a silent connection that nothing has replaced.
+const ABANDON_TIMEOUT: Duration = Duration::from_secs(6);
+/// Spreads the handshakes of the devices that have lost the same relay.
+const MAX_REPLACEMENT_DELAY: Duration = Duration::from_millis(2500);
+/// After the standby has answered a probe, the edge has at least this long to answer as well.
+const MIN_PROBE_GRACE: Duration = Duration::from_millis(100);
+/// Failovers from an edge that still responds are this far apart, so that they cannot oscillate.
+const SUSPICION_INTERVAL: Duration = Duration::from_secs(10);
+
+/// A test of whether the edge is silent or the device's own link is.
+#[derive(Clone, Copy)]
+struct Probe {
+    sent_at: Time,
+    answered_at: Option<Time>,
+}
+
+pub(super) struct Links {
+    pub is_offline: bool,
+    pub failover_count: u64,
+    pub sent_bytes: u64,
+    pub last_error: Option<String>,
+    links: BTreeMap<ConnectionId, Link>,
+    edge: Option<ConnectionId>,
+    standby: Option<ConnectionId>,
+    /// Connections to a topic's homes for publishing, each with the time at which it is closed.
+    direct_expiries: BTreeMap<ConnectionId, Time>,
+    probe: Option<Probe>,
+    directory: Directory,
+    candidates: Candidates,
+    inbox: Topic,
+    credential_signature: Signature,
+    next_attempt_time: Time,
+    next_suspicion_time: Time,
+    next_id: u64,
+    opened: Vec<(ConnectionId, RelayEntry)>,
+    closed: Vec<ConnectionId>,
+    /// Like `closed`, for the client instead of the transport.
+    failures: Vec<ConnectionId>,
+    rng: StdRng,
+}
+
+impl Links {
+    pub fn new(network: &Network, inbox: Topic, rng: StdRng) -> Self {
+        let mut links = Self {
+            is_offline: false,
+            failover_count: 0,
+            sent_bytes: 0,
+            last_error: None,
+            links: BTreeMap::new(),
+            edge: None,
+            standby: None,
+            direct_expiries: BTreeMap::new(),
+            probe: None,
+            directory: Directory { version: 0, relays: vec![], revoked_credentials: vec![] },
+            candidates: Candidates::default(),
+            inbox,
+            credential_signature: network.credential.signature,
+            next_attempt_time: Time::ZERO,
+            next_suspicion_time: Time::ZERO,
+            next_id: 0,
+            opened: Vec::new(),
+            closed: Vec::new(),
+            failures: Vec::new(),
+            rng,
+        };
+        links.adopt_directory(network);
+        links
+    }
+
+    pub fn edge(&self) -> Option<ConnectionId> {
+        self.edge
+    }
+
+    pub fn standby(&self) -> Option<ConnectionId> {
+        self.standby
+    }
+
+    pub fn get(&self, connection: ConnectionId) -> Option<&Link> {
+        self.links.get(&connection)
+    }
+
+    pub fn get_mut(&mut self, connection: ConnectionId) -> Option<&mut Link> {
+        self.links.get_mut(&connection)
+    }
+
+    /// Returns the connections that have ended since the last call.
+    pub fn take_failures(&mut self) -> Vec<ConnectionId> {
+        std::mem::take(&mut self.failures)
+    }
+
+    pub fn is_listed(&self, relay: &RelayId) -> bool {
+        self.directory.find_relay(relay).is_some()
+    }
+
+    /// Returns the homes of `topic`, then its stand-ins.
+    pub fn rank_holders(&self, topic: Topic) -> Vec<RelayId> {
+        rank_relays(&self.directory, get_partition(&topic))
+    }
+
+    pub fn adopt_directory(&mut self, network: &Network) {
+        match network.verify_directory() {
+            Ok(directory) => {
+                self.candidates = Candidates::new(directory, self.inbox);
+                self.directory = directory.clone();
+            }
+            Err(error) => self.last_error = Some(format!("relay directory is invalid: {error}")),
+        }
+    }
+
+    /// Returns a connection to `relay` for one request. Frames can be queued while it connects.
+    pub fn connect_directly(&mut self, relay: RelayId, now: Time) -> Option<ConnectionId> {
+        let is_usable = |connection: &&ConnectionId| self.links[connection].relay == relay;
+        let mut connections = self.edge.iter().chain(&self.standby);
+        if let Some(connection) = connections.find(is_usable) {
+            return Some(*connection);
+        }
+        let connection = match self.direct_expiries.keys().find(is_usable) {
+            Some(connection) => *connection,
+            None => self.open_link(self.directory.find_relay(&relay)?.clone(), now),
+        };
+        self.direct_expiries.insert(connection, now + 2 * ABANDON_TIMEOUT);
+        Some(connection)
+    }
+
+    pub fn handle_connected(&mut self, connection: ConnectionId, now: Time) {
+        let Some(link) = self.links.get_mut(&connection) else { return };
+        link.handle_connected(now);
+        if self.direct_expiries.contains_key(&connection) {
+            return;
+        }
+        self.next_attempt_time = now;
+        if self.edge.is_none() {
+            link.request_heartbeats(EDGE_HEARTBEAT_INTERVAL);
+            self.edge = Some(connection);
+            return;
+        }
+        link.request_heartbeats(STANDBY_HEARTBEAT_INTERVAL);
+        if !self.needs_connection(now) {
+            return self.remove_link(connection);
+        }
+        if let Some(replaced) = self.standby.replace(connection) {
+            self.fail_link(replaced, "standby is silent or draining", now);
+        }
+    }
+
+    pub fn handle_welcome(&mut self, connection: ConnectionId, now: Time) {
+        if let Some(link) = self.links.get_mut(&connection) {
+            link.handle_welcome(now);
+            self.candidates.record_success(link.relay);
+        }
+    }
+
+    pub fn handle_close_frame(&mut self, connection: ConnectionId, refusal: &Refusal, now: Time) {
+        let retry_after_ms = match refusal {
+            Refusal::Overloaded { retry_after_ms }
+            | Refusal::Full { retry_after_ms }
+            | Refusal::Unavailable { retry_after_ms } => *retry_after_ms,
+            _ => u32::MAX,
+        };
+        let delay = draw_retry_delay(retry_after_ms, &mut self.rng);
+        self.fail_link_for(connection, &refusal.to_string(), delay, now);
+    }
+
+    /// Closes a connection that has failed. If it was the edge, the standby takes over.
+    pub fn fail_link(&mut self, connection: ConnectionId, reason: &str, now: Time) {
+        self.fail_link_for(connection, reason, Duration::ZERO, now);
+    }
+
+    /// Replaces an edge that responds, but has failed at something that the standby then did.
+    pub fn suspect_edge(&mut self, reason: &str, now: Time) {
+        if let Some(edge) = self.edge
+            && now >= self.next_suspicion_time
+            && self.is_healthy(self.standby, now)
+        {
+            self.next_suspicion_time = now + SUSPICION_INTERVAL;
+            self.fail_link(edge, reason, now);
+        }
+    }
+
+    /// Closes every connection without blaming its relay.
+    pub fn close_all(&mut self) {
+        while let Some(&connection) = self.links.keys().next() {
+            self.remove_link(connection);
+        }
+    }
+
+    /// Applies the timeouts and starts connection attempts.
+    pub fn advance(&mut self, now: Time) {
+        if self.is_offline {
+            return self.close_all();
+        }
+        self.supervise_edge(now);
+        let expired: Vec<_> = self.iter_expiries().filter(|(_, time)| now >= *time).collect();
+        for (connection, _) in expired {
+            if self.direct_expiries.contains_key(&connection) {
+                self.remove_link(connection);
+            } else {
+                self.fail_link(connection, "timed out", now);
+            }
+        }
+        if !self.needs_connection(now) {
+            while let Some(connection) = self.find_attempt() {
+                self.remove_link(connection);
+            }
+        } else if let Some((entry, time)) = self.select_attempt(now)
+            && time <= now
+        {
+            self.open_link(entry.clone(), now);
+            self.next_attempt_time = now + ATTEMPT_STAGGER;
+        }
+    }
+
+    /// Returns the next time at which [`Self::advance`] has work, given that it last ran at `now`.
+    pub fn get_deadline(&self, now: Time) -> Option<Time> {
+        if self.is_offline {
+            return None;
+        }
+        let roles = self.edge.iter().chain(&self.standby);
+        let silences = roles.map(|connection| self.links[connection].get_silence_time());
+        let supervision = self.get_probe_time().into_iter().chain(self.get_failover_time());
+        let attempt = self.needs_connection(now).then(|| self.select_attempt(now)).flatten();
+        (silences.chain(supervision).filter(|time| *time > now))
+            .chain(self.iter_expiries().map(|(_, time)| time))
+            .chain(attempt.map(|(_, time)| time))
+            .min()
+    }
+
+    /// Passes what has accumulated to the transport.
+    pub fn flush(&mut self, transport: &mut impl Transport, now: Time) {
+        self.opened.drain(..).for_each(|(connection, entry)| transport.connect(connection, &entry));
+        self.closed.drain(..).for_each(|connection| transport.close(connection));
+        for (&connection, link) in &mut self.links {
+            if link.phase == Phase::Connected {
+                // A separate write, so that the round trip is not measured behind other frames.
+                let hello = DeviceFrame::Hello {
+                    protocol_version: PROTOCOL_VERSION,
+                    credential_signature: self.credential_signature,
+                    directory_version: self.directory.version,
+                };
+                let mut bytes = Vec::new();
+                codec::write_frame(&hello, &mut bytes);
+                self.sent_bytes += bytes.len() as u64;
+                transport.send(connection, &bytes);
+                link.phase = Phase::AwaitingWelcome(now);
+            }
+            if link.phase != Phase::Connecting && !link.output.is_empty() {
+                self.sent_bytes += link.output.len() as u64;
+                transport.send(connection, &std::mem::take(&mut link.output));
+            }
+        }
+    }
+
+    /// Fails over only if the standby answers while the edge stays silent. When the device's own
+    /// link stalls, both are silent and both are kept.
+    fn supervise_edge(&mut self, now: Time) {
+        let Some((edge, standby)) = self.edge.zip(self.standby) else { return };
+        if !self.is_serving(edge) && self.is_healthy(self.standby, now) {
+            return self.fail_link(edge, "relay is draining", now);
+        }
+        let edge_progress = self.links[&edge].last_progress;
+        self.probe = self.probe.filter(|probe| edge_progress < probe.sent_at);
+        let is_probe_due = self.get_probe_time().is_some_and(|time| now >= time);
+        let Some(standby) = self.links.get_mut(&standby) else { return };
+        match &mut self.probe {
+            None if is_probe_due => {
+                standby.request_heartbeats(STANDBY_HEARTBEAT_INTERVAL);
+                self.probe = Some(Probe { sent_at: now, answered_at: None });
+            }
+            Some(probe) if standby.last_progress > probe.sent_at => {
+                probe.answered_at.get_or_insert(standby.last_progress);
+            }
+            _ => {}
+        }
+        if self.get_failover_time().is_some_and(|time| now >= time) {
+            self.fail_link(edge, "edge is silent", now);
+        }
+    }
+
+    fn get_probe_time(&self) -> Option<Time> {
+        let edge = &self.links[&self.edge?];
+        Some(edge.get_heartbeat_time() + edge.get_tolerance() / 2)
+    }
+
+    fn get_failover_time(&self) -> Option<Time> {
+        let edge = &self.links[&self.edge?];
+        let grace = edge.round_trip.max(MIN_PROBE_GRACE);
+        Some(edge.get_silence_time().max(self.probe?.answered_at? + grace))
+    }
+
+    fn iter_expiries(&self) -> impl Iterator<Item = (ConnectionId, Time)> {
+        self.links.iter().map(|(connection, link)| {
+            let expiry = match self.direct_expiries.get(connection) {
+                Some(expiry) => *expiry,
+                None => link.get_silence_time() + ABANDON_TIMEOUT,
+            };
+            (*connection, expiry)
+        })
+    }
+
+    fn is_serving(&self, connection: ConnectionId) -> bool {
+        let entry = self.directory.find_relay(&self.links[&connection].relay);
+        entry.is_some_and(|entry| !entry.is_draining)
+    }
+
+    fn is_healthy(&self, connection: Option<ConnectionId>, now: Time) -> bool {
+        connection.is_some_and(|id| self.is_serving(id) && now < self.links[&id].get_silence_time())
+    }
+
+    /// An unanswered probe starts attempts too, because both relays may be unreachable.
+    fn needs_connection(&self, now: Time) -> bool {
+        let is_probe_unanswered = self.probe.is_some_and(|probe| probe.answered_at.is_none());
+        !self.is_healthy(self.standby, now)
+            || (is_probe_unanswered && !self.is_healthy(self.edge, now))
+    }
+
+    fn find_attempt(&self) -> Option<ConnectionId> {
+        let mut links = self.links.iter().filter(|(id, _)| !self.direct_expiries.contains_key(id));
+        links.find(|(_, link)| link.phase == Phase::Connecting).map(|(id, _)| *id)
+    }
+
+    fn select_attempt(&self, now: Time) -> Option<(&RelayEntry, Time)> {
+        let is_usable = |entry: &RelayEntry| {
+            let mut links = self.links.iter().filter(|(_, link)| link.relay == entry.id);
+            links.all(|(connection, _)| self.direct_expiries.contains_key(connection))
+                && (!entry.is_draining || self.edge.is_none())
+        };
+        self.candidates.select_relay(is_usable, now.max(self.next_attempt_time))
+    }
+
+    fn open_link(&mut self, entry: RelayEntry, now: Time) -> ConnectionId {
+        let connection = ConnectionId(self.next_id);
+        self.next_id += 1;
+        self.links.insert(connection, Link::new(entry.id, now));
+        self.opened.push((connection, entry));
+        connection
+    }
+
+    fn fail_link_for(
+        &mut self,
+        connection: ConnectionId,
+        reason: &str,
+        delay: Duration,
+        now: Time,
+    ) {
+        let Some(&Link { relay, .. }) = self.links.get(&connection) else { return };
+        tracing::debug!(%relay, reason, "closing a relay connection");
+        self.last_error = Some(format!("relay {relay}: {reason}"));
+        self.candidates.record_failure(relay, delay, &mut self.rng, now);
+        let had_standby = self.standby.is_some();
+        self.remove_link(connection);
+        if self.edge.is_none() {
+            self.promote_standby(now);
+        }
+        if self.edge.is_none() {
+            self.next_attempt_time = now;
+        } else if had_standby && self.standby.is_none() {
+            let delay = self.rng.random_range(MAX_REPLACEMENT_DELAY / 5..MAX_REPLACEMENT_DELAY);
+            self.next_attempt_time = now + delay;
+        }
+    }
+
+    fn promote_standby(&mut self, now: Time) {
+        let Some(standby) = self.standby.take() else { return };
+        match self.links.get_mut(&standby).filter(|link| now < link.get_silence_time()) {
+            Some(link) => {
+                link.request_heartbeats(EDGE_HEARTBEAT_INTERVAL);
+                link.restart_silence(now);
+                self.edge = Some(standby);
+                self.failover_count += 1;
+            }
+            None => self.remove_link(standby),
+        }
+    }
+
+    fn remove_link(&mut self, connection: ConnectionId) {
+        self.links.remove(&connection);
+        self.direct_expiries.remove(&connection);
+        self.closed.push(connection);
+        self.failures.push(connection);
+        for role in [&mut self.edge, &mut self.standby] {
+            if role.take_if(|holder| *holder == connection).is_some() {
+                self.probe = None;
+            }
+        }
+    }
+}

@@ -1,0 +1,134 @@
+//! A batch: events of one topic that are published together and receipted together.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::mem::Discriminant;
+use std::time::Duration;
+
+use hoska_wire::frame::{Refusal, RequestId};
+use hoska_wire::{Envelope, EventId, RelayId, Topic};
+
+use crate::replica::UploadPosition;
+use crate::sync::window::Departure;
+use crate::sync::{ConnectionId, Time};
+
+/// A priority among batches, highest first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Lane {
+    Control,
+    Urgent,
+    Message,
+    /// Events that relays have lost or never had.
+    Repair,
+    Bulk,
+}
+
+impl Lane {
+    pub const ALL: [Self; 5] =
+        [Self::Control, Self::Urgent, Self::Message, Self::Repair, Self::Bulk];
+}
+
+/// Orders batches so that dependencies are sent first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct BatchKey {
+    pub lane: Lane,
+    /// Zero, or one less than that of the batch whose missing dependencies this one supplies.
+    pub depth: i32,
+    pub sequence: u64,
+}
+
+#[derive(Clone, Copy)]
+pub(super) enum BatchState {
+    Ready,
+    InFlight {
+        connection: ConnectionId,
+        departure: Departure,
+        timeout: Time,
+    },
+    /// Until this time, or until another batch of the topic is saved.
+    Waiting(Option<Time>),
+}
+
+impl BatchState {
+    pub fn get_deadline(self) -> Option<Time> {
+        match self {
+            Self::Ready => None,
+            Self::InFlight { timeout, .. } => Some(timeout),
+            Self::Waiting(time) => time,
+        }
+    }
+}
+
+pub(super) struct Batch {
+    pub topic: Topic,
+    pub envelopes: Vec<Envelope>,
+    /// Empty unless the events come from the upload queue.
+    pub positions: Vec<UploadPosition>,
+    pub length: usize,
+    pub state: BatchState,
+    /// Selects the route.
+    pub attempt: u32,
+    /// Recent requests, oldest first. Their late receipts still count.
+    pub requests: Vec<(ConnectionId, RequestId)>,
+    pub receipts: BTreeSet<RelayId>,
+    /// The edge that did not save this batch and gave no reason that the standby would share.
+    pub failed_edge: Option<ConnectionId>,
+    pub missing_dependency_refusal_count: u32,
+    /// The sum of the retry delays on the current route.
+    pub overload_delay: Duration,
+    /// What the replica was last told, because each report costs a commit.
+    pub reported: (usize, Option<Discriminant<Refusal>>),
+}
+
+impl Batch {
+    pub fn new(topic: Topic, envelopes: Vec<Envelope>, positions: Vec<UploadPosition>) -> Self {
+        Self {
+            topic,
+            length: envelopes.iter().map(|envelope| envelope.bytes().len()).sum(),
+            envelopes,
+            positions,
+            state: BatchState::Ready,
+            attempt: 0,
+            requests: Vec::new(),
+            receipts: BTreeSet::new(),
+            failed_edge: None,
+            missing_dependency_refusal_count: 0,
+            overload_delay: Duration::ZERO,
+            reported: (0, None),
+        }
+    }
+
+    pub fn list_ids(&self) -> Vec<EventId> {
+        self.envelopes.iter().map(Envelope::id).collect()
+    }
+}
+
+/// Orders `envelopes` so that each follows those of its dependencies that are among them.
+pub(in crate::sync) fn sort_topologically(envelopes: Vec<Envelope>) -> Vec<Envelope> {
+    let mut remaining: BTreeMap<EventId, Envelope> =
+        envelopes.into_iter().map(|envelope| (envelope.id(), envelope)).collect();
+    let (mut sorted, mut stack) = (Vec::with_capacity(remaining.len()), Vec::new());
+    while let Some(envelope) = stack.pop().or_else(|| remaining.pop_first().map(|entry| entry.1)) {
+        let dependency = envelope.header().iter_dependencies().find_map(|id| remaining.remove(&id));
+        match dependency {
+            Some(dependency) => stack.extend([envelope, dependency]),
+            None => sorted.push(envelope),
+        }
+    }
+    sorted
+}
+
+/// Splits `envelopes` into runs of about `max_length` bytes.
+pub(super) fn split_envelopes(envelopes: Vec<Envelope>, max_length: usize) -> Vec<Vec<Envelope>> {
+    let (mut runs, mut length) = (Vec::<Vec<Envelope>>::new(), 0);
+    for envelope in envelopes {
+        length += envelope.bytes().len();
+        match runs.last_mut() {
+            Some(run) if length <= max_length => run.push(envelope),
+            _ => {
+                length = envelope.bytes().len();
+                runs.push(vec![envelope]);
+            }
+        }
+    }
+    runs
+}

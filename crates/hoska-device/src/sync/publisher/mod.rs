@@ -1,0 +1,257 @@
+//! Publishes events until two relays have signed receipts for them.
+
+mod batch;
+mod repair;
+mod responses;
+mod table;
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use hoska_wire::frame::DeviceFrame;
+use hoska_wire::placement::HOME_COUNT;
+use hoska_wire::{Class, Epoch, EventId, Topic};
+use rand::rngs::StdRng;
+
+use self::batch::{Batch, BatchKey, BatchState, Lane};
+use self::table::BatchTable;
+use super::links::Links;
+use super::window::Window;
+use super::{ConnectionId, Time};
+use crate::Error;
+use crate::replica::{Replica, UploadPosition, UploadReport};
+
+/// About half a second of a 2G uplink.
+const MIN_WINDOW: usize = 3 << 10;
+const MAX_WINDOW: usize = 1 << 20;
+/// Several batches share the window, so that the link is busy while receipts travel.
+const BATCHES_PER_WINDOW: usize = 3;
+const MAX_BATCH_COUNT: usize = 1024;
+/// The most unsaved bytes of one lane in memory. It is reached only while batches cannot be saved,
+/// such as with a single relay; the rest then waits in the store.
+const MAX_RETAINED_LENGTH: usize = 4 << 20;
+/// The time that an edge has for a publish, on top of what the link needs.
+const PUBLISH_TIMEOUT: Duration = Duration::from_millis(1250);
+/// The edge, the standby, and then each home directly.
+const ROUTE_COUNT: u32 = 2 + HOME_COUNT as u32;
+const STORE_RETRY_DELAY: Duration = Duration::from_secs(1);
+
+/// How far the upload queue of one class has been read.
+#[derive(Clone, Copy)]
+struct QueueCursor {
+    after: UploadPosition,
+    has_more: bool,
+}
+
+pub(super) struct Publisher {
+    table: BatchTable,
+    /// Indexed by class.
+    cursors: [QueueCursor; 4],
+    /// Epochs to upload again, with their events unless the holder lacks all of them.
+    repairs: BTreeMap<(Class, Topic, Epoch), Option<Vec<EventId>>>,
+    /// Refusals for missing dependencies, which need the replica.
+    missing_dependencies: Vec<(BatchKey, Vec<EventId>)>,
+    reports: Vec<UploadReport>,
+    window: Window,
+    /// Indexed by lane.
+    paused_until: [Option<Time>; Lane::ALL.len()],
+    store_retry_time: Option<Time>,
+    rng: StdRng,
+}
+
+impl Publisher {
+    pub fn new(rng: StdRng) -> Self {
+        Self {
+            table: BatchTable::default(),
+            cursors: [QueueCursor { after: 0, has_more: true }; 4],
+            repairs: BTreeMap::new(),
+            missing_dependencies: Vec::new(),
+            reports: Vec::new(),
+            window: Window::new(MIN_WINDOW, MIN_WINDOW..=MAX_WINDOW),
+            paused_until: Default::default(),
+            store_retry_time: None,
+            rng,
+        }
+    }
+
+    pub fn notice_new_uploads(&mut self) {
+        self.cursors.iter_mut().for_each(|cursor| cursor.has_more = true);
+    }
+
+    pub fn is_active(&self) -> bool {
+        self.table.is_active()
+    }
+
+    /// Starts every batch again at a new edge, which may reach other holders than the last one.
+    pub fn handle_new_edge(&mut self, links: &Links) {
+        self.paused_until = Default::default();
+        for key in self.table.iter().map(|(key, _)| key).collect::<Vec<_>>() {
+            let Some(batch) = self.table.get_mut(key) else { continue };
+            batch.attempt = 0;
+            if !matches!(batch.state, BatchState::InFlight { connection, .. } if links.get(connection).is_some())
+            {
+                self.table.set_state(key, BatchState::Ready);
+            }
+        }
+    }
+
+    /// Retries what was in flight on a connection that has failed.
+    pub fn handle_closed(&mut self, closed: ConnectionId, now: Time) {
+        let is_affected = |batch: &Batch| matches!(batch.state, BatchState::InFlight { connection, .. } if connection == closed);
+        let affected = self.table.iter().filter(|(_, batch)| is_affected(batch));
+        for key in affected.map(|(key, _)| key).collect::<Vec<_>>() {
+            self.retry_on_next_route(key, None, now);
+        }
+    }
+
+    pub fn get_deadline(&self) -> Option<Time> {
+        self.store_retry_time.or_else(|| {
+            let batch_deadline = self.table.get_first_deadline().map(|(time, _)| time);
+            self.paused_until.into_iter().flatten().chain(batch_deadline).min()
+        })
+    }
+
+    /// Applies the timeouts and sends what fits into the window.
+    pub fn dispatch(
+        &mut self,
+        replica: &mut impl Replica,
+        links: &mut Links,
+        now: Time,
+    ) -> Result<(), Error> {
+        self.use_store(now, |publisher| {
+            publisher.expire_batches(links, now);
+            while let Some((key, ids)) = publisher.missing_dependencies.pop() {
+                publisher.supply_dependencies(replica, key, &ids)?;
+            }
+            Lane::ALL
+                .into_iter()
+                .try_for_each(|lane| publisher.fill_lane(replica, links, lane, now))
+        })
+    }
+
+    /// Records receipts and refusals in the replica.
+    pub fn commit_reports(&mut self, replica: &mut impl Replica, now: Time) -> Result<(), Error> {
+        if self.reports.is_empty() {
+            return Ok(());
+        }
+        self.use_store(now, |publisher| {
+            replica.record_uploads(&publisher.reports)?;
+            publisher.reports = Vec::new();
+            Ok(())
+        })
+    }
+
+    /// Runs `operation` unless the store has failed recently.
+    fn use_store(
+        &mut self,
+        now: Time,
+        operation: impl FnOnce(&mut Self) -> Result<(), Error>,
+    ) -> Result<(), Error> {
+        self.store_retry_time = self.store_retry_time.filter(|time| *time > now);
+        if self.store_retry_time.is_some() {
+            return Ok(());
+        }
+        operation(self).inspect_err(|_| self.store_retry_time = Some(now + STORE_RETRY_DELAY))
+    }
+
+    fn expire_batches(&mut self, links: &Links, now: Time) {
+        while let Some((_, key)) = self.table.get_first_deadline().filter(|(time, _)| *time <= now)
+        {
+            let Some(batch) = self.table.get_mut(key) else { return };
+            if let BatchState::InFlight { connection, departure, .. } = batch.state {
+                batch.failed_edge =
+                    links.edge().filter(|edge| *edge == connection).or(batch.failed_edge);
+                self.window.record_overload(departure);
+                self.retry_on_next_route(key, None, now);
+            } else {
+                self.table.set_state(key, BatchState::Ready);
+            }
+        }
+    }
+
+    fn fill_lane(
+        &mut self,
+        replica: &mut impl Replica,
+        links: &mut Links,
+        lane: Lane,
+        now: Time,
+    ) -> Result<(), Error> {
+        let pause = &mut self.paused_until[lane as usize];
+        *pause = pause.filter(|time| *time > now);
+        if pause.is_some() || links.edge().is_none() {
+            return Ok(());
+        }
+        // Lanes of lower priority do not count, so they cannot hold this one back.
+        while self.table.sum_in_flight(lane) < self.window.size() {
+            if let Some(key) = self.table.find_ready(lane) {
+                self.send_batch(links, key, now);
+            } else if self.table.get_retained_length(lane) >= MAX_RETAINED_LENGTH
+                || !self.load_batches(replica, lane)?
+            {
+                break;
+            }
+        }
+        Ok(())
+    }
+
+    /// Adds batches to `lane`, and returns false if it has no more input.
+    fn load_batches(&mut self, replica: &mut impl Replica, lane: Lane) -> Result<bool, Error> {
+        let class = match lane {
+            Lane::Control => Class::Control,
+            Lane::Urgent => Class::Urgent,
+            Lane::Message => Class::Message,
+            Lane::Repair => return self.load_repair(replica),
+            Lane::Bulk => Class::Bulk,
+        };
+        let max_length = self.get_batch_length();
+        let cursor = &mut self.cursors[class as usize];
+        if !cursor.has_more {
+            return Ok(false);
+        }
+        let uploads = replica.list_uploads(class, cursor.after, MAX_BATCH_COUNT, max_length)?;
+        cursor.has_more = !uploads.is_empty();
+        cursor.after = uploads.last().map_or(cursor.after, |upload| upload.position);
+        let mut topics = BTreeMap::<Topic, (Vec<_>, Vec<_>)>::new();
+        for upload in uploads {
+            let (envelopes, positions) = topics.entry(upload.envelope.topic()).or_default();
+            positions.push(upload.position);
+            envelopes.push(upload.envelope);
+        }
+        for (topic, (envelopes, positions)) in topics {
+            self.table.insert(lane, 0, Batch::new(topic, envelopes, positions));
+        }
+        Ok(cursor.has_more)
+    }
+
+    fn get_batch_length(&self) -> usize {
+        self.window.size() / BATCHES_PER_WINDOW
+    }
+
+    fn send_batch(&mut self, links: &mut Links, key: BatchKey, now: Time) {
+        let queued_length = self.table.sum_in_flight(Lane::Bulk);
+        let edge = links.edge().and_then(|edge| links.get(edge));
+        let (round_trip, tolerance) =
+            edge.map(|link| (link.round_trip, link.get_tolerance())).unwrap_or_default();
+        let Some(batch) = self.table.get_mut(key) else { return };
+        let connection = match batch.attempt % ROUTE_COUNT {
+            0 => links.edge(),
+            1 => links.standby(),
+            route => (links.rank_holders(batch.topic).get(route as usize - 2))
+                .and_then(|home| links.connect_directly(*home, now)),
+        };
+        let Some((connection, link)) = connection.and_then(|id| Some((id, links.get_mut(id)?)))
+        else {
+            batch.attempt += 1;
+            return;
+        };
+        let envelopes = batch.envelopes.iter().map(|envelope| envelope.bytes().clone()).collect();
+        let request_id =
+            link.send_request(|request_id| DeviceFrame::Publish { request_id, envelopes });
+        let transfer_time =
+            self.window.estimate_transfer_time(queued_length + batch.length, round_trip);
+        let timeout = now + PUBLISH_TIMEOUT + tolerance + 2 * transfer_time;
+        let departure = self.window.record_departure(now);
+        self.table.add_request(key, (connection, request_id));
+        self.table.set_state(key, BatchState::InFlight { connection, departure, timeout });
+    }
+}

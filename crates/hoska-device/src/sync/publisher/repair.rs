@@ -1,0 +1,125 @@
+//! Uploads events that are not in the upload queue: what a holder lost, and missing dependencies.
+
+use std::collections::BTreeSet;
+
+use hoska_wire::{Class, Envelope, Epoch, EventId, Topic};
+
+use super::batch::{Batch, BatchKey, Lane, sort_topologically, split_envelopes};
+use super::{MAX_BATCH_COUNT, Publisher};
+use crate::Error;
+use crate::replica::Replica;
+
+/// Chunks of attachments are large, so few are loaded at once.
+const MAX_BULK_COUNT: usize = 8;
+/// The most ancestors that one refusal makes the device load. A key event's wraps are recomputed.
+const MAX_ANCESTOR_COUNT: usize = 64;
+
+impl Publisher {
+    /// Queues `ids` of an epoch for upload, or the whole epoch.
+    pub fn queue_repair(
+        &mut self,
+        topic: Topic,
+        class: Class,
+        epoch: Epoch,
+        ids: Option<Vec<EventId>>,
+    ) {
+        self.repairs.insert((class, topic, epoch), ids);
+    }
+
+    /// Adds batches from the first queued epoch, and returns false if there is none.
+    pub(super) fn load_repair(&mut self, replica: &mut impl Replica) -> Result<bool, Error> {
+        let Some(mut entry) = self.repairs.first_entry() else { return Ok(false) };
+        let (class, topic, epoch) = *entry.key();
+        let ids = match entry.get_mut() {
+            Some(ids) => ids,
+            all => all.insert(replica.list_ids(topic, class, epoch)?),
+        };
+        let count =
+            ids.len().min(if class == Class::Bulk { MAX_BULK_COUNT } else { MAX_BATCH_COUNT });
+        let mut envelopes = replica.load_envelopes(&ids[..count])?;
+        ids.drain(..count);
+        if ids.is_empty() {
+            entry.remove();
+        }
+        envelopes.retain(|envelope| self.is_uploadable(envelope, topic));
+        self.insert_batches(topic, Lane::Repair, 0, 0, envelopes);
+        Ok(true)
+    }
+
+    /// Publishes the dependencies that a holder lacks ahead of the batch that it refused.
+    pub(super) fn supply_dependencies(
+        &mut self,
+        replica: &mut impl Replica,
+        key: BatchKey,
+        missing_ids: &[EventId],
+    ) -> Result<(), Error> {
+        let Some(&mut Batch { topic, attempt, .. }) = self.table.get_mut(key) else {
+            return Ok(());
+        };
+        let missing_ids = &missing_ids[..missing_ids.len().min(MAX_BATCH_COUNT)];
+        let mut envelopes = replica.load_envelopes(missing_ids)?;
+        envelopes.retain(|envelope| self.is_uploadable(envelope, topic));
+        let mut seen: BTreeSet<EventId> = envelopes.iter().map(Envelope::id).collect();
+        let is_unavailable = |id: &&EventId| !seen.contains(id) && !self.table.contains_event(id);
+        let unavailable = missing_ids.iter().filter(is_unavailable).copied().collect();
+        self.remove_dependents(key, unavailable);
+
+        // A holder that lacks one generation probably lacks more, so each refusal in a chain
+        // doubles the number of ancestors that are sent without being asked for.
+        let ancestor_count = (1 << key.depth.unsigned_abs().min(16)) - 1;
+        let max_count = envelopes.len() + MAX_ANCESTOR_COUNT.min(ancestor_count);
+        let mut index = 0;
+        while let Some(envelope) = envelopes.get(index).filter(|_| envelopes.len() < max_count) {
+            let ids: Vec<_> =
+                envelope.header().iter_dependencies().filter(|id| seen.insert(*id)).collect();
+            let ancestors = replica.load_envelopes(&ids)?.into_iter();
+            envelopes.extend(ancestors.filter(|envelope| self.is_uploadable(envelope, topic)));
+            index += 1;
+        }
+        self.insert_batches(topic, key.lane, key.depth - 1, attempt, envelopes);
+        Ok(())
+    }
+
+    /// Removes the events that can never be accepted from a repair, so that the others can.
+    fn remove_dependents(&mut self, key: BatchKey, mut unavailable: BTreeSet<EventId>) {
+        let is_repair = self.table.get_mut(key).is_some_and(|batch| batch.positions.is_empty());
+        if is_repair
+            && !unavailable.is_empty()
+            && let Some(Batch { topic, attempt, mut envelopes, .. }) = self.table.remove(key)
+        {
+            let old_count = envelopes.len();
+            envelopes.retain(|envelope| {
+                let is_blocked =
+                    envelope.header().iter_dependencies().any(|id| unavailable.contains(&id));
+                unavailable.extend(is_blocked.then(|| envelope.id()));
+                !is_blocked
+            });
+            if envelopes.len() < old_count {
+                self.insert_batches(topic, key.lane, key.depth, attempt, envelopes);
+            }
+        }
+    }
+
+    fn is_uploadable(&self, envelope: &Envelope, topic: Topic) -> bool {
+        envelope.topic() == topic
+            && envelope.is_complete()
+            && !self.table.contains_event(&envelope.id())
+    }
+
+    fn insert_batches(
+        &mut self,
+        topic: Topic,
+        lane: Lane,
+        depth: i32,
+        attempt: u32,
+        envelopes: Vec<Envelope>,
+    ) {
+        for envelopes in split_envelopes(sort_topologically(envelopes), self.get_batch_length()) {
+            self.table.insert(
+                lane,
+                depth,
+                Batch { attempt, ..Batch::new(topic, envelopes, Vec::new()) },
+            );
+        }
+    }
+}

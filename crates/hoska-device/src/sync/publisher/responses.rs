@@ -1,0 +1,164 @@
+//! Receipts, refusals and the retries that follow them.
+
+use std::time::Duration;
+
+use hoska_wire::Topic;
+use hoska_wire::frame::{Receipt, Refusal, RequestId};
+use hoska_wire::placement::SAVED_RECEIPT_COUNT;
+
+use super::batch::{Batch, BatchKey, BatchState};
+use super::{Publisher, ROUTE_COUNT};
+use crate::replica::UploadReport;
+use crate::sync::backoff::{Backoff, draw_retry_delay};
+use crate::sync::links::Links;
+use crate::sync::{ConnectionId, Time};
+
+const RETRY_BACKOFF: Backoff =
+    Backoff { initial: Duration::from_millis(250), max: Duration::from_secs(3) };
+
+/// A batch that is not from the upload queue is dropped after this many attempts. A later
+/// comparison or refusal creates it again.
+const MAX_REPAIR_ATTEMPTS: u32 = 2 * ROUTE_COUNT;
+
+/// How long a batch is refused for overload on one route before it tries the other edge.
+const MAX_OVERLOAD_DELAY: Duration = Duration::from_secs(4);
+
+impl Publisher {
+    pub fn handle_receipt(
+        &mut self,
+        request: (ConnectionId, RequestId),
+        receipt: Receipt,
+        links: &mut Links,
+        now: Time,
+    ) {
+        let Some((key, batch)) = self.table.find_request(request) else { return };
+        if !links.is_listed(&receipt.relay) || receipt.verify(&batch.list_ids()).is_err() {
+            return;
+        }
+        batch.receipts.insert(receipt.relay);
+        if batch.receipts.len() < SAVED_RECEIPT_COUNT {
+            if let BatchState::Waiting(_) = batch.state {
+                self.reports.extend(build_report(batch, None));
+            }
+            return;
+        }
+        if let BatchState::InFlight { departure, .. } = batch.state
+            && let Some(link) = links.get(request.0)
+            && batch.requests.last() == Some(&request)
+        {
+            self.window.record_completion(departure, batch.length, link.round_trip, now);
+        }
+        let Some(mut batch) = self.table.remove(key) else { return };
+        self.reports.extend(build_report(&mut batch, None));
+        self.wake_topic(batch.topic, batch.attempt % ROUTE_COUNT);
+        if batch.failed_edge == links.edge() && Some(request.0) == links.standby() {
+            links.suspect_edge("edge did not save a publish that the standby saved", now);
+        }
+    }
+
+    pub fn handle_refusal(
+        &mut self,
+        request: (ConnectionId, RequestId),
+        refusal: Refusal,
+        links: &Links,
+        now: Time,
+    ) {
+        let Some((key, batch)) = self.table.find_request(request) else { return };
+        let BatchState::InFlight { connection, departure, .. } = batch.state else { return };
+        if batch.requests.last() != Some(&request) {
+            return;
+        }
+        match &refusal {
+            Refusal::Overloaded { retry_after_ms } | Refusal::Full { retry_after_ms } => {
+                // Every route leads to the same homes, so the lane waits. Only a persistent refusal
+                // is worth another route, because the edge may be inventing it.
+                let delay = draw_retry_delay(*retry_after_ms, &mut self.rng);
+                batch.overload_delay += delay;
+                if batch.overload_delay >= MAX_OVERLOAD_DELAY {
+                    batch.overload_delay = Duration::ZERO;
+                    batch.failed_edge = batch.failed_edge.or(links.edge());
+                    batch.attempt = u32::from(batch.attempt == 0);
+                }
+                self.reports.extend(build_report(batch, Some(refusal)));
+                self.window.record_overload(departure);
+                self.paused_until[key.lane as usize] = Some(now + delay);
+                self.table.set_state(key, BatchState::Ready);
+            }
+            Refusal::MissingDependencies(ids) => {
+                self.missing_dependencies.push((key, ids.clone()));
+                let delay = RETRY_BACKOFF
+                    .draw_delay(batch.missing_dependency_refusal_count + 2, &mut self.rng);
+                // The first retry takes the route on which the dependencies are supplied.
+                batch.attempt += u32::from(batch.missing_dependency_refusal_count > 0);
+                batch.missing_dependency_refusal_count += 1;
+                self.reports.extend(build_report(batch, Some(refusal)));
+                self.delay_batch(key, Some(now + delay));
+            }
+            Refusal::Unavailable { .. } | Refusal::Unauthorized | Refusal::Invalid(_) => {
+                batch.failed_edge =
+                    links.edge().filter(|edge| *edge == connection).or(batch.failed_edge);
+                self.retry_on_next_route(key, Some(refusal), now);
+            }
+        }
+    }
+
+    /// Tries each route once without delay, and after that with backoff.
+    pub(super) fn retry_on_next_route(
+        &mut self,
+        key: BatchKey,
+        refusal: Option<Refusal>,
+        now: Time,
+    ) {
+        let Some(batch) = self.table.get_mut(key) else { return };
+        batch.attempt = batch.attempt.saturating_add(1);
+        self.reports.extend(build_report(batch, refusal));
+        let Some(repeat_count) = batch.attempt.checked_sub(ROUTE_COUNT) else {
+            return self.table.set_state(key, BatchState::Ready);
+        };
+        // A batch with one receipt is being delivered. One such batch per topic looks for a second
+        // relay, so that the retries do not grow with the length of a partition.
+        let (topic, is_delivered) = (batch.topic, !batch.receipts.is_empty());
+        let is_probing = |(_, other): (_, &Batch)| {
+            !other.positions.is_empty() && other.state.get_deadline().is_some()
+        };
+        let is_parked = is_delivered && self.table.iter_waiting(topic).any(is_probing);
+        let delay = RETRY_BACKOFF.draw_delay(repeat_count, &mut self.rng);
+        self.delay_batch(key, (!is_parked).then_some(now + delay));
+    }
+
+    fn delay_batch(&mut self, key: BatchKey, until: Option<Time>) {
+        let is_abandoned = |batch: &mut Batch| {
+            batch.positions.is_empty() && (until.is_none() || batch.attempt >= MAX_REPAIR_ATTEMPTS)
+        };
+        if self.table.get_mut(key).is_some_and(is_abandoned) {
+            self.table.remove(key);
+        } else {
+            self.table.set_state(key, BatchState::Waiting(until));
+        }
+    }
+
+    /// Retries the waiting batches of `topic` on a route that has just worked.
+    fn wake_topic(&mut self, topic: Topic, route: u32) {
+        for key in self.table.iter_waiting(topic).map(|(key, _)| key).collect::<Vec<_>>() {
+            let Some(batch) = self.table.get_mut(key) else { continue };
+            // A dependency that stays missing must not be retried at the rate of other traffic.
+            if batch.missing_dependency_refusal_count < MAX_REPAIR_ATTEMPTS
+                || batch.state.get_deadline().is_none()
+            {
+                batch.attempt = route;
+                self.table.set_state(key, BatchState::Ready);
+            }
+        }
+    }
+}
+
+/// Returns what the replica should learn about `batch`, if anything is new.
+fn build_report(batch: &mut Batch, refusal: Option<Refusal>) -> Option<UploadReport> {
+    let (old_receipt_count, old_kind) = batch.reported;
+    let kind = refusal.as_ref().map(std::mem::discriminant).or(old_kind);
+    batch.reported = (batch.receipts.len(), kind);
+    (!batch.positions.is_empty() && batch.reported != (old_receipt_count, old_kind)).then(|| {
+        let relays = batch.receipts.iter().copied().collect();
+        UploadReport { positions: batch.positions.clone(), relays, refusal }
+    })
+}

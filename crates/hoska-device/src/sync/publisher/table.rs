@@ -1,0 +1,134 @@
+//! The unsaved batches, with the indexes that keep every operation independent of their number.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use hoska_wire::frame::RequestId;
+use hoska_wire::{EventId, Topic};
+
+use super::batch::{Batch, BatchKey, BatchState, Lane};
+use crate::sync::{ConnectionId, Time};
+
+/// The number of requests of one batch whose responses are accepted.
+const MAX_REMEMBERED_REQUESTS: usize = 5;
+
+const FIRST_KEY: BatchKey = BatchKey { lane: Lane::Control, depth: i32::MIN, sequence: 0 };
+
+#[derive(Default)]
+pub(super) struct BatchTable {
+    batches: BTreeMap<BatchKey, Batch>,
+    ready: BTreeSet<BatchKey>,
+    waiting: BTreeSet<(Topic, BatchKey)>,
+    deadlines: BTreeSet<(Time, BatchKey)>,
+    requests: BTreeMap<(ConnectionId, RequestId), BatchKey>,
+    event_ids: BTreeSet<EventId>,
+    /// Indexed by lane.
+    retained_lengths: [usize; Lane::ALL.len()],
+    in_flight_lengths: [usize; Lane::ALL.len()],
+    next_sequence: u64,
+}
+
+impl BatchTable {
+    pub fn insert(&mut self, lane: Lane, depth: i32, batch: Batch) {
+        let key = BatchKey { lane, depth, sequence: self.next_sequence };
+        self.next_sequence += 1;
+        self.retained_lengths[lane as usize] += batch.length;
+        self.event_ids.extend(batch.list_ids());
+        self.ready.insert(key);
+        self.batches.insert(key, batch);
+    }
+
+    pub fn remove(&mut self, key: BatchKey) -> Option<Batch> {
+        self.set_state(key, BatchState::Ready);
+        self.ready.remove(&key);
+        let batch = self.batches.remove(&key)?;
+        self.retained_lengths[key.lane as usize] -= batch.length;
+        for id in batch.list_ids() {
+            self.event_ids.remove(&id);
+        }
+        for request in &batch.requests {
+            self.requests.remove(request);
+        }
+        Some(batch)
+    }
+
+    /// Change [`Batch::state`] only through [`Self::set_state`].
+    pub fn get_mut(&mut self, key: BatchKey) -> Option<&mut Batch> {
+        self.batches.get_mut(&key)
+    }
+
+    pub fn set_state(&mut self, key: BatchKey, state: BatchState) {
+        let Some(batch) = self.batches.get_mut(&key) else { return };
+        let in_flight_length = &mut self.in_flight_lengths[key.lane as usize];
+        let old_state = std::mem::replace(&mut batch.state, state);
+        match old_state {
+            BatchState::Ready => drop(self.ready.remove(&key)),
+            BatchState::InFlight { .. } => *in_flight_length -= batch.length,
+            BatchState::Waiting(_) => drop(self.waiting.remove(&(batch.topic, key))),
+        }
+        match state {
+            BatchState::Ready => drop(self.ready.insert(key)),
+            BatchState::InFlight { .. } => *in_flight_length += batch.length,
+            BatchState::Waiting(_) => drop(self.waiting.insert((batch.topic, key))),
+        }
+        if let Some(time) = old_state.get_deadline() {
+            self.deadlines.remove(&(time, key));
+        }
+        self.deadlines.extend(state.get_deadline().map(|time| (time, key)));
+    }
+
+    pub fn add_request(&mut self, key: BatchKey, request: (ConnectionId, RequestId)) {
+        let Some(batch) = self.batches.get_mut(&key) else { return };
+        if batch.requests.len() == MAX_REMEMBERED_REQUESTS {
+            self.requests.remove(&batch.requests.remove(0));
+        }
+        batch.requests.push(request);
+        self.requests.insert(request, key);
+    }
+
+    pub fn find_request(
+        &mut self,
+        request: (ConnectionId, RequestId),
+    ) -> Option<(BatchKey, &mut Batch)> {
+        let key = *self.requests.get(&request)?;
+        Some((key, self.batches.get_mut(&key)?))
+    }
+
+    pub fn find_ready(&self, lane: Lane) -> Option<BatchKey> {
+        self.ready
+            .range(BatchKey { lane, ..FIRST_KEY }..)
+            .next()
+            .filter(|key| key.lane == lane)
+            .copied()
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = (BatchKey, &Batch)> {
+        self.batches.iter().map(|(key, batch)| (*key, batch))
+    }
+
+    pub fn iter_waiting(&self, topic: Topic) -> impl Iterator<Item = (BatchKey, &Batch)> {
+        let entries = self.waiting.range((topic, FIRST_KEY)..);
+        entries.take_while(move |entry| entry.0 == topic).map(|(_, key)| (*key, &self.batches[key]))
+    }
+
+    pub fn get_first_deadline(&self) -> Option<(Time, BatchKey)> {
+        self.deadlines.first().copied()
+    }
+
+    pub fn contains_event(&self, id: &EventId) -> bool {
+        self.event_ids.contains(id)
+    }
+
+    /// Returns whether any batch is being sent or about to be.
+    pub fn is_active(&self) -> bool {
+        self.waiting.len() < self.batches.len()
+    }
+
+    pub fn get_retained_length(&self, lane: Lane) -> usize {
+        self.retained_lengths[lane as usize]
+    }
+
+    /// Returns the bytes in flight in `lane` and the lanes of higher priority.
+    pub fn sum_in_flight(&self, lane: Lane) -> usize {
+        self.in_flight_lengths[..=lane as usize].iter().sum()
+    }
+}

@@ -1,0 +1,185 @@
+//! Turns the answers to `Compare` and `List` into reads, fetches and uploads.
+
+use hoska_wire::query::{Answer, Difference, MAX_LISTED_IDS, Range};
+use hoska_wire::reconcile::{MAX_SUBRANGES, select_digests, sum_digests};
+use hoska_wire::{Class, Epoch, EventId, Fingerprint, ShortId, Topic};
+
+use super::round::UploadPolicy;
+use super::task::{Fetch, Listing, Task, Work};
+use super::{Reconciler, Report, Response};
+use crate::Error;
+use crate::replica::Replica;
+
+impl Reconciler {
+    /// Returns false if no correct holder gives this answer.
+    pub(super) fn process_difference(
+        &mut self,
+        replica: &mut impl Replica,
+        task: &mut Task,
+        response: Response,
+    ) -> Result<bool, Error> {
+        let Some(state) = self.topics.get_mut(&task.topic) else { return Ok(false) };
+        state.last_holder = Some(response.holder);
+        for class in &task.classes {
+            state.get_round(*class).findings.is_holder_incomplete |= !response.is_complete;
+        }
+        let parent = task.derive(Work::Compare(Vec::new()));
+        match (&mut task.work, response.answer) {
+            (Work::Compare(ranges), Answer::Compare(differences)) => {
+                let pairs = || ranges.iter().map(|(range, _)| *range).zip(&differences);
+                if ranges.len() != differences.len() || !pairs().all(is_valid_difference) {
+                    return Ok(false);
+                }
+                for (range, difference) in pairs() {
+                    let parent =
+                        Task { classes: vec![range.class], ..parent.derive(Work::Compare(vec![])) };
+                    self.follow_difference(replica, &parent, range, difference)?;
+                }
+                Ok(true)
+            }
+            (Work::List(listing), Answer::List(ids)) if ids.len() <= MAX_LISTED_IDS => {
+                self.follow_list(replica, &parent, listing, ids)?;
+                Ok(true)
+            }
+            _ => Ok(false),
+        }
+    }
+
+    fn follow_difference(
+        &mut self,
+        replica: &mut impl Replica,
+        parent: &Task,
+        range: Range,
+        difference: &Difference,
+    ) -> Result<(), Error> {
+        match *difference {
+            Difference::Equal => {}
+            Difference::Behind { epoch, skip, last_epoch, missing_count } => {
+                let range = Range { first: epoch, last: last_epoch, ..range };
+                self.read_range(parent, range, skip, missing_count);
+            }
+            Difference::Diverged(ref subranges) => {
+                self.follow_subranges(replica, parent, range, subranges)?;
+            }
+        }
+        Ok(())
+    }
+
+    fn follow_subranges(
+        &mut self,
+        replica: &mut impl Replica,
+        parent: &Task,
+        range: Range,
+        subranges: &[(Range, Fingerprint)],
+    ) -> Result<(), Error> {
+        let (topic, class) = (parent.topic, range.class);
+        let digests = replica.list_digests(topic, class)?;
+        for &(epoch, _) in select_digests(&digests, range) {
+            if !subranges.iter().any(|(part, _)| (part.first..=part.last).contains(&epoch)) {
+                self.record_surplus(topic, class, epoch, None);
+            }
+        }
+        let mut comparisons = Vec::new();
+        let newest_first = class != Class::Control;
+        for index in 0..subranges.len() {
+            let index = if newest_first { subranges.len() - 1 - index } else { index };
+            let (part, theirs) = subranges[index];
+            let ours = sum_digests(select_digests(&digests, part)).to_fingerprint();
+            if ours == theirs {
+                continue;
+            }
+            if ours.count == 0 {
+                self.read_range(parent, part, 0, theirs.count);
+            } else if part.first < part.last {
+                comparisons.push((part, ours));
+            } else {
+                let ids = replica.list_ids(topic, class, part.first)?;
+                self.enqueue_task(parent.derive(Work::List(Listing {
+                    class,
+                    epoch: part.first,
+                    skip: 0,
+                    expected_count: theirs.count,
+                    unlisted: ids.into_iter().map(|id| (id.to_short(), id)).collect(),
+                })));
+            }
+        }
+        if !comparisons.is_empty() {
+            self.enqueue_task(parent.derive(Work::Compare(comparisons)));
+        }
+        Ok(())
+    }
+
+    fn follow_list(
+        &mut self,
+        replica: &mut impl Replica,
+        parent: &Task,
+        listing: &mut Listing,
+        mut ids: Vec<ShortId>,
+    ) -> Result<(), Error> {
+        let Listing { class, epoch, .. } = *listing;
+        let skip = listing.skip + ids.len() as u64;
+        let has_more = ids.len() == MAX_LISTED_IDS && skip <= listing.expected_count;
+        ids.retain(|id| listing.unlisted.remove(id).is_none());
+        if self.is_downloaded(parent.topic, class) {
+            let ids = replica.filter_unknown(ids)?;
+            if !ids.is_empty() {
+                self.enqueue_task(parent.derive(Work::Fetch(Fetch { ids, ..Fetch::default() })));
+            }
+        }
+        let unlisted = std::mem::take(&mut listing.unlisted);
+        if has_more {
+            self.enqueue_task(parent.derive(Work::List(Listing { skip, unlisted, ..*listing })));
+        } else if !unlisted.is_empty() {
+            self.record_surplus(parent.topic, class, epoch, Some(unlisted.into_values().collect()));
+        }
+        Ok(())
+    }
+
+    fn read_range(&mut self, parent: &Task, range: Range, skip: u64, expected_count: u64) {
+        if self.is_downloaded(parent.topic, range.class) {
+            self.enqueue_task(parent.derive(Work::Read { range, skip, expected_count }));
+        }
+    }
+
+    fn is_downloaded(&self, topic: Topic, class: Class) -> bool {
+        self.topics.get(&topic).is_some_and(|state| state.is_downloaded(class))
+    }
+
+    fn record_surplus(
+        &mut self,
+        topic: Topic,
+        class: Class,
+        epoch: Epoch,
+        ids: Option<Vec<EventId>>,
+    ) {
+        let Some(state) = self.topics.get_mut(&topic) else { return };
+        let findings = &mut state.get_round(class).findings;
+        findings.has_surplus = true;
+        let is_uploaded = match findings.upload_policy {
+            UploadPolicy::Confirm => false,
+            UploadPolicy::IfComplete => !findings.is_holder_incomplete,
+            UploadPolicy::Always => true,
+        };
+        if is_uploaded {
+            self.reports.push(Report::Surplus { topic, class, epoch, ids });
+        }
+    }
+}
+
+/// Every follow-up must lie within `range` and be smaller, so that a round terminates.
+fn is_valid_difference((range, difference): (Range, &Difference)) -> bool {
+    let is_inside = |first, last| range.first <= first && first <= last && last <= range.last;
+    match difference {
+        Difference::Equal => true,
+        Difference::Behind { epoch, last_epoch, .. } => is_inside(*epoch, *last_epoch),
+        Difference::Diverged(parts) => {
+            parts.len() <= MAX_SUBRANGES
+                && parts.is_sorted_by(|left, right| left.0.last < right.0.first)
+                && parts.iter().all(|(part, _)| {
+                    part.class == range.class
+                        && is_inside(part.first, part.last)
+                        && (*part != range || part.first == part.last)
+                })
+        }
+    }
+}

@@ -1,0 +1,400 @@
+//! Catch-up over one connection: compares topics with holders and downloads the difference.
+//!
+//! Pages are processed as they arrive, so that the next query leaves before the commit. Everything
+//! that reads the replica or reports progress waits for [`Reconciler::advance`], which the caller
+//! invokes only after it has committed those pages.
+
+mod differences;
+mod pages;
+mod round;
+mod task;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use hoska_wire::frame::{DeviceFrame, Holder, Refusal, RequestId};
+use hoska_wire::query::{Answer, MAX_PAGE_BYTES};
+use hoska_wire::reconcile::{select_digests, sum_digests};
+use hoska_wire::{Class, Envelope, Epoch, EventId, RelayId, Topic, WrapHint};
+use rand::rngs::StdRng;
+
+pub(super) use self::round::UploadPolicy;
+use self::round::{Findings, TopicRounds};
+pub(super) use self::task::Fetch;
+use self::task::{Task, Work};
+use super::Time;
+use super::backoff::draw_retry_delay;
+use super::window::{Departure, Window};
+use crate::Error;
+use crate::replica::{Replica, TopicInterest, TopicMode};
+
+/// About one second of a 2G link.
+const INITIAL_WINDOW: usize = 32 << 10;
+/// Enough to fill a 2G link, whatever the measurements say.
+const MIN_WINDOW: usize = 12 << 10;
+/// Bounds the memory of a catch-up, and the size of its commits.
+const MAX_WINDOW: usize = 4 << 20;
+/// Several pages share the window, so that the link is busy while the next request travels.
+const PAGES_PER_WINDOW: usize = 4;
+/// Single fetches are dropped above this many queued tasks. The replica repeats its requests.
+const MAX_QUEUED_FETCHES: usize = 4096;
+/// How long a round that would upload waits for the device's own uploads, which it would repeat.
+const UPLOAD_POSTPONEMENT: Duration = Duration::from_millis(500);
+
+/// The classes that a device downloads without being asked.
+pub(super) const SYNCED_CLASSES: [Class; 3] = [Class::Control, Class::Urgent, Class::Message];
+
+/// An outcome that other parts of the client act on.
+pub(super) enum Report {
+    /// A round has ended, and what it downloaded is committed.
+    Finished { topic: Topic, class: Class, has_failed: bool },
+    /// The holder lacks these events of an epoch, or all of them.
+    Surplus { topic: Topic, class: Class, epoch: Epoch, ids: Option<Vec<EventId>> },
+    /// A complete holder has every event of a carried topic.
+    Carried(Topic),
+    /// An audit has fetched events that the edge did not deliver.
+    Recovered,
+}
+
+/// The fields of an `Answer` frame.
+pub(super) struct Response {
+    pub holder: RelayId,
+    pub is_complete: bool,
+    pub answer: Answer,
+}
+
+struct InFlight {
+    task: Task,
+    reserved_length: usize,
+    departure: Departure,
+}
+
+pub(super) struct Reconciler {
+    pub downloaded_count: u64,
+    topics: BTreeMap<Topic, TopicRounds>,
+    /// The rounds that were asked for and have not succeeded since.
+    unsettled: BTreeSet<(Topic, Class)>,
+    /// No round starts before this time.
+    next_round_time: Option<Time>,
+    /// Ordered by priority, rank and age.
+    queue: BTreeMap<(Class, u32, u64), Task>,
+    next_sequence: u64,
+    in_flight: BTreeMap<RequestId, InFlight>,
+    max_in_flight: usize,
+    window: Window,
+    paused_until: Option<Time>,
+    /// Comparisons and lists, which need the replica.
+    deferred: Vec<(Task, Response)>,
+    reports: Vec<Report>,
+    rng: StdRng,
+}
+
+impl Reconciler {
+    pub fn new(max_in_flight: usize, rng: StdRng) -> Self {
+        Self {
+            downloaded_count: 0,
+            topics: BTreeMap::new(),
+            unsettled: BTreeSet::new(),
+            next_round_time: None,
+            queue: BTreeMap::new(),
+            next_sequence: 0,
+            in_flight: BTreeMap::new(),
+            max_in_flight,
+            window: Window::new(INITIAL_WINDOW, MIN_WINDOW..=MAX_WINDOW),
+            paused_until: None,
+            deferred: Vec::new(),
+            reports: Vec::new(),
+            rng,
+        }
+    }
+
+    /// Adds or updates a topic without scheduling a round.
+    pub fn set_interest(&mut self, interest: &TopicInterest) {
+        let entry = self.topics.entry(interest.topic);
+        entry.or_insert_with(|| TopicRounds::new(interest.clone())).interest = interest.clone();
+    }
+
+    pub fn remove_topic(&mut self, topic: Topic) {
+        self.topics.remove(&topic);
+        self.unsettled.retain(|(other, _)| *other != topic);
+        self.queue.retain(|_, task| task.topic != topic);
+        self.in_flight.retain(|_, request| request.task.topic != topic);
+        self.deferred.retain(|(task, _)| task.topic != topic);
+    }
+
+    pub fn schedule_rounds(
+        &mut self,
+        topic: Topic,
+        classes: &[Class],
+        policy: UploadPolicy,
+        time: Time,
+    ) {
+        let Some(state) = self.topics.get_mut(&topic) else { return };
+        classes.iter().for_each(|class| state.get_round(*class).schedule(time, policy));
+        self.unsettled.extend(classes.iter().map(|class| (topic, *class)));
+        self.wake_at(time);
+    }
+
+    /// Directs the comparisons of `topic` to `holders`, and then away from `first_holder`.
+    pub fn prefer_holders(
+        &mut self,
+        topic: Topic,
+        holders: Vec<RelayId>,
+        first_holder: Option<RelayId>,
+    ) {
+        if let Some(state) = self.topics.get_mut(&topic) {
+            (state.preferred_holders, state.last_holder) = (holders, first_holder);
+        }
+    }
+
+    /// Fetches events outside any round, starting at the last of `fetch.fallbacks`.
+    pub fn fetch_events(&mut self, topic: Topic, wrap_hint: WrapHint, mut fetch: Fetch) {
+        if self.queue.len() < MAX_QUEUED_FETCHES && !fetch.ids.is_empty() {
+            let holder = fetch.fallbacks.pop().unwrap_or(Holder::Any);
+            let (classes, work) = (Vec::new(), Work::Fetch(fetch));
+            self.enqueue_task(Task { topic, wrap_hint, holder, classes, rank: 0, work });
+        }
+    }
+
+    /// Returns whether a round is running or due.
+    pub fn is_comparing(&self, topic: Topic, class: Class, now: Time) -> bool {
+        self.topics.get(&topic).map(|state| &state.rounds[class as usize]).is_some_and(|round| {
+            round.task_count > 0 || round.next.is_some_and(|(time, _)| time <= now)
+        })
+    }
+
+    pub fn get_last_holder(&self, topic: Topic) -> Option<RelayId> {
+        self.topics.get(&topic)?.last_holder
+    }
+
+    pub fn count_failures(&self, topic: Topic, class: Class) -> u32 {
+        let round = self.topics.get(&topic).map(|state| &state.rounds[class as usize]);
+        round.filter(|round| round.findings.has_failed).map_or(0, |round| round.failure_count)
+    }
+
+    /// Returns whether the latest round of every class has succeeded, and none is downloading.
+    pub fn is_caught_up(&self) -> bool {
+        self.unsettled.is_empty()
+    }
+
+    pub fn count_remaining_events(&self) -> u64 {
+        let tasks = self.queue.values().chain(self.in_flight.values().map(|request| &request.task));
+        tasks
+            .filter(|task| !task.classes.is_empty())
+            .map(Task::count_events)
+            .fold(0, u64::saturating_add)
+    }
+
+    pub fn get_oldest_request_time(&self) -> Option<Time> {
+        self.in_flight.values().map(|request| request.departure.time).min()
+    }
+
+    pub fn get_deadline(&self) -> Option<Time> {
+        self.next_round_time.into_iter().chain(self.paused_until).min()
+    }
+
+    /// Processes an answer and appends its events to `arrivals`.
+    pub fn handle_answer(
+        &mut self,
+        request_id: RequestId,
+        response: Response,
+        round_trip: Duration,
+        arrivals: &mut Vec<Envelope>,
+        now: Time,
+    ) {
+        let Some(InFlight { mut task, departure, .. }) = self.in_flight.remove(&request_id) else {
+            return;
+        };
+        if let Answer::Compare(_) | Answer::List(_) = response.answer {
+            task.holder = Holder::Exactly(response.holder);
+            return self.deferred.push((task, response));
+        }
+        let result = self.process_page(&task, response.answer);
+        let has_failed = result.is_err();
+        if let Ok(envelopes) = result {
+            let length = envelopes.iter().map(|envelope| envelope.bytes().len()).sum();
+            self.window.record_completion(departure, length, round_trip, now);
+            self.downloaded_count += envelopes.len() as u64;
+            arrivals.extend(envelopes);
+        }
+        self.finish_task(task, has_failed, now);
+    }
+
+    pub fn handle_refusal(&mut self, request_id: RequestId, refusal: &Refusal, now: Time) {
+        let Some(InFlight { task, departure, .. }) = self.in_flight.remove(&request_id) else {
+            return;
+        };
+        if let Refusal::Overloaded { retry_after_ms } = refusal {
+            self.window.record_overload(departure);
+            self.paused_until = Some(now + draw_retry_delay(*retry_after_ms, &mut self.rng));
+            self.insert_task(task);
+        } else {
+            self.finish_task(task, true, now);
+        }
+    }
+
+    /// Processes comparisons and starts the rounds that are due. After an error the reconciler
+    /// must be replaced.
+    pub fn advance(
+        &mut self,
+        replica: &mut impl Replica,
+        is_publishing: bool,
+        now: Time,
+    ) -> Result<Vec<Report>, Error> {
+        for (mut task, response) in std::mem::take(&mut self.deferred) {
+            let is_valid = self.process_difference(replica, &mut task, response)?;
+            self.finish_task(task, !is_valid, now);
+        }
+        if self.next_round_time.take_if(|time| *time <= now).is_some() {
+            for topic in self.topics.keys().copied().collect::<Vec<_>>() {
+                self.start_rounds(replica, topic, is_publishing, now)?;
+            }
+        }
+        Ok(std::mem::take(&mut self.reports))
+    }
+
+    /// Sends the queries that fit into the window. `send` returns the request ID that it assigned.
+    pub fn dispatch_queries(
+        &mut self,
+        mut send: impl FnMut(&dyn Fn(RequestId) -> DeviceFrame) -> RequestId,
+        now: Time,
+    ) {
+        self.paused_until = self.paused_until.filter(|time| *time > now);
+        while self.paused_until.is_none()
+            && self.in_flight.len() < self.max_in_flight
+            && let Some(mut task) = self.take_next_task()
+        {
+            let mut page_length = self.window.size() / PAGES_PER_WINDOW;
+            if let Some(rest) = task.split_off_rest(page_length.min(MAX_PAGE_BYTES as usize)) {
+                self.enqueue_task(rest);
+            } else if self.in_flight.is_empty() {
+                // Pages of one range are sequential, so a lone range may use the whole window.
+                page_length = self.window.size();
+            }
+            let page_length = page_length.min(MAX_PAGE_BYTES as usize);
+            let Task { topic, wrap_hint, holder, .. } = task;
+            let request_id = send(&|request_id| {
+                let query = task.build_query(page_length);
+                DeviceFrame::Query { request_id, topic, wrap_hint, holder, query }
+            });
+            let reserved_length = task.estimate_answer_length(page_length);
+            let departure = self.window.record_departure(now);
+            self.in_flight.insert(request_id, InFlight { task, reserved_length, departure });
+        }
+    }
+
+    fn take_next_task(&mut self) -> Option<Task> {
+        // Messages that arrive before their keys would take the gate's slow path.
+        let is_blocked = |task: &Task| {
+            let control = self.topics.get(&task.topic).map(|state| &state.rounds[0]);
+            task.get_priority() == Class::Message && control.is_some_and(|it| it.task_count > 0)
+        };
+        let (&key, task) = self.queue.iter().find(|(_, task)| !is_blocked(task))?;
+        // Requests of lower priority do not count, so they cannot delay this one.
+        let requests = self.in_flight.values();
+        let reserved_length: usize = requests
+            .filter(|request| request.task.get_priority() <= task.get_priority())
+            .map(|request| request.reserved_length)
+            .sum();
+        (reserved_length < self.window.size()).then(|| self.queue.remove(&key)).flatten()
+    }
+
+    fn start_rounds(
+        &mut self,
+        replica: &mut impl Replica,
+        topic: Topic,
+        is_publishing: bool,
+        now: Time,
+    ) -> Result<(), Error> {
+        let Some(state) = self.topics.get_mut(&topic) else { return Ok(()) };
+        let (mut ranges, mut classes, mut failure_count) = (Vec::new(), Vec::new(), 0);
+        for class in Class::ALL {
+            let (range, is_downloaded) = (state.get_range(class), state.is_downloaded(class));
+            let round = state.get_round(class);
+            let Some((time, policy)) = round.next.filter(|_| round.task_count == 0) else {
+                continue;
+            };
+            if time > now {
+                continue;
+            }
+            round.next = None;
+            let mut upload_policy = policy;
+            if is_publishing && policy != UploadPolicy::Confirm {
+                round.next = Some((now + UPLOAD_POSTPONEMENT, policy));
+                if !self.unsettled.contains(&(topic, class)) {
+                    continue;
+                }
+                upload_policy = UploadPolicy::Confirm;
+            }
+            round.findings = Findings { upload_policy, ..Findings::default() };
+            failure_count = failure_count.max(round.failure_count);
+            classes.push(class);
+            if let Some(range) = range {
+                let digest =
+                    sum_digests(select_digests(&replica.list_digests(topic, class)?, range));
+                if is_downloaded || digest.count > 0 {
+                    ranges.push((range, digest.to_fingerprint()));
+                }
+            }
+        }
+        let idle_rounds = state.rounds.iter().filter(|round| round.task_count == 0);
+        let next_time = idle_rounds.filter_map(|round| round.next).map(|(time, _)| time).min();
+        let (wrap_hint, holder) = (state.interest.wrap_hint, state.select_holder(failure_count));
+        let is_empty = ranges.is_empty();
+        let task = Task { topic, wrap_hint, holder, classes, rank: 0, work: Work::Compare(ranges) };
+        self.count_task(&task);
+        if is_empty {
+            self.finish_task(task, false, now);
+        } else {
+            self.insert_task(task);
+        }
+        next_time.into_iter().for_each(|time| self.wake_at(time));
+        Ok(())
+    }
+
+    fn enqueue_task(&mut self, task: Task) {
+        self.count_task(&task);
+        self.insert_task(task);
+    }
+
+    fn count_task(&mut self, task: &Task) {
+        if let Some(state) = self.topics.get_mut(&task.topic) {
+            task.classes.iter().for_each(|class| state.get_round(*class).task_count += 1);
+        }
+    }
+
+    fn insert_task(&mut self, task: Task) {
+        self.queue.insert((task.get_priority(), task.rank, self.next_sequence), task);
+        self.next_sequence += 1;
+    }
+
+    fn finish_task(&mut self, task: Task, has_failed: bool, now: Time) {
+        if let (true, Work::Fetch(fetch)) = (has_failed, &task.work) {
+            self.fetch_from_fallback(&task, fetch.ids.clone());
+        }
+        for &class in &task.classes {
+            let Some(state) = self.topics.get_mut(&task.topic) else { return };
+            let mode = state.interest.mode;
+            let round = state.get_round(class);
+            round.task_count -= 1;
+            round.findings.has_failed |= has_failed;
+            if round.task_count > 0 {
+                continue;
+            }
+            round.finish(mode, &mut self.rng, now);
+            let (topic, has_failed, next) = (task.topic, round.findings.has_failed, round.next);
+            if !has_failed && next.is_none_or(|(time, _)| time > now) {
+                self.unsettled.remove(&(topic, class));
+            }
+            self.reports.push(Report::Finished { topic, class, has_failed });
+            if mode == TopicMode::Carried && state.rounds.iter().all(|round| round.is_uploaded) {
+                self.reports.push(Report::Carried(topic));
+            }
+            next.into_iter().for_each(|(time, _)| self.wake_at(time));
+        }
+    }
+
+    fn wake_at(&mut self, time: Time) {
+        self.next_round_time = Some(self.next_round_time.map_or(time, |old| old.min(time)));
+    }
+}

@@ -1,0 +1,129 @@
+//! The unit of catch-up: one query to one holder.
+
+use std::collections::BTreeMap;
+
+use hoska_wire::frame::Holder;
+use hoska_wire::query::{MAX_LISTED_IDS, Query, Range};
+use hoska_wire::{Class, Epoch, EventId, Fingerprint, ShortId, Topic, WrapHint};
+
+/// The assumed length of an envelope, before a page has arrived.
+const EXPECTED_EVENT_LENGTH: usize = 512;
+/// The assumed length of a difference, per range.
+const EXPECTED_DIFFERENCE_LENGTH: usize = 32;
+
+pub(super) struct Task {
+    pub topic: Topic,
+    pub wrap_hint: WrapHint,
+    pub holder: Holder,
+    /// The classes whose rounds are unfinished until this task is. Empty for a single fetch.
+    pub classes: Vec<Class>,
+    /// The number of newer parts of the same backlog. Topics take turns by rank.
+    pub rank: u32,
+    pub work: Work,
+}
+
+pub(super) enum Work {
+    Compare(Vec<(Range, Fingerprint)>),
+    Read { range: Range, skip: u64, expected_count: u64 },
+    List(Listing),
+    Fetch(Fetch),
+}
+
+pub(super) struct Listing {
+    pub class: Class,
+    pub epoch: Epoch,
+    pub skip: u64,
+    /// The holder's count of the epoch when it was compared.
+    pub expected_count: u64,
+    /// The device's events that the holder has not listed so far.
+    pub unlisted: BTreeMap<ShortId, EventId>,
+}
+
+/// A request for particular events.
+#[derive(Clone, Default)]
+pub struct Fetch {
+    pub ids: Vec<ShortId>,
+    /// The holders to ask, last first, for what the current one lacks.
+    pub fallbacks: Vec<Holder>,
+    /// Whether the edge should have delivered these events.
+    pub is_audit: bool,
+}
+
+impl Task {
+    /// Returns a task for the same rounds and holder.
+    pub fn derive(&self, work: Work) -> Self {
+        Self { classes: self.classes.clone(), work, ..*self }
+    }
+
+    /// A single fetch unblocks held events, so it goes ahead of any backlog of messages.
+    pub fn get_priority(&self) -> Class {
+        match self.work {
+            Work::Compare(_) => Class::Control,
+            _ => self.classes.first().copied().unwrap_or(Class::Urgent),
+        }
+    }
+
+    pub fn count_events(&self) -> u64 {
+        match &self.work {
+            Work::Read { expected_count, .. } => *expected_count,
+            Work::Fetch(fetch) => fetch.ids.len() as u64,
+            Work::Compare(_) | Work::List(_) => 0,
+        }
+    }
+
+    /// Estimates the length of the answer if a page may have `page_length` bytes.
+    pub fn estimate_answer_length(&self, page_length: usize) -> usize {
+        match &self.work {
+            Work::Compare(ranges) => EXPECTED_DIFFERENCE_LENGTH * (1 + ranges.len()),
+            Work::List(listing) => {
+                listing.expected_count.min(MAX_LISTED_IDS as u64) as usize * size_of::<ShortId>()
+            }
+            Work::Read { .. } | Work::Fetch(_) => {
+                let length = self.count_events().saturating_mul(EXPECTED_EVENT_LENGTH as u64);
+                length.min(page_length as u64) as usize
+            }
+        }
+    }
+
+    /// Reduces the task to about one page and returns the rest, which can be read in parallel.
+    /// Of messages it keeps the newest epochs. Control events are read in order, because each
+    /// depends on earlier ones.
+    pub fn split_off_rest(&mut self, page_length: usize) -> Option<Self> {
+        let page_count = (page_length / EXPECTED_EVENT_LENGTH).clamp(1, MAX_LISTED_IDS);
+        let rest = match &mut self.work {
+            Work::Read { range, skip, expected_count } if range.class != Class::Control => {
+                let epoch_count = u64::from(range.last - range.first) + 1;
+                let count_per_epoch = expected_count.div_ceil(epoch_count).max(1);
+                let kept_epoch_count = (page_count as u64 / count_per_epoch).max(1);
+                if kept_epoch_count >= epoch_count {
+                    return None;
+                }
+                let older = Range { last: range.last - kept_epoch_count as Epoch, ..*range };
+                let older_count = expected_count.saturating_sub(kept_epoch_count * count_per_epoch);
+                range.first = older.last + 1;
+                *expected_count -= older_count;
+                let skip = std::mem::take(skip);
+                Work::Read { range: older, skip, expected_count: older_count.max(1) }
+            }
+            Work::Fetch(fetch) if fetch.ids.len() > page_count => {
+                let ids = fetch.ids.split_off(page_count);
+                Work::Fetch(Fetch { ids, fallbacks: fetch.fallbacks.clone(), ..*fetch })
+            }
+            _ => return None,
+        };
+        Some(Self { rank: self.rank.saturating_add(1), ..self.derive(rest) })
+    }
+
+    pub fn build_query(&self, page_length: usize) -> Query {
+        // A small backlog reserves little of the window, so its page must be small too.
+        let max_bytes = (2 * self.estimate_answer_length(page_length)).min(page_length) as u32;
+        match &self.work {
+            Work::Compare(ranges) => Query::Compare(ranges.clone()),
+            Work::Read { range, skip, .. } => Query::Read { range: *range, skip: *skip, max_bytes },
+            Work::List(Listing { class, epoch, skip, .. }) => {
+                Query::List { class: *class, epoch: *epoch, skip: *skip }
+            }
+            Work::Fetch(fetch) => Query::Fetch { ids: fetch.ids.clone(), max_bytes },
+        }
+    }
+}

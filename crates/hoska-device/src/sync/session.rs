@@ -1,0 +1,86 @@
+//! What the device does on the edge's connection or on the standby's.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use hoska_wire::frame::{FrontCoded, Handle, MAX_SHARED_LENGTH, SubscriptionMode};
+use hoska_wire::{Class, Envelope};
+use rand::rngs::StdRng;
+
+use super::link::Link;
+use super::reconciler::{Reconciler, SYNCED_CLASSES, UploadPolicy};
+use super::subscriptions::{InterestChange, Subscriptions};
+use super::{ConnectionId, Time};
+use crate::replica::TopicMode;
+
+/// Lets a device compare this many topics in one round trip.
+const MAX_EDGE_QUERIES: usize = 128;
+/// The second comparison is paced, so that it never fills a slow uplink.
+const MAX_STANDBY_QUERIES: usize = 16;
+/// Longer than the time in which an edge gives up on its holders and says so.
+const QUERY_TIMEOUT: Duration = Duration::from_millis(4250);
+
+pub(super) struct Session {
+    pub connection: ConnectionId,
+    pub mode: SubscriptionMode,
+    pub reconciler: Reconciler,
+    /// The start of the last envelope of each handle.
+    previous_deliveries: BTreeMap<Handle, Vec<u8>>,
+}
+
+impl Session {
+    pub fn new(connection: ConnectionId, mode: SubscriptionMode, rng: StdRng) -> Self {
+        let reconciler = create_reconciler(mode, rng);
+        Self { connection, mode, reconciler, previous_deliveries: BTreeMap::new() }
+    }
+
+    /// Forgets all progress, because downloaded events were not committed.
+    pub fn restart_rounds(&mut self, subscriptions: &Subscriptions, rng: StdRng, start_time: Time) {
+        self.reconciler = create_reconciler(self.mode, rng);
+        self.update_topics(&subscriptions.list_as_changes(), start_time);
+    }
+
+    /// Passes `changes` to the reconciler. The standby's rounds follow those of the edge.
+    pub fn update_topics(&mut self, changes: &[InterestChange], start_time: Time) {
+        for (old, new) in changes {
+            let Some(new) = new else {
+                old.iter().for_each(|old| self.reconciler.remove_topic(old.topic));
+                continue;
+            };
+            self.reconciler.set_interest(new);
+            let has_same_control = old.as_ref().is_some_and(|old| {
+                (old.mode, old.wrap_hint, &old.control_epochs)
+                    == (new.mode, new.wrap_hint, &new.control_epochs)
+            });
+            let (classes, policy) = match new.mode {
+                TopicMode::Carried => (&Class::ALL[..], UploadPolicy::Always),
+                _ if has_same_control => (&SYNCED_CLASSES[1..], UploadPolicy::Confirm),
+                _ => (&SYNCED_CLASSES[..], UploadPolicy::Confirm),
+            };
+            if self.mode == SubscriptionMode::Deliver {
+                self.reconciler.schedule_rounds(new.topic, classes, policy, start_time);
+            }
+        }
+    }
+
+    /// Returns `None` if the delivery is corrupt.
+    pub fn expand_delivery(&mut self, handle: Handle, coded: &FrontCoded) -> Option<Envelope> {
+        let previous = self.previous_deliveries.entry(handle).or_default();
+        let bytes = coded.expand(previous).ok()?;
+        bytes[..bytes.len().min(MAX_SHARED_LENGTH)].clone_into(previous);
+        Envelope::parse(bytes).ok()
+    }
+
+    /// Returns when the relay counts as ignoring queries. An answer that is arriving extends that.
+    pub fn get_query_timeout(&self, link: &Link) -> Option<Time> {
+        let start = self.reconciler.get_oldest_request_time()?.max(link.last_partial_frame);
+        Some(start + QUERY_TIMEOUT + link.get_tolerance())
+    }
+}
+
+fn create_reconciler(mode: SubscriptionMode, rng: StdRng) -> Reconciler {
+    match mode {
+        SubscriptionMode::Deliver => Reconciler::new(MAX_EDGE_QUERIES, rng),
+        SubscriptionMode::Audit => Reconciler::new(MAX_STANDBY_QUERIES, rng),
+    }
+}

@@ -1,0 +1,90 @@
+//! The topics that the device synchronizes, and the handles that abbreviate them.
+
+use std::collections::BTreeMap;
+
+use hoska_wire::frame::{DeviceFrame, Handle, Subscription, SubscriptionMode};
+use hoska_wire::{Topic, WrapHint};
+
+use crate::replica::{TopicInterest, TopicMode};
+
+/// A change of the topics, as a pair of the old and the new interest.
+pub(super) type InterestChange = (Option<TopicInterest>, Option<TopicInterest>);
+
+#[derive(Default)]
+pub(super) struct Subscriptions {
+    interests: BTreeMap<Topic, TopicInterest>,
+    /// Handles are never reassigned, so a frame that crosses an `Unsubscribe` is unambiguous.
+    handles: BTreeMap<Topic, Handle>,
+    /// Indexed by handle.
+    topics: Vec<Topic>,
+}
+
+impl Subscriptions {
+    /// Replaces the interests and returns those that differ.
+    pub fn replace_interests(&mut self, interests: Vec<TopicInterest>) -> Vec<InterestChange> {
+        let mut old_interests = std::mem::take(&mut self.interests);
+        let mut changes = Vec::new();
+        for interest in interests {
+            let old = old_interests.remove(&interest.topic);
+            self.handles.entry(interest.topic).or_insert_with(|| {
+                self.topics.push(interest.topic);
+                self.topics.len() as Handle - 1
+            });
+            if old.as_ref() != Some(&interest) {
+                changes.push((old, Some(interest.clone())));
+            }
+            self.interests.insert(interest.topic, interest);
+        }
+        changes.extend(old_interests.into_values().map(|old| (Some(old), None)));
+        changes
+    }
+
+    /// Returns the changes that lead from no topics to the current ones.
+    pub fn list_as_changes(&self) -> Vec<InterestChange> {
+        self.interests.values().map(|interest| (None, Some(interest.clone()))).collect()
+    }
+
+    pub fn iter_subscribed(&self) -> impl Iterator<Item = Topic> {
+        let interests = self.interests.values();
+        interests.filter(|it| it.mode == TopicMode::Subscribed).map(|it| it.topic)
+    }
+
+    pub fn is_subscribed(&self, topic: Topic) -> bool {
+        self.interests.get(&topic).is_some_and(|interest| interest.mode == TopicMode::Subscribed)
+    }
+
+    pub fn find_topic(&self, handle: Handle) -> Option<Topic> {
+        self.topics.get(handle as usize).copied()
+    }
+
+    /// Held events can belong to a topic that is not synchronized, so any topic's hint stands in.
+    pub fn get_wrap_hint(&self, topic: Topic) -> WrapHint {
+        let interest = self.interests.get(&topic).or(self.interests.values().next());
+        interest.map_or(WrapHint([0; 4]), |interest| interest.wrap_hint)
+    }
+
+    /// Returns the frames that apply `changes` to a connection.
+    pub fn build_frames(
+        &self,
+        changes: &[InterestChange],
+        mode: SubscriptionMode,
+    ) -> Vec<DeviceFrame> {
+        let to_subscription = |interest: &Option<TopicInterest>| {
+            let &TopicInterest { topic, wrap_hint, .. } =
+                interest.as_ref().filter(|interest| interest.mode == TopicMode::Subscribed)?;
+            Some(Subscription { handle: *self.handles.get(&topic)?, topic, wrap_hint })
+        };
+        let (mut subscriptions, mut handles) = (Vec::new(), Vec::new());
+        for (old, new) in changes {
+            match (to_subscription(old), to_subscription(new)) {
+                (Some(old), None) => handles.push(old.handle),
+                (old, new) if old != new => subscriptions.extend(new),
+                _ => {}
+            }
+        }
+        let unsubscribe = (!handles.is_empty()).then_some(DeviceFrame::Unsubscribe(handles));
+        let subscribe =
+            (!subscriptions.is_empty()).then_some(DeviceFrame::Subscribe { mode, subscriptions });
+        unsubscribe.into_iter().chain(subscribe).collect()
+    }
+}
