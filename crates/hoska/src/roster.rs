@@ -35,7 +35,7 @@ pub enum RosterError {
     )]
     InvalidRow {
         /// The line number, from 1.
-        line: u64,
+        line: usize,
         /// The column number, from 1.
         column: usize,
         /// What is wrong with the cell.
@@ -44,7 +44,8 @@ pub enum RosterError {
 }
 
 /// The rows that are not blank, under one separator.
-struct Table {
+struct Table<'a> {
+    text: &'a str,
     rows: Vec<csv::StringRecord>,
     /// The row and column index of every valid contact, in reading order.
     contact_cells: Vec<(usize, usize)>,
@@ -65,15 +66,15 @@ pub fn parse_roster(bytes: &[u8]) -> Result<Vec<String>, RosterError> {
     table.ok_or(RosterError::NoContacts)?.extract_contacts()
 }
 
-impl Table {
-    fn parse(text: &str, separator: u8) -> Result<Self, csv::Error> {
+impl<'a> Table<'a> {
+    fn parse(text: &'a str, separator: u8) -> Result<Self, csv::Error> {
         let mut reader = (csv::ReaderBuilder::new())
             .delimiter(separator)
             .has_headers(false)
             .flexible(true)
             .trim(csv::Trim::All)
             .from_reader(text.as_bytes());
-        let mut table = Self { rows: Vec::new(), contact_cells: Vec::new() };
+        let mut table = Self { text, rows: Vec::new(), contact_cells: Vec::new() };
         for record in reader.records() {
             let record = record?;
             if record.iter().all(str::is_empty) {
@@ -100,7 +101,7 @@ impl Table {
                 continue;
             }
             let contact = cell.parse::<Contact>().map_err(|error| RosterError::InvalidRow {
-                line: self.rows[row].position().map_or(0, csv::Position::line),
+                line: self.get_line_number(row),
                 column: column + 1,
                 reason: if cell.is_empty() { "it is empty".to_owned() } else { error.to_string() },
             })?;
@@ -110,6 +111,14 @@ impl Table {
             }
         }
         Ok(contacts)
+    }
+
+    /// A record's position is the end of the previous record, before any line ends that follow it.
+    fn get_line_number(&self, row: usize) -> usize {
+        let offset = self.rows[row].position().map_or(0, |position| position.byte() as usize);
+        let record = self.text[offset..].trim_start_matches(['\r', '\n']);
+        let preceding = &self.text[..self.text.len() - record.len()];
+        1 + preceding.replace("\r\n", "\n").matches(['\r', '\n']).count()
     }
 }
 
