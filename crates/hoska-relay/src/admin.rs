@@ -1,7 +1,29 @@
 //! Operator requests to a running relay.
 
-use hoska_wire::{Network, RelayEntry, RelayId};
+use std::io;
+use std::time::Duration;
+
+use bytes::BytesMut;
+use hoska_wire::signature::{Signature, SigningKey};
+use hoska_wire::{Network, RelayEntry, RelayId, SignedDirectory, codec, tls};
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
+use tokio::net::TcpStream;
+use tokio_rustls::TlsConnector;
+use tokio_rustls::client::TlsStream;
+
+/// The ALPN name of one [`AdminRequest`] and its response: the status, or `None` for a stranger.
+pub(crate) const ADMIN_PROTOCOL: &[u8] = b"hoska-admin/1";
+
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(3);
+
+/// Any credential may make a request, because a directory carries its own signature.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct AdminRequest {
+    pub credential_signature: Signature,
+    pub directory: Option<SignedDirectory>,
+}
 
 /// A relay's report on itself.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -40,14 +62,19 @@ pub enum AdminError {
         /// The relay's address.
         address: String,
         /// The cause.
-        source: std::io::Error,
+        source: io::Error,
+    },
+    /// The credential belongs to another network or has been revoked.
+    #[error("relay at {address} refused the credential of the network file")]
+    Unauthorized {
+        /// The relay's address.
+        address: String,
     },
 }
 
 /// Returns the status of `relay`. Times out after a few seconds.
-pub async fn get_status(_network: &Network, relay: &RelayEntry) -> Result<RelayStatus, AdminError> {
-    let source = std::io::ErrorKind::ConnectionRefused.into();
-    Err(AdminError::Unreachable { address: relay.address.clone(), source })
+pub async fn get_status(network: &Network, relay: &RelayEntry) -> Result<RelayStatus, AdminError> {
+    send_request(network, relay, None).await
 }
 
 /// Sends `network.directory` to `relay`, which passes it on to relays and devices if it is newer.
@@ -55,5 +82,63 @@ pub async fn publish_directory(
     network: &Network,
     relay: &RelayEntry,
 ) -> Result<RelayStatus, AdminError> {
-    get_status(network, relay).await
+    send_request(network, relay, Some(network.directory.clone())).await
+}
+
+async fn send_request(
+    network: &Network,
+    relay: &RelayEntry,
+    directory: Option<SignedDirectory>,
+) -> Result<RelayStatus, AdminError> {
+    let exchange = async {
+        let mut stream = connect(relay, ADMIN_PROTOCOL, &network.credential.key).await?;
+        let credential_signature = network.credential.signature;
+        write_frame(&mut stream, &AdminRequest { credential_signature, directory }).await?;
+        read_frame(&mut stream).await
+    };
+    let result = tokio::time::timeout(REQUEST_TIMEOUT, exchange).await;
+    let address = relay.address.clone();
+    match result.unwrap_or_else(|elapsed| Err(elapsed.into())) {
+        Ok(Some(status)) => Ok(status),
+        Ok(None) => Err(AdminError::Unauthorized { address }),
+        Err(source) => Err(AdminError::Unreachable { address, source }),
+    }
+}
+
+/// Opens a connection to `relay` for the ALPN name `protocol`.
+pub(crate) async fn connect(
+    relay: &RelayEntry,
+    protocol: &[u8],
+    client_key: &SigningKey,
+) -> io::Result<TlsStream<TcpStream>> {
+    let socket = TcpStream::connect(&relay.address).await?;
+    socket.set_nodelay(true)?;
+    let connector =
+        TlsConnector::from(tls::build_client_config_for(protocol, client_key, relay.id));
+    connector.connect(tls::get_server_name(), socket).await
+}
+
+pub(crate) async fn write_frame(
+    stream: &mut (impl AsyncWrite + Unpin),
+    frame: &impl Serialize,
+) -> io::Result<()> {
+    let mut bytes = Vec::new();
+    codec::write_frame(frame, &mut bytes);
+    stream.write_all(&bytes).await?;
+    stream.flush().await
+}
+
+/// Reads the only frame that the other side sends.
+pub(crate) async fn read_frame<T: DeserializeOwned>(
+    stream: &mut (impl AsyncRead + Unpin),
+) -> io::Result<T> {
+    let mut buffer = BytesMut::new();
+    loop {
+        if let Some(payload) = codec::split_frame(&mut buffer).map_err(io::Error::other)? {
+            return codec::decode(&payload).map_err(io::Error::other);
+        }
+        if stream.read_buf(&mut buffer).await? == 0 {
+            return Err(io::ErrorKind::UnexpectedEof.into());
+        }
+    }
 }

@@ -1,10 +1,39 @@
 //! A relay stores and forwards ciphertext. It cannot decrypt or validate the contents of an event.
+//!
+//! ```text
+//! devices <-> shards <-> router <-> other relays
+//!                         |   \
+//!                     holder   readers
+//!                         |   /
+//!                         store
+//! ```
+//!
+//! Each component is a state machine that performs no network I/O, reads no clock and exchanges
+//! messages with the others. [`serve`] runs them on threads, with TLS sockets and a disk. [`Relay`]
+//! runs the same components deterministically in one thread. `docs/relays.md` explains the design.
 
 pub mod admin;
 pub mod config;
+mod endpoint;
 pub mod files;
+mod holder;
+mod message;
+mod metrics;
+mod protocol;
 pub mod provision;
+mod rate_limit;
+mod reader;
+mod relay;
+mod router;
 mod runtime;
+mod shard;
+pub mod storage;
+mod store;
+mod topology;
 
 pub use config::{Limits, RelayConfig};
-pub use runtime::{ServeError, serve};
+pub use endpoint::{ConnectionKey, OutputState, Time};
+pub use message::OmissionFilter;
+pub use relay::{Action, Connection, Relay, RelayOptions};
+pub use runtime::{ServeError, serve, serve_with_omissions};
+pub use topology::Topology;

@@ -1,0 +1,204 @@
+//! Derives from anti-entropy which partitions this relay has caught up on, and which it holds
+//! events of that another home may lack.
+//!
+//! Nothing here is stored, because a stored claim would be rolled back along with the disk. Every
+//! start begins with no complete partition.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use hoska_wire::placement::{Partition, get_partition};
+use hoska_wire::{RelayId, Topic};
+
+use super::{Holder, Result};
+use crate::endpoint::Time;
+use crate::message::RouterInput;
+use crate::protocol::ScanProgress;
+use crate::store::Store;
+use crate::topology::{PartitionSet, iter_partitions};
+
+/// How long catching up waits for the relays that have no link yet.
+const LINK_GRACE: Duration = Duration::from_millis(1500);
+/// How long catching up waits for a peer that stops its scan, or cannot supply what it offers.
+const PEER_TIMEOUT: Duration = Duration::from_secs(10);
+
+pub(super) struct Progress {
+    nonempty: PartitionSet,
+    complete: PartitionSet,
+    /// The incomplete home partitions that will become complete unless a link fails.
+    catching_up: PartitionSet,
+    scans: BTreeMap<RelayId, Scan>,
+    links_expected_until: Time,
+    is_stale: bool,
+}
+
+/// One peer's scan, as far as this relay has processed it.
+struct Scan {
+    progress: ScanProgress,
+    last_progress: Time,
+    failed_topics: BTreeMap<Topic, Time>,
+}
+
+impl Progress {
+    pub fn load(store: &Store, now: Time) -> Result<Self> {
+        let mut nonempty = PartitionSet::default();
+        for partition in iter_partitions() {
+            if store.has_events(partition)? {
+                nonempty.insert(partition);
+            }
+        }
+        Ok(Self {
+            nonempty,
+            complete: PartitionSet::default(),
+            catching_up: PartitionSet::default(),
+            scans: BTreeMap::new(),
+            links_expected_until: now + LINK_GRACE,
+            is_stale: true,
+        })
+    }
+
+    pub fn has_events(&self, partition: Partition) -> bool {
+        self.nonempty.contains(partition)
+    }
+
+    pub fn is_catching_up(&self, partition: Partition) -> bool {
+        self.catching_up.contains(partition)
+    }
+
+    pub fn is_stale(&self) -> bool {
+        self.is_stale
+    }
+
+    pub fn mark_stale(&mut self) {
+        self.is_stale = true;
+    }
+
+    pub fn note_events(&mut self, partition: Partition) {
+        self.nonempty.insert(partition);
+    }
+
+    pub fn add_peer(&mut self, id: RelayId, now: Time) {
+        if self.scans.is_empty() {
+            self.links_expected_until = now + LINK_GRACE;
+        }
+        let (progress, failed_topics) = Default::default();
+        self.scans.insert(id, Scan { progress, last_progress: now, failed_topics });
+    }
+
+    pub fn remove_peer(&mut self, id: RelayId) {
+        self.scans.remove(&id);
+    }
+
+    /// Expects a new scan from every peer.
+    pub fn restart(&mut self, now: Time) {
+        self.links_expected_until = now + LINK_GRACE;
+        self.scans.values_mut().for_each(|scan| scan.last_progress = now);
+    }
+
+    pub fn note_scan(
+        &mut self,
+        id: RelayId,
+        progress: ScanProgress,
+        failed_topics: &[Topic],
+        now: Time,
+    ) {
+        if let Some(scan) = self.scans.get_mut(&id) {
+            (scan.progress, scan.last_progress) = (progress, now);
+            scan.failed_topics.extend(failed_topics.iter().map(|topic| (*topic, now)));
+            self.is_stale = true;
+        }
+    }
+
+    /// Notes that this relay has everything of `topic` that a peer offered.
+    pub fn note_pulled(&mut self, id: RelayId, topic: Topic) {
+        if let Some(scan) = self.scans.get_mut(&id) {
+            self.is_stale |= scan.failed_topics.remove(&topic).is_some();
+        }
+    }
+}
+
+impl Holder {
+    pub(super) fn update_progress(&mut self, now: Time) {
+        self.progress.is_stale = false;
+        for scan in self.progress.scans.values_mut() {
+            scan.failed_topics.retain(|_, failed_at| now < *failed_at + PEER_TIMEOUT);
+        }
+        let (id, pulled) = (self.context.id, self.find_pulled_partitions(now));
+        let (mut complete, mut catching_up) = (PartitionSet::default(), PartitionSet::default());
+        let mut incomplete_count = 0;
+        for partition in
+            iter_partitions().filter(|partition| self.topology.is_home(&id, *partition))
+        {
+            let homes = self.topology.get_homes(partition);
+            // Cut off from the other homes, or full, a relay misses events that are being saved.
+            let is_current = !self.is_full()
+                && (homes.len() == 1 || homes.iter().any(|home| self.peers.contains_key(home)));
+            if is_current
+                && (self.progress.complete.contains(partition) || pulled.contains(partition))
+            {
+                complete.insert(partition);
+                continue;
+            }
+            incomplete_count += 1;
+            if is_current {
+                catching_up.insert(partition);
+            }
+        }
+        self.progress.catching_up = catching_up;
+        if std::mem::replace(&mut self.progress.complete, complete) != complete {
+            self.send_to_router(RouterInput::Complete(complete));
+        }
+        let metrics = &self.context.metrics;
+        metrics.catching_up_partitions.set(incomplete_count);
+        metrics.under_replicated_partitions.set(self.count_under_replicated() as i64);
+        // Set last: a status that shows this version has been computed for it.
+        metrics.directory_version.set(self.topology.directory().version as i64);
+    }
+
+    /// Returns the partitions of which this relay has pulled what every reachable relay offers.
+    /// Any relay may hold a copy, as a stand-in or a former home.
+    fn find_pulled_partitions(&self, now: Time) -> PartitionSet {
+        let directory = self.topology.directory();
+        let (mut end, mut failed) = (Partition::MAX, PartitionSet::default());
+        for id in directory.relays.iter().map(|relay| relay.id).filter(|id| *id != self.context.id)
+        {
+            let Some(scan) = self.progress.scans.get(&id) else {
+                if now < self.progress.links_expected_until {
+                    end = 0;
+                }
+                continue;
+            };
+            if self.pulls.is_processing_scan(id) || now < scan.last_progress + PEER_TIMEOUT {
+                let is_current = scan.progress.directory_version == directory.version;
+                end = end.min(if is_current { scan.progress.next_partition } else { 0 });
+            }
+            scan.failed_topics.keys().for_each(|topic| failed.insert(get_partition(topic)));
+        }
+        iter_partitions()
+            .filter(|partition| *partition < end && !failed.contains(*partition))
+            .collect()
+    }
+
+    fn count_under_replicated(&self) -> usize {
+        let id = self.context.id;
+        // A home's recent changes were published to the other homes too, so they do not count.
+        let changes = self.peers.values().flat_map(|offers| offers.iter_unconfirmed());
+        let unconfirmed: PartitionSet = changes
+            .map(|(topic, bucket)| (get_partition(topic), bucket))
+            .filter(|(partition, bucket)| {
+                bucket.is_none() || !self.topology.is_home(&id, *partition)
+            })
+            .map(|(partition, _)| partition)
+            .collect();
+        let is_under_replicated = |&partition: &Partition| {
+            let has_confirmed = |home: &RelayId| {
+                *home == id
+                    || self.peers.get(home).is_some_and(|offers| offers.is_scanned(partition))
+            };
+            self.progress.has_events(partition)
+                && (unconfirmed.contains(partition)
+                    || !self.topology.get_homes(partition).iter().all(has_confirmed))
+        };
+        iter_partitions().filter(is_under_replicated).count()
+    }
+}

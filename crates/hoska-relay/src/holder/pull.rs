@@ -1,0 +1,347 @@
+//! The receiving side of anti-entropy: copies the events of one topic that a peer has.
+//!
+//! A pull narrows from a range of buckets to the buckets that differ, to their IDs, to the missing
+//! events. It has one request outstanding, and continues after each page is committed.
+
+use std::collections::{BTreeMap, BTreeSet, HashSet, VecDeque};
+use std::time::Duration;
+
+use hoska_wire::frame::{EnvelopeBatch, Refusal};
+use hoska_wire::placement::get_partition;
+use hoska_wire::query::MAX_LISTED_IDS;
+use hoska_wire::{Envelope, EventId, Fingerprint, RelayId, Topic};
+
+use super::ingest::{Batch, Origin};
+use super::offer::MAX_OFFER_ITEMS;
+use super::{Holder, Result};
+use crate::endpoint::Time;
+use crate::message::{Peer, parse_publish};
+use crate::protocol::{Lane, OfferItem, PeerFrame, PullRequest, PullResponse, ReplicationFrame};
+use crate::store::Bucket;
+
+const PULL_TIMEOUT: Duration = Duration::from_secs(10);
+const MAX_PULLS_PER_OFFER: usize = 32;
+/// Further dependencies are not requested; anti-entropy or the publishing device supplies them.
+const MAX_PULL_COUNT: usize = 1024;
+const MAX_REQUESTED_IDS: usize = 1024;
+/// A pull pushes this many events, and then has subscribers compare instead. Edges discard recent
+/// events as duplicates, but the events of a scan may be too old for that.
+const MAX_PUSHED_RECENT_EVENTS: usize = 4096;
+const MAX_PUSHED_SCANNED_EVENTS: usize = 64;
+
+/// Also the ID of each of the pull's requests.
+pub(super) type PullId = u64;
+
+#[derive(Default)]
+pub(super) struct Pulls {
+    active: BTreeMap<PullId, Pull>,
+    offers: BTreeMap<(RelayId, Lane), ReceivedOffer>,
+    /// The topics whose control events this relay is copying as a stand-in.
+    copied_topics: BTreeSet<Topic>,
+    next_id: PullId,
+}
+
+struct ReceivedOffer {
+    peer: Peer,
+    /// The topics that differ, each with a range of buckets.
+    queued: VecDeque<(Topic, [Bucket; 2])>,
+    active_count: usize,
+    failed_topics: Vec<Topic>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Purpose {
+    Offer(Lane),
+    /// Missing dependencies, or replacements for damaged records.
+    Events,
+    /// What a stand-in needs before it can save anything.
+    ControlHistory,
+}
+
+/// The fields from `ids` to `bucket_range` are the remaining work, most specific first.
+struct Pull {
+    peer: Peer,
+    topic: Topic,
+    purpose: Purpose,
+    is_whole_topic: bool,
+    ids: VecDeque<EventId>,
+    listing: Option<(Bucket, u64)>,
+    buckets: VecDeque<(Bucket, Fingerprint)>,
+    bucket_range: Option<[Bucket; 2]>,
+    /// When the outstanding request times out. `None` while a page waits to be committed.
+    deadline: Option<Time>,
+    event_count: usize,
+    /// Subscribers must compare when the pull ends.
+    has_unpushed_events: bool,
+    has_failed: bool,
+}
+
+impl Pulls {
+    pub fn remove_peer(&mut self, id: RelayId) -> Vec<PullId> {
+        self.offers.retain(|(offerer, _), _| *offerer != id);
+        self.active.iter().filter(|(_, pull)| pull.peer.id == id).map(|(id, _)| *id).collect()
+    }
+
+    pub fn is_processing_scan(&self, id: RelayId) -> bool {
+        self.offers.keys().any(|(offerer, lane)| *offerer == id && *lane != Lane::Recent)
+    }
+}
+
+impl Holder {
+    pub(super) fn accept_offer(
+        &mut self,
+        peer: Peer,
+        lane: Lane,
+        items: Vec<OfferItem>,
+        now: Time,
+    ) -> Result<()> {
+        let mut queued = VecDeque::<(Topic, [Bucket; 2])>::new();
+        for OfferItem { topic, bucket, fingerprint } in items.into_iter().take(MAX_OFFER_ITEMS) {
+            if self.writer.store().get_digest(topic, bucket)?.to_fingerprint() != fingerprint {
+                queued.push_back((
+                    topic,
+                    bucket.map_or([Bucket::FIRST, Bucket::LAST], |one| [one; 2]),
+                ));
+            } else if bucket.is_none() {
+                self.progress.note_pulled(peer.id, topic);
+            }
+        }
+        let offer = ReceivedOffer { peer, queued, active_count: 0, failed_topics: Vec::new() };
+        // An honest peer has one offer outstanding in each lane.
+        let is_repeated = match lane {
+            Lane::Recent => self.pulls.offers.contains_key(&(peer.id, lane)),
+            Lane::Scan(_) => self.pulls.is_processing_scan(peer.id),
+        };
+        if !is_repeated {
+            self.pulls.offers.insert((peer.id, lane), offer);
+        }
+        self.continue_offer(peer, lane, now)
+    }
+
+    fn continue_offer(&mut self, peer: Peer, lane: Lane, now: Time) -> Result<()> {
+        let is_full = self.is_full();
+        while let Some(offer) = self.pulls.offers.get_mut(&(peer.id, lane)) {
+            if is_full {
+                offer.failed_topics.extend(offer.queued.drain(..).map(|(topic, _)| topic));
+            }
+            if offer.active_count == 0 && offer.queued.is_empty() {
+                let failed_topics = std::mem::take(&mut offer.failed_topics);
+                self.pulls.offers.remove(&(peer.id, lane));
+                if let Lane::Scan(progress) = lane {
+                    self.progress.note_scan(peer.id, progress, &failed_topics, now);
+                }
+                self.send(
+                    peer,
+                    PeerFrame::Replication(ReplicationFrame::OfferDone { lane, failed_topics }),
+                );
+            } else if offer.active_count < MAX_PULLS_PER_OFFER
+                && let Some((topic, range)) = offer.queued.pop_front()
+            {
+                offer.active_count += 1;
+                self.start_pull(peer, topic, Purpose::Offer(lane), &[], Some(range), now)?;
+            } else {
+                break;
+            }
+        }
+        Ok(())
+    }
+
+    /// Asks the relays that are likely to have the `missing` dependencies of `batch`.
+    pub(super) fn request_dependencies(
+        &mut self,
+        batch: &Batch,
+        missing: &[EventId],
+        now: Time,
+    ) -> Result<()> {
+        let topic = batch.topic;
+        let peers = match batch.origin {
+            Origin::Pull(id) => {
+                self.pulls.active.get(&id).map(|pull| pull.peer).into_iter().collect()
+            }
+            Origin::Publish { .. } => self.get_linked_homes(&topic),
+        };
+        let needs_history = matches!(batch.origin, Origin::Publish { .. })
+            && !self.topology.is_home(&self.context.id, get_partition(&topic));
+        // By ID, a chain of keys would take one round trip for each.
+        if needs_history
+            && self.pulls.active.len() < MAX_PULL_COUNT
+            && let Some(&peer) = peers.first()
+            && self.pulls.copied_topics.insert(topic)
+        {
+            let range = Some([Bucket::FIRST, Bucket::LAST_CONTROL]);
+            self.start_pull(peer, topic, Purpose::ControlHistory, &[], range, now)?;
+        }
+        self.request_events(&peers, topic, missing, now)
+    }
+
+    pub(super) fn request_events(
+        &mut self,
+        peers: &[Peer],
+        topic: Topic,
+        ids: &[EventId],
+        now: Time,
+    ) -> Result<()> {
+        for &peer in peers.iter().take(MAX_PULL_COUNT.saturating_sub(self.pulls.active.len())) {
+            self.start_pull(peer, topic, Purpose::Events, ids, None, now)?;
+        }
+        Ok(())
+    }
+
+    fn start_pull(
+        &mut self,
+        peer: Peer,
+        topic: Topic,
+        purpose: Purpose,
+        ids: &[EventId],
+        bucket_range: Option<[Bucket; 2]>,
+        now: Time,
+    ) -> Result<()> {
+        let pull = Pull {
+            peer,
+            topic,
+            purpose,
+            is_whole_topic: bucket_range == Some([Bucket::FIRST, Bucket::LAST]),
+            ids: ids.iter().copied().collect(),
+            listing: None,
+            buckets: VecDeque::new(),
+            bucket_range,
+            deadline: None,
+            event_count: 0,
+            has_unpushed_events: false,
+            has_failed: false,
+        };
+        self.pulls.next_id += 1;
+        self.pulls.active.insert(self.pulls.next_id, pull);
+        self.continue_pull(self.pulls.next_id, now)
+    }
+
+    /// Sends the next request of a pull, or finishes it.
+    pub(super) fn continue_pull(&mut self, request_id: PullId, now: Time) -> Result<()> {
+        let Some(pull) = self.pulls.active.get_mut(&request_id) else { return Ok(()) };
+        while pull.ids.is_empty()
+            && pull.listing.is_none()
+            && let Some((bucket, fingerprint)) = pull.buckets.pop_front()
+        {
+            let digest = self.writer.store().get_digest(pull.topic, Some(bucket))?;
+            pull.listing = (digest.to_fingerprint() != fingerprint).then_some((bucket, 0));
+        }
+        let request = if !pull.ids.is_empty() {
+            PullRequest::Events(pull.ids.iter().take(MAX_REQUESTED_IDS).copied().collect())
+        } else if let Some((bucket, skip)) = pull.listing {
+            PullRequest::Ids { bucket, skip }
+        } else if let Some(range) = pull.bucket_range {
+            PullRequest::Buckets(range)
+        } else {
+            return self.finish_pull(request_id, now);
+        };
+        pull.deadline = Some(now + PULL_TIMEOUT);
+        let (peer, topic) = (pull.peer, pull.topic);
+        self.send(peer, PeerFrame::Pull { request_id, topic, request });
+        Ok(())
+    }
+
+    pub(super) fn handle_pulled(
+        &mut self,
+        peer: Peer,
+        id: PullId,
+        result: std::result::Result<PullResponse, Refusal>,
+        now: Time,
+    ) -> Result<()> {
+        let is_expected = |pull: &&mut Pull| pull.peer == peer && pull.deadline.is_some();
+        let Some(pull) = self.pulls.active.get_mut(&id).filter(is_expected) else { return Ok(()) };
+        pull.deadline = None;
+        match (result, pull.listing, pull.bucket_range) {
+            (Ok(PullResponse::Events { envelopes, searched_count }), ..) => {
+                return self.ingest_page(id, &envelopes, searched_count as usize, now);
+            }
+            (Ok(PullResponse::Ids { ids, next }), Some((bucket, skip)), _) => {
+                pull.listing = next.filter(|next| *next > skip).map(|next| (bucket, next));
+                // Most of the peer's page is in the same page here, and a scan beats lookups.
+                let known =
+                    self.writer.store().list_ids(pull.topic, bucket, skip, MAX_LISTED_IDS)?;
+                let known: HashSet<EventId> = known.into_iter().collect();
+                for id in ids.into_iter().filter(|id| !known.contains(id)) {
+                    if self.writer.find_bucket(&pull.topic, id)?.is_none() {
+                        pull.ids.push_back(id);
+                    }
+                }
+                // An event that is only staged may still be lost, so this waits for a commit.
+                self.ingest.wait_for_commit(Origin::Pull(id));
+                return Ok(());
+            }
+            (Ok(PullResponse::Buckets { buckets, next }), None, Some([first, last])) => {
+                pull.bucket_range = next.filter(|next| *next > first).map(|next| [next, last]);
+                pull.buckets = buckets.into();
+            }
+            _ => return self.fail_pull(id, now),
+        }
+        self.continue_pull(id, now)
+    }
+
+    fn ingest_page(
+        &mut self,
+        id: PullId,
+        page: &EnvelopeBatch,
+        searched_count: usize,
+        now: Time,
+    ) -> Result<()> {
+        let Some(pull) = self.pulls.active.get_mut(&id) else { return Ok(()) };
+        let requested: HashSet<EventId> =
+            pull.ids.drain(..searched_count.max(1).min(pull.ids.len())).collect();
+        let parsed = parse_publish(&page.expand().unwrap_or_default());
+        let (_, mut envelopes) =
+            parsed.ok().filter(|page| page.0 == pull.topic).unwrap_or((pull.topic, Vec::new()));
+        envelopes.retain(|envelope: &Envelope| requested.contains(&envelope.id()));
+        pull.has_failed |= envelopes.len() < requested.len();
+        pull.event_count += envelopes.len();
+        // Edges resync anyway when a relay that is catching up becomes complete.
+        let is_silent = match pull.purpose {
+            Purpose::Offer(Lane::Scan(_)) => {
+                self.progress.is_catching_up(get_partition(&pull.topic))
+            }
+            purpose => purpose == Purpose::ControlHistory,
+        };
+        let max_pushed_count = match pull.purpose {
+            Purpose::Offer(Lane::Scan(_)) => MAX_PUSHED_SCANNED_EVENTS,
+            _ => MAX_PUSHED_RECENT_EVENTS,
+        };
+        let is_pushed = !is_silent && pull.event_count <= max_pushed_count;
+        pull.has_unpushed_events |= !is_silent && !is_pushed;
+        let (topic, origin) = (pull.topic, Origin::Pull(id));
+        self.ingest(Batch { topic, envelopes: envelopes.into(), origin, is_pushed }, now)
+    }
+
+    pub(super) fn fail_pull(&mut self, id: PullId, now: Time) -> Result<()> {
+        if let Some(pull) = self.pulls.active.get_mut(&id) {
+            pull.has_failed = true;
+        }
+        self.finish_pull(id, now)
+    }
+
+    fn finish_pull(&mut self, id: PullId, now: Time) -> Result<()> {
+        let Some(pull) = self.pulls.active.remove(&id) else { return Ok(()) };
+        if pull.has_unpushed_events {
+            self.changed_topics.push(pull.topic);
+        }
+        if pull.purpose == Purpose::ControlHistory {
+            self.pulls.copied_topics.remove(&pull.topic);
+        }
+        let Purpose::Offer(lane) = pull.purpose else { return Ok(()) };
+        let offer = self.pulls.offers.get_mut(&(pull.peer.id, lane));
+        let Some(offer) = offer.filter(|offer| offer.peer == pull.peer) else { return Ok(()) };
+        offer.active_count -= 1;
+        if pull.has_failed {
+            offer.failed_topics.push(pull.topic);
+        } else if pull.is_whole_topic {
+            self.progress.note_pulled(pull.peer.id, pull.topic);
+        }
+        self.continue_offer(pull.peer, lane, now)
+    }
+
+    pub(super) fn expire_pulls(&mut self, now: Time) -> Result<()> {
+        let is_expired = |pull: &Pull| pull.deadline.is_some_and(|deadline| deadline <= now);
+        let expired = self.pulls.active.iter().filter(|(_, pull)| is_expired(pull));
+        let expired: Vec<PullId> = expired.map(|(id, _)| *id).collect();
+        expired.into_iter().try_for_each(|id| self.fail_pull(id, now))
+    }
+}

@@ -1,0 +1,64 @@
+//! Finds records that fail their checksums, and replaces them with copies from other homes.
+
+use std::collections::BTreeSet;
+
+use hoska_wire::{EventId, Topic};
+
+use super::{Holder, Result};
+use crate::endpoint::Time;
+use crate::message::{Message, ReadJob};
+use crate::store::EventCursor;
+
+/// Further damaged events are found again after these have been replaced.
+const MAX_DAMAGED_EVENTS: usize = 16_384;
+
+pub(super) struct Repairs {
+    damaged: BTreeSet<(Topic, EventId)>,
+    /// Where the next scrub starts, or `None` while one is running.
+    scrub_cursor: Option<EventCursor>,
+}
+
+impl Default for Repairs {
+    fn default() -> Self {
+        Self { damaged: BTreeSet::new(), scrub_cursor: Some(EventCursor::FIRST) }
+    }
+}
+
+impl Repairs {
+    pub fn is_damaged(&self, topic: Topic, id: EventId) -> bool {
+        self.damaged.contains(&(topic, id))
+    }
+
+    pub fn note_replaced(&mut self, topic: Topic, id: EventId) {
+        self.damaged.remove(&(topic, id));
+    }
+
+    pub fn finish_scrub(&mut self, cursor: EventCursor) {
+        self.scrub_cursor = Some(cursor);
+    }
+}
+
+impl Holder {
+    pub(super) fn note_damaged(&mut self, events: Vec<(Topic, EventId)>) {
+        for (topic, id) in events {
+            if self.repairs.damaged.len() < MAX_DAMAGED_EVENTS
+                && self.repairs.damaged.insert((topic, id))
+            {
+                tracing::warn!(%topic, event = %id, "stored event fails its checksum");
+            }
+        }
+    }
+
+    pub(super) fn repair_and_scrub(&mut self, now: Time) -> Result<()> {
+        self.context.metrics.damaged_events.set(self.repairs.damaged.len() as i64);
+        let damaged: Vec<(Topic, EventId)> = self.repairs.damaged.iter().copied().collect();
+        for events in damaged.chunk_by(|left, right| left.0 == right.0) {
+            let (topic, ids): (_, Vec<_>) =
+                (events[0].0, events.iter().map(|event| event.1).collect());
+            self.request_events(&self.get_linked_homes(&topic), topic, &ids, now)?;
+        }
+        let job = self.repairs.scrub_cursor.take().map(ReadJob::Scrub);
+        self.messages.extend(job.map(Message::Reader));
+        Ok(())
+    }
+}

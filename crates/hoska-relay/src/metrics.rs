@@ -1,0 +1,114 @@
+//! What a relay reports to Prometheus. `docs/operations.md` says which values need attention.
+
+use hoska_wire::RelayId;
+use hoska_wire::frame::Refusal;
+use prometheus_client::metrics::counter::Counter;
+use prometheus_client::metrics::family::Family;
+use prometheus_client::metrics::gauge::Gauge;
+use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
+use prometheus_client::registry::Registry;
+
+use crate::admin::RelayStatus;
+
+/// Defines [`Metrics`], using each field's comment as its help text.
+macro_rules! define_metrics {
+    ($(#[doc = $help:literal] $name:ident: $kind:ty = $initial:expr,)+) => {
+        pub(crate) struct Metrics {
+            $(#[doc = $help] pub $name: $kind,)+
+        }
+
+        impl Default for Metrics {
+            fn default() -> Self {
+                Self { $($name: $initial,)+ }
+            }
+        }
+
+        impl Metrics {
+            pub fn build_registry(&self) -> Registry {
+                let mut registry = Registry::with_prefix("hoska_relay");
+                $(registry.register(
+                    stringify!($name),
+                    $help.trim().trim_end_matches('.'),
+                    self.$name.clone(),
+                );)+
+                registry
+            }
+        }
+    };
+}
+
+define_metrics! {
+    /// The time from a publish at this edge to its second receipt.
+    acknowledgment_seconds: Histogram = build_latency_histogram(),
+    /// The time that the last event waited for each shard of device connections.
+    fan_out_lag_seconds: Histogram = build_latency_histogram(),
+    /// Requests of devices that were refused, by reason.
+    refusals: Family<[(&'static str, &'static str); 1], Counter> = Family::default(),
+    /// Events queued for devices.
+    deliveries: Counter = Counter::default(),
+    /// Writes to device connections.
+    device_writes: Counter = Counter::default(),
+    /// Subscriptions that were told to compare again.
+    resyncs: Counter = Counter::default(),
+    /// Group commits, each with one fsync.
+    commits: Counter = Counter::default(),
+    /// Events copied from other relays by anti-entropy or as dependencies.
+    repaired_events: Counter = Counter::default(),
+    /// Stored events that fail their checksum and have not been replaced yet.
+    damaged_events: Gauge = Gauge::default(),
+    /// Stored events.
+    stored_events: Gauge = Gauge::default(),
+    /// The length of the event log.
+    stored_bytes: Gauge = Gauge::default(),
+    /// 1 while the relay refuses new events for lack of space.
+    full: Gauge = Gauge::default(),
+    /// 1 while the relay has caught up and can reach enough relays to save events.
+    ready: Gauge = Gauge::default(),
+    /// 1 while the directory lists the relay as draining.
+    draining: Gauge = Gauge::default(),
+    /// Home partitions for which the relay may lack saved events.
+    catching_up_partitions: Gauge = Gauge::default(),
+    /// Partitions with events that some home has not confirmed.
+    under_replicated_partitions: Gauge = Gauge::default(),
+    /// Other relays with a working link.
+    connected_relays: Gauge = Gauge::default(),
+    /// Device connections, standby connections included.
+    device_connections: Gauge = Gauge::default(),
+    /// The version of the directory in use.
+    directory_version: Gauge = Gauge::default(),
+}
+
+fn build_latency_histogram() -> Histogram {
+    Histogram::new(exponential_buckets(0.000_5, 2.0, 14))
+}
+
+impl Metrics {
+    pub fn count_refusal(&self, refusal: &Refusal) {
+        let reason = match refusal {
+            Refusal::MissingDependencies(_) => "missing_dependencies",
+            Refusal::Overloaded { .. } => "overloaded",
+            Refusal::Full { .. } => "full",
+            Refusal::Unavailable { .. } => "unavailable",
+            Refusal::Unauthorized => "unauthorized",
+            Refusal::Invalid(_) => "invalid",
+        };
+        self.refusals.get_or_create(&[("reason", reason)]).inc();
+    }
+
+    pub fn get_status(&self, id: RelayId) -> RelayStatus {
+        let read = |gauge: &Gauge| gauge.get() as u64;
+        RelayStatus {
+            id,
+            directory_version: read(&self.directory_version),
+            is_ready: read(&self.ready) == 1,
+            is_draining: read(&self.draining) == 1,
+            is_full: read(&self.full) == 1,
+            connected_relay_count: read(&self.connected_relays),
+            device_connection_count: read(&self.device_connections),
+            event_count: read(&self.stored_events),
+            stored_bytes: read(&self.stored_bytes),
+            catching_up_partition_count: read(&self.catching_up_partitions),
+            under_replicated_partition_count: read(&self.under_replicated_partitions),
+        }
+    }
+}

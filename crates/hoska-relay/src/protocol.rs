@@ -1,0 +1,166 @@
+//! The frames between relays. Each pair shares one link, on which either side makes requests.
+
+use bytes::Bytes;
+use hoska_wire::frame::{EnvelopeBatch, Receipt, Refusal};
+use hoska_wire::placement::Partition;
+use hoska_wire::query::{Answer, Query};
+use hoska_wire::{Class, EventId, Fingerprint, SignedDirectory, Topic, WrapHint};
+use serde::{Deserialize, Serialize};
+
+use crate::store::Bucket;
+use crate::topology::PartitionSet;
+
+/// The ALPN name of these frames. It changes when they change incompatibly.
+pub(crate) const PEER_PROTOCOL: &[u8] = b"hoska-relay/1";
+
+/// Matches a response to its request. Unique within one run of the requester.
+pub(crate) type PeerRequestId = u64;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum PeerFrame {
+    /// The first frame, and any newer directory later. It may be what admits the sender.
+    Directory(SignedDirectory),
+    /// Follows the first frame, and every change.
+    State(HolderState),
+    Heartbeat,
+
+    // From an edge to a holder.
+    Subscribe(Vec<Topic>),
+    Unsubscribe(Vec<Topic>),
+    Publish {
+        request_id: PeerRequestId,
+        topic: Topic,
+        class: Class,
+        envelopes: EnvelopeBatch,
+    },
+    Query {
+        request_id: PeerRequestId,
+        topic: Topic,
+        wrap_hint: WrapHint,
+        query: Query,
+    },
+    Broadcast {
+        topic: Topic,
+        payload: Bytes,
+    },
+
+    // From a holder to an edge.
+    /// A refusal for missing dependencies is followed by a receipt if they arrive soon.
+    Published {
+        request_id: PeerRequestId,
+        result: Result<Receipt, Refusal>,
+    },
+    Answer {
+        request_id: PeerRequestId,
+        result: Result<HolderAnswer, Refusal>,
+    },
+    /// New events. The IDs let the edge discard duplicates without hashing them.
+    Push {
+        topic: Topic,
+        events: Vec<(EventId, Bytes)>,
+    },
+    /// The holder has obtained too many old events to push them.
+    Changed(Topic),
+    PushBroadcast {
+        topic: Topic,
+        payload: Bytes,
+    },
+
+    // Between holders.
+    Pull {
+        request_id: PeerRequestId,
+        topic: Topic,
+        request: PullRequest,
+    },
+    Replication(ReplicationFrame),
+}
+
+/// What an edge needs to know to choose among holders.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct HolderState {
+    /// False while the disk does not complete writes.
+    pub is_available: bool,
+    /// The partitions that the relay is home to and has caught up on.
+    pub complete: PartitionSet,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct HolderAnswer {
+    pub is_complete: bool,
+    pub answer: Answer,
+}
+
+/// The frames of anti-entropy that the holder handles.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum ReplicationFrame {
+    /// Asks the receiver to pull whatever it lacks. A lane has one offer outstanding.
+    Offer {
+        lane: Lane,
+        items: Vec<OfferItem>,
+    },
+    /// The receiver durably stores everything offered in `lane`, except in `failed_topics`.
+    OfferDone {
+        lane: Lane,
+        failed_topics: Vec<Topic>,
+    },
+    Pulled {
+        request_id: PeerRequestId,
+        result: Result<PullResponse, Refusal>,
+    },
+}
+
+/// Recent changes have their own lane, so that they do not wait for a long catch-up.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) enum Lane {
+    /// What changed since the link came up.
+    Recent,
+    /// Every topic that the receiver is home to, once per link and directory.
+    Scan(ScanProgress),
+}
+
+/// How far a scan has come with the offer that carries this.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct ScanProgress {
+    pub directory_version: u64,
+    /// Every lower partition has been offered completely.
+    pub next_partition: Partition,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct OfferItem {
+    pub topic: Topic,
+    /// `None` for the whole topic.
+    pub bucket: Option<Bucket>,
+    pub fingerprint: Fingerprint,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum PullRequest {
+    /// The fingerprints of the buckets in an inclusive range.
+    Buckets([Bucket; 2]),
+    /// The IDs of one bucket in arrival order, which puts dependencies first.
+    Ids { bucket: Bucket, skip: u64 },
+    /// Envelopes with all their wraps.
+    Events(Vec<EventId>),
+}
+
+/// One page of the response to the [`PullRequest`] of the same name.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum PullResponse {
+    Buckets { buckets: Vec<(Bucket, Fingerprint)>, next: Option<Bucket> },
+    Ids { ids: Vec<EventId>, next: Option<u64> },
+    Events { envelopes: EnvelopeBatch, searched_count: u32 },
+}
+
+/// The size of a page of [`PullResponse::Events`].
+pub(crate) const PULL_PAGE_BYTES: u32 = 256 << 10;
+
+impl PullRequest {
+    /// Returns the memory to reserve for the response.
+    pub fn get_cost(&self) -> usize {
+        match self {
+            Self::Events(_) => PULL_PAGE_BYTES as usize,
+            Self::Buckets(_) | Self::Ids { .. } => 16 << 10,
+        }
+    }
+}

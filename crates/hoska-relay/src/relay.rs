@@ -1,0 +1,181 @@
+//! A whole relay as one deterministic state machine, for tests and simulation.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use hoska_wire::signature::{PublicKey, SigningKey};
+use hoska_wire::{RelayId, SignedDirectory};
+
+use crate::admin::RelayStatus;
+use crate::config::Limits;
+use crate::endpoint::{ConnectionKey, Endpoint, OutputState, Time};
+use crate::holder::Holder;
+use crate::message::{Context, Message, OmissionFilter, RouterInput};
+use crate::reader;
+use crate::router::Router;
+use crate::shard::Shard;
+use crate::storage::{Storage, StorageError};
+use crate::store::Store;
+use crate::topology::Topology;
+
+/// The components that [`crate::serve`] runs on threads, wired together without threads or sockets.
+///
+/// The caller reports connections and their bytes, calls [`Relay::advance`], and performs what
+/// [`Relay::poll_action`] returns. Dropping the value is a crash. Equal calls give equal results.
+pub struct Relay {
+    context: Arc<Context>,
+    topology: Arc<Topology>,
+    store: Store,
+    shard: Shard,
+    router: Router,
+    holder: Holder,
+    dials: VecDeque<RelayId>,
+}
+
+/// What [`Relay::start`] needs besides storage.
+#[derive(Clone)]
+pub struct RelayOptions {
+    /// The relay's key.
+    pub key: SigningKey,
+    /// The directory to start from. Many relays can share one.
+    pub topology: Arc<Topology>,
+    /// Quotas and tuning.
+    pub limits: Limits,
+    /// Makes the relay dishonest.
+    pub omission_filter: Option<OmissionFilter>,
+}
+
+/// An ordered, reliable byte stream whose other end has proven its key.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum Connection {
+    /// From a device.
+    Device(ConnectionKey),
+    /// From or to another relay.
+    Relay(ConnectionKey),
+}
+
+/// What a relay asks of its network.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Action {
+    /// Connect to this relay and call [`Relay::open_link`] on both. Repeats until that happens.
+    Dial(RelayId),
+    /// Call [`Relay::take_output`] once the connection has room. This is not repeated meanwhile,
+    /// unless the relay closes the connection.
+    Write(Connection),
+}
+
+impl Relay {
+    /// Recovers the store in `storage` and starts without connections.
+    pub fn start(
+        options: RelayOptions,
+        storage: Arc<dyn Storage>,
+        now: Time,
+    ) -> Result<Self, StorageError> {
+        let RelayOptions { key, topology, limits, omission_filter } = options;
+        let (context, store) = (Context::new(key, limits, 1, omission_filter), Store::new(storage));
+        Ok(Self {
+            holder: Holder::open(context.clone(), topology.clone(), store.clone(), now)?,
+            shard: Shard::new(context.clone(), 0, topology.clone(), now),
+            router: Router::new(context.clone(), topology.clone(), now),
+            dials: VecDeque::new(),
+            context,
+            topology,
+            store,
+        })
+    }
+
+    /// Returns the newest directory that the relay knows, which a restart should begin with.
+    pub fn topology(&self) -> &Arc<Topology> {
+        &self.topology
+    }
+
+    /// Returns what `hoska cluster status` would show.
+    pub fn get_status(&self) -> RelayStatus {
+        self.context.metrics.get_status(self.context.id)
+    }
+
+    /// Accepts a connection from a device whose credential has `client_key`.
+    pub fn open_device(&mut self, client_key: PublicKey, now: Time) -> Connection {
+        Connection::Device(self.shard.open(client_key, now))
+    }
+
+    /// Accepts a connection from or to the relay `id`.
+    pub fn open_link(&mut self, id: RelayId, now: Time) -> Connection {
+        Connection::Relay(self.router.open(id, now))
+    }
+
+    /// Handles bytes in any segmentation.
+    pub fn receive(&mut self, connection: Connection, bytes: &[u8], now: Time) {
+        match connection {
+            Connection::Device(key) => self.shard.receive(key, bytes, now),
+            Connection::Relay(key) => self.router.receive(key, bytes, now),
+        }
+    }
+
+    /// Handles the end of a connection.
+    pub fn close(&mut self, connection: Connection, now: Time) {
+        match connection {
+            Connection::Device(key) => self.shard.close(key, now),
+            Connection::Relay(key) => self.router.close(key, now),
+        }
+    }
+
+    /// Handles a directory from the operator.
+    pub fn publish_directory(&mut self, directory: SignedDirectory, now: Time) {
+        self.router.handle_input(RouterInput::Directory(directory), now);
+    }
+
+    /// Runs the timers, and processes and commits everything received so far. After an error the
+    /// relay must be dropped.
+    pub fn advance(&mut self, now: Time) -> Result<(), StorageError> {
+        self.shard.advance(now);
+        self.router.advance(now);
+        self.holder.advance(now)?;
+        let mut messages = Vec::new();
+        loop {
+            self.holder.commit(now)?;
+            messages.append(&mut self.holder.messages);
+            messages.append(self.shard.messages());
+            messages.append(self.router.messages());
+            if messages.is_empty() {
+                return Ok(());
+            }
+            for message in std::mem::take(&mut messages) {
+                match message {
+                    Message::Router(input) => self.router.handle_input(input, now),
+                    Message::Shard(_, input) => self.shard.handle_input(input, now),
+                    Message::Holder(input) => self.holder.handle_input(input, now)?,
+                    Message::Reader(job) => reader::run_job(&self.store, job, &mut messages)?,
+                    Message::Topology(topology) => self.topology = topology,
+                    Message::Dial(id) => self.dials.push_back(id),
+                }
+            }
+        }
+    }
+
+    /// Returns when to call [`Relay::advance`] and [`Relay::poll_action`] if nothing is received.
+    pub fn get_deadline(&self) -> Time {
+        self.shard.get_deadline().min(self.router.get_deadline()).min(self.holder.get_deadline())
+    }
+
+    /// Returns the next thing to do.
+    pub fn poll_action(&mut self, now: Time) -> Option<Action> {
+        (self.router.poll_output(now).map(Connection::Relay))
+            .or_else(|| self.shard.poll_output(now).map(Connection::Device))
+            .map(Action::Write)
+            .or_else(|| self.dials.pop_front().map(Action::Dial))
+    }
+
+    /// Appends the next chunk of a connection's output to `buffer`.
+    pub fn take_output(
+        &mut self,
+        connection: Connection,
+        buffer: &mut Vec<u8>,
+        now: Time,
+    ) -> OutputState {
+        match connection {
+            Connection::Device(key) => self.shard.take_output(key, buffer, now),
+            Connection::Relay(key) => self.router.take_output(key, buffer, now),
+        }
+    }
+}

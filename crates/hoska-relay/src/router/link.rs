@@ -1,0 +1,261 @@
+//! The life of a link: dialing, admission by the directory, heartbeats, and its output queues.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use bytes::{Bytes, BytesMut};
+use hoska_wire::RelayId;
+use hoska_wire::codec::{self, DecodeError};
+
+use super::Router;
+use crate::endpoint::{ConnectionKey, OUTPUT_CHUNK_LENGTH, OutputState, Time};
+use crate::message::{HolderInput, Message, Peer};
+use crate::protocol::{HolderState, PeerFrame};
+
+const DIAL_INTERVAL: Duration = Duration::from_millis(250);
+const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(200);
+/// After this much silence, queries prefer another holder.
+const SUSPICION_TIMEOUT: Duration = Duration::from_millis(500);
+/// After this much silence, a link is closed. Neither publishes nor deliveries wait for that.
+const LINK_TIMEOUT: Duration = Duration::from_secs(2);
+/// A link with more unsent output is closed, which both sides recover from.
+const MAX_OUTPUT_LENGTH: usize = 128 << 20;
+/// A link with more unsent answers gets no further reads.
+const MAX_BACKLOG_LENGTH: usize = 16 << 20;
+
+pub(super) struct Link {
+    id: RelayId,
+    phase: Phase,
+    state: HolderState,
+    input: BytesMut,
+    live: Vec<u8>,
+    /// Answers and anti-entropy, which wait while there is live output.
+    backlog: VecDeque<Vec<u8>>,
+    backlog_length: usize,
+    is_write_due: bool,
+    last_received: Time,
+    last_sent: Time,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Phase {
+    /// The key is not in the directory, so nothing has been sent to it.
+    Unknown,
+    /// The peer's first frame has not arrived.
+    Greeted,
+    Admitted,
+    Closing,
+}
+
+impl Link {
+    pub fn is_closing(&self) -> bool {
+        self.phase == Phase::Closing
+    }
+
+    pub fn buffer_input(&mut self, bytes: &[u8], now: Time) {
+        // An unadmitted peer cannot extend its time by sending slowly.
+        if self.phase == Phase::Admitted {
+            self.last_received = now;
+        }
+        self.input.extend_from_slice(bytes);
+    }
+
+    pub fn split_frame(&mut self) -> Result<Option<Bytes>, DecodeError> {
+        codec::split_frame(&mut self.input)
+    }
+
+    pub fn take_chunk(&mut self, buffer: &mut Vec<u8>, now: Time) -> OutputState {
+        let end = buffer.len() + OUTPUT_CHUNK_LENGTH;
+        buffer.append(&mut self.live);
+        self.live.shrink_to(OUTPUT_CHUNK_LENGTH);
+        while buffer.len() < end
+            && let Some(frame) = self.backlog.pop_front()
+        {
+            self.backlog_length -= frame.len();
+            buffer.extend_from_slice(&frame);
+        }
+        self.last_sent = now;
+        self.is_write_due = !self.backlog.is_empty();
+        if self.is_write_due { OutputState::More } else { OutputState::Drained }
+    }
+}
+
+impl Router {
+    pub(super) fn open_link(&mut self, id: RelayId, now: Time) -> ConnectionKey {
+        let connection = self.links.insert(Link {
+            id,
+            phase: Phase::Unknown,
+            state: HolderState::default(),
+            input: BytesMut::new(),
+            live: Vec::new(),
+            backlog: VecDeque::new(),
+            backlog_length: 0,
+            is_write_due: false,
+            last_received: now,
+            last_sent: now,
+        });
+        self.greet_if_known(connection);
+        connection
+    }
+
+    fn greet_if_known(&mut self, connection: ConnectionKey) {
+        if let Some(link) = self.links.get_mut(connection)
+            && link.phase == Phase::Unknown
+            && link.id != self.context.id
+            && self.topology.directory().find_relay(&link.id).is_some()
+        {
+            link.phase = Phase::Greeted;
+            let peer = Peer { id: link.id, link: Some(connection) };
+            self.send(peer, PeerFrame::Directory(self.topology.signed().clone()));
+            self.send(peer, PeerFrame::State(self.state));
+        }
+    }
+
+    pub(super) fn receive_frame(&mut self, connection: ConnectionKey, frame: PeerFrame, now: Time) {
+        let Some(link) = self.links.get(connection) else { return };
+        let peer = Peer { id: link.id, link: Some(connection) };
+        match (link.phase, frame) {
+            (Phase::Admitted, frame) => self.handle_frame(peer, frame, now),
+            (_, PeerFrame::Directory(signed)) => {
+                self.consider_directory(signed);
+                self.greet_if_known(connection);
+                self.admit_link(peer, connection, now);
+            }
+            _ => self.begin_close(connection, "the first frame is not a directory"),
+        }
+    }
+
+    fn admit_link(&mut self, peer: Peer, connection: ConnectionKey, now: Time) {
+        let is_listed = self.topology.directory().find_relay(&peer.id).is_some();
+        let link = self.links.get_mut(connection);
+        let Some(link) = link.filter(|link| is_listed && link.phase == Phase::Greeted) else {
+            return self.begin_close(connection, "the key is not in the directory");
+        };
+        (link.phase, link.last_received) = (Phase::Admitted, now);
+        if let Some(&previous) = self.peers.get(&peer.id) {
+            self.begin_close(previous, "the relay has connected again");
+        }
+        tracing::info!(relay = %peer.id, "link is up");
+        self.peers.insert(peer.id, connection);
+        self.context.metrics.connected_relays.set(self.peers.len() as i64);
+        self.send_to_holder(HolderInput::LinkUp(peer));
+    }
+
+    pub(super) fn begin_close(&mut self, connection: ConnectionKey, reason: &str) {
+        let Some(link) = self.links.get_mut(connection).filter(|link| !link.is_closing()) else {
+            return;
+        };
+        let peer = Peer { id: link.id, link: Some(connection) };
+        self.writable_links.push_back(connection);
+        if std::mem::replace(&mut link.phase, Phase::Closing) != Phase::Admitted {
+            return tracing::debug!(key = %peer.id, reason, "link was not admitted");
+        }
+        tracing::warn!(relay = %peer.id, reason, "link is down");
+        self.peers.remove(&peer.id);
+        self.context.metrics.connected_relays.set(self.peers.len() as i64);
+        self.serving.remove_edge(peer);
+        self.send_to_holder(HolderInput::LinkDown(peer.id));
+        self.are_routes_stale = true;
+    }
+
+    pub(super) fn set_peer_state(&mut self, peer: Peer, state: HolderState) {
+        if let Some(link) = peer.link.and_then(|connection| self.links.get_mut(connection)) {
+            link.state = state;
+            self.are_routes_stale = true;
+        }
+    }
+
+    /// Returns how to reach a relay, and what it advertises.
+    pub(super) fn find_peer(&self, id: &RelayId) -> Option<(Peer, &HolderState)> {
+        if *id == self.context.id {
+            return Some((self.get_local_peer(), &self.state));
+        }
+        let connection = *self.peers.get(id)?;
+        Some((Peer { id: *id, link: Some(connection) }, &self.links.get(connection)?.state))
+    }
+
+    /// Returns true if requests sent to `peer` can still be answered.
+    pub(super) fn is_linked(&self, peer: Peer) -> bool {
+        peer.link.is_none_or(|connection| self.peers.get(&peer.id) == Some(&connection))
+    }
+
+    pub(super) fn is_suspect(&self, peer: Peer, now: Time) -> bool {
+        let is_silent = |link: &Link| now > link.last_received + SUSPICION_TIMEOUT;
+        peer.link.is_some_and(|connection| self.links.get(connection).is_none_or(is_silent))
+    }
+
+    pub(super) fn is_congested(&self, peer: Peer) -> bool {
+        let link = peer.link.and_then(|connection| self.links.get(connection));
+        link.is_some_and(|link| link.backlog_length > MAX_BACKLOG_LENGTH)
+    }
+
+    pub(super) fn send(&mut self, peer: Peer, frame: PeerFrame) {
+        self.send_to_all([peer], frame);
+    }
+
+    /// Sends to every relay that has been greeted.
+    pub(super) fn send_to_links(&mut self, frame: PeerFrame) {
+        let greeted = self.links.iter_mut().filter(|(_, link)| link.phase != Phase::Unknown);
+        let peers: Vec<Peer> =
+            greeted.map(|(key, link)| Peer { id: link.id, link: Some(key) }).collect();
+        self.send_to_all(peers, frame);
+    }
+
+    /// Queues `frame` for each peer, encoding it at most once.
+    pub(super) fn send_to_all(&mut self, peers: impl IntoIterator<Item = Peer>, frame: PeerFrame) {
+        let is_backlog = matches!(frame, PeerFrame::Answer { .. } | PeerFrame::Replication(_));
+        let (mut encoding, mut is_for_self) = (Vec::new(), false);
+        for peer in peers {
+            let Some(connection) = peer.link else {
+                is_for_self = true;
+                continue;
+            };
+            let Some(link) = self.links.get_mut(connection).filter(|link| !link.is_closing())
+            else {
+                continue;
+            };
+            if encoding.is_empty() {
+                encoding.reserve(1024);
+                codec::write_frame(&frame, &mut encoding);
+            }
+            if is_backlog {
+                link.backlog_length += encoding.len();
+                link.backlog.push_back(std::mem::take(&mut encoding));
+            } else {
+                link.live.extend_from_slice(&encoding);
+            }
+            if link.live.len() + link.backlog_length > MAX_OUTPUT_LENGTH {
+                self.begin_close(connection, "the relay does not read");
+            } else if !std::mem::replace(&mut link.is_write_due, true) {
+                self.writable_links.push_back(connection);
+            }
+        }
+        if is_for_self {
+            self.local_frames.push_back(frame);
+        }
+    }
+
+    pub(super) fn maintain_links(&mut self, now: Time) {
+        let (mut silent, mut idle, mut connected) = (Vec::new(), Vec::new(), Vec::new());
+        for (connection, link) in self.links.iter_mut().filter(|(_, link)| !link.is_closing()) {
+            connected.push(link.id);
+            if now > link.last_received + LINK_TIMEOUT {
+                silent.push(connection);
+            } else if link.phase == Phase::Admitted
+                && !link.is_write_due
+                && now >= link.last_sent + HEARTBEAT_INTERVAL
+            {
+                idle.push(Peer { id: link.id, link: Some(connection) });
+            }
+        }
+        silent.into_iter().for_each(|connection| self.begin_close(connection, "timeout"));
+        self.send_to_all(idle, PeerFrame::Heartbeat);
+        if now >= self.next_dial && !self.is_shutting_down {
+            self.next_dial = now + DIAL_INTERVAL;
+            // The lower ID dials, so that a pair never races to create two links.
+            let relays = self.topology.directory().relays.iter().map(|relay| relay.id);
+            let missing = relays.filter(|id| *id > self.context.id && !connected.contains(id));
+            self.messages.extend(missing.map(Message::Dial));
+        }
+    }
+}

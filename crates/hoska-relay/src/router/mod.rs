@@ -1,0 +1,306 @@
+//! The links to other relays, and everything that travels over them.
+//!
+//! As an edge, the router sends devices' requests to the holders of their topics and merges what
+//! those push. As a holder, it passes requests on to the store and pushes new events to edges. It
+//! treats its own relay as one more peer, whose link is a queue.
+
+mod admission;
+mod delivery;
+mod link;
+mod probe;
+mod publish;
+mod query;
+mod routes;
+mod serving;
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use hoska_wire::signature::PublicKey;
+use hoska_wire::{RelayId, SignedDirectory, codec};
+
+use self::delivery::Deliveries;
+use self::link::Link;
+use self::probe::Probes;
+use self::publish::Publishes;
+use self::query::PendingQuery;
+use self::routes::Route;
+use self::serving::Serving;
+use crate::endpoint::{ConnectionKey, ConnectionTable, Endpoint, OutputState, TICK_INTERVAL, Time};
+use crate::message::{Context, HolderInput, Message, Peer, RouterInput, ShardInput};
+use crate::protocol::{HolderState, PeerFrame, PeerRequestId};
+use crate::topology::Topology;
+
+/// For this long after a start, a missing link is more likely late than failed.
+const STARTUP_GRACE: Duration = Duration::from_millis(1500);
+
+pub(crate) struct Router {
+    context: Arc<Context>,
+    topology: Arc<Topology>,
+    links: ConnectionTable<Link>,
+    /// The admitted link of each relay.
+    peers: BTreeMap<RelayId, ConnectionKey>,
+    writable_links: VecDeque<ConnectionKey>,
+    /// The frames that this relay has sent to itself.
+    local_frames: VecDeque<PeerFrame>,
+    /// What this relay advertises.
+    state: HolderState,
+    routes: Vec<Route>,
+    are_routes_stale: bool,
+    deliveries: Deliveries,
+    publishes: Publishes,
+    queries: BTreeMap<PeerRequestId, PendingQuery>,
+    next_request_id: PeerRequestId,
+    serving: Serving,
+    probes: Probes,
+    started_at: Time,
+    is_starting: bool,
+    next_tick: Time,
+    next_dial: Time,
+    is_shutting_down: bool,
+    messages: Vec<Message>,
+}
+
+impl Router {
+    pub fn new(context: Arc<Context>, topology: Arc<Topology>, now: Time) -> Self {
+        let mut router = Self {
+            probes: Probes::new(context.shard_count),
+            context,
+            topology,
+            links: ConnectionTable::default(),
+            peers: BTreeMap::new(),
+            writable_links: VecDeque::new(),
+            local_frames: VecDeque::new(),
+            state: HolderState { is_available: true, ..HolderState::default() },
+            routes: routes::create_routes(),
+            are_routes_stale: true,
+            deliveries: Deliveries::default(),
+            publishes: Publishes::default(),
+            queries: BTreeMap::new(),
+            next_request_id: 0,
+            serving: Serving::default(),
+            started_at: now,
+            is_starting: true,
+            next_tick: now,
+            next_dial: now,
+            is_shutting_down: false,
+            messages: Vec::new(),
+        };
+        router.finish_step(now);
+        router
+    }
+
+    fn get_local_peer(&self) -> Peer {
+        Peer { id: self.context.id, link: None }
+    }
+
+    fn allocate_request_id(&mut self) -> PeerRequestId {
+        self.next_request_id += 1;
+        self.next_request_id
+    }
+
+    fn send_to_shard(&mut self, shard: usize, input: ShardInput) {
+        self.probes.note_shard_work(shard);
+        self.messages.push(Message::Shard(shard, input));
+    }
+
+    fn send_to_holder(&mut self, input: HolderInput) {
+        self.probes.note_holder_work();
+        self.messages.push(Message::Holder(input));
+    }
+
+    /// Applies what the last input left to do: changes of routes, and frames to this relay.
+    fn finish_step(&mut self, now: Time) {
+        loop {
+            if std::mem::take(&mut self.are_routes_stale) {
+                self.update_routes(now);
+            }
+            let Some(frame) = self.local_frames.pop_front() else { return };
+            self.handle_frame(self.get_local_peer(), frame, now);
+        }
+    }
+
+    fn handle_frame(&mut self, peer: Peer, frame: PeerFrame, now: Time) {
+        match frame {
+            PeerFrame::Directory(signed) => self.consider_directory(signed),
+            PeerFrame::State(state) => self.set_peer_state(peer, state),
+            PeerFrame::Heartbeat => {}
+            PeerFrame::Subscribe(topics) => self.serving.subscribe(peer, topics),
+            PeerFrame::Unsubscribe(topics) => self.serving.unsubscribe(peer, topics),
+            PeerFrame::Publish { request_id, topic, class, envelopes } => {
+                self.serve_publish(peer, request_id, topic, class, &envelopes);
+            }
+            PeerFrame::Query { request_id, topic, wrap_hint, query } => {
+                self.serve_query(peer, request_id, topic, wrap_hint, query);
+            }
+            PeerFrame::Broadcast { topic, payload } => {
+                self.send_to_subscribers(&topic, PeerFrame::PushBroadcast { topic, payload });
+            }
+            PeerFrame::Published { request_id, result } => {
+                self.handle_publish_result(peer, request_id, result, now);
+            }
+            PeerFrame::Answer { request_id, result } => {
+                self.handle_answer(peer, request_id, result, now);
+            }
+            PeerFrame::Push { topic, events } => self.handle_push(peer, topic, events),
+            PeerFrame::Changed(topic) => self.resync_topics([topic]),
+            PeerFrame::PushBroadcast { topic, payload } => {
+                self.fan_out_broadcast(topic, payload, now)
+            }
+            PeerFrame::Pull { request_id, topic, request } => {
+                self.serve_pull(peer, request_id, topic, request);
+            }
+            PeerFrame::Replication(frame) => {
+                self.send_to_holder(HolderInput::Replication(peer, frame));
+            }
+        }
+    }
+
+    /// Adopts and distributes a directory if it is newer.
+    fn consider_directory(&mut self, signed: SignedDirectory) {
+        let Some(topology) = self.topology.try_update(signed).map(Arc::new) else { return };
+        tracing::info!(version = topology.directory().version, "adopting a directory");
+        self.topology = topology.clone();
+        self.send_to_links(PeerFrame::Directory(topology.signed().clone()));
+        for (id, connection) in self.peers.clone() {
+            if topology.directory().find_relay(&id).is_none() {
+                self.begin_close(connection, "the relay has left the directory");
+            }
+        }
+        for shard in 0..self.context.shard_count {
+            self.send_to_shard(shard, ShardInput::Topology(topology.clone()));
+        }
+        self.send_to_holder(HolderInput::Topology(topology.clone()));
+        self.messages.push(Message::Topology(topology));
+        self.are_routes_stale = true;
+    }
+
+    fn advertise_state(&mut self, state: HolderState) {
+        if std::mem::replace(&mut self.state, state) != state {
+            self.send_to_links(PeerFrame::State(state));
+            self.are_routes_stale = true;
+        }
+    }
+}
+
+impl Endpoint for Router {
+    type Input = RouterInput;
+
+    fn handle_input(&mut self, input: RouterInput, now: Time) {
+        match input {
+            RouterInput::Subscribe { shard, topics } => self.subscribe_shard(shard, topics),
+            RouterInput::Unsubscribe { shard, topics } => self.unsubscribe_shard(shard, topics),
+            RouterInput::Publish(publish) => self.start_publish(publish, now),
+            RouterInput::Query(query) => self.start_query(query, now),
+            RouterInput::Broadcast { topic, payload } => {
+                self.send_to_all(self.get_holders(&topic), PeerFrame::Broadcast { topic, payload });
+            }
+            RouterInput::ShardProbed { shard, write_lag } => {
+                self.finish_shard_probe(shard, write_lag, now);
+            }
+            RouterInput::Send(peer, frame) => self.send(peer, frame),
+            RouterInput::ReadDone { peer, frame, cost } => {
+                self.serving.release_read(cost);
+                self.send(peer, frame);
+            }
+            RouterInput::Stored(envelopes) => self.push_events(&envelopes),
+            RouterInput::Changed(topic) => {
+                self.send_to_subscribers(&topic, PeerFrame::Changed(topic))
+            }
+            RouterInput::Complete(complete) => {
+                self.advertise_state(HolderState { complete, ..self.state });
+            }
+            RouterInput::Ingested { topic, cost } => self.serving.release_publish(&topic, cost),
+            RouterInput::HolderProbed => self.probes.finish_holder_probe(),
+            RouterInput::Directory(signed) => self.consider_directory(signed),
+        }
+        self.finish_step(now);
+    }
+
+    fn open(&mut self, peer_key: PublicKey, now: Time) -> ConnectionKey {
+        self.open_link(peer_key, now)
+    }
+
+    fn receive(&mut self, connection: ConnectionKey, bytes: &[u8], now: Time) {
+        let Some(link) = self.links.get_mut(connection) else { return };
+        link.buffer_input(bytes, now);
+        while let Some(link) = self.links.get_mut(connection).filter(|link| !link.is_closing()) {
+            let payload = link.split_frame();
+            match payload.and_then(|payload| payload.map(|bytes| codec::decode(&bytes)).transpose())
+            {
+                Ok(Some(frame)) => self.receive_frame(connection, frame, now),
+                Ok(None) => break,
+                Err(error) => self.begin_close(connection, &error.to_string()),
+            }
+            self.finish_step(now);
+        }
+    }
+
+    fn close(&mut self, connection: ConnectionKey, now: Time) {
+        self.begin_close(connection, "the connection has ended");
+        self.links.remove(connection);
+        self.finish_step(now);
+    }
+
+    fn advance(&mut self, now: Time) {
+        if now < self.next_tick {
+            return;
+        }
+        self.next_tick = now + TICK_INTERVAL;
+        if self.is_starting && now >= self.started_at + STARTUP_GRACE {
+            (self.is_starting, self.are_routes_stale) = (false, true);
+        }
+        self.maintain_links(now);
+        self.send_probes(now);
+        let is_available = !self.is_shutting_down && !self.probes.is_holder_stalled(now);
+        self.advertise_state(HolderState { is_available, ..self.state });
+        self.finish_step(now);
+        self.expire_deliveries(now);
+        self.advance_publishes(now);
+        self.advance_queries(now);
+        self.finish_step(now);
+    }
+
+    fn get_deadline(&self) -> Time {
+        if self.writable_links.is_empty() { self.next_tick } else { Time::ZERO }
+    }
+
+    fn poll_output(&mut self, _now: Time) -> Option<ConnectionKey> {
+        std::iter::from_fn(|| self.writable_links.pop_front())
+            .find(|connection| self.links.get(*connection).is_some())
+    }
+
+    fn take_output(
+        &mut self,
+        connection: ConnectionKey,
+        buffer: &mut Vec<u8>,
+        now: Time,
+    ) -> OutputState {
+        match self.links.get_mut(connection) {
+            Some(link) if !link.is_closing() => link.take_chunk(buffer, now),
+            _ => {
+                self.links.remove(connection);
+                OutputState::Closed
+            }
+        }
+    }
+
+    fn is_closing(&self, connection: ConnectionKey) -> bool {
+        self.links.get(connection).is_none_or(Link::is_closing)
+    }
+
+    fn begin_shutdown(&mut self, now: Time) {
+        self.is_shutting_down = true;
+        self.advertise_state(HolderState { is_available: false, ..self.state });
+        self.finish_step(now);
+    }
+
+    fn is_finished(&self) -> bool {
+        self.is_shutting_down && self.publishes.is_idle() && self.serving.is_idle()
+    }
+
+    fn messages(&mut self) -> &mut Vec<Message> {
+        &mut self.messages
+    }
+}

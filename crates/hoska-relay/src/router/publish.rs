@@ -1,0 +1,204 @@
+//! Sends a device's publish to the holders of its topic, and returns their receipts.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use hoska_wire::Class;
+use hoska_wire::frame::{Receipt, Refusal, RelayFrame};
+use hoska_wire::placement::{SAVED_RECEIPT_COUNT, get_partition};
+
+use super::Router;
+use super::admission::Admission;
+use crate::endpoint::Time;
+use crate::message::{DevicePublish, OVERLOADED, Peer, ShardInput, UNAVAILABLE};
+use crate::protocol::{PeerFrame, PeerRequestId};
+
+/// After this long, stand-ins are asked in place of the holders that have not answered.
+const STAND_IN_TIMEOUT: Duration = Duration::from_millis(1500);
+/// After this long, a publish is refused if it has no outcome, and forgotten.
+const PUBLISH_TIMEOUT: Duration = Duration::from_secs(3);
+
+#[derive(Default)]
+pub(super) struct Publishes {
+    pending: BTreeMap<PeerRequestId, PendingPublish>,
+    admission: Admission,
+}
+
+struct PendingPublish {
+    /// Its envelopes are dropped once it has an outcome.
+    request: DevicePublish,
+    started_at: Time,
+    attempts: Vec<Attempt>,
+    /// True once the device has enough receipts or a refusal. Later receipts are still forwarded.
+    has_outcome: bool,
+}
+
+struct Attempt {
+    peer: Peer,
+    started_at: Time,
+    result: Option<Result<(), Refusal>>,
+}
+
+impl Publishes {
+    pub fn is_idle(&self) -> bool {
+        self.admission.is_empty()
+    }
+}
+
+impl PendingPublish {
+    fn count_receipts(&self) -> usize {
+        self.attempts.iter().filter(|attempt| attempt.result == Some(Ok(()))).count()
+    }
+
+    fn has_asked(&self, peer: Peer) -> bool {
+        // A relay that has reconnected is asked again, unless it has answered.
+        self.attempts.iter().any(|attempt| {
+            attempt.peer == peer || (attempt.peer.id == peer.id && attempt.result.is_some())
+        })
+    }
+
+    fn iter_refusals(&self) -> impl Iterator<Item = (Peer, &Refusal)> {
+        let attempts = self.attempts.iter();
+        attempts
+            .filter_map(|attempt| Some((attempt.peer, attempt.result.as_ref()?.as_ref().err()?)))
+    }
+}
+
+impl Router {
+    pub(super) fn start_publish(&mut self, request: DevicePublish, now: Time) {
+        let is_shed = request.class >= Class::Message && self.probes.is_fan_out_behind(now);
+        if is_shed
+            || !self.publishes.admission.try_admit(request.topic, request.class, request.cost)
+        {
+            let (request_id, relay) = (request.request_id, self.context.id);
+            let frame = RelayFrame::Refused { request_id, relay, refusal: OVERLOADED };
+            return self.respond_to_publish(&request, frame, request.cost);
+        }
+        let request_id = self.allocate_request_id();
+        let attempts = Vec::with_capacity(3);
+        let publish = PendingPublish { request, started_at: now, attempts, has_outcome: false };
+        self.advance_publish(request_id, publish, now);
+    }
+
+    pub(super) fn handle_publish_result(
+        &mut self,
+        peer: Peer,
+        request_id: PeerRequestId,
+        result: Result<Receipt, Refusal>,
+        now: Time,
+    ) {
+        let Some(mut publish) = self.publishes.pending.remove(&request_id) else { return };
+        let is_open =
+            |attempt: &&mut Attempt| attempt.peer == peer && attempt.result != Some(Ok(()));
+        if let Some(attempt) = publish.attempts.iter_mut().find(is_open) {
+            attempt.result = Some(result.clone().map(drop));
+            if let Ok(receipt) = result {
+                let is_saved =
+                    !publish.has_outcome && publish.count_receipts() >= SAVED_RECEIPT_COUNT;
+                let mut released_cost = 0;
+                if is_saved {
+                    let latency = (now - publish.started_at).as_secs_f64();
+                    self.context.metrics.acknowledgment_seconds.observe(latency);
+                    released_cost = self.record_outcome(&mut publish);
+                }
+                let frame = RelayFrame::Receipt { request_id: publish.request.request_id, receipt };
+                self.respond_to_publish(&publish.request, frame, released_cost);
+            }
+        }
+        self.advance_publish(request_id, publish, now);
+    }
+
+    pub(super) fn advance_publishes(&mut self, now: Time) {
+        for (request_id, publish) in std::mem::take(&mut self.publishes.pending) {
+            self.advance_publish(request_id, publish, now);
+        }
+    }
+
+    /// Asks further holders or refuses, and keeps `publish` for as long as receipts may follow.
+    fn advance_publish(
+        &mut self,
+        request_id: PeerRequestId,
+        mut publish: PendingPublish,
+        now: Time,
+    ) {
+        let is_expired = now >= publish.started_at + PUBLISH_TIMEOUT;
+        if !publish.has_outcome {
+            if !is_expired {
+                self.ask_holders(request_id, &mut publish, now);
+            }
+            if is_expired || self.is_hopeless(&publish) {
+                let (relay, refusal) = match publish.iter_refusals().next() {
+                    Some((peer, refusal)) => (peer.id, refusal.clone()),
+                    None => (self.context.id, UNAVAILABLE),
+                };
+                let released_cost = self.record_outcome(&mut publish);
+                let frame =
+                    RelayFrame::Refused { request_id: publish.request.request_id, relay, refusal };
+                self.respond_to_publish(&publish.request, frame, released_cost);
+            }
+        }
+        let may_follow = |attempt: &Attempt| {
+            matches!(attempt.result, None | Some(Err(Refusal::MissingDependencies(_))))
+        };
+        if !is_expired && (!publish.has_outcome || publish.attempts.iter().any(may_follow)) {
+            self.publishes.pending.insert(request_id, publish);
+        }
+    }
+
+    fn ask_holders(&mut self, request_id: PeerRequestId, publish: &mut PendingPublish, now: Time) {
+        let DevicePublish { topic, class, .. } = publish.request;
+        let holders = self.get_route(&topic).holders().iter().map(|holder| holder.peer);
+        let mut peers: Vec<Peer> = holders.filter(|peer| !publish.has_asked(*peer)).collect();
+        // A refusal counts as an answer: stand-ins must not spread an overload or absorb the
+        // events that full homes refuse.
+        let is_responsive = |attempt: &&Attempt| {
+            attempt.result.is_some()
+                || (self.is_linked(attempt.peer) && now < attempt.started_at + STAND_IN_TIMEOUT)
+        };
+        let responsive_count = peers.len() + publish.attempts.iter().filter(is_responsive).count();
+        if responsive_count < SAVED_RECEIPT_COUNT {
+            let is_new = |peer: &Peer| !publish.has_asked(*peer) && !peers.contains(peer);
+            let stand_ins = self.iter_stand_ins(get_partition(&topic)).filter(is_new);
+            let stand_ins: Vec<Peer> =
+                stand_ins.take(SAVED_RECEIPT_COUNT - responsive_count).collect();
+            peers.extend(stand_ins);
+        }
+        if !peers.is_empty() {
+            let to_attempt = |peer: &Peer| Attempt { peer: *peer, started_at: now, result: None };
+            publish.attempts.extend(peers.iter().map(to_attempt));
+            let envelopes = publish.request.envelopes.clone();
+            self.send_to_all(peers, PeerFrame::Publish { request_id, topic, class, envelopes });
+        }
+    }
+
+    /// Returns true if the holders that may still answer cannot make the publish saved.
+    fn is_hopeless(&self, publish: &PendingPublish) -> bool {
+        let is_waiting =
+            |attempt: &&Attempt| attempt.result.is_none() && self.is_linked(attempt.peer);
+        let waiting_count = publish.attempts.iter().filter(is_waiting).count();
+        if publish.iter_refusals().next().is_some() {
+            publish.count_receipts() + waiting_count < SAVED_RECEIPT_COUNT
+        } else {
+            waiting_count == 0 && !self.is_starting
+        }
+    }
+
+    /// Releases what `publish` holds, and returns its cost.
+    fn record_outcome(&mut self, publish: &mut PendingPublish) -> usize {
+        publish.has_outcome = true;
+        publish.request.envelopes = Default::default();
+        self.publishes.admission.release(&publish.request.topic, publish.request.cost);
+        publish.request.cost
+    }
+
+    fn respond_to_publish(
+        &mut self,
+        request: &DevicePublish,
+        frame: RelayFrame,
+        released_cost: usize,
+    ) {
+        let connection = request.client.connection;
+        let input = ShardInput::PublishResponse { connection, frame, released_cost };
+        self.send_to_shard(request.client.shard, input);
+    }
+}

@@ -1,0 +1,131 @@
+//! Forwards a device's query to one holder, and to another if that fails or is slow.
+
+use std::time::Duration;
+
+use hoska_wire::RelayId;
+use hoska_wire::frame::{Holder, Refusal, RelayFrame};
+use hoska_wire::query::Query;
+
+use super::Router;
+use super::routes::RouteHolder;
+use crate::endpoint::Time;
+use crate::message::{DeviceQuery, Peer, ShardInput, UNAVAILABLE};
+use crate::protocol::{HolderAnswer, PeerFrame, PeerRequestId};
+
+/// After this long, another holder is asked as well. A silent link is bypassed sooner.
+const RETRY_TIMEOUT: Duration = Duration::from_millis(1500);
+const QUERY_TIMEOUT: Duration = Duration::from_secs(4);
+
+pub(super) struct PendingQuery {
+    request: DeviceQuery,
+    started_at: Time,
+    last_asked_at: Time,
+    asked: Vec<Peer>,
+    /// The holders that have been asked and may still answer.
+    waiting: Vec<Peer>,
+    last_refusal: Option<(RelayId, Refusal)>,
+}
+
+impl Router {
+    pub(super) fn start_query(&mut self, request: DeviceQuery, now: Time) {
+        let request_id = self.allocate_request_id();
+        let query = PendingQuery {
+            request,
+            started_at: now,
+            last_asked_at: now,
+            asked: Vec::new(),
+            waiting: Vec::new(),
+            last_refusal: None,
+        };
+        self.advance_query(request_id, query, now);
+    }
+
+    pub(super) fn handle_answer(
+        &mut self,
+        peer: Peer,
+        request_id: PeerRequestId,
+        result: Result<HolderAnswer, Refusal>,
+        now: Time,
+    ) {
+        let Some(mut query) = self.queries.remove(&request_id) else { return };
+        match result {
+            _ if !query.waiting.contains(&peer) => {}
+            Ok(HolderAnswer { is_complete, answer }) => {
+                let request_id = query.request.request_id;
+                let frame = RelayFrame::Answer { request_id, holder: peer.id, is_complete, answer };
+                return self.respond_to_query(&query.request, frame);
+            }
+            Err(refusal) => {
+                query.waiting.retain(|waiting| *waiting != peer);
+                query.last_refusal = Some((peer.id, refusal));
+            }
+        }
+        self.advance_query(request_id, query, now);
+    }
+
+    pub(super) fn advance_queries(&mut self, now: Time) {
+        for (request_id, query) in std::mem::take(&mut self.queries) {
+            self.advance_query(request_id, query, now);
+        }
+    }
+
+    fn advance_query(&mut self, request_id: PeerRequestId, mut query: PendingQuery, now: Time) {
+        query.waiting.retain(|peer| self.is_linked(*peer));
+        let is_expired = now >= query.started_at + QUERY_TIMEOUT;
+        let needs_holder = query.waiting.iter().all(|peer| self.is_suspect(*peer, now))
+            || now >= query.last_asked_at + RETRY_TIMEOUT;
+        if !is_expired
+            && needs_holder
+            && let Some(peer) = self.choose_holder(&query, now)
+        {
+            let DeviceQuery { client, topic, wrap_hint, .. } = query.request;
+            if let Query::Compare(_) = query.request.query {
+                self.deliveries.add_comparer(topic, client, peer, now);
+            }
+            query.asked.push(peer);
+            query.waiting.push(peer);
+            query.last_asked_at = now;
+            let query = query.request.query.clone();
+            self.send(peer, PeerFrame::Query { request_id, topic, wrap_hint, query });
+        }
+        if is_expired || (query.waiting.is_empty() && !self.is_starting) {
+            let (relay, refusal) = query.last_refusal.unwrap_or((self.context.id, UNAVAILABLE));
+            let frame =
+                RelayFrame::Refused { request_id: query.request.request_id, relay, refusal };
+            self.respond_to_query(&query.request, frame);
+        } else {
+            self.queries.insert(request_id, query);
+        }
+    }
+
+    fn choose_holder(&self, query: &PendingQuery, now: Time) -> Option<Peer> {
+        let DeviceQuery { client, topic, holder, .. } = query.request;
+        let excluded = match holder {
+            Holder::Any => None,
+            Holder::Except(id) => Some(id),
+            Holder::Exactly(id) => {
+                return self
+                    .find_peer(&id)
+                    .map(|(peer, _)| peer)
+                    .filter(|_| query.asked.is_empty());
+            }
+        };
+        let holders = self.get_route(&topic).holders();
+        let is_candidate = |(_, holder): &(usize, &RouteHolder)| {
+            Some(holder.peer.id) != excluded && !query.asked.contains(&holder.peer)
+        };
+        // Reading locally saves a hop. Otherwise connections are spread over the homes.
+        let to_preference = |(index, holder): &(usize, &RouteHolder)| {
+            let rotation = (index + client.connection.index as usize) % holders.len();
+            (self.is_suspect(holder.peer, now), holder.role, holder.peer.link.is_some(), rotation)
+        };
+        let best = holders.iter().enumerate().filter(is_candidate).min_by_key(to_preference);
+        best.map(|(_, holder)| holder.peer)
+    }
+
+    fn respond_to_query(&mut self, request: &DeviceQuery, frame: RelayFrame) {
+        let (connection, released_cost) = (request.client.connection, request.cost);
+        let input = ShardInput::QueryResponse { connection, frame, released_cost };
+        self.send_to_shard(request.client.shard, input);
+    }
+}

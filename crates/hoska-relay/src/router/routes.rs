@@ -1,0 +1,186 @@
+//! Chooses the holders of each partition, and decides when a change may have skipped events.
+//!
+//! A complete home eventually obtains every saved event and pushes each one that is new to it. So
+//! subscribers miss nothing for as long as the edge stays linked to one complete home.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use hoska_wire::Topic;
+use hoska_wire::placement::{Partition, SAVED_RECEIPT_COUNT, get_partition};
+
+use super::Router;
+use crate::endpoint::Time;
+use crate::message::Peer;
+use crate::protocol::PeerFrame;
+use crate::topology::iter_partitions;
+
+/// After this long, the earlier sources have obtained and pushed whatever a new source had when it
+/// was subscribed to, so it can take over from them. Several rounds of anti-entropy.
+pub(super) const HANDOVER_TIME: Duration = Duration::from_secs(5);
+const MAX_TOPICS_PER_FRAME: usize = 8192;
+
+#[derive(Debug, Default)]
+pub(super) struct Route {
+    /// The available homes, and as many stand-ins as it takes to save an event.
+    holders: Vec<RouteHolder>,
+    resynced_at: Time,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) struct RouteHolder {
+    pub peer: Peer,
+    pub role: Role,
+    /// When the holder joined the route in this role.
+    since: Time,
+}
+
+/// In the order in which queries prefer them.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Role {
+    CompleteHome,
+    IncompleteHome,
+    StandIn,
+}
+
+pub(super) fn create_routes() -> Vec<Route> {
+    iter_partitions().map(|_| Route::default()).collect()
+}
+
+impl Route {
+    pub fn holders(&self) -> &[RouteHolder] {
+        &self.holders
+    }
+
+    pub fn has_home(&self) -> bool {
+        self.holders.iter().any(|holder| holder.role != Role::StandIn)
+    }
+
+    fn contains(&self, peer: Peer) -> bool {
+        self.holders.iter().any(|holder| holder.peer == peer)
+    }
+
+    /// Returns true if a complete home of this route has pushed everything since the last resync.
+    fn is_continuous(&self, now: Time) -> bool {
+        self.holders.iter().any(|holder| {
+            holder.role == Role::CompleteHome
+                && holder.since < now
+                && (holder.since <= self.resynced_at || holder.since + HANDOVER_TIME <= now)
+        })
+    }
+}
+
+impl Router {
+    pub(super) fn get_route(&self, topic: &Topic) -> &Route {
+        &self.routes[usize::from(get_partition(topic))]
+    }
+
+    pub(super) fn get_holders(&self, topic: &Topic) -> Vec<Peer> {
+        self.get_route(topic).holders.iter().map(|holder| holder.peer).collect()
+    }
+
+    /// Iterates over the available stand-ins of `partition`, in the order that every edge uses.
+    pub(super) fn iter_stand_ins(&self, partition: Partition) -> impl Iterator<Item = Peer> {
+        let stand_ins = if self.is_starting { &[] } else { self.topology.get_stand_ins(partition) };
+        let peers = stand_ins.iter().filter_map(|id| self.find_peer(id));
+        peers.filter(|(_, state)| state.is_available).map(|(peer, _)| peer)
+    }
+
+    fn choose_holders(&self, partition: Partition, now: Time, holders: &mut Vec<RouteHolder>) {
+        let homes = self.topology.get_homes(partition).iter().filter_map(|id| self.find_peer(id));
+        let previous = &self.routes[usize::from(partition)].holders;
+        let keep_or_create = |peer, role| {
+            let kept = previous.iter().find(|holder| (holder.peer, holder.role) == (peer, role));
+            kept.copied().unwrap_or(RouteHolder { peer, role, since: now })
+        };
+        holders.clear();
+        holders.extend(homes.filter(|(_, state)| state.is_available).map(|(peer, state)| {
+            let is_complete = state.complete.contains(partition);
+            keep_or_create(
+                peer,
+                if is_complete { Role::CompleteHome } else { Role::IncompleteHome },
+            )
+        }));
+        let stand_in_count = SAVED_RECEIPT_COUNT.saturating_sub(holders.len());
+        let stand_ins = self.iter_stand_ins(partition).take(stand_in_count);
+        holders.extend(stand_ins.map(|peer| keep_or_create(peer, Role::StandIn)));
+    }
+
+    pub(super) fn update_routes(&mut self, now: Time) {
+        let (mut added, mut removed) = (TopicsByPeer::default(), TopicsByPeer::default());
+        let (mut resynced_topics, mut old_route) = (Vec::new(), Route::default());
+        for partition in iter_partitions() {
+            self.choose_holders(partition, now, &mut old_route.holders);
+            let route = &mut self.routes[usize::from(partition)];
+            if route.holders == old_route.holders {
+                continue;
+            }
+            std::mem::swap(&mut route.holders, &mut old_route.holders);
+            let topics: Vec<Topic> = self.deliveries.iter_partition(partition).collect();
+            added.add_difference(route, &old_route, &topics);
+            removed.add_difference(&old_route, route, &topics);
+            if !route.is_continuous(now) {
+                route.resynced_at = now;
+                resynced_topics.extend(topics);
+                continue;
+            }
+            let lost_peers = old_route.holders.iter().map(|holder| holder.peer);
+            for peer in lost_peers.filter(|peer| !route.contains(*peer)).collect::<Vec<_>>() {
+                self.resync_comparers(&topics, peer);
+            }
+        }
+        self.send_topics(added, PeerFrame::Subscribe);
+        self.send_topics(removed, PeerFrame::Unsubscribe);
+        self.resync_topics(resynced_topics);
+        self.advance_publishes(now);
+        self.advance_queries(now);
+        self.report_readiness();
+    }
+
+    /// Sends `to_frame` of each topic to the holders of that topic.
+    pub(super) fn send_to_holders(
+        &mut self,
+        topics: &[Topic],
+        to_frame: fn(Vec<Topic>) -> PeerFrame,
+    ) {
+        let mut topics_by_peer = TopicsByPeer::default();
+        for topic in topics {
+            topics_by_peer.add_difference(self.get_route(topic), &Route::default(), &[*topic]);
+        }
+        self.send_topics(topics_by_peer, to_frame);
+    }
+
+    fn send_topics(&mut self, topics_by_peer: TopicsByPeer, to_frame: fn(Vec<Topic>) -> PeerFrame) {
+        for (peer, topics) in topics_by_peer.0 {
+            for topics in topics.chunks(MAX_TOPICS_PER_FRAME) {
+                self.send(peer, to_frame(topics.to_vec()));
+            }
+        }
+    }
+
+    fn report_readiness(&self) {
+        let (id, metrics) = (&self.context.id, &self.context.metrics);
+        let is_ready = |partition: Partition| {
+            let route = &self.routes[usize::from(partition)];
+            route.has_home()
+                && route.holders.len() >= SAVED_RECEIPT_COUNT.min(self.topology.get_homes(0).len())
+                && (self.state.complete.contains(partition)
+                    || !self.topology.is_home(id, partition))
+        };
+        let directory = self.topology.directory();
+        metrics.ready.set((self.state.is_available && iter_partitions().all(is_ready)).into());
+        metrics.draining.set(directory.find_relay(id).is_none_or(|relay| relay.is_draining).into());
+    }
+}
+
+#[derive(Default)]
+struct TopicsByPeer(BTreeMap<Peer, Vec<Topic>>);
+
+impl TopicsByPeer {
+    /// Adds `topics` for each holder of `route` that `other` does not have.
+    fn add_difference(&mut self, route: &Route, other: &Route, topics: &[Topic]) {
+        for holder in route.holders.iter().filter(|holder| !other.contains(holder.peer)) {
+            self.0.entry(holder.peer).or_default().extend_from_slice(topics);
+        }
+    }
+}

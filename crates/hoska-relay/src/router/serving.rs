@@ -1,0 +1,154 @@
+//! The holder's side of the links: bounds the work that peers request, and pushes new events.
+//!
+//! The subscriptions are here and not with the store. A query is handed to a reader after the
+//! subscription that precedes it, so an event is either committed before the read or pushed.
+
+use std::collections::HashMap;
+
+use hoska_wire::frame::{EnvelopeBatch, Refusal};
+use hoska_wire::placement::get_partition;
+use hoska_wire::query::{MAX_PAGE_BYTES, Query};
+use hoska_wire::{Class, Envelope, Topic, WrapHint};
+
+use super::Router;
+use super::admission::Admission;
+use crate::message::{
+    HolderInput, Message, OVERLOADED, Peer, ReadJob, get_publish_cost, get_query_cost,
+};
+use crate::protocol::{PeerFrame, PeerRequestId, PullRequest, ReplicationFrame};
+
+/// The most memory that the answers of queued reads may need.
+const MAX_READ_COST: usize = 64 << 20;
+
+#[derive(Debug, Default)]
+pub(super) struct Serving {
+    edges_by_topic: HashMap<Topic, Vec<Peer>>,
+    admission: Admission,
+    read_cost: usize,
+}
+
+impl Serving {
+    pub fn subscribe(&mut self, edge: Peer, topics: Vec<Topic>) {
+        for topic in topics {
+            let edges = self.edges_by_topic.entry(topic).or_default();
+            if !edges.contains(&edge) {
+                edges.reserve_exact(1);
+                edges.push(edge);
+            }
+        }
+    }
+
+    pub fn unsubscribe(&mut self, edge: Peer, topics: Vec<Topic>) {
+        for topic in topics {
+            if self.edges_by_topic.get_mut(&topic).is_some_and(|edges| !remove_edge(edges, edge)) {
+                self.edges_by_topic.remove(&topic);
+            }
+        }
+    }
+
+    pub fn remove_edge(&mut self, edge: Peer) {
+        self.edges_by_topic.retain(|_, edges| remove_edge(edges, edge));
+    }
+
+    pub fn release_publish(&mut self, topic: &Topic, cost: usize) {
+        self.admission.release(topic, cost);
+    }
+
+    pub fn release_read(&mut self, cost: usize) {
+        self.read_cost -= cost;
+    }
+
+    pub fn is_idle(&self) -> bool {
+        self.admission.is_empty()
+    }
+}
+
+/// Returns true if other edges remain.
+fn remove_edge(edges: &mut Vec<Peer>, edge: Peer) -> bool {
+    edges.retain(|other| *other != edge);
+    !edges.is_empty()
+}
+
+impl Router {
+    pub(super) fn serve_publish(
+        &mut self,
+        peer: Peer,
+        request_id: PeerRequestId,
+        topic: Topic,
+        class: Class,
+        envelopes: &EnvelopeBatch,
+    ) {
+        let refusal = match envelopes.expand() {
+            Ok(envelopes) => {
+                if self.serving.admission.try_admit(topic, class, get_publish_cost(&envelopes)) {
+                    let input = HolderInput::Publish { peer, request_id, topic, envelopes };
+                    return self.send_to_holder(input);
+                }
+                OVERLOADED
+            }
+            Err(error) => Refusal::Invalid(error.to_string()),
+        };
+        self.send(peer, PeerFrame::Published { request_id, result: Err(refusal) });
+    }
+
+    pub(super) fn serve_query(
+        &mut self,
+        peer: Peer,
+        request_id: PeerRequestId,
+        topic: Topic,
+        wrap_hint: WrapHint,
+        query: Query,
+    ) {
+        if self.try_admit_read(peer, get_query_cost(&query)) {
+            let is_complete = self.state.complete.contains(get_partition(&topic));
+            let job = ReadJob::Query { peer, request_id, topic, wrap_hint, query, is_complete };
+            self.messages.push(Message::Reader(job));
+        } else {
+            self.send(peer, PeerFrame::Answer { request_id, result: Err(OVERLOADED) });
+        }
+    }
+
+    pub(super) fn serve_pull(
+        &mut self,
+        peer: Peer,
+        request_id: PeerRequestId,
+        topic: Topic,
+        request: PullRequest,
+    ) {
+        if self.try_admit_read(peer, request.get_cost()) {
+            self.messages.push(Message::Reader(ReadJob::Pull { peer, request_id, topic, request }));
+        } else {
+            let frame = ReplicationFrame::Pulled { request_id, result: Err(OVERLOADED) };
+            self.send(peer, PeerFrame::Replication(frame));
+        }
+    }
+
+    fn try_admit_read(&mut self, peer: Peer, cost: usize) -> bool {
+        let is_admitted = self.serving.read_cost < MAX_READ_COST && !self.is_congested(peer);
+        if is_admitted {
+            self.serving.read_cost += cost;
+        }
+        is_admitted
+    }
+
+    pub(super) fn send_to_subscribers(&mut self, topic: &Topic, frame: PeerFrame) {
+        if let Some(edges) = self.serving.edges_by_topic.get(topic) {
+            self.send_to_all(edges.clone(), frame);
+        }
+    }
+
+    pub(super) fn push_events(&mut self, envelopes: &[Envelope]) {
+        for run in envelopes.chunk_by(|left, right| left.topic() == right.topic()) {
+            let (topic, mut events, mut length) = (run[0].topic(), Vec::new(), 0);
+            for (index, envelope) in run.iter().enumerate() {
+                events.push((envelope.id(), envelope.bytes().clone()));
+                length += envelope.bytes().len();
+                if length >= MAX_PAGE_BYTES as usize || index + 1 == run.len() {
+                    let events = std::mem::take(&mut events);
+                    self.send_to_subscribers(&topic, PeerFrame::Push { topic, events });
+                    length = 0;
+                }
+            }
+        }
+    }
+}

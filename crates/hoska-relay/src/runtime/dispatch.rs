@@ -1,0 +1,73 @@
+//! Carries messages between the components' threads, in batches.
+
+use std::sync::Arc;
+use std::time::Instant;
+
+use hoska_wire::RelayId;
+use tokio::sync::{mpsc, watch};
+
+use super::event_loop::{Command, Mailbox};
+use super::mailbox::BlockingMailbox;
+use crate::endpoint::Time;
+use crate::message::{HolderInput, Message, ReadJob, RouterInput, ShardInput};
+use crate::topology::Topology;
+
+/// The receiving end of every component.
+pub(super) struct Mailboxes {
+    pub started_at: Instant,
+    pub router: Mailbox<RouterInput>,
+    pub shards: Vec<Mailbox<ShardInput>>,
+    pub holder: BlockingMailbox<HolderInput>,
+    pub readers: BlockingMailbox<ReadJob>,
+    pub topology: watch::Sender<Arc<Topology>>,
+    pub dials: mpsc::Sender<RelayId>,
+}
+
+/// One thread's sender. It sorts messages by destination, to lock and wake each once per batch.
+pub(super) struct Dispatcher {
+    mailboxes: Arc<Mailboxes>,
+    router: Vec<Command<RouterInput>>,
+    shards: Vec<Vec<Command<ShardInput>>>,
+    holder: Vec<HolderInput>,
+    readers: Vec<ReadJob>,
+}
+
+impl Dispatcher {
+    pub fn new(mailboxes: &Arc<Mailboxes>) -> Self {
+        let shards = mailboxes.shards.iter().map(|_| Vec::new()).collect();
+        let (router, holder, readers) = Default::default();
+        Self { mailboxes: mailboxes.clone(), router, shards, holder, readers }
+    }
+
+    pub fn mailboxes(&self) -> &Mailboxes {
+        &self.mailboxes
+    }
+
+    pub fn get_time(&self) -> Time {
+        self.mailboxes.started_at.elapsed()
+    }
+
+    pub fn dispatch(&mut self, messages: &mut Vec<Message>) {
+        if messages.is_empty() {
+            return;
+        }
+        let mailboxes = &self.mailboxes;
+        for message in messages.drain(..) {
+            match message {
+                Message::Router(input) => self.router.push(Command::Input(input)),
+                Message::Shard(index, input) => self.shards[index].push(Command::Input(input)),
+                Message::Holder(input) => self.holder.push(input),
+                Message::Reader(job) => self.readers.push(job),
+                Message::Topology(topology) => drop(mailboxes.topology.send_replace(topology)),
+                // The router repeats a dial that is dropped here.
+                Message::Dial(id) => drop(mailboxes.dials.try_send(id)),
+            }
+        }
+        mailboxes.holder.send(self.holder.drain(..));
+        mailboxes.readers.send(self.readers.drain(..));
+        mailboxes.router.send(self.router.drain(..));
+        for (mailbox, commands) in mailboxes.shards.iter().zip(&mut self.shards) {
+            mailbox.send(commands.drain(..));
+        }
+    }
+}

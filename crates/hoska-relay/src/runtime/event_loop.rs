@@ -1,0 +1,221 @@
+//! Runs an [`Endpoint`] on one thread, with any number of sockets.
+
+use std::collections::VecDeque;
+use std::io::{self, ErrorKind};
+use std::sync::Arc;
+use std::time::Duration;
+
+use mio::{Events, Interest, Poll, Token, Waker};
+
+use super::dispatch::Dispatcher;
+use super::mailbox::PollMailbox;
+use super::stream::TlsStream;
+use crate::endpoint::{ConnectionKey, Endpoint, OutputState, Time};
+
+const WAKER_TOKEN: Token = Token(usize::MAX);
+const READ_LENGTH: usize = 64 << 10;
+/// Input is checked again after this many writes, so that a receipt never waits for a large
+/// fan-out, and the remaining writes can take later events along.
+const WRITES_PER_ROUND: usize = 128;
+/// How long a shutdown waits for admitted requests.
+const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// A message to an event loop.
+pub(super) enum Command<Input> {
+    Input(Input),
+    Adopt(TlsStream),
+    Shutdown,
+}
+
+pub(super) type Mailbox<Input> = Arc<PollMailbox<Command<Input>>>;
+
+pub(super) fn create_poll<Input>() -> io::Result<(Poll, Mailbox<Input>)> {
+    let poll = Poll::new()?;
+    let waker = Waker::new(poll.registry(), WAKER_TOKEN)?;
+    Ok((poll, Arc::new(PollMailbox::new(waker))))
+}
+
+pub(super) struct EventLoop<E: Endpoint> {
+    endpoint: E,
+    poll: Poll,
+    mailbox: Mailbox<E::Input>,
+    dispatcher: Dispatcher,
+    /// Indexed like the endpoint's connections.
+    sockets: Vec<Option<Socket>>,
+    /// Sockets take turns at reading and at writing, one chunk each.
+    readable: VecDeque<ConnectionKey>,
+    writable: VecDeque<ConnectionKey>,
+    read_buffer: Vec<u8>,
+    write_buffer: Vec<u8>,
+    stop_at: Time,
+}
+
+struct Socket {
+    key: ConnectionKey,
+    stream: TlsStream,
+    is_queued_for_read: bool,
+    /// The peer has closed, so the socket is read until that shows as an error.
+    is_read_closed: bool,
+    /// The stream holds encrypted output that the socket has not accepted.
+    is_blocked: bool,
+    /// The endpoint has output that was not taken because of that.
+    has_output: bool,
+}
+
+impl<E: Endpoint> EventLoop<E> {
+    pub fn new(
+        endpoint: E,
+        (poll, mailbox): (Poll, Mailbox<E::Input>),
+        dispatcher: Dispatcher,
+    ) -> Self {
+        Self {
+            endpoint,
+            poll,
+            mailbox,
+            dispatcher,
+            sockets: Vec::new(),
+            readable: VecDeque::new(),
+            writable: VecDeque::new(),
+            read_buffer: vec![0; READ_LENGTH],
+            write_buffer: Vec::new(),
+            stop_at: Time::MAX,
+        }
+    }
+
+    pub fn run(mut self) -> io::Result<()> {
+        let (mut events, mut commands) = (Events::with_capacity(1024), Vec::new());
+        loop {
+            let now = self.dispatcher.get_time();
+            if now >= self.stop_at || self.endpoint.is_finished() {
+                return Ok(());
+            }
+            let is_idle = self.readable.is_empty() && self.writable.is_empty();
+            let deadline = if is_idle { self.endpoint.get_deadline() } else { now };
+            match self.poll.poll(&mut events, Some(deadline.saturating_sub(now))) {
+                Err(error) if error.kind() == ErrorKind::Interrupted => continue,
+                result => result?,
+            }
+            let now = self.dispatcher.get_time();
+            events.iter().for_each(|event| self.handle_readiness(event, now));
+            self.mailbox.receive(&mut commands);
+            commands.drain(..).for_each(|command| self.handle_command(command, now));
+            for _ in 0..self.readable.len() {
+                self.read_next(now);
+            }
+            self.endpoint.advance(now);
+            self.dispatcher.dispatch(self.endpoint.messages());
+            self.write_round(now);
+            self.dispatcher.dispatch(self.endpoint.messages());
+        }
+    }
+
+    fn handle_command(&mut self, command: Command<E::Input>, now: Time) {
+        match command {
+            Command::Input(input) => self.endpoint.handle_input(input, now),
+            Command::Adopt(stream) => self.adopt(stream, now),
+            Command::Shutdown => {
+                self.stop_at = now + SHUTDOWN_TIMEOUT;
+                self.endpoint.begin_shutdown(now);
+            }
+        }
+    }
+
+    fn adopt(&mut self, mut stream: TlsStream, now: Time) {
+        let key = self.endpoint.open(stream.peer_key, now);
+        let (index, interests) = (key.index as usize, Interest::READABLE | Interest::WRITABLE);
+        if let Err(error) =
+            self.poll.registry().register(&mut stream.socket, Token(index), interests)
+        {
+            tracing::warn!(%error, "cannot register a socket");
+            return self.endpoint.close(key, now);
+        }
+        if self.sockets.len() <= index {
+            self.sockets.resize_with(index + 1, || None);
+        }
+        self.sockets[index] = Some(Socket {
+            key,
+            stream,
+            is_queued_for_read: true,
+            is_read_closed: false,
+            is_blocked: false,
+            has_output: false,
+        });
+        self.readable.push_back(key);
+    }
+
+    fn handle_readiness(&mut self, event: &mio::event::Event, now: Time) {
+        let Some(Some(socket)) = self.sockets.get_mut(event.token().0) else { return };
+        socket.is_read_closed |= event.is_read_closed() || event.is_error();
+        if (event.is_readable() || socket.is_read_closed)
+            && !std::mem::replace(&mut socket.is_queued_for_read, true)
+        {
+            self.readable.push_back(socket.key);
+        }
+        if event.is_writable() && socket.is_blocked {
+            let key = socket.key;
+            match socket.stream.flush() {
+                Ok(is_flushed) => socket.is_blocked = !is_flushed,
+                Err(error) => return self.fail(key, &error, now),
+            }
+            if !socket.is_blocked && std::mem::take(&mut socket.has_output) {
+                self.writable.push_back(key);
+            }
+        }
+    }
+
+    fn read_next(&mut self, now: Time) {
+        let Some(key) = self.readable.pop_front() else { return };
+        let Some(socket) = find_socket(&mut self.sockets, key) else { return };
+        let consume = |bytes: &[u8]| self.endpoint.receive(key, bytes, now);
+        match socket.stream.read(&mut self.read_buffer, consume) {
+            Ok(has_more) if has_more || socket.is_read_closed => self.readable.push_back(key),
+            Ok(_) => socket.is_queued_for_read = false,
+            Err(error) => self.fail(key, &error, now),
+        }
+    }
+
+    fn write_round(&mut self, now: Time) {
+        for _ in 0..WRITES_PER_ROUND {
+            let Some(key) = self.endpoint.poll_output(now) else { break };
+            self.write(key, now);
+        }
+        for _ in 0..self.writable.len().min(WRITES_PER_ROUND / 8) {
+            let Some(key) = self.writable.pop_front() else { break };
+            self.write(key, now);
+        }
+    }
+
+    fn write(&mut self, key: ConnectionKey, now: Time) {
+        let Some(socket) = find_socket(&mut self.sockets, key) else { return };
+        if socket.is_blocked && !self.endpoint.is_closing(key) {
+            socket.has_output = true;
+            return;
+        }
+        self.write_buffer.clear();
+        let state = self.endpoint.take_output(key, &mut self.write_buffer, now);
+        match (socket.stream.write(&self.write_buffer).and_then(|()| socket.stream.flush()), state)
+        {
+            (Err(error), _) => self.fail(key, &error, now),
+            (_, OutputState::Closed) => {
+                if let Some(socket) = self.sockets[key.index as usize].take() {
+                    socket.stream.finish();
+                }
+            }
+            (Ok(true), OutputState::More) => self.writable.push_back(key),
+            (Ok(is_flushed), state) => {
+                socket.is_blocked = !is_flushed;
+                socket.has_output = state == OutputState::More;
+            }
+        }
+    }
+
+    fn fail(&mut self, key: ConnectionKey, error: &io::Error, now: Time) {
+        tracing::debug!(%error, "connection ended");
+        self.sockets[key.index as usize] = None;
+        self.endpoint.close(key, now);
+    }
+}
+
+fn find_socket(sockets: &mut [Option<Socket>], key: ConnectionKey) -> Option<&mut Socket> {
+    sockets.get_mut(key.index as usize)?.as_mut().filter(|socket| socket.key == key)
+}

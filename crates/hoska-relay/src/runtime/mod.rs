@@ -1,0 +1,155 @@
+//! Runs a relay's components on threads, with TLS sockets and a disk.
+
+mod connect;
+mod dispatch;
+mod event_loop;
+mod mailbox;
+mod operator;
+mod stream;
+mod threads;
+
+use std::io;
+use std::net::SocketAddr;
+use std::num::NonZeroUsize;
+use std::sync::Arc;
+
+use hoska_wire::RelayId;
+use rustix::process::{Resource, Rlimit};
+use tokio::sync::mpsc;
+use tokio::task::JoinSet;
+
+use self::connect::Connector;
+use self::threads::Threads;
+use crate::config::RelayConfig;
+use crate::endpoint::Time;
+use crate::files::{self, FileError};
+use crate::holder::Holder;
+use crate::message::{Context, OmissionFilter};
+use crate::storage::{DiskStorage, StorageError};
+use crate::store::Store;
+use crate::topology::Topology;
+
+/// The newest directory that the relay has seen, in `data_dir`.
+const SAVED_DIRECTORY_FILE: &str = "directory.json";
+const MAX_DEFAULT_SHARD_COUNT: usize = 4;
+/// The router keeps one bit for each shard.
+const MAX_SHARD_COUNT: usize = u64::BITS as usize;
+
+/// The reason why a relay did not start, or stopped without being asked to.
+#[derive(Debug, thiserror::Error)]
+pub enum ServeError {
+    /// The key file or the directory file cannot be used.
+    #[error(transparent)]
+    File(#[from] FileError),
+    /// The directory does not list the relay's key.
+    #[error("relay {0} is not in the directory")]
+    NotInDirectory(RelayId),
+    /// The store cannot be opened, or has failed.
+    #[error(transparent)]
+    Storage(#[from] StorageError),
+    /// A socket cannot be bound.
+    #[error("cannot listen on {address}: {source}")]
+    Listen {
+        /// The address.
+        address: SocketAddr,
+        /// The cause.
+        source: io::Error,
+    },
+    /// The operating system refused a thread or a wait for sockets.
+    #[error("cannot run the relay: {0}")]
+    Runtime(io::Error),
+    /// A thread panicked.
+    #[error("a thread of the relay panicked")]
+    Panic,
+}
+
+/// Runs a relay until `shutdown` completes, and then answers the requests that it has admitted.
+///
+/// The relay starts its own threads, and uses the caller's tokio runtime only for handshakes and
+/// the operator's requests. It raises the process's soft limit on open files to the hard limit.
+pub async fn serve(
+    config: RelayConfig,
+    shutdown: impl Future<Output = ()>,
+) -> Result<(), ServeError> {
+    run(config, None, shutdown).await
+}
+
+/// Like [`serve`], for a dishonest relay that omits the events that `filter` selects.
+pub async fn serve_with_omissions(
+    config: RelayConfig,
+    filter: OmissionFilter,
+    shutdown: impl Future<Output = ()>,
+) -> Result<(), ServeError> {
+    run(config, Some(filter), shutdown).await
+}
+
+async fn run(
+    config: RelayConfig,
+    omission_filter: Option<OmissionFilter>,
+    shutdown: impl Future<Output = ()>,
+) -> Result<(), ServeError> {
+    let key = files::read_key(&config.key_file)?;
+    let topology = Arc::new(load_topology(&config)?);
+    if topology.directory().find_relay(&key.public_key()).is_none() {
+        return Err(ServeError::NotInDirectory(key.public_key()));
+    }
+    raise_file_limit(config.limits.max_connections);
+    let core_count = std::thread::available_parallelism().map_or(1, NonZeroUsize::get);
+    let shard_count =
+        config.shard_count.map_or(core_count.min(MAX_DEFAULT_SHARD_COUNT), NonZeroUsize::get);
+    let context =
+        Context::new(key, config.limits, shard_count.min(MAX_SHARD_COUNT), omission_filter);
+
+    let arguments = (context.clone(), topology.clone(), config.data_dir.clone());
+    let recovery = tokio::task::spawn_blocking(move || {
+        let (context, topology, data_dir) = arguments;
+        let store = Store::new(Arc::new(DiskStorage::open(&data_dir)?));
+        Ok::<_, StorageError>((store.clone(), Holder::open(context, topology, store, Time::ZERO)?))
+    });
+    let storage = recovery.await.map_err(|_| ServeError::Panic)??;
+    let listener = connect::listen(config.listen_address)?;
+    let metrics_listener = config.metrics_address.map(connect::listen).transpose()?;
+
+    let (dial_sender, dial_receiver) = mpsc::channel(1024);
+    let mut threads = Threads::start(&context, &topology, storage, dial_sender)?;
+    let connector = Connector { context: context.clone(), mailboxes: threads.mailboxes.clone() };
+    let mut tasks = JoinSet::new();
+    tasks.spawn(connector.clone().accept_connections(listener));
+    tasks.spawn(connector.clone().dial_relays(dial_receiver));
+    tasks.spawn(connector.clone().reload_directory(config.directory_file));
+    tasks.spawn(connector.save_directories(config.data_dir.join(SAVED_DIRECTORY_FILE)));
+    if let Some(listener) = metrics_listener {
+        tasks.spawn(operator::serve_http(listener, context.clone()));
+    }
+    tracing::info!(relay = %context.id, address = %config.listen_address, "relay is listening");
+
+    let result = tokio::select! {
+        () = shutdown => Ok(()),
+        error = threads.wait_for_failure() => Err(error),
+    };
+    tasks.shutdown().await;
+    result.and(threads.stop().await)
+}
+
+/// Returns the newer of the configured directory and the saved one.
+fn load_topology(config: &RelayConfig) -> Result<Topology, FileError> {
+    let topology = Topology::new(config.operator_key, files::read_json(&config.directory_file)?)
+        .map_err(|_| FileError::invalid(&config.directory_file, "operator_key did not sign it"))?;
+    let saved = files::read_json(&config.data_dir.join(SAVED_DIRECTORY_FILE));
+    Ok(saved.ok().and_then(|saved| topology.try_update(saved)).unwrap_or(topology))
+}
+
+fn raise_file_limit(max_connections: usize) {
+    let Rlimit { maximum, .. } = rustix::process::getrlimit(Resource::Nofile);
+    if let Err(error) =
+        rustix::process::setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum })
+    {
+        tracing::warn!(%error, "cannot raise the limit on open files");
+    } else if let Some(file_limit) = maximum.filter(|limit| *limit < max_connections as u64) {
+        tracing::info!(
+            file_limit,
+            max_connections,
+            "the limit on open files is below max_connections"
+        );
+    }
+}

@@ -1,0 +1,104 @@
+//! What a relay does for its operator: status requests, directory files and the HTTP endpoints.
+
+use std::io;
+use std::iter::once;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::http::{StatusCode, header};
+use axum::routing::get;
+use hoska_wire::{SignedDirectory, tls};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::time::{interval, sleep};
+use tokio_rustls::server::TlsStream;
+
+use super::connect::Connector;
+use super::event_loop::Command;
+use crate::admin::{self, AdminRequest};
+use crate::files;
+use crate::message::{Context, RouterInput};
+
+const RELOAD_INTERVAL: Duration = Duration::from_secs(1);
+const STATUS_POLL_INTERVAL: Duration = Duration::from_millis(10);
+const OPENMETRICS_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
+
+impl Connector {
+    pub async fn serve_operator(self, mut stream: TlsStream<TcpStream>) -> io::Result<()> {
+        let AdminRequest { credential_signature, directory } =
+            admin::read_frame(&mut stream).await?;
+        let topology = self.mailboxes.topology.borrow().clone();
+        let client_key = tls::get_peer_key(stream.get_ref().1);
+        if !client_key.is_some_and(|key| topology.is_authorized(&key, &credential_signature)) {
+            return admin::write_frame(&mut stream, &None::<admin::RelayStatus>).await;
+        }
+        if let Some(newer) = directory.and_then(|directory| topology.try_update(directory)) {
+            self.submit_directory(newer.signed().clone());
+            while (self.context.metrics.directory_version.get() as u64) < newer.directory().version
+            {
+                sleep(STATUS_POLL_INTERVAL).await;
+            }
+        }
+        admin::write_frame(&mut stream, &Some(self.context.metrics.get_status(self.context.id)))
+            .await
+    }
+
+    /// Submits the contents of `path` whenever they change.
+    pub async fn reload_directory(self, path: PathBuf) {
+        let (mut ticks, mut previous) = (interval(RELOAD_INTERVAL), None);
+        loop {
+            ticks.tick().await;
+            let path = path.clone();
+            let read =
+                tokio::task::spawn_blocking(move || files::read_json::<SignedDirectory>(&path));
+            let Ok(result) = read.await else { return };
+            let result = result.map_err(|error| error.to_string());
+            if previous.replace(result.clone()).as_ref() != Some(&result) {
+                match result {
+                    Ok(directory) => self.submit_directory(directory),
+                    Err(error) => tracing::warn!(%error, "cannot reload the directory"),
+                }
+            }
+        }
+    }
+
+    /// Saves each newer directory, so that a restart does not forget revocations or relays.
+    pub async fn save_directories(self, path: PathBuf) {
+        let mut topologies = self.mailboxes.topology.subscribe();
+        topologies.mark_changed();
+        while topologies.changed().await.is_ok() {
+            let (path, topology) = (path.clone(), topologies.borrow_and_update().clone());
+            let write =
+                tokio::task::spawn_blocking(move || files::write_json(&path, topology.signed()));
+            if let Ok(Err(error)) = write.await {
+                tracing::warn!(%error, "cannot save the directory");
+            }
+        }
+    }
+
+    fn submit_directory(&self, directory: SignedDirectory) {
+        self.mailboxes.router.send(once(Command::Input(RouterInput::Directory(directory))));
+    }
+}
+
+pub(super) async fn serve_http(listener: TcpListener, context: Arc<Context>) {
+    let registry = Arc::new(context.metrics.build_registry());
+    let get_metrics = async move || {
+        let mut text = String::new();
+        prometheus_client::encoding::text::encode(&mut text, &registry)
+            .map(|()| ([(header::CONTENT_TYPE, OPENMETRICS_TYPE)], text))
+            .map_err(|_| StatusCode::INTERNAL_SERVER_ERROR)
+    };
+    let get_readiness = async move || {
+        let status = context.metrics.get_status(context.id);
+        let code = if status.is_ready { StatusCode::OK } else { StatusCode::SERVICE_UNAVAILABLE };
+        (code, axum::Json(status))
+    };
+    let routes = axum::Router::new()
+        .route("/metrics", get(get_metrics))
+        .route("/health", get("ok\n"))
+        .route("/ready", get(get_readiness));
+    if let Err(error) = axum::serve(listener, routes).await {
+        tracing::error!(%error, "metrics server failed");
+    }
+}

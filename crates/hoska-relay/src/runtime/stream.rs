@@ -1,0 +1,95 @@
+//! A non-blocking TLS stream whose handshake is complete.
+
+use std::io::{self, BufRead, ErrorKind, Write};
+
+use hoska_wire::signature::PublicKey;
+use mio::net::TcpStream;
+
+/// Unsent bytes in the kernel cannot be passed by live frames, so few are let in.
+#[cfg(target_os = "linux")]
+const MAX_UNSENT_BYTES: u32 = 128 << 10;
+
+pub(super) struct TlsStream {
+    pub socket: TcpStream,
+    pub peer_key: PublicKey,
+    session: Box<rustls::Connection>,
+}
+
+impl TlsStream {
+    /// Takes a connection over from tokio.
+    pub fn new(
+        socket: tokio::net::TcpStream,
+        session: impl Into<rustls::Connection>,
+    ) -> io::Result<Self> {
+        let mut session = Box::new(session.into());
+        let peer_key =
+            hoska_wire::tls::get_peer_key(&session).ok_or(ErrorKind::PermissionDenied)?;
+        // The caller writes only while nothing is pending, which bounds the buffer.
+        session.set_buffer_limit(None);
+        socket.set_nodelay(true)?;
+        #[cfg(target_os = "linux")]
+        socket2::SockRef::from(&socket).set_tcp_notsent_lowat(MAX_UNSENT_BYTES)?;
+        Ok(Self { socket: TcpStream::from_std(socket.into_std()?), peer_key, session })
+    }
+
+    /// Passes the plaintext of one read of the socket to `consume`. Returns false once the socket
+    /// has no more data. The end of the stream is an error.
+    pub fn read(&mut self, scratch: &mut [u8], mut consume: impl FnMut(&[u8])) -> io::Result<bool> {
+        // The handshake may have left plaintext behind.
+        self.drain_plaintext(&mut consume)?;
+        let length = match io::Read::read(&mut self.socket, scratch) {
+            Ok(0) => return Err(ErrorKind::UnexpectedEof.into()),
+            Ok(length) => length,
+            Err(error) if error.kind() == ErrorKind::WouldBlock => return Ok(false),
+            Err(error) if error.kind() == ErrorKind::Interrupted => return Ok(true),
+            Err(error) => return Err(error),
+        };
+        let mut records = &scratch[..length];
+        while !records.is_empty() {
+            self.session.read_tls(&mut records)?;
+            self.drain_plaintext(&mut consume)?;
+        }
+        // A short read has emptied a stream socket (see epoll(7)), which saves a system call.
+        Ok(length == scratch.len())
+    }
+
+    fn drain_plaintext(&mut self, consume: &mut impl FnMut(&[u8])) -> io::Result<()> {
+        self.session.process_new_packets().map_err(io::Error::other)?;
+        let mut reader = self.session.reader();
+        loop {
+            let length = match reader.fill_buf() {
+                Ok([]) => return Err(ErrorKind::UnexpectedEof.into()),
+                Ok(plaintext) => {
+                    consume(plaintext);
+                    plaintext.len()
+                }
+                Err(error) if error.kind() == ErrorKind::WouldBlock => return Ok(()),
+                Err(error) => return Err(error),
+            };
+            reader.consume(length);
+        }
+    }
+
+    /// Encrypts `plaintext`, to be sent by [`Self::flush`].
+    pub fn write(&mut self, plaintext: &[u8]) -> io::Result<()> {
+        self.session.writer().write_all(plaintext)
+    }
+
+    /// Sends what has been written, and returns false if the socket is full.
+    pub fn flush(&mut self) -> io::Result<bool> {
+        while self.session.wants_write() {
+            match self.session.write_tls(&mut self.socket) {
+                Err(error) if error.kind() == ErrorKind::WouldBlock => return Ok(false),
+                Err(error) if error.kind() != ErrorKind::Interrupted => return Err(error),
+                _ => {}
+            }
+        }
+        Ok(true)
+    }
+
+    /// Sends as much of the end of the stream as the socket accepts.
+    pub fn finish(mut self) {
+        self.session.send_close_notify();
+        let _ = self.flush();
+    }
+}

@@ -1,0 +1,157 @@
+//! Starts and stops the threads of a relay's components.
+
+use std::iter::once;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use hoska_wire::RelayId;
+use tokio::sync::{mpsc, oneshot, watch};
+use tokio::task::JoinSet;
+
+use super::ServeError;
+use super::dispatch::{Dispatcher, Mailboxes};
+use super::event_loop::{self, Command, EventLoop};
+use super::mailbox::BlockingMailbox;
+use crate::endpoint::Time;
+use crate::holder::Holder;
+use crate::message::Context;
+use crate::reader;
+use crate::router::Router;
+use crate::shard::Shard;
+use crate::store::Store;
+use crate::topology::Topology;
+
+/// Readers mostly wait for the disk, so their number does not depend on the cores.
+const READER_COUNT: usize = 4;
+/// The most inputs between two runs of the holder's timers.
+const HOLDER_BATCH_LENGTH: usize = 4096;
+
+type Outcomes = JoinSet<Result<(), ServeError>>;
+
+/// The running components. Dropping this stops them without waiting.
+pub(super) struct Threads {
+    pub mailboxes: Arc<Mailboxes>,
+    shards: Outcomes,
+    router: Outcomes,
+    storage: Outcomes,
+}
+
+impl Threads {
+    pub fn start(
+        context: &Arc<Context>,
+        topology: &Arc<Topology>,
+        (store, holder): (Store, Holder),
+        dials: mpsc::Sender<RelayId>,
+    ) -> Result<Self, ServeError> {
+        let router_poll = event_loop::create_poll().map_err(ServeError::Runtime)?;
+        let shard_polls = (0..context.shard_count).map(|_| event_loop::create_poll());
+        let shard_polls: Vec<_> =
+            shard_polls.collect::<Result<_, _>>().map_err(ServeError::Runtime)?;
+        let mailboxes = Arc::new(Mailboxes {
+            started_at: Instant::now(),
+            router: router_poll.1.clone(),
+            shards: shard_polls.iter().map(|(_, mailbox)| mailbox.clone()).collect(),
+            holder: BlockingMailbox::new(),
+            readers: BlockingMailbox::new(),
+            topology: watch::Sender::new(topology.clone()),
+            dials,
+        });
+        let create_dispatcher = || Dispatcher::new(&mailboxes);
+        let (shards, router, storage) = Default::default();
+        let mut threads = Self { mailboxes: mailboxes.clone(), shards, router, storage };
+
+        for (index, poll) in shard_polls.into_iter().enumerate() {
+            let shard = Shard::new(context.clone(), index, topology.clone(), Time::ZERO);
+            let event_loop = EventLoop::new(shard, poll, create_dispatcher());
+            spawn(&mut threads.shards, "relay-shard", || {
+                event_loop.run().map_err(ServeError::Runtime)
+            })?;
+        }
+        let router = Router::new(context.clone(), topology.clone(), Time::ZERO);
+        let event_loop = EventLoop::new(router, router_poll, create_dispatcher());
+        spawn(&mut threads.router, "relay-router", || {
+            event_loop.run().map_err(ServeError::Runtime)
+        })?;
+        let dispatcher = create_dispatcher();
+        spawn(&mut threads.storage, "relay-holder", || run_holder(holder, dispatcher))?;
+        for _ in 0..READER_COUNT {
+            let (store, dispatcher) = (store.clone(), create_dispatcher());
+            spawn(&mut threads.storage, "relay-reader", move || run_reader(&store, dispatcher))?;
+        }
+        Ok(threads)
+    }
+
+    /// Completes when a thread ends without having been asked to.
+    pub async fn wait_for_failure(&mut self) -> ServeError {
+        let outcome = tokio::select! {
+            outcome = self.shards.join_next() => outcome,
+            outcome = self.router.join_next() => outcome,
+            outcome = self.storage.join_next() => outcome,
+        };
+        outcome.and_then(Result::ok).and_then(Result::err).unwrap_or(ServeError::Panic)
+    }
+
+    /// Stops the components in the order in which requests pass through them, so that what has
+    /// been admitted is answered.
+    pub async fn stop(mut self) -> Result<(), ServeError> {
+        self.mailboxes.shards.iter().for_each(|shard| shard.send(once(Command::Shutdown)));
+        let mut outcomes = std::mem::take(&mut self.shards).join_all().await;
+        self.mailboxes.router.send(once(Command::Shutdown));
+        outcomes.extend(std::mem::take(&mut self.router).join_all().await);
+        let storage = std::mem::take(&mut self.storage);
+        drop(self);
+        outcomes.into_iter().chain(storage.join_all().await).collect()
+    }
+}
+
+impl Drop for Threads {
+    fn drop(&mut self) {
+        self.mailboxes.shards.iter().for_each(|shard| shard.send(once(Command::Shutdown)));
+        self.mailboxes.router.send(once(Command::Shutdown));
+        self.mailboxes.holder.close();
+        self.mailboxes.readers.close();
+    }
+}
+
+fn spawn(
+    outcomes: &mut Outcomes,
+    name: &str,
+    run: impl FnOnce() -> Result<(), ServeError> + Send + 'static,
+) -> Result<(), ServeError> {
+    let (sender, receiver) = oneshot::channel();
+    let builder = std::thread::Builder::new().name(name.to_owned());
+    builder.spawn(move || drop(sender.send(run()))).map_err(ServeError::Runtime)?;
+    outcomes.spawn(async { receiver.await.unwrap_or(Err(ServeError::Panic)) });
+    Ok(())
+}
+
+/// Whatever arrives during one fsync shares the next, so group commit needs no timer.
+fn run_holder(mut holder: Holder, mut dispatcher: Dispatcher) -> Result<(), ServeError> {
+    loop {
+        dispatcher.dispatch(&mut holder.messages);
+        let timeout = holder.get_deadline().saturating_sub(dispatcher.get_time());
+        let Some(inputs) = dispatcher.mailboxes().holder.receive(HOLDER_BATCH_LENGTH, timeout)
+        else {
+            return Ok(());
+        };
+        let now = dispatcher.get_time();
+        for input in inputs {
+            holder.handle_input(input, now)?;
+            if holder.is_commit_due() {
+                holder.commit(now)?;
+                dispatcher.dispatch(&mut holder.messages);
+            }
+        }
+        holder.advance(now)?;
+        holder.commit(now)?;
+    }
+}
+
+fn run_reader(store: &Store, mut dispatcher: Dispatcher) -> Result<(), ServeError> {
+    let mut messages = Vec::new();
+    while let Some(jobs) = dispatcher.mailboxes().readers.receive(1, Duration::from_secs(3600)) {
+        jobs.into_iter().try_for_each(|job| reader::run_job(store, job, &mut messages))?;
+        dispatcher.dispatch(&mut messages);
+    }
+    Ok(())
+}

@@ -1,0 +1,233 @@
+//! Subscriptions, and the loop that queues an event for each. One delivery costs a reference count
+//! and a queue entry.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use hoska_wire::frame::{
+    FrontCoded, Handle, MAX_SHARED_LENGTH, Refusal, RelayFrame, Subscription, SubscriptionMode,
+};
+use hoska_wire::query::MAX_LISTED_IDS;
+use hoska_wire::{Class, Envelope, ShortId, Topic, WrapHint};
+
+use super::Shard;
+use super::outbox::{Generation, SharedFrame};
+use super::requests::to_limit_error;
+use crate::endpoint::{ConnectionKey, Time};
+use crate::message::RouterInput;
+
+/// Waiting for more than one full TLS record saves little.
+const COALESCING_LENGTH: usize = 32 << 10;
+
+/// The subscribers of one topic within a shard.
+#[derive(Debug, Default)]
+pub(super) struct TopicState {
+    recipients: Vec<Subscriber>,
+    auditors: Vec<Subscriber>,
+    /// The start of the last delivered envelope. The header of a key event is longer than this, so
+    /// it is the same for every recipient although their wraps differ.
+    previous: Vec<u8>,
+    unannounced_ids: Vec<ShortId>,
+}
+
+#[derive(Debug)]
+struct Subscriber {
+    connection: ConnectionKey,
+    handle: Handle,
+    wrap_hint: WrapHint,
+    /// The generation of the connection's outbox in which it was sent [`TopicState::previous`].
+    generation: Option<Generation>,
+}
+
+impl TopicState {
+    fn remove_subscriber(&mut self, connection: ConnectionKey, handle: Handle) {
+        for subscribers in [&mut self.recipients, &mut self.auditors] {
+            let is_match =
+                |entry: &Subscriber| (entry.connection, entry.handle) == (connection, handle);
+            if let Some(index) = subscribers.iter().position(is_match) {
+                subscribers.swap_remove(index);
+            }
+        }
+    }
+}
+
+impl Shard {
+    pub(super) fn subscribe(
+        &mut self,
+        connection: ConnectionKey,
+        mode: SubscriptionMode,
+        subscriptions: Vec<Subscription>,
+        now: Time,
+    ) -> Result<(), Refusal> {
+        let Some(session) = self.sessions.get_mut(connection) else { return Ok(()) };
+        let limit = self.context.limits.max_subscriptions;
+        let is_new =
+            |entry: &&Subscription| !session.requests.subscriptions.contains_key(&entry.handle);
+        let count =
+            session.requests.subscriptions.len() + subscriptions.iter().filter(is_new).count();
+        if count > limit || subscriptions.len() > limit {
+            return Err(to_limit_error("subscription list", count.max(subscriptions.len()), limit));
+        }
+        session.outbox.restart_front_coding();
+        if !session.outbox.is_empty() {
+            // A standby that becomes active needs its announcements now.
+            self.scheduler.write_now(connection, &mut session.write_state, now);
+        }
+        let (mut new_topics, mut replaced_topics) = (Vec::new(), Vec::new());
+        for Subscription { handle, topic, wrap_hint } in subscriptions {
+            if let Some(replaced) = session.requests.subscriptions.insert(handle, topic)
+                && let Some(state) = self.topics.get_mut(&replaced)
+            {
+                state.remove_subscriber(connection, handle);
+                replaced_topics.push(replaced);
+            }
+            let state = self.topics.entry(topic).or_insert_with(|| {
+                new_topics.push(topic);
+                TopicState::default()
+            });
+            let subscribers = match mode {
+                SubscriptionMode::Deliver => &mut state.recipients,
+                SubscriptionMode::Audit => &mut state.auditors,
+            };
+            subscribers.push(Subscriber { connection, handle, wrap_hint, generation: None });
+        }
+        if !new_topics.is_empty() {
+            self.send_to_router(RouterInput::Subscribe { shard: self.index, topics: new_topics });
+        }
+        self.remove_unused_topics(replaced_topics);
+        Ok(())
+    }
+
+    pub(super) fn unsubscribe(&mut self, connection: ConnectionKey, handles: Vec<Handle>) {
+        let Some(session) = self.sessions.get_mut(connection) else { return };
+        let mut topics = Vec::new();
+        for handle in handles {
+            if let Some(topic) = session.requests.subscriptions.remove(&handle)
+                && let Some(state) = self.topics.get_mut(&topic)
+            {
+                state.remove_subscriber(connection, handle);
+                topics.push(topic);
+            }
+        }
+        self.remove_unused_topics(topics);
+    }
+
+    pub(super) fn remove_subscriptions(&mut self, connection: ConnectionKey) {
+        if let Some(session) = self.sessions.get(connection) {
+            self.unsubscribe(connection, session.requests.subscriptions.keys().copied().collect());
+        }
+    }
+
+    fn remove_unused_topics(&mut self, mut topics: Vec<Topic>) {
+        let is_unused =
+            |state: &TopicState| state.recipients.is_empty() && state.auditors.is_empty();
+        topics.retain(|topic| {
+            self.topics.get(topic).is_some_and(is_unused) && self.topics.remove(topic).is_some()
+        });
+        if !topics.is_empty() {
+            self.send_to_router(RouterInput::Unsubscribe { shard: self.index, topics });
+        }
+    }
+
+    pub(super) fn deliver(&mut self, envelope: &Envelope, now: Time) {
+        let Some(state) = self.topics.get_mut(&envelope.topic()) else { return };
+        if !state.auditors.is_empty() {
+            if state.unannounced_ids.is_empty() {
+                self.unannounced_topics.push(envelope.topic());
+            }
+            state.unannounced_ids.push(envelope.id().to_short());
+        }
+        let (has_wraps, is_urgent) =
+            (envelope.key_seal().is_some(), envelope.header().class == Class::Urgent);
+        // Indexed by whether the recipient has the previous envelope.
+        let mut frames: [Option<SharedFrame>; 2] = [None, None];
+        for subscriber in &mut state.recipients {
+            let Some(session) = self.sessions.get_mut(subscriber.connection) else { continue };
+            let generation = session.outbox.generation();
+            let has_previous = subscriber.generation.replace(generation) == Some(generation);
+            let frame = &mut frames[usize::from(has_previous)];
+            if has_wraps {
+                *frame = None;
+            }
+            let frame = frame.get_or_insert_with(|| {
+                let previous = if has_previous { &state.previous[..] } else { &[] };
+                encode_delivery(previous, envelope, subscriber.wrap_hint)
+            });
+            session.outbox.push_live(subscriber.handle, frame, now);
+            if is_urgent || session.outbox.live_length() >= COALESCING_LENGTH {
+                self.scheduler.write_now(subscriber.connection, &mut session.write_state, now);
+            } else {
+                self.scheduler.write_soon(subscriber.connection, &mut session.write_state, now);
+            }
+        }
+        let core = envelope.core_bytes();
+        core[..core.len().min(MAX_SHARED_LENGTH)].clone_into(&mut state.previous);
+        self.context.metrics.deliveries.inc_by(state.recipients.len() as u64);
+    }
+
+    pub(super) fn redeliver(&mut self, connection: ConnectionKey, envelope: &Envelope, now: Time) {
+        let Some(state) = self.topics.get_mut(&envelope.topic()) else { return };
+        let Some(session) = self.sessions.get_mut(connection) else { return };
+        for subscriber in state.recipients.iter_mut().filter(|entry| entry.connection == connection)
+        {
+            subscriber.generation = None;
+            let frame = encode_delivery(&[], envelope, subscriber.wrap_hint);
+            session.outbox.push_live(subscriber.handle, &frame, now);
+            self.scheduler.write_soon(connection, &mut session.write_state, now);
+        }
+        for auditor in state.auditors.iter().filter(|entry| entry.connection == connection) {
+            let frame = SharedFrame::announce(vec![envelope.id().to_short()]);
+            session.outbox.push_live(auditor.handle, &frame, now);
+        }
+    }
+
+    pub(super) fn broadcast(&mut self, topic: &Topic, payload: Bytes, now: Time) {
+        let frame = SharedFrame::broadcast(payload);
+        for subscriber in self.topics.get(topic).iter().flat_map(|state| &state.recipients) {
+            if let Some(session) = self.sessions.get_mut(subscriber.connection) {
+                session.outbox.push_live(subscriber.handle, &frame, now);
+                self.scheduler.write_soon(subscriber.connection, &mut session.write_state, now);
+            }
+        }
+    }
+
+    /// Tells the subscribers of `topics`, or only `only_connection`, to compare again.
+    pub(super) fn resync(
+        &mut self,
+        topics: &[Topic],
+        only_connection: Option<ConnectionKey>,
+        now: Time,
+    ) {
+        let mut handles = BTreeMap::<ConnectionKey, Vec<Handle>>::new();
+        for state in topics.iter().filter_map(|topic| self.topics.get(topic)) {
+            for subscriber in state.recipients.iter().chain(&state.auditors) {
+                if only_connection.is_none_or(|connection| connection == subscriber.connection) {
+                    handles.entry(subscriber.connection).or_default().push(subscriber.handle);
+                }
+            }
+        }
+        for (connection, handles) in handles {
+            self.context.metrics.resyncs.inc_by(handles.len() as u64);
+            self.respond(connection, &RelayFrame::Resync(handles), now);
+        }
+    }
+
+    /// Queues announcements without scheduling writes, which the sweep spreads over time.
+    pub(super) fn queue_announcements(&mut self, now: Time) {
+        for topic in std::mem::take(&mut self.unannounced_topics) {
+            let Some(state) = self.topics.get_mut(&topic) else { continue };
+            for ids in std::mem::take(&mut state.unannounced_ids).chunks(MAX_LISTED_IDS) {
+                let frame = SharedFrame::announce(ids.to_vec());
+                for auditor in &state.auditors {
+                    if let Some(session) = self.sessions.get_mut(auditor.connection) {
+                        session.outbox.push_live(auditor.handle, &frame, now);
+                    }
+                }
+            }
+        }
+    }
+}
+
+fn encode_delivery(previous: &[u8], envelope: &Envelope, wrap_hint: WrapHint) -> SharedFrame {
+    SharedFrame::deliver(FrontCoded::compress(previous, &envelope.trim_wraps(wrap_hint)))
+}

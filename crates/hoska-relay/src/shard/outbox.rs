@@ -1,0 +1,196 @@
+//! The output of one device connection: responses, then live frames, then answers to queries.
+
+use std::collections::{BTreeSet, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use hoska_wire::frame::{FrontCoded, Handle, RelayFrame};
+use hoska_wire::{ShortId, codec};
+
+use crate::endpoint::{OUTPUT_CHUNK_LENGTH, Time};
+
+/// A reader is slow if its live frames exceed this length for [`SLOW_READER_TIMEOUT`].
+const SLOW_READER_LENGTH: usize = 64 << 10;
+const SLOW_READER_TIMEOUT: Duration = Duration::from_secs(3);
+/// A reader is slow as soon as its live frames exceed this length.
+const MAX_LIVE_LENGTH: usize = 8 << 20;
+/// The capacity that an empty live queue keeps.
+const RETAINED_CAPACITY: usize = 64;
+
+/// A frame that is encoded once for all subscribers, who differ only in their handle.
+#[derive(Clone, Debug)]
+pub(super) struct SharedFrame(
+    /// The index of the handle in the encoding, then the encoding with the handle 0.
+    Arc<[u8]>,
+);
+
+impl SharedFrame {
+    pub fn deliver(envelope: FrontCoded) -> Self {
+        Self::encode(1, &RelayFrame::Deliver { handle: 0, envelope })
+    }
+
+    pub fn broadcast(payload: Bytes) -> Self {
+        Self::encode(1, &RelayFrame::Broadcast { handle: 0, payload })
+    }
+
+    pub fn announce(ids: Vec<ShortId>) -> Self {
+        Self::encode(2, &RelayFrame::Announce(vec![(0, ids)]))
+    }
+
+    fn encode(handle_index: u8, frame: &RelayFrame) -> Self {
+        let mut bytes = Vec::with_capacity(512);
+        bytes.push(handle_index);
+        codec::encode_into(frame, &mut bytes);
+        Self(bytes.into())
+    }
+
+    /// Appends what [`codec::write_frame`] would for the frame with `handle`.
+    fn write(&self, mut handle: Handle, buffer: &mut Vec<u8>) {
+        let (before, after) = self.0[1..].split_at(usize::from(self.0[0]));
+        let handle_length = (handle | 1).ilog2() as usize / 7 + 1;
+        let length = (before.len() + handle_length + after.len() - 1) as u32;
+        buffer.extend_from_slice(&length.to_be_bytes()[1..]);
+        buffer.extend_from_slice(before);
+        while handle >= 0x80 {
+            buffer.push(handle as u8 | 0x80);
+            handle >>= 7;
+        }
+        buffer.push(handle as u8);
+        buffer.extend_from_slice(&after[1..]);
+    }
+}
+
+/// Changes whenever a device may have missed the predecessor of a front-coded envelope.
+pub(super) type Generation = u32;
+
+#[derive(Debug, Default)]
+pub(super) struct Outbox {
+    live: VecDeque<(Handle, SharedFrame)>,
+    live_length: usize,
+    live_since: Time,
+    generation: Generation,
+    /// The subscriptions whose frames were dropped. Until they are reported, all others are too.
+    skipped_handles: BTreeSet<Handle>,
+    responses: Vec<u8>,
+    answers: VecDeque<Vec<u8>>,
+    answers_length: usize,
+}
+
+impl Outbox {
+    pub fn generation(&self) -> Generation {
+        self.generation
+    }
+
+    pub fn restart_front_coding(&mut self) {
+        self.generation = self.generation.wrapping_add(1);
+    }
+
+    pub fn live_length(&self) -> usize {
+        self.live_length
+    }
+
+    pub fn responses_length(&self) -> usize {
+        self.responses.len()
+    }
+
+    pub fn answers_length(&self) -> usize {
+        self.answers_length
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.live.is_empty()
+            && self.skipped_handles.is_empty()
+            && self.responses.is_empty()
+            && self.answers.is_empty()
+    }
+
+    /// Discards everything but the responses.
+    pub fn discard_events(&mut self) {
+        *self = Self { responses: std::mem::take(&mut self.responses), ..Self::default() };
+    }
+
+    pub fn push_response(&mut self, frame: &RelayFrame) {
+        codec::write_frame(frame, &mut self.responses);
+    }
+
+    /// Returns the length that the answer occupies.
+    pub fn push_answer(&mut self, frame: &RelayFrame) -> usize {
+        let mut bytes = Vec::new();
+        codec::write_frame(frame, &mut bytes);
+        let length = bytes.len();
+        self.answers_length += length;
+        self.answers.push_back(bytes);
+        length
+    }
+
+    pub fn push_live(&mut self, handle: Handle, frame: &SharedFrame, now: Time) {
+        if self.live.is_empty() {
+            self.live_since = now;
+        } else if self.live_length > SLOW_READER_LENGTH
+            && (self.live_length > MAX_LIVE_LENGTH || now > self.live_since + SLOW_READER_TIMEOUT)
+        {
+            self.skipped_handles.extend(std::mem::take(&mut self.live).iter().map(|entry| entry.0));
+            self.live_length = 0;
+        }
+        if self.skipped_handles.is_empty() {
+            self.live_length += frame.0.len();
+            self.live.push_back((handle, frame.clone()));
+        } else {
+            self.skipped_handles.insert(handle);
+        }
+    }
+
+    /// Appends about one chunk to `buffer`. Returns the number of subscriptions told to resync.
+    pub fn take_chunk(&mut self, buffer: &mut Vec<u8>) -> usize {
+        let end = buffer.len() + OUTPUT_CHUNK_LENGTH;
+        let resync_count = self.skipped_handles.len();
+        if resync_count > 0 {
+            let handles = std::mem::take(&mut self.skipped_handles).into_iter().collect();
+            self.push_response(&RelayFrame::Resync(handles));
+            self.restart_front_coding();
+        }
+        buffer.extend_from_slice(&std::mem::take(&mut self.responses));
+        while buffer.len() < end
+            && let Some((handle, frame)) = self.live.pop_front()
+        {
+            self.live_length -= frame.0.len();
+            frame.write(handle, buffer);
+        }
+        if self.live.is_empty() {
+            self.live.shrink_to(RETAINED_CAPACITY);
+        }
+        while buffer.len() < end
+            && let Some(answer) = self.answers.pop_front()
+        {
+            self.answers_length -= answer.len();
+            buffer.extend_from_slice(&answer);
+        }
+        resync_count
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn shared_frames_equal_the_encoding_of_the_wire_types() {
+        let (payload, ids) = (Bytes::from(vec![7; 300]), vec![ShortId([9; 12]); 3]);
+        let envelope = FrontCoded { shared_length: 71, suffix: payload.clone() };
+        for handle in [0, 1, 127, 128, 16_383, 16_384, Handle::MAX] {
+            let (mut actual, mut expected) = (Vec::new(), Vec::new());
+            SharedFrame::deliver(envelope.clone()).write(handle, &mut actual);
+            SharedFrame::broadcast(payload.clone()).write(handle, &mut actual);
+            SharedFrame::announce(ids.clone()).write(handle, &mut actual);
+            for frame in [
+                RelayFrame::Deliver { handle, envelope: envelope.clone() },
+                RelayFrame::Broadcast { handle, payload: payload.clone() },
+                RelayFrame::Announce(vec![(handle, ids.clone())]),
+            ] {
+                codec::write_frame(&frame, &mut expected);
+            }
+            assert_eq!(actual, expected, "handle {handle}");
+        }
+    }
+}

@@ -1,0 +1,232 @@
+//! Admits, limits and forwards the frames of a device.
+
+use std::time::Duration;
+
+use hoska_wire::codec::MAX_FRAME_LENGTH;
+use hoska_wire::frame::{
+    DeviceFrame, EnvelopeBatch, MAX_BROADCAST_LENGTH, PROTOCOL_VERSION, Refusal, RelayFrame,
+    RequestId,
+};
+use hoska_wire::query::{MAX_COMPARE_RANGES, MAX_LISTED_IDS, Query};
+use hoska_wire::signature::Signature;
+use hoska_wire::{Class, Envelope};
+
+use super::{DEFAULT_HEARTBEAT_INTERVAL, Phase, RequestState, Shard};
+use crate::endpoint::{ConnectionKey, Time};
+use crate::message::{
+    Client, DevicePublish, DeviceQuery, OVERLOADED, RouterInput, UNAVAILABLE, get_publish_cost,
+    get_query_cost, parse_publish,
+};
+
+const MIN_HEARTBEAT_INTERVAL: Duration = Duration::from_millis(100);
+/// Leaves room for the fields that the edge adds when it forwards the events.
+const MAX_PUBLISH_LENGTH: usize = MAX_FRAME_LENGTH - 64;
+/// The most cost of one connection's publishes that have no outcome yet.
+const MAX_PUBLISH_COST: usize = 16 << 20;
+/// A connection's further queries wait while its answers may occupy this much memory.
+const QUERY_WINDOW: usize = 1 << 20;
+const MAX_QUEUED_QUERIES: usize = 4096;
+const MAX_QUEUED_QUERIES_LENGTH: usize = 1 << 20;
+/// A shard refuses queries above this much memory, and reduces their page size above half of it.
+const MAX_QUERY_MEMORY: usize = 64 << 20;
+const REDUCED_PAGE_BYTES: u32 = 16 << 10;
+
+impl Shard {
+    /// Handles one frame of `length` bytes. An error closes the connection.
+    pub(super) fn handle_frame(
+        &mut self,
+        connection: ConnectionKey,
+        frame: DeviceFrame,
+        length: usize,
+        now: Time,
+    ) -> Result<(), Refusal> {
+        let Some(session) = self.sessions.get_mut(connection) else { return Ok(()) };
+        let client = Client { shard: self.index, connection };
+        match (session.phase, frame) {
+            (Phase::Closing, _) => {}
+            (
+                Phase::AwaitingHello,
+                DeviceFrame::Hello { protocol_version, credential_signature, directory_version },
+            ) => {
+                self.authorize(connection, protocol_version, &credential_signature)?;
+                self.respond(connection, &RelayFrame::Welcome, now);
+                if directory_version < self.topology.directory().version {
+                    let frame = RelayFrame::Directory(self.topology.signed().clone());
+                    self.respond(connection, &frame, now);
+                }
+            }
+            (Phase::AwaitingHello, _) => return Err(Refusal::Unauthorized),
+            (_, DeviceFrame::Hello { .. }) => {
+                return Err(Refusal::Invalid("repeated Hello".into()));
+            }
+            (_, DeviceFrame::Subscribe { mode, subscriptions }) => {
+                self.subscribe(connection, mode, subscriptions, now)?;
+            }
+            (_, DeviceFrame::Unsubscribe(handles)) => self.unsubscribe(connection, handles),
+            (_, DeviceFrame::Publish { request_id, envelopes }) => {
+                if let Err(refusal) = self.publish(client, request_id, envelopes, length, now) {
+                    self.refuse(connection, request_id, refusal, now);
+                }
+            }
+            (_, DeviceFrame::Query { request_id, topic, wrap_hint, holder, query }) => {
+                let query =
+                    DeviceQuery { client, request_id, topic, wrap_hint, holder, query, cost: 0 };
+                match session.requests.queue_query(query, length) {
+                    Ok(()) => self.dispatch_queries(connection, now),
+                    Err(refusal) => self.refuse(connection, request_id, refusal, now),
+                }
+            }
+            (_, DeviceFrame::Broadcast { topic, payload }) => {
+                if payload.len() > MAX_BROADCAST_LENGTH {
+                    return Err(to_limit_error("broadcast", payload.len(), MAX_BROADCAST_LENGTH));
+                }
+                let rate = self.context.limits.broadcasts_per_second;
+                if session.requests.broadcast_limit.try_consume(rate, now) {
+                    self.send_to_router(RouterInput::Broadcast { topic, payload });
+                }
+            }
+            (_, DeviceFrame::Heartbeat { interval_ms }) => {
+                session.heartbeat_interval = Duration::from_millis(interval_ms.into())
+                    .clamp(MIN_HEARTBEAT_INTERVAL, DEFAULT_HEARTBEAT_INTERVAL);
+                self.respond(connection, &RelayFrame::Heartbeat, now);
+            }
+        }
+        Ok(())
+    }
+
+    fn authorize(
+        &mut self,
+        connection: ConnectionKey,
+        protocol_version: u32,
+        signature: &Signature,
+    ) -> Result<(), Refusal> {
+        if protocol_version != PROTOCOL_VERSION {
+            return Err(Refusal::Invalid(format!(
+                "protocol_version {protocol_version} is not supported; expected {PROTOCOL_VERSION}"
+            )));
+        }
+        let session = self.sessions.get_mut(connection).ok_or(UNAVAILABLE)?;
+        if !self.topology.is_authorized(&session.requests.client_key, signature) {
+            return Err(Refusal::Unauthorized);
+        }
+        session.phase = Phase::Authorized;
+        Ok(())
+    }
+
+    fn refuse(
+        &mut self,
+        connection: ConnectionKey,
+        request_id: RequestId,
+        refusal: Refusal,
+        now: Time,
+    ) {
+        let frame = RelayFrame::Refused { request_id, relay: self.context.id, refusal };
+        self.respond(connection, &frame, now);
+    }
+
+    fn publish(
+        &mut self,
+        client: Client,
+        request_id: RequestId,
+        envelopes: EnvelopeBatch,
+        length: usize,
+        now: Time,
+    ) -> Result<(), Refusal> {
+        let session = self.sessions.get_mut(client.connection);
+        let requests = &mut session.filter(|_| !self.is_shutting_down).ok_or(UNAVAILABLE)?.requests;
+        if length > MAX_PUBLISH_LENGTH {
+            return Err(to_limit_error("publish", length, MAX_PUBLISH_LENGTH));
+        }
+        let delay = requests.event_limit.get_delay(now).max(requests.byte_limit.get_delay(now));
+        if !delay.is_zero() {
+            return Err(Refusal::Overloaded { retry_after_ms: delay.as_millis() as u32 + 1 });
+        }
+        if requests.publish_cost > MAX_PUBLISH_COST {
+            return Err(OVERLOADED);
+        }
+        let limits = &self.context.limits;
+        requests.byte_limit.consume(length, limits.publish_bytes_per_second, now);
+        let encodings = envelopes.expand().map_err(|error| Refusal::Invalid(error.to_string()))?;
+        requests.event_limit.consume(encodings.len(), limits.publish_events_per_second, now);
+        let (topic, events) = parse_publish(&encodings)?;
+        let get_class = |envelope: &Envelope| envelope.header().class;
+        let class = events.iter().map(get_class).max().unwrap_or(Class::Bulk);
+        let cost = get_publish_cost(&encodings);
+        requests.publish_cost += cost;
+        let publish = DevicePublish { client, request_id, topic, class, cost, envelopes };
+        self.send_to_router(RouterInput::Publish(publish));
+        Ok(())
+    }
+
+    /// Forwards the queued queries that fit into the connection's window.
+    pub(super) fn dispatch_queries(&mut self, connection: ConnectionKey, now: Time) {
+        while let Some(session) = self.sessions.get_mut(connection)
+            && session.requests.query_cost + session.outbox.answers_length() < QUERY_WINDOW
+            && let Some((mut query, length)) = session.requests.queued_queries.pop_front()
+        {
+            session.requests.queued_queries_length -= length;
+            if self.query_memory > MAX_QUERY_MEMORY {
+                self.refuse(connection, query.request_id, OVERLOADED, now);
+                continue;
+            }
+            if self.query_memory > MAX_QUERY_MEMORY / 2
+                && let Query::Read { max_bytes, .. } | Query::Fetch { max_bytes, .. } =
+                    &mut query.query
+            {
+                *max_bytes = REDUCED_PAGE_BYTES.min(*max_bytes);
+            }
+            query.cost = get_query_cost(&query.query);
+            session.requests.query_cost += query.cost;
+            self.query_memory += query.cost;
+            self.send_to_router(RouterInput::Query(query));
+        }
+    }
+
+    pub(super) fn finish_query(
+        &mut self,
+        connection: ConnectionKey,
+        frame: &RelayFrame,
+        released_cost: usize,
+        now: Time,
+    ) {
+        self.query_memory -= released_cost;
+        let session = self.sessions.get_mut(connection);
+        let Some(session) = session.filter(|session| session.phase != Phase::Closing) else {
+            return;
+        };
+        session.requests.query_cost -= released_cost;
+        if let RelayFrame::Answer { .. } = frame {
+            self.query_memory += session.outbox.push_answer(frame);
+            self.scheduler.write_now(connection, &mut session.write_state, now);
+        } else {
+            self.respond(connection, frame, now);
+        }
+        self.dispatch_queries(connection, now);
+    }
+}
+
+impl RequestState {
+    fn queue_query(&mut self, query: DeviceQuery, length: usize) -> Result<(), Refusal> {
+        match &query.query {
+            Query::Compare(ranges) if ranges.len() > MAX_COMPARE_RANGES => {
+                return Err(to_limit_error("Compare", ranges.len(), MAX_COMPARE_RANGES));
+            }
+            Query::Fetch { ids, .. } if ids.len() > MAX_LISTED_IDS => {
+                return Err(to_limit_error("Fetch", ids.len(), MAX_LISTED_IDS));
+            }
+            _ => {}
+        }
+        if self.queued_queries.len() >= MAX_QUEUED_QUERIES
+            || self.queued_queries_length > MAX_QUEUED_QUERIES_LENGTH
+        {
+            return Err(OVERLOADED);
+        }
+        self.queued_queries_length += length;
+        self.queued_queries.push_back((query, length));
+        Ok(())
+    }
+}
+
+pub(super) fn to_limit_error(subject: &str, length: usize, limit: usize) -> Refusal {
+    Refusal::Invalid(format!("{subject} length {length} exceeds the limit of {limit}"))
+}

@@ -1,0 +1,231 @@
+//! Storage in a directory: the log is one file and the index is a fjall database.
+//! `journal/relay-storage.md` compares this with other engines.
+
+use std::collections::BTreeMap;
+use std::fs::{self, File, TryLockError};
+use std::io::ErrorKind;
+use std::num::NonZeroU64;
+use std::ops::Bound::Included;
+use std::os::unix::fs::{FileExt, OpenOptionsExt};
+use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use bytes::Bytes;
+use fjall::config::{CompressionPolicy, PartitioningPolicy};
+use fjall::{Database, Keyspace, KeyspaceCreateOptions, PersistMode};
+use parking_lot::RwLock;
+
+use super::{Storage, StorageError, Visitor};
+use crate::files;
+
+const FORMAT_VERSION: u32 = 1;
+const VERSION_FILE: &str = "format-version";
+const LOG_FILE: &str = "events.log";
+const INDEX_DIRECTORY: &str = "index";
+/// Exists from an index failure until the next start.
+const REBUILD_FILE: &str = "rebuild-index";
+
+const CACHE_BYTES: u64 = 32 << 20;
+const MEMTABLE_BYTES: u64 = 16 << 20;
+/// The smallest value that fjall accepts.
+const JOURNAL_BYTES: u64 = 64 << 20;
+const MAX_BUFFERED_ROWS: usize = 2048;
+
+/// The [`Storage`] of a relay process.
+pub struct DiskStorage {
+    root: PathBuf,
+    database: Database,
+    index: Keyspace,
+    /// The newest rows. Digest rows change with every commit, and a scan in an LSM tree would step
+    /// over each of their versions; here they are overwritten in place.
+    buffered_rows: RwLock<BTreeMap<Vec<u8>, Bytes>>,
+    log_length: AtomicU64,
+    /// Holds the lock on the store, so it is the last field to be dropped.
+    log: File,
+}
+
+impl DiskStorage {
+    /// Opens or creates the storage in `root`, and locks it against other processes.
+    pub fn open(root: &Path) -> Result<Self, StorageError> {
+        let to_error = || StorageError::io(format!("open the store in {}", root.display()));
+        fs::create_dir_all(root).map_err(to_error())?;
+        let mut options = File::options();
+        options.read(true).write(true).create(true).mode(0o600);
+        let log = options.open(root.join(LOG_FILE)).map_err(to_error())?;
+        log.try_lock().map_err(|error| match error {
+            TryLockError::WouldBlock => StorageError::Locked(root.to_owned()),
+            TryLockError::Error(error) => to_error()(error),
+        })?;
+        check_version(&root.join(VERSION_FILE))?;
+        // A killed process may have left records that it had not synced, and that are about to
+        // be indexed and acknowledged.
+        log.sync_all().map_err(to_error())?;
+        for directory in [root.to_owned(), root.join("..")] {
+            File::open(directory).and_then(|file| file.sync_all()).map_err(to_error())?;
+        }
+        let (database, index) = open_or_replace_index(root)?;
+        let log_length = log.metadata().map_err(to_error())?.len().into();
+        let buffered_rows = RwLock::default();
+        Ok(Self { root: root.to_owned(), database, index, buffered_rows, log_length, log })
+    }
+
+    fn flush_buffered_rows(&self) -> Result<(), StorageError> {
+        let mut batch = self.database.batch().durability(Some(PersistMode::Buffer));
+        for (key, value) in self.buffered_rows.read().iter() {
+            batch.insert(&self.index, &key[..], &value[..]);
+        }
+        batch.commit().map_err(|error| self.invalidate_index(error))?;
+        self.buffered_rows.write().clear();
+        Ok(())
+    }
+
+    fn invalidate_index(&self, error: fjall::Error) -> StorageError {
+        if let Err(error) = File::create(self.root.join(REBUILD_FILE)) {
+            tracing::error!(%error, "cannot mark the index for rebuilding");
+        }
+        StorageError::Index(error.to_string())
+    }
+}
+
+fn check_version(path: &Path) -> Result<(), StorageError> {
+    match fs::read_to_string(path) {
+        Ok(text) if text.trim().parse() == Ok(FORMAT_VERSION) => Ok(()),
+        Ok(text) => Err(StorageError::UnsupportedVersion {
+            found: text.trim().to_owned(),
+            expected: FORMAT_VERSION,
+        }),
+        Err(error) if error.kind() == ErrorKind::NotFound => {
+            files::write_atomically(path, format!("{FORMAT_VERSION}\n").as_bytes())
+                .map_err(|error| StorageError::io("create the store")(std::io::Error::other(error)))
+        }
+        Err(error) => Err(StorageError::io(format!("read {}", path.display()))(error)),
+    }
+}
+
+fn open_or_replace_index(root: &Path) -> Result<(Database, Keyspace), StorageError> {
+    let (path, rebuild_file) = (root.join(INDEX_DIRECTORY), root.join(REBUILD_FILE));
+    if !rebuild_file.exists() {
+        match open_index(&path) {
+            Ok(index) => return Ok(index),
+            Err(error) => tracing::warn!(%error, "cannot open the index; rebuilding it"),
+        }
+    }
+    for result in [fs::remove_dir_all(&path), fs::remove_file(&rebuild_file)] {
+        match result {
+            Err(error) if error.kind() != ErrorKind::NotFound => {
+                return Err(StorageError::io("remove the damaged index")(error));
+            }
+            _ => {}
+        }
+    }
+    open_index(&path).map_err(|error| StorageError::Index(error.to_string()))
+}
+
+fn open_index(path: &Path) -> fjall::Result<(Database, Keyspace)> {
+    let builder = Database::builder(path).cache_size(CACHE_BYTES).worker_threads(2);
+    let database = builder.max_journaling_size(JOURNAL_BYTES).open()?;
+    // One keyspace, so that a crash always leaves a prefix of the writes. Without partitioning, a
+    // lookup loads a table's whole filter, which is too large to stay in the cache.
+    let index = database.keyspace("index", || {
+        KeyspaceCreateOptions::default()
+            .max_memtable_size(MEMTABLE_BYTES)
+            .data_block_compression_policy(CompressionPolicy::disabled())
+            .filter_block_partitioning_policy(PartitioningPolicy::new([false, true]))
+            .index_block_partitioning_policy(PartitioningPolicy::new([false, true]))
+    })?;
+    Ok((database, index))
+}
+
+impl Storage for DiskStorage {
+    fn get_log_length(&self) -> u64 {
+        self.log_length.load(Ordering::Acquire)
+    }
+
+    fn append_log(&self, bytes: &[u8]) -> Result<(), StorageError> {
+        let offset = self.get_log_length();
+        if let Err(error) = self.log.write_all_at(bytes, offset) {
+            self.log.set_len(offset).map_err(StorageError::io("undo a failed append"))?;
+            return Err(match error.kind() {
+                ErrorKind::StorageFull | ErrorKind::QuotaExceeded => StorageError::Full,
+                _ => StorageError::io("append to the log")(error),
+            });
+        }
+        if let Err(error) = self.log.sync_data() {
+            // The pages may stay readable without being durable. Recovery must not find them.
+            let _ = self.log.set_len(offset);
+            return Err(StorageError::io("sync the log")(error));
+        }
+        self.log_length.store(offset + bytes.len() as u64, Ordering::Release);
+        Ok(())
+    }
+
+    fn read_log(&self, offset: u64, length: usize) -> Option<Bytes> {
+        let mut bytes = vec![0; length];
+        let result = self.log.read_exact_at(&mut bytes, offset);
+        result.inspect_err(|error| tracing::warn!(%error, offset, "cannot read the log")).ok()?;
+        Some(bytes.into())
+    }
+
+    #[cfg(target_os = "linux")]
+    fn prefetch_log(&self, offset: u64, length: usize) {
+        let length = NonZeroU64::new(length as u64);
+        // Only a hint: the read reports any error.
+        let _ = rustix::fs::fadvise(&self.log, offset, length, rustix::fs::Advice::WillNeed);
+    }
+
+    fn write_index(&self, rows: Vec<(Vec<u8>, Bytes)>) -> Result<(), StorageError> {
+        let row_count = {
+            let mut buffered_rows = self.buffered_rows.write();
+            buffered_rows.extend(rows);
+            buffered_rows.len()
+        };
+        if row_count >= MAX_BUFFERED_ROWS { self.flush_buffered_rows() } else { Ok(()) }
+    }
+
+    fn get_index(&self, key: &[u8]) -> Result<Option<Bytes>, StorageError> {
+        if let Some(value) = self.buffered_rows.read().get(key) {
+            return Ok(Some(value.clone()));
+        }
+        let value = self.index.get(key).map_err(|error| self.invalidate_index(error))?;
+        Ok(value.map(|value| Bytes::copy_from_slice(&value)))
+    }
+
+    fn scan_index(&self, first: &[u8], last: &[u8], visit: Visitor) -> Result<(), StorageError> {
+        // The iterator is a snapshot. Taking it under the lock makes both sources agree.
+        let (buffered, stored) = {
+            let rows = self.buffered_rows.read();
+            let range = rows.range::<[u8], _>((Included(first), Included(last)));
+            let buffered: Vec<_> = range.map(|(key, value)| (key.clone(), value.clone())).collect();
+            (buffered, self.index.range(first..=last))
+        };
+        let mut buffered = buffered.into_iter().peekable();
+        for row in stored {
+            let (key, value) = row.into_inner().map_err(|error| self.invalidate_index(error))?;
+            let mut is_replaced = false;
+            while let Some((new_key, new_value)) = buffered.next_if(|row| row.0[..] <= key[..]) {
+                is_replaced = new_key[..] == key[..];
+                if visit(&new_key, &new_value).is_break() {
+                    return Ok(());
+                }
+            }
+            if !is_replaced && visit(&key, &value).is_break() {
+                return Ok(());
+            }
+        }
+        let _ = buffered.try_for_each(|(key, value)| visit(&key, &value));
+        Ok(())
+    }
+
+    fn clear_index(&self) -> Result<(), StorageError> {
+        self.buffered_rows.write().clear();
+        // The old rows must not return after a crash, when the log may have grown past them.
+        let result = self.index.clear().and_then(|()| self.database.persist(PersistMode::SyncAll));
+        result.map_err(|error| self.invalidate_index(error))
+    }
+
+    fn get_free_bytes(&self) -> Result<u64, StorageError> {
+        let statistics = rustix::fs::fstatvfs(&self.log)
+            .map_err(|error| StorageError::io("read the free space")(error.into()))?;
+        Ok(statistics.f_bavail.saturating_mul(statistics.f_frsize))
+    }
+}

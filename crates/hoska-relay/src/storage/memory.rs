@@ -1,0 +1,115 @@
+//! Storage in memory, with the faults of a real disk on request.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::ops::Bound::Included;
+
+use bytes::Bytes;
+use parking_lot::RwLock;
+
+use super::{Storage, StorageError, Visitor};
+
+/// A [`Storage`] for tests and simulation. It outlives the relays that use it, like a disk.
+/// A clone is a backup, from which a relay can be started to simulate a rollback.
+#[derive(Debug, Default)]
+pub struct MemoryStorage(RwLock<State>);
+
+#[derive(Clone, Debug, Default)]
+struct State {
+    log: Vec<u8>,
+    index: BTreeMap<Vec<u8>, Bytes>,
+    /// For each index write since the last power loss, the values that it replaced.
+    undo_records: Vec<Vec<(Vec<u8>, Option<Bytes>)>>,
+    capacity: Option<u64>,
+    torn_length: Option<usize>,
+}
+
+impl MemoryStorage {
+    /// Limits the log to `capacity` bytes, or lifts the limit.
+    pub fn set_capacity(&self, capacity: Option<u64>) {
+        self.0.write().capacity = capacity;
+    }
+
+    /// Makes the next append fail in fsync after writing at most `written_length` bytes. This
+    /// also models a power loss during a commit.
+    pub fn fail_next_append(&self, written_length: usize) {
+        self.0.write().torn_length = Some(written_length);
+    }
+
+    /// Loses the last `write_count` index writes, as a crash may. No relay may be running.
+    pub fn lose_unsynced_writes(&self, write_count: usize) {
+        let state = &mut *self.0.write();
+        for (key, value) in state.undo_records.drain(..).rev().take(write_count).flatten() {
+            match value {
+                Some(value) => state.index.insert(key, value),
+                None => state.index.remove(&key),
+            };
+        }
+    }
+
+    /// Inverts the byte of the log at `offset`, if there is one.
+    pub fn corrupt_log(&self, offset: u64) {
+        if let Some(byte) = self.0.write().log.get_mut(offset as usize) {
+            *byte = !*byte;
+        }
+    }
+}
+
+impl Clone for MemoryStorage {
+    fn clone(&self) -> Self {
+        Self(RwLock::new(self.0.read().clone()))
+    }
+}
+
+impl Storage for MemoryStorage {
+    fn get_log_length(&self) -> u64 {
+        self.0.read().log.len() as u64
+    }
+
+    fn append_log(&self, bytes: &[u8]) -> Result<(), StorageError> {
+        if bytes.len() as u64 > self.get_free_bytes()? {
+            return Err(StorageError::Full);
+        }
+        let mut state = self.0.write();
+        let torn_length = state.torn_length.take();
+        state.log.extend_from_slice(&bytes[..torn_length.unwrap_or(usize::MAX).min(bytes.len())]);
+        match torn_length {
+            Some(_) => Err(StorageError::io("sync the log")(io::Error::other("injected failure"))),
+            None => Ok(()),
+        }
+    }
+
+    fn read_log(&self, offset: u64, length: usize) -> Option<Bytes> {
+        self.0.read().log.get(offset as usize..)?.get(..length).map(Bytes::copy_from_slice)
+    }
+
+    fn write_index(&self, rows: Vec<(Vec<u8>, Bytes)>) -> Result<(), StorageError> {
+        let state = &mut *self.0.write();
+        let replace = |(key, value): (Vec<u8>, _)| (key.clone(), state.index.insert(key, value));
+        state.undo_records.push(rows.into_iter().map(replace).collect());
+        Ok(())
+    }
+
+    fn get_index(&self, key: &[u8]) -> Result<Option<Bytes>, StorageError> {
+        Ok(self.0.read().index.get(key).cloned())
+    }
+
+    fn scan_index(&self, first: &[u8], last: &[u8], visit: Visitor) -> Result<(), StorageError> {
+        let state = self.0.read();
+        let mut rows = state.index.range::<[u8], _>((Included(first), Included(last)));
+        let _ = rows.try_for_each(|(key, value)| visit(key, value));
+        Ok(())
+    }
+
+    fn clear_index(&self) -> Result<(), StorageError> {
+        let mut state = self.0.write();
+        state.index.clear();
+        state.undo_records.clear();
+        Ok(())
+    }
+
+    fn get_free_bytes(&self) -> Result<u64, StorageError> {
+        let state = self.0.read();
+        Ok(state.capacity.unwrap_or(u64::MAX).saturating_sub(state.log.len() as u64))
+    }
+}

@@ -1,0 +1,84 @@
+//! The I/O beneath a relay's store: an append-only log, which is the truth, and an ordered index,
+//! which the store can rebuild from the log.
+
+mod disk;
+mod memory;
+
+use std::io;
+use std::ops::ControlFlow;
+use std::path::PathBuf;
+
+use bytes::Bytes;
+
+pub use disk::DiskStorage;
+pub use memory::MemoryStorage;
+
+/// A failure of the storage. All but [`StorageError::Full`] stop the relay.
+#[derive(Debug, thiserror::Error)]
+pub enum StorageError {
+    /// There is no space for an append. The log is unchanged.
+    #[error("storage is full")]
+    Full,
+    /// An operation on the log failed. After a failed fsync the kernel may have discarded the
+    /// written pages, so a retry could succeed without saving them.
+    #[error("cannot {operation}: {source}")]
+    Io {
+        /// What was attempted.
+        operation: String,
+        /// The cause.
+        source: io::Error,
+    },
+    /// The index cannot be used. It is rebuilt from the log when the relay starts again.
+    #[error("event index failed and will be rebuilt at the next start: {0}")]
+    Index(String),
+    /// Another process has the store open.
+    #[error("store {0} is in use by another process")]
+    Locked(PathBuf),
+    /// The store was written in another format.
+    #[error("store has format version {found:?}; expected {expected}")]
+    UnsupportedVersion {
+        /// The store's version.
+        found: String,
+        /// The version that this program reads.
+        expected: u32,
+    },
+}
+
+impl StorageError {
+    fn io(operation: impl Into<String>) -> impl FnOnce(io::Error) -> Self {
+        move |source| Self::Io { operation: operation.into(), source }
+    }
+}
+
+/// The callback of [`Storage::scan_index`], which receives a key and its value.
+pub type Visitor<'a> = &'a mut dyn FnMut(&[u8], &[u8]) -> ControlFlow<()>;
+
+/// A log and an index. One thread writes while others read.
+pub trait Storage: Send + Sync {
+    /// Returns the length of the log.
+    fn get_log_length(&self) -> u64;
+
+    /// Appends `bytes` to the log, and returns once they are durable.
+    fn append_log(&self, bytes: &[u8]) -> Result<(), StorageError>;
+
+    /// Reads `length` bytes at `offset`, or returns `None` if the medium cannot provide them.
+    fn read_log(&self, offset: u64, length: usize) -> Option<Bytes>;
+
+    /// Announces a read, so that several can proceed in parallel.
+    fn prefetch_log(&self, _offset: u64, _length: usize) {}
+
+    /// Writes `rows` atomically. A crash may lose any number of the latest writes.
+    fn write_index(&self, rows: Vec<(Vec<u8>, Bytes)>) -> Result<(), StorageError>;
+
+    /// Returns the value of `key`.
+    fn get_index(&self, key: &[u8]) -> Result<Option<Bytes>, StorageError>;
+
+    /// Visits the rows with keys in `first..=last`, in ascending order.
+    fn scan_index(&self, first: &[u8], last: &[u8], visit: Visitor) -> Result<(), StorageError>;
+
+    /// Removes every row.
+    fn clear_index(&self) -> Result<(), StorageError>;
+
+    /// Returns the space that is left for the log and the index.
+    fn get_free_bytes(&self) -> Result<u64, StorageError>;
+}

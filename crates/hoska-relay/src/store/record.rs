@@ -1,0 +1,92 @@
+//! The records of the log.
+//!
+//! ```text
+//! length u32 | marker u32 | checksum 8 | envelope
+//! ```
+//!
+//! The marker depends on the record's offset and length, so recovery finds the next record after
+//! a torn or corrupt one without hashing at every offset. The log is never truncated.
+
+use bytes::Bytes;
+use hoska_wire::envelope::MAX_ENVELOPE_LENGTH;
+use serde::{Deserialize, Serialize};
+
+use crate::storage::Storage;
+
+const HEADER_LENGTH: usize = 16;
+const WINDOW_LENGTH: u64 = 4 << 20;
+
+/// The position of a record in the log.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Location {
+    pub offset: u64,
+    /// The length of the envelope.
+    pub length: u32,
+}
+
+impl Location {
+    pub fn get_record_length(self) -> usize {
+        HEADER_LENGTH + self.length as usize
+    }
+
+    fn compute_marker(self) -> [u8; 4] {
+        let seed = self.offset.wrapping_add(1) ^ (u64::from(self.length) << 40);
+        ((seed.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 32) as u32).to_be_bytes()
+    }
+
+    fn compute_header(self, envelope: &[u8]) -> [u8; HEADER_LENGTH] {
+        let mut header = [0; HEADER_LENGTH];
+        header[..4].copy_from_slice(&self.length.to_be_bytes());
+        header[4..8].copy_from_slice(&self.compute_marker());
+        header[8..].copy_from_slice(&blake3::hash(envelope).as_bytes()[..8]);
+        header
+    }
+
+    /// Returns the envelope of the record that starts `bytes`, unless the record is damaged.
+    pub fn extract_envelope(self, bytes: &Bytes) -> Option<Bytes> {
+        let (header, envelope) = bytes.get(..self.get_record_length())?.split_at(HEADER_LENGTH);
+        (header == self.compute_header(envelope)).then(|| bytes.slice_ref(envelope))
+    }
+}
+
+/// Appends a record to `buffer`, which will be written at `buffer_offset`.
+pub(super) fn append_record(buffer: &mut Vec<u8>, buffer_offset: u64, envelope: &[u8]) -> Location {
+    let offset = buffer_offset + buffer.len() as u64;
+    let location = Location { offset, length: envelope.len() as u32 };
+    buffer.extend_from_slice(&location.compute_header(envelope));
+    buffer.extend_from_slice(envelope);
+    location
+}
+
+/// Reads the intact records in a few MiB of the log from `start`. Also returns the offset at which
+/// to continue.
+pub(super) fn read_records(storage: &dyn Storage, start: u64) -> (Vec<(Location, Bytes)>, u64) {
+    let remaining_length = storage.get_log_length() - start;
+    let search_length = remaining_length.min(WINDOW_LENGTH) as usize;
+    let window_length = search_length + HEADER_LENGTH + MAX_ENVELOPE_LENGTH;
+    let window = storage.read_log(start, remaining_length.min(window_length as u64) as usize);
+    let Some(window) = window else {
+        return (Vec::new(), start + search_length as u64);
+    };
+    let (mut records, mut index) = (Vec::new(), 0);
+    while index < search_length {
+        match parse_record(&window, index, start) {
+            Some((location, envelope)) => {
+                index += location.get_record_length();
+                records.push((location, envelope));
+            }
+            None => index += 1,
+        }
+    }
+    (records, start + index as u64)
+}
+
+fn parse_record(window: &Bytes, index: usize, window_offset: u64) -> Option<(Location, Bytes)> {
+    let (length, rest) = window[index..].split_first_chunk()?;
+    let offset = window_offset + index as u64;
+    let location = Location { offset, length: u32::from_be_bytes(*length) };
+    if !rest.starts_with(&location.compute_marker()) {
+        return None;
+    }
+    Some((location, location.extract_envelope(&window.slice(index..))?))
+}

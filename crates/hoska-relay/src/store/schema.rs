@@ -1,0 +1,95 @@
+//! The rows of the index. Keys sort as the tuples below; values are postcard.
+//!
+//! | Key | Value |
+//! |---|---|
+//! | `c` | [`Checkpoint`] |
+//! | `t`, partition, topic | the digest of the topic |
+//! | `d`, topic, class, epoch | the digest of the epoch |
+//! | `e`, topic, class, epoch, position | [`EventRow`] |
+//! | `i`, topic, short ID | the [`IdEntry`] of each event with that short ID |
+
+use hoska_wire::placement::{Partition, get_partition};
+use hoska_wire::{Class, Envelope, Epoch, EventId, ShortId, Topic};
+use serde::{Deserialize, Serialize};
+
+use super::record::Location;
+
+pub(super) const CHECKPOINT_KEY: &[u8] = b"c";
+
+/// The events of one class and epoch within a topic: the smallest set that has a digest.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct Bucket {
+    pub class: Class,
+    pub epoch: Epoch,
+}
+
+impl Bucket {
+    pub const FIRST: Self = Self { class: Class::Control, epoch: 0 };
+    pub const LAST_CONTROL: Self = Self { class: Class::Control, epoch: Epoch::MAX };
+    pub const LAST: Self = Self { class: Class::Bulk, epoch: Epoch::MAX };
+
+    pub fn of(envelope: &Envelope) -> Self {
+        Self { class: envelope.header().class, epoch: envelope.header().epoch }
+    }
+}
+
+/// How much of the log the index covers.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub(super) struct Checkpoint {
+    pub log_length: u64,
+    pub event_count: u64,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct EventRow {
+    pub id: EventId,
+    pub location: Location,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct IdEntry {
+    pub id: EventId,
+    pub bucket: Bucket,
+    /// The number of events that arrived in the bucket earlier.
+    pub position: u64,
+}
+
+/// A position in the order of all topics, which is by partition first.
+pub(crate) type TopicCursor = (Partition, Topic);
+
+pub(crate) const FIRST_TOPIC: Topic = Topic([0; 32]);
+pub(crate) const LAST_TOPIC: Topic = Topic([0xff; 32]);
+
+pub(crate) fn to_cursor(topic: Topic) -> TopicCursor {
+    (get_partition(&topic), topic)
+}
+
+pub(super) fn encode_topic_key((partition, topic): TopicCursor) -> Vec<u8> {
+    [b"t", &partition.to_be_bytes()[..], &topic.0].concat()
+}
+
+pub(super) fn decode_topic_key(key: &[u8]) -> Option<Topic> {
+    key.last_chunk().copied().map(Topic)
+}
+
+pub(super) fn encode_digest_key(topic: &Topic, bucket: Bucket) -> Vec<u8> {
+    [b"d", &topic.0[..], &[bucket.class as u8], &bucket.epoch.to_be_bytes()].concat()
+}
+
+pub(super) fn encode_event_key(topic: &Topic, bucket: Bucket, position: u64) -> Vec<u8> {
+    let (class, epoch) = ([bucket.class as u8], bucket.epoch.to_be_bytes());
+    [b"e", &topic.0[..], &class, &epoch, &position.to_be_bytes()].concat()
+}
+
+/// Decodes the start of a digest key or an event key, and returns the rest.
+pub(super) fn decode_bucket_key(key: &[u8]) -> Option<(Topic, Bucket, &[u8])> {
+    let (topic, rest) = key.get(1..)?.split_first_chunk()?;
+    let (&class, rest) = rest.split_first()?;
+    let (epoch, rest) = rest.split_first_chunk()?;
+    let class = *Class::ALL.get(usize::from(class))?;
+    Some((Topic(*topic), Bucket { class, epoch: Epoch::from_be_bytes(*epoch) }, rest))
+}
+
+pub(super) fn encode_id_key(topic: &Topic, id: ShortId) -> Vec<u8> {
+    [b"i", &topic.0[..], &id.0].concat()
+}

@@ -1,0 +1,98 @@
+//! A verified directory with its placement computed.
+
+use std::collections::BTreeSet;
+
+use hoska_wire::placement::{self, HOME_COUNT, PARTITION_COUNT, Partition};
+use hoska_wire::signature::{InvalidSignature, PublicKey, Signature};
+use hoska_wire::{Credential, Directory, RelayId, SignedDirectory};
+use serde::{Deserialize, Serialize};
+
+/// Which relays exist, what each stores, and which devices they admit.
+#[derive(Debug)]
+pub struct Topology {
+    operator_key: PublicKey,
+    signed: SignedDirectory,
+    directory: Directory,
+    rankings: Vec<Vec<RelayId>>,
+    revoked_credentials: BTreeSet<PublicKey>,
+}
+
+impl Topology {
+    /// Verifies `signed` and ranks the relays for every partition.
+    pub fn new(operator_key: PublicKey, signed: SignedDirectory) -> Result<Self, InvalidSignature> {
+        let directory = signed.verify(&operator_key)?.clone();
+        let rank = |partition| placement::rank_relays(&directory, partition);
+        let rankings = iter_partitions().map(rank).collect();
+        let revoked_credentials = directory.revoked_credentials.iter().copied().collect();
+        Ok(Self { operator_key, signed, directory, rankings, revoked_credentials })
+    }
+
+    /// Returns the directory.
+    pub fn directory(&self) -> &Directory {
+        &self.directory
+    }
+
+    /// Returns the directory with its signature.
+    pub fn signed(&self) -> &SignedDirectory {
+        &self.signed
+    }
+
+    /// Returns the topology of `signed`, if the same operator signed it and it is newer.
+    pub(crate) fn try_update(&self, signed: SignedDirectory) -> Option<Self> {
+        let is_newer = signed.verify(&self.operator_key).ok()?.version > self.directory.version;
+        is_newer.then(|| Self::new(self.operator_key, signed).ok())?
+    }
+
+    pub(crate) fn get_homes(&self, partition: Partition) -> &[RelayId] {
+        self.split_ranking(partition).0
+    }
+
+    pub(crate) fn get_stand_ins(&self, partition: Partition) -> &[RelayId] {
+        self.split_ranking(partition).1
+    }
+
+    pub(crate) fn is_home(&self, relay: &RelayId, partition: Partition) -> bool {
+        self.get_homes(partition).contains(relay)
+    }
+
+    pub(crate) fn is_revoked(&self, client_key: &PublicKey) -> bool {
+        self.revoked_credentials.contains(client_key)
+    }
+
+    /// Returns true if `signature` makes `client_key` a credential that has not been revoked.
+    pub(crate) fn is_authorized(&self, client_key: &PublicKey, signature: &Signature) -> bool {
+        !self.is_revoked(client_key)
+            && Credential::verify(&self.operator_key, client_key, signature).is_ok()
+    }
+
+    fn split_ranking(&self, partition: Partition) -> (&[RelayId], &[RelayId]) {
+        let ranking = &self.rankings[usize::from(partition)];
+        ranking.split_at(HOME_COUNT.min(ranking.len()))
+    }
+}
+
+pub(crate) fn iter_partitions() -> impl Iterator<Item = Partition> {
+    0..PARTITION_COUNT
+}
+
+/// A set of partitions, one bit each.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct PartitionSet([u64; PARTITION_COUNT as usize / 64]);
+
+impl PartitionSet {
+    pub fn contains(&self, partition: Partition) -> bool {
+        self.0[usize::from(partition / 64)] >> (partition % 64) & 1 == 1
+    }
+
+    pub fn insert(&mut self, partition: Partition) {
+        self.0[usize::from(partition / 64)] |= 1 << (partition % 64);
+    }
+}
+
+impl FromIterator<Partition> for PartitionSet {
+    fn from_iter<I: IntoIterator<Item = Partition>>(partitions: I) -> Self {
+        let mut set = Self::default();
+        partitions.into_iter().for_each(|partition| set.insert(partition));
+        set
+    }
+}
