@@ -32,8 +32,8 @@ pub use error::{AuthorError, Rejection};
 pub use group::{Authored, Group, KeySelection, KeyUsage, MAX_MESSAGES_PER_KEY, create_group};
 pub use identity::{
     AgreementKey, Author, Contact, DeviceId, DeviceKeys, DeviceSecrets, GroupCutoff, LastSeen,
-    LinkRequest, LinkToken, LinkedDevice, LocalDevice, LogError, LogSigner, MAX_LOG_ENTRIES,
-    ParseTextError, RecoveryKey, UserId, UserLog,
+    LinkRequest, LinkToken, LinkedDevice, LocalDevice, LogError, LogSigner, MAX_LIVE_DEVICES,
+    MAX_LOG_ENTRIES, ParseTextError, RecoveryKey, UserId, UserLog,
 };
 pub use membership::{Cutoff, KeyView, Member, RosterEntry, View};
 pub use message::{

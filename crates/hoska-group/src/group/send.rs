@@ -22,8 +22,9 @@ const AUTHOR_ROTATION_COUNT: u32 = 410;
 const STAGGER_INTERVAL: u32 = 6;
 /// No other device rotates more than this many intervals early.
 const STAGGER_INTERVAL_COUNT: u32 = 10;
-/// The expected number of wraps that a sender recomputes per key. See `journal/bad-wraps.md`.
-const AUDIT_WRAP_BUDGET: usize = 32;
+/// A sender recomputes all wraps of a key with at most this many devices, which takes about 2 ms.
+/// See `journal/bad-wraps.md`.
+const MAX_AUDITED_DEVICES: usize = 64;
 
 /// What a device's store has for one key.
 #[derive(Clone, Debug)]
@@ -111,8 +112,8 @@ impl Group {
         }
     }
 
-    /// Recomputes all wraps of another device's key: always in a small group, and otherwise with a
-    /// probability that bounds the expected cost. The key's author cannot predict who audits.
+    /// Returns false if the author of a small group's key gave some device a bad wrap. Messages
+    /// under such a key could become unreadable once their sender is gone.
     fn audit_wraps(
         &self,
         candidate: &CandidateKey,
@@ -121,10 +122,7 @@ impl Group {
         secret: &Secret,
     ) -> bool {
         let node = &self.dag[candidate.index];
-        let draw = derive_prefix("hoska v1 wrap audit", &[local.secrets.seed(), &key.id.0]);
-        let is_sampled =
-            u32::from_le_bytes(draw) as usize % key.view.roster.len() < AUDIT_WRAP_BUDGET;
-        if !is_sampled || *node.author == local.to_author() {
+        if key.view.roster.len() > MAX_AUDITED_DEVICES || *node.author == local.to_author() {
             return true;
         }
         let expected = hash_wraps(&compute_wraps(self.id, &key.view.roster, secret));

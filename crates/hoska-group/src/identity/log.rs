@@ -11,6 +11,8 @@ use super::{DeviceId, DeviceKeys, DeviceSecrets, GroupCutoff, LinkedDevice, Reco
 
 /// The most links and revocations in one serialized log.
 pub const MAX_LOG_ENTRIES: usize = 256;
+/// The most live devices of one user. The wraps of a full group then fit in one envelope.
+pub const MAX_LIVE_DEVICES: usize = 24;
 
 const ENTRY_CONTEXT: &str = "hoska v1 log entry signature";
 
@@ -58,6 +60,9 @@ pub enum LogError {
     /// The log would exceed [`MAX_LOG_ENTRIES`].
     #[error("user log of {0} entries exceeds the limit of {MAX_LOG_ENTRIES}")]
     TooLong(usize),
+    /// The user has [`MAX_LIVE_DEVICES`] already.
+    #[error("user has {MAX_LIVE_DEVICES} live devices already; revoke one first")]
+    TooManyDevices,
     /// An entry is repeated or does not follow its parents.
     #[error("user log entries are repeated or out of causal order")]
     Unordered,
@@ -88,8 +93,10 @@ impl UserLog {
     }
 
     /// Iterates over the devices that are linked and not revoked, by ID.
+    ///
+    /// Only concurrent links can exceed [`MAX_LIVE_DEVICES`]; the lowest IDs are then live.
     pub fn iter_live_devices(&self) -> impl Iterator<Item = &LinkedDevice> {
-        self.devices().iter().filter(|device| !device.is_revoked)
+        self.devices().iter().filter(|device| !device.is_revoked).take(MAX_LIVE_DEVICES)
     }
 
     /// Returns a device whose link is not void.
@@ -98,13 +105,16 @@ impl UserLog {
         Some(&self.devices()[index])
     }
 
-    /// Returns true if `device` is linked and not revoked.
+    /// Returns true if `device` is among [`Self::iter_live_devices`].
     pub fn is_live(&self, device: DeviceId) -> bool {
-        self.find_device(device).is_some_and(|device| !device.is_revoked)
+        self.iter_live_devices().any(|live| live.id == device)
     }
 
     /// Links `device`.
     pub fn link_device(&mut self, signer: LogSigner, device: DeviceKeys) -> Result<(), LogError> {
+        if self.iter_live_devices().count() == MAX_LIVE_DEVICES {
+            return Err(LogError::TooManyDevices);
+        }
         self.append_entry(signer, Action::Link(device))
     }
 

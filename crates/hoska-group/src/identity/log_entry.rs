@@ -45,7 +45,7 @@ pub struct LinkedDevice {
     pub id: DeviceId,
     /// The public keys.
     pub keys: DeviceKeys,
-    /// A revocation is permanent. A linked device is live until then.
+    /// A revocation is permanent.
     pub is_revoked: bool,
 }
 

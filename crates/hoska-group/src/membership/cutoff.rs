@@ -30,7 +30,7 @@ impl Evaluation<'_> {
                 select_device(groups.flat_map(|cutoff| &cutoff.last_seen), author.device);
             Cutoff { last_seen, exempt_below_epoch: 0 }
         }));
-        cutoffs
+        if cutoffs.is_empty() { vec![Cutoff::default()] } else { cutoffs }
     }
 
     /// A removal counts if it ends a grant that is not void, and no such grant follows it. So a

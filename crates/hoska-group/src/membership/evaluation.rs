@@ -33,10 +33,10 @@ impl<'a> Evaluation<'a> {
         self.merged_logs.entry(user).or_insert_with(merge).clone()
     }
 
-    /// Returns the keys of a device that is linked and not revoked, even if its user is no member.
+    /// Returns the keys of a live device, even if its user is no member.
     pub(super) fn find_live_device(&mut self, author: Author) -> Option<DeviceKeys> {
         let log = self.merge_logs(author.user)?;
-        log.find_device(author.device).filter(|device| !device.is_revoked).map(|device| device.keys)
+        log.iter_live_devices().find(|device| device.id == author.device).map(|device| device.keys)
     }
 
     /// Returns the live grants of `user`, the most senior first.

@@ -184,3 +184,21 @@ fn device_with_a_low_order_key_gets_no_wrap_and_blocks_nobody() {
     assert!(alice.can_read(&message));
     assert_eq!(alice.find_send_key(), message.header().key_id());
 }
+
+#[test]
+fn member_cannot_inflate_the_roster_with_concurrent_links() {
+    let [mut alice, mut bob] = create_members(["alice", "bob"]);
+    let mut branches = [bob.back_up(), bob.back_up()];
+    for branch in &mut branches {
+        (1..MAX_LIVE_DEVICES).for_each(|_| _ = branch.link_sibling());
+        let signer = LogSigner::Device(&branch.secrets);
+        let result = branch.log.link_device(signer, alice.secrets.public_keys());
+        assert_eq!(result, Err(LogError::TooManyDevices));
+        branch.rotate_key();
+        alice.pull(branch);
+    }
+    assert_eq!(alice.group().get_current_view().roster.len(), 1 + MAX_LIVE_DEVICES);
+    let surplus = alice.group().list_former_authors();
+    assert_eq!(alice.group().find_cutoffs(surplus[0]), [Cutoff::default()]);
+    alice.remove(&bob).unwrap();
+}
