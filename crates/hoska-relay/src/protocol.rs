@@ -138,29 +138,37 @@ pub(crate) struct OfferItem {
 pub(crate) enum PullRequest {
     /// The fingerprints of the buckets in an inclusive range.
     Buckets([Bucket; 2]),
-    /// The IDs of one bucket in arrival order, which puts dependencies first.
-    Ids { bucket: Bucket, skip: u64 },
+    /// The IDs in each bucket's arrival order, which puts dependencies first.
+    Ids(Listing),
     /// Envelopes with all their wraps.
     Events(Vec<EventId>),
+}
+
+/// The events in an inclusive range of buckets, without the first `skip` of the first bucket.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct Listing {
+    pub first: Bucket,
+    pub skip: u64,
+    pub last: Bucket,
 }
 
 /// One page of the response to the [`PullRequest`] of the same name.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum PullResponse {
     Buckets { buckets: Vec<(Bucket, Fingerprint)>, next: Option<Bucket> },
-    Ids { ids: Vec<EventId>, next: Option<u64> },
+    Ids { ids: Vec<EventId>, next: Option<Listing> },
     Events { envelopes: EnvelopeBatch, searched_count: u32 },
 }
 
 /// The size of a page of [`PullResponse::Events`].
-pub(crate) const PULL_PAGE_BYTES: u32 = 256 << 10;
+pub(crate) const PULL_PAGE_BYTES: u32 = 512 << 10;
 
 impl PullRequest {
     /// Returns the memory to reserve for the response.
     pub fn get_cost(&self) -> usize {
         match self {
             Self::Events(_) => PULL_PAGE_BYTES as usize,
-            Self::Buckets(_) | Self::Ids { .. } => 16 << 10,
+            Self::Buckets(_) | Self::Ids(_) => 16 << 10,
         }
     }
 }

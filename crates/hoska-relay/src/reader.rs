@@ -9,7 +9,7 @@ use hoska_wire::{
 
 use crate::message::{HolderInput, Message, ReadJob, RouterInput, get_query_cost};
 use crate::protocol::{
-    HolderAnswer, PULL_PAGE_BYTES, PeerFrame, PullRequest, PullResponse, ReplicationFrame,
+    HolderAnswer, Listing, PULL_PAGE_BYTES, PeerFrame, PullRequest, PullResponse, ReplicationFrame,
 };
 use crate::storage::StorageError;
 use crate::store::{Bucket, EventCursor, EventRow, Store};
@@ -47,6 +47,24 @@ pub(crate) fn run_job(store: &Store, job: ReadJob, messages: &mut Vec<Message>) 
         messages.push(Message::Holder(HolderInput::Damaged(reader.damaged)));
     }
     Ok(())
+}
+
+/// Returns the first IDs of `listing`, and the listing of the rest.
+pub(crate) fn list_page(
+    store: &Store,
+    topic: Topic,
+    listing: Listing,
+) -> Result<(Vec<EventId>, Option<Listing>)> {
+    let Listing { first, skip, last } = listing;
+    let bounds =
+        [EventCursor { topic, bucket: first, position: skip }, EventCursor::at_end(topic, last)];
+    let rows = store.list_events(bounds, |count, _| count <= MAX_LISTED_IDS)?;
+    let next = rows.get(MAX_LISTED_IDS).map(|(cursor, _)| Listing {
+        first: cursor.bucket,
+        skip: cursor.position,
+        last,
+    });
+    Ok((rows.iter().take(MAX_LISTED_IDS).map(|(_, row)| row.id).collect(), next))
 }
 
 struct Reader<'a> {
@@ -140,9 +158,8 @@ impl Reader<'_> {
                     next,
                 }
             }
-            PullRequest::Ids { bucket, skip } => {
-                let ids = self.store.list_ids(topic, bucket, skip, MAX_LISTED_IDS)?;
-                let next = (ids.len() == MAX_LISTED_IDS).then(|| skip + ids.len() as u64);
+            PullRequest::Ids(listing) => {
+                let (ids, next) = list_page(self.store, topic, listing)?;
                 PullResponse::Ids { ids, next }
             }
             PullRequest::Events(ref ids) => {

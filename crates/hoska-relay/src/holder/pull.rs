@@ -8,7 +8,6 @@ use std::time::Duration;
 
 use hoska_wire::frame::{EnvelopeBatch, Refusal};
 use hoska_wire::placement::get_partition;
-use hoska_wire::query::MAX_LISTED_IDS;
 use hoska_wire::{Envelope, EventId, Fingerprint, RelayId, Topic};
 
 use super::ingest::{Batch, Origin};
@@ -16,7 +15,10 @@ use super::offer::MAX_OFFER_ITEMS;
 use super::{Holder, Result};
 use crate::endpoint::Time;
 use crate::message::{Peer, parse_publish};
-use crate::protocol::{Lane, OfferItem, PeerFrame, PullRequest, PullResponse, ReplicationFrame};
+use crate::protocol::{
+    Lane, Listing, OfferItem, PeerFrame, PullRequest, PullResponse, ReplicationFrame,
+};
+use crate::reader::list_page;
 use crate::store::Bucket;
 
 const PULL_TIMEOUT: Duration = Duration::from_secs(10);
@@ -65,7 +67,7 @@ struct Pull {
     purpose: Purpose,
     is_whole_topic: bool,
     ids: VecDeque<EventId>,
-    listing: Option<(Bucket, u64)>,
+    listing: Option<Listing>,
     buckets: VecDeque<(Bucket, Fingerprint)>,
     bucket_range: Option<[Bucket; 2]>,
     /// When the outstanding request times out. `None` while a page waits to be committed.
@@ -218,17 +220,21 @@ impl Holder {
     /// Sends the next request of a pull, or finishes it.
     pub(super) fn continue_pull(&mut self, request_id: PullId, now: Time) -> Result<()> {
         let Some(pull) = self.pulls.active.get_mut(&request_id) else { return Ok(()) };
-        while pull.ids.is_empty()
-            && pull.listing.is_none()
-            && let Some((bucket, fingerprint)) = pull.buckets.pop_front()
-        {
+        // Consecutive buckets that differ share one listing.
+        let needs_listing = pull.ids.is_empty() && pull.listing.is_none();
+        while needs_listing && let Some((bucket, fingerprint)) = pull.buckets.pop_front() {
             let digest = self.writer.store().get_digest(pull.topic, Some(bucket))?;
-            pull.listing = (digest.to_fingerprint() != fingerprint).then_some((bucket, 0));
+            if digest.to_fingerprint() != fingerprint {
+                pull.listing.get_or_insert(Listing { first: bucket, skip: 0, last: bucket }).last =
+                    bucket;
+            } else if pull.listing.is_some() {
+                break;
+            }
         }
         let request = if !pull.ids.is_empty() {
             PullRequest::Events(pull.ids.iter().take(MAX_REQUESTED_IDS).copied().collect())
-        } else if let Some((bucket, skip)) = pull.listing {
-            PullRequest::Ids { bucket, skip }
+        } else if let Some(listing) = pull.listing {
+            PullRequest::Ids(listing)
         } else if let Some(range) = pull.bucket_range {
             PullRequest::Buckets(range)
         } else {
@@ -254,11 +260,10 @@ impl Holder {
             (Ok(PullResponse::Events { envelopes, searched_count }), ..) => {
                 return self.ingest_page(id, &envelopes, searched_count as usize, now);
             }
-            (Ok(PullResponse::Ids { ids, next }), Some((bucket, skip)), _) => {
-                pull.listing = next.filter(|next| *next > skip).map(|next| (bucket, next));
+            (Ok(PullResponse::Ids { ids, next }), Some(listing), _) => {
+                pull.listing = next.filter(|next| *next > listing);
                 // Most of the peer's page is in the same page here, and a scan beats lookups.
-                let known =
-                    self.writer.store().list_ids(pull.topic, bucket, skip, MAX_LISTED_IDS)?;
+                let (known, _) = list_page(self.writer.store(), pull.topic, listing)?;
                 let known: HashSet<EventId> = known.into_iter().collect();
                 for id in ids.into_iter().filter(|id| !known.contains(id)) {
                     if self.writer.find_bucket(&pull.topic, id)?.is_none() {

@@ -1,1 +1,114 @@
+//! The store on a real disk. `tests/core` covers it on memory, together with the other components.
 
+use std::fs::{self, File};
+use std::os::unix::fs::FileExt;
+use std::path::Path;
+
+use hoska_wire::{Class, Envelope, Header, Seal};
+
+use super::*;
+use crate::storage::DiskStorage;
+
+const TOPIC: Topic = Topic([7; 32]);
+
+fn create_event(index: u32) -> Envelope {
+    let header = Header {
+        topic: TOPIC,
+        class: Class::Message,
+        epoch: 1 + index % 7,
+        seal: Seal::Member { key_id: EventId([1; 32]) },
+        dependencies: Vec::new(),
+        nonce: [0; 24],
+    };
+    Envelope::assemble(&header, &index.to_be_bytes()).unwrap()
+}
+
+fn open_writer(root: &Path) -> StoreWriter {
+    StoreWriter::open(Store::new(Arc::new(DiskStorage::open(root).unwrap()))).unwrap()
+}
+
+/// Writes enough events that the index has both flushed and buffered rows.
+fn populate(root: &Path) -> StoreWriter {
+    let mut writer = open_writer(root);
+    for index in 0..3000 {
+        writer.stage(&create_event(index)).unwrap();
+        if index % 100 == 99 {
+            writer.commit().unwrap();
+        }
+    }
+    writer
+}
+
+#[track_caller]
+fn check_contents(writer: &StoreWriter, indexes: impl Iterator<Item = u32>) {
+    let mut expected: Vec<Envelope> = indexes.map(create_event).collect();
+    expected.sort_by_key(Bucket::of);
+    let store = writer.store();
+    let rows = store.list_events([EventCursor::FIRST, EventCursor::LAST], |_, _| true).unwrap();
+    let envelopes = store.read_envelopes(&rows.iter().map(|row| row.1).collect::<Vec<_>>());
+    assert!(envelopes.into_iter().eq(expected.iter().map(|event| Some(event.bytes().clone()))));
+    let digest: Digest = expected.iter().map(Envelope::id).sum();
+    let buckets = store.list_buckets(&TOPIC, [Bucket::FIRST, Bucket::LAST], usize::MAX).unwrap();
+    assert_eq!(buckets.iter().map(|bucket| bucket.1).sum::<Digest>(), digest);
+    assert_eq!(store.get_digest(TOPIC, None).unwrap(), digest);
+    assert_eq!(writer.event_count(), digest.count);
+}
+
+fn open_log(root: &Path) -> File {
+    File::options().write(true).open(root.join("events.log")).unwrap()
+}
+
+#[test]
+fn committed_events_are_read_in_order_before_and_after_reopening() {
+    let root = tempfile::tempdir().unwrap();
+    let mut writer = populate(root.path());
+    writer.stage(&create_event(3000)).unwrap();
+    check_contents(&writer, 0..3000);
+    drop(writer);
+    check_contents(&open_writer(root.path()), 0..3000);
+}
+
+#[test]
+fn missing_or_damaged_index_is_rebuilt_around_a_corrupt_record() {
+    let damages: [fn(&Path); 2] = [
+        |index| fs::remove_dir_all(index).unwrap(),
+        |index| fs::write(index.join("version"), "garbage").unwrap(),
+    ];
+    for damage in damages {
+        let root = tempfile::tempdir().unwrap();
+        let record_length = populate(root.path()).log_length() / 3000;
+        open_log(root.path()).write_all_at(&[0xff; 4], 10 * record_length).unwrap();
+        damage(&root.path().join("index"));
+        check_contents(&open_writer(root.path()), (0..3000).filter(|index| *index != 10));
+    }
+}
+
+#[test]
+fn index_that_is_ahead_of_the_log_is_rebuilt() {
+    let root = tempfile::tempdir().unwrap();
+    let record_length = populate(root.path()).log_length() / 3000;
+    open_log(root.path()).set_len(50 * record_length + 20).unwrap();
+    let mut writer = open_writer(root.path());
+    writer.stage(&create_event(50)).unwrap();
+    writer.commit().unwrap();
+    drop(writer);
+    check_contents(&open_writer(root.path()), 0..51);
+}
+
+#[test]
+fn open_store_and_unknown_format_are_refused() {
+    let root = tempfile::tempdir().unwrap();
+    let writer = open_writer(root.path());
+    assert!(matches!(DiskStorage::open(root.path()), Err(StorageError::Locked(_))));
+    drop(writer);
+    fs::write(root.path().join("format-version"), "2\n").unwrap();
+    let error = DiskStorage::open(root.path()).err().unwrap();
+    assert_eq!(error.to_string(), r#"store has format version "2"; expected 1"#);
+}
+
+#[test]
+fn record_format_is_stable() {
+    let mut buffer = Vec::new();
+    record::append_record(&mut buffer, 1000, b"envelope");
+    assert_eq!(hex::encode(buffer), "00000008facb9e52d006dd5bd3394c05656e76656c6f7065");
+}

@@ -1,0 +1,137 @@
+//! Who may use a relay, and how much.
+
+use std::num::NonZeroU32;
+
+use hoska_relay::Limits;
+use hoska_wire::frame::{Holder, Refusal, SubscriptionMode};
+use hoska_wire::query::Query;
+use hoska_wire::{Class, Credential, Topic};
+
+use crate::cluster::{Cluster, derive_key};
+use crate::device::span_class;
+use crate::support::Group;
+
+#[test]
+fn credential_of_another_operator_cannot_publish() {
+    let mut cluster = Cluster::start(3);
+    let stranger = cluster.connect_with(0, &Credential::issue(&derive_key(99), derive_key(98)));
+    cluster.devices[stranger].publish(&Group::new(1).control_events);
+    cluster.run_for(1);
+    assert_eq!(cluster.devices[stranger].close_reason, Some(Refusal::Unauthorized));
+    assert_eq!(cluster.get_status(0).event_count, 0);
+}
+
+#[test]
+fn revocation_closes_connections_at_every_relay_and_survives_a_restart() {
+    let mut cluster = Cluster::start(3);
+    let credential = cluster.issue_credential(100);
+    let (revoked, other) = (cluster.connect_with(2, &credential), cluster.connect(2));
+    cluster.run_steps(2);
+    cluster.publish_directory(0, |directory| {
+        directory.revoked_credentials.push(credential.key.public_key())
+    });
+    cluster.run_for(1);
+    assert_eq!(cluster.devices[revoked].close_reason, Some(Refusal::Unauthorized));
+    assert!(cluster.is_connected(other) && cluster.devices[other].directory_count == 1);
+    cluster.restart(2);
+    let again = cluster.connect_with(2, &credential);
+    cluster.run_steps(2);
+    assert_eq!(cluster.devices[again].close_reason, Some(Refusal::Unauthorized));
+}
+
+#[test]
+fn relay_that_is_not_in_the_directory_gets_no_link() {
+    let mut cluster = Cluster::start(4);
+    cluster.publish_directory(0, |directory| directory.relays.truncate(3));
+    cluster.run_for(1);
+    cluster.link(3, 0);
+    cluster.run_steps(3);
+    let link_counts = [0, 3].map(|index| cluster.get_status(index).connected_relay_count);
+    assert_eq!(link_counts, [2, 0]);
+}
+
+#[test]
+fn malformed_frames_close_only_their_connection() {
+    let mut cluster = Cluster::start(3);
+    for bytes in [&[0, 0, 1, 0xee][..], &[0xff, 0xff, 0xff], &[0, 0, 2, 3, 0]] {
+        let device = cluster.connect(0);
+        cluster.devices[device].output.extend_from_slice(bytes);
+        cluster.run_steps(2);
+        assert!(matches!(cluster.devices[device].close_reason, Some(Refusal::Invalid(_))));
+    }
+    cluster.create_group(1);
+}
+
+#[test]
+fn device_over_its_rate_is_refused_until_the_stated_delay_has_passed() {
+    let publish_events_per_second = NonZeroU32::new(10).unwrap();
+    let mut cluster =
+        Cluster::start_with(3, Limits { publish_events_per_second, ..Limits::default() });
+    let group = cluster.create_group(1);
+    let (device, message) = (cluster.connect(0), [group.create_message()]);
+    cluster.devices[device].publish(&group.create_messages(50));
+    let request = cluster.devices[device].publish(&message);
+    let refusal = cluster.wait_for_outcome(device, request).refusal.clone();
+    assert_eq!(refusal, Some(Refusal::Overloaded { retry_after_ms: 3001 }));
+    cluster.save(0, &[group.create_message()]);
+    cluster.run_for(3);
+    let request = cluster.devices[device].publish(&message);
+    assert_eq!(cluster.wait_for_outcome(device, request).receipts.len(), 3);
+}
+
+#[test]
+fn connections_and_subscriptions_are_limited() {
+    let limits = Limits { max_connections: 2, max_subscriptions: 1, ..Limits::default() };
+    let mut cluster = Cluster::start_with(3, limits);
+    let [greedy, modest, excess] = [0; 3].map(|edge| cluster.connect(edge));
+    (0..2).for_each(|byte| {
+        cluster.devices[greedy].subscribe(Topic([byte; 32]), SubscriptionMode::Audit)
+    });
+    cluster.run_steps(2);
+    assert!(matches!(cluster.devices[greedy].close_reason, Some(Refusal::Invalid(_))));
+    assert!(matches!(cluster.devices[excess].close_reason, Some(Refusal::Overloaded { .. })));
+    assert!(cluster.is_connected(modest));
+    assert_eq!(cluster.get_status(0).device_connection_count, 1);
+}
+
+#[test]
+fn full_relays_refuse_keep_serving_and_recover() {
+    let mut cluster = Cluster::start(4);
+    let group = cluster.create_group(1);
+    let homes = cluster.rank(group.topic)[..3].to_vec();
+    homes[1..].iter().for_each(|home| cluster.nodes[*home].storage.set_capacity(Some(0)));
+    // The first publish meets the full disk in its append, and the second before it.
+    for _ in 0..2 {
+        let outcome = cluster.publish(homes[1], &[group.create_message()]);
+        assert!(
+            matches!(outcome.refusal, Some(Refusal::Full { .. })) && outcome.receipts.len() == 1
+        );
+        cluster.run_for(2);
+    }
+    assert!(cluster.get_status(homes[1]).is_full);
+    assert_eq!(cluster.read_stored_ids(homes[1], group.topic).len(), 2);
+    assert_eq!(cluster.save(0, &group.control_events).len(), 3, "stored events need no space");
+    homes.iter().for_each(|home| cluster.nodes[*home].storage.set_capacity(None));
+    cluster.wait_until("every home has every event", |cluster| {
+        homes.iter().all(|home| cluster.get_status(*home).event_count == 4)
+    });
+}
+
+#[test]
+fn many_pipelined_queries_wait_for_the_reader_and_are_all_answered() {
+    let mut cluster = Cluster::start(3);
+    let group = cluster.create_group(1);
+    cluster.save(0, &group.create_messages(500));
+    let device = cluster.connect(0);
+    cluster.devices[device].is_reading_paused = true;
+    let query = Query::Read { range: span_class(Class::Message), skip: 0, max_bytes: u32::MAX };
+    (0..100)
+        .for_each(|_| _ = cluster.devices[device].query(group.topic, Holder::Any, query.clone()));
+    cluster.run_for(5);
+    cluster.devices[device].is_reading_paused = false;
+    cluster.run_steps(1);
+    assert!(cluster.devices[device].received_length < 2 << 20, "the relay buffered one window");
+    cluster.wait_until("every query is answered", |cluster| {
+        cluster.devices[device].outcomes.iter().all(|outcome| outcome.answer.is_some())
+    });
+}

@@ -1,0 +1,14 @@
+//! Deterministic tests of several relays, without threads, sockets or a real clock.
+
+#![allow(clippy::unwrap_used)]
+
+mod admission;
+mod cluster;
+mod delivery;
+mod device;
+mod directory;
+mod failures;
+mod random_faults;
+mod saving;
+#[path = "../support/mod.rs"]
+mod support;

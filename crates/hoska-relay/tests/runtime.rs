@@ -1,0 +1,240 @@
+//! Relays with threads, TLS sockets and disks. `tests/core` covers the protocol in depth.
+
+#![allow(clippy::unwrap_used)]
+
+mod support;
+
+use std::fs;
+use std::os::unix::fs::PermissionsExt;
+
+use bytes::Bytes;
+use hoska_relay::admin::{self, AdminError};
+use hoska_relay::provision::{Operator, ProvisionError, RelaySpec};
+use hoska_relay::{RelayConfig, ServeError};
+use hoska_wire::frame::{DeviceFrame, Holder, Refusal, RelayFrame, Subscription, SubscriptionMode};
+use hoska_wire::query::Query;
+use hoska_wire::{Class, Envelope, Topic};
+use support::client::{
+    Client, RunningRelay, create_network, load_config, wait_for_status, wait_until_ready,
+};
+use support::{Group, WRAP_HINT, list_ids};
+use tempfile::TempDir;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
+
+struct Cluster {
+    operator: Operator,
+    relays: Vec<RunningRelay>,
+    _root: TempDir,
+}
+
+impl Cluster {
+    async fn start() -> Self {
+        let root = tempfile::tempdir().unwrap();
+        let operator = create_network(root.path(), 3);
+        let relays =
+            (0..3).map(|index| RunningRelay::start(load_config(&operator, index))).collect();
+        wait_until_ready(&operator).await;
+        Self { operator, relays, _root: root }
+    }
+
+    async fn connect(&self, index: usize) -> Client {
+        Client::connect(&self.operator.get_network(), &self.operator.directory().relays[index])
+            .await
+    }
+
+    async fn connect_subscriber(&self, index: usize, topic: Topic) -> Client {
+        let (mut client, wrap_hint) = (self.connect(index).await, WRAP_HINT);
+        let subscriptions = vec![Subscription { handle: 300, topic, wrap_hint }];
+        client
+            .send(&DeviceFrame::Subscribe { mode: SubscriptionMode::Deliver, subscriptions })
+            .await;
+        let query = Query::Compare(Vec::new());
+        client
+            .send(&DeviceFrame::Query {
+                request_id: 0,
+                topic,
+                wrap_hint,
+                holder: Holder::Any,
+                query,
+            })
+            .await;
+        client.wait_for(|frame| matches!(frame, RelayFrame::Answer { .. }).then_some(())).await;
+        client
+    }
+
+    /// Publishes, retrying after refusals as a device would.
+    async fn save(&self, index: usize, envelopes: &[Envelope]) {
+        let mut client = self.connect(index).await;
+        let batch = envelopes.iter().map(|envelope| envelope.bytes().clone()).collect();
+        let (publish, mut relays) =
+            (DeviceFrame::Publish { request_id: 1, envelopes: batch }, Vec::new());
+        client.send(&publish).await;
+        while relays.len() < 2 {
+            match client.wait_for(Some).await {
+                RelayFrame::Receipt { receipt, .. } if !relays.contains(&receipt.relay) => {
+                    assert_eq!(receipt.verify(&list_ids(envelopes)), Ok(()));
+                    relays.push(receipt.relay);
+                }
+                RelayFrame::Refused {
+                    refusal: Refusal::Unavailable { .. } | Refusal::Overloaded { .. },
+                    ..
+                } => {
+                    client.send(&publish).await;
+                }
+                frame => assert!(!matches!(frame, RelayFrame::Refused { .. }), "{frame:?}"),
+            }
+        }
+    }
+
+    async fn stop(self) {
+        for relay in self.relays {
+            relay.stop().await.unwrap();
+        }
+    }
+}
+
+#[tokio::test]
+async fn events_larger_than_socket_buffers_reach_subscribers_at_every_relay() {
+    let (cluster, group) = (Cluster::start().await, Group::new(1));
+    let mut subscribers = Vec::new();
+    for index in [0, 0, 1, 2] {
+        subscribers.push(cluster.connect_subscriber(index, group.topic).await);
+    }
+    let large_event = group.create_event(Class::Message, 1_000_000);
+    let events =
+        [group.control_events.clone(), vec![large_event], group.create_messages(500)].concat();
+    cluster.save(1, &events).await;
+    for subscriber in &mut subscribers {
+        let mut previous = Bytes::new();
+        for event in &events {
+            let select = |frame| match frame {
+                RelayFrame::Deliver { handle: 300, envelope } => Some(envelope),
+                _ => None,
+            };
+            previous = subscriber.wait_for(select).await.expand(&previous).unwrap();
+            assert_eq!(previous, event.trim_wraps(WRAP_HINT));
+        }
+    }
+    cluster.stop().await;
+}
+
+#[tokio::test]
+async fn relay_closes_connections_on_shutdown_and_catches_up_from_an_empty_disk() {
+    let (mut cluster, group) = (Cluster::start().await, Group::new(1));
+    cluster.save(0, &group.control_events).await;
+    let mut client = cluster.connect_subscriber(2, group.topic).await;
+    cluster.relays.pop().unwrap().stop().await.unwrap();
+    client
+        .wait_for(|frame| {
+            matches!(frame, RelayFrame::Close(Refusal::Unavailable { .. })).then_some(())
+        })
+        .await;
+    assert_eq!(client.receive().await, None);
+
+    cluster.save(0, &group.create_messages(3000)).await;
+    let config = load_config(&cluster.operator, 2);
+    fs::remove_dir_all(&config.data_dir).unwrap();
+    cluster.relays.push(RunningRelay::start(config));
+    wait_until_ready(&cluster.operator).await;
+    let (network, relay) =
+        (cluster.operator.get_network(), &cluster.operator.directory().relays[2]);
+    assert_eq!(admin::get_status(&network, relay).await.unwrap().event_count, 3002);
+    cluster.stop().await;
+}
+
+#[tokio::test]
+async fn published_revocation_reaches_every_relay() {
+    let mut cluster = Cluster::start().await;
+    let (revoked, relays) =
+        (cluster.operator.issue_credential(), cluster.operator.directory().relays.clone());
+    let mut client = Client::connect(&revoked, &relays[2]).await;
+    assert_eq!(client.receive().await, Some(RelayFrame::Welcome));
+    // As if the relays were on other machines, where the operator does not update their files.
+    cluster
+        .operator
+        .list_relays()
+        .iter()
+        .for_each(|relay| fs::remove_file(&relay.config_file).unwrap());
+    cluster.operator.revoke_credential(revoked.credential.key.public_key()).unwrap();
+    let network = cluster.operator.get_network();
+    assert_eq!(admin::publish_directory(&network, &relays[0]).await.unwrap().directory_version, 2);
+    client
+        .wait_for(|frame| (frame == RelayFrame::Close(Refusal::Unauthorized)).then_some(()))
+        .await;
+    wait_for_status(&network, &relays[1], |status| status.directory_version == 2).await;
+    assert!(matches!(
+        admin::get_status(&revoked, &relays[1]).await,
+        Err(AdminError::Unauthorized { .. })
+    ));
+    cluster.stop().await;
+}
+
+#[tokio::test]
+async fn http_endpoints_report_health_readiness_and_metrics() {
+    let cluster = Cluster::start().await;
+    cluster.save(0, &Group::new(1).control_events).await;
+    let config = load_config(&cluster.operator, 0);
+    let get = async |address, path: &str| {
+        let (mut socket, mut response) = (TcpStream::connect(address).await.unwrap(), Vec::new());
+        socket.write_all(format!("GET {path} HTTP/1.0\r\n\r\n").as_bytes()).await.unwrap();
+        let _ = socket.read_to_end(&mut response).await;
+        String::from_utf8_lossy(&response).into_owned()
+    };
+    assert!(!get(config.listen_address, "/metrics").await.contains("HTTP"));
+    let address = config.metrics_address.unwrap();
+    assert!(get(address, "/health").await.starts_with("HTTP/1.0 200"));
+    assert!(get(address, "/ready").await.contains(r#""is_ready":true"#));
+    assert!(
+        get(address, "/metrics").await.contains("hoska_relay_acknowledgment_seconds_count 1\n")
+    );
+    cluster.stop().await;
+}
+
+#[tokio::test]
+async fn second_relay_on_one_store_is_refused() {
+    let cluster = Cluster::start().await;
+    let error = RunningRelay::start(load_config(&cluster.operator, 0)).stop().await.unwrap_err();
+    assert!(
+        matches!(error, ServeError::Storage(_)) && error.to_string().contains("in use"),
+        "{error}"
+    );
+    cluster.stop().await;
+}
+
+#[test]
+fn provisioning_protects_keys_and_refuses_harmful_changes() {
+    let root = tempfile::tempdir().unwrap();
+    let mut operator = create_network(root.path(), 2);
+    for path in [
+        root.path().join("operator.key"),
+        operator.get_network_file(),
+        load_config(&operator, 0).key_file,
+    ] {
+        assert_eq!(fs::metadata(path).unwrap().permissions().mode() & 0o777, 0o600);
+    }
+    let relay = operator.directory().relays[0].clone();
+    assert!(matches!(Operator::create(root.path(), &[]), Err(ProvisionError::AlreadyExists(_))));
+    assert!(matches!(operator.drain_relay(relay.id), Err(ProvisionError::TooFewRelays)));
+    let mut add = |address: &str| operator.add_relays(&[RelaySpec::new(address)]);
+    assert!(matches!(add(&relay.address), Err(ProvisionError::DuplicateAddress(_))));
+    assert!(matches!(add("relay.example"), Err(ProvisionError::InvalidAddress(_))));
+    assert_eq!(Operator::open(root.path()).unwrap().directory().version, 1);
+}
+
+#[test]
+fn configuration_error_names_the_field() {
+    let root = tempfile::tempdir().unwrap();
+    let path = create_network(root.path(), 1).list_relays()[0].config_file.clone();
+    fs::write(
+        &path,
+        fs::read_to_string(&path).unwrap().replace("max_connections", "max_conections"),
+    )
+    .unwrap();
+    assert!(
+        RelayConfig::load(&path)
+            .unwrap_err()
+            .to_string()
+            .contains("unknown field `max_conections`")
+    );
+}
