@@ -1,0 +1,42 @@
+# Verifying messages
+
+## Problem
+
+Catch-up must reach 100,000 events per second on four cores and 25,000 on one. Decrypting and decoding a 200-byte message
+takes about 1 µs, and verifying its signature alone 45 to 70 µs.
+
+## Options
+
+1. `ed25519_zebra::batch` (up to commit `b2515d6`, which replaces it). It merges the terms of one signer, but decompresses
+   each distinct key again in every batch.
+2. The same equation on `curve25519-dalek`, with each roster entry's point cached in the view.
+
+`cargo bench -p hoska-group -- messages`, both builds alternately three times on one core of a shared 32-core AMD EPYC
+virtual machine that was compiling other code. Microseconds per message, decryption included: the three medians of five
+runs, then the fastest single run.
+
+| Authors | Batch | zebra | Cached points |
+|---|---|---|---|
+| 690 | 1 | 72.8, 70.2, 57.7; 50.5 | 59.7, 66.5, 49.9; 43.5 |
+| 690 | 16 | 26.1, 35.7, 25.8; 24.6 | 28.4, 22.2, 25.8; 19.6 |
+| 690 | 256 | 20.1, 24.0, 20.2; 19.7 | 21.9, 16.7, 18.7; 14.7 |
+| 690 | 1,024 | 17.4, 19.1, 15.5; 14.8 | 18.5, 14.2, 12.4; 11.0 |
+| 690 | 4,096 | 11.2, 12.2, 10.7; 9.8 | 15.7, 16.9, 9.1; 9.1 |
+| 10 | 256 | 16.0, 13.6, 16.5; 11.1 | 16.4, 17.7, 18.0; 12.5 |
+| 10 | 1,024 | 14.2, 11.9, 14.8; 9.6 | 16.0, 14.5, 9.7; 9.6 |
+
+The noise is as large as the effect, and some medians favor zebra. The fastest runs differ by 4 to 5 µs where most
+authors in a batch are distinct, and not where they repeat. That is what saving one decompression per distinct author
+predicts, so we kept option 2: large groups and batches of a few hundred are the common case. It costs 160 bytes per active
+author per cached view, and our own copy of the batch equation, which tests compare with zebra on every flipped bit and on
+small-order and non-canonical points.
+
+Batch size matters more than either option, so a batch may mix keys and groups.
+
+## Other decisions
+
+- The coefficients are a hash of the batch, so verification needs no random numbers and the simulator stays deterministic.
+- A failed batch falls back to single verification, at about four times the cost. Only a holder of the content key can make
+  a message that reaches the signature check, so bisection was not worth its code.
+- Verifying only the newest message of a hash-linked run was not built. A middle message with a bad signature would be valid on a device
+  that received the whole run and invalid on one that received it alone, so the verdict would depend on arrival order.
