@@ -1,0 +1,178 @@
+//! Compares the messages that a device applied with those that it must and must not get.
+
+use std::collections::HashMap;
+use std::ops::Range;
+
+use super::DeviceCheck;
+use crate::clock::{Micros, SECOND, to_micros, to_seconds};
+use crate::device::LinkProfile;
+use crate::report::Promise;
+use crate::schedule::{Membership, Send, SendIndex};
+
+/// The longest time from when an event is reachable until a connected device applies it.
+const DELIVERY_LIMIT: Micros = 10 * SECOND;
+/// A device counts as connected from this long after it could have received its backlog.
+const RECONNECT_TIME: Micros = 2 * SECOND;
+/// A catch-up may take this multiple of its link time, plus [`RECONNECT_TIME`].
+const CATCH_UP_FACTOR: f64 = 1.25;
+/// The bytes that a link may spend on a message beyond its text.
+const MESSAGE_OVERHEAD: f64 = 220.0;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Expectation {
+    Required,
+    /// The message is concurrent with the end of the device's access.
+    Optional,
+    Forbidden,
+}
+
+impl DeviceCheck<'_> {
+    pub(super) fn check_deliveries(&mut self, apply_times: &HashMap<SendIndex, Micros>) {
+        let schedule = self.schedule;
+        let memberships = schedule.list_memberships(self.device);
+        let outages = self.check_catch_ups(apply_times);
+        for membership in memberships {
+            for &send in &schedule.get_group(membership.group).sends {
+                self.check_delivery(membership, send, apply_times.get(&send).copied(), &outages);
+            }
+        }
+        let user = schedule.get_device(self.device).user;
+        for &send in apply_times.keys() {
+            if schedule.find_membership(user, schedule.get_send(send).group).is_none() {
+                let description = format_args!("read send {send} of a group that it was never in");
+                self.add_violation(Promise::Removal, description);
+            }
+        }
+    }
+
+    fn check_delivery(
+        &mut self,
+        membership: &Membership,
+        index: SendIndex,
+        apply_time: Option<Micros>,
+        outages: &[Range<Micros>],
+    ) {
+        let send = self.schedule.get_send(index);
+        let (reachable_time, is_connected) = self.find_reachable_time(send, outages);
+        match (self.get_expectation(membership, index, reachable_time), apply_time) {
+            (Expectation::Required, _) => {}
+            (Expectation::Forbidden, Some(_)) => {
+                let description = format_args!("read send {index}, which is not sealed for it");
+                return self.add_violation(Promise::Removal, description);
+            }
+            _ => return,
+        }
+        if is_connected && send.device != self.device {
+            let window = self.measurements.get_window(self.schedule.get_window(send.time));
+            match apply_time {
+                Some(time) => window.latency.record(time - send.time),
+                None => window.latency.record_infinite(),
+            }
+        }
+        let (sender, group, sent_at) = (send.device, send.group, to_seconds(send.time));
+        let origin =
+            format_args!("send {index} (device {sender}, group {group}, at {sent_at:.3} s)");
+        match apply_time {
+            None if self.outcomes.is_saved(index) => {
+                self.add_violation(Promise::Saved, format_args!("never applied {origin}"));
+            }
+            Some(time) if reachable_time >= 0 && time > reachable_time + DELIVERY_LIMIT => {
+                let delay = to_seconds(time - reachable_time);
+                let description =
+                    format_args!("applied {origin} {delay:.1} s after it was reachable");
+                self.add_violation(Promise::TenSeconds, description);
+            }
+            _ => {}
+        }
+    }
+
+    fn get_expectation(
+        &self,
+        membership: &Membership,
+        send: SendIndex,
+        reachable_time: Micros,
+    ) -> Expectation {
+        let is_sealed_after = |change| self.outcomes.is_sealed_after(self.schedule, send, change);
+        let revocation = self.schedule.get_device(self.device).revocation;
+        let mut endings = [membership.removal, revocation].into_iter().flatten();
+        if !membership.grant.is_none_or(is_sealed_after) || endings.clone().any(is_sealed_after) {
+            return Expectation::Forbidden;
+        }
+        let deadline = reachable_time.max(0) + DELIVERY_LIMIT;
+        if endings.any(|change| self.schedule.get_change(change).time < deadline) {
+            return Expectation::Optional;
+        }
+        Expectation::Required
+    }
+
+    /// Returns the start of the first [`DELIVERY_LIMIT`] in which nothing keeps `send` from this
+    /// device, and whether both ends were connected when it was sent.
+    fn find_reachable_time(&self, send: &Send, outages: &[Range<Micros>]) -> (Micros, bool) {
+        let devices = [send.device, self.device].map(|device| self.schedule.get_device(device));
+        let obstacles = (devices[0].outages.iter().map(|outage| outage.interval.clone()))
+            .chain(outages.iter().cloned())
+            .chain(self.schedule.iter_separations(devices.map(|device| device.user)));
+        let find_obstacle = |range: Range<Micros>| {
+            obstacles
+                .clone()
+                .find(|obstacle| obstacle.start < range.end && range.start < obstacle.end)
+        };
+        let mut time = send.time;
+        while let Some(obstacle) = find_obstacle(time..time + DELIVERY_LIMIT) {
+            time = obstacle.end;
+        }
+        let surroundings = send.time - RECONNECT_TIME..send.time + DELIVERY_LIMIT;
+        (time, send.time >= 0 && find_obstacle(surroundings).is_none())
+    }
+
+    /// Measures the device's return from each outage, and returns the outages extended by the time
+    /// that its link needs for the backlog.
+    fn check_catch_ups(&mut self, apply_times: &HashMap<SendIndex, Micros>) -> Vec<Range<Micros>> {
+        let schedule = self.schedule;
+        let device = schedule.get_device(self.device);
+        let mut received: Vec<(&Send, Micros)> = (apply_times.iter())
+            .map(|(&send, &time)| (schedule.get_send(send), time))
+            .filter(|(send, _)| send.device != self.device)
+            .collect();
+        received.sort_unstable_by_key(|&(send, time)| (send.time, time));
+        let spare_rate = self.compute_spare_rate(&received);
+        let mut extended_outages = Vec::new();
+        for interval in device.outages.iter().map(|outage| &outage.interval) {
+            let backlog = received.iter().filter(|(send, _)| interval.contains(&send.time));
+            let link_time =
+                backlog.clone().map(|(send, _)| get_size(send)).sum::<f64>() / spare_rate;
+            let end = interval.end + to_micros(link_time * CATCH_UP_FACTOR);
+            extended_outages.push(interval.start..end);
+            // A message whose sender was away too was not at the relays when this device returned.
+            let waiting = backlog.filter(|(send, _)| {
+                let mut outages = schedule.get_device(send.device).outages.iter();
+                !outages.any(|it| it.interval.start < end && send.time < it.interval.end)
+            });
+            let Some(last_time) = waiting.clone().map(|&(_, time)| time).max() else { continue };
+            let catch_ups = self.measurements.catch_ups.entry(device.link_class).or_default();
+            catch_ups.duration.record(last_time - interval.end);
+            catch_ups.slow_count += u64::from(last_time > end + RECONNECT_TIME);
+            catch_ups.samples.push((link_time, to_seconds(last_time - interval.end)));
+            if let Some((_, time)) = waiting.clone().rfind(|(send, _)| send.time >= 0) {
+                catch_ups.newest_message_delay.record(time - interval.end);
+            }
+        }
+        extended_outages
+    }
+
+    /// Returns the bytes per second that the device's link has left beside its live traffic.
+    fn compute_spare_rate(&self, received: &[(&Send, Micros)]) -> f64 {
+        let scenario = &self.schedule.scenario;
+        let link = scenario.links.get(self.schedule.get_device(self.device).link_class);
+        let rate = link.map_or(f64::INFINITY, |link| LinkProfile::from(link).down_bytes_per_second);
+        let live_sends = received.iter().filter(|(send, _)| send.time >= 0);
+        let live_rate =
+            live_sends.map(|(send, _)| get_size(send)).sum::<f64>() / scenario.duration_s;
+        // A link that live traffic fills catches up when that ends.
+        (rate - live_rate).max(rate / 10.0)
+    }
+}
+
+fn get_size(send: &Send) -> f64 {
+    f64::from(send.text_length) + MESSAGE_OVERHEAD
+}

@@ -1,0 +1,62 @@
+//! Checks records against the promises, and measures latency.
+//!
+//! Each shard checks its own devices. What should have reached them follows from the schedule and
+//! from [`Outcomes`], which lists only the ways in which the run departed from the schedule.
+
+mod deliveries;
+mod feed;
+mod outcomes;
+mod state;
+#[cfg(test)]
+mod tests;
+
+pub use outcomes::Outcomes;
+
+use crate::clock::RunClock;
+use crate::record::{Entry, Record};
+use crate::report::{Measurements, Promise};
+use crate::schedule::{DeviceIndex, Schedule};
+
+/// What the checks of all devices share.
+#[derive(Clone, Copy)]
+pub struct Checker<'a> {
+    pub schedule: &'a Schedule,
+    pub outcomes: &'a Outcomes,
+    pub clock: RunClock,
+}
+
+/// The check of one device.
+struct DeviceCheck<'a> {
+    schedule: &'a Schedule,
+    outcomes: &'a Outcomes,
+    clock: RunClock,
+    device: DeviceIndex,
+    record: &'a Record,
+    measurements: Measurements,
+}
+
+impl Checker<'_> {
+    pub fn check_device(self, device: DeviceIndex, record: &Record) -> Measurements {
+        let Self { schedule, outcomes, clock } = self;
+        let measurements = Measurements::default();
+        let mut check = DeviceCheck { schedule, outcomes, clock, device, record, measurements };
+        check.measurements.totals.device_count = 1;
+        check.check_sends();
+        let feed = check.join_feeds();
+        let apply_times = check.check_feed(&feed);
+        check.check_deliveries(&apply_times);
+        check.check_final_state(&feed);
+        check.measurements
+    }
+}
+
+impl<'a> DeviceCheck<'a> {
+    fn iter_entries(&self) -> impl Iterator<Item = &'a Entry> + use<'a> {
+        self.record.iter().flatten()
+    }
+
+    fn add_violation(&mut self, promise: Promise, description: std::fmt::Arguments) {
+        let device = self.device;
+        self.measurements.add_violation(promise, || format!("device {device}: {description}"));
+    }
+}

@@ -1,0 +1,152 @@
+//! What became of a device's own operations.
+
+use std::collections::{BTreeMap, BTreeSet, HashSet};
+
+use hoska_device::model::Change;
+use hoska_wire::placement::SAVED_RECEIPT_COUNT;
+use serde::{Deserialize, Serialize};
+
+use super::DeviceCheck;
+use crate::record::{Entry, Record};
+use crate::report::Promise;
+use crate::schedule::{ChangeIndex, DeviceIndex, GroupIndex, Schedule, SendIndex};
+use crate::text::EventKey;
+
+/// The facts that the checker of one shard needs from the records of the others.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Outcomes {
+    /// The event with which a change entered a group.
+    change_events: BTreeMap<(ChangeIndex, GroupIndex), EventKey>,
+    /// The scheduled sends that were never reported as saved.
+    unsaved: BTreeSet<SendIndex>,
+    /// The pairs in which the sender sealed the message before applying a change with an earlier
+    /// scheduled time, or after applying one with a later time.
+    reordered: BTreeSet<(SendIndex, ChangeIndex)>,
+}
+
+impl Outcomes {
+    /// Collects the changes that a device made, and those of its `sends` that were not saved.
+    pub fn collect_operations(sends: &[SendIndex], record: &Record) -> Self {
+        let mut outcomes = Self { unsaved: sends.iter().copied().collect(), ..Self::default() };
+        for entry in record.iter().flatten() {
+            match *entry {
+                Entry::Changed { change, group, event } => {
+                    outcomes.change_events.insert((change, group), event);
+                }
+                Entry::Saved { send, .. } => {
+                    outcomes.unsaved.remove(&send);
+                }
+                _ => {}
+            }
+        }
+        outcomes
+    }
+
+    /// Collects a device's reordered sends. `self` must have the operations of all devices.
+    pub fn collect_reorderings(
+        &self,
+        schedule: &Schedule,
+        device: DeviceIndex,
+        record: &Record,
+    ) -> Self {
+        let (mut applied, mut reordered) = (HashSet::new(), BTreeSet::new());
+        // A device applies its own message when it seals it, so its feed shows what it knew then.
+        for entry in record.last().into_iter().flatten() {
+            let Entry::Feed(entry) = entry else { continue };
+            let Some(message) = entry.message else {
+                applied.extend((entry.change == Change::Applied).then_some(entry.event));
+                continue;
+            };
+            let send = schedule.sends.get(message.send as usize);
+            let Some(send) = send.filter(|send| send.device == device) else { continue };
+            for &change in &schedule.get_group(send.group).changes {
+                if let Some(event) = self.change_events.get(&(change, send.group))
+                    && applied.contains(event) != (schedule.get_change(change).time <= send.time)
+                {
+                    reordered.insert((message.send, change));
+                }
+            }
+        }
+        Self { reordered, ..Self::default() }
+    }
+
+    pub fn merge(mut self, other: Self) -> Self {
+        self.change_events.extend(other.change_events);
+        self.unsaved.extend(other.unsaved);
+        self.reordered.extend(other.reordered);
+        self
+    }
+
+    pub fn is_saved(&self, send: SendIndex) -> bool {
+        !self.unsaved.contains(&send)
+    }
+
+    pub fn has_happened(&self, change: ChangeIndex, group: GroupIndex) -> bool {
+        self.change_events.contains_key(&(change, group))
+    }
+
+    /// Returns true if the sender had applied `change` when it sealed `send`.
+    pub fn is_sealed_after(
+        &self,
+        schedule: &Schedule,
+        send: SendIndex,
+        change: ChangeIndex,
+    ) -> bool {
+        let scheduled = schedule.get_send(send);
+        let is_scheduled_after = schedule.get_change(change).time <= scheduled.time;
+        self.has_happened(change, scheduled.group)
+            && is_scheduled_after != self.reordered.contains(&(send, change))
+    }
+}
+
+impl DeviceCheck<'_> {
+    /// Checks that each send was saved on enough relays or got an explicit error.
+    pub(super) fn check_sends(&mut self) {
+        let (mut started, mut answered) = (BTreeSet::new(), BTreeSet::new());
+        let (mut saved, mut refused) = (HashSet::new(), HashSet::new());
+        let (schedule, origin, device) = (self.schedule, self.clock.origin, self.device);
+        for entry in self.iter_entries() {
+            match *entry {
+                Entry::Sending { send, time } if started.insert(send) => {
+                    let scheduled_time = schedule.get_send(send).time;
+                    if scheduled_time >= 0 && schedule.get_device(device).outages.is_empty() {
+                        self.measurements.send_lag.record(time - origin - scheduled_time);
+                    }
+                }
+                Entry::Saved { send, time, relay_count } if saved.insert(send) => {
+                    answered.insert(send);
+                    if time >= origin {
+                        let window = schedule.get_window(time - origin);
+                        self.measurements.get_window(window).saved_count += 1;
+                    }
+                    if relay_count < SAVED_RECEIPT_COUNT {
+                        let description =
+                            format_args!("send {send} is saved on {relay_count} relays");
+                        self.add_violation(Promise::Saved, description);
+                    }
+                }
+                Entry::Refused { send, time } if refused.insert(send) => {
+                    answered.insert(send);
+                    if time >= origin {
+                        let window = schedule.get_window(time - origin);
+                        self.measurements.get_window(window).refused_count += 1;
+                    }
+                }
+                Entry::Failed { send, ref error } => {
+                    answered.insert(send);
+                    self.measurements
+                        .failures
+                        .add(|| format!("device {device}, send {send}: {error}"));
+                }
+                Entry::OperationFailed { ref error } => {
+                    self.measurements.failures.add(|| format!("device {device}: {error}"));
+                }
+                _ => {}
+            }
+        }
+        for send in started.difference(&answered) {
+            let description = format_args!("send {send} is neither saved nor refused");
+            self.add_violation(Promise::RefuseNeverLose, description);
+        }
+    }
+}

@@ -1,0 +1,331 @@
+//! The checker accepts the record of an ideal device, and finds each fault put into it.
+
+use hoska_device::model::{Change, EventKind, Status};
+
+use super::*;
+use crate::clock::{Micros, SECOND};
+use crate::record::{FeedRecord, FinalState, GroupState, ShownMessage};
+use crate::schedule::{ChangeKind, GroupIndex, SendIndex, UserIndex};
+use crate::testing::parse_scenario;
+use crate::text::EventKey;
+
+const GROUP: GroupIndex = 0;
+const KEY_EVENT: EventKey = 1;
+const LATENCY: Micros = 50_000;
+const CHANGE_TIME: Micros = 30 * SECOND;
+
+/// One group with grants and removals at [`CHANGE_TIME`], and the records of all devices.
+struct Run {
+    schedule: Schedule,
+    records: Vec<Record>,
+}
+
+impl Run {
+    fn build(timeline: &str) -> Self {
+        let timeline =
+            format!("timeline=[{{at_s=30, action='change_members', count=4}}, {timeline}]");
+        let scenario = parse_scenario(&["groups.0.count=1", &timeline]).unwrap();
+        let mut run = Self { schedule: Schedule::derive(scenario), records: Vec::new() };
+        run.records =
+            (0..run.schedule.devices.len() as DeviceIndex).map(|it| run.build_record(it)).collect();
+        run
+    }
+
+    fn is_member(&self, user: UserIndex, time: Micros) -> bool {
+        self.schedule.find_membership(user, GROUP).is_some_and(|membership| {
+            if time < CHANGE_TIME {
+                membership.grant.is_none()
+            } else {
+                membership.removal.is_none()
+            }
+        })
+    }
+
+    fn build_record(&self, device: DeviceIndex) -> Record {
+        let user = self.schedule.get_device(device).user;
+        let mut entries = vec![build_feed_entry(-SECOND, EventKind::Key, KEY_EVENT, None)];
+        let mut changes = (0..).zip(&self.schedule.changes).peekable();
+        for (index, send) in (0..).zip(&self.schedule.sends) {
+            while let Some((change, scheduled)) = changes.next_if(|(_, it)| it.time <= send.time) {
+                let event = 100 + EventKey::from(change);
+                entries.push(build_feed_entry(CHANGE_TIME, EventKind::Membership, event, None));
+                if scheduled.actor == device {
+                    entries.push(Entry::Changed { change, group: GROUP, event });
+                }
+            }
+            if send.device == device {
+                entries.push(Entry::Sending { send: index, time: send.time });
+                entries.push(Entry::Saved {
+                    send: index,
+                    time: send.time + LATENCY,
+                    relay_count: 2,
+                });
+            }
+            if self.is_member(user, send.time) {
+                entries.push(self.build_message(index));
+            }
+        }
+        vec![self.finish_entries(device, entries)]
+    }
+
+    fn build_message(&self, send: SendIndex) -> Entry {
+        let scheduled = self.schedule.get_send(send);
+        let message = ShownMessage { send, text_length: scheduled.text_length, parent: None };
+        let event = 1000 + EventKey::from(send);
+        build_feed_entry(scheduled.time + LATENCY, EventKind::Message, event, Some(message))
+    }
+
+    /// Numbers the feed, and appends a final state that agrees with it.
+    fn finish_entries(&self, device: DeviceIndex, mut entries: Vec<Entry>) -> Vec<Entry> {
+        let (mut status, mut set_hash) = (Status::default(), 0);
+        for entry in iter_feed(&mut entries) {
+            status.applied += 1;
+            (entry.sequence, status.sequence) = (status.applied, status.applied);
+            set_hash += entry.message.map_or(0, |_| entry.event);
+        }
+        let users = 0..self.schedule.users.len() as UserIndex;
+        let members: Vec<_> = users.filter(|&user| self.is_member(user, Micros::MAX)).collect();
+        let is_member = members.contains(&self.schedule.get_device(device).user);
+        let group =
+            is_member.then_some(GroupState { group: GROUP, members, set_hash, order_hash: 0 });
+        let groups = group.into_iter().collect();
+        entries.push(Entry::Final(FinalState { status, groups, received_bytes: 0 }));
+        entries
+    }
+
+    /// Changes what a device did, while keeping its final state consistent with that.
+    fn edit_entries(&mut self, device: DeviceIndex, edit: impl FnOnce(&mut Vec<Entry>)) {
+        let mut entries = self.records[device as usize].remove(0);
+        entries.pop();
+        edit(&mut entries);
+        self.records[device as usize] = vec![self.finish_entries(device, entries)];
+    }
+
+    fn get_final_state(&mut self, device: DeviceIndex) -> &mut FinalState {
+        match self.records[device as usize][0].last_mut() {
+            Some(Entry::Final(state)) => state,
+            entry => panic!("expected a final state, found {entry:?}"),
+        }
+    }
+
+    /// Returns the creator's first device, and a message that another device sent to it.
+    fn find_delivery(&self) -> (DeviceIndex, SendIndex) {
+        let device =
+            self.schedule.get_user(self.schedule.get_group(GROUP).members[0]).devices.start;
+        let send = self.schedule.sends.iter().position(|send| send.device != device).unwrap();
+        (device, send as SendIndex)
+    }
+
+    /// Returns the first device of a user that a change removes or adds.
+    fn find_changed_device(&self, is_removed: bool) -> DeviceIndex {
+        let user = self.schedule.changes.iter().find_map(|change| match change.kind {
+            ChangeKind::Remove { user, .. } if is_removed => Some(user),
+            ChangeKind::Grant { user, .. } if !is_removed => Some(user),
+            _ => None,
+        });
+        self.schedule.get_user(user.unwrap()).devices.start
+    }
+
+    fn check(&self) -> Measurements {
+        let (schedule, records) = (&self.schedule, (0..).zip(&self.records));
+        let operations = records.clone().map(|(device, record)| {
+            let sends = (0..).zip(&schedule.sends).filter(|(_, send)| send.device == device);
+            Outcomes::collect_operations(&sends.map(|(index, _)| index).collect::<Vec<_>>(), record)
+        });
+        let operations = operations.fold(Outcomes::default(), Outcomes::merge);
+        let reorderings = records
+            .clone()
+            .map(|(it, record)| operations.collect_reorderings(schedule, it, record));
+        let outcomes = reorderings.fold(operations.clone(), Outcomes::merge);
+        let checker = Checker { schedule, outcomes: &outcomes, clock: RunClock { origin: 0 } };
+        let results = records.map(|(device, record)| checker.check_device(device, record));
+        results.fold(Measurements::default(), Measurements::merge)
+    }
+
+    #[track_caller]
+    fn assert_violations(&self, expected: &[Promise]) {
+        let violations = self.check().violations;
+        assert_eq!(violations.keys().copied().collect::<Vec<_>>(), expected, "{violations:#?}");
+    }
+}
+
+fn build_feed_entry(
+    time: Micros,
+    kind: EventKind,
+    event: EventKey,
+    message: Option<ShownMessage>,
+) -> Entry {
+    let dependencies = message.map(|_| KEY_EVENT).into_iter().collect();
+    let (change, group) = (Change::Applied, Some(GROUP));
+    Entry::Feed(FeedRecord { sequence: 0, time, change, kind, event, group, dependencies, message })
+}
+
+fn iter_feed(entries: &mut [Entry]) -> impl Iterator<Item = &mut FeedRecord> {
+    entries.iter_mut().filter_map(|entry| match entry {
+        Entry::Feed(record) => Some(record),
+        _ => None,
+    })
+}
+
+fn find_message(entries: &[Entry], send: SendIndex) -> usize {
+    let is_message = |entry: &Entry| matches!(entry, Entry::Feed(it) if it.message.is_some_and(|it| it.send == send));
+    entries.iter().position(is_message).unwrap()
+}
+
+/// Returns a run in which `edit` has changed one delivered message.
+fn edit_delivery(timeline: &str, edit: impl FnOnce(&mut FeedRecord)) -> Run {
+    let mut run = Run::build(timeline);
+    let (device, send) = run.find_delivery();
+    run.edit_entries(device, |entries| {
+        let index = find_message(entries, send);
+        edit(iter_feed(&mut entries[index..]).next().unwrap());
+    });
+    run
+}
+
+#[test]
+fn ideal_run_is_clean_and_has_its_latency() {
+    let run = Run::build("");
+    run.assert_violations(&[]);
+    for window in run.check().windows.values() {
+        assert_eq!(window.latency.get_quantile(1.0), LATENCY as f64);
+    }
+}
+
+#[test]
+fn lost_saved_message_is_a_violation_with_infinite_latency() {
+    let mut run = Run::build("");
+    let (device, send) = run.find_delivery();
+    run.edit_entries(device, |entries| drop(entries.remove(find_message(entries, send))));
+    run.assert_violations(&[Promise::Saved]);
+    assert_eq!(run.check().windows[&0].latency.get_quantile(1.0), f64::INFINITY);
+}
+
+#[test]
+fn one_receipt_does_not_make_a_message_saved() {
+    let mut run = Run::build("");
+    let entry = Entry::Saved { send: 0, time: 0, relay_count: 1 };
+    run.edit_entries(run.schedule.get_send(0).device, |entries| entries.insert(0, entry));
+    run.assert_violations(&[Promise::Saved]);
+}
+
+#[test]
+fn message_before_a_dependency_is_a_violation() {
+    edit_delivery("", |entry| entry.dependencies.push(100))
+        .assert_violations(&[Promise::DependenciesFirst]);
+}
+
+#[test]
+fn dependency_that_the_feed_omits_is_still_checked() {
+    let edits: [fn(&mut FeedRecord); 2] = [
+        |entry| entry.message.as_mut().unwrap().parent = Some(1500),
+        |entry| entry.dependencies.clear(),
+    ];
+    for edit in edits {
+        edit_delivery("", edit).assert_violations(&[Promise::DependenciesFirst]);
+    }
+}
+
+#[test]
+fn dropped_orphan_is_a_violation() {
+    let mut run = Run::build("");
+    run.edit_entries(0, |entries| {
+        entries.push(Entry::OrphansImported { timeline_index: 0, count: 9 })
+    });
+    run.get_final_state(0).status.held = 8;
+    run.assert_violations(&[Promise::Held]);
+    run.get_final_state(0).status.expired = 1;
+    run.assert_violations(&[]);
+}
+
+#[test]
+fn feed_that_changes_across_a_restart_is_a_violation() {
+    let mut run = Run::build("");
+    let before_crash = run.records[0][0][..1].to_vec();
+    run.records[0].insert(0, before_crash);
+    run.assert_violations(&[]);
+    iter_feed(&mut run.records[0][0]).next().unwrap().event = 2;
+    run.assert_violations(&[Promise::Held]);
+}
+
+#[test]
+fn message_applied_twice_is_a_violation_under_any_event_id() {
+    for event_offset in [0, 1 << 32] {
+        let mut run = Run::build("");
+        let (device, send) = run.find_delivery();
+        let mut copy = [run.build_message(send)];
+        iter_feed(&mut copy).for_each(|entry| entry.event += event_offset);
+        run.edit_entries(device, |entries| entries.extend(copy));
+        run.assert_violations(&[Promise::AtMostOnce]);
+    }
+}
+
+#[test]
+fn reading_after_a_removal_or_before_a_grant_is_a_violation() {
+    for is_removed in [true, false] {
+        let mut run = Run::build("");
+        let send = if is_removed { run.schedule.sends.len() as SendIndex - 1 } else { 0 };
+        let message = run.build_message(send);
+        run.edit_entries(run.find_changed_device(is_removed), |entries| entries.push(message));
+        run.assert_violations(&[Promise::Removal]);
+    }
+}
+
+#[test]
+fn what_the_sender_had_applied_decides_who_may_read() {
+    let mut run = Run::build("");
+    let send = run.schedule.sends.partition_point(|send| send.time < CHANGE_TIME) as SendIndex - 1;
+    // The last message before the changes was a draft that its sender sealed after them.
+    run.edit_entries(run.schedule.get_send(send).device, |entries| {
+        let message = entries.remove(find_message(entries, send));
+        entries.push(message);
+    });
+    // The removed members have read it, and the new members lack it.
+    run.assert_violations(&[Promise::Saved, Promise::Removal]);
+}
+
+#[test]
+fn late_message_is_a_violation_unless_an_outage_explains_it() {
+    let delay = |entry: &mut FeedRecord| entry.time += 11 * SECOND;
+    edit_delivery("", delay).assert_violations(&[Promise::TenSeconds]);
+    let outage = "{at_s=0, duration_s=5, action='disconnect_devices', share=1}";
+    edit_delivery(outage, delay).assert_violations(&[]);
+    edit_delivery(outage, |entry| entry.time += 16 * SECOND)
+        .assert_violations(&[Promise::TenSeconds]);
+}
+
+#[test]
+fn unsaved_send_needs_an_explicit_refusal() {
+    let mut run = Run::build("");
+    let sender = run.schedule.get_send(0).device;
+    run.edit_entries(sender, |entries| {
+        entries.retain(|it| !matches!(it, Entry::Saved { send: 0, .. }))
+    });
+    run.assert_violations(&[Promise::RefuseNeverLose]);
+    run.edit_entries(sender, |entries| entries.push(Entry::Refused { send: 0, time: 0 }));
+    run.assert_violations(&[]);
+}
+
+#[test]
+fn different_order_members_or_list_is_a_violation() {
+    let edits: [fn(&mut GroupState); 3] =
+        [|group| group.order_hash += 1, |group| group.members.clear(), |group| group.set_hash += 1];
+    for edit in edits {
+        let mut run = Run::build("");
+        edit(&mut run.get_final_state(run.find_delivery().0).groups[0]);
+        run.assert_violations(&[Promise::Convergence]);
+    }
+}
+
+#[test]
+fn device_that_exits_early_is_a_violation() {
+    let mut run = Run::build("");
+    run.records[0][0].pop();
+    run.assert_violations(&[Promise::Integrity]);
+}
+
+#[test]
+fn changed_text_is_a_violation() {
+    let run = edit_delivery("", |entry| entry.message.as_mut().unwrap().text_length += 1);
+    run.assert_violations(&[Promise::Saved, Promise::Integrity]);
+}

@@ -1,0 +1,160 @@
+//! A device process: a production device, and an application that follows a plan and records what
+//! it observes through the public interface.
+
+mod link;
+mod observer;
+mod operations;
+pub mod plan;
+
+use std::cell::{Cell, RefCell};
+use std::collections::{BTreeMap, HashMap};
+use std::sync::Arc;
+use std::time::{Duration, SystemTime};
+
+use anyhow::{Context, Result};
+use hoska_device::model::{GroupId, OperationId, Sequence};
+use hoska_device::{Device, DeviceOptions, Engine, Environment};
+use tokio::io::{AsyncRead, AsyncWrite};
+use tokio::net::UnixStream;
+
+pub use link::LinkProfile;
+
+use crate::channel::{read_message, write_message};
+use crate::clock::RunClock;
+use crate::record::{Entry, RecordWriter};
+use crate::schedule::{GroupIndex, SendIndex};
+use link::{Link, LinkConnector};
+use observer::KnownGroup;
+use plan::{DevicePlan, Phase, Progress};
+
+const POLL_INTERVAL: Duration = Duration::from_millis(500);
+
+/// The state that the process's tasks share. They all run on one thread.
+struct Application {
+    plan: DevicePlan,
+    device: Device,
+    link: Arc<Link>,
+    record: RefCell<RecordWriter>,
+    progress: Cell<Progress>,
+    /// The last feed entry that is in the record.
+    sequence: Cell<Sequence>,
+    group_indexes: RefCell<HashMap<GroupId, GroupIndex>>,
+    groups: RefCell<BTreeMap<GroupIndex, KnownGroup>>,
+    /// The sends that are neither saved nor failed, and whether a refusal is recorded for each.
+    unsaved: RefCell<BTreeMap<SendIndex, (OperationId, bool)>>,
+}
+
+/// Runs a device until its shard finishes it.
+pub async fn run(plan: DevicePlan, mut channel: UnixStream) -> Result<()> {
+    let offset = Duration::from_secs_f64(plan.clock_offset_s.abs());
+    let is_ahead = plan.clock_offset_s > 0.0;
+    let clock =
+        move || if is_ahead { SystemTime::now() + offset } else { SystemTime::now() - offset };
+    let environment = Environment { clock: Box::new(clock), ..Environment::default() };
+    let engine = Engine::open(&plan::get_store_directory(&plan.directory), environment)?;
+    let link = Link::new(plan.link);
+    let connector =
+        LinkConnector { link: link.clone(), runtime: tokio::runtime::Handle::current() };
+    let options = DeviceOptions { connector: Arc::new(connector), ..DeviceOptions::default() };
+    let application = Application {
+        device: Device::start(engine, options)?,
+        link,
+        record: RefCell::new(RecordWriter::create(&plan.directory)?),
+        progress: Cell::default(),
+        sequence: Cell::default(),
+        group_indexes: RefCell::default(),
+        groups: RefCell::default(),
+        unsaved: RefCell::default(),
+        plan,
+    };
+    let (commands, reports) = channel.split();
+    tokio::select! {
+        result = application.follow_phases(commands) => result?,
+        result = application.follow_feed() => result?,
+        result = application.report_progress(reports) => result?,
+    }
+    application.record_final_state().await
+}
+
+impl Application {
+    /// Runs each phase until the shard starts the next.
+    async fn follow_phases(&self, mut commands: impl AsyncRead + Unpin) -> Result<()> {
+        let mut phase = read_message(&mut commands).await?;
+        while !matches!(phase, Phase::Finish) {
+            let work = async {
+                match phase {
+                    Phase::Run(clock) => self.run_schedule(clock).await?,
+                    _ => self.send_history().await?,
+                }
+                std::future::pending::<Result<Phase>>().await
+            };
+            phase = tokio::select! {
+                next_phase = read_message(&mut commands) => next_phase?,
+                failure = work => failure?,
+            };
+        }
+        Ok(())
+    }
+
+    async fn send_history(&self) -> Result<()> {
+        if self.plan.disconnections.first().is_some_and(|interval| interval.start < 0) {
+            self.link.set_up(false);
+        }
+        // Lets the whole cohort notice that it is away before the first message is sent.
+        tokio::time::sleep(POLL_INTERVAL).await;
+        self.send_history_batches().await?;
+        while self.link.is_up() && !self.unsaved.borrow().is_empty() {
+            tokio::time::sleep(POLL_INTERVAL).await;
+        }
+        self.progress.update(|progress| Progress { has_sent_history: true, ..progress });
+        Ok(())
+    }
+
+    async fn run_schedule(&self, clock: RunClock) -> Result<()> {
+        let switch_link = async {
+            clock.sleep_until(0).await;
+            self.link.take_received_bytes();
+            for interval in &self.plan.disconnections {
+                if clock.get_time() < interval.end {
+                    clock.sleep_until(interval.start).await;
+                    self.link.set_up(false);
+                    clock.sleep_until(interval.end).await;
+                }
+                self.link.set_up(true);
+            }
+            Ok(())
+        };
+        let operate = async {
+            for (time, operation) in self.plan.operations.iter().filter(|(time, _)| *time >= 0) {
+                clock.sleep_until(*time).await;
+                self.perform_operation(operation).await?;
+            }
+            while !self.unsaved.borrow().is_empty() {
+                tokio::time::sleep(POLL_INTERVAL).await;
+            }
+            self.progress.update(|progress| Progress { has_sent_all: true, ..progress });
+            Ok(())
+        };
+        tokio::try_join!(switch_link, operate).map(drop)
+    }
+
+    async fn report_progress(&self, mut reports: impl AsyncWrite + Unpin) -> Result<()> {
+        let mut reported = Progress::default();
+        loop {
+            tokio::time::sleep(POLL_INTERVAL).await;
+            self.poll_operations().await?;
+            if !reported.has_joined && self.has_joined().await? {
+                self.progress.update(|progress| Progress { has_joined: true, ..progress });
+            }
+            self.record.borrow_mut().flush()?;
+            if reported != self.progress.get() {
+                reported = self.progress.get();
+                write_message(&mut reports, &reported).await?;
+            }
+        }
+    }
+
+    fn append(&self, entry: &Entry) -> Result<()> {
+        self.record.borrow_mut().append(entry).context("cannot write the record")
+    }
+}

@@ -1,0 +1,181 @@
+//! Performs the operations of a plan through the device's public interface.
+
+use std::collections::BTreeMap;
+
+use anyhow::{Context, Result};
+use hoska_device::Engine;
+use hoska_device::model::{EventId, EventKind, GroupId, MAX_PAGE_LENGTH, NewMessage, Role};
+use hoska_wire::{Class, Envelope};
+
+use super::Application;
+use super::plan::{ChangeRequest, Operation, parse_name};
+use crate::clock::get_time;
+use crate::record::Entry;
+use crate::schedule::{ChangeIndex, GroupIndex, Reply, Send, SendIndex, derive_rng};
+use crate::synthetic;
+use crate::text::{build_text, get_event_key};
+
+const HISTORY_BATCH_LENGTH: usize = 100;
+
+impl Application {
+    pub(super) async fn perform_operation(&self, operation: &Operation) -> Result<()> {
+        let result = match *operation {
+            Operation::Send(index, send) => {
+                return self.send_messages(send.group, &[(index, send)]).await;
+            }
+            Operation::Change(change, ref request) => self.make_change(change, request).await,
+            Operation::InjectOrphans { timeline_index, count } => {
+                self.inject_orphans(timeline_index, count).await
+            }
+            Operation::InjectInvalidEvents { count } => self.inject_invalid_events(count).await,
+            Operation::ReplayEvents => self.replay_events().await,
+        };
+        result.or_else(|error| self.append(&Entry::OperationFailed { error: format!("{error:#}") }))
+    }
+
+    pub(super) async fn send_history_batches(&self) -> Result<()> {
+        let mut sends = BTreeMap::<GroupIndex, Vec<_>>::new();
+        for (time, operation) in &self.plan.operations {
+            if let (..0, Operation::Send(index, send)) = (time, operation) {
+                sends.entry(send.group).or_default().push((*index, *send));
+            }
+        }
+        for (group, sends) in sends {
+            for batch in sends.chunks(HISTORY_BATCH_LENGTH) {
+                self.send_messages(group, batch).await?;
+            }
+        }
+        Ok(())
+    }
+
+    async fn send_messages(&self, group: GroupIndex, sends: &[(SendIndex, Send)]) -> Result<()> {
+        let mut messages = Vec::new();
+        for &(index, send) in sends {
+            self.append(&Entry::Sending { send: index, time: get_time() })?;
+            let parent = send.reply.and_then(|reply| self.select_parent(group, reply, index));
+            messages.push(NewMessage {
+                text: build_text(index, parent, send.text_length as usize),
+                parent,
+                idempotency_key: Some(index.to_string()),
+                ..NewMessage::default()
+            });
+        }
+        let call = async {
+            let id = self.get_group_id(group).await?;
+            anyhow::Ok(self.device.call(move |engine| engine.send_messages(id, messages)).await?)
+        };
+        let indexes = sends.iter().map(|(index, _)| *index);
+        match call.await {
+            Ok(ids) => {
+                let operations = ids.into_iter().map(|id| (id, false));
+                self.unsaved.borrow_mut().extend(indexes.zip(operations));
+            }
+            Err(error) => {
+                for send in indexes {
+                    self.append(&Entry::Failed { send, error: format!("{error:#}") })?;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn select_parent(&self, group: GroupIndex, reply: Reply, send: SendIndex) -> Option<EventId> {
+        let groups = self.groups.borrow();
+        let known = groups.get(&group)?;
+        let index = (send as usize).checked_rem(known.oldest_messages.len())?;
+        match reply {
+            Reply::Recent => known.newest_messages.get(index).copied(),
+            Reply::Old => known.oldest_messages.get(index).copied(),
+        }
+    }
+
+    async fn get_group_id(&self, group: GroupIndex) -> Result<GroupId> {
+        let id = self.find_group_id(group).await?;
+        id.with_context(|| format!("the device does not list group {group}"))
+    }
+
+    async fn make_change(&self, change: ChangeIndex, request: &ChangeRequest) -> Result<()> {
+        match request.clone() {
+            ChangeRequest::Grant { group, contact } => {
+                let id = self.get_group_id(group).await?;
+                let grant =
+                    move |engine: &mut Engine| engine.add_members(id, &[contact], Role::Member);
+                self.record_change(change, EventKind::Membership, grant).await
+            }
+            ChangeRequest::Remove { group, user } => {
+                let id = self.get_group_id(group).await?;
+                let members = self.device.call(move |engine| engine.get_group(id)).await?.members;
+                let member = members.iter().find(|member| parse_name(&member.name) == Some(user));
+                let user_id = member.with_context(|| format!("user {user} is not listed"))?.user_id;
+                let remove = move |engine: &mut Engine| engine.remove_member(id, user_id, None);
+                self.record_change(change, EventKind::Membership, remove).await
+            }
+            ChangeRequest::Link { link_request } => {
+                self.device.call(move |engine| engine.link_device(&link_request)).await?;
+                Ok(())
+            }
+            ChangeRequest::Revoke { device_id } => {
+                let revoke = move |engine: &mut Engine| engine.revoke_device(device_id);
+                self.record_change(change, EventKind::Key, revoke).await
+            }
+        }
+    }
+
+    /// Runs `operation`, and records the events of `kind` that it adds to the feed.
+    async fn record_change(
+        &self,
+        change: ChangeIndex,
+        kind: EventKind,
+        operation: impl FnOnce(&mut Engine) -> Result<(), hoska_device::Error>
+        + std::marker::Send
+        + 'static,
+    ) -> Result<()> {
+        let entries = self.device.call(move |engine| {
+            let sequence = engine.get_feed_sequence();
+            operation(engine)?;
+            engine.read_feed(sequence, MAX_PAGE_LENGTH)
+        });
+        for entry in entries.await?.into_iter().filter(|entry| entry.kind == kind) {
+            if let Some(group_id) = entry.group_id
+                && let Some(group) = self.find_group_index(group_id).await?
+            {
+                let event = get_event_key(entry.event_id);
+                self.append(&Entry::Changed { change, group, event })?;
+            }
+        }
+        Ok(())
+    }
+
+    async fn inject_orphans(&self, timeline_index: usize, count: u32) -> Result<()> {
+        let rng = derive_rng(self.plan.seed, "orphans", timeline_index as u64);
+        for batch in synthetic::generate_orphans(rng, count as usize) {
+            self.device.call(|engine| engine.import(batch)).await?;
+        }
+        self.append(&Entry::OrphansImported { timeline_index, count: count.into() })
+    }
+
+    async fn inject_invalid_events(&self, count: u32) -> Result<()> {
+        let stored = self.export_events().await?;
+        let Some(model) = stored.iter().rfind(|it| it.header().class == Class::Message) else {
+            return Ok(());
+        };
+        let mut rng = derive_rng(self.plan.seed, "invalid events", get_event_key(model.id()));
+        let events: Vec<_> = (0..count).map(|_| synthetic::forge_like(model, &mut rng)).collect();
+        for envelope in &events {
+            self.append(&Entry::InvalidEventImported { event: get_event_key(envelope.id()) })?;
+        }
+        self.device.call(|engine| engine.import(events)).await?;
+        Ok(())
+    }
+
+    async fn replay_events(&self) -> Result<()> {
+        let mut events = self.export_events().await?;
+        events.reverse();
+        self.device.call(|engine| engine.import(events)).await?;
+        Ok(())
+    }
+
+    async fn export_events(&self) -> Result<Vec<Envelope>> {
+        Ok(self.device.call(|engine| crate::provision::export_events(engine, 0)).await?)
+    }
+}

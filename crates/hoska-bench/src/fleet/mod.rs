@@ -1,0 +1,152 @@
+//! Runs a scenario on one or many nodes. Every node runs the same sequence of phases.
+
+mod devices;
+pub mod hub;
+mod layout;
+mod monitor;
+mod population;
+pub mod progress;
+mod relays;
+
+use std::path::Path;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+
+pub use layout::{Layout, Placement};
+pub use monitor::UsageMeter;
+
+use crate::clock::{Micros, RunClock, SECOND, get_time, to_micros, to_seconds};
+use crate::light::{LightClients, NatsServers};
+use crate::report::{Measurements, NodeUsage};
+use crate::scenario::ClientMode;
+use crate::schedule::Schedule;
+use devices::DeviceShard;
+use hub::{DEFAULT_ROUND_TIMEOUT, Hub};
+use monitor::Monitor;
+use progress::Tracker;
+use relays::RelayHost;
+
+/// The time between choosing the start of the run and that start, in which every process learns it.
+const START_DELAY: Micros = 2 * SECOND;
+/// Lets control events and standby connections settle after the last expected message.
+const SETTLE_TIME: Micros = 2 * SECOND;
+const DRAIN_ROUND_TIMEOUT: Duration = Duration::from_secs(60);
+const PROGRESS_INTERVAL: Micros = 10 * SECOND;
+
+/// What the phases of one node share.
+pub struct Node<'a> {
+    pub schedule: Arc<Schedule>,
+    pub layout: &'a Layout,
+    /// Holds the stores, records and logs.
+    pub directory: &'a Path,
+    pub hub: Hub,
+}
+
+/// The relays or NATS servers of a node, once they are ready.
+pub trait Servers {
+    /// Follows the timeline. It may be cancelled after the run's end.
+    async fn run(&mut self, clock: RunClock) -> Result<()>;
+
+    /// Returns the resources used since the start of the run.
+    fn read_usage(&mut self) -> Measurements;
+}
+
+/// The devices or light clients of a node, once they are ready.
+pub trait Clients {
+    /// Follows the schedule from the start of the run. It may be cancelled after the run's end.
+    async fn run(&mut self, clock: RunClock) -> Result<()>;
+
+    /// Stops, checks what happened and returns this node's share of the measurements.
+    async fn finish(self, node: &mut Node, clock: RunClock) -> Result<Measurements>;
+}
+
+/// Runs this node's part of `schedule`. Returns its own measurements.
+pub async fn run_node(node: &mut Node<'_>) -> Result<Measurements> {
+    let fingerprint = (node.schedule.compute_fingerprint()?, node.layout.get_shape());
+    let fingerprints = node.hub.gather(fingerprint).await?;
+    ensure!(
+        fingerprints.iter().all(|other| *other == fingerprint),
+        "the nodes have different scenarios, options or builds"
+    );
+    let tracker = Arc::new(Tracker::new(&node.schedule, node.layout));
+    if node.schedule.scenario.clients == ClientMode::Nats {
+        let (servers, addresses) = NatsServers::start(node).await?;
+        let clients = LightClients::connect_to_nats(node, &addresses, &tracker).await?;
+        return measure(node, servers, clients, &tracker).await;
+    }
+    let (relays, networks) = RelayHost::start(node).await?;
+    if node.schedule.scenario.clients == ClientMode::Light {
+        let clients = LightClients::connect_to_relays(node, &networks[0], &tracker).await?;
+        return measure(node, relays, clients, &tracker).await;
+    }
+    let devices = DeviceShard::start(node, &networks, &tracker).await?;
+    measure(node, relays, devices, &tracker).await
+}
+
+async fn measure(
+    node: &mut Node<'_>,
+    mut servers: impl Servers,
+    mut clients: impl Clients,
+    tracker: &Tracker,
+) -> Result<Measurements> {
+    node.hub.synchronize().await?;
+    let first_offset = node.hub.measure_clock_offset().await?;
+    node.hub.synchronize().await?;
+    let proposals = node.hub.gather(get_time() + first_offset.offset + START_DELAY).await?;
+    let clock = RunClock { origin: proposals[0] - first_offset.offset };
+    // From here on, losing a node that hosts relays is a fault like any other.
+    node.hub.tolerates_lost_nodes = true;
+    let monitor = Monitor::start(node.directory, clock, node.schedule.scenario.duration_s);
+    let participants = async {
+        tokio::try_join!(servers.run(clock), clients.run(clock))?;
+        std::future::pending().await
+    };
+    tokio::select! {
+        failure = participants => return failure,
+        result = wait_for_end(node, clock, tracker) => result?,
+    }
+    let (cpu_utilization, fsync_p99_ms) = monitor.finish().await?;
+    let last_offset = node.hub.measure_clock_offset().await?;
+    let clock_error = (last_offset.offset - first_offset.offset).abs() + first_offset.uncertainty;
+
+    eprintln!("checking");
+    let mut measurements = servers.read_usage().merge(clients.finish(node, clock).await?);
+    measurements.nodes.push(NodeUsage {
+        index: node.layout.index,
+        core_count: crate::system::get_core_count(),
+        device_count: tracker.list_devices().len(),
+        cpu_utilization,
+        fsync_p99_ms,
+        clock_error_ms: to_seconds(clock_error) * 1e3,
+    });
+    Ok(measurements)
+}
+
+/// Returns when every node has all that it expects, or the time for draining is over.
+async fn wait_for_end(node: &mut Node<'_>, clock: RunClock, tracker: &Tracker) -> Result<()> {
+    let scenario = &node.schedule.scenario;
+    let end = to_micros(scenario.duration_s);
+    let is_open_loop = scenario.traffic.in_flight_per_sender.is_none();
+    if is_open_loop {
+        for time in (0..end).step_by(PROGRESS_INTERVAL as usize) {
+            clock.sleep_until(time).await;
+            eprintln!("{:4.0} s: {}", to_seconds(time), tracker.describe_deliveries());
+        }
+        clock.sleep_until(end).await;
+    }
+    let deadline = end + to_micros(scenario.drain_s);
+    node.hub.round_timeout = DRAIN_ROUND_TIMEOUT;
+    loop {
+        let is_done = tracker.is_complete() || clock.get_time() >= deadline;
+        if node.hub.gather(is_done).await?.into_iter().all(|is_done| is_done) {
+            break;
+        }
+        clock.sleep_until(clock.get_time() + SECOND / 2).await;
+    }
+    node.hub.round_timeout = DEFAULT_ROUND_TIMEOUT;
+    eprintln!("{:4.0} s: {}", to_seconds(clock.get_time()), tracker.describe_deliveries());
+    clock.sleep_until(clock.get_time() + SETTLE_TIME).await;
+    Ok(())
+}

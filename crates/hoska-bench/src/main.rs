@@ -1,0 +1,112 @@
+//! Load generator, history checker and benchmarks. `docs/benchmarks.md` is the manual.
+//!
+//! A [`scenario`] determines a [`schedule`]. The [`fleet`] runs it with [`relay`] processes and
+//! either [`device`] processes or [`light`] clients. Each device writes a [`record`], which
+//! [`check`] compares with the schedule, and [`report`] presents the result. [`micro`] has the
+//! benchmarks of a single device.
+
+mod channel;
+mod check;
+mod clock;
+mod commands;
+mod device;
+mod fleet;
+mod light;
+mod micro;
+mod provision;
+mod record;
+mod relay;
+mod report;
+mod scenario;
+mod schedule;
+mod synthetic;
+mod system;
+#[cfg(test)]
+mod testing;
+mod text;
+mod worker;
+
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result};
+use clap::Parser;
+use tracing_subscriber::EnvFilter;
+
+use commands::{RunOptions, ScenarioOptions};
+use micro::{catch_up, start_up, unblock};
+use worker::WorkerOptions;
+
+/// Benchmarks Hoska and checks its promises. Exits with status 1 if a check fails.
+#[derive(Parser)]
+#[command(version)]
+struct Arguments {
+    #[command(subcommand)]
+    command: Command,
+    /// Where stores, records and logs go. It should be on the disk to be measured [default: TMPDIR]
+    #[arg(long, global = true)]
+    work_directory: Option<PathBuf>,
+    /// Keep the stores, records and logs
+    #[arg(long, global = true)]
+    keep: bool,
+}
+
+#[derive(clap::Subcommand)]
+enum Command {
+    /// Print send-to-apply latency, unblock rate and catch-up rate for fixed workloads
+    Baseline,
+    /// Measure send-to-apply latency in a small fleet with unshaped links
+    Latency(commands::LatencyOptions),
+    /// Measure how fast one late key releases held messages (T2)
+    Unblock(unblock::Options),
+    /// Measure how fast a device downloads a backlog (T3)
+    CatchUp(catch_up::Options),
+    /// Measure start-up time and memory with a large held set (T7)
+    StartUp(start_up::Options),
+    /// Run a scenario on this machine, or as one of several nodes
+    Run(RunOptions),
+    /// Validate a scenario and print the load that it makes
+    Describe(ScenarioOptions),
+    #[command(hide = true)]
+    Worker(WorkerOptions),
+}
+
+fn main() -> Result<()> {
+    let Arguments { command, work_directory, keep } = Arguments::parse();
+    let filter = EnvFilter::try_from_default_env().unwrap_or_else(|_| "warn".into());
+    tracing_subscriber::fmt()
+        .with_env_filter(filter)
+        .with_ansi(false)
+        .with_writer(std::io::stderr)
+        .init();
+    if let Command::Worker(options) = command {
+        return options.run();
+    }
+    system::raise_file_limit()?;
+    let parent = work_directory.unwrap_or_else(std::env::temp_dir);
+    let mut builder = tempfile::Builder::new();
+    let directory = builder.prefix("hoska-bench-").disable_cleanup(keep).tempdir_in(&parent);
+    let directory = directory.with_context(|| format!("cannot write to {}", parent.display()))?;
+    if keep {
+        eprintln!("keeping {}", directory.path().display());
+    }
+    tokio::runtime::Runtime::new()?.block_on(async {
+        // Returning kills the child processes and removes the directory.
+        tokio::select! {
+            result = run_command(command, directory.path()) => result,
+            _ = tokio::signal::ctrl_c() => anyhow::bail!("interrupted"),
+        }
+    })
+}
+
+async fn run_command(command: Command, directory: &Path) -> Result<()> {
+    match command {
+        Command::Baseline => commands::run_baseline(directory).await,
+        Command::Latency(options) => commands::run_latency(&options, directory).await,
+        Command::Unblock(options) => unblock::run(&options, directory).await,
+        Command::CatchUp(options) => catch_up::run(&options, directory).await,
+        Command::StartUp(options) => start_up::run(&options, directory).await,
+        Command::Run(options) => commands::run_scenario(options, directory).await,
+        Command::Describe(options) => commands::describe_scenario(&options),
+        Command::Worker(_) => unreachable!("main runs workers without a directory or a runtime"),
+    }
+}

@@ -1,0 +1,199 @@
+//! What a device, a node or a whole run measured. Merging is all that checking across shards needs.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+
+use super::Histogram;
+use crate::schedule::GroupIndex;
+
+const MAX_EXAMPLE_COUNT: usize = 5;
+const MAX_CATCH_UP_SAMPLE_COUNT: usize = 400;
+
+/// What the checker verifies. `docs/benchmarks.md` states each rule.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Promise {
+    Saved,
+    DependenciesFirst,
+    Held,
+    AtMostOnce,
+    Removal,
+    TenSeconds,
+    RefuseNeverLose,
+    Convergence,
+    /// Devices keep running, and show only what was sent.
+    Integrity,
+}
+
+/// Durations are in microseconds.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Measurements {
+    /// By the index of the window.
+    pub windows: BTreeMap<usize, Window>,
+    pub totals: Totals,
+    pub violations: BTreeMap<Promise, Findings>,
+    /// Operations that failed with an explicit error.
+    pub failures: Findings,
+    /// The time from a send's scheduled time until the load generator made the call.
+    pub send_lag: Histogram,
+    /// The time at which the last message was applied.
+    pub last_delivery_time: i64,
+    /// By the index of the link class.
+    pub catch_ups: BTreeMap<usize, CatchUps>,
+    /// The hash of the display order, by the hash of the set of a group's messages.
+    pub display_orders: BTreeMap<u64, u64>,
+    /// The most key events that one device applied during the run.
+    pub key_event_counts: BTreeMap<GroupIndex, u64>,
+    pub device_pss_bytes: Histogram,
+    pub relays: Vec<RelayUsage>,
+    pub nodes: Vec<NodeUsage>,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Window {
+    /// Send-to-apply, for messages scheduled in the window and recipients that were connected.
+    pub latency: Histogram,
+    /// The sends that became saved in the window.
+    pub saved_count: u64,
+    /// The sends whose first refusal came in the window.
+    pub refused_count: u64,
+}
+
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Totals {
+    pub device_count: u64,
+    pub feed_entry_count: u64,
+    /// Messages of other devices that were applied during the run.
+    pub delivery_count: u64,
+    /// The texts and parent IDs of the messages applied during the run, own ones included.
+    pub payload_bytes: u64,
+    pub applied_message_count: u64,
+    pub received_bytes: u64,
+    pub device_cpu_seconds: f64,
+}
+
+/// A count of problems, with a few examples.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Findings {
+    pub count: u64,
+    pub examples: Vec<String>,
+}
+
+/// The returns of devices with a backlog.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct CatchUps {
+    pub duration: Histogram,
+    /// Those that took more than 1.25 times their link time plus 2 s.
+    pub slow_count: u64,
+    /// The time until the device showed the newest message of its backlog.
+    pub newest_message_delay: Histogram,
+    /// The link time and the duration of some, in seconds.
+    pub samples: Vec<(f64, f64)>,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct RelayUsage {
+    pub index: usize,
+    pub cpu_seconds: f64,
+    pub peak_rss_bytes: u64,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct NodeUsage {
+    pub index: usize,
+    pub core_count: usize,
+    pub device_count: usize,
+    /// The share of the time in which the machine's cores were busy, whichever process used them.
+    pub cpu_utilization: f64,
+    /// The duration of a small write and fsync beside the stores.
+    pub fsync_p99_ms: f64,
+    /// A bound on the error of this node's clock relative to node 0, drift included.
+    pub clock_error_ms: f64,
+}
+
+impl Measurements {
+    pub fn get_window(&mut self, index: usize) -> &mut Window {
+        self.windows.entry(index).or_default()
+    }
+
+    pub fn add_violation(&mut self, promise: Promise, describe: impl FnOnce() -> String) {
+        self.violations.entry(promise).or_default().add(describe);
+    }
+
+    /// Records a display order, and a violation if the same messages have had another.
+    pub fn add_display_order(&mut self, set_hash: u64, order_hash: u64) {
+        if *self.display_orders.entry(set_hash).or_insert(order_hash) != order_hash {
+            self.add_violation(Promise::Convergence, || {
+                format!("devices list the message set {set_hash:016x} in different orders")
+            });
+        }
+    }
+
+    pub fn merge(mut self, other: Self) -> Self {
+        for (index, window) in other.windows {
+            let merged = self.get_window(index);
+            merged.latency.merge(&window.latency);
+            merged.saved_count += window.saved_count;
+            merged.refused_count += window.refused_count;
+        }
+        self.totals.add(other.totals);
+        for (promise, findings) in other.violations {
+            self.violations.entry(promise).or_default().merge(findings);
+        }
+        self.failures.merge(other.failures);
+        self.send_lag.merge(&other.send_lag);
+        self.last_delivery_time = self.last_delivery_time.max(other.last_delivery_time);
+        for (link_class, catch_ups) in other.catch_ups {
+            self.catch_ups.entry(link_class).or_default().merge(catch_ups);
+        }
+        for (set_hash, order_hash) in other.display_orders {
+            self.add_display_order(set_hash, order_hash);
+        }
+        for (group, count) in other.key_event_counts {
+            let merged = self.key_event_counts.entry(group).or_default();
+            *merged = count.max(*merged);
+        }
+        self.device_pss_bytes.merge(&other.device_pss_bytes);
+        self.relays.extend(other.relays);
+        self.nodes.extend(other.nodes);
+        self
+    }
+}
+
+impl Totals {
+    fn add(&mut self, other: Self) {
+        self.device_count += other.device_count;
+        self.feed_entry_count += other.feed_entry_count;
+        self.delivery_count += other.delivery_count;
+        self.payload_bytes += other.payload_bytes;
+        self.applied_message_count += other.applied_message_count;
+        self.received_bytes += other.received_bytes;
+        self.device_cpu_seconds += other.device_cpu_seconds;
+    }
+}
+
+impl Findings {
+    pub fn add(&mut self, describe: impl FnOnce() -> String) {
+        self.count += 1;
+        if self.examples.len() < MAX_EXAMPLE_COUNT {
+            self.examples.push(describe());
+        }
+    }
+
+    fn merge(&mut self, other: Self) {
+        self.count += other.count;
+        self.examples.extend(other.examples);
+        self.examples.truncate(MAX_EXAMPLE_COUNT);
+    }
+}
+
+impl CatchUps {
+    fn merge(&mut self, other: Self) {
+        self.duration.merge(&other.duration);
+        self.slow_count += other.slow_count;
+        self.newest_message_delay.merge(&other.newest_message_delay);
+        self.samples.extend(other.samples);
+        self.samples.truncate(MAX_CATCH_UP_SAMPLE_COUNT);
+    }
+}

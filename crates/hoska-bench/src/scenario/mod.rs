@@ -1,0 +1,208 @@
+//! The scenario file. `docs/benchmarks.md` describes every field.
+
+mod load;
+mod timeline;
+
+use hoska_relay::Limits;
+use serde::{Deserialize, Serialize};
+
+pub use load::Overrides;
+pub use timeline::{Action, TimelineEntry};
+
+/// Everything that determines a run.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Scenario {
+    pub name: String,
+    pub seed: u64,
+    /// The time for which messages are sent.
+    pub duration_s: f64,
+    /// The longest wait for outstanding deliveries afterwards.
+    #[serde(default = "get_default::<15>")]
+    pub drain_s: f64,
+    /// The resolution of the time series in the report.
+    #[serde(default = "get_default::<10>")]
+    pub window_s: f64,
+    #[serde(default)]
+    pub clients: ClientMode,
+    pub relays: Relays,
+    pub population: Population,
+    pub groups: Vec<GroupClass>,
+    pub traffic: Traffic,
+    #[serde(default)]
+    pub churn: Churn,
+    /// Links are not shaped if this is empty.
+    #[serde(default)]
+    pub links: Vec<LinkClass>,
+    pub history: Option<History>,
+    #[serde(default)]
+    pub timeline: Vec<TimelineEntry>,
+}
+
+/// What stands for a device.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum ClientMode {
+    /// A process with a production device.
+    #[default]
+    Devices,
+    /// A connection to a relay that only checks what it receives.
+    Light,
+    /// The same connection to a NATS JetStream cluster.
+    Nats,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Relays {
+    pub count: usize,
+    /// Pins each relay to this many cores.
+    pub cores: Option<usize>,
+    #[serde(default)]
+    pub limits: Limits,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Population {
+    pub users: u32,
+    /// The relative frequencies of users with 1, 2, 3 and more devices.
+    pub device_count_weights: Vec<f64>,
+    /// Users and relays are assigned to regions in turn.
+    #[serde(default = "get_one")]
+    pub regions: u32,
+    /// The probability that a member is drawn from the region of the group's creator.
+    #[serde(default)]
+    pub locality: f64,
+    /// The share of users that are in very many conversations.
+    #[serde(default)]
+    pub hub_share: f64,
+    /// The number of conversations that each of those users is added to.
+    #[serde(default)]
+    pub hub_group_count: u32,
+}
+
+/// Conversations of similar size. Those with two members are direct.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct GroupClass {
+    pub count: u32,
+    /// The least and the most members.
+    pub members: [u32; 2],
+    #[serde(default = "get_one")]
+    pub admins: u32,
+    /// The class's weight in the choice of a message's group.
+    pub traffic_share: f64,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Traffic {
+    /// The rate of the Poisson process that schedules sends.
+    pub messages_per_second: f64,
+    /// The least and the most bytes of text.
+    pub text_bytes: [u32; 2],
+    /// The Zipf exponent among the groups of a class.
+    #[serde(default)]
+    pub group_skew: f64,
+    /// The Zipf exponent among the members of a group.
+    #[serde(default)]
+    pub sender_skew: f64,
+    #[serde(default)]
+    pub recent_reply_share: f64,
+    #[serde(default)]
+    pub old_reply_share: f64,
+    pub hot_group: Option<HotGroup>,
+    pub bursts: Option<Bursts>,
+    /// Closes the loop: a light client ignores the times of its sends, and has at most this many
+    /// that have not come back to it.
+    pub in_flight_per_sender: Option<usize>,
+}
+
+/// Sends `share` of all messages to one group, and to another after each period.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct HotGroup {
+    pub share: f64,
+    pub period_s: f64,
+}
+
+/// Multiplies the rate by `factor` for the last `duration_s` of each period.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Bursts {
+    pub period_s: f64,
+    pub duration_s: f64,
+    pub factor: f64,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Churn {
+    /// Grants and removals, in equal parts.
+    pub member_changes_per_second: f64,
+    /// Device links and revocations, in equal parts.
+    pub device_changes_per_second: f64,
+}
+
+/// The connectivity and the clock of a share of the devices.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct LinkClass {
+    pub name: String,
+    pub share: f64,
+    pub round_trip_ms: f64,
+    /// The most that is added to a round trip at random.
+    #[serde(default)]
+    pub jitter_ms: f64,
+    pub down_kbit_s: f64,
+    pub up_kbit_s: f64,
+    pub intermittent: Option<Intermittence>,
+    /// Each device's clock is wrong by up to this much, in either direction.
+    #[serde(default)]
+    pub clock_offset_s: f64,
+}
+
+/// The mean durations of alternating periods with and without a connection.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Intermittence {
+    pub online_s: f64,
+    pub offline_s: f64,
+}
+
+/// Messages that are sent before the run while a cohort of devices is away.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct History {
+    pub messages: u32,
+    /// The cohort's share of the devices. What they send meanwhile is queued as drafts.
+    pub absent_share: f64,
+    pub return_at_s: f64,
+}
+
+fn get_default<const VALUE: u32>() -> f64 {
+    VALUE.into()
+}
+
+fn get_one() -> u32 {
+    1
+}
+
+impl Scenario {
+    /// Returns the number of relays, including those that the timeline adds.
+    pub fn get_total_relay_count(&self) -> usize {
+        let is_addition = |entry: &&TimelineEntry| matches!(entry.action, Action::AddRelay {});
+        self.relays.count + self.timeline.iter().filter(is_addition).count()
+    }
+
+    /// Returns the region of the user or relay with `index`.
+    pub fn get_region(&self, index: u32) -> u32 {
+        index % self.population.regions
+    }
+
+    /// Returns the number of windows in the report's time series.
+    pub fn get_window_count(&self) -> usize {
+        (self.duration_s / self.window_s).ceil() as usize
+    }
+}

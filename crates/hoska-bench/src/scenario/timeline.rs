@@ -1,0 +1,111 @@
+//! The faults and load changes of a scenario.
+
+use std::ops::Range;
+
+use serde::{Deserialize, Serialize};
+
+use crate::clock::{Micros, to_micros};
+
+/// An action that starts at `at_s` and, if it has an effect that lasts, ends after `duration_s`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct TimelineEntry {
+    pub at_s: f64,
+    /// Without it, the effect lasts until the run is over.
+    pub duration_s: Option<f64>,
+    #[serde(flatten)]
+    pub action: Action,
+}
+
+/// `relay` is an index, and `share` selects that fraction of the devices at random.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(tag = "action", rename_all = "snake_case", deny_unknown_fields)]
+pub enum Action {
+    /// SIGSTOP: the relay's connections stay open and silent.
+    PauseRelay { relay: usize },
+    /// SIGKILL, then a restart.
+    KillRelay { relay: usize },
+    /// SIGKILL, then a restart with an empty store.
+    WipeRelay { relay: usize },
+    /// SIGKILL, then a restart with the store as it was before the first message.
+    RollBackRelay { relay: usize },
+    /// Starts another relay and publishes a directory that lists it.
+    AddRelay {},
+    /// The relay silently drops `probability` of its live deliveries.
+    OmitEvents { relay: usize, probability: f64 },
+    /// Every relay holds back its live deliveries of key events, and releases them at the end.
+    WithholdKeys {},
+    /// The devices lose their connections.
+    DisconnectDevices { share: f64 },
+    /// SIGKILL, then a restart that repeats every send with its idempotency key.
+    CrashDevices { share: f64 },
+    /// SIGSTOP.
+    StallDevices { share: f64 },
+    /// Silently separates the region's devices and relays from all others.
+    Partition { region: u32 },
+    /// Admins in `region`, or anywhere, grant and remove members.
+    ChangeMembers { count: u32, region: Option<u32> },
+    /// The devices import `count` events whose keys do not exist.
+    InjectOrphans { share: f64, count: u32 },
+    /// The devices import everything that they already have.
+    ReplayEvents { share: f64 },
+    /// The devices import `count` undecryptable events under a key that they have.
+    InjectInvalidEvents { share: f64, count: u32 },
+    /// Multiplies the message rate.
+    MultiplyRate { factor: f64 },
+}
+
+impl TimelineEntry {
+    /// Returns the time in which the entry has its effect.
+    pub fn get_interval(&self) -> Range<Micros> {
+        let end = self.duration_s.map_or(Micros::MAX, |duration| to_micros(self.at_s + duration));
+        to_micros(self.at_s)..end
+    }
+}
+
+impl Action {
+    /// Returns the one relay that the action affects.
+    pub fn get_relay(&self) -> Option<usize> {
+        match *self {
+            Self::PauseRelay { relay }
+            | Self::KillRelay { relay }
+            | Self::WipeRelay { relay }
+            | Self::RollBackRelay { relay }
+            | Self::OmitEvents { relay, .. } => Some(relay),
+            _ => None,
+        }
+    }
+
+    /// Returns the share of the devices that the action affects.
+    pub fn get_device_share(&self) -> Option<f64> {
+        match *self {
+            Self::DisconnectDevices { share }
+            | Self::CrashDevices { share }
+            | Self::StallDevices { share }
+            | Self::InjectOrphans { share, .. }
+            | Self::ReplayEvents { share }
+            | Self::InjectInvalidEvents { share, .. } => Some(share),
+            _ => None,
+        }
+    }
+
+    /// Returns true if relays must run behind [`crate::proxy`] for the action.
+    pub fn needs_proxy(&self) -> bool {
+        matches!(self, Self::OmitEvents { .. } | Self::WithholdKeys {} | Self::Partition { .. })
+    }
+
+    /// Returns true if deliveries cannot complete until the action ends.
+    pub fn needs_duration(&self) -> bool {
+        matches!(
+            self,
+            Self::DisconnectDevices { .. }
+                | Self::CrashDevices { .. }
+                | Self::StallDevices { .. }
+                | Self::Partition { .. }
+        )
+    }
+
+    /// Returns true if the action also applies to clients that have no store and do not fail over.
+    pub fn supports_light_clients(&self) -> bool {
+        matches!(self, Self::MultiplyRate { .. })
+    }
+}

@@ -1,0 +1,99 @@
+//! Generates the open-loop sequence of sends.
+
+use rand::RngExt;
+use rand::rngs::StdRng;
+
+use super::{
+    ChangeIndex, DeviceIndex, GroupIndex, HISTORY_TIME, Reply, Schedule, Send, SendIndex, Weights,
+    derive_rng, draw_arrivals, iter_zipf_weights,
+};
+use crate::clock::{Micros, SECOND, to_micros, to_seconds};
+use crate::scenario::{Action, Scenario};
+
+/// The rate is constant within a step of this length.
+const RATE_STEP: Micros = SECOND / 10;
+/// A new member or device starts sending this long after the change that admits it.
+const JOIN_DELAY: Micros = 10 * SECOND;
+
+impl Schedule {
+    pub(super) fn generate_sends(&mut self) {
+        let (scenario, traffic) = (&self.scenario, &self.scenario.traffic);
+        let rng = &mut derive_rng(scenario.seed, "sends", 0);
+        let groups = Weights::new(self.groups.iter().map(|group| group.traffic_share));
+        let max_member_count = self.groups.iter().map(|group| group.members.len()).max();
+        let senders =
+            Weights::new(iter_zipf_weights(max_member_count.unwrap_or(0), traffic.sender_skew));
+        let mut sends = Vec::new();
+        for time in draw_send_times(scenario, rng) {
+            let group = match &traffic.hot_group {
+                Some(hot) if rng.random_bool(hot.share) => {
+                    let period = (to_seconds(time) / hot.period_s) as u64;
+                    groups.draw(&mut derive_rng(scenario.seed, "hot group", period))
+                }
+                _ => groups.draw(rng),
+            } as GroupIndex;
+            let members = &self.get_group(group).members;
+            // The creator's first device can always send, so this ends.
+            let device = loop {
+                let user = members[senders.draw_below(rng, members.len())];
+                let device = rng.random_range(self.get_user(user).devices.clone());
+                if self.can_send(device, group, time) {
+                    break device;
+                }
+            };
+            let text_length = rng.random_range(traffic.text_bytes[0]..=traffic.text_bytes[1]);
+            let reply = match rng.random::<f64>() - traffic.recent_reply_share {
+                ..0.0 => Some(Reply::Recent),
+                point if point < traffic.old_reply_share => Some(Reply::Old),
+                _ => None,
+            };
+            sends.push(Send { time, device, group, text_length, reply });
+        }
+        for (index, send) in sends.iter().enumerate() {
+            self.groups[send.group as usize].sends.push(index as SendIndex);
+        }
+        self.sends = sends;
+    }
+
+    fn can_send(&self, index: DeviceIndex, group: GroupIndex, time: Micros) -> bool {
+        let device = self.get_device(index);
+        let Some(membership) = self.find_membership(device.user, group) else { return false };
+        let has_settled = |change: ChangeIndex| {
+            let change = self.get_change(change);
+            let actor = self.get_device(change.actor);
+            // An outage can delay the invitation by any length of time.
+            let is_delayed = !actor.outages.is_empty()
+                || (device.link.is_none() && !device.outages.is_empty())
+                || self.iter_separations([actor.user, device.user]).next().is_some();
+            !is_delayed && change.time + JOIN_DELAY <= time
+        };
+        let is_later = |change: ChangeIndex| time < self.get_change(change).time;
+        [membership.grant, device.link].into_iter().flatten().all(has_settled)
+            && [membership.removal, device.revocation].into_iter().flatten().all(is_later)
+    }
+}
+
+fn draw_send_times(scenario: &Scenario, rng: &mut StdRng) -> Vec<Micros> {
+    let history_length = scenario.history.as_ref().map_or(0, |history| history.messages);
+    let mut times = vec![HISTORY_TIME; history_length as usize];
+    for start in (0..to_micros(scenario.duration_s)).step_by(RATE_STEP as usize) {
+        let offsets = draw_arrivals(rng, compute_rate(scenario, start), to_seconds(RATE_STEP));
+        times.extend(offsets.into_iter().map(|offset| start + offset));
+    }
+    times
+}
+
+fn compute_rate(scenario: &Scenario, time: Micros) -> f64 {
+    let mut rate = scenario.traffic.messages_per_second;
+    if let Some(bursts) = &scenario.traffic.bursts
+        && to_seconds(time) % bursts.period_s >= bursts.period_s - bursts.duration_s
+    {
+        rate *= bursts.factor;
+    }
+    for entry in scenario.timeline.iter().filter(|entry| entry.get_interval().contains(&time)) {
+        if let Action::MultiplyRate { factor } = entry.action {
+            rate *= factor;
+        }
+    }
+    rate
+}
