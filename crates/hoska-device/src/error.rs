@@ -89,7 +89,47 @@ pub enum ErrorCategory {
     Internal,
 }
 
+impl From<hoska_gate::Error> for Error {
+    fn from(error: hoska_gate::Error) -> Self {
+        match error {
+            hoska_gate::Error::Store(error) => Self::Store(error),
+            hoska_gate::Error::Full(limit) => {
+                Self::QuotaExceeded { name: "the number of held events", limit }
+            }
+            hoska_gate::Error::Unresolved(_) => Self::from_corruption(error),
+        }
+    }
+}
+
+impl From<hoska_group::AuthorError> for Error {
+    fn from(error: hoska_group::AuthorError) -> Self {
+        use hoska_group::{AuthorError, Rejection};
+        match error {
+            AuthorError::Invalid(Rejection::NameTooLong(_)) => Self::from_argument("name", error),
+            AuthorError::Invalid(Rejection::NotMember(user)) => {
+                Self::from_unknown_id("member", user)
+            }
+            AuthorError::Invalid(Rejection::UserCount(_))
+            | AuthorError::GroupFull(_)
+            | AuthorError::Envelope(_) => Self::from_argument("contacts", error),
+            _ => Self::NotPermitted(error.to_string()),
+        }
+    }
+}
+
 impl Error {
+    pub(crate) fn from_argument(parameter: &'static str, reason: impl ToString) -> Self {
+        Self::InvalidArgument { parameter, reason: reason.to_string() }
+    }
+
+    pub(crate) fn from_unknown_id(kind: &'static str, id: impl ToString) -> Self {
+        Self::NotFound { kind, id: id.to_string() }
+    }
+
+    pub(crate) fn from_corruption(cause: impl ToString) -> Self {
+        Self::Corrupt(cause.to_string())
+    }
+
     /// Classifies the error.
     pub fn category(&self) -> ErrorCategory {
         match self {

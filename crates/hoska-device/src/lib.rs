@@ -10,7 +10,7 @@ mod runtime;
 pub mod sync;
 pub mod transfer;
 
-pub use engine::{Engine, Environment, ExportCursor};
+pub use engine::{Engine, Environment, ExportCursor, Limits};
 pub use error::{Error, ErrorCategory};
 pub use runtime::{
     ConnectFuture, Connector, Device, DeviceOptions, StartError, Stream, TcpConnector,

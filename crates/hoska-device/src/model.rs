@@ -1,6 +1,6 @@
 //! The values that applications pass to and get from a device. They serialize as the HTTP API.
 
-use hoska_wire::define_id;
+pub use hoska_group::{DeviceId, OperationId, UserId};
 pub use hoska_wire::{EventId, RelayId};
 use serde::{Deserialize, Serialize};
 
@@ -15,22 +15,6 @@ pub const MAX_PAGE_LENGTH: usize = 10_000;
 pub type GroupId = hoska_wire::Topic;
 /// A position in the feed. The first entry has a sequence above 0.
 pub type Sequence = u64;
-
-define_id!(
-    /// Identifies a user.
-    UserId,
-    32
-);
-define_id!(
-    /// Identifies a device.
-    DeviceId,
-    32
-);
-define_id!(
-    /// Identifies one send on its device.
-    OperationId,
-    16
-);
 
 /// Who a device is.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -99,6 +83,10 @@ pub struct GroupSummary {
     pub direct: bool,
     /// False once the user has left or was removed, or this device was revoked.
     pub is_member: bool,
+    /// The messages of other users that were applied since the group was marked as read.
+    pub unread_count: u64,
+    /// The feed sequence of the group's latest event, by which groups sort by activity.
+    pub last_sequence: Sequence,
 }
 
 /// A group in its current state.
@@ -205,6 +193,31 @@ pub struct Attachment {
     pub size: u64,
 }
 
+/// A file to send.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NewFile {
+    /// The file name.
+    pub name: String,
+    /// The media type.
+    pub media_type: String,
+    /// Up to [`MAX_ATTACHMENT_SIZE`] bytes.
+    pub bytes: bytes::Bytes,
+}
+
+/// How much of an attachment a device has.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum AttachmentContent {
+    /// The whole file.
+    Complete(Vec<u8>),
+    /// The missing chunks have been requested.
+    Partial {
+        /// The chunks that have arrived.
+        received_count: usize,
+        /// All chunks.
+        chunk_count: usize,
+    },
+}
+
 /// An applied message.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
@@ -233,6 +246,8 @@ pub struct Message {
     pub location: Option<Location>,
     /// The file that the text describes.
     pub attachment: Option<Attachment>,
+    /// The users who have this urgent or direct message. Only the sending device knows them.
+    pub acknowledged_by: Vec<UserId>,
 }
 
 /// The direction of paging through the display order.
@@ -287,11 +302,9 @@ pub enum EventKind {
     Key,
     /// A message.
     Message,
-    /// Confirms that messages have arrived.
-    Acknowledgment,
     /// A part of an attachment.
     Chunk,
-    /// An invitation, device link, user log or key share for one device.
+    /// An invitation, device link, user log, key share or acknowledgment for one device.
     Notice,
 }
 
@@ -364,6 +377,10 @@ pub enum MissingReason {
     Event,
     /// The key event has arrived, but without a usable secret for this device.
     Key,
+    /// The notice is for a user, and this device has not been linked yet.
+    Link,
+    /// The author is no longer live and has exhausted its quota of late messages.
+    Quota,
 }
 
 /// A root cause of held events.

@@ -34,8 +34,7 @@ impl<'a> Batch<'a> {
         })
     }
 
-    /// Returns the connection, for effects that must commit together with the batch.
-    pub fn connection(&self) -> &Connection {
+    pub(crate) fn connection(&self) -> &Connection {
         &self.transaction
     }
 
@@ -140,11 +139,18 @@ impl<'a> Batch<'a> {
         self.satisfy(Condition { id, facet: Condition::SETTLED })
     }
 
-    pub(crate) fn execute(&self, sql: &str, parameters: impl Params) -> Result<usize, Error> {
+    /// Runs a cached statement in this transaction and returns the number of changed rows.
+    pub fn execute(&self, sql: &str, parameters: impl Params) -> Result<usize, Error> {
         Ok(self.transaction.prepare_cached(sql)?.execute(parameters)?)
     }
 
-    pub(crate) fn query_optional<T>(
+    /// Runs a cached statement that inserts one row, and returns its rowid.
+    pub fn insert(&self, sql: &str, parameters: impl Params) -> Result<i64, Error> {
+        Ok(self.transaction.prepare_cached(sql)?.insert(parameters)?)
+    }
+
+    /// Runs a cached query in this transaction and reads its first row.
+    pub fn query_optional<T>(
         &self,
         sql: &str,
         parameters: impl Params,
@@ -153,7 +159,8 @@ impl<'a> Batch<'a> {
         Ok(self.transaction.prepare_cached(sql)?.query_row(parameters, read_row).optional()?)
     }
 
-    pub(crate) fn query_all<T>(
+    /// Runs a cached query in this transaction and reads all its rows.
+    pub fn query_all<T>(
         &self,
         sql: &str,
         parameters: impl Params,

@@ -92,6 +92,11 @@ impl Batch<'_> {
         Ok(entries)
     }
 
+    /// Returns the entry with `sequence`.
+    pub fn get_entry(&self, sequence: u64) -> Result<Option<Entry>, Error> {
+        self.query_optional("SELECT * FROM gate_log WHERE sequence = ?", [sequence], Entry::read)
+    }
+
     /// Returns the entry that records the outcome of an event.
     pub fn find_entry(&self, id: EventId) -> Result<Option<Entry>, Error> {
         self.query_optional(

@@ -146,6 +146,13 @@ impl Candidate {
     }
 }
 
+impl Ready {
+    /// Returns the event.
+    pub fn event(&self) -> &Event {
+        &self.0.event
+    }
+}
+
 impl From<Ready> for Candidate {
     fn from(ready: Ready) -> Self {
         ready.0
@@ -165,7 +172,7 @@ impl Gate {
         Ok(Self { limits, counters: Counters::load(connection)? })
     }
 
-    /// Starts a transaction. The caller's own writes through [`Batch::connection`] join it.
+    /// Starts a transaction. The caller's own writes through [`Batch::execute`] join it.
     pub fn begin<'a>(&'a mut self, connection: &'a Connection) -> Result<Batch<'a>, Error> {
         Batch::begin(self, connection)
     }

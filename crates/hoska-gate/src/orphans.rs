@@ -10,11 +10,14 @@ use rusqlite::{Row, params};
 use crate::{Batch, Condition, Error, State};
 
 /// A root is usually already in flight, so the first request waits this long.
-const FIRST_REQUEST_DELAY_MS: u64 = 300;
+const FIRST_REQUEST_DELAY: Duration = Duration::from_millis(300);
 /// The first requests follow each other closely, to try every source within a few seconds.
-const QUICK_REQUEST_COUNT: u32 = 10;
+const QUICK_REQUEST_COUNT: u32 = 12;
 const QUICK_REQUEST_INTERVAL_MS: u64 = 600;
-const MAX_REQUEST_INTERVAL_MS: u64 = 3_600_000;
+/// A missing event is also pushed when it reappears, so its requests can become rare.
+const MAX_EVENT_INTERVAL_MS: u64 = 3_600_000;
+/// Any other facet arrives only on request, so this bounds the delay after its holder returns.
+const MAX_FACET_INTERVAL_MS: u64 = 5_000;
 /// The most roots per poll that became due since the previous poll.
 const MAX_TIMELY_ROOTS: usize = 512;
 /// The most roots per poll that were passed over earlier. Each causes a series of timely requests,
@@ -48,17 +51,19 @@ impl Root {
 
     fn get_backoff_ms(&self) -> u64 {
         let exponent = self.request_count.saturating_sub(QUICK_REQUEST_COUNT).min(16);
-        (QUICK_REQUEST_INTERVAL_MS << exponent).min(MAX_REQUEST_INTERVAL_MS)
+        let is_event = self.condition.facet == Condition::SETTLED;
+        let max_interval = if is_event { MAX_EVENT_INTERVAL_MS } else { MAX_FACET_INTERVAL_MS };
+        (QUICK_REQUEST_INTERVAL_MS << exponent).min(max_interval)
     }
 }
 
 impl Batch<'_> {
-    /// Requests an event that nothing waits for, unless the gate has it.
-    pub fn request(&mut self, id: EventId, topic: Topic) -> Result<(), Error> {
+    /// Requests an event that nothing waits for after `delay`, unless the gate has it by then.
+    pub fn request(&mut self, id: EventId, topic: Topic, delay: Duration) -> Result<(), Error> {
         if !self.unresolved.contains(&id)
             && matches!(self.get_state(id)?, None | Some(State::Expired))
         {
-            self.register_condition(Condition { id, facet: Condition::SETTLED }, topic)?;
+            self.schedule_condition(Condition { id, facet: Condition::SETTLED }, topic, delay)?;
         }
         Ok(())
     }
@@ -117,18 +122,39 @@ impl Batch<'_> {
         Ok(due_roots)
     }
 
+    /// Delays the next request for a root that [`Batch::poll_roots`] returned and that the caller
+    /// has not requested.
+    pub fn postpone(&mut self, root: &Root, delay: Duration) -> Result<(), Error> {
+        self.execute(
+            "UPDATE gate_conditions SET request_count = ?, due_ms = ? WHERE number = ?",
+            (root.request_count, self.compute_due_ms(delay), root.number),
+        )?;
+        Ok(())
+    }
+
     /// Returns the number of the row for `condition`, which it creates or revives if necessary.
     pub(crate) fn register_condition(
         &mut self,
         condition: Condition,
         topic: Topic,
     ) -> Result<i64, Error> {
+        self.schedule_condition(condition, topic, FIRST_REQUEST_DELAY)
+    }
+
+    fn schedule_condition(
+        &mut self,
+        condition: Condition,
+        topic: Topic,
+        delay: Duration,
+    ) -> Result<i64, Error> {
         let Condition { id, facet } = condition;
-        let now_ms = self.counters.connected_ms;
-        let due_ms = now_ms + FIRST_REQUEST_DELAY_MS;
-        let query = "SELECT number, state = 3 FROM gate_conditions WHERE id = ? AND facet = ?";
-        match self.query_optional(query, (id.0, facet), |row| Ok((row.get(0)?, row.get(1)?)))? {
+        let (now_ms, due_ms) = (self.counters.connected_ms, self.compute_due_ms(delay));
+        let query = "SELECT number, state = 3 OR (state = 0 AND request_count = 0 AND due_ms > ?)
+                     FROM gate_conditions WHERE id = ? AND facet = ?";
+        let read_row = |row: &Row<'_>| Ok((row.get(0)?, row.get(1)?));
+        match self.query_optional(query, (due_ms, id.0, facet), read_row)? {
             Some((number, false)) => Ok(number),
+            // The root was given up, or its first request is due later than this caller needs.
             Some((number, true)) => {
                 self.execute(
                     "UPDATE gate_conditions SET state = 0, request_count = 0, since_ms = ?, due_ms = ?
@@ -148,6 +174,11 @@ impl Batch<'_> {
                 Ok(self.connection().last_insert_rowid())
             }
         }
+    }
+
+    /// Never returns the present, which the next poll would treat as overdue.
+    fn compute_due_ms(&self, delay: Duration) -> u64 {
+        self.counters.connected_ms + (delay.as_millis() as u64).max(1)
     }
 
     /// Stops requesting a root unless pinned events still wait for it; returns whether it did.

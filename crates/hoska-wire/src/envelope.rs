@@ -161,25 +161,17 @@ impl Header {
     }
 
     fn decode(input: &mut &[u8]) -> Result<Self, EnvelopeError> {
-        let [version] = take_array(input)?;
-        if version != FORMAT_VERSION {
-            return Err(EnvelopeError::UnsupportedVersion(version));
-        }
-        let topic = Topic(take_array(input)?);
-        let [class, tag] = take_array(input)?;
-        let class = *Class::ALL.get(class as usize).ok_or(EnvelopeError::InvalidField("class"))?;
-        let epoch = Epoch::from_be_bytes(take_array(input)?);
-        let seal = match tag {
-            0 => Seal::Root { control_commitment: take_array(input)? },
-            1 => Seal::Key(Box::new(KeySeal {
+        let Preamble { topic, class, seal_kind, epoch } = Preamble::decode(input)?;
+        let seal = match seal_kind {
+            SealKind::Root => Seal::Root { control_commitment: take_array(input)? },
+            SealKind::Key => Seal::Key(Box::new(KeySeal {
                 ephemeral_key: take_array(input)?,
                 control_commitment: take_array(input)?,
                 content_commitment: take_array(input)?,
                 wraps_hash: take_array(input)?,
             })),
-            2 => Seal::Member { key_id: EventId(take_array(input)?) },
-            3 => Seal::Inbox { ephemeral_key: take_array(input)? },
-            _ => return Err(EnvelopeError::InvalidField("seal")),
+            SealKind::Member => Seal::Member { key_id: EventId(take_array(input)?) },
+            SealKind::Inbox => Seal::Inbox { ephemeral_key: take_array(input)? },
         };
         let dependencies = (0..u16::from_be_bytes(take_array(input)?))
             .map(|_| take_array(input).map(EventId))
@@ -224,6 +216,61 @@ impl Header {
     /// Iterates over everything that the event depends on: its key, then `dependencies`.
     pub fn iter_dependencies(&self) -> impl Iterator<Item = EventId> + '_ {
         self.key_id().into_iter().chain(self.dependencies.iter().copied())
+    }
+}
+
+/// The type of an event, as far as its header tells.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum SealKind {
+    /// [`Seal::Root`].
+    Root,
+    /// [`Seal::Key`].
+    Key,
+    /// [`Seal::Member`].
+    Member,
+    /// [`Seal::Inbox`].
+    Inbox,
+}
+
+/// The fixed-length start of a header, which is all that an expired event retains.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Preamble {
+    /// As in [`Header::topic`].
+    pub topic: Topic,
+    /// The priority.
+    pub class: Class,
+    /// The kind of seal.
+    pub seal_kind: SealKind,
+    /// The depth of the key.
+    pub epoch: Epoch,
+}
+
+impl Preamble {
+    /// Parses the start of the envelope with ID `id`. The topic is right for a create event too.
+    pub fn parse(id: EventId, mut bytes: &[u8]) -> Result<Self, EnvelopeError> {
+        let mut preamble = Self::decode(&mut bytes)?;
+        if preamble.seal_kind == SealKind::Root {
+            preamble.topic = id.into();
+        }
+        Ok(preamble)
+    }
+
+    fn decode(input: &mut &[u8]) -> Result<Self, EnvelopeError> {
+        let [version] = take_array(input)?;
+        if version != FORMAT_VERSION {
+            return Err(EnvelopeError::UnsupportedVersion(version));
+        }
+        let topic = Topic(take_array(input)?);
+        let [class, tag] = take_array(input)?;
+        let class = *Class::ALL.get(class as usize).ok_or(EnvelopeError::InvalidField("class"))?;
+        let seal_kind = match tag {
+            0 => SealKind::Root,
+            1 => SealKind::Key,
+            2 => SealKind::Member,
+            3 => SealKind::Inbox,
+            _ => return Err(EnvelopeError::InvalidField("seal")),
+        };
+        Ok(Self { topic, class, seal_kind, epoch: Epoch::from_be_bytes(take_array(input)?) })
     }
 }
 

@@ -1,265 +1,205 @@
 //! The engine: every operation of a device, on its store alone.
-#![allow(unused_variables, clippy::todo)]
+//!
+//! | Module | Job |
+//! |---|---|
+//! | `store` | Tables and the code that reads and writes them |
+//! | `inbound` | From an envelope, through the gate and the processors, to an outcome |
+//! | `outbound` | From a call to signed events in the upload queue |
+//! | `query` | What applications read |
+//! | `repair` | Requests for missing events and keys, and answers to them |
+//! | `replica` | What the sync protocol calls |
+
+mod inbound;
+mod outbound;
+mod query;
+mod repair;
+mod replica;
+mod store;
+mod transaction;
 
 use std::path::Path;
-use std::time::{Duration, SystemTime};
+use std::time::SystemTime;
 
-use hoska_wire::{Class, Digest, Envelope, Epoch, Network, ShortId, SignedDirectory, Topic};
+use hoska_gate::Gate;
+pub use hoska_gate::Limits;
+use hoska_group::{Contact, DeviceSecrets, MAX_NAME_LENGTH, RecoveryKey, UserLog};
+use hoska_wire::{Network, codec};
+pub use query::ExportCursor;
 use rand::rngs::StdRng;
+use rusqlite::Connection;
 
+use self::store::{database, decode};
+use self::transaction::{Memory, Transaction};
 use crate::Error;
-use crate::model::*;
-use crate::replica::*;
+use crate::model::Sequence;
 
-/// The sources of nondeterminism, which a simulator replaces.
+/// What an engine takes from outside its store. A simulator replaces all of it.
 pub struct Environment {
     /// Generates keys and nonces.
     pub rng: StdRng,
-    /// Labels sent messages with a time. Nothing else depends on it.
+    /// Labels sent messages with a time. No rule depends on it.
     pub clock: Box<dyn Fn() -> SystemTime + Send>,
+    /// Bounds the held set.
+    pub limits: Limits,
 }
 
 impl Default for Environment {
     fn default() -> Self {
-        Self { rng: rand::make_rng(), clock: Box::new(SystemTime::now) }
+        Self { rng: rand::make_rng(), clock: Box::new(SystemTime::now), limits: Limits::default() }
     }
 }
 
 /// A device without its network. Every method that writes is atomic and durable.
-pub struct Engine;
-
-/// A position in an export.
-#[derive(Clone, Copy, Debug)]
-pub struct ExportCursor;
+pub struct Engine {
+    connection: Connection,
+    gate: Gate,
+    network: Network,
+    memory: Memory,
+}
 
 impl Engine {
-    /// Creates a store in `directory` with a new user. Returns the recovery key, which is not stored.
+    /// Creates a store with a new user. Returns the recovery key, which is not stored.
     pub fn create_user(
         directory: &Path,
         network: Network,
         name: &str,
-        environment: Environment,
+        mut environment: Environment,
     ) -> Result<(Self, String), Error> {
-        todo!()
+        let recovery_key = RecoveryKey::generate(&mut environment.rng);
+        let engine = Self::create(directory, &network, Some((name, &recovery_key)), environment)?;
+        Ok((engine, recovery_key.to_text()))
     }
+
     /// Creates a store with a device that waits to be linked.
     pub fn create_unlinked(
         directory: &Path,
         network: Network,
         environment: Environment,
     ) -> Result<Self, Error> {
-        todo!()
+        Self::create(directory, &network, None, environment)
     }
-    /// Creates a store with a new device of the user that owns `recovery_key`.
+
+    /// Creates a store with a new device of the user that owns `recovery_key`. The device enters
+    /// a group when an admin adds its contact again.
     pub fn recover_user(
         directory: &Path,
         network: Network,
+        name: &str,
         recovery_key: &str,
         environment: Environment,
     ) -> Result<Self, Error> {
-        todo!()
+        let recovery_key = parse_recovery_key(recovery_key)?;
+        Self::create(directory, &network, Some((name, &recovery_key)), environment)
     }
+
     /// Opens a store and locks it against other processes.
     pub fn open(directory: &Path, environment: Environment) -> Result<Self, Error> {
-        todo!()
+        Self::load(database::open(directory)?, environment)
     }
+
     /// Copies the store into `directory`, where [`Engine::open`] restores it.
     pub fn create_backup(&mut self, directory: &Path) -> Result<(), Error> {
-        todo!()
+        database::copy(&self.connection, directory)
     }
 
-    /// Returns whether a cascade or sealable drafts remain. It does no I/O.
-    pub fn has_pending_work(&self) -> bool {
-        todo!()
+    /// Makes operations fail as on a full disk when the store would grow beyond `max_bytes`.
+    pub fn set_storage_limit(&mut self, max_bytes: Option<u64>) -> Result<(), Error> {
+        database::set_size_limit(&self.connection, max_bytes)
     }
+
+    /// Returns whether a cascade, sealable drafts or a rotation remain. It does no I/O.
+    pub fn has_pending_work(&self) -> bool {
+        self.gate.get_counts().pending > 0
+            || self.memory.groups_with_work.iter().any(|&topic| self.memory.is_synced(topic))
+    }
+
     /// Commits one bounded batch of pending work.
     pub fn run_pending_work(&mut self) -> Result<(), Error> {
-        todo!()
+        self.transact(|transaction| {
+            transaction.run_cascade()?;
+            transaction.run_group_work()
+        })
     }
+
     /// Returns the sequence of the last durable feed entry. It does no I/O.
     pub fn get_feed_sequence(&self) -> Sequence {
-        todo!()
+        self.gate.get_counts().last_sequence
     }
 
-    /// Returns who this device is.
-    pub fn get_identity(&mut self) -> Result<Identity, Error> {
-        todo!()
-    }
-    /// Lists the user's devices.
-    pub fn list_devices(&mut self) -> Result<Vec<LinkedDevice>, Error> {
-        todo!()
-    }
-    /// Links a device.
-    pub fn link_device(&mut self, link_request: &str) -> Result<DeviceId, Error> {
-        todo!()
-    }
-    /// Revokes a sibling in every group.
-    pub fn revoke_device(&mut self, device_id: DeviceId) -> Result<(), Error> {
-        todo!()
-    }
-
-    /// Creates a group.
-    pub fn create_group(&mut self, group: &NewGroup) -> Result<GroupId, Error> {
-        todo!()
-    }
-    /// Lists groups.
-    pub fn list_groups(&mut self) -> Result<Vec<GroupSummary>, Error> {
-        todo!()
-    }
-    /// Returns a group.
-    pub fn get_group(&mut self, group_id: GroupId) -> Result<GroupDetails, Error> {
-        todo!()
-    }
-    /// Adds members in one event.
-    pub fn add_members(
-        &mut self,
-        group_id: GroupId,
-        contacts: &[String],
-        role: Role,
-    ) -> Result<(), Error> {
-        todo!()
-    }
-    /// Removes a member or leaves. Only a group's creator needs `recovery_key`, to leave.
-    pub fn remove_member(
-        &mut self,
-        group_id: GroupId,
-        user_id: UserId,
-        recovery_key: Option<&str>,
-    ) -> Result<(), Error> {
-        todo!()
-    }
-    /// Removes a user from every group in which this user may, and returns those groups.
-    pub fn remove_user(&mut self, user_id: UserId) -> Result<Vec<GroupId>, Error> {
-        todo!()
+    fn create(
+        directory: &Path,
+        network: &Network,
+        user: Option<(&str, &RecoveryKey)>,
+        mut environment: Environment,
+    ) -> Result<Self, Error> {
+        let secrets = DeviceSecrets::generate(&mut environment.rng);
+        let contact = user.map(|(name, recovery_key)| Contact {
+            name: name.to_owned(),
+            log: UserLog::create(recovery_key, secrets.public_keys()),
+        });
+        if let Some(contact) = &contact {
+            check_length("name", contact.name.len(), MAX_NAME_LENGTH)?;
+        }
+        let row = (codec::encode(&secrets), codec::encode(&contact), codec::encode(network));
+        let connection = database::create(directory, |connection| {
+            connection.execute("INSERT INTO profile VALUES (?, ?, ?)", row).map(drop)
+        })?;
+        Self::load(connection, environment)
     }
 
-    /// Sends messages.
-    pub fn send_messages(
-        &mut self,
-        group_id: GroupId,
-        messages: Vec<NewMessage>,
-    ) -> Result<Vec<OperationId>, Error> {
-        todo!()
-    }
-    /// Returns a send.
-    pub fn get_operation(&mut self, operation_id: OperationId) -> Result<Operation, Error> {
-        todo!()
-    }
-    /// Lists a group's queued, sealed and failed sends, oldest first.
-    pub fn list_unsaved_operations(
-        &mut self,
-        group_id: GroupId,
-        limit: usize,
-    ) -> Result<Vec<Operation>, Error> {
-        todo!()
+    fn load(connection: Connection, environment: Environment) -> Result<Self, Error> {
+        let (secrets, contact, network): (Vec<u8>, Vec<u8>, Vec<u8>) =
+            connection.query_row("SELECT * FROM profile", [], |row| row.try_into())?;
+        let mut engine = Self {
+            gate: Gate::open(&connection, environment.limits)?,
+            connection,
+            network: decode(&network)?,
+            memory: Memory::new(environment, decode(&secrets)?, decode(&contact)?),
+        };
+        engine.transact(|transaction| {
+            transaction.load_upload_number()?;
+            transaction.load_group_work()
+        })?;
+        Ok(engine)
     }
 
-    /// Lists messages in display order.
-    pub fn list_messages(
+    /// Runs `operation` in one transaction. After a failure, memory agrees with the store again.
+    fn transact<T>(
         &mut self,
-        group_id: GroupId,
-        cursor: Option<&str>,
-        order: Order,
-        limit: usize,
-    ) -> Result<MessagePage, Error> {
-        todo!()
-    }
-    /// Returns one message.
-    pub fn get_message(&mut self, group_id: GroupId, event_id: EventId) -> Result<Message, Error> {
-        todo!()
-    }
-    /// Reads the feed.
-    pub fn read_feed(&mut self, after: Sequence, limit: usize) -> Result<Vec<FeedEntry>, Error> {
-        todo!()
-    }
-    /// Returns the state of an event.
-    pub fn get_event_state(&mut self, event_id: EventId) -> Result<EventState, Error> {
-        todo!()
-    }
-    /// Returns counts.
-    pub fn get_status(&mut self) -> Result<Status, Error> {
-        todo!()
-    }
-    /// Lists what held events wait for.
-    pub fn list_missing(&mut self, limit: usize) -> Result<Vec<Missing>, Error> {
-        todo!()
-    }
-
-    /// Seals every queued draft, and starts an export of held events and of the feed after `after`.
-    pub fn start_export(&mut self, after: Sequence) -> Result<ExportCursor, Error> {
-        todo!()
-    }
-    /// Reads the next page of an export, which is empty at the end.
-    pub fn read_export(&mut self, cursor: &mut ExportCursor) -> Result<Vec<Envelope>, Error> {
-        todo!()
-    }
-    /// Stores events from a file or another device in one commit. `invalid` is always 0.
-    pub fn import(&mut self, envelopes: Vec<Envelope>) -> Result<ImportCounts, Error> {
-        todo!()
+        operation: impl FnOnce(&mut Transaction<'_>) -> Result<T, Error>,
+    ) -> Result<T, Error> {
+        let contact = self.memory.contact.clone();
+        let groups_with_work = self.memory.groups_with_work.clone();
+        let change_count = self.connection.total_changes();
+        let mut transaction =
+            Transaction::new(self.gate.begin(&self.connection)?, &mut self.memory);
+        let result = match operation(&mut transaction) {
+            Ok(value) => transaction.commit().map(|()| value),
+            Err(error) => {
+                drop(transaction);
+                Err(error)
+            }
+        };
+        // A refused argument has written nothing, and must not cost a replay of every group.
+        let has_written = self.connection.total_changes() != change_count;
+        if result.as_ref().is_err_and(|error| has_written || matches!(error, Error::Store(_))) {
+            self.memory.contact = contact;
+            self.memory.groups_with_work = groups_with_work;
+            self.memory.groups.clear();
+            self.memory.groups_with_current_logs.clear();
+            self.memory.answer_log.clear();
+        }
+        result
     }
 }
 
-impl Replica for Engine {
-    fn get_network(&self) -> &Network {
-        todo!()
+fn parse_recovery_key(text: &str) -> Result<RecoveryKey, Error> {
+    text.parse().map_err(|error| Error::from_argument("recovery_key", error))
+}
+
+fn check_length(parameter: &'static str, length: usize, limit: usize) -> Result<(), Error> {
+    if length <= limit {
+        return Ok(());
     }
-    fn get_inbox(&self) -> Topic {
-        todo!()
-    }
-    fn update_directory(&mut self, directory: SignedDirectory) -> Result<bool, Error> {
-        todo!()
-    }
-    fn take_changes(&mut self) -> Changes {
-        todo!()
-    }
-    fn list_topics(&mut self) -> Result<Vec<TopicInterest>, Error> {
-        todo!()
-    }
-    fn finish_carrying(&mut self, topic: Topic) -> Result<(), Error> {
-        todo!()
-    }
-    fn set_control_synced(&mut self, topic: Topic, is_synced: bool) {
-        todo!()
-    }
-    fn list_digests(&mut self, topic: Topic, class: Class) -> Result<Vec<(Epoch, Digest)>, Error> {
-        todo!()
-    }
-    fn list_ids(
-        &mut self,
-        topic: Topic,
-        class: Class,
-        epoch: Epoch,
-    ) -> Result<Vec<EventId>, Error> {
-        todo!()
-    }
-    fn filter_unknown(&mut self, ids: Vec<ShortId>) -> Result<Vec<ShortId>, Error> {
-        todo!()
-    }
-    fn load_envelopes(&mut self, ids: &[EventId]) -> Result<Vec<Envelope>, Error> {
-        todo!()
-    }
-    fn receive(&mut self, envelopes: Vec<Envelope>) -> Result<(), Error> {
-        todo!()
-    }
-    fn list_uploads(
-        &mut self,
-        class: Class,
-        after: UploadPosition,
-        max_count: usize,
-        max_bytes: usize,
-    ) -> Result<Vec<Upload>, Error> {
-        todo!()
-    }
-    fn record_uploads(&mut self, reports: &[UploadReport]) -> Result<(), Error> {
-        todo!()
-    }
-    fn get_request_delay(&self) -> Option<Duration> {
-        todo!()
-    }
-    fn poll_requests(&mut self, elapsed: Duration) -> Result<Vec<Request>, Error> {
-        todo!()
-    }
-    fn handle_broadcast(&mut self, topic: Topic, payload: &[u8]) -> Result<(), Error> {
-        todo!()
-    }
+    Err(Error::from_argument(parameter, format!("length {length} exceeds the limit of {limit}")))
 }

@@ -29,7 +29,7 @@ pub struct InitCommand {
     #[arg(long, group = "mode")]
     link: bool,
     /// Create a device for the user whose recovery key is on standard input
-    #[arg(long, group = "mode")]
+    #[arg(long, requires = "name", conflicts_with = "link")]
     recover: bool,
 }
 
@@ -73,15 +73,17 @@ impl InitCommand {
     pub fn run(self, output: Output) -> Result<(), Error> {
         let (directory, environment) = (&self.data_directory.path, Environment::default());
         let network = read_network_file(&self.network)?;
-        let (mut engine, recovery_key) = if let Some(name) = &self.name {
-            let (engine, recovery_key) =
-                Engine::create_user(directory, network, name, environment)?;
-            (engine, Some(recovery_key))
-        } else if self.recover {
-            let recovery_key = read_recovery_key(output)?;
-            (Engine::recover_user(directory, network, &recovery_key, environment)?, None)
-        } else {
-            (Engine::create_unlinked(directory, network, environment)?, None)
+        let (mut engine, recovery_key) = match &self.name {
+            Some(name) if self.recover => {
+                let recovery_key = read_recovery_key(output)?;
+                (Engine::recover_user(directory, network, name, &recovery_key, environment)?, None)
+            }
+            Some(name) => {
+                let (engine, recovery_key) =
+                    Engine::create_user(directory, network, name, environment)?;
+                (engine, Some(recovery_key))
+            }
+            None => (Engine::create_unlinked(directory, network, environment)?, None),
         };
         let identity = engine.get_identity()?;
         let mut lines = format_identity(&identity);

@@ -84,6 +84,8 @@ fn format_missing(missing: &Missing) -> String {
     let cause = match reason {
         MissingReason::Event => "event",
         MissingReason::Key => "the secret of key",
+        MissingReason::Link => "a link to a user, in inbox",
+        MissingReason::Quota => "the readmission of an author with too many late messages, to",
     };
     format!(
         "{waiting_count} events of group {} wait for {cause} {event_id} (requested {request_count} times)",

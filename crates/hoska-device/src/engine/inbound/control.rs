@@ -1,0 +1,155 @@
+//! The processor of create, key and membership events.
+
+use std::sync::Arc;
+
+use hoska_gate::{Candidate, Condition, Ready};
+use hoska_group::{Author, ControlEvent, ControlKey, Group, Rejection, SharedKey};
+use hoska_wire::{Envelope, EventId, Topic, codec};
+
+use crate::Error;
+use crate::engine::store::records::Annotation;
+use crate::engine::transaction::{Facet, Transaction};
+
+impl Transaction<'_> {
+    /// A create or key event is decrypted before its dependencies are applied, because it holds
+    /// their control keys: that is how a joiner opens the history from its own key backwards.
+    pub(super) fn process_key(
+        &mut self,
+        candidate: Candidate,
+        envelope: &Envelope,
+    ) -> Result<(), Error> {
+        let Some(control_key) = self.find_control_key(envelope)? else {
+            let condition = Condition { id: envelope.id(), facet: Facet::CONTROL_KEY };
+            return Ok(self.gate.hold(candidate, condition)?);
+        };
+        let event = match ControlEvent::open(envelope, &control_key) {
+            Ok(event) => event,
+            Err(rejection) => return self.reject_control(candidate, rejection),
+        };
+        self.add_held_keys(envelope.topic(), &event)?;
+        match self.gate.check(candidate, envelope.header().iter_dependencies())? {
+            Some(ready) => self.apply_control(ready, envelope, &event, control_key),
+            None => Ok(()),
+        }
+    }
+
+    pub(super) fn process_membership(
+        &mut self,
+        candidate: Candidate,
+        envelope: &Envelope,
+        key_id: EventId,
+    ) -> Result<(), Error> {
+        let Some(ready) = self.gate.check(candidate, envelope.header().iter_dependencies())? else {
+            return Ok(());
+        };
+        let group = self.find_group(envelope.topic())?;
+        let Some(control_key) = group.and_then(|group| group.get_control_key(key_id).cloned())
+        else {
+            return self.reject_control(ready.into(), Rejection::InvalidDependency(key_id));
+        };
+        match ControlEvent::open(envelope, &control_key) {
+            Ok(event) => self.apply_control(ready, envelope, &event, control_key),
+            Err(rejection) => self.reject_control(ready.into(), rejection),
+        }
+    }
+
+    /// Adds the control keys that `event` holds to the keyring, unless their events are applied.
+    pub fn add_held_keys(&mut self, topic: Topic, event: &ControlEvent) -> Result<(), Error> {
+        let group = self.find_group(topic)?;
+        for (key_id, control_key) in event.held_keys() {
+            if !group.as_ref().is_some_and(|group| group.contains(*key_id)) {
+                self.add_candidate(*key_id, &SharedKey::Control(control_key.clone()))?;
+            }
+        }
+        Ok(())
+    }
+
+    fn apply_control(
+        &mut self,
+        ready: Ready,
+        envelope: &Envelope,
+        event: &ControlEvent,
+        control_key: ControlKey,
+    ) -> Result<(), Error> {
+        let (id, topic) = (envelope.id(), envelope.topic());
+        let live_siblings = self.list_live_siblings(topic)?;
+        if let Err(rejection) = self.update_group(topic, event)? {
+            return self.reject_control(ready.into(), rejection);
+        }
+        self.gate.settle(ready, &codec::encode(&Annotation::Control { control_key }))?;
+        let sequence = self.gate.get_counts().last_sequence;
+        self.gate.execute("INSERT INTO control_events VALUES (?, ?)", (topic.0, sequence))?;
+        self.edit_bucket(envelope)?.last_sequence = sequence;
+        self.delete_control_candidates(id)?;
+        self.close_invitations(id)?;
+        self.share_concurrent_key(topic, id, &live_siblings)
+    }
+
+    /// Validates `event` and applies it to the group in memory.
+    fn update_group(
+        &mut self,
+        topic: Topic,
+        event: &ControlEvent,
+    ) -> Result<Result<(), Rejection>, Error> {
+        let Some(mut group) = self.find_group(topic)? else {
+            return Ok(Group::from_create(event).map(|group| {
+                self.memory.groups.put(topic, Arc::new(group));
+                self.changed_groups.insert(topic);
+            }));
+        };
+        // With the cache's reference gone, the group changes in place instead of being copied.
+        self.memory.groups.pop(&topic);
+        let change_count = group.count_changes();
+        let verdict = Arc::make_mut(&mut group).apply(event);
+        if group.count_changes() != change_count {
+            self.changed_groups.insert(topic);
+            self.memory.groups_with_current_logs.remove(&topic);
+        }
+        self.memory.groups.put(topic, group);
+        Ok(verdict)
+    }
+
+    fn reject_control(&mut self, candidate: Candidate, rejection: Rejection) -> Result<(), Error> {
+        self.close_invitations(candidate.event().id)?;
+        Ok(self.gate.reject(candidate, &rejection.to_string())?)
+    }
+
+    /// Lists the user's other devices that are live in a group that this device has joined.
+    fn list_live_siblings(&mut self, topic: Topic) -> Result<Vec<Author>, Error> {
+        let (Some(own), true) = (self.get_author(), self.is_live_in(topic)?) else {
+            return Ok(Vec::new());
+        };
+        let log = self.get_signer()?.contact.log.clone();
+        let mut siblings: Vec<_> = log
+            .iter_live_devices()
+            .filter(|device| device.id != own.device)
+            .map(|device| Author { user: own.user, device: device.id })
+            .collect();
+        if !siblings.is_empty() {
+            let group = self.get_joined_group(topic)?;
+            siblings.retain(|&sibling| group.is_live(sibling));
+        }
+        Ok(siblings)
+    }
+
+    /// A key that is concurrent with a sibling's link has no wrap for it, although the user is
+    /// entitled. Sharing it unasked also repairs a sibling that only exchanges files.
+    fn share_concurrent_key(
+        &mut self,
+        topic: Topic,
+        key_id: EventId,
+        siblings: &[Author],
+    ) -> Result<(), Error> {
+        if siblings.is_empty() || self.find_verified_secret(key_id)?.is_none() {
+            return Ok(());
+        }
+        let group = self.get_joined_group(topic)?;
+        let Some(key) = group.get_key_view(key_id) else { return Ok(()) };
+        for &sibling in siblings {
+            if key.view.find_index(sibling).is_none() {
+                self.share_keys(&group, sibling, &[key_id])?;
+            }
+        }
+        Ok(())
+    }
+}

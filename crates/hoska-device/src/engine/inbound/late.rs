@@ -1,0 +1,143 @@
+//! The `after_removal` marks. They are a function of the applied events, whatever their order.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use hoska_group::{Author, Cutoff, Group};
+use hoska_wire::{Epoch, EventId, Topic};
+
+use crate::Error;
+use crate::engine::store::chains::{Link, get_previous_link};
+use crate::engine::transaction::Transaction;
+
+/// Further messages of an author with this many marks are held, and eventually expire.
+const MAX_MARKS_PER_AUTHOR: u64 = 20_000;
+
+/// How the walk along a chain has reached a message, weakest first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+enum Reach {
+    /// Only from a tip.
+    Uncovered,
+    /// The cutoff lists it, or a covered message links to it.
+    Covered,
+    /// Both, which is how a cutoff lists a message that its author lacked.
+    RemoverGap,
+}
+
+impl Transaction<'_> {
+    /// Notes a message by an author that is not live. Returns false if it exceeds the quota.
+    pub(super) fn admit_late_message(
+        &mut self,
+        topic: Topic,
+        author: Author,
+    ) -> Result<bool, Error> {
+        Ok(self.note_late_author(topic, author)? < MAX_MARKS_PER_AUTHOR)
+    }
+
+    /// Notes every author whose marks a change of `group` can affect.
+    pub(super) fn note_late_authors(&mut self, group: &Group) -> Result<(), Error> {
+        let query = "SELECT DISTINCT user, device FROM late_messages WHERE topic = ?";
+        let marked: Vec<([u8; 32], [u8; 32])> =
+            self.gate.query_all(query, [group.id().0], |row| row.try_into())?;
+        for author in self.list_authors(group.id())? {
+            if !group.is_live(author) || marked.contains(&(author.user.0, author.device.0)) {
+                self.note_late_author(group.id(), author)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Brings the marks of the noted authors up to date, with a feed entry for each change.
+    pub fn update_late_marks(&mut self) -> Result<(), Error> {
+        while let Some(((topic, author), _)) = self.late_authors.pop_first() {
+            let Some(group) = self.find_group(topic)? else { continue };
+            let mut uncovered = BTreeSet::new();
+            for cutoff in group.find_cutoffs(author) {
+                uncovered.extend(self.list_uncovered(&group, author, &cutoff)?);
+            }
+            let key = (topic.0, author.user.0, author.device.0);
+            let query = "SELECT id FROM late_messages WHERE topic = ? AND user = ? AND device = ?";
+            let marked = BTreeSet::from_iter(
+                self.gate.query_all(query, key, |row| row.get(0).map(EventId))?,
+            );
+            for &id in uncovered.symmetric_difference(&marked) {
+                if marked.contains(&id) {
+                    self.gate.execute("DELETE FROM late_messages WHERE id = ?", [id.0])?;
+                } else {
+                    let insert = "INSERT INTO late_messages VALUES (?, ?, ?, ?)";
+                    self.gate.execute(insert, (id.0, key.0, key.1, key.2))?;
+                }
+                self.gate.record_flag(id)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns the author's number of marks.
+    fn note_late_author(&mut self, topic: Topic, author: Author) -> Result<u64, Error> {
+        if let Some(&mark_count) = self.late_authors.get(&(topic, author)) {
+            return Ok(mark_count);
+        }
+        let mark_count = self.gate.query_optional(
+            "SELECT count(*) FROM late_messages WHERE topic = ? AND user = ? AND device = ?",
+            (topic.0, author.user.0, author.device.0),
+            |row| row.get(0),
+        )?;
+        Ok(*self.late_authors.entry((topic, author)).or_insert(mark_count.unwrap_or(0)))
+    }
+
+    /// Walks back from the tips and from the cutoff together, by descending sequence, until every
+    /// branch is covered. A cutoff that names the tip, as most do, reads no message.
+    fn list_uncovered(
+        &mut self,
+        group: &Group,
+        author: Author,
+        cutoff: &Cutoff,
+    ) -> Result<Vec<EventId>, Error> {
+        let topic = group.id();
+        let tips = &self.edit_chain(topic, author)?.tips;
+        let mut frontier: BTreeMap<Link, Reach> =
+            tips.iter().map(|&tip| (tip, Reach::Uncovered)).collect();
+        let listed: BTreeSet<Link> =
+            cutoff.last_seen.iter().map(|seen| (seen.sequence, seen.id)).collect();
+        frontier.extend(listed.iter().map(|&link| (link, Reach::Covered)));
+
+        // Where a covered message is still in transit, its predecessors cannot be told from a
+        // fork. Marking them would collapse an honest history during every catch-up.
+        let mut in_transit: Vec<(u64, Epoch)> = Vec::new();
+        let mut uncovered = Vec::new();
+        while frontier.values().any(|&reach| reach == Reach::Uncovered)
+            && let Some((link, reach)) = frontier.pop_last()
+        {
+            let Some(message) = self.find_link(topic, author, link)? else {
+                if reach == Reach::Covered {
+                    in_transit.extend(find_epoch(group, link.1).map(|epoch| (link.0, epoch)));
+                }
+                continue;
+            };
+            let epoch = message.envelope.header().epoch;
+            let may_precede = |later: &(u64, Epoch)| link.0 < later.0 && epoch <= later.1;
+            if reach == Reach::Uncovered && in_transit.iter().any(may_precede) {
+                continue;
+            }
+            if reach == Reach::Uncovered && epoch >= cutoff.exempt_below_epoch {
+                uncovered.push(link.1);
+            }
+            if let Some(previous) = get_previous_link(&message.body) {
+                let inherited = match reach {
+                    Reach::Uncovered => Reach::Uncovered,
+                    _ if listed.contains(&previous) => Reach::RemoverGap,
+                    _ => Reach::Covered,
+                };
+                let entry = frontier.entry(previous).or_insert(inherited);
+                *entry = inherited.max(*entry);
+            }
+        }
+        Ok(uncovered)
+    }
+}
+
+/// Returns the epoch of the key that the event `id` is under, if that key is applied.
+fn find_epoch(group: &Group, id: EventId) -> Option<Epoch> {
+    let key_id = group.list_keys().into_iter().find(|key| key.key_prefix() == id.key_prefix())?;
+    group.get_epoch(key_id)
+}

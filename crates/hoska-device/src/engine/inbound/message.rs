@@ -1,0 +1,160 @@
+//! The processor of messages and attachment chunks.
+
+use hoska_gate::{Candidate, Condition, Ready};
+use hoska_group::{Author, Group, Message, OperationId, Rejection};
+use hoska_wire::{Class, Envelope, EventId, codec};
+
+use super::verifier::Unverified;
+use crate::Error;
+use crate::engine::store::keyring::{KeyAccess, ReadKey};
+use crate::engine::store::records::Annotation;
+use crate::engine::transaction::{Facet, Transaction};
+
+impl Transaction<'_> {
+    /// Holds or settles the message, or queues it for verification.
+    pub(super) fn process_message(
+        &mut self,
+        candidate: Candidate,
+        envelope: Envelope,
+        key_id: EventId,
+    ) -> Result<(), Error> {
+        let Some(ready) = self.gate.check(candidate, [key_id])? else { return Ok(()) };
+        let header = envelope.header();
+        let rejection = match self.get_key_access(envelope.topic(), key_id)? {
+            KeyAccess::Invalid => Rejection::InvalidDependency(key_id),
+            KeyAccess::Unentitled(expected) if expected != header.epoch => {
+                Rejection::WrongEpoch { actual: header.epoch, expected }
+            }
+            // It does not wait for its parent, or one reply would pull in a whole unreadable thread.
+            KeyAccess::Unentitled(_) => return Ok(self.gate.settle_opaque(ready)?),
+            KeyAccess::Missing => {
+                return Ok(self
+                    .gate
+                    .hold(ready, Condition { id: key_id, facet: Facet::SECRET })?);
+            }
+            KeyAccess::Readable(key) => {
+                // A parent that is ahead in the queue is checked when this message's turn comes.
+                let parent = header.dependencies.first().filter(|&&id| !self.verifier.contains(id));
+                if let Some(ready) = self.gate.check(ready.into(), parent.copied())? {
+                    self.verifier.push(Unverified { candidate: ready.into(), envelope, key });
+                }
+                return Ok(());
+            }
+        };
+        Ok(self.gate.reject(ready, &rejection.to_string())?)
+    }
+
+    pub(super) fn apply_verified_messages(&mut self) -> Result<(), Error> {
+        while let Some(verdicts) = self.verifier.take_verdicts() {
+            for (Unverified { candidate, envelope, key }, verdict) in verdicts {
+                match verdict {
+                    Ok(message) => self.apply_message(candidate, &envelope, &key, &message)?,
+                    Err(rejection) => self.gate.reject(candidate, &rejection.to_string())?,
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Checks the dependencies and the parent of an authentic message, and applies it.
+    pub fn apply_message(
+        &mut self,
+        candidate: Candidate,
+        envelope: &Envelope,
+        key: &ReadKey,
+        message: &Message,
+    ) -> Result<(), Error> {
+        let Some(ready) = self.gate.check(candidate, envelope.header().iter_dependencies())? else {
+            return Ok(());
+        };
+        let (Some(group), Some(&author)) =
+            (self.find_group(envelope.topic())?, key.view.get_author(message.author_index))
+        else {
+            return Ok(self.gate.reject(ready, &Rejection::NotLive.to_string())?);
+        };
+        for &parent_id in &envelope.header().dependencies {
+            let parent = self.find_envelope(parent_id)?.ok_or(Rejection::InvalidParent(parent_id));
+            if let Err(rejection) =
+                parent.and_then(|parent| group.check_parent(key.view.id, &parent))
+            {
+                return Ok(self.gate.reject(ready, &rejection.to_string())?);
+            }
+        }
+        if envelope.header().class == Class::Bulk {
+            let annotation = Annotation::Chunk { grant: author.grant };
+            return Ok(self.gate.settle(ready, &codec::encode(&annotation))?);
+        }
+        let is_live = group.is_live(author.author);
+        if !is_live && !self.admit_late_message(group.id(), author.author)? {
+            let condition = Condition { id: EventId(group.id().0), facet: Facet::MEMBERSHIP };
+            return Ok(self.gate.hold(ready, condition)?);
+        }
+        let is_incoming =
+            is_live && self.get_author().is_some_and(|own| own.user != author.author.user);
+        if is_incoming && (envelope.header().class == Class::Urgent || group.info().is_direct) {
+            self.queue_acknowledgment(group.id(), author, envelope.id());
+        }
+        self.record_message(
+            ready,
+            &group,
+            envelope,
+            (author.author, author.grant),
+            message,
+            is_incoming,
+        )
+    }
+
+    fn record_message(
+        &mut self,
+        ready: Ready,
+        group: &Group,
+        envelope: &Envelope,
+        (author, grant): (Author, EventId),
+        message: &Message,
+        is_incoming: bool,
+    ) -> Result<(), Error> {
+        let counter = message.counter;
+        self.gate.settle(ready, &codec::encode(&Annotation::Message { counter, grant }))?;
+        self.extend_chain(group.id(), author, envelope.id(), message)?;
+        let is_first_copy = match message.operation_id {
+            Some(operation_id) => {
+                self.deduplicate_draft(envelope, author, operation_id, counter)?
+            }
+            None => true,
+        };
+        let sequence = self.gate.get_counts().last_sequence;
+        let bucket = self.edit_bucket(envelope)?;
+        bucket.next_counter = bucket.next_counter.max(counter.saturating_add(1));
+        bucket.incoming_count += u64::from(is_incoming && is_first_copy);
+        bucket.last_sequence = sequence;
+        self.active_groups.insert(group.id());
+        Ok(())
+    }
+
+    /// A device that is restored from a backup can seal one draft twice. Every device shows the
+    /// copy that comes first in display order. Returns false if another copy was applied before.
+    fn deduplicate_draft(
+        &mut self,
+        envelope: &Envelope,
+        author: Author,
+        operation_id: OperationId,
+        counter: u32,
+    ) -> Result<bool, Error> {
+        let scope =
+            blake3::hash([envelope.topic().0, author.user.0, author.device.0].as_flattened());
+        let draft = [&scope.as_bytes()[..16], &operation_id.0].concat();
+        let position = (envelope.header().epoch, counter, envelope.id().0);
+        let row = (&draft, position.0, position.1, position.2);
+        if self.gate.execute("INSERT OR IGNORE INTO shown_drafts VALUES (?, ?, ?, ?)", row)? > 0 {
+            return Ok(true);
+        }
+        let query = "SELECT epoch, counter, id FROM shown_drafts WHERE draft = ?";
+        let shown =
+            self.gate.query_optional(query, [&draft], |row| row.try_into())?.unwrap_or(position);
+        if position < shown {
+            self.gate.execute("REPLACE INTO shown_drafts VALUES (?, ?, ?, ?)", row)?;
+        }
+        self.gate.execute("INSERT INTO hidden_duplicates VALUES (?)", [position.max(shown).2])?;
+        Ok(false)
+    }
+}

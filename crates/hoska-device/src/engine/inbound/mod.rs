@@ -1,0 +1,131 @@
+//! From an envelope to its outcome. Own events take the same path as received ones.
+
+mod control;
+mod late;
+mod message;
+mod notice;
+mod standing;
+mod verifier;
+
+use hoska_gate::{Candidate, Event};
+use hoska_group::unwrap_secret;
+use hoska_wire::{Class, Envelope, Seal};
+pub use notice::AcknowledgmentQueue;
+pub use verifier::Verifier;
+
+use super::store::records::parse_envelope;
+use super::transaction::Transaction;
+use crate::Error;
+
+/// The released events of one transaction: enough to amortize its fsync and to keep the
+/// verification threads busy, and few enough that a live event waits only tens of milliseconds.
+const MAX_RELEASED_COUNT: usize = 4096;
+const MAX_RELEASED_BYTES: usize = 4 << 20;
+
+/// Where an envelope comes from.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Source {
+    /// A relay, which can supply it again.
+    Relay,
+    /// This device, a file or another device. It may be the only copy, so it never expires.
+    Local,
+}
+
+impl Transaction<'_> {
+    /// Passes envelopes through the gate and starts the cascade. Returns how many were not duplicates.
+    pub fn admit_all(
+        &mut self,
+        mut envelopes: Vec<Envelope>,
+        source: Source,
+    ) -> Result<u64, Error> {
+        // In this order, most events find their dependencies applied and are never held.
+        envelopes.sort_by_key(|envelope| {
+            let header = envelope.header();
+            (header.class != Class::Control, header.epoch, header.key_id().is_some())
+        });
+        let mut accepted_count = 0;
+        for envelope in envelopes {
+            accepted_count += u64::from(self.admit(envelope, source)?);
+        }
+        self.run_cascade()?;
+        Ok(accepted_count)
+    }
+
+    /// Returns false for a duplicate. A message remains unresolved until [`Self::run_cascade`].
+    pub fn admit(&mut self, envelope: Envelope, source: Source) -> Result<bool, Error> {
+        let candidate = self.offer(&envelope, source)?;
+        if envelope.key_seal().is_some() {
+            self.use_wraps(&envelope, candidate.is_none())?;
+        }
+        match candidate {
+            Some(candidate) => self.process(candidate, envelope).map(|()| true),
+            None => Ok(false),
+        }
+    }
+
+    /// Returns the gate's candidate for `envelope`, or `None` if it is a duplicate.
+    pub fn offer(
+        &mut self,
+        envelope: &Envelope,
+        source: Source,
+    ) -> Result<Option<Candidate>, Error> {
+        let candidate = self.gate.offer(Event {
+            id: envelope.id(),
+            topic: envelope.topic(),
+            payload: envelope.bytes().clone(),
+            is_pinned: source == Source::Local,
+        })?;
+        if candidate.as_ref().is_some_and(Candidate::is_new) {
+            self.edit_bucket(envelope)?.digest += envelope.id();
+        }
+        Ok(candidate)
+    }
+
+    /// Resolves the messages that await verification, and a bounded number of released events.
+    pub fn run_cascade(&mut self) -> Result<(), Error> {
+        let (mut count_budget, mut byte_budget) = (MAX_RELEASED_COUNT, MAX_RELEASED_BYTES);
+        loop {
+            while self.gate.get_counts().pending > 0 && count_budget > 0 && byte_budget > 0 {
+                let candidates = self.gate.take_released(count_budget, byte_budget)?;
+                count_budget -= candidates.len().max(1);
+                for candidate in candidates {
+                    let Event { id, payload, .. } = candidate.event().clone();
+                    byte_budget = byte_budget.saturating_sub(payload.len());
+                    self.process(candidate, parse_envelope(id, payload)?)?;
+                }
+            }
+            if self.verifier.is_empty() {
+                return Ok(());
+            }
+            self.apply_verified_messages()?;
+        }
+    }
+
+    fn process(&mut self, candidate: Candidate, envelope: Envelope) -> Result<(), Error> {
+        match (&envelope.header().seal, envelope.header().class) {
+            (Seal::Inbox { .. }, _) => self.process_notice(candidate, &envelope),
+            (Seal::Root { .. } | Seal::Key(_), _) => self.process_key(candidate, &envelope),
+            (&Seal::Member { key_id }, Class::Control) => {
+                self.process_membership(candidate, &envelope, key_id)
+            }
+            (&Seal::Member { key_id }, _) => self.process_message(candidate, envelope, key_id),
+        }
+    }
+
+    /// Copies of one key event can carry different wraps, so even a duplicate can add something.
+    fn use_wraps(&mut self, envelope: &Envelope, is_duplicate: bool) -> Result<(), Error> {
+        let id = envelope.id();
+        if self.find_verified_secret(id)?.is_none()
+            && let Some(secret) = unwrap_secret(envelope, &self.memory.secrets)
+        {
+            self.add_verified_secret(id, &secret)?;
+        }
+        if is_duplicate
+            && envelope.is_complete()
+            && self.find_envelope(id)?.is_some_and(|stored| !stored.is_complete())
+        {
+            self.gate.replace_payload(id, envelope.bytes())?;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,116 @@
+//! The processor of inbox events, and the acknowledgments that travel in them.
+
+use std::collections::BTreeMap;
+
+use hoska_gate::{Candidate, Condition};
+use hoska_group::{DeviceId, DeviceKeys, Notice, ReceivedNotice, RosterEntry, open_notice};
+use hoska_wire::{Envelope, EventId, Topic, codec};
+
+use crate::Error;
+use crate::engine::store::keyring::KeyAccess;
+use crate::engine::store::records::Annotation;
+use crate::engine::transaction::{Facet, Transaction};
+
+/// Anyone can send invitations, and each costs a subscription, so only the newest are kept.
+const MAX_OPEN_INVITATIONS: usize = 4096;
+const MAX_ACKNOWLEDGED_IDS: usize = 4096;
+
+/// The messages to acknowledge, by group and by the device that sent them.
+pub type AcknowledgmentQueue = BTreeMap<(Topic, DeviceId), (DeviceKeys, Vec<EventId>)>;
+
+impl Transaction<'_> {
+    pub(super) fn process_notice(
+        &mut self,
+        candidate: Candidate,
+        envelope: &Envelope,
+    ) -> Result<(), Error> {
+        let Some(ready) = self.gate.check(candidate, [])? else { return Ok(()) };
+        let inbox = self.memory.get_inbox();
+        if envelope.topic() != inbox {
+            return Ok(self.gate.settle_opaque(ready)?);
+        }
+        let ReceivedNotice { sender, notice } = match open_notice(envelope, &self.memory.secrets) {
+            Ok(received) => received,
+            Err(rejection) => return Ok(self.gate.reject(ready, &rejection.to_string())?),
+        };
+        let is_linked = self.memory.contact.is_some();
+        match notice {
+            Notice::Invitation { group, key_id } => self.open_invitation(group, key_id)?,
+            Notice::Link { contact, .. } if is_linked => self.merge_own_log(&contact.log)?,
+            Notice::Link { contact, .. } => self.adopt_user(contact)?,
+            Notice::UserLog(log) if is_linked => self.merge_own_log(&log)?,
+            Notice::UserLog(_) => {
+                let condition = Condition { id: EventId(inbox.0), facet: Facet::LINK };
+                return Ok(self.gate.hold(ready, condition)?);
+            }
+            Notice::KeyShare { keys, .. } => {
+                keys.iter().try_for_each(|(key_id, key)| self.add_candidate(*key_id, key))?;
+            }
+            Notice::Acknowledgment { group, ids } => {
+                ids.into_iter().try_for_each(|id| self.record_acknowledgment(group, id, sender))?;
+            }
+        }
+        Ok(self.gate.settle(ready, &codec::encode(&Annotation::Notice))?)
+    }
+
+    /// Ends the invitations that name `key_id`. From here on, membership decides the subscription.
+    pub(super) fn close_invitations(&mut self, key_id: EventId) -> Result<(), Error> {
+        if self.gate.execute("DELETE FROM invitations WHERE key_id = ?", [key_id.0])? > 0 {
+            self.memory.changes.has_new_interests = true;
+        }
+        Ok(())
+    }
+
+    pub(super) fn queue_acknowledgment(&mut self, topic: Topic, author: RosterEntry, id: EventId) {
+        let entry = self.acknowledgments.entry((topic, author.author.device));
+        entry.or_insert((author.keys, Vec::new())).1.push(id);
+    }
+
+    /// An acknowledgment goes to the sender alone, so a message costs one per recipient.
+    pub fn send_acknowledgments(&mut self) -> Result<(), Error> {
+        while let Some(((group, _), (recipient, ids))) = self.acknowledgments.pop_first() {
+            for ids in ids.chunks(MAX_ACKNOWLEDGED_IDS) {
+                self.send_notice(&recipient, &Notice::Acknowledgment { group, ids: ids.to_vec() })?;
+            }
+        }
+        Ok(())
+    }
+
+    fn open_invitation(&mut self, topic: Topic, key_id: EventId) -> Result<(), Error> {
+        if self.gate.find_entry(key_id)?.is_some() {
+            return Ok(());
+        }
+        self.gate
+            .execute("INSERT OR IGNORE INTO invitations VALUES (?, ?)", (key_id.0, topic.0))?;
+        self.gate.execute(
+            "DELETE FROM invitations WHERE rowid <= (SELECT max(rowid) FROM invitations) - ?",
+            [MAX_OPEN_INVITATIONS],
+        )?;
+        self.memory.changes.has_new_interests = true;
+        Ok(())
+    }
+
+    /// Counts only a sender that is a live device of a user who may read the message.
+    fn record_acknowledgment(
+        &mut self,
+        topic: Topic,
+        id: EventId,
+        sender: DeviceKeys,
+    ) -> Result<(), Error> {
+        let Some(key_id) = self.find_envelope(id)?.and_then(|found| found.header().key_id()) else {
+            return Ok(());
+        };
+        let (KeyAccess::Readable(key), Some(group)) =
+            (self.get_key_access(topic, key_id)?, self.find_group(topic)?)
+        else {
+            return Ok(());
+        };
+        for entry in &group.get_current_view().roster {
+            if entry.keys == sender && key.view.is_entitled(entry.author.user) {
+                let insert = "INSERT OR IGNORE INTO acknowledgments VALUES (?, ?)";
+                self.gate.execute(insert, (id.0, entry.author.user.0))?;
+            }
+        }
+        Ok(())
+    }
+}

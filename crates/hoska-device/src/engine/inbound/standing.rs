@@ -1,0 +1,108 @@
+//! What follows from a change of a group's members or devices, or of the user's own log.
+//!
+//! This runs once per transaction, so that a long control history evaluates few views.
+
+use std::time::Duration;
+
+use hoska_gate::Condition;
+use hoska_group::{Contact, Group, UserId, UserLog};
+use hoska_wire::{EventId, Topic, codec};
+
+use crate::Error;
+use crate::engine::store::decode;
+use crate::engine::store::groups::Standing;
+use crate::engine::transaction::{Facet, Transaction};
+
+/// The sibling that changed the log has usually rotated in every group. Its key events get this
+/// long to arrive before this device rotates too.
+const ROTATION_DELAY: Duration = Duration::from_secs(2);
+
+impl Transaction<'_> {
+    pub fn update_changed_groups(&mut self) -> Result<(), Error> {
+        while let Some(topic) = self.changed_groups.pop_first() {
+            let Some(group) = self.find_group(topic)? else { continue };
+            self.record_revocations(&group)?;
+            self.update_standing(&group)?;
+            self.note_late_authors(&group)?;
+            self.gate.satisfy(Condition { id: EventId(topic.0), facet: Facet::MEMBERSHIP })?;
+        }
+        Ok(())
+    }
+
+    /// Makes `contact` the user of this device, and evaluates what arrived before that.
+    pub(super) fn adopt_user(&mut self, contact: Contact) -> Result<(), Error> {
+        self.store_contact(contact)?;
+        let inbox = EventId(self.memory.get_inbox().0);
+        self.gate.satisfy(Condition { id: inbox, facet: Facet::LINK })?;
+        let query = "SELECT DISTINCT topic FROM control_events";
+        for topic in self.gate.query_all(query, [], |row| row.get(0).map(Topic))? {
+            self.changed_groups.insert(topic);
+            for id in self.find_group(topic)?.iter().flat_map(|group| group.list_keys()) {
+                self.gate.satisfy(Condition { id, facet: Facet::SECRET })?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Adds the entries of `log` to the user's own, and schedules their entry into every group.
+    pub(super) fn merge_own_log(&mut self, log: &UserLog) -> Result<(), Error> {
+        let mut merged = self.get_signer()?.contact.log.clone();
+        // Anyone can send another user's log, which is not an error of this device.
+        if merged.merge(log) == Ok(true) {
+            self.store_own_log(merged)?;
+            self.gate.execute("UPDATE groups SET needs_rotation = last_epoch IS NULL", [])?;
+            self.memory.rotation_delay.get_or_insert(ROTATION_DELAY);
+        }
+        Ok(())
+    }
+
+    /// Returns the user's log as merged from all groups, if it revokes a device.
+    pub fn find_revoking_log(&self, user: UserId) -> Result<Option<UserLog>, Error> {
+        let query = "SELECT log FROM revoking_users WHERE user = ?";
+        let log: Option<Vec<u8>> = self.gate.query_optional(query, [user.0], |row| row.get(0))?;
+        log.as_deref().map(decode).transpose()
+    }
+
+    /// A revocation that one group shows must bind what this device seals in every other.
+    fn record_revocations(&mut self, group: &Group) -> Result<(), Error> {
+        for member in &group.get_current_view().members {
+            if !member.log.devices().iter().any(|device| device.is_revoked) {
+                continue;
+            }
+            let log = match self.find_revoking_log(member.user)? {
+                None => member.log.clone(),
+                Some(mut known) => match known.merge(&member.log) {
+                    Ok(true) => known,
+                    _ => continue,
+                },
+            };
+            let replace = "REPLACE INTO revoking_users VALUES (?, ?)";
+            self.gate.execute(replace, (member.user.0, codec::encode(&log)))?;
+            self.memory.groups_with_current_logs.clear();
+        }
+        Ok(())
+    }
+
+    fn update_standing(&mut self, group: &Group) -> Result<(), Error> {
+        let (topic, Some(author)) = (group.id(), self.get_author()) else { return Ok(()) };
+        let Some(first_epoch) = group.find_first_epoch(author.user) else { return Ok(()) };
+        if let Some(log) = group.get_user_log(author.user) {
+            self.merge_own_log(&log)?;
+        }
+        let stored = self.find_standing(topic)?;
+        let last_epoch = (!group.is_live(author)).then(|| {
+            group.list_heads().into_iter().filter_map(|id| group.get_epoch(id)).max().unwrap_or(0)
+        });
+        let standing = Standing { first_epoch, last_epoch };
+        if stored != Some(standing) {
+            self.store_standing(group, standing)?;
+        }
+        if last_epoch.is_some() {
+            self.fail_drafts(topic, "the user or this device was removed from the group")?;
+        } else if group.lacks_log_entries(&self.get_signer()?.contact.log) {
+            self.gate.execute("UPDATE groups SET needs_rotation = 1 WHERE topic = ?", [topic.0])?;
+            self.memory.rotation_delay.get_or_insert(ROTATION_DELAY);
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,135 @@
+//! Submits the control events and notices that this device authors.
+
+use hoska_group::{
+    Author, AuthorError, Authored, ControlEvent, DeviceKeys, Group, Notice, UserLog, seal_notice,
+};
+use hoska_wire::{Envelope, EventId, Topic, codec};
+
+use crate::Error;
+use crate::engine::inbound::Source;
+use crate::engine::store::records::Annotation;
+use crate::engine::transaction::Transaction;
+
+impl Transaction<'_> {
+    /// Applies and queues the events of one operation. A sibling that they admit gets the keyring.
+    pub fn submit(&mut self, authored: Authored) -> Result<(), Error> {
+        let Authored { group: topic, events, secrets, invitations } = authored;
+        let previous_view = self.find_group(topic)?.map(|group| group.get_current_view().clone());
+        // With all keys known first, a create event applies without waiting for its successor.
+        for (key_id, secret) in &secrets {
+            self.add_verified_secret(*key_id, secret)?;
+            for envelope in events.iter().filter(|envelope| envelope.id() == *key_id) {
+                let event = ControlEvent::open(envelope, &secret.derive_control_key());
+                self.add_held_keys(topic, &event.map_err(AuthorError::from)?)?;
+            }
+        }
+        for envelope in events {
+            self.queue_own_upload(&envelope, None)?;
+            self.admit(envelope, Source::Local)?;
+        }
+        invitations.iter().try_for_each(|envelope| self.submit_notice(envelope))?;
+        self.update_changed_groups()?;
+
+        let (Some(previous_view), Some(own)) = (previous_view, self.get_author()) else {
+            return Ok(());
+        };
+        let group = self.get_joined_group(topic)?;
+        for entry in &group.get_current_view().roster {
+            if entry.author.user == own.user && previous_view.find_index(entry.author).is_none() {
+                self.share_keys(&group, entry.author, &group.list_keys())?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Authors a key event that follows `parent_key` and has every log entry that this device knows.
+    pub fn rotate_key(&mut self, topic: Topic, parent_key: Option<EventId>) -> Result<(), Error> {
+        let (signer, group) = (self.get_signer()?, self.get_joined_group(topic)?);
+        let logs = self.list_missing_logs(&group)?;
+        let rng = &mut self.memory.environment.rng;
+        let authored = group.rotate_key(signer.as_local(), &logs, parent_key, rng)?;
+        drop(group);
+        self.submit(authored)
+    }
+
+    /// Rotates if this device knows of a link or revocation that the group lacks. Call it before
+    /// sealing anything, so that a device that is revoked anywhere is revoked here.
+    pub fn rotate_if_logs_are_missing(&mut self, topic: Topic) -> Result<(), Error> {
+        self.update_changed_groups()?;
+        let (signer, group) = (self.get_signer()?, self.get_joined_group(topic)?);
+        if group.lacks_log_entries(&signer.contact.log)
+            || !self.list_missing_logs(&group)?.is_empty()
+        {
+            drop(group);
+            self.rotate_key(topic, None)?;
+        }
+        Ok(())
+    }
+
+    /// Sends `recipient` those of the keys `key_ids` that it may have.
+    pub fn share_keys(
+        &mut self,
+        group: &Group,
+        recipient: Author,
+        key_ids: &[EventId],
+    ) -> Result<(), Error> {
+        let mut secrets = std::collections::HashMap::new();
+        for &key_id in key_ids {
+            secrets.insert(key_id, self.find_secret(key_id)?);
+        }
+        // A revocation that is known only from another group already ends the right to keys.
+        let known_log = match self.get_signer()?.contact {
+            own if own.log.user_id() == recipient.user => Some(own.log.clone()),
+            _ => self.find_revoking_log(recipient.user)?,
+        };
+        if known_log.is_some_and(|log| {
+            log.find_device(recipient.device).is_some_and(|device| device.is_revoked)
+        }) {
+            return Ok(());
+        }
+        let shares =
+            group.share_keys(recipient, key_ids, |key_id| secrets.remove(&key_id).flatten());
+        let Some((recipient_keys, notices)) = shares else { return Ok(()) };
+        notices.iter().try_for_each(|notice| self.send_notice(&recipient_keys, notice))
+    }
+
+    pub fn send_notice(&mut self, recipient: &DeviceKeys, notice: &Notice) -> Result<(), Error> {
+        let memory = &mut *self.memory;
+        match seal_notice(&memory.secrets, recipient, notice, &mut memory.environment.rng) {
+            Ok(envelope) => self.submit_notice(&envelope),
+            // Another user's unusable key must not fail the transaction that processes its event.
+            Err(AuthorError::InvalidRecipient) => Ok(()),
+            Err(error) => Err(error.into()),
+        }
+    }
+
+    fn submit_notice(&mut self, envelope: &Envelope) -> Result<(), Error> {
+        self.queue_own_upload(envelope, None)?;
+        if let Some(candidate) = self.offer(envelope, Source::Local)?
+            && let Some(ready) = self.gate.check(candidate, [])?
+        {
+            self.gate.settle(ready, &codec::encode(&Annotation::Notice))?;
+        }
+        Ok(())
+    }
+
+    /// Lists the logs of other members that revoke a device that is still live in `group`.
+    fn list_missing_logs(&mut self, group: &Group) -> Result<Vec<UserLog>, Error> {
+        let mut logs = Vec::new();
+        if self.memory.groups_with_current_logs.contains(&group.id()) {
+            return Ok(logs);
+        }
+        let own_user = self.get_signer()?.contact.log.user_id();
+        for member in
+            group.get_current_view().members.iter().filter(|member| member.user != own_user)
+        {
+            logs.extend(
+                self.find_revoking_log(member.user)?.filter(|log| group.lacks_log_entries(log)),
+            );
+        }
+        if logs.is_empty() {
+            self.memory.groups_with_current_logs.insert(group.id());
+        }
+        Ok(logs)
+    }
+}

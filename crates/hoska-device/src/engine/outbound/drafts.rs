@@ -1,0 +1,263 @@
+//! The outbox: a send is a durable draft until its group's control events are known to be current.
+
+use std::time::UNIX_EPOCH;
+
+use hoska_gate::{Outcome, State};
+use hoska_group::MAX_NAME_LENGTH;
+use hoska_wire::{Class, EventId, Topic, codec};
+use rand::RngExt;
+use serde::{Deserialize, Serialize};
+
+use super::sealing::Sealer;
+use crate::Error;
+use crate::engine::store::buckets::MESSAGE_CLASSES;
+use crate::engine::store::decode;
+use crate::engine::transaction::Transaction;
+use crate::engine::{Engine, check_length};
+use crate::model::{
+    GroupId, Location, MAX_ATTACHMENT_SIZE, MAX_PAGE_LENGTH, MAX_TEXT_LENGTH, NewFile, NewMessage,
+    OperationId, OperationState,
+};
+
+const OPERATION_ID_CONTEXT: &str = "hoska v1 operation id";
+const MAX_IDEMPOTENCY_KEY_LENGTH: usize = 1024;
+/// The drafts that one transaction of pending work seals.
+const MAX_SEALED_COUNT: usize = 2048;
+const MAX_SEALED_BYTES: usize = 4 << 20;
+
+/// A send as it is stored until it is sealed.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Draft {
+    pub text: String,
+    /// The parent and its key.
+    pub parent: Option<(EventId, EventId)>,
+    pub class: Class,
+    pub location: Option<Location>,
+    pub file: Option<NewFile>,
+    pub sent_at_seconds: u64,
+}
+
+/// Decodes the `state` column of `operations`.
+pub fn decode_state(state: u8) -> OperationState {
+    match state {
+        0 => OperationState::Queued,
+        1 => OperationState::Sealed,
+        2 => OperationState::Failed,
+        _ => OperationState::Saved,
+    }
+}
+
+impl Engine {
+    /// Stores messages durably, in order, and returns an operation for each. A synced device
+    /// seals them in the same transaction.
+    pub fn send_messages(
+        &mut self,
+        group_id: GroupId,
+        messages: Vec<NewMessage>,
+    ) -> Result<Vec<OperationId>, Error> {
+        check_length("messages", messages.len(), MAX_PAGE_LENGTH)?;
+        let sends = messages.into_iter().map(|message| (message, None));
+        self.transact(|transaction| transaction.send(group_id, sends))
+    }
+
+    /// Sends a file with `message` as its caption. Recipients download it on demand.
+    pub fn send_file(
+        &mut self,
+        group_id: GroupId,
+        message: NewMessage,
+        file: NewFile,
+    ) -> Result<OperationId, Error> {
+        let sends = [(message, Some(file))];
+        Ok(self.transact(|transaction| transaction.send(group_id, sends))?[0])
+    }
+}
+
+impl Transaction<'_> {
+    fn send(
+        &mut self,
+        topic: Topic,
+        sends: impl IntoIterator<Item = (NewMessage, Option<NewFile>)>,
+    ) -> Result<Vec<OperationId>, Error> {
+        self.get_signer()?;
+        let standing =
+            self.find_standing(topic)?.ok_or_else(|| Error::from_unknown_id("group", topic))?;
+        let can_seal = self.is_ready_to_seal(topic) && !self.has_drafts(topic)?;
+        let mut sealer = Sealer::new(topic);
+        // Consecutive IDs keep the index inserts of a batch adjacent, here and on every recipient.
+        let first_number: u128 = self.memory.environment.rng.random();
+        let mut operation_ids = Vec::new();
+        for (index, (message, file)) in (0..).zip(sends) {
+            let keyed_id = message
+                .idempotency_key
+                .as_deref()
+                .map(|key| self.derive_operation_id(topic, key))
+                .transpose()?;
+            let id =
+                keyed_id.unwrap_or(OperationId(first_number.wrapping_add(index).to_be_bytes()));
+            operation_ids.push(id);
+            let query = "SELECT 1 FROM operations WHERE id = ?";
+            if keyed_id.is_some() && self.gate.query_optional(query, [id.0], |_| Ok(()))?.is_some()
+            {
+                continue;
+            }
+            if standing.last_epoch.is_some() {
+                return Err(Error::NotPermitted(
+                    "this device is not a live member of the group".into(),
+                ));
+            }
+            let draft = self.build_draft(topic, message, file)?;
+            let stored_draft = (!can_seal).then(|| codec::encode(&draft));
+            let position = self.gate.insert(
+                "INSERT INTO operations (id, topic, state, draft) VALUES (?, ?, 0, ?)",
+                (id.0, topic.0, stored_draft),
+            )?;
+            if can_seal {
+                // Only a key lets a restored device repeat a send that was never queued.
+                self.seal_operation(&mut sealer, position, keyed_id, draft)?;
+            } else {
+                self.memory.groups_with_work.insert(topic);
+            }
+        }
+        Ok(operation_ids)
+    }
+
+    /// Seals a bounded batch of drafts and makes a due rotation, in one group that is synced.
+    pub fn run_group_work(&mut self) -> Result<(), Error> {
+        let mut groups = self.memory.groups_with_work.iter().copied();
+        match groups.find(|&topic| self.is_ready_to_seal(topic)) {
+            Some(topic) => self.run_work_of(topic),
+            None => Ok(()),
+        }
+    }
+
+    /// Seals every draft of a group under the control events that are applied, synced or not.
+    pub fn seal_all_drafts(&mut self, topic: Topic) -> Result<(), Error> {
+        while self.has_drafts(topic)? {
+            self.seal_drafts(topic)?;
+        }
+        Ok(())
+    }
+
+    /// Does one bounded step of the work of a group, synced or not.
+    pub fn run_work_of(&mut self, topic: Topic) -> Result<(), Error> {
+        self.update_changed_groups()?;
+        self.rotate_if_due(topic)?;
+        self.seal_drafts(topic)?;
+        if !self.has_drafts(topic)? {
+            self.memory.groups_with_work.remove(&topic);
+        }
+        Ok(())
+    }
+
+    /// Marks the groups that have drafts or need a rotation as having work.
+    pub fn load_group_work(&mut self) -> Result<(), Error> {
+        let query = "SELECT topic FROM groups WHERE needs_rotation OR EXISTS
+                     (SELECT 1 FROM operations WHERE topic = groups.topic AND state < 3 AND state = 0)";
+        self.memory
+            .groups_with_work
+            .extend(self.gate.query_all(query, [], |row| row.get(0).map(Topic))?);
+        Ok(())
+    }
+
+    /// Fails the group's drafts. They keep their text.
+    pub fn fail_drafts(&mut self, topic: Topic, cause: &str) -> Result<(), Error> {
+        let update = "UPDATE operations SET state = 2, error = ? WHERE topic = ? AND state < 3 AND state = 0";
+        self.gate.execute(update, (cause, topic.0))?;
+        self.memory.groups_with_work.remove(&topic);
+        Ok(())
+    }
+
+    /// A pending cascade may be about to apply a removal, so it defers sealing too.
+    fn is_ready_to_seal(&self, topic: Topic) -> bool {
+        self.memory.is_synced(topic) && self.gate.get_counts().pending == 0
+    }
+
+    fn has_drafts(&self, topic: Topic) -> Result<bool, Error> {
+        let query = "SELECT 1 FROM operations WHERE topic = ? AND state < 3 AND state = 0";
+        Ok(self.gate.query_optional(query, [topic.0], |_| Ok(()))?.is_some())
+    }
+
+    fn seal_drafts(&mut self, topic: Topic) -> Result<(), Error> {
+        let mut sealer = Sealer::new(topic);
+        let mut byte_count = 0;
+        for _ in 0..MAX_SEALED_COUNT {
+            let query = "SELECT position, id, draft FROM operations
+                         WHERE topic = ? AND state < 3 AND state = 0 ORDER BY position";
+            let next: Option<(i64, [u8; 16], Vec<u8>)> =
+                self.gate.query_optional(query, [topic.0], |row| row.try_into())?;
+            let Some((position, id, draft)) = next.filter(|_| byte_count < MAX_SEALED_BYTES) else {
+                break;
+            };
+            byte_count += draft.len();
+            match self.seal_operation(&mut sealer, position, Some(OperationId(id)), decode(&draft)?)
+            {
+                // The device has learned that it is revoked, although the group does not show it.
+                Err(Error::NotPermitted(cause)) => return self.fail_drafts(topic, &cause),
+                result => result?,
+            }
+        }
+        Ok(())
+    }
+
+    fn derive_operation_id(
+        &self,
+        topic: Topic,
+        idempotency_key: &str,
+    ) -> Result<OperationId, Error> {
+        check_length("idempotency_key", idempotency_key.len(), MAX_IDEMPOTENCY_KEY_LENGTH)?;
+        // Recipients see the ID, so the device's secret keeps them from guessing the key.
+        let input = [self.memory.secrets.seed(), &topic.0, idempotency_key.as_bytes()].concat();
+        let hash = blake3::derive_key(OPERATION_ID_CONTEXT, &input);
+        Ok(OperationId(std::array::from_fn(|index| hash[index])))
+    }
+
+    fn build_draft(
+        &self,
+        topic: Topic,
+        message: NewMessage,
+        file: Option<NewFile>,
+    ) -> Result<Draft, Error> {
+        let NewMessage { text, parent, urgent, location, .. } = message;
+        check_length("text", text.len(), MAX_TEXT_LENGTH)?;
+        if let Some(file) = &file {
+            check_length("file", file.bytes.len(), MAX_ATTACHMENT_SIZE)?;
+            check_length("name", file.name.len(), MAX_NAME_LENGTH)?;
+            check_length("media_type", file.media_type.len(), MAX_NAME_LENGTH)?;
+        }
+        if let Some(Location { latitude, longitude }) = location {
+            if file.is_some() {
+                return Err(Error::from_argument("location", "a message with a file has none"));
+            }
+            if !((-90.0..=90.0).contains(&latitude) && (-180.0..=180.0).contains(&longitude)) {
+                let reason = "expected a latitude from -90 to 90 and a longitude from -180 to 180";
+                return Err(Error::from_argument("location", reason));
+            }
+        }
+        let since_epoch = (self.memory.environment.clock)().duration_since(UNIX_EPOCH);
+        Ok(Draft {
+            text,
+            parent: parent
+                .map(|id| self.find_parent_key(topic, id).map(|key_id| (id, key_id)))
+                .transpose()?,
+            class: if urgent { Class::Urgent } else { Class::Message },
+            location,
+            file,
+            sent_at_seconds: since_epoch.unwrap_or_default().as_secs(),
+        })
+    }
+
+    fn find_parent_key(&self, topic: Topic, id: EventId) -> Result<EventId, Error> {
+        let is_applied = matches!(
+            self.gate.get_state(id)?,
+            Some(State::Settled(Outcome::Applied | Outcome::Opaque))
+        );
+        self.find_envelope(id)?
+            .filter(|parent| {
+                is_applied
+                    && parent.topic() == topic
+                    && MESSAGE_CLASSES.contains(&parent.header().class)
+            })
+            .and_then(|parent| parent.header().key_id())
+            .ok_or_else(|| Error::from_unknown_id("parent message", id))
+    }
+}

@@ -1,0 +1,143 @@
+//! Creating groups, and adding and removing members.
+
+use hoska_group::{AuthorError, Contact, GroupInfo, RecoveryKey, Rejection, Removal, create_group};
+
+use crate::Error;
+use crate::engine::transaction::Transaction;
+use crate::engine::{Engine, check_length, parse_recovery_key};
+use crate::model::{GroupId, NewGroup, Role, UserId};
+
+impl Engine {
+    /// Creates a group with this user as its admin, and invites the contacts' devices.
+    pub fn create_group(&mut self, group: &NewGroup) -> Result<GroupId, Error> {
+        let info = GroupInfo {
+            name: group.name.clone(),
+            is_direct: group.direct,
+            predecessor: group.predecessor,
+        };
+        self.transact(|transaction| {
+            let (signer, contacts) =
+                (transaction.get_signer()?, transaction.parse_contacts(&group.contacts)?);
+            let rng = &mut transaction.memory.environment.rng;
+            let authored =
+                create_group(signer.as_local(), &signer.contact.name, info, &contacts, rng)?;
+            let group_id = authored.group;
+            transaction.submit(authored)?;
+            Ok(group_id)
+        })
+    }
+
+    /// Adds members in one event. For a current member, this promotes it or updates its devices.
+    pub fn add_members(
+        &mut self,
+        group_id: GroupId,
+        contacts: &[String],
+        role: Role,
+    ) -> Result<(), Error> {
+        let role = match role {
+            Role::Member => hoska_group::Role::Member,
+            Role::Admin => hoska_group::Role::Admin,
+        };
+        self.transact(|transaction| {
+            let contacts = transaction.parse_contacts(contacts)?;
+            transaction.rotate_if_logs_are_missing(group_id)?;
+            let (signer, group) =
+                (transaction.get_signer()?, transaction.get_joined_group(group_id)?);
+            let authored = group.grant(
+                signer.as_local(),
+                &contacts,
+                role,
+                &mut transaction.memory.environment.rng,
+            )?;
+            drop(group);
+            transaction.submit(authored)
+        })
+    }
+
+    /// Removes a member or leaves. Only a group's creator needs `recovery_key`, to leave.
+    pub fn remove_member(
+        &mut self,
+        group_id: GroupId,
+        user_id: UserId,
+        recovery_key: Option<&str>,
+    ) -> Result<(), Error> {
+        let recovery_key = recovery_key.map(parse_recovery_key).transpose()?;
+        self.transact(|transaction| {
+            transaction.remove_member(group_id, user_id, recovery_key.as_ref())
+        })
+    }
+
+    /// Removes another user from every group in which this user may, and returns those groups.
+    pub fn remove_user(&mut self, user_id: UserId) -> Result<Vec<GroupId>, Error> {
+        self.transact(|transaction| {
+            let signer = transaction.get_signer()?;
+            if user_id == signer.contact.log.user_id() {
+                return Err(Error::from_argument("user_id", "it is the caller's own"));
+            }
+            let mut group_ids = Vec::new();
+            for topic in transaction.list_live_groups()? {
+                if transaction
+                    .get_joined_group(topic)?
+                    .get_current_view()
+                    .find_member(user_id)
+                    .is_none()
+                {
+                    continue;
+                }
+                match transaction.remove_member(topic, user_id, None) {
+                    Ok(()) => group_ids.push(topic),
+                    // Permission is checked before the removal writes anything.
+                    Err(Error::NotPermitted(_)) => {}
+                    Err(error) => return Err(error),
+                }
+            }
+            Ok(group_ids)
+        })
+    }
+}
+
+impl Transaction<'_> {
+    fn remove_member(
+        &mut self,
+        topic: GroupId,
+        user: UserId,
+        recovery_key: Option<&RecoveryKey>,
+    ) -> Result<(), Error> {
+        self.rotate_if_logs_are_missing(topic)?;
+        let signer = self.get_signer()?;
+        let is_leave = user == signer.contact.log.user_id();
+        if is_leave {
+            // The drafts were written by a member, and would otherwise fail.
+            self.seal_all_drafts(topic)?;
+        }
+        let last_seen = self.list_last_seen(topic, |author| author.user == user)?;
+        let group = self.get_joined_group(topic)?;
+        if group.get_current_view().find_member(user).is_none() {
+            return Err(AuthorError::from(Rejection::NotMember(user)).into());
+        }
+        let rng = &mut self.memory.environment.rng;
+        let authored = if is_leave {
+            group.leave(signer.as_local(), last_seen, recovery_key, rng)?
+        } else {
+            group.remove(signer.as_local(), vec![Removal { user, last_seen }], rng)?
+        };
+        drop(group);
+        self.submit(authored)
+    }
+
+    /// Parses contacts and adds the revocations that this device knows, since a contact can be old.
+    fn parse_contacts(&self, texts: &[String]) -> Result<Vec<Contact>, Error> {
+        check_length("contacts", texts.len(), hoska_group::MAX_MEMBERS)?;
+        let parse_contact = |(index, text): (usize, &String)| {
+            let invalid = |error: &dyn std::fmt::Display| {
+                Error::from_argument("contacts", format!("item {index}: {error}"))
+            };
+            let mut contact: Contact = text.parse().map_err(|error| invalid(&error))?;
+            if let Some(known) = self.find_revoking_log(contact.log.user_id())? {
+                contact.log.merge(&known).map_err(|error| invalid(&error))?;
+            }
+            Ok(contact)
+        };
+        texts.iter().enumerate().map(parse_contact).collect()
+    }
+}

@@ -1,0 +1,10 @@
+//! From a call to signed events that are applied locally and queued for upload.
+
+mod control;
+mod devices;
+mod drafts;
+mod membership;
+mod sealing;
+mod uploads;
+
+pub use drafts::{Draft, decode_state};

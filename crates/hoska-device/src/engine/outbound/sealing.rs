@@ -1,0 +1,242 @@
+//! Turns drafts into events under the send rule, and rotates keys when it requires that.
+
+use std::sync::Arc;
+
+use hoska_group::{
+    Attachment, Content, Group, KeySelection, KeyUsage, Location, MessageDraft, OperationId,
+    open_message, seal_message,
+};
+use hoska_wire::{Class, EventId, Topic};
+
+use super::drafts::Draft;
+use crate::Error;
+use crate::engine::inbound::Source;
+use crate::engine::store::buckets::MESSAGE_CLASSES;
+use crate::engine::store::keyring::{KeyAccess, ReadKey};
+use crate::engine::transaction::Transaction;
+
+/// On a 2G uplink, a chunk delays the text behind it by less than three seconds.
+const CHUNK_SIZE: usize = 16 << 10;
+
+/// Seals consecutive drafts of one group within one transaction.
+pub struct Sealer {
+    topic: Topic,
+    /// The key of the previous draft, so that a batch reads its totals once.
+    current: Option<CurrentKey>,
+}
+
+struct CurrentKey {
+    key: Arc<ReadKey>,
+    message_count: u32,
+    next_counter: u32,
+}
+
+impl Sealer {
+    pub fn new(topic: Topic) -> Self {
+        Self { topic, current: None }
+    }
+}
+
+impl Transaction<'_> {
+    /// Seals and applies the draft of the operation at `position`, and queues its events.
+    pub(super) fn seal_operation(
+        &mut self,
+        sealer: &mut Sealer,
+        position: i64,
+        operation_id: Option<OperationId>,
+        draft: Draft,
+    ) -> Result<(), Error> {
+        let Draft { text, parent, class, location, file, sent_at_seconds } = draft;
+        let mut current = self.select_key(sealer, parent.map(|(_, key_id)| key_id))?;
+        let content = match (file, location) {
+            (Some(file), _) => {
+                let chunks = file
+                    .bytes
+                    .chunks(CHUNK_SIZE)
+                    .map(|bytes| self.submit_chunk(&current.key, position, bytes));
+                Content::Attachment(Attachment {
+                    chunks: chunks.collect::<Result<_, _>>()?,
+                    size: file.bytes.len() as u64,
+                    name: file.name,
+                    media_type: file.media_type,
+                    caption: text,
+                })
+            }
+            (None, Some(location)) => Content::Location(Location {
+                latitude_e7: (location.latitude * 1e7).round() as i32,
+                longitude_e7: (location.longitude * 1e7).round() as i32,
+                accuracy_meters: None,
+                label: text,
+            }),
+            (None, None) => Content::Text(text),
+        };
+        let author = self.get_signer()?.as_local().to_author();
+        let previous = self.edit_chain(sealer.topic, author)?.tips.last().copied();
+        let message = MessageDraft {
+            class,
+            parent: parent.map(|(id, _)| id),
+            counter: current.next_counter,
+            sequence: previous.map_or(0, |(sequence, _)| sequence.saturating_add(1)),
+            previous: previous.map(|(_, id)| id),
+            sent_at_seconds,
+            operation_id,
+            content: &content,
+        };
+        let event_id = self.submit_message(&current.key, position, &message)?;
+        self.gate.execute(
+            "UPDATE operations SET state = 1, event_id = ?, draft = NULL WHERE position = ?",
+            (event_id.0, position),
+        )?;
+        current.message_count += 1;
+        current.next_counter = current.next_counter.saturating_add(1);
+        sealer.current = Some(current);
+        Ok(())
+    }
+
+    /// Marks the groups with new messages as having work if this device should replace their key.
+    pub fn schedule_due_rotations(&mut self) -> Result<(), Error> {
+        while let Some(topic) = self.active_groups.pop_first() {
+            if self.memory.is_synced(topic) && self.is_rotation_due(topic)? {
+                self.memory.groups_with_work.insert(topic);
+            }
+        }
+        Ok(())
+    }
+
+    pub(super) fn rotate_if_due(&mut self, topic: Topic) -> Result<(), Error> {
+        self.gate.execute(
+            "UPDATE groups SET needs_rotation = 0 WHERE topic = ? AND needs_rotation",
+            [topic.0],
+        )?;
+        if !self.is_live_in(topic)? {
+            return Ok(());
+        }
+        let result = match self.is_rotation_due(topic)? {
+            true => self.rotate_key(topic, None),
+            false => self.rotate_if_logs_are_missing(topic),
+        };
+        match result {
+            // A device that has learned of its own revocation has nothing left to do.
+            Err(Error::NotPermitted(_)) => Ok(()),
+            result => result,
+        }
+    }
+
+    fn is_rotation_due(&mut self, topic: Topic) -> Result<bool, Error> {
+        let (Ok(signer), Some(group)) = (self.get_signer(), self.find_group(topic)?) else {
+            return Ok(false);
+        };
+        let mut failure = None;
+        let is_due = group.is_rotation_due(signer.as_local(), |key_id| {
+            let epoch = group.get_epoch(key_id).unwrap_or(0);
+            self.count_messages(topic, epoch, key_id)
+                .map_err(|error| failure = Some(error))
+                .unwrap_or(0)
+        });
+        failure.map_or(Ok(is_due), Err)
+    }
+
+    fn select_key(
+        &mut self,
+        sealer: &mut Sealer,
+        parent_key: Option<EventId>,
+    ) -> Result<CurrentKey, Error> {
+        let topic = sealer.topic;
+        let mut previous = sealer.current.take();
+        if previous.is_none() {
+            self.rotate_if_logs_are_missing(topic)?;
+        }
+        let mut key_id = self.apply_send_rule(topic, parent_key, previous.as_ref())?;
+        if key_id.is_none() {
+            self.rotate_key(topic, parent_key)?;
+            key_id = self.apply_send_rule(topic, parent_key, None)?;
+        }
+        if let Some(current) = previous.take_if(|current| Some(current.key.view.id) == key_id) {
+            return Ok(current);
+        }
+        let Some(KeyAccess::Readable(key)) =
+            key_id.map(|id| self.get_key_access(topic, id)).transpose()?
+        else {
+            return Err(Error::NotPermitted(
+                "no key satisfies the send rule after a rotation".into(),
+            ));
+        };
+        let buckets = self.list_buckets(topic, &MESSAGE_CLASSES, key.view.epoch)?;
+        Ok(CurrentKey {
+            message_count: self.count_messages(topic, key.view.epoch, key.view.id)?,
+            next_counter: buckets.iter().map(|(_, bucket)| bucket.next_counter).max().unwrap_or(0),
+            key,
+        })
+    }
+
+    /// Returns the key to seal under, or `None` if the device must rotate first.
+    fn apply_send_rule(
+        &mut self,
+        topic: Topic,
+        parent_key: Option<EventId>,
+        current: Option<&CurrentKey>,
+    ) -> Result<Option<EventId>, Error> {
+        let signer = self.get_signer()?;
+        let group =
+            self.find_group(topic)?.ok_or_else(|| Error::from_unknown_id("group", topic))?;
+        let mut failure = None;
+        let selection =
+            group.select_key(signer.as_local(), parent_key, |key_id| match current {
+                Some(CurrentKey { key, message_count, .. }) if key.view.id == key_id => {
+                    Some(KeyUsage { secret: key.secret.clone(), message_count: *message_count })
+                }
+                _ => self.find_usage(&group, key_id).map_err(|error| failure = Some(error)).ok()?,
+            })?;
+        match (failure, selection) {
+            (Some(error), _) => Err(error),
+            (None, KeySelection::Use(key)) => Ok(Some(key.id)),
+            (None, KeySelection::Rotate) => Ok(None),
+        }
+    }
+
+    fn find_usage(&mut self, group: &Group, key_id: EventId) -> Result<Option<KeyUsage>, Error> {
+        let Some((secret, epoch)) = self.find_secret(key_id)?.zip(group.get_epoch(key_id)) else {
+            return Ok(None);
+        };
+        Ok(Some(KeyUsage {
+            secret,
+            message_count: self.count_messages(group.id(), epoch, key_id)?,
+        }))
+    }
+
+    fn submit_chunk(
+        &mut self,
+        key: &ReadKey,
+        position: i64,
+        bytes: &[u8],
+    ) -> Result<EventId, Error> {
+        let chunk = MessageDraft {
+            class: Class::Bulk,
+            parent: None,
+            counter: 0,
+            sequence: 0,
+            previous: None,
+            sent_at_seconds: 0,
+            operation_id: None,
+            content: &Content::Chunk(bytes.to_vec()),
+        };
+        self.submit_message(key, position, &chunk)
+    }
+
+    /// The signature is this device's own, so the message skips only the verifier.
+    fn submit_message(
+        &mut self,
+        key: &ReadKey,
+        position: i64,
+        draft: &MessageDraft<'_>,
+    ) -> Result<EventId, Error> {
+        let (signer, rng) = (self.get_signer()?, &mut self.memory.environment.rng);
+        let envelope = seal_message(signer.as_local(), &key.view, &key.content_key, draft, rng)?;
+        let message = open_message(&envelope, &key.content_key).map_err(Error::from_corruption)?;
+        self.queue_own_upload(&envelope, Some(position))?;
+        if let Some(candidate) = self.offer(&envelope, Source::Local)? {
+            self.apply_message(candidate, &envelope, key, &message)?;
+        }
+        Ok(envelope.id())
+    }
+}

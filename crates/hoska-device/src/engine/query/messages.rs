@@ -1,0 +1,280 @@
+//! Messages in display order: by epoch, then counter, then ID.
+//!
+//! There is no display index. A key has a few hundred messages, and their IDs are adjacent in the
+//! ID index, so a page sorts one epoch at a time.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use hoska_gate::{Outcome, State};
+use hoska_group::Content;
+use hoska_wire::{Class, Epoch, EventId, Topic};
+
+use super::check_limit;
+use crate::Error;
+use crate::engine::Engine;
+use crate::engine::store::buckets::MESSAGE_CLASSES;
+use crate::engine::store::decode;
+use crate::engine::store::records::{Annotation, StoredMessage};
+use crate::engine::transaction::Transaction;
+use crate::model::{
+    Attachment, AttachmentContent, GroupId, Location, MAX_ATTACHMENT_SIZE, Message, MessagePage,
+    Order, UserId,
+};
+
+/// A page ends early at this much text, which bounds its memory.
+const MAX_PAGE_BYTES: usize = 16 << 20;
+
+/// The position of a message in display order.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+struct Position {
+    epoch: Epoch,
+    counter: u32,
+    id: EventId,
+}
+
+impl Position {
+    fn to_cursor(self) -> String {
+        format!("{}.{}.{}", self.epoch, self.counter, self.id)
+    }
+
+    fn parse_cursor(cursor: &str) -> Option<Self> {
+        let (epoch, rest) = cursor.split_once('.')?;
+        let (counter, id) = rest.split_once('.')?;
+        Some(Self {
+            epoch: epoch.parse().ok()?,
+            counter: counter.parse().ok()?,
+            id: id.parse().ok()?,
+        })
+    }
+}
+
+impl Engine {
+    /// Lists up to `limit` messages that follow `cursor` in the given direction.
+    pub fn list_messages(
+        &mut self,
+        group_id: GroupId,
+        cursor: Option<&str>,
+        order: Order,
+        limit: usize,
+    ) -> Result<MessagePage, Error> {
+        check_limit(limit)?;
+        let invalid_cursor =
+            || Error::from_argument("cursor", "expected the next_cursor of a page");
+        let start = cursor
+            .map(|cursor| Position::parse_cursor(cursor).ok_or_else(invalid_cursor))
+            .transpose()?;
+        self.transact(|transaction| transaction.list_messages(group_id, start, order, limit))
+    }
+
+    /// Returns one applied message.
+    pub fn get_message(&mut self, group_id: GroupId, event_id: EventId) -> Result<Message, Error> {
+        self.transact(|transaction| {
+            let message = transaction.get_stored_message(group_id, event_id)?;
+            transaction.present_message(message)
+        })
+    }
+
+    /// Returns the file of a message. If chunks are missing, it requests them durably instead.
+    pub fn read_attachment(
+        &mut self,
+        group_id: GroupId,
+        event_id: EventId,
+    ) -> Result<AttachmentContent, Error> {
+        self.transact(|transaction| transaction.read_attachment(group_id, event_id))
+    }
+}
+
+impl Transaction<'_> {
+    fn list_messages(
+        &mut self,
+        topic: Topic,
+        start: Option<Position>,
+        order: Order,
+        limit: usize,
+    ) -> Result<MessagePage, Error> {
+        self.get_joined_group(topic)?;
+        let is_ascending = order == Order::Ascending;
+        let is_after_start = |position: &Position| {
+            start.is_none_or(
+                |start| if is_ascending { *position > start } else { *position < start },
+            )
+        };
+        let mut page = MessagePage { messages: Vec::new(), next_cursor: None };
+        let (mut last_position, mut byte_count) = (None, 0);
+        let mut bound = start
+            .map_or(if is_ascending { 0 } else { Epoch::MAX.into() }, |start| start.epoch.into());
+        while let Some(epoch) = self.find_next_epoch(topic, bound, order)? {
+            let mut positions = self.list_positions(topic, epoch)?;
+            positions.retain(is_after_start);
+            if !is_ascending {
+                positions.reverse();
+            }
+            for position in positions {
+                let Some(stored) = self.find_shown_message(topic, position)? else { continue };
+                if page.messages.len() == limit || byte_count > MAX_PAGE_BYTES {
+                    page.next_cursor = last_position.map(Position::to_cursor);
+                    return Ok(page);
+                }
+                byte_count += stored.envelope.bytes().len();
+                page.messages.push(self.present_message(stored)?);
+                last_position = Some(position);
+            }
+            bound = i64::from(epoch) + if is_ascending { 1 } else { -1 };
+        }
+        Ok(page)
+    }
+
+    /// Returns the nearest epoch, from `bound` on, that has messages.
+    fn find_next_epoch(
+        &self,
+        topic: Topic,
+        bound: i64,
+        order: Order,
+    ) -> Result<Option<Epoch>, Error> {
+        let query = match order {
+            Order::Ascending => {
+                "SELECT epoch FROM buckets WHERE topic = ? AND class = ? AND epoch >= ? ORDER BY epoch"
+            }
+            Order::Descending => {
+                "SELECT epoch FROM buckets WHERE topic = ? AND class = ? AND epoch <= ? ORDER BY epoch DESC"
+            }
+        };
+        let mut epochs: Vec<Epoch> = Vec::new();
+        for class in MESSAGE_CLASSES {
+            epochs.extend(self.gate.query_optional(
+                query,
+                (topic.0, class as u8, bound),
+                |row| row.get::<_, Epoch>(0),
+            )?);
+        }
+        Ok(epochs.into_iter().min_by_key(|&epoch| bound.abs_diff(epoch.into())))
+    }
+
+    fn list_positions(&mut self, topic: Topic, epoch: Epoch) -> Result<Vec<Position>, Error> {
+        let buckets = self.list_buckets(topic, &MESSAGE_CLASSES, epoch)?;
+        let prefixes: BTreeSet<_> = buckets
+            .iter()
+            .filter(|(_, bucket)| bucket.last_sequence > 0)
+            .map(|(prefix, _)| prefix)
+            .collect();
+        let mut positions = Vec::new();
+        for prefix in prefixes {
+            self.gate.visit_applied(&prefix.0, |id, annotation| {
+                if let Annotation::Message { counter, .. } = decode(annotation)? {
+                    positions.push(Position { epoch, counter, id });
+                }
+                Ok::<_, Error>(())
+            })?;
+        }
+        positions.sort_unstable();
+        Ok(positions)
+    }
+
+    /// Skips duplicates of a draft, and messages of another key that has the same prefix.
+    fn find_shown_message(
+        &mut self,
+        topic: Topic,
+        position: Position,
+    ) -> Result<Option<StoredMessage>, Error> {
+        let message = self.find_message(topic, position.id)?;
+        let Some(message) = message.filter(|found| found.envelope.header().epoch == position.epoch)
+        else {
+            return Ok(None);
+        };
+        let query = "SELECT 1 FROM hidden_duplicates WHERE id = ?";
+        let is_hidden = message.body.operation_id.is_some()
+            && self.gate.query_optional(query, [position.id.0], |_| Ok(()))?.is_some();
+        Ok((!is_hidden).then_some(message))
+    }
+
+    fn get_stored_message(&mut self, topic: Topic, id: EventId) -> Result<StoredMessage, Error> {
+        self.get_joined_group(topic)?;
+        let message = self
+            .find_message(topic, id)?
+            .filter(|found| found.envelope.header().class != Class::Bulk);
+        message.ok_or_else(|| Error::from_unknown_id("message", id))
+    }
+
+    fn present_message(&self, stored: StoredMessage) -> Result<Message, Error> {
+        let StoredMessage { sequence, envelope, author, body } = stored;
+        let id = envelope.id();
+        let (text, location, attachment) = match body.content {
+            Content::Text(text) => (Some(text), None, None),
+            Content::Location(place) => {
+                let (latitude, longitude) =
+                    (f64::from(place.latitude_e7) / 1e7, f64::from(place.longitude_e7) / 1e7);
+                (Some(place.label), Some(Location { latitude, longitude }), None)
+            }
+            Content::Attachment(hoska_group::Attachment {
+                name,
+                media_type,
+                size,
+                caption,
+                ..
+            }) => (Some(caption), None, Some(Attachment { name, media_type, size })),
+            _ => (None, None, None),
+        };
+        let follows_gap = match body.previous {
+            Some(previous) => {
+                !matches!(self.gate.get_state(previous)?, Some(State::Settled(_)))
+                    && self.has_secret_for(previous)?
+            }
+            None => false,
+        };
+        let late_query = "SELECT 1 FROM late_messages WHERE id = ?";
+        let acknowledgment_query = "SELECT user FROM acknowledgments WHERE id = ?";
+        Ok(Message {
+            event_id: id,
+            sequence,
+            author_user_id: author.author.user,
+            author_device_id: author.author.device,
+            text,
+            parent: envelope.header().dependencies.first().copied(),
+            after_removal: self.gate.query_optional(late_query, [id.0], |_| Ok(()))?.is_some(),
+            follows_gap,
+            sent_at_ms: body.sent_at_seconds.saturating_mul(1000),
+            urgent: envelope.header().class == Class::Urgent,
+            location,
+            attachment,
+            acknowledged_by: self
+                .gate
+                .query_all(acknowledgment_query, [id.0], |row| row.get(0).map(UserId))?,
+        })
+    }
+
+    fn read_attachment(&mut self, topic: Topic, id: EventId) -> Result<AttachmentContent, Error> {
+        let Content::Attachment(manifest) = self.get_stored_message(topic, id)?.body.content else {
+            return Err(Error::from_unknown_id("attachment of message", id));
+        };
+        let chunk_count = manifest.chunks.len();
+        let mut received_count = 0;
+        for &chunk_id in &manifest.chunks {
+            match self.gate.get_state(chunk_id)? {
+                Some(State::Settled(Outcome::Applied)) => received_count += 1,
+                Some(State::Settled(_)) => return Err(describe_invalid_attachment(id)),
+                _ => self.gate.request(chunk_id, topic, Duration::ZERO)?,
+            }
+        }
+        if received_count < chunk_count {
+            return Ok(AttachmentContent::Partial { received_count, chunk_count });
+        }
+        let mut bytes = Vec::new();
+        for chunk_id in manifest.chunks {
+            match self.find_message(topic, chunk_id)?.map(|chunk| chunk.body.content) {
+                Some(Content::Chunk(chunk)) if bytes.len() + chunk.len() <= MAX_ATTACHMENT_SIZE => {
+                    bytes.extend(chunk)
+                }
+                _ => return Err(describe_invalid_attachment(id)),
+            }
+        }
+        if bytes.len() as u64 != manifest.size {
+            return Err(describe_invalid_attachment(id));
+        }
+        Ok(AttachmentContent::Complete(bytes))
+    }
+}
+
+fn describe_invalid_attachment(id: EventId) -> Error {
+    Error::from_argument("attachment", format!("the chunks of message {id} do not form its file"))
+}

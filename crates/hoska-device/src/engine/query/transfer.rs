@@ -1,0 +1,101 @@
+//! Export and import: the same envelopes that relays carry, without a connection.
+
+use std::collections::BTreeSet;
+
+use hoska_gate::Change;
+use hoska_wire::{Envelope, EventId};
+
+use crate::Error;
+use crate::engine::Engine;
+use crate::engine::inbound::Source;
+use crate::engine::store::records::parse_envelope;
+use crate::model::{ImportCounts, Sequence};
+
+const MAX_PAGE_COUNT: usize = 1024;
+const MAX_PAGE_BYTES: usize = 1 << 20;
+/// Held events are listed by count, and each can be as large as an envelope.
+const MAX_HELD_PAGE_COUNT: usize = 64;
+
+/// A position in an export.
+///
+/// Held events come first. One that is released meanwhile moves to the end of the feed, so it can
+/// be exported twice but is never skipped.
+#[derive(Clone, Copy, Debug)]
+pub struct ExportCursor {
+    /// The last held event that was read, or `None` once all of them have been.
+    held: Option<Option<EventId>>,
+    after: Sequence,
+    /// The end of the feed when the last held event had been read.
+    last_sequence: Sequence,
+}
+
+impl Engine {
+    /// Seals every queued draft, and starts an export of held events and of the feed after `after`.
+    pub fn start_export(&mut self, after: Sequence) -> Result<ExportCursor, Error> {
+        // A held removal that is ready to be applied must bind the drafts.
+        while self.gate.get_counts().pending > 0 {
+            self.transact(|transaction| transaction.run_cascade())?;
+        }
+        self.transact(|transaction| transaction.load_group_work())?;
+        while let Some(&topic) = self.memory.groups_with_work.first() {
+            self.transact(|transaction| transaction.run_work_of(topic))?;
+        }
+        Ok(ExportCursor { held: Some(None), after, last_sequence: 0 })
+    }
+
+    /// Reads the next page of an export, which is empty at the end.
+    pub fn read_export(&mut self, cursor: &mut ExportCursor) -> Result<Vec<Envelope>, Error> {
+        let mut next = *cursor;
+        let page = self.transact(|transaction| {
+            if let Some(last_id) = next.held {
+                let events = transaction.gate.list_held(last_id, MAX_HELD_PAGE_COUNT)?;
+                next.held = events.last().map(|event| Some(event.id));
+                next.last_sequence = transaction.gate.get_counts().last_sequence;
+                if !events.is_empty() {
+                    return events
+                        .into_iter()
+                        .map(|event| parse_envelope(event.id, event.payload))
+                        .collect();
+                }
+            }
+            let mut page = Vec::new();
+            while page.is_empty() && next.after < next.last_sequence {
+                for entry in
+                    transaction.gate.read_feed(next.after, MAX_PAGE_COUNT, MAX_PAGE_BYTES)?
+                {
+                    next.after = entry.sequence;
+                    if !matches!(entry.change, Change::Expired | Change::Flagged) {
+                        page.push(
+                            transaction.complete_wraps(parse_envelope(entry.id, entry.payload)?)?,
+                        );
+                    }
+                }
+            }
+            Ok(page)
+        })?;
+        *cursor = next;
+        Ok(page)
+    }
+
+    /// Stores events from a file or another device in one commit. `invalid` is always 0.
+    pub fn import(&mut self, envelopes: Vec<Envelope>) -> Result<ImportCounts, Error> {
+        let topics: BTreeSet<_> = envelopes.iter().map(Envelope::topic).collect();
+        let total_count = envelopes.len() as u64;
+        self.transact(|transaction| {
+            let accepted = transaction.admit_all(envelopes, Source::Local)?;
+            transaction.update_changed_groups()?;
+            for topic in topics.into_iter().filter(|_| accepted > 0) {
+                if topic != transaction.memory.get_inbox()
+                    && transaction.find_standing(topic)?.is_none()
+                {
+                    transaction
+                        .gate
+                        .execute("INSERT OR IGNORE INTO carried_topics VALUES (?)", [topic.0])?;
+                    transaction.memory.changes.has_new_interests = true;
+                }
+                transaction.memory.changes.imported_topics.insert(topic);
+            }
+            Ok(ImportCounts { accepted, duplicate: total_count - accepted, invalid: 0 })
+        })
+    }
+}

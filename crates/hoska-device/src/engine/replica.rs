@@ -1,0 +1,183 @@
+//! The engine as the sync protocol sees it.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use hoska_gate::{Outcome, State};
+use hoska_wire::{
+    Class, Digest, Envelope, Epoch, EventId, Network, ShortId, SignedDirectory, Topic, codec,
+};
+
+use super::Engine;
+use super::inbound::Source;
+use super::repair::MIN_POLL_INTERVAL;
+use super::store::groups::Standing;
+use super::transaction::Transaction;
+use crate::Error;
+use crate::replica::{
+    Changes, Replica, Request, TopicInterest, TopicMode, Upload, UploadPosition, UploadReport,
+};
+
+impl Replica for Engine {
+    fn get_network(&self) -> &Network {
+        &self.network
+    }
+
+    fn get_inbox(&self) -> Topic {
+        self.memory.get_inbox()
+    }
+
+    fn update_directory(&mut self, directory: SignedDirectory) -> Result<bool, Error> {
+        let network = Network { directory, ..self.network.clone() };
+        let get_version =
+            |network: &Network| network.verify_directory().ok().map(|found| found.version);
+        if get_version(&network) <= get_version(&self.network) {
+            return Ok(false);
+        }
+        self.connection.execute("UPDATE profile SET network = ?", [codec::encode(&network)])?;
+        self.network = network;
+        Ok(true)
+    }
+
+    fn take_changes(&mut self) -> Changes {
+        std::mem::take(&mut self.memory.changes)
+    }
+
+    fn list_topics(&mut self) -> Result<Vec<TopicInterest>, Error> {
+        self.transact(|transaction| transaction.list_topics())
+    }
+
+    fn finish_carrying(&mut self, topic: Topic) -> Result<(), Error> {
+        self.connection.execute("DELETE FROM carried_topics WHERE topic = ?", [topic.0])?;
+        self.memory.changes.has_new_interests = true;
+        Ok(())
+    }
+
+    fn set_control_synced(&mut self, topic: Topic, is_synced: bool) {
+        if is_synced {
+            self.memory.synced_topics.insert(topic);
+        } else {
+            self.memory.synced_topics.remove(&topic);
+        }
+    }
+
+    fn list_digests(&mut self, topic: Topic, class: Class) -> Result<Vec<(Epoch, Digest)>, Error> {
+        self.transact(|transaction| transaction.list_digests(topic, class))
+    }
+
+    fn list_ids(
+        &mut self,
+        topic: Topic,
+        class: Class,
+        epoch: Epoch,
+    ) -> Result<Vec<EventId>, Error> {
+        self.transact(|transaction| transaction.list_ids(topic, class, epoch))
+    }
+
+    fn filter_unknown(&mut self, ids: Vec<ShortId>) -> Result<Vec<ShortId>, Error> {
+        self.transact(|transaction| {
+            let mut unknown_ids = Vec::new();
+            for id in ids {
+                if transaction.gate.list_by_prefix(&id.0)?.is_empty() {
+                    unknown_ids.push(id);
+                }
+            }
+            Ok(unknown_ids)
+        })
+    }
+
+    fn load_envelopes(&mut self, ids: &[EventId]) -> Result<Vec<Envelope>, Error> {
+        self.transact(|transaction| {
+            let mut envelopes = Vec::with_capacity(ids.len());
+            for &id in ids {
+                if transaction.gate.get_state(id)? != Some(State::Settled(Outcome::Rejected))
+                    && let Some(envelope) = transaction.find_envelope(id)?
+                {
+                    envelopes.push(transaction.complete_wraps(envelope)?);
+                }
+            }
+            Ok(envelopes)
+        })
+    }
+
+    fn receive(&mut self, envelopes: Vec<Envelope>) -> Result<(), Error> {
+        self.transact(|transaction| transaction.admit_all(envelopes, Source::Relay).map(drop))
+    }
+
+    fn list_uploads(
+        &mut self,
+        class: Class,
+        after: UploadPosition,
+        max_count: usize,
+        max_bytes: usize,
+    ) -> Result<Vec<Upload>, Error> {
+        self.transact(|transaction| transaction.list_uploads(class, after, max_count, max_bytes))
+    }
+
+    fn record_uploads(&mut self, reports: &[UploadReport]) -> Result<(), Error> {
+        self.transact(|transaction| {
+            for report in reports {
+                for &position in &report.positions {
+                    transaction.record_upload(position, report)?;
+                }
+            }
+            Ok(())
+        })
+    }
+
+    fn get_request_delay(&self) -> Option<Duration> {
+        let delays = [self.memory.request_delay, self.memory.rotation_delay];
+        delays.into_iter().flatten().min().map(|delay| delay.max(MIN_POLL_INTERVAL))
+    }
+
+    fn poll_requests(&mut self, elapsed: Duration) -> Result<Vec<Request>, Error> {
+        let rotation_delay = self.memory.rotation_delay.map(|delay| delay.saturating_sub(elapsed));
+        let requests = self.transact(|transaction| {
+            if rotation_delay == Some(Duration::ZERO) {
+                transaction.load_group_work()?;
+            }
+            transaction.poll_requests(elapsed)
+        })?;
+        self.memory.rotation_delay = rotation_delay.filter(|delay| !delay.is_zero());
+        Ok(requests)
+    }
+
+    fn handle_broadcast(&mut self, topic: Topic, payload: &[u8]) -> Result<(), Error> {
+        self.transact(|transaction| transaction.answer_request(topic, payload))
+    }
+}
+
+impl Transaction<'_> {
+    fn list_topics(&self) -> Result<Vec<TopicInterest>, Error> {
+        let build_interest = |topic, mode, last_epoch, message_epochs| TopicInterest {
+            topic,
+            mode,
+            wrap_hint: self.memory.secrets.id().derive_wrap_hint(topic),
+            control_epochs: 0..=last_epoch,
+            message_epochs,
+        };
+        let read_topics = |query| self.gate.query_all(query, [], |row| row.get(0).map(Topic));
+        // A later source overrides an earlier one for the same topic.
+        let mut interests = BTreeMap::new();
+        for topic in read_topics("SELECT topic FROM carried_topics")? {
+            interests.insert(
+                topic,
+                build_interest(topic, TopicMode::Carried, Epoch::MAX, Some(0..=Epoch::MAX)),
+            );
+        }
+        let mut open_topics = read_topics("SELECT topic FROM invitations")?;
+        open_topics.push(self.memory.get_inbox());
+        for &topic in &open_topics {
+            interests.insert(topic, build_interest(topic, TopicMode::Subscribed, Epoch::MAX, None));
+        }
+        for (topic, Standing { first_epoch, last_epoch }) in self.list_standings()? {
+            let (mode, last_epoch) = match last_epoch {
+                Some(epoch) if !open_topics.contains(&topic) => (TopicMode::Archived, epoch),
+                _ => (TopicMode::Subscribed, Epoch::MAX),
+            };
+            let message_epochs = (first_epoch <= last_epoch).then_some(first_epoch..=last_epoch);
+            interests.insert(topic, build_interest(topic, mode, last_epoch, message_epochs));
+        }
+        Ok(interests.into_values().collect())
+    }
+}

@@ -1,0 +1,104 @@
+//! The SQLite file: creation, locking, durability settings and the format version.
+
+use std::fs::{DirBuilder, OpenOptions};
+use std::io;
+use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
+use std::path::Path;
+use std::time::Duration;
+
+use rusqlite::backup::Backup;
+use rusqlite::{Connection, ErrorCode};
+
+use crate::Error;
+
+const FILE_NAME: &str = "device.db";
+const FORMAT_VERSION: u32 = 1;
+/// Above the number of distinct statements, so that none is ever compiled twice.
+const STATEMENT_CACHE_CAPACITY: usize = 128;
+
+/// Exclusive locking refuses a second process and needs no shared memory. In WAL mode, only
+/// `synchronous = FULL` syncs every commit, and on Apple systems only with `fullfsync`. The
+/// checkpoint syncs commits that a killed process wrote, before anything is shown from them.
+const SETTINGS: &str = "
+    PRAGMA locking_mode = EXCLUSIVE;
+    PRAGMA journal_mode = WAL;
+    PRAGMA synchronous = FULL;
+    PRAGMA fullfsync = ON;
+    PRAGMA temp_store = MEMORY;
+    PRAGMA journal_size_limit = 33554432;
+    PRAGMA wal_checkpoint;";
+
+/// Creates a store, and commits the schema together with the rows that `populate` writes.
+pub fn create(
+    directory: &Path,
+    populate: impl FnOnce(&Connection) -> rusqlite::Result<()>,
+) -> Result<Connection, Error> {
+    let connection = connect_to_empty(directory)?;
+    let transaction = connection.unchecked_transaction()?;
+    transaction.execute_batch(hoska_gate::SCHEMA)?;
+    transaction.execute_batch(include_str!("schema.sql"))?;
+    transaction.pragma_update(None, "user_version", FORMAT_VERSION)?;
+    populate(&transaction)?;
+    transaction.commit()?;
+    Ok(connection)
+}
+
+/// Opens and locks an existing store.
+pub fn open(directory: &Path) -> Result<Connection, Error> {
+    if !directory.join(FILE_NAME).exists() {
+        return Err(Error::StoreMissing(directory.to_owned()));
+    }
+    match connect(directory)? {
+        (_, 0) => Err(Error::StoreMissing(directory.to_owned())),
+        (connection, FORMAT_VERSION) => Ok(connection),
+        (_, found) => Err(Error::UnsupportedStoreVersion { found, supported: FORMAT_VERSION }),
+    }
+}
+
+/// Copies a store into `directory` in one transaction.
+pub fn copy(source: &Connection, directory: &Path) -> Result<(), Error> {
+    let mut destination = connect_to_empty(directory)?;
+    Ok(Backup::new(source, &mut destination)?.run_to_completion(i32::MAX, Duration::ZERO, None)?)
+}
+
+/// Makes writes fail with `SQLITE_FULL` when the file would grow beyond `max_bytes`.
+pub fn set_size_limit(connection: &Connection, max_bytes: Option<u64>) -> Result<(), Error> {
+    let page_size: u64 = connection.pragma_query_value(None, "page_size", |row| row.get(0))?;
+    let page_count = (max_bytes.unwrap_or(u64::MAX) / page_size).clamp(1, u32::MAX.into());
+    Ok(connection.pragma_update(None, "max_page_count", page_count)?)
+}
+
+/// A file with version 0 is left over from an interrupted creation, and is reused.
+fn connect_to_empty(directory: &Path) -> Result<Connection, Error> {
+    let path = directory.join(FILE_NAME);
+    // SQLite gives its WAL the mode of the database file. An existing file is not opened here,
+    // because closing any descriptor of a file releases this process's locks on it.
+    let created = DirBuilder::new()
+        .recursive(true)
+        .mode(0o700)
+        .create(directory)
+        .and_then(|()| OpenOptions::new().write(true).create_new(true).mode(0o600).open(&path));
+    match created {
+        Ok(file) => drop(file),
+        Err(error) if error.kind() == io::ErrorKind::AlreadyExists && path.exists() => {}
+        Err(source) => return Err(Error::Io { path, source }),
+    }
+    match connect(directory) {
+        Ok((connection, 0)) => Ok(connection),
+        Ok(_) | Err(Error::StoreLocked(_)) => Err(Error::StoreExists(directory.to_owned())),
+        Err(error) => Err(error),
+    }
+}
+
+/// Returns the locked connection and the store's format version.
+fn connect(directory: &Path) -> Result<(Connection, u32), Error> {
+    let connection = Connection::open(directory.join(FILE_NAME))?;
+    connection.busy_timeout(Duration::ZERO)?;
+    connection.set_prepared_statement_cache_capacity(STATEMENT_CACHE_CAPACITY);
+    connection.execute_batch(SETTINGS).map_err(|error| match error.sqlite_error_code() {
+        Some(ErrorCode::DatabaseBusy) => Error::StoreLocked(directory.to_owned()),
+        _ => error.into(),
+    })?;
+    let version = connection.pragma_query_value(None, "user_version", |row| row.get(0))?;
+    Ok((connection, version))
+}

@@ -1,0 +1,66 @@
+//! Stored events. Only envelopes are stored, so reading a message decrypts it again.
+
+use bytes::Bytes;
+use hoska_gate::{Change, Entry};
+use hoska_group::{ControlKey, Message, RosterEntry, open_message};
+use hoska_wire::{Envelope, EventId, Topic};
+use serde::{Deserialize, Serialize};
+
+use super::decode;
+use super::keyring::KeyAccess;
+use crate::Error;
+use crate::engine::transaction::Transaction;
+
+/// What the feed entry of an applied event stores beside the envelope.
+#[derive(Debug, Serialize, Deserialize)]
+pub enum Annotation {
+    Notice,
+    Control { control_key: ControlKey },
+    Message { counter: u32, grant: EventId },
+    Chunk { grant: EventId },
+}
+
+/// An applied message or chunk, decrypted.
+pub struct StoredMessage {
+    pub sequence: u64,
+    pub envelope: Envelope,
+    pub author: RosterEntry,
+    pub body: Message,
+}
+
+pub fn parse_envelope(id: EventId, payload: Bytes) -> Result<Envelope, Error> {
+    Envelope::parse_stored(id, payload).map_err(Error::from_corruption)
+}
+
+impl Transaction<'_> {
+    /// Returns a settled or held event.
+    pub fn find_envelope(&self, id: EventId) -> Result<Option<Envelope>, Error> {
+        self.gate.find_payload(id)?.map(|payload| parse_envelope(id, payload)).transpose()
+    }
+
+    /// Returns the event `id` if it is an applied message or chunk of the group `topic`.
+    pub fn find_message(
+        &mut self,
+        topic: Topic,
+        id: EventId,
+    ) -> Result<Option<StoredMessage>, Error> {
+        let Some(Entry { change: Change::Applied, sequence, annotation, payload, .. }) =
+            self.gate.find_entry(id)?
+        else {
+            return Ok(None);
+        };
+        let envelope = parse_envelope(id, payload)?;
+        let (Annotation::Message { .. } | Annotation::Chunk { .. }, Some(key_id), true) =
+            (decode(&annotation)?, envelope.header().key_id(), envelope.topic() == topic)
+        else {
+            return Ok(None);
+        };
+        let unreadable = || Error::Corrupt(format!("applied message {id} is unreadable"));
+        let KeyAccess::Readable(key) = self.get_key_access(topic, key_id)? else {
+            return Err(unreadable());
+        };
+        let body = open_message(&envelope, &key.content_key).map_err(|_| unreadable())?;
+        let author = *key.view.get_author(body.author_index).ok_or_else(unreadable)?;
+        Ok(Some(StoredMessage { sequence, envelope, author, body }))
+    }
+}
