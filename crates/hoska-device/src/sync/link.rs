@@ -15,6 +15,8 @@ const MIN_TOLERANCE: Duration = Duration::from_millis(750);
 const MAX_TOLERANCE: Duration = Duration::from_secs(4);
 /// A late heartbeat raises the tolerance for this long.
 const LATENESS_MEMORY: Duration = Duration::from_secs(60);
+/// Pages take less than this. A single large event on a slow link can take any time.
+const LONG_FRAME_TIME: Duration = Duration::from_secs(2);
 /// A drained input buffer above this capacity is freed, so that an idle device stays small.
 const MAX_IDLE_CAPACITY: usize = 16 << 10;
 
@@ -34,14 +36,16 @@ pub(super) struct Link {
     pub round_trip: Duration,
     /// When the last byte arrived, whether or not it completed a frame.
     pub last_progress: Time,
-    /// When a byte last arrived that left a frame incomplete.
-    pub last_partial_frame: Time,
+    /// When a byte last arrived of a frame that takes longer than [`LONG_FRAME_TIME`].
+    pub last_long_frame_progress: Time,
     /// Frames that have not been passed to the transport.
     pub output: Vec<u8>,
     heartbeat_interval: Option<Duration>,
     /// The most by which a silence has recently exceeded the heartbeat interval, and when.
     peak_lateness: (Duration, Time),
     input: BytesMut,
+    /// When the first byte of `input` arrived.
+    frame_start: Time,
     next_request_id: RequestId,
 }
 
@@ -53,7 +57,8 @@ impl Link {
             started_at: now,
             round_trip: Duration::ZERO,
             last_progress: now,
-            last_partial_frame: now,
+            last_long_frame_progress: now,
+            frame_start: now,
             output: Vec::new(),
             heartbeat_interval: None,
             peak_lateness: (Duration::ZERO, now),
@@ -108,6 +113,7 @@ impl Link {
             self.peak_lateness = (lateness, now);
         }
         self.last_progress = now;
+        let was_empty = self.input.is_empty();
         self.input.extend_from_slice(bytes);
         let mut frames = Vec::new();
         let mut is_large = false;
@@ -118,8 +124,10 @@ impl Link {
         if is_large {
             self.input = BytesMut::from(&self.input[..]);
         }
-        if frames.is_empty() && !self.input.is_empty() {
-            self.last_partial_frame = now;
+        if was_empty || !frames.is_empty() {
+            self.frame_start = now;
+        } else if now >= self.frame_start + LONG_FRAME_TIME {
+            self.last_long_frame_progress = now;
         }
         Ok(frames)
     }

@@ -71,9 +71,9 @@ impl Session {
         Envelope::parse(bytes).ok()
     }
 
-    /// Returns when the relay counts as ignoring queries. An answer that is arriving extends that.
+    /// Returns when the relay counts as stalling the catch-up.
     pub fn get_query_timeout(&self, link: &Link) -> Option<Time> {
-        let start = self.reconciler.get_oldest_request_time()?.max(link.last_partial_frame);
+        let start = self.reconciler.get_stall_start()?.max(link.last_long_frame_progress);
         Some(start + QUERY_TIMEOUT + link.get_tolerance())
     }
 }

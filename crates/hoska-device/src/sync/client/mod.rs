@@ -167,7 +167,11 @@ impl Client {
 
     fn commit_input(&mut self, replica: &mut impl Replica, now: Time) -> Result<(), Error> {
         if !self.arrivals.is_empty() {
-            replica.receive(std::mem::take(&mut self.arrivals))?;
+            let arrivals = std::mem::take(&mut self.arrivals);
+            for session in self.edge.iter_mut().chain(&mut self.standby) {
+                session.reconciler.check_page_progress(replica, now)?;
+            }
+            replica.receive(arrivals)?;
         }
         if self.store_retry_time.is_some() {
             return Ok(());

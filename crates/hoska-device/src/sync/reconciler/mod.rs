@@ -15,7 +15,7 @@ use std::time::Duration;
 use hoska_wire::frame::{DeviceFrame, Holder, Refusal, RequestId};
 use hoska_wire::query::{Answer, MAX_PAGE_BYTES};
 use hoska_wire::reconcile::{select_digests, sum_digests};
-use hoska_wire::{Class, Envelope, Epoch, EventId, RelayId, Topic, WrapHint};
+use hoska_wire::{Class, Envelope, Epoch, EventId, RelayId, ShortId, Topic, WrapHint};
 use rand::rngs::StdRng;
 
 pub(super) use self::round::UploadPolicy;
@@ -83,6 +83,9 @@ pub(super) struct Reconciler {
     max_in_flight: usize,
     window: Window,
     paused_until: Option<Time>,
+    stall_start: Option<Time>,
+    /// The last ID of each page that is not committed yet.
+    page_samples: Vec<ShortId>,
     /// Comparisons and lists, which need the replica.
     deferred: Vec<(Task, Response)>,
     reports: Vec<Report>,
@@ -102,6 +105,8 @@ impl Reconciler {
             max_in_flight,
             window: Window::new(INITIAL_WINDOW, MIN_WINDOW..=MAX_WINDOW),
             paused_until: None,
+            stall_start: None,
+            page_samples: Vec::new(),
             deferred: Vec::new(),
             reports: Vec::new(),
             rng,
@@ -185,8 +190,28 @@ impl Reconciler {
             .fold(0, u64::saturating_add)
     }
 
-    pub fn get_oldest_request_time(&self) -> Option<Time> {
-        self.in_flight.values().map(|request| request.departure.time).min()
+    /// Returns since when work has been outstanding without progress. Refusals for overload and
+    /// pages of known events are not progress, because a faulty relay can send them forever.
+    pub fn get_stall_start(&self) -> Option<Time> {
+        self.stall_start
+    }
+
+    /// Call it before the commit of the pages that have arrived.
+    pub fn check_page_progress(
+        &mut self,
+        replica: &mut impl Replica,
+        now: Time,
+    ) -> Result<(), Error> {
+        if !self.page_samples.is_empty()
+            && !replica.filter_unknown(std::mem::take(&mut self.page_samples))?.is_empty()
+        {
+            self.record_progress(now);
+        }
+        Ok(())
+    }
+
+    fn record_progress(&mut self, now: Time) {
+        self.stall_start = self.stall_start.map(|_| now);
     }
 
     pub fn get_deadline(&self) -> Option<Time> {
@@ -207,6 +232,7 @@ impl Reconciler {
         };
         if let Answer::Compare(_) | Answer::List(_) = response.answer {
             task.holder = Holder::Exactly(response.holder);
+            self.record_progress(now);
             return self.deferred.push((task, response));
         }
         let result = self.process_page(&task, response.answer);
@@ -215,7 +241,11 @@ impl Reconciler {
             let length = envelopes.iter().map(|envelope| envelope.bytes().len()).sum();
             self.window.record_completion(departure, length, round_trip, now);
             self.downloaded_count += envelopes.len() as u64;
+            self.page_samples.extend(envelopes.last().map(|envelope| envelope.id().to_short()));
             arrivals.extend(envelopes);
+        }
+        if task.classes.is_empty() {
+            self.record_progress(now);
         }
         self.finish_task(task, has_failed, now);
     }
@@ -229,6 +259,7 @@ impl Reconciler {
             self.paused_until = Some(now + draw_retry_delay(*retry_after_ms, &mut self.rng));
             self.insert_task(task);
         } else {
+            self.record_progress(now);
             self.finish_task(task, true, now);
         }
     }
@@ -264,14 +295,13 @@ impl Reconciler {
             && self.in_flight.len() < self.max_in_flight
             && let Some(mut task) = self.take_next_task()
         {
-            let mut page_length = self.window.size() / PAGES_PER_WINDOW;
-            if let Some(rest) = task.split_off_rest(page_length.min(MAX_PAGE_BYTES as usize)) {
+            let shared_length = self.window.size() / PAGES_PER_WINDOW;
+            if let Some(rest) = task.split_off_rest(shared_length.min(MAX_PAGE_BYTES as usize)) {
                 self.enqueue_task(rest);
-            } else if self.in_flight.is_empty() {
-                // Pages of one range are sequential, so a lone range may use the whole window.
-                page_length = self.window.size();
             }
-            let page_length = page_length.min(MAX_PAGE_BYTES as usize);
+            // The pages of one range are sequential, so fewer ranges get larger pages.
+            let range_count = PAGES_PER_WINDOW.min(1 + self.in_flight.len() + self.queue.len());
+            let page_length = (self.window.size() / range_count).min(MAX_PAGE_BYTES as usize);
             let Task { topic, wrap_hint, holder, .. } = task;
             let request_id = send(&|request_id| {
                 let query = task.build_query(page_length);
@@ -281,6 +311,8 @@ impl Reconciler {
             let departure = self.window.record_departure(now);
             self.in_flight.insert(request_id, InFlight { task, reserved_length, departure });
         }
+        let is_busy = !self.in_flight.is_empty() || !self.queue.is_empty();
+        self.stall_start = is_busy.then(|| self.stall_start.unwrap_or(now));
     }
 
     fn take_next_task(&mut self) -> Option<Task> {

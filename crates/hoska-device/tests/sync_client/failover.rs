@@ -1,0 +1,118 @@
+//! How a device chooses, keeps and replaces its connections.
+
+use std::time::Duration;
+
+use crate::history::History;
+use crate::world::{LinkProfile, PROMISE, World};
+
+/// Silences the edge of a new member after `delay`, and returns the latency of the next message.
+fn measure_failover(profile: LinkProfile, delay: Duration) -> Duration {
+    let (mut world, mut history) = (World::new(6), History::new(1, 700));
+    let sender = world.add_sender(&history);
+    let mut device = sender;
+    while world.find_edge(device) == world.find_edge(sender) {
+        device = world.add_member(profile, &history);
+    }
+    world.run_for(delay);
+    let edge = world.find_edge(device);
+    world.relays[edge].is_silent = true;
+    world.get_replica(sender).queue_uploads(&history.add_messages(1));
+    let latency = world.wait_for_history(device, &history, PROMISE);
+    world.run_for(PROMISE);
+    let connectivity = world.get_connectivity(device);
+    assert_eq!(connectivity.failover_count, 1);
+    assert!(connectivity.standby.is_some() && connectivity.is_caught_up);
+    assert!(world.devices[device].replica.duplicate_count <= 1);
+    latency
+}
+
+#[test]
+fn silent_edge_is_replaced_at_every_phase_of_its_heartbeat() {
+    for (profile, limit_ms) in [(LinkProfile::REFERENCE, 1_500), (LinkProfile::SLOW, 3_000)] {
+        let delays = (0..5).map(|index| Duration::from_millis(100 * index));
+        let latencies: Vec<_> = delays.map(|delay| measure_failover(profile, delay)).collect();
+        println!("{profile:?}: {latencies:?}");
+        assert!(latencies.iter().all(|latency| *latency <= Duration::from_millis(limit_ms)));
+    }
+}
+
+#[test]
+fn stalls_of_the_own_link_cause_no_failover() {
+    let (mut world, history) = (World::new(6), History::new(1, 1));
+    world.add_sender(&history);
+    let device = world.add_member(LinkProfile::SLOW, &history);
+    let edge = world.find_edge(device);
+    for stall_ms in [900, 1_400, 2_000, 3_100, 5_000] {
+        world.stall_link(device, Duration::from_millis(stall_ms));
+        world.run_for(Duration::from_secs(70));
+    }
+    assert_eq!(world.get_connectivity(device).failover_count, 0);
+    assert_eq!(world.find_edge(device), edge);
+}
+
+#[test]
+fn device_recovers_when_its_edge_and_standby_fail_together() {
+    let (mut world, mut history) = (World::new(6), History::new(1, 1));
+    world.add_sender(&history);
+    let device = world.add_member(LinkProfile::REFERENCE, &history);
+    let connectivity = world.get_connectivity(device);
+    for id in connectivity.edge.into_iter().chain(connectivity.standby) {
+        let index = world.find_relay(id);
+        world.relays[index].is_silent = true;
+    }
+    world.get_replica(device).queue_uploads(&history.add_messages(1));
+    println!("saved after {:?}", world.wait_until_saved(device, PROMISE));
+}
+
+#[test]
+fn device_reconnects_after_a_long_outage_of_every_relay() {
+    let (mut world, mut history) = (World::new(3), History::new(1, 1));
+    let device = world.add_sender(&history);
+    world.relays.iter_mut().for_each(|relay| relay.is_silent = true);
+    world.get_replica(device).queue_uploads(&history.add_messages(1));
+    world.run_for(Duration::from_secs(600));
+    assert_eq!(world.get_connectivity(device).edge, None);
+    for index in 0..3 {
+        world.restart_relay(index, world.relays[index].storage.clone());
+    }
+    println!("saved after {:?}", world.wait_until_saved(device, PROMISE));
+}
+
+#[test]
+fn devices_spread_evenly_over_the_relays() {
+    let mut world = World::new(4);
+    let devices: Vec<_> = (0..200).map(|_| world.add_device(LinkProfile::FAST, &[])).collect();
+    world.run_for(Duration::from_millis(100));
+    let mut counts = [0; 4];
+    devices.into_iter().for_each(|device| counts[world.find_edge(device)] += 1);
+    assert!(counts.iter().all(|count| (30..=70).contains(count)), "{counts:?}");
+}
+
+#[test]
+fn device_that_missed_several_directories_moves_to_the_remaining_relays() {
+    let (mut world, mut history) = (World::new(6), History::new(1, 10));
+    let sender = world.add_sender(&history);
+    let device = world.add_member(LinkProfile::REFERENCE, &history);
+    let connectivity = world.get_connectivity(device);
+    let (edge, standby) = (connectivity.edge.unwrap(), connectivity.standby.unwrap());
+    world.set_offline(device, true);
+    for id in [edge, standby] {
+        world.change_directory(|directory| {
+            directory.relays.iter_mut().for_each(|relay| relay.is_draining |= relay.id == id);
+        });
+        world.run_for(PROMISE);
+    }
+    world.change_directory(|directory| directory.relays.retain(|relay| relay.id != edge));
+    let removed = world.find_relay(edge);
+    world.relays[removed].is_silent = true;
+    world.get_replica(sender).queue_uploads(&history.add_messages(1));
+    world.wait_until_saved(sender, PROMISE);
+
+    world.set_offline(device, false);
+    world.wait_for_history(device, &history, PROMISE);
+    world.run_for(PROMISE);
+    let connectivity = world.get_connectivity(device);
+    for relay in [connectivity.edge.unwrap(), connectivity.standby.unwrap()] {
+        assert!(relay != edge && relay != standby);
+    }
+}

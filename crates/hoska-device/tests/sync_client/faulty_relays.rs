@@ -1,0 +1,141 @@
+//! One relay misbehaves toward devices, in each role, and nothing is delayed past the promise.
+
+use std::collections::BTreeMap;
+
+use hoska_wire::frame::{DeviceFrame, Refusal, RelayFrame};
+use hoska_wire::query::{Answer, Difference};
+use hoska_wire::{Class, Envelope};
+
+use crate::history::History;
+use crate::world::{LinkProfile, PROMISE, TestRelay, World};
+
+/// Applies `fault` to each relay in turn, and checks a catch-up, a delivery and a publish.
+#[track_caller]
+fn check_fault(fault: impl Fn(&mut TestRelay)) {
+    const RELAY_COUNT: u8 = 4;
+    for faulty_index in 0..RELAY_COUNT.into() {
+        let (mut world, mut history) = (World::new(RELAY_COUNT), History::new(1, 1_400));
+        let sender = world.add_sender(&history);
+        let receiver = world.add_member(LinkProfile::REFERENCE, &history);
+        fault(&mut world.relays[faulty_index]);
+
+        let joiner = world.add_device(LinkProfile::REFERENCE, &[history.topic]);
+        let catch_up_time = world.wait_for_history(joiner, &history, PROMISE);
+        world.get_replica(sender).queue_uploads(&history.add_messages(1));
+        let delivery_time = world.run_until(PROMISE, |world| {
+            world.devices[sender].replica.unsaved.is_empty()
+                && [receiver, joiner]
+                    .iter()
+                    .all(|it| world.devices[*it].replica.has_events(&history.events))
+        });
+        println!("relay {faulty_index}: catch-up {catch_up_time:?}, delivery {delivery_time:?}");
+    }
+}
+
+fn tamper_with_answers(relay: &mut TestRelay, mut change: impl FnMut(&mut Answer) + 'static) {
+    relay.tamper = Box::new(move |mut frame| {
+        if let RelayFrame::Answer { answer, .. } = &mut frame {
+            change(answer);
+        }
+        Some(frame)
+    });
+}
+
+#[test]
+fn relay_omits_every_delivery_and_announcement() {
+    check_fault(|relay| {
+        let is_kept =
+            |frame: &_| !matches!(frame, RelayFrame::Deliver { .. } | RelayFrame::Announce(_));
+        relay.tamper = Box::new(move |frame| Some(frame).filter(is_kept));
+    });
+}
+
+#[test]
+fn relay_claims_that_nothing_is_missing() {
+    check_fault(|relay| {
+        tamper_with_answers(relay, |answer| {
+            if let Answer::Compare(differences) = answer {
+                differences.fill(Difference::Equal);
+            }
+        });
+    });
+}
+
+#[test]
+fn relay_ends_every_read_after_one_page() {
+    check_fault(|relay| {
+        tamper_with_answers(relay, |answer| {
+            if let Answer::Read { next, .. } = answer {
+                *next = None;
+            }
+        });
+    });
+}
+
+#[test]
+fn relay_replays_one_page_without_end() {
+    check_fault(|relay| {
+        let (mut first_pages, mut position) = (BTreeMap::new(), 0);
+        tamper_with_answers(relay, move |answer| {
+            if let Answer::Read { envelopes, next } = answer
+                && let Some(bytes) = envelopes.expand().unwrap().pop()
+            {
+                let header = Envelope::parse(bytes).unwrap().header().clone();
+                if header.class == Class::Message {
+                    position += 1;
+                    *envelopes =
+                        first_pages.entry(header.epoch).or_insert(envelopes.clone()).clone();
+                    *next = Some((header.epoch, position));
+                }
+            }
+        });
+    });
+}
+
+#[test]
+fn relay_corrupts_deliveries_and_pages() {
+    let corrupt = |bytes: &[u8]| [&bytes[..bytes.len() - 1], &[1]].concat().into();
+    check_fault(|relay| {
+        relay.tamper = Box::new(move |mut frame| {
+            match &mut frame {
+                RelayFrame::Deliver { envelope, .. } => envelope.suffix = corrupt(&envelope.suffix),
+                RelayFrame::Answer {
+                    answer: Answer::Read { envelopes, .. } | Answer::Fetch { envelopes, .. },
+                    ..
+                } => {
+                    *envelopes = envelopes.expand().unwrap().iter().map(|it| corrupt(it)).collect()
+                }
+                _ => {}
+            }
+            Some(frame)
+        });
+    });
+}
+
+#[test]
+fn relay_answers_heartbeats_and_ignores_requests() {
+    check_fault(|relay| {
+        relay.ignore =
+            |frame| matches!(frame, DeviceFrame::Publish { .. } | DeviceFrame::Query { .. });
+    });
+}
+
+#[test]
+fn relay_refuses_every_request_as_overloaded() {
+    check_fault(|relay| {
+        relay.tamper = Box::new(|frame| {
+            let (request_id, relay) = match frame {
+                RelayFrame::Answer { request_id, holder, .. } => (request_id, holder),
+                RelayFrame::Receipt { request_id, receipt } => (request_id, receipt.relay),
+                _ => return Some(frame),
+            };
+            let refusal = Refusal::Overloaded { retry_after_ms: u32::MAX };
+            Some(RelayFrame::Refused { request_id, relay, refusal })
+        });
+    });
+}
+
+#[test]
+fn relay_is_cut_off_from_the_other_relays() {
+    check_fault(|relay| relay.is_isolated = true);
+}

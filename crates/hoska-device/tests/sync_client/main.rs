@@ -1,0 +1,11 @@
+//! Runs the sync client against real relay logic on a virtual clock. Every duration is virtual, so
+//! the assertions on time do not depend on the machine.
+#![allow(clippy::unwrap_used)]
+
+mod catch_up;
+mod failover;
+mod faulty_relays;
+mod history;
+mod publishing;
+mod replica;
+mod world;

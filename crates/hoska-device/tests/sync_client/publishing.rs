@@ -1,0 +1,177 @@
+//! When an upload counts as saved, and how events reach relays that lack them.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use hoska_device::replica::TopicMode;
+use hoska_wire::Class;
+use hoska_wire::frame::{Receipt, Refusal, RelayFrame};
+use hoska_wire::signature::SigningKey;
+
+use crate::history::History;
+use crate::world::{LinkProfile, PROMISE, World};
+
+/// Checks that the relays have `history` by downloading it to a new device.
+#[track_caller]
+fn wait_until_relays_have(world: &mut World, history: &History) {
+    let device = world.add_device(LinkProfile::FAST, &[history.topic]);
+    world.wait_for_history(device, history, PROMISE);
+}
+
+fn erase_relays(world: &mut World) {
+    (0..world.relays.len()).for_each(|index| world.restart_relay(index, Arc::default()));
+}
+
+#[test]
+fn backlog_fills_the_uplink_and_urgent_messages_pass_it() {
+    for (profile, message_count) in [(LinkProfile::REFERENCE, 10_000), (LinkProfile::SLOW, 600)] {
+        let (mut world, mut history) = (World::new(3), History::new(1, 0));
+        let receiver = world.add_sender(&history);
+        let sender = world.add_member(profile, &history);
+        let start = world.now;
+        world.get_replica(sender).queue_uploads(&history.add_messages(message_count));
+        world.run_for(Duration::from_secs(3));
+        let urgent = [history.add_message(Class::Urgent, None)];
+        world.get_replica(sender).queue_uploads(&urgent);
+        let latency =
+            world.run_until(PROMISE, |world| world.devices[receiver].replica.has_events(&urgent));
+        assert!(!world.devices[sender].replica.unsaved.is_empty());
+        world.wait_until_saved(sender, 10 * PROMISE);
+
+        let (elapsed, sent_bytes) = (world.now - start, world.get_connectivity(sender).sent_bytes);
+        let link_time = Duration::from_secs(sent_bytes) / profile.up_bytes_per_second;
+        println!("{profile:?}: {elapsed:?}, link time {link_time:?}, urgent after {latency:?}");
+        assert!(latency < Duration::from_secs(1));
+        assert!(elapsed <= link_time * 5 / 4 + Duration::from_secs(2));
+        assert!(sent_bytes < 400 * message_count as u64, "events were sent twice");
+    }
+}
+
+#[test]
+fn forged_foreign_and_repeated_receipts_do_not_save() {
+    let (mut world, history) = (World::new(3), History::new(1, 0));
+    let root_id = history.events[0].id();
+    for node in &mut world.relays {
+        let (first_relay, stranger) =
+            (SigningKey::from_seed(&[0; 32]), SigningKey::from_seed(&[99; 32]));
+        let mut receipt_count = 0;
+        node.tamper = Box::new(move |mut frame| {
+            if let RelayFrame::Receipt { receipt, .. } = &mut frame {
+                receipt_count += 1;
+                *receipt = match receipt_count % 3 {
+                    0 => Receipt { relay: receipt.relay, ..Receipt::sign(&stranger, &[root_id]) },
+                    1 => Receipt::sign(&stranger, &[root_id]),
+                    _ => Receipt::sign(&first_relay, &[root_id]),
+                };
+            }
+            Some(frame)
+        });
+    }
+    let device = world.add_device(LinkProfile::FAST, &[]);
+    world.get_replica(device).queue_uploads(&history.events[..1]);
+    world.run_for(3 * PROMISE);
+    assert_eq!(world.devices[device].replica.unsaved.len(), 1);
+
+    world.relays.iter_mut().for_each(|node| node.tamper = Box::new(Some));
+    world.wait_until_saved(device, PROMISE);
+}
+
+#[test]
+fn single_relay_delivers_without_saving_and_retries_stay_bounded() {
+    let (mut world, mut history) = (World::new(3), History::new(1, 1));
+    let sender = world.add_sender(&history);
+    let receiver = world.add_member(LinkProfile::REFERENCE, &history);
+    world.relays[1..].iter_mut().for_each(|relay| relay.is_silent = true);
+    world.run_for(PROMISE);
+    for _ in 0..50 {
+        world.get_replica(sender).queue_uploads(&history.add_messages(1));
+        world.wait_for_history(receiver, &history, PROMISE);
+    }
+    world.run_for(3 * PROMISE);
+    let sent_bytes = world.get_connectivity(sender).sent_bytes;
+    world.run_for(PROMISE);
+    assert!(world.get_connectivity(sender).sent_bytes - sent_bytes < 5_000);
+    assert_eq!(world.devices[sender].replica.unsaved.len(), 50);
+
+    for index in 1..3 {
+        world.restart_relay(index, world.relays[index].storage.clone());
+    }
+    world.wait_until_saved(sender, PROMISE);
+}
+
+#[test]
+fn relays_that_cannot_reach_each_other_save_through_separate_connections() {
+    let (mut world, mut history) = (World::new(8), History::new(1, 1));
+    let sender = world.add_sender(&history);
+    world.relays.iter_mut().for_each(|relay| relay.is_isolated = true);
+    world.run_for(PROMISE);
+    world.get_replica(sender).queue_uploads(&history.add_messages(1));
+    world.wait_until_saved(sender, PROMISE);
+}
+
+#[test]
+fn full_relays_refuse_visibly_and_the_upload_is_saved_later() {
+    let (mut world, mut history) = (World::new(3), History::new(1, 1));
+    let sender = world.add_sender(&history);
+    world.relays.iter().for_each(|relay| relay.storage.set_capacity(Some(0)));
+    world.get_replica(sender).queue_uploads(&history.add_messages(3));
+    world.run_for(2 * PROMISE);
+    let replica = &world.devices[sender].replica;
+    assert!(matches!(replica.last_refusal, Some(Refusal::Full { .. })));
+    assert_eq!(replica.unsaved.len(), 3);
+
+    world.relays.iter().for_each(|relay| relay.storage.set_capacity(None));
+    world.wait_until_saved(sender, PROMISE);
+}
+
+#[test]
+fn missing_dependencies_are_supplied_to_any_depth() {
+    let (mut world, mut history) = (World::new(3), History::new(1, 0));
+    (0..300).for_each(|_| history.rotate_key());
+    let parent = history.add_message(Class::Message, None);
+    let sender = world.add_device(LinkProfile::REFERENCE, &[]);
+    world.get_replica(sender).store_events(&history.events);
+    let reply = history.add_message(Class::Urgent, Some(parent.id()));
+    world.get_replica(sender).queue_uploads(&[reply]);
+    println!("saved after {:?}", world.wait_until_saved(sender, PROMISE));
+    wait_until_relays_have(&mut world, &history);
+}
+
+#[test]
+fn members_upload_what_every_relay_lost_except_orphans() {
+    let (mut world, mut history) = (World::new(3), History::new(1, 1_100));
+    let mut parent = None;
+    for _ in 0..50 {
+        parent = Some(history.add_message(Class::Message, parent).id());
+    }
+    history.add_message(Class::Bulk, None);
+    let member = world.add_sender(&history);
+    let chunk = history.events.pop().unwrap();
+    history.add_message(Class::Message, Some(History::new(2, 1).events[2].id()));
+    world.get_replica(member).store_events(&[history.events.pop().unwrap()]);
+    erase_relays(&mut world);
+    wait_until_relays_have(&mut world, &history);
+
+    world.run_for(PROMISE);
+    let (topic, ids, device) = (history.topic, vec![chunk.id()], world.devices.len() - 1);
+    world.get_replica(device).requests.push(hoska_device::replica::Request::Fetch {
+        topic,
+        ids,
+        attempt: 0,
+    });
+    world
+        .run_until(PROMISE, |world| world.devices[device].replica.events.contains_key(&chunk.id()));
+}
+
+#[test]
+fn carried_topic_is_uploaded_and_released_without_a_download() {
+    let (mut world, mut history) = (World::new(3), History::new(1, 10));
+    let sender = world.add_sender(&history);
+    history.add_messages(600);
+    let carrier = world.add_device(LinkProfile::REFERENCE, &[]);
+    world.get_replica(carrier).store_events(&history.events[5..]);
+    world.get_replica(carrier).set_topic(history.topic, TopicMode::Carried);
+    world.wait_for_history(sender, &history, PROMISE);
+    world.run_until(PROMISE, |world| world.devices[carrier].replica.topics.is_empty());
+    assert_eq!(world.devices[carrier].replica.events.len(), history.events.len() - 5);
+}

@@ -1,0 +1,226 @@
+//! A replica in memory that records what the client does to it.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use hoska_device::Error;
+use hoska_device::replica::{
+    Changes, Replica, Request, TopicInterest, TopicMode, Upload, UploadPosition, UploadReport,
+};
+use hoska_device::sync::Time;
+use hoska_wire::frame::Refusal;
+use hoska_wire::{
+    Class, Digest, Envelope, Epoch, EventId, Network, ShortId, SignedDirectory, Topic, WrapHint,
+};
+
+pub struct MemoryReplica {
+    /// Set by the world before each step.
+    pub now: Time,
+    pub is_disk_full: bool,
+    /// Each event with the time at which it was stored.
+    pub events: BTreeMap<EventId, (Envelope, Time)>,
+    pub duplicate_count: usize,
+    pub unsaved: BTreeMap<UploadPosition, Envelope>,
+    pub last_refusal: Option<Refusal>,
+    pub synced_topics: BTreeSet<Topic>,
+    pub topics: BTreeMap<Topic, TopicMode>,
+    pub requests: Vec<Request>,
+    pub broadcasts: Vec<Vec<u8>>,
+    network: Network,
+    inbox: Topic,
+    buckets: BTreeMap<(Topic, Class, Epoch), (Digest, BTreeSet<EventId>)>,
+    last_position: UploadPosition,
+    changes: Changes,
+}
+
+impl MemoryReplica {
+    pub fn new(network: Network, inbox: Topic) -> Self {
+        Self {
+            now: Time::ZERO,
+            is_disk_full: false,
+            events: BTreeMap::new(),
+            duplicate_count: 0,
+            unsaved: BTreeMap::new(),
+            last_refusal: None,
+            synced_topics: BTreeSet::new(),
+            topics: BTreeMap::new(),
+            requests: Vec::new(),
+            broadcasts: Vec::new(),
+            network,
+            inbox,
+            buckets: BTreeMap::new(),
+            last_position: 0,
+            changes: Changes::default(),
+        }
+    }
+
+    pub fn set_topic(&mut self, topic: Topic, mode: TopicMode) {
+        self.topics.insert(topic, mode);
+        self.changes.has_new_interests = true;
+    }
+
+    pub fn store_events(&mut self, envelopes: &[Envelope]) {
+        for envelope in envelopes {
+            let (id, header) = (envelope.id(), envelope.header());
+            if self.events.contains_key(&id) {
+                self.duplicate_count += 1;
+                continue;
+            }
+            self.events.insert(id, (envelope.clone(), self.now));
+            let bucket = self.buckets.entry((envelope.topic(), header.class, header.epoch));
+            let (digest, ids) = bucket.or_default();
+            *digest += id;
+            ids.insert(id);
+        }
+    }
+
+    pub fn queue_uploads(&mut self, envelopes: &[Envelope]) {
+        self.store_events(envelopes);
+        for envelope in envelopes {
+            self.last_position += 1;
+            self.unsaved.insert(self.last_position, envelope.clone());
+        }
+        self.changes.has_new_uploads = true;
+    }
+
+    pub fn has_events(&self, envelopes: &[Envelope]) -> bool {
+        envelopes.len() <= self.events.len()
+            && envelopes.iter().all(|envelope| self.events.contains_key(&envelope.id()))
+    }
+
+    pub fn get_arrival_time(&self, envelope: &Envelope) -> Time {
+        self.events[&envelope.id()].1
+    }
+
+    fn check_space(&self) -> Result<(), Error> {
+        if self.is_disk_full {
+            Err(Error::QuotaExceeded { name: "disk", limit: 0 })
+        } else {
+            Ok(())
+        }
+    }
+}
+
+impl Replica for MemoryReplica {
+    fn get_network(&self) -> &Network {
+        &self.network
+    }
+
+    fn get_inbox(&self) -> Topic {
+        self.inbox
+    }
+
+    fn update_directory(&mut self, directory: SignedDirectory) -> Result<bool, Error> {
+        let version = self.network.verify_directory().unwrap().version;
+        let is_newer =
+            directory.verify(&self.network.operator_key).is_ok_and(|it| it.version > version);
+        if is_newer {
+            self.network.directory = directory;
+        }
+        Ok(is_newer)
+    }
+
+    fn take_changes(&mut self) -> Changes {
+        std::mem::take(&mut self.changes)
+    }
+
+    fn list_topics(&mut self) -> Result<Vec<TopicInterest>, Error> {
+        let to_interest = |(&topic, &mode)| TopicInterest {
+            topic,
+            mode,
+            wrap_hint: WrapHint([0; 4]),
+            control_epochs: 0..=Epoch::MAX,
+            message_epochs: Some(1..=Epoch::MAX),
+        };
+        Ok(self.topics.iter().map(to_interest).collect())
+    }
+
+    fn finish_carrying(&mut self, topic: Topic) -> Result<(), Error> {
+        self.topics.remove(&topic);
+        self.changes.has_new_interests = true;
+        Ok(())
+    }
+
+    fn set_control_synced(&mut self, topic: Topic, is_synced: bool) {
+        self.synced_topics.remove(&topic);
+        self.synced_topics.extend(is_synced.then_some(topic));
+    }
+
+    fn list_digests(&mut self, topic: Topic, class: Class) -> Result<Vec<(Epoch, Digest)>, Error> {
+        let buckets = self.buckets.range((topic, class, 0)..=(topic, class, Epoch::MAX));
+        Ok(buckets.map(|((.., epoch), (digest, _))| (*epoch, *digest)).collect())
+    }
+
+    fn list_ids(
+        &mut self,
+        topic: Topic,
+        class: Class,
+        epoch: Epoch,
+    ) -> Result<Vec<EventId>, Error> {
+        let bucket = self.buckets.get(&(topic, class, epoch));
+        Ok(bucket.into_iter().flat_map(|(_, ids)| ids.iter().copied()).collect())
+    }
+
+    fn filter_unknown(&mut self, mut ids: Vec<ShortId>) -> Result<Vec<ShortId>, Error> {
+        ids.retain(|id| {
+            let (first, last) = EventId::bound_prefix(&id.0);
+            self.events.range(first..=last).next().is_none()
+        });
+        Ok(ids)
+    }
+
+    fn load_envelopes(&mut self, ids: &[EventId]) -> Result<Vec<Envelope>, Error> {
+        Ok(ids.iter().filter_map(|id| Some(self.events.get(id)?.0.clone())).collect())
+    }
+
+    fn receive(&mut self, envelopes: Vec<Envelope>) -> Result<(), Error> {
+        self.check_space()?;
+        self.store_events(&envelopes);
+        Ok(())
+    }
+
+    fn list_uploads(
+        &mut self,
+        class: Class,
+        after: UploadPosition,
+        max_count: usize,
+        max_bytes: usize,
+    ) -> Result<Vec<Upload>, Error> {
+        let mut length = 0;
+        let uploads = (self.unsaved.range(after + 1..))
+            .filter(|(_, envelope)| envelope.header().class == class)
+            .take_while(|(_, envelope)| {
+                let has_room = length < max_bytes;
+                length += envelope.bytes().len();
+                has_room
+            })
+            .map(|(&position, envelope)| Upload { position, envelope: envelope.clone() });
+        Ok(uploads.take(max_count).collect())
+    }
+
+    fn record_uploads(&mut self, reports: &[UploadReport]) -> Result<(), Error> {
+        self.check_space()?;
+        for report in reports {
+            self.last_refusal = report.refusal.clone().or(self.last_refusal.take());
+            if report.relays.len() >= 2 {
+                for position in &report.positions {
+                    self.unsaved.remove(position);
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn get_request_delay(&self) -> Option<Duration> {
+        (!self.requests.is_empty()).then_some(Duration::ZERO)
+    }
+
+    fn poll_requests(&mut self, _elapsed: Duration) -> Result<Vec<Request>, Error> {
+        Ok(std::mem::take(&mut self.requests))
+    }
+
+    fn handle_broadcast(&mut self, _topic: Topic, payload: &[u8]) -> Result<(), Error> {
+        self.broadcasts.push(payload.to_vec());
+        Ok(())
+    }
+}
