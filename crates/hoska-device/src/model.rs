@@ -85,6 +85,8 @@ pub struct GroupSummary {
     pub is_member: bool,
     /// The messages of other users that were applied since the group was marked as read.
     pub unread_count: u64,
+    /// The `last_sequence` when the group was marked as read. Messages above it are unread.
+    pub read_sequence: Sequence,
     /// The feed sequence of the group's latest event, by which groups sort by activity.
     pub last_sequence: Sequence,
 }
@@ -228,6 +230,8 @@ pub struct Message {
     pub sequence: Sequence,
     /// The author.
     pub author_user_id: UserId,
+    /// The author's display name when the message was sent.
+    pub author_name: String,
     /// The author's device.
     pub author_device_id: DeviceId,
     /// `None` for a type of content that this release does not know.

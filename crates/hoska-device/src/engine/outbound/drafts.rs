@@ -60,6 +60,15 @@ impl Engine {
         self.transact(|transaction| transaction.send(group_id, sends))
     }
 
+    /// Deletes a failed operation with its text. Any other operation may still be delivered.
+    pub fn discard_operation(&mut self, operation_id: OperationId) -> Result<(), Error> {
+        if self.get_operation(operation_id)?.state != OperationState::Failed {
+            return Err(Error::NotPermitted("only a failed operation can be discarded".into()));
+        }
+        self.connection.execute("DELETE FROM operations WHERE id = ?", [operation_id.0])?;
+        Ok(())
+    }
+
     /// Sends a file with `message` as its caption. Recipients download it on demand.
     pub fn send_file(
         &mut self,

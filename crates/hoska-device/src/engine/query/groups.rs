@@ -62,10 +62,13 @@ impl Engine {
     /// Sets the group's unread count to zero.
     pub fn mark_read(&mut self, group_id: GroupId) -> Result<(), Error> {
         self.transact(|transaction| {
-            let unread_count = transaction.get_summary(group_id)?.unread_count;
-            let update =
-                "UPDATE groups SET read_count = read_count + ?1 WHERE topic = ?2 AND ?1 > 0";
-            transaction.gate.execute(update, (unread_count, group_id.0))?;
+            let summary = transaction.get_summary(group_id)?;
+            if summary.last_sequence > summary.read_sequence {
+                transaction.gate.execute(
+                    "UPDATE groups SET read_count = read_count + ?, read_sequence = ? WHERE topic = ?",
+                    (summary.unread_count, summary.last_sequence, group_id.0),
+                )?;
+            }
             Ok(())
         })
     }
@@ -74,7 +77,7 @@ impl Engine {
 impl Transaction<'_> {
     fn get_summary(&self, topic: Topic) -> Result<GroupSummary, Error> {
         let query = "SELECT name, is_direct, last_epoch IS NULL, sum(incoming_count) - read_count,
-                     max(last_sequence) FROM groups JOIN buckets USING (topic)
+                     max(last_sequence), read_sequence FROM groups JOIN buckets USING (topic)
                      WHERE topic = ? GROUP BY topic";
         let summary = self.gate.query_optional(query, [topic.0], |row| {
             Ok(GroupSummary {
@@ -84,6 +87,7 @@ impl Transaction<'_> {
                 is_member: row.get(2)?,
                 unread_count: row.get(3)?,
                 last_sequence: row.get(4)?,
+                read_sequence: row.get(5)?,
             })
         })?;
         summary.ok_or_else(|| Error::from_unknown_id("group", topic))

@@ -197,14 +197,15 @@ impl Transaction<'_> {
     }
 
     fn present_message(&self, stored: StoredMessage) -> Result<Message, Error> {
-        let StoredMessage { sequence, envelope, author, body } = stored;
+        let StoredMessage { sequence, envelope, key, author, body } = stored;
+        let member = key.view.view.find_member(author.author.user);
         let id = envelope.id();
         let (text, location, attachment) = match body.content {
             Content::Text(text) => (Some(text), None, None),
-            Content::Location(place) => {
+            Content::Location(location) => {
                 let (latitude, longitude) =
-                    (f64::from(place.latitude_e7) / 1e7, f64::from(place.longitude_e7) / 1e7);
-                (Some(place.label), Some(Location { latitude, longitude }), None)
+                    (f64::from(location.latitude_e7) / 1e7, f64::from(location.longitude_e7) / 1e7);
+                (Some(location.label), Some(Location { latitude, longitude }), None)
             }
             Content::Attachment(hoska_group::Attachment {
                 name,
@@ -228,6 +229,7 @@ impl Transaction<'_> {
             event_id: id,
             sequence,
             author_user_id: author.author.user,
+            author_name: member.map(|member| member.name.to_string()).unwrap_or_default(),
             author_device_id: author.author.device,
             text,
             parent: envelope.header().dependencies.first().copied(),

@@ -1,5 +1,7 @@
 //! Stored events. Only envelopes are stored, so reading a message decrypts it again.
 
+use std::sync::Arc;
+
 use bytes::Bytes;
 use hoska_gate::{Change, Entry};
 use hoska_group::{ControlKey, Message, RosterEntry, open_message};
@@ -7,7 +9,7 @@ use hoska_wire::{Envelope, EventId, Topic};
 use serde::{Deserialize, Serialize};
 
 use super::decode;
-use super::keyring::KeyAccess;
+use super::keyring::{KeyAccess, ReadKey};
 use crate::Error;
 use crate::engine::transaction::Transaction;
 
@@ -24,6 +26,7 @@ pub enum Annotation {
 pub struct StoredMessage {
     pub sequence: u64,
     pub envelope: Envelope,
+    pub key: Arc<ReadKey>,
     pub author: RosterEntry,
     pub body: Message,
 }
@@ -61,6 +64,6 @@ impl Transaction<'_> {
         };
         let body = open_message(&envelope, &key.content_key).map_err(|_| unreadable())?;
         let author = *key.view.get_author(body.author_index).ok_or_else(unreadable)?;
-        Ok(Some(StoredMessage { sequence, envelope, author, body }))
+        Ok(Some(StoredMessage { sequence, envelope, key, author, body }))
     }
 }

@@ -44,7 +44,8 @@ CREATE TABLE groups (
     first_epoch    INTEGER NOT NULL,
     last_epoch     INTEGER,  -- NULL while this device is live in the group
     needs_rotation INTEGER NOT NULL DEFAULT 0,
-    read_count     INTEGER NOT NULL DEFAULT 0
+    read_count     INTEGER NOT NULL DEFAULT 0,
+    read_sequence  INTEGER NOT NULL DEFAULT 0
 ) STRICT, WITHOUT ROWID;
 
 -- A topic stays subscribed until the key event that an invitation names has an outcome.
