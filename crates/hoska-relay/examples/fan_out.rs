@@ -1,0 +1,317 @@
+//! Measures the CPU time that relays spend on fan-out. The receivers only count and time what they
+//! get, so this is a tool for profiling; `hoska-bench` measures whole devices. Linux only.
+//!
+//! `cargo run --release -p hoska-relay --example fan_out -- --help`
+
+#![allow(clippy::unwrap_used)]
+
+#[path = "../tests/support/mod.rs"]
+mod support;
+
+use std::collections::BTreeMap;
+use std::fs;
+use std::num::NonZeroUsize;
+use std::path::PathBuf;
+use std::process::{Child, Command};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::{Duration, Instant};
+
+use clap::Parser;
+use hoska_relay::RelayConfig;
+use hoska_relay::provision::Operator;
+use hoska_wire::Class;
+use hoska_wire::frame::{DeviceFrame, RelayFrame, Subscription, SubscriptionMode};
+use hoska_wire::placement::{HOME_COUNT, get_partition, rank_relays};
+use rand::distr::weighted::WeightedIndex;
+use rand::rngs::StdRng;
+use rand::{RngExt, SeedableRng};
+use support::client::{Client, create_network, load_config, wait_until_ready};
+use support::{Group, WRAP_HINT, assemble};
+use tokio::sync::mpsc;
+use tokio::time::{sleep, sleep_until};
+
+const WARM_UP: Duration = Duration::from_secs(2);
+const PUBLISHER_COUNT: usize = 24;
+
+#[derive(Parser)]
+struct Arguments {
+    #[arg(long, default_value_t = 3)]
+    relays: usize,
+    #[arg(long, default_value_t = 4800)]
+    devices: usize,
+    #[arg(long, default_value_t = 16)]
+    groups: usize,
+    #[arg(long, default_value_t = 1)]
+    groups_per_device: usize,
+    /// Events per second, open loop.
+    #[arg(long, default_value_t = 600)]
+    rate: u32,
+    /// The exponent of the Zipf distribution of events over groups.
+    #[arg(long, default_value_t = 0.0)]
+    skew: f64,
+    #[arg(long, default_value_t = 8)]
+    seconds: u64,
+    #[arg(long, default_value_t = 30)]
+    max_coalescing_delay_ms: u32,
+    #[arg(long)]
+    shards: Option<NonZeroUsize>,
+    /// Subscribe to each group at one of its homes, and not to all groups at one edge.
+    #[arg(long)]
+    connect_to_homes: bool,
+    /// Run one relay with this configuration.
+    #[arg(long, hide = true)]
+    serve: Option<PathBuf>,
+}
+
+/// What all connections have received.
+struct Totals {
+    started_at: Instant,
+    /// Deliveries by latency in units of 0.1 ms.
+    latency_counts: Vec<AtomicU64>,
+    receipt_count: AtomicU64,
+    refusal_count: AtomicU64,
+    resync_count: AtomicU64,
+}
+
+struct RelayProcess(Child);
+
+impl Drop for RelayProcess {
+    fn drop(&mut self) {
+        let _ = self.0.kill();
+        let _ = self.0.wait();
+    }
+}
+
+fn main() {
+    let (arguments, mut runtime) =
+        (Arguments::parse(), tokio::runtime::Builder::new_multi_thread());
+    if let Some(path) = arguments.serve {
+        let relay = hoska_relay::serve(RelayConfig::load(&path).unwrap(), std::future::pending());
+        return runtime.worker_threads(1).enable_all().build().unwrap().block_on(relay).unwrap();
+    }
+    let limit = rustix::process::getrlimit(rustix::process::Resource::Nofile).maximum;
+    let limit = rustix::process::Rlimit { current: limit, maximum: limit };
+    rustix::process::setrlimit(rustix::process::Resource::Nofile, limit).unwrap();
+    runtime.worker_threads(8).enable_all().build().unwrap().block_on(run_benchmark(&arguments));
+}
+
+async fn run_benchmark(arguments: &Arguments) {
+    let root = tempfile::tempdir().unwrap();
+    let operator = create_network(root.path(), arguments.relays);
+    let relays: Vec<_> =
+        (0..arguments.relays).map(|index| start_relay(&operator, index, arguments)).collect();
+    wait_until_ready(&operator).await;
+    let (receipt_count, refusal_count, resync_count) = Default::default();
+    let latency_counts = (0..100_000).map(|_| AtomicU64::new(0)).collect();
+    let totals = Arc::new(Totals {
+        started_at: Instant::now(),
+        latency_counts,
+        receipt_count,
+        refusal_count,
+        resync_count,
+    });
+    let groups: Vec<Group> = (0..arguments.groups as u64).map(Group::new).collect();
+    let mut publishers = Vec::new();
+    for index in 0..PUBLISHER_COUNT {
+        publishers.push(connect(&operator, index % arguments.relays, &totals).await);
+    }
+    for group in &groups {
+        let envelopes = group.control_events.iter().map(|event| event.bytes().clone()).collect();
+        publishers[0].send(DeviceFrame::Publish { request_id: 0, envelopes }).unwrap();
+    }
+    while totals.receipt_count.load(Relaxed) < (groups.len() * HOME_COUNT) as u64 {
+        sleep(Duration::from_millis(10)).await;
+    }
+    let (subscribers, member_counts) =
+        connect_devices(&operator, &groups, arguments, &totals).await;
+    sleep(Duration::from_secs(1)).await;
+
+    let weights =
+        WeightedIndex::new((1..=groups.len()).map(|rank| (rank as f64).powf(-arguments.skew)))
+            .unwrap();
+    let (mut rng, mut due) = (StdRng::seed_from_u64(1), totals.started_at.elapsed());
+    let mut publish_for = async |duration| {
+        let (end, mut delivery_count) = (due + duration, 0);
+        while due < end {
+            due += Duration::from_secs_f64(
+                -(1.0 - rng.random::<f64>()).ln() / f64::from(arguments.rate),
+            );
+            if due > totals.started_at.elapsed() {
+                sleep_until((totals.started_at + due).into()).await;
+            }
+            let index = rng.sample(&weights);
+            let ciphertext = [&[0; 294][..], &(due.as_micros() as u64).to_be_bytes()].concat();
+            let event =
+                assemble(&groups[index].build_header(Class::Message, Vec::new()), &ciphertext);
+            let frame = DeviceFrame::Publish {
+                request_id: 0,
+                envelopes: [event.bytes().clone()].into_iter().collect(),
+            };
+            publishers[rng.random_range(0..PUBLISHER_COUNT)].send(frame).unwrap();
+            delivery_count += member_counts[index];
+        }
+        delivery_count
+    };
+    let warm_up_count = publish_for(WARM_UP).await;
+    let counts_before = totals.take_latency_counts();
+    let times_before: Vec<_> = relays.iter().map(read_cpu_seconds).collect();
+    let delivery_count = publish_for(Duration::from_secs(arguments.seconds)).await;
+    let times_after: Vec<_> = relays.iter().map(read_cpu_seconds).collect();
+    sleep(Duration::from_secs(2)).await;
+
+    let counts = totals.take_latency_counts();
+    let missing_count = (warm_up_count + delivery_count) as i64
+        - counts.iter().chain(&counts_before).sum::<u64>() as i64;
+    print!(
+        "{} connections, {} deliveries/s, ",
+        subscribers.len(),
+        delivery_count / arguments.seconds
+    );
+    print!(
+        "p50 {} ms, p99 {} ms, ",
+        find_quantile_ms(&counts, 0.5),
+        find_quantile_ms(&counts, 0.99)
+    );
+    println!(
+        "{missing_count} missing, {:?} refusals, {:?} resyncs",
+        totals.refusal_count, totals.resync_count
+    );
+    report_cpu_time(&times_before, &times_after, delivery_count, arguments.seconds as f64);
+}
+
+fn start_relay(operator: &Operator, index: usize, arguments: &Arguments) -> RelayProcess {
+    let (mut config, path) =
+        (load_config(operator, index), &operator.list_relays()[index].config_file);
+    config.limits.max_coalescing_delay_ms = arguments.max_coalescing_delay_ms;
+    config.shard_count = arguments.shards;
+    config.save(path).unwrap();
+    RelayProcess(
+        Command::new(std::env::current_exe().unwrap()).arg("--serve").arg(path).spawn().unwrap(),
+    )
+}
+
+type Sender = mpsc::UnboundedSender<DeviceFrame>;
+
+/// Returns the connections, and the number of members of each group.
+async fn connect_devices(
+    operator: &Operator,
+    groups: &[Group],
+    arguments: &Arguments,
+    totals: &Arc<Totals>,
+) -> (Vec<Sender>, Vec<u64>) {
+    let (directory, mut rng) = (operator.directory(), StdRng::seed_from_u64(2));
+    let (mut senders, mut member_counts) = (Vec::new(), vec![0; groups.len()]);
+    for _ in 0..arguments.devices {
+        let (edge, mut subscriptions) =
+            (rng.random_range(0..arguments.relays), BTreeMap::<_, Vec<_>>::new());
+        for index in
+            rand::seq::index::sample(&mut rng, groups.len(), arguments.groups_per_device)
+        {
+            let topic = groups[index].topic;
+            let home =
+                rank_relays(directory, get_partition(&topic))[rng.random_range(0..HOME_COUNT)];
+            let home = directory.relays.iter().position(|relay| relay.id == home).unwrap();
+            let subscription = Subscription { handle: index as u32, topic, wrap_hint: WRAP_HINT };
+            subscriptions
+                .entry(if arguments.connect_to_homes { home } else { edge })
+                .or_default()
+                .push(subscription);
+            member_counts[index] += 1;
+        }
+        for (relay, subscriptions) in subscriptions {
+            let sender = connect(operator, relay, totals).await;
+            sender
+                .send(DeviceFrame::Subscribe { mode: SubscriptionMode::Deliver, subscriptions })
+                .unwrap();
+            sender.send(DeviceFrame::Heartbeat { interval_ms: 500 }).unwrap();
+            senders.push(sender);
+        }
+    }
+    (senders, member_counts)
+}
+
+async fn connect(operator: &Operator, relay: usize, totals: &Arc<Totals>) -> Sender {
+    let mut client =
+        Client::connect(&operator.get_network(), &operator.directory().relays[relay]).await;
+    let ((sender, mut frames), totals) = (mpsc::unbounded_channel(), totals.clone());
+    tokio::spawn(async move {
+        loop {
+            tokio::select! {
+                Some(frame) = frames.recv() => client.send(&frame).await,
+                frame = client.receive() => match frame {
+                    Some(frame) => totals.record(&frame),
+                    None => return,
+                },
+            }
+        }
+    });
+    sender
+}
+
+impl Totals {
+    fn record(&self, frame: &RelayFrame) {
+        let counter = match frame {
+            RelayFrame::Deliver { envelope, .. } => {
+                let due = u64::from_be_bytes(*envelope.suffix.last_chunk().unwrap());
+                let latency = (self.started_at.elapsed().as_micros() as u64).saturating_sub(due);
+                &self.latency_counts[(latency as usize / 100).min(self.latency_counts.len() - 1)]
+            }
+            RelayFrame::Receipt { .. } => &self.receipt_count,
+            RelayFrame::Refused { .. } => &self.refusal_count,
+            RelayFrame::Resync(_) => &self.resync_count,
+            _ => return,
+        };
+        counter.fetch_add(1, Relaxed);
+    }
+
+    fn take_latency_counts(&self) -> Vec<u64> {
+        self.latency_counts.iter().map(|count| count.swap(0, Relaxed)).collect()
+    }
+}
+
+fn find_quantile_ms(counts: &[u64], quantile: f64) -> f64 {
+    let mut remaining = counts.iter().sum::<u64>() as f64 * quantile;
+    let is_reached = |count: &u64| {
+        remaining -= *count as f64;
+        remaining <= 0.0
+    };
+    (counts.iter().position(is_reached).unwrap() + 1) as f64 / 10.0
+}
+
+/// Returns the CPU time of a relay's threads, by their names.
+fn read_cpu_seconds(relay: &RelayProcess) -> BTreeMap<String, f64> {
+    let mut seconds = BTreeMap::new();
+    for task in fs::read_dir(format!("/proc/{}/task", relay.0.id())).unwrap() {
+        let read = |name| fs::read_to_string(task.as_ref().unwrap().path().join(name));
+        if let (Ok(name), Ok(statistics)) = (read("comm"), read("schedstat")) {
+            let nanoseconds: f64 = statistics.split(' ').next().unwrap().parse().unwrap();
+            let name = name.trim().strip_prefix("relay-").unwrap_or("other").to_owned();
+            *seconds.entry(name).or_default() += nanoseconds / 1e9;
+        }
+    }
+    seconds
+}
+
+fn report_cpu_time(
+    before: &[BTreeMap<String, f64>],
+    after: &[BTreeMap<String, f64>],
+    delivery_count: u64,
+    seconds: f64,
+) {
+    let (mut cores_by_name, mut cores_by_relay) =
+        (BTreeMap::<&str, f64>::new(), vec![0.0; after.len()]);
+    for (index, (name, time)) in after
+        .iter()
+        .enumerate()
+        .flat_map(|(index, times)| times.iter().map(move |time| (index, time)))
+    {
+        let cores = (time - before[index][name]) / seconds;
+        *cores_by_name.entry(name).or_default() += cores;
+        cores_by_relay[index] += cores;
+    }
+    let efficiency = delivery_count as f64 / seconds / cores_by_relay.iter().sum::<f64>();
+    println!(
+        "{efficiency:.0} deliveries per CPU-second; cores {cores_by_name:.2?}, by relay {cores_by_relay:.2?}"
+    );
+}
