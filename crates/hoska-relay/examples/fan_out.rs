@@ -205,9 +205,7 @@ async fn connect_devices(
     for _ in 0..arguments.devices {
         let (edge, mut subscriptions) =
             (rng.random_range(0..arguments.relays), BTreeMap::<_, Vec<_>>::new());
-        for index in
-            rand::seq::index::sample(&mut rng, groups.len(), arguments.groups_per_device)
-        {
+        for index in rand::seq::index::sample(&mut rng, groups.len(), arguments.groups_per_device) {
             let topic = groups[index].topic;
             let home =
                 rank_relays(directory, get_partition(&topic))[rng.random_range(0..HOME_COUNT)];

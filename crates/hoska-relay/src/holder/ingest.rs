@@ -28,6 +28,8 @@ pub(super) struct Ingest {
     parked: BTreeMap<(EventId, BatchId), ParkedBatch>,
     parked_cost: usize,
     next_batch_id: BatchId,
+    /// The dependencies of publishes that were requested in this maintenance interval.
+    requested_ids: BTreeSet<EventId>,
     /// The batches that are entirely staged or stored.
     uncommitted: Vec<Origin>,
 }
@@ -167,9 +169,8 @@ impl Holder {
 
     fn park_batch(&mut self, batch: Batch, dependency: EventId, now: Time) -> Result<()> {
         let missing = self.list_missing_dependencies(&batch)?;
-        let is_first_waiter =
-            self.ingest.parked.range((dependency, 0)..=(dependency, BatchId::MAX)).next().is_none();
-        if is_first_waiter {
+        // Many publishes may wait for one key. A pull asks its own peer, which must have the event.
+        if matches!(batch.origin, Origin::Pull(_)) || self.ingest.requested_ids.insert(dependency) {
             self.request_dependencies(&batch, &missing, now)?;
         }
         let mut max_cost = MAX_PARKED_COST;
@@ -240,6 +241,7 @@ impl Holder {
     }
 
     pub(super) fn expire_parked(&mut self, now: Time) -> Result<()> {
+        self.ingest.requested_ids.clear();
         let expired = self.ingest.parked.extract_if(.., |_, parked| parked.expires_at <= now);
         for (_, parked) in expired.collect::<Vec<_>>() {
             self.ingest.parked_cost -= parked.cost;

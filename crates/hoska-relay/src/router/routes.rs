@@ -124,9 +124,10 @@ impl Router {
                 resynced_topics.extend(topics);
                 continue;
             }
-            let lost_peers = old_route.holders.iter().map(|holder| holder.peer);
-            for peer in lost_peers.filter(|peer| !route.contains(*peer)).collect::<Vec<_>>() {
-                self.resync_comparers(&topics, peer);
+            // A home that stops being complete may have missed events for a moment before.
+            let is_lost = |holder: &&RouteHolder| !route.holders.contains(holder);
+            for holder in old_route.holders.iter().filter(is_lost).collect::<Vec<_>>() {
+                self.resync_comparers(&topics, holder.peer);
             }
         }
         self.send_topics(added, PeerFrame::Subscribe);

@@ -10,6 +10,9 @@ use rand::{RngExt, SeedableRng};
 use crate::cluster::{Cluster, DeviceIndex};
 use crate::support::Group;
 
+/// Seeds that once failed; `journal/relay-replication.md` has the causes.
+const REGRESSION_SEEDS: [u64; 5] = [246, 567, 1471, 2086, 2894];
+
 struct Scenario {
     rng: StdRng,
     cluster: Cluster,
@@ -153,9 +156,9 @@ impl Scenario {
 
 #[test]
 fn saved_events_reach_every_home_and_subscriber_within_ten_seconds_of_healing() {
-    let seeds = std::env::var("HOSKA_RELAY_SEEDS").unwrap_or("0..20".into());
+    let seeds = std::env::var("HOSKA_RELAY_SEEDS").unwrap_or("0..10".into());
     let (first, end) = seeds.split_once("..").unwrap();
-    for seed in first.parse().unwrap()..end.parse().unwrap() {
+    for seed in (first.parse().unwrap()..end.parse().unwrap()).chain(REGRESSION_SEEDS) {
         let mut scenario = Scenario::new(seed);
         scenario.run();
         scenario.check(seed);
