@@ -5,6 +5,7 @@ use std::io;
 use std::path::Path;
 
 use hoska_device::ErrorCategory;
+use hoska_relay::ServeError;
 use hoska_relay::admin::AdminError;
 use hoska_relay::files::FileError;
 use hoska_relay::provision::ProvisionError;
@@ -138,6 +139,17 @@ impl From<ProvisionError> for Error {
             ProvisionError::AlreadyExists(_) => Self::new(ErrorCode::Conflict, error),
             ProvisionError::UnknownRelay(_) => Self::new(ErrorCode::NotFound, error),
             _ => Self::invalid_argument(error),
+        }
+    }
+}
+
+impl From<ServeError> for Error {
+    fn from(error: ServeError) -> Self {
+        match error {
+            ServeError::File(error) => error.into(),
+            ServeError::NotInDirectory(_) => Self::invalid_argument(error),
+            ServeError::Listen { ref source, .. } => Self::new(source.kind().into(), error),
+            _ => Self::new(ErrorCode::Internal, error),
         }
     }
 }

@@ -3,8 +3,8 @@
 use std::path::PathBuf;
 
 use clap::Args;
+use hoska::Error;
 use hoska::server::{Server, build_runtime, remove_endpoint_file};
-use hoska::{Error, ErrorCode};
 use hoska_device::{Device, DeviceOptions, Engine, Environment};
 use hoska_relay::RelayConfig;
 use tokio::signal::unix::{SignalKind, signal};
@@ -59,10 +59,8 @@ impl DeviceCommand {
 impl RelayCommand {
     pub fn run(self) -> Result<(), Error> {
         let config = RelayConfig::load(&self.config)?;
-        build_runtime()?.block_on(async {
-            let result = hoska_relay::serve(config, listen_for_termination()?).await;
-            result.map_err(|error| Error::new(ErrorCode::Internal, error))
-        })
+        build_runtime()?
+            .block_on(async { Ok(hoska_relay::serve(config, listen_for_termination()?).await?) })
     }
 }
 

@@ -1,0 +1,16 @@
+//! Tests of real `hoska` processes, with real sockets, disks and cryptography.
+//!
+//! Timeouts only bound a failing test. No test asserts how long something takes.
+
+// Helper functions are not `#[test]`s, so `allow-unwrap-in-tests` does not cover them.
+#![allow(clippy::unwrap_used)]
+
+mod api;
+mod cascade;
+mod cli;
+mod delivery;
+mod malformed;
+mod operator;
+mod relay_faults;
+mod roster;
+mod support;

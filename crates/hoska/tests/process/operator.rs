@@ -1,0 +1,102 @@
+//! An operator's commands.
+
+use std::path::Path;
+use std::process::Command;
+
+use hoska::process::{ChildProcess, DeviceProcess, Manifest};
+use hoska_device::model::OperationState;
+use hoska_relay::files::read_json;
+use serde_json::Value;
+
+use crate::support::command::{format_path, run_command, run_json};
+use crate::support::load::Load;
+use crate::support::{DeviceExt, Fixture, ONLINE, TIMEOUT, get_binary, wait_until};
+
+#[track_caller]
+fn run_operator_command(root: &Path, arguments: &[&str]) -> Value {
+    run_json(root, &[arguments, &["--data-dir", format_path(root)]].concat())
+}
+
+#[test]
+fn cluster_up_writes_its_manifest_stops_its_relays_and_starts_again() {
+    let directory = tempfile::tempdir().unwrap();
+    let root = directory.path().join("cluster");
+    let up = ["cluster", "up", "--relays", "3", "--data-dir", format_path(&root)];
+    let mut relay_ids = Vec::new();
+    for _ in 0..2 {
+        let mut command = Command::new(get_binary());
+        let mut process =
+            ChildProcess::spawn(command.args(up), &directory.path().join("log")).unwrap();
+        wait_until("cluster.json exists", || {
+            process.check_running().unwrap();
+            root.join("cluster.json").exists()
+        });
+        let manifest: Manifest = read_json(&root.join("cluster.json")).unwrap();
+        relay_ids.push(manifest.relays.iter().map(|relay| relay.id).collect::<Vec<_>>());
+        let status = ["cluster", "status", "--network", format_path(&manifest.network)];
+        let (while_running, second_up) = (run_command(&root, &status), run_command(&root, &up));
+        assert!(process.stop().unwrap().success());
+
+        assert_eq!(while_running.expect_success().matches(" ready:").count(), 3);
+        second_up.expect_failure(5, "another process");
+        run_command(&root, &status).expect_failure(6, "0 of 3 relays are ready");
+    }
+    assert_eq!(relay_ids[0], relay_ids[1]);
+}
+
+#[test]
+fn network_commands_sign_new_directory_versions() {
+    let directory = tempfile::tempdir().unwrap();
+    let root = directory.path();
+    let create = ["network", "create", "a.invalid:7400,zone=north", "b.invalid:7400"];
+    assert_eq!(run_operator_command(root, &create)["directory_version"], 1);
+    let drain = ["network", "drain-relay", "a.invalid:7400", "--data-dir", format_path(root)];
+    run_command(root, &drain).expect_failure(2, "fewer than 2 relays");
+
+    let added = run_operator_command(
+        root,
+        &["network", "add-relay", "c.invalid:7400,metrics=127.0.0.1:9400"],
+    );
+    assert!(Path::new(added["relays"][0]["config_file"].as_str().unwrap()).exists());
+    run_command(root, &drain).expect_success();
+    let removed = run_operator_command(root, &["network", "remove-relay", "a.invalid:7400"]);
+    assert_eq!(removed["directory_version"], 4);
+}
+
+#[test]
+fn revoked_credential_is_refused_while_other_devices_continue() {
+    let fixture = Fixture::start(3);
+    let mut load = Load::start(&fixture);
+    let (root, network_file) = (fixture.get_path("network"), fixture.get_path("guest.json"));
+    let issue = ["network", "issue-credential", "--output", format_path(&network_file)];
+    let issued = run_operator_command(&root, &issue);
+    DeviceProcess::create_store(
+        get_binary(),
+        &fixture.get_path("guest"),
+        &network_file,
+        Some("Guest"),
+    )
+    .unwrap();
+    let guest = fixture.start_device("guest", ONLINE);
+    let group_id = guest.create_group_with("Guests", &[]);
+    guest.wait_until_saved(guest.send_text(group_id, "admitted"), TIMEOUT).unwrap();
+
+    run_operator_command(
+        &root,
+        &["network", "revoke-credential", issued["credential"].as_str().unwrap()],
+    );
+    run_operator_command(&root, &["network", "publish"]);
+    wait_until("the guest reports the revocation", || {
+        let connectivity = guest.get_connectivity().unwrap();
+        connectivity.edge.is_none()
+            && connectivity.last_error.is_some_and(|it| it.contains("revoked"))
+    });
+    let operation_id = guest.send_text(group_id, "refused");
+    load.wait_for_progress();
+    load.finish();
+    let operation = guest.get_operation(operation_id).unwrap();
+    assert!(
+        operation.state != OperationState::Saved && operation.relays.is_empty(),
+        "{operation:?}"
+    );
+}

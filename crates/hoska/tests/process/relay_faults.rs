@@ -1,0 +1,178 @@
+//! Relay processes fail while devices keep sending.
+
+use hoska::process::Signal;
+use hoska_device::model::OperationState;
+use hoska_wire::placement::{HOME_COUNT, get_partition, rank_relays};
+
+use crate::support::load::Load;
+use crate::support::{DeviceExt, Fixture, ONLINE, TIMEOUT, copy_directory, wait_until};
+
+/// Waits until each of three relays stores at least `min_event_count` events, and all the same number.
+#[track_caller]
+fn wait_for_three_copies(fixture: &Fixture, min_event_count: usize) {
+    wait_until("all relays are ready and store the same number of events", || {
+        let counts = [0, 1, 2].map(|index| {
+            let status = fixture.cluster.get_relay_status(index).ok();
+            status.filter(|status| status.is_ready).map(|status| status.event_count)
+        });
+        counts.iter().all(|&count| count == counts[0] && count >= Some(min_event_count as u64))
+    });
+}
+
+/// Finishes `load`, and checks that the relay at index 0 has every message by wiping the others.
+#[track_caller]
+fn check_first_relay_has_everything(fixture: &mut Fixture, mut load: Load) {
+    let histories = load.finish();
+    wait_for_three_copies(fixture, histories.concat().len());
+    load.stop_senders();
+    fixture.wipe_relays(&[1, 2]);
+    load.check_relays_have(&histories);
+}
+
+#[test]
+fn devices_fail_over_from_a_paused_edge() {
+    let mut fixture = Fixture::start(3);
+    let mut load = Load::start(&fixture);
+    for sender_index in 0..2 {
+        let edge = load.senders[sender_index].wait_for_edge();
+        let index = fixture.find_relay_index(edge);
+        fixture.cluster.relays[index].process.send_signal(Signal::STOP).unwrap();
+        load.wait_for_progress();
+        assert_ne!(load.senders[sender_index].wait_for_edge(), edge);
+        fixture.cluster.relays[index].process.send_signal(Signal::CONT).unwrap();
+        load.wait_for_progress();
+    }
+    let histories = load.finish();
+    wait_for_three_copies(&fixture, histories.concat().len());
+    load.check_relays_have(&histories);
+}
+
+#[test]
+fn wiped_relay_regains_every_event() {
+    let mut fixture = Fixture::start(3);
+    let load = Load::start(&fixture);
+    fixture.cluster.relays[0].erase_data().unwrap();
+    load.wait_for_progress();
+    fixture.cluster.relays[0].restart().unwrap();
+    load.wait_for_progress();
+    check_first_relay_has_everything(&mut fixture, load);
+}
+
+#[test]
+fn rolled_back_relay_regains_every_event() {
+    let mut fixture = Fixture::start(3);
+    let load = Load::start(&fixture);
+    let snapshot = fixture.get_path("snapshot");
+    let relay = &mut fixture.cluster.relays[0];
+    relay.process.kill().unwrap();
+    copy_directory(&relay.files.data_dir, &snapshot);
+    relay.restart().unwrap();
+    load.wait_for_progress();
+    load.wait_for_progress();
+
+    relay.process.kill().unwrap();
+    copy_directory(&snapshot, &relay.files.data_dir);
+    relay.restart().unwrap();
+    load.wait_for_progress();
+    check_first_relay_has_everything(&mut fixture, load);
+}
+
+#[test]
+fn killing_all_relays_at_once_loses_nothing() {
+    let mut fixture = Fixture::start(3);
+    let mut load = Load::start(&fixture);
+    fixture.restart_relays(&[0, 1, 2]);
+    load.wait_for_progress();
+    let histories = load.finish();
+    load.stop_senders();
+    fixture.restart_relays(&[0, 1, 2]);
+    load.check_relays_have(&histories);
+}
+
+#[test]
+fn devices_upload_again_what_all_relays_lost() {
+    let mut fixture = Fixture::start(3);
+    let mut load = Load::start(&fixture);
+    fixture.wipe_relays(&[0, 1, 2]);
+    load.wait_for_progress();
+    let histories = load.finish();
+    wait_for_three_copies(&fixture, histories.concat().len());
+    load.check_relays_have(&histories);
+}
+
+#[test]
+fn stand_ins_save_while_all_homes_are_down_and_then_hand_over() {
+    let mut fixture = Fixture::start(5);
+    let mut load = Load::start(&fixture);
+    let ranking =
+        rank_relays(fixture.cluster.operator.directory(), get_partition(&load.group_ids[0]));
+    let indexes: Vec<_> = ranking.into_iter().map(|id| fixture.find_relay_index(id)).collect();
+    let (homes, stand_ins) = indexes.split_at(HOME_COUNT);
+
+    fixture.kill_relays(homes);
+    load.wait_for_progress();
+    fixture.restart_relays(homes);
+    load.wait_for_progress();
+    let histories = load.finish();
+    load.stop_senders();
+
+    wait_for_replication(&fixture, &indexes);
+    stand_ins.iter().for_each(|&index| fixture.cluster.relays[index].erase_data().unwrap());
+    load.check_relays_have(&histories);
+}
+
+#[test]
+fn relays_are_replaced_under_load() {
+    let mut fixture = Fixture::start(3);
+    let mut load = Load::start(&fixture);
+    for old_index in 0..2 {
+        let new_index = fixture.cluster.add_relay().unwrap();
+        fixture.cluster.wait_until_ready(new_index).unwrap();
+        load.wait_for_progress();
+
+        let old_id = fixture.cluster.relays[old_index].files.id;
+        fixture.cluster.operator.drain_relay(old_id).unwrap();
+        load.wait_for_progress();
+        wait_for_replication(&fixture, &[old_index]);
+        fixture.cluster.operator.remove_relay(old_id).unwrap();
+        fixture.cluster.relays[old_index].erase_data().unwrap();
+        load.wait_for_progress();
+    }
+    let histories = load.finish();
+    load.stop_senders();
+
+    // The absent member knows only the first directory. Its last relay is now empty.
+    wait_for_replication(&fixture, &[2, 3, 4]);
+    fixture.wipe_relays(&[2]);
+    load.check_relays_have(&histories);
+}
+
+#[test]
+fn single_relay_delivers_without_reporting_saved() {
+    let mut fixture = Fixture::start(3);
+    let (alice, bob) = (fixture.start_user("alice", ONLINE), fixture.start_user("bob", ONLINE));
+    let group_id = alice.create_group_with("Shelter", &[&bob]);
+    bob.wait_for_membership(group_id, true, TIMEOUT).unwrap();
+    fixture.kill_relays(&[0, 1]);
+
+    let operation_id = alice.send_text(group_id, "one copy");
+    bob.wait_for_text(group_id, "one copy");
+    assert_eq!(alice.get_operation(operation_id).unwrap().state, OperationState::Sealed);
+    fixture.cluster.relays[0].restart().unwrap();
+    alice.wait_until_saved(operation_id, TIMEOUT).unwrap();
+}
+
+/// Waits until the relays at `indexes` use the newest directory and have nothing left to copy.
+#[track_caller]
+fn wait_for_replication(fixture: &Fixture, indexes: &[usize]) {
+    let version = fixture.cluster.operator.directory().version;
+    wait_until("no partition is under-replicated", || {
+        indexes.iter().all(|&index| {
+            fixture.cluster.get_relay_status(index).is_ok_and(|status| {
+                status.directory_version == version
+                    && status.under_replicated_partition_count == 0
+                    && status.catching_up_partition_count == 0
+            })
+        })
+    });
+}

@@ -1,0 +1,111 @@
+//! A network of processes in a temporary directory.
+
+pub mod command;
+pub mod device;
+pub mod load;
+
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use hoska::process::{DeviceProcess, LocalCluster};
+use hoska_wire::RelayId;
+use tempfile::TempDir;
+
+pub use self::device::DeviceExt;
+
+pub const TIMEOUT: Duration = Duration::from_secs(90);
+pub const ONLINE: bool = false;
+pub const OFFLINE: bool = true;
+
+pub struct Fixture {
+    pub cluster: LocalCluster,
+    directory: TempDir,
+}
+
+impl Fixture {
+    pub fn start(relay_count: usize) -> Self {
+        let directory = TempDir::with_prefix("hoska-test-").unwrap();
+        let root = directory.path().join("network");
+        Self { cluster: LocalCluster::start(get_binary(), &root, relay_count).unwrap(), directory }
+    }
+
+    pub fn get_path(&self, name: &str) -> PathBuf {
+        self.directory.path().join(name)
+    }
+
+    /// Creates a user, and starts its device in the directory `name`.
+    pub fn start_user(&self, name: &str, is_offline: bool) -> DeviceProcess {
+        let network_file = self.cluster.operator.get_network_file();
+        DeviceProcess::create_store(get_binary(), &self.get_path(name), &network_file, Some(name))
+            .unwrap();
+        self.start_device(name, is_offline)
+    }
+
+    /// Starts the store in the directory `name`.
+    pub fn start_device(&self, name: &str, is_offline: bool) -> DeviceProcess {
+        DeviceProcess::start(get_binary(), &self.get_path(name), is_offline).unwrap()
+    }
+
+    /// Starts a copy of a stopped device in the directory `name`, without a connection.
+    pub fn start_copy(&self, original: &DeviceProcess, name: &str) -> DeviceProcess {
+        copy_directory(&original.data_directory, &self.get_path(name));
+        self.start_device(name, OFFLINE)
+    }
+
+    pub fn find_relay_index(&self, id: RelayId) -> usize {
+        self.cluster.relays.iter().position(|relay| relay.files.id == id).unwrap()
+    }
+
+    pub fn kill_relays(&mut self, indexes: &[usize]) {
+        for &index in indexes {
+            self.cluster.relays[index].process.kill().unwrap();
+        }
+    }
+
+    pub fn restart_relays(&mut self, indexes: &[usize]) {
+        self.kill_relays(indexes);
+        indexes.iter().for_each(|&index| self.cluster.relays[index].restart().unwrap());
+    }
+
+    /// Replaces the relays at `indexes` with empty ones, all at once.
+    pub fn wipe_relays(&mut self, indexes: &[usize]) {
+        indexes.iter().for_each(|&index| self.cluster.relays[index].erase_data().unwrap());
+        self.restart_relays(indexes);
+    }
+}
+
+impl Drop for Fixture {
+    fn drop(&mut self) {
+        if std::thread::panicking() {
+            self.directory.disable_cleanup(true);
+            eprintln!("stores and logs are kept in {}", self.directory.path().display());
+        }
+    }
+}
+
+pub fn get_binary() -> &'static Path {
+    Path::new(env!("CARGO_BIN_EXE_hoska"))
+}
+
+/// Polls until `condition` holds.
+#[track_caller]
+pub fn wait_until(description: &str, mut condition: impl FnMut() -> bool) {
+    hoska::process::wait_until(description, TIMEOUT, || Ok(condition().then_some(()))).unwrap();
+}
+
+/// Replaces `destination` with a copy of `source`.
+pub fn copy_directory(source: &Path, destination: &Path) {
+    if destination.exists() {
+        fs::remove_dir_all(destination).unwrap();
+    }
+    fs::create_dir(destination).unwrap();
+    for entry in fs::read_dir(source).unwrap().map(Result::unwrap) {
+        let target = destination.join(entry.file_name());
+        if entry.path().is_dir() {
+            copy_directory(&entry.path(), &target);
+        } else {
+            fs::copy(entry.path(), target).unwrap();
+        }
+    }
+}
