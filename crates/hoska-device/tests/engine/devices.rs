@@ -1,0 +1,89 @@
+use hoska_device::model::*;
+use hoska_device::replica::Replica;
+
+use crate::support::{Peer, build_message};
+
+#[test]
+fn linked_device_reads_history_even_if_its_link_arrives_last() {
+    let mut alice = Peer::create_user("alice");
+    let group = alice.create_group_with(&mut []);
+    alice.send_text(group, "before the link");
+    let mut laptop = alice.link_sibling("laptop");
+    alice.send_text(group, "after the link");
+    let (notices, events): (Vec<_>, _) =
+        alice.export().into_iter().partition(|envelope| envelope.topic() != group);
+    laptop.deliver(events);
+    assert!(laptop.list_groups().unwrap().is_empty());
+    laptop.deliver(notices);
+    assert_eq!(laptop.get_texts(group), ["before the link", "after the link"]);
+}
+
+#[test]
+fn sibling_shares_a_key_that_is_concurrent_with_the_link() {
+    let [mut alice, mut bob, mut dave] = ["alice", "bob", "dave"].map(Peer::create_user);
+    let group = alice.create_group_with(&mut [&mut bob]);
+    let mut laptop = bob.link_sibling("laptop");
+    alice.add_members(group, &[dave.get_contact()], Role::Member).unwrap();
+    alice.send_text(group, "concurrent");
+    bob.pull(&mut alice);
+    laptop.pull(&mut bob);
+    assert_eq!(laptop.get_texts(group), ["concurrent"]);
+}
+
+#[test]
+fn device_that_an_old_contact_omits_is_brought_in_by_its_sibling() {
+    let [mut alice, mut bob] = ["alice", "bob"].map(Peer::create_user);
+    let contacts = vec![bob.get_contact()];
+    let mut laptop = bob.link_sibling("laptop");
+    let group = alice.create_group(&NewGroup { contacts, ..NewGroup::default() }).unwrap();
+    alice.send_text(group, "welcome");
+    bob.pull(&mut alice);
+    laptop.pull(&mut bob);
+    assert_eq!(laptop.get_texts(group), ["welcome"]);
+}
+
+#[test]
+fn revocation_seen_in_one_group_binds_sends_in_another() {
+    let [mut alice, mut bob] = ["alice", "bob"].map(Peer::create_user);
+    let mut phone = bob.link_sibling("phone");
+    let [first, second] = [(); 2].map(|()| alice.create_group_with(&mut [&mut bob]));
+    phone.pull(&mut bob);
+    alice.send_text(second, "before");
+    bob.revoke_device(phone.get_device_id()).unwrap();
+    alice.deliver(bob.export().into_iter().filter(|envelope| envelope.topic() == first).collect());
+    alice.send_text(second, "after");
+    phone.pull(&mut alice);
+    bob.pull(&mut alice);
+    assert_eq!(phone.get_texts(second), ["before"]);
+    assert_eq!(bob.get_texts(second), ["before", "after"]);
+}
+
+#[test]
+fn removed_device_stops_following_the_group_until_it_is_invited_again() {
+    use hoska_device::replica::TopicMode::{Archived, Subscribed};
+    let [mut alice, mut bob] = ["alice", "bob"].map(Peer::create_user);
+    let group = alice.create_group_with(&mut [&mut bob]);
+    let get_mode = |peer: &mut Peer| {
+        peer.list_topics().unwrap().iter().find(|interest| interest.topic == group).unwrap().mode
+    };
+    alice.remove(group, &mut bob);
+    alice.send_text(group, "absent");
+    bob.pull(&mut alice);
+    assert_eq!(get_mode(&mut bob), Archived);
+    assert!(bob.send_messages(group, vec![build_message("refused")]).is_err());
+
+    alice.add_members(group, &[bob.get_contact()], Role::Member).unwrap();
+    alice.send_text(group, "readmitted");
+    bob.deliver(alice.export().into_iter().filter(|envelope| envelope.topic() != group).collect());
+    assert_eq!(get_mode(&mut bob), Subscribed);
+    bob.pull(&mut alice);
+    assert_eq!(bob.get_texts(group), ["readmitted"]);
+}
+
+#[test]
+fn user_is_removed_from_every_group_that_the_caller_administers() {
+    let [mut alice, mut bob, mut carol] = ["alice", "bob", "carol"].map(Peer::create_user);
+    let administered = alice.create_group_with(&mut [&mut bob]);
+    carol.create_group_with(&mut [&mut alice, &mut bob]);
+    assert_eq!(alice.remove_user(bob.get_user_id()).unwrap(), [administered]);
+}

@@ -1,0 +1,82 @@
+use hoska_device::model::*;
+use rand::SeedableRng;
+use rand::rngs::StdRng;
+use rand::seq::SliceRandom;
+
+use crate::support::{Peer, withhold};
+
+#[test]
+fn unseen_and_forked_messages_are_marked_in_every_order() {
+    let [mut alice, mut bob, mut carol] = ["alice", "bob", "carol"].map(Peer::create_user);
+    let group = alice.create_group_with(&mut [&mut bob, &mut carol]);
+    let mut restored_bob = bob.restore_backup("restored");
+    for text in ["seen 1", "seen 2", "seen 3"] {
+        bob.send_text(group, text);
+    }
+    alice.pull(&mut bob);
+    alice.remove(group, &mut bob);
+    bob.send_text(group, "unseen");
+    restored_bob.send_text(group, "fork");
+    let mut envelopes = [alice.export(), bob.export(), restored_bob.export()].concat();
+    for seed in 0..12 {
+        let mut receiver = carol.restore_backup("receiver");
+        envelopes.shuffle(&mut StdRng::seed_from_u64(seed));
+        envelopes.iter().for_each(|envelope| receiver.deliver(vec![envelope.clone()]));
+        assert_eq!(receiver.get_late_texts(group), ["fork", "unseen"], "seed {seed}");
+    }
+}
+
+#[test]
+fn history_is_not_marked_while_the_last_covered_message_is_in_transit() {
+    let [mut alice, mut bob, mut carol] = ["alice", "bob", "carol"].map(Peer::create_user);
+    let group = alice.create_group_with(&mut [&mut bob, &mut carol]);
+    let [_, last] = ["old", "last"].map(|text| bob.send_text(group, text));
+    alice.pull(&mut bob);
+    alice.remove(group, &mut bob);
+    let (envelopes, last_envelope) = withhold(alice.export(), last);
+    carol.deliver(envelopes);
+    carol.deliver(vec![last_envelope]);
+    assert_eq!(carol.get_texts(group), ["old", "last"]);
+    assert_eq!(carol.count_feed_entries(|entry| entry.change == Change::Flagged), 0);
+}
+
+#[test]
+fn gap_that_the_remover_had_hides_nothing_below_it() {
+    let [mut alice, mut bob] = ["alice", "bob"].map(Peer::create_user);
+    let group = alice.create_group_with(&mut [&mut bob]);
+    let mut restored_bob = bob.restore_backup("restored");
+    let [first, second, _] = ["1", "2", "3"].map(|text| bob.send_text(group, text));
+    alice.deliver(withhold(withhold(bob.export(), first).0, second).0);
+    alice.remove(group, &mut bob);
+    restored_bob.send_text(group, "backdated");
+    alice.pull(&mut restored_bob);
+    assert_eq!(alice.get_late_texts(group), ["backdated"]);
+}
+
+#[test]
+fn readmission_clears_the_marks() {
+    let [mut alice, mut bob] = ["alice", "bob"].map(Peer::create_user);
+    let group = alice.create_group_with(&mut [&mut bob]);
+    alice.remove(group, &mut bob);
+    bob.send_text(group, "late");
+    alice.pull(&mut bob);
+    assert_eq!(alice.get_late_texts(group), ["late"]);
+    assert_eq!(alice.list_groups().unwrap()[0].unread_count, 0);
+    alice.add_members(group, &[bob.get_contact()], Role::Member).unwrap();
+    assert!(alice.get_late_texts(group).is_empty());
+    assert_eq!(alice.count_feed_entries(|entry| entry.change == Change::Flagged), 2);
+}
+
+#[test]
+fn admin_who_joined_later_does_not_mark_a_history_it_could_not_read() {
+    let [mut alice, mut bob, mut dave] = ["alice", "bob", "dave"].map(Peer::create_user);
+    let group = alice.create_group_with(&mut [&mut bob]);
+    bob.send_text(group, "before dave");
+    alice.pull(&mut bob);
+    alice.add_members(group, &[dave.get_contact()], Role::Admin).unwrap();
+    dave.pull(&mut alice);
+    dave.remove(group, &mut bob);
+    alice.pull(&mut dave);
+    assert_eq!(alice.get_group(group).unwrap().members.len(), 2);
+    assert!(alice.get_late_texts(group).is_empty());
+}

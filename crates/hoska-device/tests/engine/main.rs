@@ -1,0 +1,10 @@
+//! Engines that exchange events directly, in the orders that a network can produce.
+#![allow(clippy::unwrap_used)]
+
+mod devices;
+mod late_messages;
+mod messages;
+mod outbox;
+mod repair;
+mod store;
+mod support;

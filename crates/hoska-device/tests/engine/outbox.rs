@@ -1,0 +1,110 @@
+use hoska_device::model::*;
+use hoska_device::replica::{Replica, UploadReport};
+use hoska_wire::Class;
+use hoska_wire::frame::Refusal;
+use hoska_wire::signature::PublicKey;
+
+use crate::support::{Peer, build_message};
+
+#[test]
+fn draft_is_sealed_only_after_sync_and_excludes_a_member_removed_meanwhile() {
+    let [mut alice, mut bob, mut carol] = ["alice", "bob", "carol"].map(Peer::create_user);
+    let group = alice.create_group_with(&mut [&mut bob, &mut carol]);
+    let operation_id = bob.queue_draft(group, build_message("secret"));
+    let mut bob = bob.restart("restarted");
+    alice.remove(group, &mut carol);
+    bob.pull(&mut alice);
+    assert_eq!(bob.get_operation(operation_id).unwrap().state, OperationState::Queued);
+    bob.mark_synced(group);
+    bob.finish_work();
+    assert_eq!(bob.get_operation(operation_id).unwrap().state, OperationState::Sealed);
+    alice.pull(&mut bob);
+    carol.pull(&mut bob);
+    assert_eq!(alice.get_texts(group), ["secret"]);
+    assert!(carol.get_texts(group).is_empty());
+}
+
+#[test]
+fn draft_of_a_removed_sender_fails_and_keeps_its_text() {
+    let [mut alice, mut bob] = ["alice", "bob"].map(Peer::create_user);
+    let group = alice.create_group_with(&mut [&mut bob]);
+    let operation_id = bob.queue_draft(group, build_message("unsent"));
+    assert!(bob.discard_operation(operation_id).is_err());
+    alice.remove(group, &mut bob);
+    bob.pull(&mut alice);
+    let operation = bob.get_operation(operation_id).unwrap();
+    assert_eq!(
+        (operation.state, operation.text.as_deref()),
+        (OperationState::Failed, Some("unsent"))
+    );
+    assert_eq!(bob.get_status().unwrap().unsaved, 0);
+    bob.discard_operation(operation_id).unwrap();
+    assert!(bob.list_unsaved_operations(group, 10).unwrap().is_empty());
+}
+
+#[test]
+fn send_that_a_restored_device_repeats_shows_once() {
+    let [mut alice, mut bob] = ["alice", "bob"].map(Peer::create_user);
+    let group = alice.create_group_with(&mut [&mut bob]);
+    bob.queue_draft(group, build_message("queued"));
+    let mut restored_bob = bob.restore_backup("restored");
+    for peer in [&mut bob, &mut restored_bob] {
+        peer.mark_synced(group);
+        peer.finish_work();
+        let keyed = NewMessage { idempotency_key: Some("key".into()), ..build_message("keyed") };
+        assert_eq!(peer.queue_draft(group, keyed.clone()), peer.queue_draft(group, keyed));
+    }
+    let (original, restored) = (bob.export(), restored_bob.export());
+    bob.deliver(restored.clone());
+    alice.deliver(restored);
+    alice.deliver(original);
+    assert_eq!(alice.get_texts(group), ["queued", "keyed"]);
+    assert_eq!(alice.list_groups().unwrap()[0].unread_count, 2);
+    let get_ids = |peer: &mut Peer| {
+        Vec::from_iter(peer.get_messages(group).iter().map(|message| message.event_id))
+    };
+    assert_eq!(get_ids(&mut alice), get_ids(&mut bob));
+}
+
+#[test]
+fn operation_is_saved_by_two_distinct_relays_across_a_restart() {
+    let mut alice = Peer::create_user("alice");
+    let group = alice.create_group_with(&mut []);
+    alice.mark_synced(group);
+    let operation_id = alice.queue_draft(group, build_message("text"));
+    let report = |peer: &mut Peer, relay, refusal| {
+        let positions = vec![peer.list_uploads(Class::Message, 0, 10, 1).unwrap()[0].position];
+        peer.record_uploads(&[UploadReport {
+            positions,
+            relays: vec![PublicKey([relay; 32])],
+            refusal,
+        }])
+        .unwrap();
+        peer.get_operation(operation_id).unwrap()
+    };
+    report(&mut alice, 1, Some(Refusal::Full { retry_after_ms: 5 }));
+    let operation = report(&mut alice, 1, None);
+    assert_eq!(operation.state, OperationState::Sealed);
+    assert!(operation.error.unwrap().contains("full"));
+    let mut alice = alice.restart("restarted");
+    let operation = report(&mut alice, 2, None);
+    assert_eq!(
+        (operation.state, operation.relays.len(), operation.error),
+        (OperationState::Saved, 2, None)
+    );
+    assert!(alice.list_uploads(Class::Message, 0, 10, 1).unwrap().is_empty());
+}
+
+#[test]
+fn batch_with_one_invalid_message_sends_nothing() {
+    let mut alice = Peer::create_user("alice");
+    let group = alice.create_group_with(&mut []);
+    alice.mark_synced(group);
+    let mut messages = vec![build_message("valid"); 600];
+    messages.push(build_message(&"x".repeat(MAX_TEXT_LENGTH + 1)));
+    let error = alice.send_messages(group, messages).unwrap_err();
+    assert_eq!(error.to_string(), "invalid text: length 65537 exceeds the limit of 65536");
+    alice.send_text(group, "only");
+    let mut alice = alice.restart("restarted");
+    assert_eq!(alice.get_texts(group), ["only"]);
+}

@@ -1,0 +1,56 @@
+use std::os::unix::fs::PermissionsExt;
+
+use hoska_device::model::*;
+use hoska_device::replica::Replica;
+use hoska_device::{Engine, Error, ErrorCategory};
+
+use crate::support::{Peer, build_environment, build_message, build_network, withhold};
+
+#[test]
+fn store_is_private_and_refuses_a_second_owner() {
+    let alice = Peer::create_user("alice");
+    let directory = alice.directory.path();
+    for entry in directory.read_dir().unwrap() {
+        assert_eq!(entry.unwrap().metadata().unwrap().permissions().mode() & 0o777, 0o600);
+    }
+    assert!(matches!(Engine::open(directory, build_environment("")), Err(Error::StoreLocked(_))));
+    let created = Engine::create_unlinked(directory, build_network(), build_environment(""));
+    assert!(matches!(created, Err(Error::StoreExists(_))));
+}
+
+#[test]
+fn store_of_a_later_format_is_refused() {
+    let directory = tempfile::tempdir().unwrap();
+    Peer::create_user("alice").create_backup(directory.path()).unwrap();
+    let connection = rusqlite::Connection::open(directory.path().join("device.db")).unwrap();
+    connection.pragma_update(None, "user_version", 2).unwrap();
+    drop(connection);
+    let opened = Engine::open(directory.path(), build_environment(""));
+    assert!(matches!(opened, Err(Error::UnsupportedStoreVersion { found: 2, supported: 1 })));
+}
+
+#[test]
+fn disk_that_fills_during_a_cascade_loses_and_repeats_nothing() {
+    let [mut alice, mut bob] = ["alice", "bob"].map(Peer::create_user);
+    let contacts = vec![bob.get_contact()];
+    let group = alice.create_group(&NewGroup { contacts, ..NewGroup::default() }).unwrap();
+    let texts: Vec<_> = (0..5000).map(|number| number.to_string()).collect();
+    alice.send_messages(group, texts.iter().map(|text| build_message(text)).collect()).unwrap();
+    let (envelopes, create) = withhold(alice.export(), EventId(group.0));
+    bob.deliver(envelopes);
+    bob.receive(vec![create]).unwrap();
+    let status = bob.get_status().unwrap();
+    assert!(status.pending > 0 && status.held > 0);
+
+    // Released events free their pages, so new messages are what makes the store grow.
+    bob.set_storage_limit(Some(0)).unwrap();
+    let large = build_message(&"x".repeat(MAX_TEXT_LENGTH));
+    alice.send_messages(group, vec![large; 50]).unwrap();
+    assert_eq!(bob.receive(alice.export()).unwrap_err().category(), ErrorCategory::StorageFull);
+    assert_eq!(bob.get_status().unwrap(), status);
+
+    bob.set_storage_limit(None).unwrap();
+    bob.finish_work();
+    assert_eq!(bob.get_texts(group), texts);
+    assert_eq!(bob.count_feed_entries(|entry| entry.kind == EventKind::Message), texts.len());
+}

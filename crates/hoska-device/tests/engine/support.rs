@@ -1,0 +1,184 @@
+//! Named devices with seeded randomness, each with a store in a temporary directory.
+
+use std::ops::{Deref, DerefMut};
+use std::time::UNIX_EPOCH;
+
+use hoska_device::model::*;
+use hoska_device::replica::Replica;
+use hoska_device::{Engine, Environment, Limits};
+use hoska_wire::network::NETWORK_FORMAT_VERSION;
+use hoska_wire::signature::SigningKey;
+use hoska_wire::{Credential, Directory, Envelope, Network};
+use rand::SeedableRng;
+use rand::rngs::StdRng;
+use tempfile::TempDir;
+
+pub struct Peer {
+    engine: Engine,
+    pub directory: TempDir,
+}
+
+pub fn build_environment(seed: &str) -> Environment {
+    let rng = StdRng::from_seed(*blake3::hash(seed.as_bytes()).as_bytes());
+    Environment { rng, clock: Box::new(|| UNIX_EPOCH), limits: Limits::default() }
+}
+
+pub fn build_network() -> Network {
+    let operator_key = SigningKey::from_seed(&[1; 32]);
+    let directory = Directory { version: 1, relays: Vec::new(), revoked_credentials: Vec::new() };
+    Network {
+        format_version: NETWORK_FORMAT_VERSION,
+        operator_key: operator_key.public_key(),
+        directory: directory.sign(&operator_key),
+        credential: Credential::issue(&operator_key, SigningKey::from_seed(&[2; 32])),
+    }
+}
+
+pub fn build_message(text: &str) -> NewMessage {
+    NewMessage { text: text.to_owned(), ..NewMessage::default() }
+}
+
+/// Returns `envelopes` without the event `id`, and that event.
+pub fn withhold(mut envelopes: Vec<Envelope>, id: EventId) -> (Vec<Envelope>, Envelope) {
+    let index = envelopes.iter().position(|envelope| envelope.id() == id).unwrap();
+    let withheld = envelopes.remove(index);
+    (envelopes, withheld)
+}
+
+impl Peer {
+    pub fn create_user(name: &str) -> Self {
+        let directory = TempDir::new().unwrap();
+        let created =
+            Engine::create_user(directory.path(), build_network(), name, build_environment(name));
+        Self { engine: created.unwrap().0, directory }
+    }
+
+    pub fn create_unlinked(name: &str) -> Self {
+        let directory = TempDir::new().unwrap();
+        let engine =
+            Engine::create_unlinked(directory.path(), build_network(), build_environment(name));
+        Self { engine: engine.unwrap(), directory }
+    }
+
+    /// Links a new sibling, which has received nothing yet.
+    pub fn link_sibling(&mut self, name: &str) -> Self {
+        let mut sibling = Self::create_unlinked(name);
+        self.link_device(&sibling.get_identity().unwrap().link_request.unwrap()).unwrap();
+        sibling
+    }
+
+    /// Opens a backup of this device's store.
+    pub fn restore_backup(&mut self, seed: &str) -> Self {
+        let directory = TempDir::new().unwrap();
+        self.create_backup(directory.path()).unwrap();
+        Self { engine: Engine::open(directory.path(), build_environment(seed)).unwrap(), directory }
+    }
+
+    pub fn restart(self, seed: &str) -> Self {
+        let Self { engine, directory } = self;
+        drop(engine);
+        Self { engine: Engine::open(directory.path(), build_environment(seed)).unwrap(), directory }
+    }
+
+    pub fn get_contact(&mut self) -> String {
+        self.get_identity().unwrap().contact.unwrap()
+    }
+
+    pub fn get_user_id(&mut self) -> UserId {
+        self.get_identity().unwrap().user_id.unwrap()
+    }
+
+    pub fn get_device_id(&mut self) -> DeviceId {
+        self.get_identity().unwrap().device_id
+    }
+
+    /// Creates a group and delivers it to `members`.
+    pub fn create_group_with(&mut self, members: &mut [&mut Self]) -> GroupId {
+        let contacts = members.iter_mut().map(|member| member.get_contact()).collect();
+        let group = NewGroup { name: "Water".to_owned(), contacts, ..NewGroup::default() };
+        let group_id = self.create_group(&group).unwrap();
+        members.iter_mut().for_each(|member| member.pull(self));
+        group_id
+    }
+
+    pub fn remove(&mut self, group_id: GroupId, target: &mut Self) {
+        self.remove_member(group_id, target.get_user_id(), None).unwrap();
+    }
+
+    pub fn queue_draft(&mut self, group_id: GroupId, message: NewMessage) -> OperationId {
+        self.send_messages(group_id, vec![message]).unwrap()[0]
+    }
+
+    /// Sends and seals a message.
+    pub fn send(&mut self, group_id: GroupId, message: NewMessage) -> EventId {
+        let operation_id = self.queue_draft(group_id, message);
+        self.start_export(0).unwrap();
+        self.get_operation(operation_id).unwrap().event_id.unwrap()
+    }
+
+    pub fn send_text(&mut self, group_id: GroupId, text: &str) -> EventId {
+        self.send(group_id, build_message(text))
+    }
+
+    pub fn mark_synced(&mut self, group_id: GroupId) {
+        let inbox = self.get_inbox();
+        self.set_control_synced(inbox, true);
+        self.set_control_synced(group_id, true);
+    }
+
+    pub fn export(&mut self) -> Vec<Envelope> {
+        let mut cursor = self.start_export(0).unwrap();
+        let pages = std::iter::repeat_with(|| self.read_export(&mut cursor).unwrap());
+        pages.take_while(|page| !page.is_empty()).flatten().collect()
+    }
+
+    /// Receives `envelopes` as from a relay, and finishes the cascade.
+    pub fn deliver(&mut self, envelopes: Vec<Envelope>) {
+        self.receive(envelopes).unwrap();
+        self.finish_work();
+    }
+
+    pub fn pull(&mut self, source: &mut Self) {
+        self.deliver(source.export());
+    }
+
+    pub fn finish_work(&mut self) {
+        while self.has_pending_work() {
+            self.run_pending_work().unwrap();
+        }
+    }
+
+    pub fn get_messages(&mut self, group_id: GroupId) -> Vec<Message> {
+        self.list_messages(group_id, None, Order::Ascending, MAX_PAGE_LENGTH).unwrap().messages
+    }
+
+    pub fn get_texts(&mut self, group_id: GroupId) -> Vec<String> {
+        self.get_messages(group_id).into_iter().filter_map(|message| message.text).collect()
+    }
+
+    /// Returns the texts that are marked `after_removal`, sorted.
+    pub fn get_late_texts(&mut self, group_id: GroupId) -> Vec<String> {
+        let late = self.get_messages(group_id).into_iter().filter(|message| message.after_removal);
+        let mut texts: Vec<_> = late.filter_map(|message| message.text).collect();
+        texts.sort();
+        texts
+    }
+
+    pub fn count_feed_entries(&mut self, is_counted: impl Fn(&FeedEntry) -> bool) -> usize {
+        self.read_feed(0, MAX_PAGE_LENGTH).unwrap().into_iter().filter(is_counted).count()
+    }
+}
+
+impl Deref for Peer {
+    type Target = Engine;
+
+    fn deref(&self) -> &Engine {
+        &self.engine
+    }
+}
+
+impl DerefMut for Peer {
+    fn deref_mut(&mut self) -> &mut Engine {
+        &mut self.engine
+    }
+}
