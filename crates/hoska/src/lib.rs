@@ -1,13 +1,14 @@
 //! The parts of the `hoska` binary that tests, benchmarks and other programs can reuse.
 //!
 //! - [`api`] has the HTTP routes of a device, and [`server`] serves them on loopback.
-//! - [`client`] calls those routes.
+//! - [`endpoint`] finds a running device, and [`client`] calls its routes.
 //! - [`process`] starts relays and devices as child processes.
 //! - [`roster`] reads contacts from a spreadsheet's CSV file.
 //! - [`verify`] checks feeds and relay disks against the guarantees.
 
 pub mod api;
 pub mod client;
+pub mod endpoint;
 mod error;
 pub mod process;
 pub mod roster;

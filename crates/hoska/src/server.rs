@@ -1,52 +1,14 @@
 //! Serves a device's HTTP API on loopback.
 
 use std::net::Ipv4Addr;
-use std::path::Path;
 
 use axum::serve::ListenerExt;
 use hoska_device::Device;
-use serde::{Deserialize, Serialize};
 use tokio::net::TcpListener;
 use tokio::runtime::{Builder, Runtime};
 
+use crate::endpoint::Endpoint;
 use crate::{Error, api};
-
-/// The file in a data directory that holds the [`Endpoint`] of the running device.
-pub const ENDPOINT_FILE: &str = "api.json";
-
-/// Where a device's API listens, and the secret that admits a caller.
-#[derive(Clone, Serialize, Deserialize)]
-pub struct Endpoint {
-    /// `http://127.0.0.1:PORT`.
-    pub url: String,
-    /// The bearer token. Every start of a device generates a new one.
-    pub token: String,
-}
-
-impl Endpoint {
-    /// Reads the endpoint file of `data_directory`.
-    pub fn load(data_directory: &Path) -> Result<Self, Error> {
-        Ok(hoska_relay::files::read_json(&data_directory.join(ENDPOINT_FILE))?)
-    }
-
-    /// Atomically writes the endpoint file of `data_directory`, with mode 0600.
-    pub fn save(&self, data_directory: &Path) -> Result<(), Error> {
-        Ok(hoska_relay::files::write_json(&data_directory.join(ENDPOINT_FILE), self)?)
-    }
-}
-
-/// Removes the endpoint file of `data_directory` if there is one. Hold the store's lock meanwhile.
-pub fn remove_endpoint_file(data_directory: &Path) -> Result<(), Error> {
-    remove_file_if_present(&data_directory.join(ENDPOINT_FILE))
-}
-
-/// Removes a file that announced a process which is no longer running.
-pub fn remove_file_if_present(path: &Path) -> Result<(), Error> {
-    match std::fs::remove_file(path) {
-        Err(error) if error.kind() == std::io::ErrorKind::NotFound => Ok(()),
-        result => result.map_err(Error::for_path(path)),
-    }
-}
 
 /// A bound socket for the API of one device.
 pub struct Server {

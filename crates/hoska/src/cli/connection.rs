@@ -7,16 +7,17 @@ use std::time::Duration;
 
 use clap::Args;
 use hoska::client::Client;
+use hoska::endpoint::Endpoint;
 use hoska::process::wait_until;
-use hoska::server::{Endpoint, Server, build_runtime};
+use hoska::server::{Server, build_runtime};
 use hoska::{Error, ErrorCode};
 use hoska_device::{Device, DeviceOptions, Engine, Environment};
 use tokio::sync::oneshot;
 
 use super::output::Output;
 
-/// Covers a device that is starting, and another command that has the store open.
-const LOCK_TIMEOUT: Duration = Duration::from_secs(10);
+/// Covers a device that is starting, and a short command that has the store open.
+const LOCK_TIMEOUT: Duration = Duration::from_secs(3);
 
 #[derive(Args)]
 pub struct DataDirectory {
@@ -34,28 +35,38 @@ pub struct Connection {
 /// An offline device that runs on a background thread until it is dropped.
 struct EmbeddedDevice(Option<(oneshot::Sender<()>, JoinHandle<()>)>);
 
+/// The result of opening a data directory.
+pub enum Access {
+    /// This process has the store.
+    Store(Box<Engine>),
+    /// A running device has it.
+    Device(Endpoint),
+}
+
 impl DataDirectory {
-    /// The store's lock, not the endpoint file, tells whether a device is running: a killed device
-    /// leaves that file behind, and another program may listen on its port by now.
-    pub fn connect(&self) -> Result<Connection, Error> {
-        let description = format!("the process that uses {} is ready", self.path.display());
-        wait_until(description, LOCK_TIMEOUT, || {
-            match Engine::open(&self.path, Environment::default()) {
-                Ok(engine) => {
-                    hoska::server::remove_endpoint_file(&self.path)?;
-                    Connection::embed(engine).map(Some)
-                }
-                Err(hoska_device::Error::StoreLocked(_)) => match Endpoint::load(&self.path) {
-                    Ok(endpoint) => Ok(Some(Connection {
-                        client: Client::new(endpoint),
-                        embedded_device: None,
-                    })),
-                    Err(error) if error.code == ErrorCode::NotFound => Ok(None),
-                    Err(error) => Err(error),
-                },
-                Err(error) => Err(error.into()),
+    pub fn open(&self) -> Result<Access, Error> {
+        let locked_error = || hoska_device::Error::StoreLocked(self.path.clone()).into();
+        let access = wait_until("the store is unlocked", LOCK_TIMEOUT, || {
+            if let Some(endpoint) = Endpoint::find(&self.path)? {
+                return Ok(Some(Access::Device(endpoint)));
             }
-        })
+            match Engine::open(&self.path, Environment::default()) {
+                Err(hoska_device::Error::StoreLocked(_)) => Ok(None),
+                result => Ok(Some(Access::Store(Box::new(result?)))),
+            }
+        });
+        access.map_err(
+            |error| if error.code == ErrorCode::Unavailable { locked_error() } else { error },
+        )
+    }
+
+    pub fn connect(&self) -> Result<Connection, Error> {
+        match self.open()? {
+            Access::Store(engine) => Connection::embed(*engine),
+            Access::Device(endpoint) => {
+                Ok(Connection { client: Client::new(endpoint), embedded_device: None })
+            }
+        }
     }
 }
 

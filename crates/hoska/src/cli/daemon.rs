@@ -4,12 +4,12 @@ use std::path::PathBuf;
 
 use clap::Args;
 use hoska::Error;
-use hoska::server::{Server, build_runtime, remove_endpoint_file};
-use hoska_device::{Device, DeviceOptions, Engine, Environment};
+use hoska::server::{Server, build_runtime};
+use hoska_device::{Device, DeviceOptions};
 use hoska_relay::RelayConfig;
 use tokio::signal::unix::{SignalKind, signal};
 
-use super::connection::DataDirectory;
+use super::connection::{Access, DataDirectory};
 
 #[derive(Args)]
 pub struct DeviceCommand {
@@ -33,15 +33,15 @@ pub struct RelayCommand {
 impl DeviceCommand {
     pub fn run(self) -> Result<(), Error> {
         let directory = &self.data_directory.path;
-        // Only the holder of the store's lock may touch the endpoint file.
-        let engine = Engine::open(directory, Environment::default())?;
-        remove_endpoint_file(directory)?;
+        let Access::Store(engine) = self.data_directory.open()? else {
+            return Err(hoska_device::Error::StoreLocked(directory.clone()).into());
+        };
         build_runtime()?.block_on(async {
             let termination = listen_for_termination()?;
             let server = Server::bind(self.port.unwrap_or(0)).await?;
             let options = DeviceOptions { offline: self.offline, ..DeviceOptions::default() };
-            let device = Device::start(engine, options)?;
-            server.endpoint().save(directory)?;
+            let device = Device::start(*engine, options)?;
+            let published_endpoint = server.endpoint().publish(directory)?;
             tracing::info!(url = server.endpoint().url, "device is ready");
             let result = tokio::select! {
                 result = server.serve(device.clone()) => result,
@@ -49,9 +49,9 @@ impl DeviceCommand {
                 // The writer thread has panicked. Exiting lets a supervisor restart the device.
                 () = device.wait_for_stop() => Err(hoska_device::Error::Stopped.into()),
             };
-            let removal = remove_endpoint_file(directory);
+            drop(published_endpoint);
             device.shutdown().await;
-            result.and(removal)
+            result
         })
     }
 }

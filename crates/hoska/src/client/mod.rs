@@ -21,7 +21,7 @@ use crate::api::groups::{AffectedGroups, CreatedGroup, GroupList, NewMembers, Re
 use crate::api::messages::{MessageBatch, SentBatch, SentMessage};
 use crate::api::operations::OperationList;
 use crate::api::transfer::{BackupRequest, ExportRequest, NDJSON_TYPE, SEQUENCE_HEADER};
-use crate::server::Endpoint;
+use crate::endpoint::Endpoint;
 
 /// Calls one device. Clones share a pool of connections.
 #[derive(Clone)]

@@ -8,7 +8,7 @@ use serde::de::DeserializeOwned;
 use ureq::http::{Method, Request, Response, header, request};
 use ureq::{Agent, AsSendBody, Body};
 
-use crate::server::Endpoint;
+use crate::endpoint::Endpoint;
 use crate::{Error, ErrorBody, ErrorCode};
 
 /// The longest silence of a device. A backup of a large store is the slowest request.

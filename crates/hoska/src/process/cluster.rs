@@ -1,6 +1,7 @@
 //! A network of relay processes on loopback.
 
 use std::fs::{self, File, TryLockError};
+use std::io;
 use std::net::{Ipv4Addr, TcpListener};
 use std::ops::Range;
 use std::path::{Path, PathBuf};
@@ -14,7 +15,7 @@ use rand::seq::SliceRandom;
 use serde::{Deserialize, Serialize};
 
 use super::{ChildProcess, START_TIMEOUT, wait_until};
-use crate::server::{build_runtime, remove_file_if_present};
+use crate::server::build_runtime;
 use crate::{Error, ErrorCode};
 
 /// A relay keeps its port across restarts. These ports are below the ephemeral range, so the kernel
@@ -167,6 +168,13 @@ impl LocalCluster {
 fn spawn_relay(command: &[PathBuf], files: &RelayFiles) -> Result<ChildProcess, Error> {
     let log_file = files.config_file.with_file_name(LOG_FILE);
     ChildProcess::spawn(Command::new(&command[0]).args(&command[1..]), &log_file)
+}
+
+fn remove_file_if_present(path: &Path) -> Result<(), Error> {
+    match fs::remove_file(path) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+        result => result.map_err(Error::for_path(path)),
+    }
 }
 
 fn lock_directory(root: &Path) -> Result<File, Error> {

@@ -6,7 +6,7 @@ use std::process::Command;
 
 use super::{ChildProcess, START_TIMEOUT, wait_until};
 use crate::client::Client;
-use crate::server::Endpoint;
+use crate::endpoint::Endpoint;
 use crate::{Error, ErrorCode};
 
 const LOG_FILE: &str = "device.log";
@@ -46,8 +46,8 @@ impl DeviceProcess {
 
     /// Starts the device in `data_directory` and waits until its API is ready.
     pub fn start(binary: &Path, data_directory: &Path, is_offline: bool) -> Result<Self, Error> {
-        // A killed process leaves its endpoint file behind.
-        let stale_token = Endpoint::load(data_directory).ok().map(|endpoint| endpoint.token);
+        // If a device is running already, its endpoint must not pass for the new one's.
+        let previous_endpoint = Endpoint::find(data_directory)?;
         let mut command = Command::new(binary);
         command.arg("device").arg("--data-dir").arg(data_directory);
         command.args(is_offline.then_some("--offline"));
@@ -55,8 +55,7 @@ impl DeviceProcess {
         let description = format!("the device in {} is ready", data_directory.display());
         let endpoint = wait_until(description, START_TIMEOUT, || {
             process.check_running()?;
-            let endpoint = Endpoint::load(data_directory).ok();
-            Ok(endpoint.filter(|endpoint| Some(&endpoint.token) != stale_token.as_ref()))
+            Ok(Endpoint::find(data_directory)?.filter(|it| Some(it) != previous_endpoint.as_ref()))
         })?;
         let (data_directory, binary) = (data_directory.to_owned(), binary.to_owned());
         Ok(Self { process, data_directory, binary, client: Client::new(endpoint) })

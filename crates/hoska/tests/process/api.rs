@@ -7,7 +7,7 @@ use std::os::unix::fs::PermissionsExt;
 
 use hoska::api::MAX_BODY_SIZE;
 use hoska::client::Client;
-use hoska::server::{ENDPOINT_FILE, Endpoint};
+use hoska::endpoint::{ENDPOINT_FILE, Endpoint};
 use hoska::{ErrorBody, ErrorCode};
 use hoska_device::model::*;
 use serde_json::Value;

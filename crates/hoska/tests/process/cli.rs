@@ -2,9 +2,12 @@
 
 use std::fs;
 use std::io::{BufRead, BufReader};
+use std::net::TcpListener;
 use std::path::{Path, PathBuf};
 
+use hoska::endpoint::{ENDPOINT_FILE, Endpoint};
 use hoska::verify::find_file_containing;
+use hoska_relay::files::write_json;
 use serde_json::Value;
 
 use crate::support::command::*;
@@ -149,6 +152,23 @@ fn backup_of_a_running_device_restores_and_catches_up() {
         texts.sort();
         assert_eq!(texts, ["after the backup", "queued in the backup", "restored"]);
     }
+}
+
+#[test]
+fn command_sends_nothing_to_the_port_of_a_killed_device() {
+    let fixture = Fixture::start(2);
+    let mut device = fixture.start_user("alice", OFFLINE);
+    device.create_group_with("Shelter", &[]);
+    device.process.kill().unwrap();
+    // Another program now listens at the address in the stale file.
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    listener.set_nonblocking(true).unwrap();
+    let url = format!("http://{}", listener.local_addr().unwrap());
+    let stale_endpoint = Endpoint { url, ..device.endpoint().clone() };
+    write_json(&device.data_directory.join(ENDPOINT_FILE), &stale_endpoint).unwrap();
+
+    assert_eq!(run_json(&device.data_directory, &["send", "Shelter", "secret"])["state"], "queued");
+    assert!(listener.accept().is_err());
 }
 
 #[test]

@@ -1,0 +1,61 @@
+//! The file through which a running device announces its API.
+//!
+//! A killed device leaves the file behind, and another program may listen on its port by then. So
+//! the device holds a lock on the file, and a file without that lock is stale.
+
+use std::fs::{self, File, TryLockError};
+use std::io;
+use std::path::{Path, PathBuf};
+
+use hoska_relay::files::{read_json, write_json};
+use serde::{Deserialize, Serialize};
+
+use crate::Error;
+
+/// The name of the file in a data directory.
+pub const ENDPOINT_FILE: &str = "api.json";
+
+/// Where a device's API listens, and the secret that admits a caller.
+#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Endpoint {
+    /// `http://127.0.0.1:PORT`.
+    pub url: String,
+    /// The bearer token. Every start of a device generates a new one.
+    pub token: String,
+}
+
+/// Holds the lock on an endpoint file, and removes the file when it is dropped.
+pub struct PublishedEndpoint {
+    path: PathBuf,
+    _lock: File,
+}
+
+impl Endpoint {
+    /// Returns the endpoint of the device that is running in `data_directory`, if there is one.
+    pub fn find(data_directory: &Path) -> Result<Option<Self>, Error> {
+        let path = data_directory.join(ENDPOINT_FILE);
+        match File::open(&path).map_err(TryLockError::Error).and_then(|it| it.try_lock_shared()) {
+            Ok(()) => Ok(None),
+            Err(TryLockError::WouldBlock) => Ok(Some(read_json(&path)?)),
+            Err(TryLockError::Error(error)) if error.kind() == io::ErrorKind::NotFound => Ok(None),
+            Err(TryLockError::Error(error)) => Err(Error::for_path(&path)(error)),
+        }
+    }
+
+    /// Atomically writes the file, with mode 0600. Call it only with the store open, so that a
+    /// second process cannot replace the file of the first.
+    pub fn publish(&self, data_directory: &Path) -> Result<PublishedEndpoint, Error> {
+        let path = data_directory.join(ENDPOINT_FILE);
+        write_json(&path, self)?;
+        let file = File::open(&path).and_then(|file| file.lock().map(|()| file));
+        Ok(PublishedEndpoint { _lock: file.map_err(Error::for_path(&path))?, path })
+    }
+}
+
+impl Drop for PublishedEndpoint {
+    fn drop(&mut self) {
+        if let Err(error) = fs::remove_file(&self.path) {
+            tracing::debug!(%error, "cannot remove {ENDPOINT_FILE}");
+        }
+    }
+}
