@@ -13,7 +13,7 @@ Only the last was built and timed. The sizes of the others are arithmetic.
 
 | Option | Why not |
 |---|---|
-| A stored view per event | A view of 690 devices is about 130 KB, so 1,000 changes take 130 MB. |
+| A stored view per event | A view of 690 devices is about 145 KB, so 1,000 changes take 145 MB. |
 | Merging the parents' views | Voiding is not local: one late removal changes grants far down an authority chain. |
 | A bit set of ancestors per event | Quadratic: 9 MB for 12,000 events, and 625 MB for 100,000. |
 | **Ancestors as index ranges, and lazy evaluation** | Chosen. |
@@ -36,7 +36,7 @@ drifted by up to 50%.
 | Operation | Cost |
 |---|---|
 | Restore everything, with decryption | 71 ms (64–79) |
-| Validate and apply everything | 873 ms (854–917), mostly 13,000 single signature checks |
+| Validate and apply everything | 873 ms (854–917), with about 14,000 single signature checks |
 | Evaluate a view that is not cached | 354 µs (341–358) |
 | Author a rotation | 39 ms (39–40), mostly 690 wraps |
 | Resident memory of the restored group | 4.0 MiB |

@@ -23,7 +23,7 @@ use crate::identity::{Author, GroupCutoff, LastSeen, UserId, UserLog};
 use crate::index_set::IndexSet;
 use crate::membership::{Cutoff, Evaluation, KeyView, Ledger, View};
 
-/// A view of 690 devices takes about 130 KiB, and traffic is under the last few keys.
+/// A view of 690 devices takes about 145 KB, and traffic is under the last few keys.
 const CACHED_VIEW_COUNT: usize = 4;
 
 /// The control DAG of one group on one device. It starts from [`Group::from_create`].
