@@ -131,6 +131,8 @@ pub(crate) struct OfferItem {
     pub topic: Topic,
     /// `None` for the whole topic.
     pub bucket: Option<Bucket>,
+    /// The number of the bucket's events that the receiver has confirmed already.
+    pub skip: u64,
     pub fingerprint: Fingerprint,
 }
 

@@ -8,6 +8,7 @@ use hoska_wire::frame::{Receipt, Refusal};
 use hoska_wire::placement::get_partition;
 use hoska_wire::{Class, Envelope, EventId, Seal, Topic};
 
+use super::offer::record_change;
 use super::pull::PullId;
 use super::{Holder, Result};
 use crate::endpoint::Time;
@@ -120,9 +121,10 @@ impl Holder {
                 if let Some(obstacle) = self.find_obstacle(envelope)? {
                     return Ok(Some(obstacle));
                 }
-                self.writer.stage(envelope)?;
+                let position = self.writer.stage(envelope)?;
                 self.repairs.note_replaced(topic, id);
-                self.staged_buckets.insert((topic, Bucket::of(envelope)));
+                let change = (topic, Some(Bucket::of(envelope)));
+                record_change(&mut self.staged_changes, change, position);
                 if batch.is_pushed && envelope.header().class != Class::Bulk {
                     self.staged_pushes.push(envelope.clone());
                 }

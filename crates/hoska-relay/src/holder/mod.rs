@@ -4,21 +4,23 @@
 //! Inputs only stage events. [`Holder::commit`] makes them durable with one fsync, and only then
 //! are they acknowledged, pushed or offered.
 
+mod accept;
 mod ingest;
 mod offer;
 mod progress;
 mod pull;
 mod repair;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use hoska_wire::placement::get_partition;
 use hoska_wire::{Envelope, RelayId, Topic};
 
+use self::accept::AcceptedOffers;
 use self::ingest::Ingest;
-use self::offer::Offers;
+use self::offer::{Changes, Offers};
 use self::progress::Progress;
 use self::pull::Pulls;
 use self::repair::Repairs;
@@ -26,7 +28,7 @@ use crate::endpoint::{TICK_INTERVAL, Time};
 use crate::message::{Context, HolderInput, Message, Peer, RouterInput};
 use crate::protocol::{PeerFrame, ReplicationFrame};
 use crate::storage::StorageError;
-use crate::store::{Bucket, Store, StoreWriter};
+use crate::store::{Store, StoreWriter};
 use crate::topology::Topology;
 
 type Result<T> = std::result::Result<T, StorageError>;
@@ -42,11 +44,11 @@ pub(crate) struct Holder {
     /// The other relays that have a link.
     peers: BTreeMap<RelayId, Offers>,
     ingest: Ingest,
+    accepted: AcceptedOffers,
     pulls: Pulls,
     repairs: Repairs,
     progress: Progress,
-    /// The buckets of the staged events.
-    staged_buckets: BTreeSet<(Topic, Bucket)>,
+    staged_changes: Changes,
     /// The staged events that subscribers are waiting for.
     staged_pushes: Vec<Envelope>,
     /// The topics with staged or committed events that were too many to push.
@@ -74,9 +76,10 @@ impl Holder {
             writer,
             peers: BTreeMap::new(),
             ingest: Ingest::default(),
+            accepted: AcceptedOffers::default(),
             pulls: Pulls::default(),
             repairs: Repairs::default(),
-            staged_buckets: BTreeSet::new(),
+            staged_changes: Changes::new(),
             staged_pushes: Vec::new(),
             changed_topics: Vec::new(),
             max_log_length: 0,
@@ -114,9 +117,8 @@ impl Holder {
             HolderInput::LinkDown(id) => {
                 self.peers.remove(&id);
                 self.progress.remove_peer(id);
-                for pull_id in self.pulls.remove_peer(id) {
-                    self.fail_pull(pull_id, now)?;
-                }
+                self.accepted.remove_peer(id);
+                self.cancel_pulls(id, now)?;
                 self.update_progress(now);
             }
             HolderInput::Topology(topology) => {
@@ -142,8 +144,8 @@ impl Holder {
     /// Syncs the staged events to disk, and then sends everything that waited for that.
     pub fn commit(&mut self, now: Time) -> Result<()> {
         let has_events = self.writer.staged_length() > 0;
-        let (buckets, pushes) =
-            (std::mem::take(&mut self.staged_buckets), std::mem::take(&mut self.staged_pushes));
+        let (changes, pushes) =
+            (std::mem::take(&mut self.staged_changes), std::mem::take(&mut self.staged_pushes));
         match self.writer.commit() {
             Ok(()) => {}
             Err(StorageError::Full) => {
@@ -155,9 +157,9 @@ impl Holder {
         if !pushes.is_empty() {
             self.send_to_router(RouterInput::Stored(pushes));
         }
-        for (topic, bucket) in buckets {
-            self.progress.note_events(get_partition(&topic));
-            self.note_change(topic, bucket);
+        for (change, position) in changes {
+            self.progress.note_events(get_partition(&change.0));
+            self.note_change(change, position);
         }
         if has_events {
             self.context.metrics.commits.inc();

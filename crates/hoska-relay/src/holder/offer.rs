@@ -4,7 +4,7 @@
 //! After that only changed buckets are offered, so idle topics cost nothing. Stand-ins and former
 //! homes offer like any other relay, which is all that handover takes.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 
 use hoska_wire::placement::{PARTITION_COUNT, Partition, get_partition};
 use hoska_wire::{RelayId, Topic};
@@ -18,6 +18,16 @@ pub(super) const MAX_OFFER_ITEMS: usize = 1024;
 /// A peer that falls further behind gets a new scan, which needs no memory.
 const MAX_CHANGES: usize = 65_536;
 
+/// A bucket with new events, or with `None` a whole topic that a peer failed to pull.
+pub(super) type Change = (Topic, Option<Bucket>);
+/// The position of the first new event of each change.
+pub(super) type Changes = BTreeMap<Change, u64>;
+
+pub(super) fn record_change(changes: &mut Changes, change: Change, position: u64) {
+    let first_position = changes.entry(change).or_insert(position);
+    *first_position = position.min(*first_position);
+}
+
 /// What one peer has not confirmed yet.
 pub(super) struct Offers {
     peer: Peer,
@@ -26,11 +36,10 @@ pub(super) struct Offers {
     is_scan_offer_outstanding: bool,
     /// The peer has processed the scan of every lower partition.
     scanned_partitions: Partition,
-    /// A bucket of `None` stands for a whole topic that the peer failed to pull.
-    changes: BTreeSet<(Topic, Option<Bucket>)>,
+    changes: Changes,
     /// The last change offered. The next offer starts after it, so that every topic gets a turn.
-    last_change: (Topic, Option<Bucket>),
-    outstanding_changes: Vec<(Topic, Option<Bucket>)>,
+    last_change: Change,
+    outstanding_changes: Vec<(Change, u64)>,
 }
 
 impl Offers {
@@ -40,7 +49,7 @@ impl Offers {
             scan_cursor: Some((0, FIRST_TOPIC)),
             is_scan_offer_outstanding: false,
             scanned_partitions: 0,
-            changes: BTreeSet::new(),
+            changes: Changes::new(),
             last_change: (FIRST_TOPIC, None),
             outstanding_changes: Vec::new(),
         }
@@ -54,8 +63,8 @@ impl Offers {
         partition < self.scanned_partitions
     }
 
-    pub fn iter_unconfirmed(&self) -> impl Iterator<Item = &(Topic, Option<Bucket>)> {
-        self.changes.iter().chain(&self.outstanding_changes)
+    pub fn iter_unconfirmed(&self) -> impl Iterator<Item = &Change> {
+        self.changes.keys().chain(self.outstanding_changes.iter().map(|(change, _)| change))
     }
 
     fn reset_scan(&mut self) {
@@ -64,20 +73,21 @@ impl Offers {
     }
 
     fn take_changes(&mut self) {
-        let later = self.changes.extract_if(self.last_change.., |_| true);
+        let later = self.changes.extract_if(self.last_change.., |_, _| true);
         self.outstanding_changes.extend(later.take(MAX_OFFER_ITEMS));
-        let earlier = self.changes.extract_if(.., |_| true);
+        let earlier = self.changes.extract_if(.., |_, _| true);
         self.outstanding_changes
             .extend(earlier.take(MAX_OFFER_ITEMS - self.outstanding_changes.len()));
-        self.last_change = self.outstanding_changes.last().copied().unwrap_or(self.last_change);
+        self.last_change =
+            self.outstanding_changes.last().map_or(self.last_change, |entry| entry.0);
     }
 }
 
 impl Holder {
-    pub(super) fn note_change(&mut self, topic: Topic, bucket: Bucket) {
-        for id in self.topology.get_homes(get_partition(&topic)) {
+    pub(super) fn note_change(&mut self, change: Change, position: u64) {
+        for id in self.topology.get_homes(get_partition(&change.0)) {
             if let Some(offers) = self.peers.get_mut(id) {
-                offers.changes.insert((topic, Some(bucket)));
+                record_change(&mut offers.changes, change, position);
             }
         }
     }
@@ -99,9 +109,9 @@ impl Holder {
         }
         offers.take_changes();
         let store = self.writer.store();
-        let to_item = |&(topic, bucket): &(Topic, Option<Bucket>)| {
+        let to_item = |&((topic, bucket), skip): &(Change, u64)| {
             let fingerprint = store.get_digest(topic, bucket)?.to_fingerprint();
-            Ok(OfferItem { topic, bucket, fingerprint })
+            Ok(OfferItem { topic, bucket, skip, fingerprint })
         };
         let items = offers.outstanding_changes.iter().map(to_item).collect::<Result<_>>()?;
         let peer = offers.peer;
@@ -138,6 +148,7 @@ impl Holder {
             items.extend(topics.iter().take(room).map(|&(topic, digest)| OfferItem {
                 topic,
                 bucket: None,
+                skip: 0,
                 fingerprint: digest.to_fingerprint(),
             }));
         }
@@ -158,9 +169,9 @@ impl Holder {
     ) -> Result<()> {
         let Some(offers) = self.peers.get_mut(&peer.id) else { return Ok(()) };
         let has_failures = !failed_topics.is_empty();
-        offers
-            .changes
-            .extend(failed_topics.into_iter().take(MAX_OFFER_ITEMS).map(|topic| (topic, None)));
+        offers.changes.extend(
+            failed_topics.into_iter().take(MAX_OFFER_ITEMS).map(|topic| ((topic, None), 0)),
+        );
         match lane {
             Lane::Recent => {
                 let was_truncated = offers.outstanding_changes.len() == MAX_OFFER_ITEMS;

@@ -168,7 +168,7 @@ impl Holder {
                 }
                 continue;
             };
-            if self.pulls.is_processing_scan(id) || now < scan.last_progress + PEER_TIMEOUT {
+            if self.accepted.has_scan(id) || now < scan.last_progress + PEER_TIMEOUT {
                 let is_current = scan.progress.directory_version == directory.version;
                 end = end.min(if is_current { scan.progress.next_partition } else { 0 });
             }

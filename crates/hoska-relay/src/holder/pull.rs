@@ -1,4 +1,4 @@
-//! The receiving side of anti-entropy: copies the events of one topic that a peer has.
+//! Copies the events of one topic that a peer has.
 //!
 //! A pull narrows from a range of buckets to the buckets that differ, to their IDs, to the missing
 //! events. It has one request outstanding, and continues after each page is committed.
@@ -11,18 +11,14 @@ use hoska_wire::placement::get_partition;
 use hoska_wire::{Envelope, EventId, Fingerprint, RelayId, Topic};
 
 use super::ingest::{Batch, Origin};
-use super::offer::MAX_OFFER_ITEMS;
 use super::{Holder, Result};
 use crate::endpoint::Time;
 use crate::message::{Peer, parse_publish};
-use crate::protocol::{
-    Lane, Listing, OfferItem, PeerFrame, PullRequest, PullResponse, ReplicationFrame,
-};
+use crate::protocol::{Lane, Listing, OfferItem, PeerFrame, PullRequest, PullResponse};
 use crate::reader::list_page;
 use crate::store::Bucket;
 
 const PULL_TIMEOUT: Duration = Duration::from_secs(10);
-const MAX_PULLS_PER_OFFER: usize = 32;
 /// Further dependencies are not requested; anti-entropy or the publishing device supplies them.
 const MAX_PULL_COUNT: usize = 1024;
 const MAX_REQUESTED_IDS: usize = 1024;
@@ -37,39 +33,50 @@ pub(super) type PullId = u64;
 #[derive(Default)]
 pub(super) struct Pulls {
     active: BTreeMap<PullId, Pull>,
-    offers: BTreeMap<(RelayId, Lane), ReceivedOffer>,
     /// The topics whose control events this relay is copying as a stand-in.
     copied_topics: BTreeSet<Topic>,
     next_id: PullId,
 }
 
-struct ReceivedOffer {
-    peer: Peer,
-    /// The topics that differ, each with a range of buckets.
-    queued: VecDeque<(Topic, [Bucket; 2])>,
-    active_count: usize,
-    failed_topics: Vec<Topic>,
-}
-
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Purpose {
-    Offer(Lane),
+    Offer {
+        lane: Lane,
+        is_whole_topic: bool,
+    },
     /// Missing dependencies, or replacements for damaged records.
     Events,
     /// What a stand-in needs before it can save anything.
     ControlHistory,
 }
 
-/// The fields from `ids` to `bucket_range` are the remaining work, most specific first.
-struct Pull {
-    peer: Peer,
-    topic: Topic,
-    purpose: Purpose,
-    is_whole_topic: bool,
+/// What a pull has left to do. It takes the first field that is not empty.
+#[derive(Default)]
+pub(super) struct Work {
     ids: VecDeque<EventId>,
     listing: Option<Listing>,
     buckets: VecDeque<(Bucket, Fingerprint)>,
     bucket_range: Option<[Bucket; 2]>,
+}
+
+impl Work {
+    /// Pulls what `item` describes.
+    pub fn for_offer(item: &OfferItem) -> Self {
+        match item.bucket {
+            Some(bucket) => {
+                let listing = Listing { first: bucket, skip: item.skip, last: bucket };
+                Self { listing: Some(listing), ..Self::default() }
+            }
+            None => Self { bucket_range: Some([Bucket::FIRST, Bucket::LAST]), ..Self::default() },
+        }
+    }
+}
+
+struct Pull {
+    peer: Peer,
+    topic: Topic,
+    purpose: Purpose,
+    work: Work,
     /// When the outstanding request times out. `None` while a page waits to be committed.
     deadline: Option<Time>,
     event_count: usize,
@@ -78,76 +85,7 @@ struct Pull {
     has_failed: bool,
 }
 
-impl Pulls {
-    pub fn remove_peer(&mut self, id: RelayId) -> Vec<PullId> {
-        self.offers.retain(|(offerer, _), _| *offerer != id);
-        self.active.iter().filter(|(_, pull)| pull.peer.id == id).map(|(id, _)| *id).collect()
-    }
-
-    pub fn is_processing_scan(&self, id: RelayId) -> bool {
-        self.offers.keys().any(|(offerer, lane)| *offerer == id && *lane != Lane::Recent)
-    }
-}
-
 impl Holder {
-    pub(super) fn accept_offer(
-        &mut self,
-        peer: Peer,
-        lane: Lane,
-        items: Vec<OfferItem>,
-        now: Time,
-    ) -> Result<()> {
-        let mut queued = VecDeque::<(Topic, [Bucket; 2])>::new();
-        for OfferItem { topic, bucket, fingerprint } in items.into_iter().take(MAX_OFFER_ITEMS) {
-            if self.writer.store().get_digest(topic, bucket)?.to_fingerprint() != fingerprint {
-                queued.push_back((
-                    topic,
-                    bucket.map_or([Bucket::FIRST, Bucket::LAST], |one| [one; 2]),
-                ));
-            } else if bucket.is_none() {
-                self.progress.note_pulled(peer.id, topic);
-            }
-        }
-        let offer = ReceivedOffer { peer, queued, active_count: 0, failed_topics: Vec::new() };
-        // An honest peer has one offer outstanding in each lane.
-        let is_repeated = match lane {
-            Lane::Recent => self.pulls.offers.contains_key(&(peer.id, lane)),
-            Lane::Scan(_) => self.pulls.is_processing_scan(peer.id),
-        };
-        if !is_repeated {
-            self.pulls.offers.insert((peer.id, lane), offer);
-        }
-        self.continue_offer(peer, lane, now)
-    }
-
-    fn continue_offer(&mut self, peer: Peer, lane: Lane, now: Time) -> Result<()> {
-        let is_full = self.is_full();
-        while let Some(offer) = self.pulls.offers.get_mut(&(peer.id, lane)) {
-            if is_full {
-                offer.failed_topics.extend(offer.queued.drain(..).map(|(topic, _)| topic));
-            }
-            if offer.active_count == 0 && offer.queued.is_empty() {
-                let failed_topics = std::mem::take(&mut offer.failed_topics);
-                self.pulls.offers.remove(&(peer.id, lane));
-                if let Lane::Scan(progress) = lane {
-                    self.progress.note_scan(peer.id, progress, &failed_topics, now);
-                }
-                self.send(
-                    peer,
-                    PeerFrame::Replication(ReplicationFrame::OfferDone { lane, failed_topics }),
-                );
-            } else if offer.active_count < MAX_PULLS_PER_OFFER
-                && let Some((topic, range)) = offer.queued.pop_front()
-            {
-                offer.active_count += 1;
-                self.start_pull(peer, topic, Purpose::Offer(lane), &[], Some(range), now)?;
-            } else {
-                break;
-            }
-        }
-        Ok(())
-    }
-
     /// Asks the relays that are likely to have the `missing` dependencies of `batch`.
     pub(super) fn request_dependencies(
         &mut self,
@@ -170,8 +108,9 @@ impl Holder {
             && let Some(&peer) = peers.first()
             && self.pulls.copied_topics.insert(topic)
         {
-            let range = Some([Bucket::FIRST, Bucket::LAST_CONTROL]);
-            self.start_pull(peer, topic, Purpose::ControlHistory, &[], range, now)?;
+            let bucket_range = Some([Bucket::FIRST, Bucket::LAST_CONTROL]);
+            let work = Work { bucket_range, ..Work::default() };
+            self.start_pull(peer, topic, Purpose::ControlHistory, work, now)?;
         }
         self.request_events(&peers, topic, missing, now)
     }
@@ -184,29 +123,25 @@ impl Holder {
         now: Time,
     ) -> Result<()> {
         for &peer in peers.iter().take(MAX_PULL_COUNT.saturating_sub(self.pulls.active.len())) {
-            self.start_pull(peer, topic, Purpose::Events, ids, None, now)?;
+            let work = Work { ids: ids.iter().copied().collect(), ..Work::default() };
+            self.start_pull(peer, topic, Purpose::Events, work, now)?;
         }
         Ok(())
     }
 
-    fn start_pull(
+    pub(super) fn start_pull(
         &mut self,
         peer: Peer,
         topic: Topic,
         purpose: Purpose,
-        ids: &[EventId],
-        bucket_range: Option<[Bucket; 2]>,
+        work: Work,
         now: Time,
     ) -> Result<()> {
         let pull = Pull {
             peer,
             topic,
             purpose,
-            is_whole_topic: bucket_range == Some([Bucket::FIRST, Bucket::LAST]),
-            ids: ids.iter().copied().collect(),
-            listing: None,
-            buckets: VecDeque::new(),
-            bucket_range,
+            work,
             deadline: None,
             event_count: 0,
             has_unpushed_events: false,
@@ -221,21 +156,23 @@ impl Holder {
     pub(super) fn continue_pull(&mut self, request_id: PullId, now: Time) -> Result<()> {
         let Some(pull) = self.pulls.active.get_mut(&request_id) else { return Ok(()) };
         // Consecutive buckets that differ share one listing.
-        let needs_listing = pull.ids.is_empty() && pull.listing.is_none();
-        while needs_listing && let Some((bucket, fingerprint)) = pull.buckets.pop_front() {
+        let needs_listing = pull.work.ids.is_empty() && pull.work.listing.is_none();
+        while needs_listing && let Some((bucket, fingerprint)) = pull.work.buckets.pop_front() {
             let digest = self.writer.store().get_digest(pull.topic, Some(bucket))?;
             if digest.to_fingerprint() != fingerprint {
-                pull.listing.get_or_insert(Listing { first: bucket, skip: 0, last: bucket }).last =
-                    bucket;
-            } else if pull.listing.is_some() {
+                pull.work
+                    .listing
+                    .get_or_insert(Listing { first: bucket, skip: 0, last: bucket })
+                    .last = bucket;
+            } else if pull.work.listing.is_some() {
                 break;
             }
         }
-        let request = if !pull.ids.is_empty() {
-            PullRequest::Events(pull.ids.iter().take(MAX_REQUESTED_IDS).copied().collect())
-        } else if let Some(listing) = pull.listing {
+        let request = if !pull.work.ids.is_empty() {
+            PullRequest::Events(pull.work.ids.iter().take(MAX_REQUESTED_IDS).copied().collect())
+        } else if let Some(listing) = pull.work.listing {
             PullRequest::Ids(listing)
-        } else if let Some(range) = pull.bucket_range {
+        } else if let Some(range) = pull.work.bucket_range {
             PullRequest::Buckets(range)
         } else {
             return self.finish_pull(request_id, now);
@@ -256,18 +193,18 @@ impl Holder {
         let is_expected = |pull: &&mut Pull| pull.peer == peer && pull.deadline.is_some();
         let Some(pull) = self.pulls.active.get_mut(&id).filter(is_expected) else { return Ok(()) };
         pull.deadline = None;
-        match (result, pull.listing, pull.bucket_range) {
+        match (result, pull.work.listing, pull.work.bucket_range) {
             (Ok(PullResponse::Events { envelopes, searched_count }), ..) => {
                 return self.ingest_page(id, &envelopes, searched_count as usize, now);
             }
             (Ok(PullResponse::Ids { ids, next }), Some(listing), _) => {
-                pull.listing = next.filter(|next| *next > listing);
+                pull.work.listing = next.filter(|next| *next > listing);
                 // Most of the peer's page is in the same page here, and a scan beats lookups.
                 let (known, _) = list_page(self.writer.store(), pull.topic, listing)?;
                 let known: HashSet<EventId> = known.into_iter().collect();
                 for id in ids.into_iter().filter(|id| !known.contains(id)) {
                     if self.writer.find_bucket(&pull.topic, id)?.is_none() {
-                        pull.ids.push_back(id);
+                        pull.work.ids.push_back(id);
                     }
                 }
                 // An event that is only staged may still be lost, so this waits for a commit.
@@ -275,8 +212,8 @@ impl Holder {
                 return Ok(());
             }
             (Ok(PullResponse::Buckets { buckets, next }), None, Some([first, last])) => {
-                pull.bucket_range = next.filter(|next| *next > first).map(|next| [next, last]);
-                pull.buckets = buckets.into();
+                pull.work.bucket_range = next.filter(|next| *next > first).map(|next| [next, last]);
+                pull.work.buckets = buckets.into();
             }
             _ => return self.fail_pull(id, now),
         }
@@ -292,7 +229,7 @@ impl Holder {
     ) -> Result<()> {
         let Some(pull) = self.pulls.active.get_mut(&id) else { return Ok(()) };
         let requested: HashSet<EventId> =
-            pull.ids.drain(..searched_count.max(1).min(pull.ids.len())).collect();
+            pull.work.ids.drain(..searched_count.max(1).min(pull.work.ids.len())).collect();
         let parsed = parse_publish(&page.expand().unwrap_or_default());
         let (_, mut envelopes) =
             parsed.ok().filter(|page| page.0 == pull.topic).unwrap_or((pull.topic, Vec::new()));
@@ -301,13 +238,13 @@ impl Holder {
         pull.event_count += envelopes.len();
         // Edges resync anyway when a relay that is catching up becomes complete.
         let is_silent = match pull.purpose {
-            Purpose::Offer(Lane::Scan(_)) => {
+            Purpose::Offer { lane: Lane::Scan(_), .. } => {
                 self.progress.is_catching_up(get_partition(&pull.topic))
             }
             purpose => purpose == Purpose::ControlHistory,
         };
         let max_pushed_count = match pull.purpose {
-            Purpose::Offer(Lane::Scan(_)) => MAX_PUSHED_SCANNED_EVENTS,
+            Purpose::Offer { lane: Lane::Scan(_), .. } => MAX_PUSHED_SCANNED_EVENTS,
             _ => MAX_PUSHED_RECENT_EVENTS,
         };
         let is_pushed = !is_silent && pull.event_count <= max_pushed_count;
@@ -331,22 +268,24 @@ impl Holder {
         if pull.purpose == Purpose::ControlHistory {
             self.pulls.copied_topics.remove(&pull.topic);
         }
-        let Purpose::Offer(lane) = pull.purpose else { return Ok(()) };
-        let offer = self.pulls.offers.get_mut(&(pull.peer.id, lane));
-        let Some(offer) = offer.filter(|offer| offer.peer == pull.peer) else { return Ok(()) };
-        offer.active_count -= 1;
-        if pull.has_failed {
-            offer.failed_topics.push(pull.topic);
-        } else if pull.is_whole_topic {
+        let Purpose::Offer { lane, is_whole_topic } = pull.purpose else { return Ok(()) };
+        if is_whole_topic && !pull.has_failed {
             self.progress.note_pulled(pull.peer.id, pull.topic);
         }
-        self.continue_offer(pull.peer, lane, now)
+        self.finish_offered_pull(pull.peer, lane, pull.has_failed.then_some(pull.topic), now)
     }
 
     pub(super) fn expire_pulls(&mut self, now: Time) -> Result<()> {
-        let is_expired = |pull: &Pull| pull.deadline.is_some_and(|deadline| deadline <= now);
-        let expired = self.pulls.active.iter().filter(|(_, pull)| is_expired(pull));
-        let expired: Vec<PullId> = expired.map(|(id, _)| *id).collect();
-        expired.into_iter().try_for_each(|id| self.fail_pull(id, now))
+        self.fail_pulls(|pull| pull.deadline.is_some_and(|deadline| deadline <= now), now)
+    }
+
+    pub(super) fn cancel_pulls(&mut self, id: RelayId, now: Time) -> Result<()> {
+        self.fail_pulls(|pull| pull.peer.id == id, now)
+    }
+
+    fn fail_pulls(&mut self, is_selected: impl Fn(&Pull) -> bool, now: Time) -> Result<()> {
+        let selected = self.pulls.active.iter().filter(|(_, pull)| is_selected(pull));
+        let ids: Vec<PullId> = selected.map(|(id, _)| *id).collect();
+        ids.into_iter().try_for_each(|id| self.fail_pull(id, now))
     }
 }

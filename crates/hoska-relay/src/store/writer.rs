@@ -75,8 +75,9 @@ impl StoreWriter {
         Ok(entries.iter().find(|entry| entry.id == id).map(|entry| entry.bucket))
     }
 
-    /// Adds an event to the next commit. If it is stored already, this copy replaces the old one.
-    pub fn stage(&mut self, envelope: &Envelope) -> Result<()> {
+    /// Adds an event to the next commit, and returns its position in its bucket. If it is stored
+    /// already, this copy replaces the old one.
+    pub fn stage(&mut self, envelope: &Envelope) -> Result<u64> {
         let log_length = self.checkpoint.log_length;
         let location =
             record::append_record(&mut self.staged_records, log_length, envelope.bytes());
@@ -97,7 +98,7 @@ impl StoreWriter {
         self.write_rows(self.checkpoint.log_length + records.len() as u64)
     }
 
-    fn stage_rows(&mut self, envelope: &Envelope, location: Location) -> Result<()> {
+    fn stage_rows(&mut self, envelope: &Envelope, location: Location) -> Result<u64> {
         let (topic, id, bucket) = (envelope.topic(), envelope.id(), Bucket::of(envelope));
         let id_key = schema::encode_id_key(&topic, id.to_short());
         let mut entries: Vec<IdEntry> = self.get_row(&id_key)?;
@@ -113,7 +114,7 @@ impl StoreWriter {
         };
         let event_key = schema::encode_event_key(&topic, bucket, position);
         self.put_row(event_key, &EventRow { id, location });
-        Ok(())
+        Ok(position)
     }
 
     /// Returns the previous count.
