@@ -54,6 +54,11 @@ pub(crate) trait Endpoint {
     /// Returns when [`Self::advance`] or [`Self::poll_output`] next has work.
     fn get_deadline(&self) -> Time;
 
+    /// Returns true if deferrable input may wait until that deadline.
+    fn can_defer_input(&self) -> bool {
+        false
+    }
+
     /// Returns a connection that should be written now. This includes a blocked connection that
     /// the endpoint has closed.
     fn poll_output(&mut self, now: Time) -> Option<ConnectionKey>;

@@ -10,7 +10,7 @@ use hoska_wire::signature::SigningKey;
 use hoska_wire::{Class, Envelope, EventId, RelayId, SignedDirectory, Topic, WrapHint};
 
 use crate::config::Limits;
-use crate::endpoint::ConnectionKey;
+use crate::endpoint::{ConnectionKey, Time};
 use crate::metrics::Metrics;
 use crate::protocol::{PeerFrame, PeerRequestId, PullRequest, ReplicationFrame};
 use crate::store::EventCursor;
@@ -140,7 +140,11 @@ pub(crate) struct DeviceQuery {
 }
 
 pub(crate) enum ShardInput {
-    Deliver(Arc<Envelope>),
+    /// The coalescing delay counts from `arrived_at`, however late the shard reads this.
+    Deliver {
+        envelope: Arc<Envelope>,
+        arrived_at: Time,
+    },
     /// An event that was delivered before this connection compared with a holder that lacked it.
     Redeliver(ConnectionKey, Arc<Envelope>),
     Broadcast {
@@ -164,6 +168,13 @@ pub(crate) enum ShardInput {
     Topology(Arc<Topology>),
     /// Measures how long the shard's queue is.
     Probe,
+}
+
+impl ShardInput {
+    /// Returns true if this can wait for a coalesced write that the shard has scheduled already.
+    pub fn is_deferrable(&self) -> bool {
+        matches!(self, Self::Deliver { envelope, .. } if envelope.header().class != Class::Urgent)
+    }
 }
 
 pub(crate) enum HolderInput {

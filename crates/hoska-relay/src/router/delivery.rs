@@ -150,7 +150,13 @@ impl Router {
         self.send_to_holders(&topics, PeerFrame::Unsubscribe);
     }
 
-    pub(super) fn handle_push(&mut self, peer: Peer, topic: Topic, events: Vec<(EventId, Bytes)>) {
+    pub(super) fn handle_push(
+        &mut self,
+        peer: Peer,
+        topic: Topic,
+        events: Vec<(EventId, Bytes)>,
+        now: Time,
+    ) {
         for (id, bytes) in events {
             let first_sequence = self.deliveries.recent_events.get(&id);
             let comparers = first_sequence
@@ -178,7 +184,10 @@ impl Router {
             self.deliveries.sequence += 1;
             self.deliveries.recent_events.current.insert(id, self.deliveries.sequence);
             for shard in self.deliveries.iter_shards(topic) {
-                self.send_live(shard, ShardInput::Deliver(envelope.clone()));
+                self.send_live(
+                    shard,
+                    ShardInput::Deliver { envelope: envelope.clone(), arrived_at: now },
+                );
             }
         }
     }

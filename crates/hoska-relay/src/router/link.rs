@@ -14,6 +14,9 @@ use crate::protocol::{HolderState, PeerFrame};
 
 const DIAL_INTERVAL: Duration = Duration::from_millis(250);
 const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(200);
+/// Pushes share one write to each link per interval. An edge uses the first of three copies, so a
+/// busy relay delays events by about a quarter of this, and an idle one not at all.
+const PUSH_INTERVAL: Duration = Duration::from_millis(4);
 /// After this much silence, queries prefer another holder.
 const SUSPICION_TIMEOUT: Duration = Duration::from_millis(500);
 /// After this much silence, a link is closed. Neither publishes nor deliveries wait for that.
@@ -33,6 +36,7 @@ pub(super) struct Link {
     backlog: VecDeque<Vec<u8>>,
     backlog_length: usize,
     is_write_due: bool,
+    has_paced_push: bool,
     last_received: Time,
     last_sent: Time,
 }
@@ -74,7 +78,7 @@ impl Link {
             self.backlog_length -= frame.len();
             buffer.extend_from_slice(&frame);
         }
-        self.last_sent = now;
+        (self.last_sent, self.has_paced_push) = (now, false);
         self.is_write_due = !self.backlog.is_empty();
         if self.is_write_due { OutputState::More } else { OutputState::Drained }
     }
@@ -91,6 +95,7 @@ impl Router {
             backlog: VecDeque::new(),
             backlog_length: 0,
             is_write_due: false,
+            has_paced_push: false,
             last_received: now,
             last_sent: now,
         });
@@ -204,6 +209,7 @@ impl Router {
     /// Queues `frame` for each peer, encoding it at most once.
     pub(super) fn send_to_all(&mut self, peers: impl IntoIterator<Item = Peer>, frame: PeerFrame) {
         let is_backlog = matches!(frame, PeerFrame::Answer { .. } | PeerFrame::Replication(_));
+        let is_paced = matches!(frame, PeerFrame::Push { .. });
         let (mut encoding, mut is_for_self) = (Vec::new(), false);
         for peer in peers {
             let Some(connection) = peer.link else {
@@ -226,12 +232,27 @@ impl Router {
             }
             if link.live.len() + link.backlog_length > MAX_OUTPUT_LENGTH {
                 self.begin_close(connection, "the relay does not read");
+            } else if is_paced {
+                (link.has_paced_push, self.has_paced_pushes) = (true, true);
             } else if !std::mem::replace(&mut link.is_write_due, true) {
                 self.writable_links.push_back(connection);
             }
         }
         if is_for_self {
             self.local_frames.push_back(frame);
+        }
+    }
+
+    /// Makes the links with pushes writable, unless that happened within [`PUSH_INTERVAL`].
+    pub(super) fn release_pushes(&mut self, now: Time) {
+        if now < self.next_push || !std::mem::take(&mut self.has_paced_pushes) {
+            return;
+        }
+        self.next_push = now + PUSH_INTERVAL;
+        for (connection, link) in self.links.iter_mut() {
+            if link.has_paced_push && !std::mem::replace(&mut link.is_write_due, true) {
+                self.writable_links.push_back(connection);
+            }
         }
     }
 

@@ -42,6 +42,8 @@ pub(crate) struct Router {
     /// The admitted link of each relay.
     peers: BTreeMap<RelayId, ConnectionKey>,
     writable_links: VecDeque<ConnectionKey>,
+    has_paced_pushes: bool,
+    next_push: Time,
     /// The frames that this relay has sent to itself.
     local_frames: VecDeque<PeerFrame>,
     /// What this relay advertises.
@@ -71,6 +73,8 @@ impl Router {
             links: ConnectionTable::default(),
             peers: BTreeMap::new(),
             writable_links: VecDeque::new(),
+            has_paced_pushes: false,
+            next_push: now,
             local_frames: VecDeque::new(),
             state: HolderState { is_available: true, ..HolderState::default() },
             routes: routes::create_routes(),
@@ -143,7 +147,7 @@ impl Router {
             PeerFrame::Answer { request_id, result } => {
                 self.handle_answer(peer, request_id, result, now);
             }
-            PeerFrame::Push { topic, events } => self.handle_push(peer, topic, events),
+            PeerFrame::Push { topic, events } => self.handle_push(peer, topic, events, now),
             PeerFrame::Changed(topic) => self.resync_topics([topic]),
             PeerFrame::PushBroadcast { topic, payload } => {
                 self.fan_out_broadcast(topic, payload, now)
@@ -263,10 +267,15 @@ impl Endpoint for Router {
     }
 
     fn get_deadline(&self) -> Time {
-        if self.writable_links.is_empty() { self.next_tick } else { Time::ZERO }
+        match (self.writable_links.is_empty(), self.has_paced_pushes) {
+            (false, _) => Time::ZERO,
+            (true, true) => self.next_tick.min(self.next_push),
+            (true, false) => self.next_tick,
+        }
     }
 
-    fn poll_output(&mut self, _now: Time) -> Option<ConnectionKey> {
+    fn poll_output(&mut self, now: Time) -> Option<ConnectionKey> {
+        self.release_pushes(now);
         std::iter::from_fn(|| self.writable_links.pop_front())
             .find(|connection| self.links.get(*connection).is_some())
     }

@@ -3,7 +3,6 @@
 
 use std::collections::BTreeSet;
 use std::io::{self, ErrorKind};
-use std::iter::once;
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
@@ -92,10 +91,10 @@ impl Connector {
         let (socket, session) = stream.into_inner();
         let stream = TlsStream::new(socket, session)?;
         if is_relay {
-            self.mailboxes.router.send(once(Command::Adopt(stream)));
+            self.mailboxes.router.send(Command::Adopt(stream));
         } else {
             let index = device_count.fetch_add(1, Ordering::Relaxed) % self.mailboxes.shards.len();
-            self.mailboxes.shards[index].send(once(Command::Adopt(stream)));
+            self.mailboxes.shards[index].send(Command::Adopt(stream));
         }
         Ok(())
     }
@@ -125,7 +124,7 @@ impl Connector {
         let relay = topology.directory().find_relay(&id).ok_or(ErrorKind::NotFound)?;
         let (socket, session) =
             admin::connect(relay, PEER_PROTOCOL, &self.context.key).await?.into_inner();
-        self.mailboxes.router.send(once(Command::Adopt(TlsStream::new(socket, session)?)));
+        self.mailboxes.router.send(Command::Adopt(TlsStream::new(socket, session)?));
         Ok(())
     }
 }

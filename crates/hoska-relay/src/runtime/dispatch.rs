@@ -65,9 +65,11 @@ impl Dispatcher {
         }
         mailboxes.holder.send(self.holder.drain(..));
         mailboxes.readers.send(self.readers.drain(..));
-        mailboxes.router.send(self.router.drain(..));
+        mailboxes.router.send_batch(&mut self.router, true);
         for (mailbox, commands) in mailboxes.shards.iter().zip(&mut self.shards) {
-            mailbox.send(commands.drain(..));
+            let is_deferrable = |command: &Command<ShardInput>| matches!(command, Command::Input(input) if input.is_deferrable());
+            let is_urgent = !commands.iter().all(is_deferrable);
+            mailbox.send_batch(commands, is_urgent);
         }
     }
 }

@@ -89,9 +89,13 @@ impl<E: Endpoint> EventLoop<E> {
             if now >= self.stop_at || self.endpoint.is_finished() {
                 return Ok(());
             }
-            let is_idle = self.readable.is_empty() && self.writable.is_empty();
-            let deadline = if is_idle { self.endpoint.get_deadline() } else { now };
-            match self.poll.poll(&mut events, Some(deadline.saturating_sub(now))) {
+            let deadline = self.endpoint.get_deadline();
+            let is_idle = deadline > now
+                && self.readable.is_empty()
+                && self.writable.is_empty()
+                && self.mailbox.prepare_to_wait(self.endpoint.can_defer_input());
+            let timeout = if is_idle { deadline - now } else { Duration::ZERO };
+            match self.poll.poll(&mut events, Some(timeout)) {
                 Err(error) if error.kind() == ErrorKind::Interrupted => continue,
                 result => result?,
             }

@@ -6,34 +6,78 @@ use std::time::Duration;
 
 use parking_lot::{Condvar, Mutex};
 
-/// A queue for a thread that waits on sockets. Only the first message of a batch wakes it.
+/// A queue for a thread that waits on sockets. A wake-up costs as much as several deliveries, so
+/// it is skipped while the thread is running, and for messages that can wait for its timer.
 pub(super) struct PollMailbox<T> {
-    messages: Mutex<Vec<T>>,
+    state: Mutex<PollState<T>>,
     waker: mio::Waker,
+}
+
+struct PollState<T> {
+    messages: Vec<T>,
+    has_urgent_message: bool,
+    receiver: Receiver,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Receiver {
+    Running,
+    Waiting,
+    WaitingForTimer,
+}
+
+impl<T> PollState<T> {
+    fn needs_receiver(&self) -> bool {
+        match self.receiver {
+            Receiver::Running => false,
+            Receiver::Waiting => !self.messages.is_empty(),
+            Receiver::WaitingForTimer => self.has_urgent_message,
+        }
+    }
 }
 
 impl<T> PollMailbox<T> {
     pub fn new(waker: mio::Waker) -> Self {
-        Self { messages: Mutex::default(), waker }
+        let (messages, receiver) = (Vec::new(), Receiver::Running);
+        Self {
+            state: Mutex::new(PollState { messages, has_urgent_message: false, receiver }),
+            waker,
+        }
     }
 
-    pub fn send(&self, messages: impl ExactSizeIterator<Item = T>) {
-        if messages.len() == 0 {
+    pub fn send(&self, message: T) {
+        self.send_batch(&mut vec![message], true);
+    }
+
+    /// Moves `messages` into the queue.
+    pub fn send_batch(&self, messages: &mut Vec<T>, is_urgent: bool) {
+        if messages.is_empty() {
             return;
         }
-        let mut queue = self.messages.lock();
-        let was_empty = queue.is_empty();
-        queue.extend(messages);
-        if was_empty {
-            drop(queue);
+        let mut state = self.state.lock();
+        state.messages.append(messages);
+        state.has_urgent_message |= is_urgent;
+        if state.needs_receiver() {
+            state.receiver = Receiver::Running;
+            drop(state);
             // Without the wake-up, the thread finds the messages at its next tick.
             let _ = self.waker.wake();
         }
     }
 
+    /// Announces that the receiver is about to wait, and returns false if it must not. With
+    /// `can_defer`, only urgent messages end the wait.
+    pub fn prepare_to_wait(&self, can_defer: bool) -> bool {
+        let mut state = self.state.lock();
+        state.receiver = if can_defer { Receiver::WaitingForTimer } else { Receiver::Waiting };
+        !state.needs_receiver()
+    }
+
     /// Moves the queued messages into `batch`, which must be empty.
     pub fn receive(&self, batch: &mut Vec<T>) {
-        std::mem::swap(&mut *self.messages.lock(), batch);
+        let mut state = self.state.lock();
+        (state.receiver, state.has_urgent_message) = (Receiver::Running, false);
+        std::mem::swap(&mut state.messages, batch);
     }
 }
 

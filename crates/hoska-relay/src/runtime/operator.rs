@@ -1,7 +1,6 @@
 //! What a relay does for its operator: status requests, directory files and the HTTP endpoints.
 
 use std::io;
-use std::iter::once;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
@@ -77,7 +76,7 @@ impl Connector {
     }
 
     fn submit_directory(&self, directory: SignedDirectory) {
-        self.mailboxes.router.send(once(Command::Input(RouterInput::Directory(directory))));
+        self.mailboxes.router.send(Command::Input(RouterInput::Directory(directory)));
     }
 }
 

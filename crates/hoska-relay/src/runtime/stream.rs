@@ -1,6 +1,6 @@
 //! A non-blocking TLS stream whose handshake is complete.
 
-use std::io::{self, BufRead, ErrorKind, Write};
+use std::io::{self, BufRead, ErrorKind, IoSlice, Write};
 
 use hoska_wire::signature::PublicKey;
 use mio::net::TcpStream;
@@ -78,7 +78,7 @@ impl TlsStream {
     /// Sends what has been written, and returns false if the socket is full.
     pub fn flush(&mut self) -> io::Result<bool> {
         while self.session.wants_write() {
-            match self.session.write_tls(&mut self.socket) {
+            match self.session.write_tls(&mut RecordWriter(&self.socket)) {
                 Err(error) if error.kind() == ErrorKind::WouldBlock => return Ok(false),
                 Err(error) if error.kind() != ErrorKind::Interrupted => return Err(error),
                 _ => {}
@@ -91,5 +91,26 @@ impl TlsStream {
     pub fn finish(mut self) {
         self.session.send_close_notify();
         let _ = self.flush();
+    }
+}
+
+/// Sends a single record with `send`. rustls always calls `writev`, which passes through the file
+/// system layer of the kernel first.
+struct RecordWriter<'a>(&'a TcpStream);
+
+impl Write for RecordWriter<'_> {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        self.0.write(bytes)
+    }
+
+    fn write_vectored(&mut self, records: &[IoSlice<'_>]) -> io::Result<usize> {
+        match records {
+            [record] => self.0.write(record),
+            _ => self.0.write_vectored(records),
+        }
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
     }
 }

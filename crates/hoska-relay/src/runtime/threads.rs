@@ -1,6 +1,5 @@
 //! Starts and stops the threads of a relay's components.
 
-use std::iter::once;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -94,9 +93,9 @@ impl Threads {
     /// Stops the components in the order in which requests pass through them, so that what has
     /// been admitted is answered.
     pub async fn stop(mut self) -> Result<(), ServeError> {
-        self.mailboxes.shards.iter().for_each(|shard| shard.send(once(Command::Shutdown)));
+        self.mailboxes.shards.iter().for_each(|shard| shard.send(Command::Shutdown));
         let mut outcomes = std::mem::take(&mut self.shards).join_all().await;
-        self.mailboxes.router.send(once(Command::Shutdown));
+        self.mailboxes.router.send(Command::Shutdown);
         outcomes.extend(std::mem::take(&mut self.router).join_all().await);
         let storage = std::mem::take(&mut self.storage);
         drop(self);
@@ -106,8 +105,8 @@ impl Threads {
 
 impl Drop for Threads {
     fn drop(&mut self) {
-        self.mailboxes.shards.iter().for_each(|shard| shard.send(once(Command::Shutdown)));
-        self.mailboxes.router.send(once(Command::Shutdown));
+        self.mailboxes.shards.iter().for_each(|shard| shard.send(Command::Shutdown));
+        self.mailboxes.router.send(Command::Shutdown);
         self.mailboxes.holder.close();
         self.mailboxes.readers.close();
     }

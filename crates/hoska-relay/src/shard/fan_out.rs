@@ -129,7 +129,7 @@ impl Shard {
         }
     }
 
-    pub(super) fn deliver(&mut self, envelope: &Envelope, now: Time) {
+    pub(super) fn deliver(&mut self, envelope: &Envelope, arrived_at: Time, now: Time) {
         let Some(state) = self.topics.get_mut(&envelope.topic()) else { return };
         if !state.auditors.is_empty() {
             if state.unannounced_ids.is_empty() {
@@ -157,7 +157,11 @@ impl Shard {
             if is_urgent || session.outbox.live_length() >= COALESCING_LENGTH {
                 self.scheduler.write_now(subscriber.connection, &mut session.write_state, now);
             } else {
-                self.scheduler.write_soon(subscriber.connection, &mut session.write_state, now);
+                self.scheduler.write_soon(
+                    subscriber.connection,
+                    &mut session.write_state,
+                    arrived_at,
+                );
             }
         }
         let core = envelope.core_bytes();

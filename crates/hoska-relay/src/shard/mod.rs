@@ -224,7 +224,9 @@ impl Endpoint for Shard {
 
     fn handle_input(&mut self, input: ShardInput, now: Time) {
         match input {
-            ShardInput::Deliver(envelope) => self.deliver(&envelope, now),
+            ShardInput::Deliver { envelope, arrived_at } => {
+                self.deliver(&envelope, arrived_at, now)
+            }
             ShardInput::Redeliver(connection, envelope) => {
                 self.redeliver(connection, &envelope, now);
             }
@@ -320,6 +322,10 @@ impl Endpoint for Shard {
 
     fn get_deadline(&self) -> Time {
         self.scheduler.get_deadline().min(self.last_tick + TICK_INTERVAL)
+    }
+
+    fn can_defer_input(&self) -> bool {
+        self.scheduler.is_coalescing()
     }
 
     fn poll_output(&mut self, now: Time) -> Option<ConnectionKey> {

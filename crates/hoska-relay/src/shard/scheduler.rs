@@ -14,6 +14,9 @@ const COALESCING_RATES: std::ops::Range<f64> = 2_000.0..8_000.0;
 /// The time constant of the average that estimates the rate.
 const RATE_AVERAGING_TIME: Duration = Duration::from_millis(500);
 
+/// Delays are shortened to multiples of this, so that one wake-up serves the writes of many events.
+const TIMER_NANOSECONDS: u32 = 4_000_000;
+
 /// Where a connection is in the schedule.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(super) enum WriteState {
@@ -49,11 +52,18 @@ impl Scheduler {
         }
     }
 
-    pub fn write_soon(&mut self, connection: ConnectionKey, state: &mut WriteState, now: Time) {
+    /// Schedules a write for one delay after `start`.
+    pub fn write_soon(&mut self, connection: ConnectionKey, state: &mut WriteState, start: Time) {
         if *state == WriteState::Idle {
-            *state = WriteState::Coalescing(now);
-            self.coalescing.push_back((now, connection));
+            let nanoseconds = start.subsec_nanos() / TIMER_NANOSECONDS * TIMER_NANOSECONDS;
+            let start = Time::new(start.as_secs(), nanoseconds);
+            *state = WriteState::Coalescing(start);
+            self.coalescing.push_back((start, connection));
         }
+    }
+
+    pub fn is_coalescing(&self) -> bool {
+        !self.coalescing.is_empty()
     }
 
     /// Returns the next connection to write, and the state that it has unless the entry is stale.
