@@ -22,7 +22,7 @@ use std::time::SystemTime;
 
 use hoska_gate::Gate;
 pub use hoska_gate::Limits;
-use hoska_group::{Contact, DeviceSecrets, MAX_NAME_LENGTH, RecoveryKey, UserLog};
+use hoska_group::{Contact, DeviceSecrets, LogSigner, MAX_NAME_LENGTH, RecoveryKey, UserLog};
 use hoska_wire::{Network, codec};
 pub use query::ExportCursor;
 use rand::rngs::StdRng;
@@ -66,7 +66,9 @@ impl Engine {
         mut environment: Environment,
     ) -> Result<(Self, String), Error> {
         let recovery_key = RecoveryKey::generate(&mut environment.rng);
-        let engine = Self::create(directory, &network, Some((name, &recovery_key)), environment)?;
+        let secrets = DeviceSecrets::generate(&mut environment.rng);
+        let log = UserLog::create(&recovery_key, secrets.public_keys());
+        let engine = Self::create(directory, &network, &secrets, Some((name, log)), environment)?;
         Ok((engine, recovery_key.to_text()))
     }
 
@@ -74,22 +76,39 @@ impl Engine {
     pub fn create_unlinked(
         directory: &Path,
         network: Network,
-        environment: Environment,
+        mut environment: Environment,
     ) -> Result<Self, Error> {
-        Self::create(directory, &network, None, environment)
+        let secrets = DeviceSecrets::generate(&mut environment.rng);
+        Self::create(directory, &network, &secrets, None, environment)
     }
 
     /// Creates a store with a new device of the user that owns `recovery_key`. The device enters
     /// a group when an admin adds its contact again.
+    ///
+    /// The new link follows the log in `previous_contact`, so a stolen device that is revoked there
+    /// cannot revoke the new one by backdating.
     pub fn recover_user(
         directory: &Path,
         network: Network,
         name: &str,
         recovery_key: &str,
-        environment: Environment,
+        previous_contact: Option<&str>,
+        mut environment: Environment,
     ) -> Result<Self, Error> {
         let recovery_key = parse_recovery_key(recovery_key)?;
-        Self::create(directory, &network, Some((name, &recovery_key)), environment)
+        let secrets = DeviceSecrets::generate(&mut environment.rng);
+        let log = match previous_contact {
+            None => UserLog::create(&recovery_key, secrets.public_keys()),
+            Some(text) => {
+                let Contact { mut log, .. } = text
+                    .parse()
+                    .map_err(|error| Error::from_argument("previous_contact", error))?;
+                log.link_device(LogSigner::Recovery(&recovery_key), secrets.public_keys())
+                    .map_err(|error| Error::from_argument("previous_contact", error))?;
+                log
+            }
+        };
+        Self::create(directory, &network, &secrets, Some((name, log)), environment)
     }
 
     /// Opens a store and locks it against other processes.
@@ -129,18 +148,15 @@ impl Engine {
     fn create(
         directory: &Path,
         network: &Network,
-        user: Option<(&str, &RecoveryKey)>,
-        mut environment: Environment,
+        secrets: &DeviceSecrets,
+        user: Option<(&str, UserLog)>,
+        environment: Environment,
     ) -> Result<Self, Error> {
-        let secrets = DeviceSecrets::generate(&mut environment.rng);
-        let contact = user.map(|(name, recovery_key)| Contact {
-            name: name.to_owned(),
-            log: UserLog::create(recovery_key, secrets.public_keys()),
-        });
+        let contact = user.map(|(name, log)| Contact { name: name.to_owned(), log });
         if let Some(contact) = &contact {
             check_length("name", contact.name.len(), MAX_NAME_LENGTH)?;
         }
-        let row = (codec::encode(&secrets), codec::encode(&contact), codec::encode(network));
+        let row = (codec::encode(secrets), codec::encode(&contact), codec::encode(network));
         let connection = database::create(directory, |connection| {
             connection.execute("INSERT INTO profile VALUES (?, ?, ?)", row).map(drop)
         })?;

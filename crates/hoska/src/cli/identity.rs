@@ -31,6 +31,9 @@ pub struct InitCommand {
     /// Create a device for the user whose recovery key is on standard input
     #[arg(long, requires = "name", conflicts_with = "link")]
     recover: bool,
+    /// The user's newest contact, so that the devices revoked in it cannot revoke the new one
+    #[arg(long, value_name = "CONTACT", requires = "recover")]
+    previous_contact: Option<String>,
 }
 
 #[derive(Args)]
@@ -76,7 +79,16 @@ impl InitCommand {
         let (mut engine, recovery_key) = match &self.name {
             Some(name) if self.recover => {
                 let recovery_key = read_recovery_key(output)?;
-                (Engine::recover_user(directory, network, name, &recovery_key, environment)?, None)
+                let contact = self.previous_contact.as_deref();
+                let engine = Engine::recover_user(
+                    directory,
+                    network,
+                    name,
+                    &recovery_key,
+                    contact,
+                    environment,
+                )?;
+                (engine, None)
             }
             Some(name) => {
                 let (engine, recovery_key) =

@@ -124,6 +124,21 @@ fn recovery_key_is_not_stored_and_recovers_the_user() {
     run_json(&admin, &["send", "shelter", "welcome back"]);
     transfer_by_pipe(&admin, &recovered);
     assert_eq!(read_texts(&recovered, "shelter"), ["welcome back"]);
+
+    run_json(&recovered, &["devices", "revoke", identity["device_id"].as_str().unwrap()]);
+    let recover_after = |previous: &std::path::Path| {
+        let previous = run_json(previous, &["me"]);
+        let option = ["--previous-contact", previous["contact"].as_str().unwrap()];
+        run_with_input(
+            &fixture.get_path("third"),
+            &[&arguments[..], &option].concat(),
+            recovery_key,
+        )
+    };
+    recover_after(&admin).expect_failure(2, "previous_contact");
+    recover_after(&recovered).expect_success();
+    let devices = run_json(&fixture.get_path("third"), &["devices", "list"]).to_string();
+    assert!(devices.contains(recovered_identity["device_id"].as_str().unwrap()));
 }
 
 #[test]
