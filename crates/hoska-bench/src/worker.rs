@@ -63,6 +63,8 @@ impl WorkerOptions {
             command.arg(format!("--core-count={core_count}"));
             command.arg(format!("--core-set={}", self.core_set));
         }
+        // A backtrace would push the error's message out of `read_log_tail`.
+        command.env("RUST_LIB_BACKTRACE", "0");
         command.stdin(Stdio::from(OwnedFd::from(child_end)));
         let process = Process::spawn(command, log_file)?;
         let mut channel = to_async_stream(parent_end)?;
@@ -105,6 +107,10 @@ impl Process {
 
     pub fn has_exited(&mut self) -> Result<bool> {
         Ok(self.child.try_wait()?.is_some())
+    }
+
+    pub async fn wait(&mut self) -> Result<()> {
+        Ok(self.child.wait().await.map(drop)?)
     }
 
     /// Stops or continues the process, unless it has exited.

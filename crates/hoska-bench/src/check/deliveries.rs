@@ -143,15 +143,22 @@ impl DeviceCheck<'_> {
                 backlog.clone().map(|(send, _)| get_size(send)).sum::<f64>() / spare_rate;
             let end = interval.end + to_micros(link_time * CATCH_UP_FACTOR);
             extended_outages.push(interval.start..end);
-            // A message whose sender was away too was not at the relays when this device returned.
+            let deadline = end + RECONNECT_TIME;
+            let next_outage = device.outages.iter().find(|it| it.interval.start > interval.end);
+            if next_outage.is_some_and(|next| next.interval.start < deadline) {
+                continue;
+            }
+            // A message whose sender was cut off too was not reachable when this device returned.
             let waiting = backlog.filter(|(send, _)| {
-                let mut outages = schedule.get_device(send.device).outages.iter();
-                !outages.any(|it| it.interval.start < end && send.time < it.interval.end)
+                let sender = schedule.get_device(send.device);
+                let mut obstacles = (sender.outages.iter().map(|outage| outage.interval.clone()))
+                    .chain(schedule.iter_separations([sender.user, device.user]));
+                !obstacles.any(|obstacle| obstacle.start < deadline && send.time < obstacle.end)
             });
             let Some(last_time) = waiting.clone().map(|&(_, time)| time).max() else { continue };
             let catch_ups = self.measurements.catch_ups.entry(device.link_class).or_default();
             catch_ups.duration.record(last_time - interval.end);
-            catch_ups.slow_count += u64::from(last_time > end + RECONNECT_TIME);
+            catch_ups.slow_count += u64::from(last_time > deadline);
             catch_ups.samples.push((link_time, to_seconds(last_time - interval.end)));
             if let Some((_, time)) = waiting.clone().rfind(|(send, _)| send.time >= 0) {
                 catch_ups.newest_message_delay.record(time - interval.end);

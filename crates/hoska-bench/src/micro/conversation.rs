@@ -146,7 +146,9 @@ fn verify_feed(engine: &mut Engine, message_count: u32) -> Result<()> {
     while sequence < engine.get_feed_sequence() {
         for entry in engine.read_feed(sequence, MAX_PAGE_LENGTH)? {
             sequence = entry.sequence;
-            ensure!(entry.change == Change::Applied, "unexpected feed entry {entry:?}");
+            // The creator's export also has the other members' invitations, which are opaque.
+            let is_expected = entry.change == Change::Applied || entry.kind == EventKind::Notice;
+            ensure!(is_expected, "unexpected feed entry {entry:?}");
             let is_ordered = entry.dependencies.iter().all(|id| applied.contains(id));
             ensure!(is_ordered, "feed entry {sequence} precedes a dependency");
             ensure!(applied.insert(entry.event_id), "feed entry {sequence} repeats an event");

@@ -11,7 +11,7 @@ pub mod unblock;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, bail};
 use bytes::Bytes;
 use hoska_device::Engine;
 use hoska_relay::provision::{Operator, RelaySpec};
@@ -65,9 +65,13 @@ impl Task {
         let worker =
             WorkerOptions { role: Role::Measurement, core_count: Some(core_count), core_set };
         let log_file = self.store_directory.with_extension("log");
-        let (_process, mut channel) = worker.spawn(self, &log_file).await?;
+        let (mut process, mut channel) = worker.spawn(self, &log_file).await?;
         let timing = read_message(&mut channel).await;
-        timing.with_context(|| format!("the measurement failed: {}", read_log_tail(&log_file)))
+        let Ok(timing) = timing else {
+            process.wait().await?;
+            bail!("the measurement failed: {}", read_log_tail(&log_file));
+        };
+        Ok(timing)
     }
 }
 

@@ -1,0 +1,80 @@
+//! Runs each benchmark at a small size with real processes. The benchmarks check their own answers.
+
+use std::net::TcpListener;
+use std::path::Path;
+use std::process::{Child, Command, Stdio};
+
+use serde_json::Value;
+
+const SMOKE: &str = "run ../../scenarios/smoke.toml";
+
+fn start_command(arguments: &str, output_directory: Option<&Path>) -> std::io::Result<Child> {
+    let mut command = Command::new(env!("CARGO_BIN_EXE_hoska-bench"));
+    command.args(arguments.split_whitespace());
+    if let Some(directory) = output_directory {
+        command.arg("--output").arg(directory);
+    }
+    command.stdout(Stdio::piped()).stderr(Stdio::piped()).spawn()
+}
+
+/// Waits until the command succeeds, and returns its standard output.
+fn finish_command(child: std::io::Result<Child>) -> String {
+    let output = child.and_then(Child::wait_with_output).expect("the command runs");
+    let [stdout, stderr] = [&output.stdout, &output.stderr].map(|it| String::from_utf8_lossy(it));
+    assert!(output.status.success(), "{stdout}{stderr}");
+    stdout.into_owned()
+}
+
+fn read_report(directory: &Path) -> Value {
+    let json = std::fs::read(directory.join("report.json")).expect("the report exists");
+    serde_json::from_slice(&json).expect("the report is JSON")
+}
+
+#[test]
+fn smoke_scenario_is_clean_on_two_shards_and_a_relay_node() {
+    let output = tempfile::tempdir().unwrap();
+    // The relays use the six ports that follow the coordinator's.
+    let is_free = |port: u16| TcpListener::bind(("127.0.0.1", port)).is_ok();
+    let first_port = 10_000 + (std::process::id() % 500) as u16 * 8;
+    let port = (first_port..).step_by(8).find(|&port| (port..port + 7).all(is_free)).unwrap();
+    let nodes = [0, 1, 2].map(|index| {
+        let arguments = format!(
+            "{SMOKE} --node-index {index} --node-count 3 --relay-node-count 1 \
+             --coordinator 127.0.0.1 --host 127.0.0.1 --port {port}"
+        );
+        start_command(&arguments, Some(output.path()))
+    });
+    nodes.into_iter().for_each(|node| drop(finish_command(node)));
+
+    let report = read_report(output.path());
+    assert_eq!(report["is_clean"], true);
+    assert_eq!(report["failures"]["count"], 0);
+    assert_eq!(report["nodes"].as_array().unwrap().len(), 3);
+    assert!(report["totals"]["delivery_count"].as_u64().unwrap() > 100);
+    let page = std::fs::read_to_string(output.path().join("report.html")).unwrap();
+    assert!(page.contains("<svg") && page.contains("kill relay"));
+}
+
+#[test]
+fn light_clients_receive_every_message() {
+    let output = tempfile::tempdir().unwrap();
+    let options = "--set clients=light --set links=[] --set timeline=[] --set duration_s=1";
+    let arguments = format!("{SMOKE} {options} --set name=<script>");
+    finish_command(start_command(&arguments, Some(output.path())));
+    let latency = &read_report(output.path())["latency_ms"];
+    assert!(latency["count"].as_u64().unwrap() > 0 && latency["missing_count"] == 0);
+    let page = std::fs::read_to_string(output.path().join("report.html")).unwrap();
+    assert!(page.contains("light clients") && !page.contains("<script>"));
+}
+
+#[test]
+fn device_benchmarks_verify_their_results() {
+    for arguments in [
+        "unblock --messages 600 --rotations 6 --orphans 1000",
+        "catch-up --messages 1200 --cores 1",
+        "start-up --orphans 1000",
+    ] {
+        let output = finish_command(start_command(arguments, None));
+        assert!(output.contains("peak RSS"), "{output}");
+    }
+}
