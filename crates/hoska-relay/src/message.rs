@@ -215,11 +215,12 @@ pub(crate) enum ReadJob {
     Scrub(EventCursor),
 }
 
-/// Returns the load that publishing `envelopes` causes, in bytes. Indexing and fan-out make a
-/// small event cost more than its length.
+/// Returns the load that one publish causes, in bytes. Receipts and indexing make a small publish
+/// cost far more than its length.
 pub(crate) fn get_publish_cost(envelopes: &[Bytes]) -> usize {
-    const COST_PER_EVENT: usize = 1024;
-    envelopes.iter().map(|bytes| bytes.len() + COST_PER_EVENT).sum()
+    const COST_PER_PUBLISH: usize = 8 << 10;
+    const COST_PER_EVENT: usize = 1 << 10;
+    COST_PER_PUBLISH + envelopes.iter().map(|bytes| bytes.len() + COST_PER_EVENT).sum::<usize>()
 }
 
 /// Returns the memory to reserve for the answer to `query`.

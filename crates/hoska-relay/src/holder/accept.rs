@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, VecDeque};
 use hoska_wire::{RelayId, Topic};
 
 use super::offer::MAX_OFFER_ITEMS;
-use super::pull::{Purpose, Work};
+use super::pull::{Outcome, Purpose, Work};
 use super::{Holder, Result};
 use crate::endpoint::Time;
 use crate::message::Peer;
@@ -21,7 +21,7 @@ pub(super) struct AcceptedOffers(BTreeMap<(Peer, Lane), AcceptedOffer>);
 struct AcceptedOffer {
     queued: VecDeque<OfferItem>,
     pull_count: usize,
-    failed_topics: Vec<Topic>,
+    outcomes: Vec<(Topic, Outcome)>,
 }
 
 impl AcceptedOffers {
@@ -65,12 +65,13 @@ impl Holder {
         &mut self,
         peer: Peer,
         lane: Lane,
-        failed_topic: Option<Topic>,
+        topic: Topic,
+        outcome: Outcome,
         now: Time,
     ) -> Result<()> {
         if let Some(offer) = self.accepted.0.get_mut(&(peer, lane)) {
             offer.pull_count -= 1;
-            offer.failed_topics.extend(failed_topic);
+            offer.outcomes.push((topic, outcome));
         }
         self.continue_offer(peer, lane, now)
     }
@@ -79,13 +80,24 @@ impl Holder {
         let is_full = self.is_full();
         while let Some(offer) = self.accepted.0.get_mut(&(peer, lane)) {
             if is_full {
-                offer.failed_topics.extend(offer.queued.drain(..).map(|item| item.topic));
+                offer
+                    .outcomes
+                    .extend(offer.queued.drain(..).map(|item| (item.topic, Outcome::Interrupted)));
             }
             if offer.pull_count == 0 && offer.queued.is_empty() {
-                let failed_topics = std::mem::take(&mut offer.failed_topics);
+                let select_topics = |threshold: Outcome| -> Vec<Topic> {
+                    offer
+                        .outcomes
+                        .iter()
+                        .filter(|entry| entry.1 >= threshold)
+                        .map(|entry| entry.0)
+                        .collect()
+                };
+                let [failed_topics, interrupted_topics] =
+                    [Outcome::Partial, Outcome::Interrupted].map(select_topics);
                 self.accepted.0.remove(&(peer, lane));
                 if let Lane::Scan(progress) = lane {
-                    self.progress.note_scan(peer.id, progress, &failed_topics, now);
+                    self.progress.note_scan(peer.id, progress, &interrupted_topics, now);
                 }
                 let frame = ReplicationFrame::OfferDone { lane, failed_topics };
                 self.send(peer, PeerFrame::Replication(frame));

@@ -95,7 +95,7 @@ impl Holder {
     pub fn handle_input(&mut self, input: HolderInput, now: Time) -> Result<()> {
         match input {
             HolderInput::Publish { peer, request_id, topic, envelopes } => {
-                self.ingest_publish(peer, request_id, topic, &envelopes, now)?;
+                self.ingest_publish(peer, request_id, topic, &envelopes, now);
             }
             HolderInput::Replication(peer, frame) => match frame {
                 ReplicationFrame::Offer { lane, items } => {
@@ -118,7 +118,7 @@ impl Holder {
                 self.peers.remove(&id);
                 self.progress.remove_peer(id);
                 self.accepted.remove_peer(id);
-                self.cancel_pulls(id, now)?;
+                self.interrupt_pulls_from(id, now)?;
                 self.update_progress(now);
             }
             HolderInput::Topology(topology) => {
@@ -133,7 +133,7 @@ impl Holder {
             HolderInput::Scrubbed(cursor) => self.repairs.finish_scrub(cursor),
             HolderInput::Probe => self.send_to_router(RouterInput::HolderProbed),
         }
-        Ok(())
+        self.stage_publishes(now)
     }
 
     /// Returns true if further inputs should not delay the events that are staged.
@@ -150,7 +150,8 @@ impl Holder {
             Ok(()) => {}
             Err(StorageError::Full) => {
                 self.max_log_length = 0;
-                return self.refuse_uncommitted(now);
+                self.refuse_uncommitted_publishes();
+                return self.interrupt_uncommitted_pulls(now);
             }
             Err(error) => return Err(error),
         }
@@ -165,7 +166,8 @@ impl Holder {
             self.context.metrics.commits.inc();
             self.report_size();
         }
-        self.acknowledge_committed(now)?;
+        self.acknowledge_publishes();
+        self.continue_committed_pulls(now)?;
         let changes = self.changed_topics.drain(..).map(RouterInput::Changed);
         self.messages.extend(changes.map(Message::Router));
         Ok(())
@@ -180,8 +182,8 @@ impl Holder {
         if is_maintenance_due {
             self.next_maintenance = now + MAINTENANCE_INTERVAL;
             self.measure_free_space()?;
-            self.expire_parked(now)?;
-            self.expire_pulls(now)?;
+            self.expire_parked(now);
+            self.interrupt_expired_pulls(now)?;
             self.offer_changes()?;
             self.repair_and_scrub(now)?;
         }

@@ -19,14 +19,12 @@ use crate::topology::{PartitionSet, iter_partitions};
 
 /// How long catching up waits for the relays that have no link yet.
 const LINK_GRACE: Duration = Duration::from_millis(1500);
-/// How long catching up waits for a peer that stops its scan, or cannot supply what it offers.
+/// How long catching up waits for a peer that stops its scan, or from which pulls keep failing.
 const PEER_TIMEOUT: Duration = Duration::from_secs(10);
 
 pub(super) struct Progress {
     nonempty: PartitionSet,
     complete: PartitionSet,
-    /// The incomplete home partitions that will become complete unless a link fails.
-    catching_up: PartitionSet,
     scans: BTreeMap<RelayId, Scan>,
     links_expected_until: Time,
     is_stale: bool,
@@ -36,7 +34,7 @@ pub(super) struct Progress {
 struct Scan {
     progress: ScanProgress,
     last_progress: Time,
-    failed_topics: BTreeMap<Topic, Time>,
+    interrupted_topics: BTreeMap<Topic, Time>,
 }
 
 impl Progress {
@@ -50,7 +48,6 @@ impl Progress {
         Ok(Self {
             nonempty,
             complete: PartitionSet::default(),
-            catching_up: PartitionSet::default(),
             scans: BTreeMap::new(),
             links_expected_until: now + LINK_GRACE,
             is_stale: true,
@@ -61,8 +58,8 @@ impl Progress {
         self.nonempty.contains(partition)
     }
 
-    pub fn is_catching_up(&self, partition: Partition) -> bool {
-        self.catching_up.contains(partition)
+    pub fn is_complete(&self, partition: Partition) -> bool {
+        self.complete.contains(partition)
     }
 
     pub fn is_stale(&self) -> bool {
@@ -81,8 +78,8 @@ impl Progress {
         if self.scans.is_empty() {
             self.links_expected_until = now + LINK_GRACE;
         }
-        let (progress, failed_topics) = Default::default();
-        self.scans.insert(id, Scan { progress, last_progress: now, failed_topics });
+        let (progress, interrupted_topics) = Default::default();
+        self.scans.insert(id, Scan { progress, last_progress: now, interrupted_topics });
     }
 
     pub fn remove_peer(&mut self, id: RelayId) {
@@ -99,12 +96,12 @@ impl Progress {
         &mut self,
         id: RelayId,
         progress: ScanProgress,
-        failed_topics: &[Topic],
+        interrupted_topics: &[Topic],
         now: Time,
     ) {
         if let Some(scan) = self.scans.get_mut(&id) {
             (scan.progress, scan.last_progress) = (progress, now);
-            scan.failed_topics.extend(failed_topics.iter().map(|topic| (*topic, now)));
+            scan.interrupted_topics.extend(interrupted_topics.iter().map(|topic| (*topic, now)));
             self.is_stale = true;
         }
     }
@@ -112,7 +109,7 @@ impl Progress {
     /// Notes that this relay has everything of `topic` that a peer offered.
     pub fn note_pulled(&mut self, id: RelayId, topic: Topic) {
         if let Some(scan) = self.scans.get_mut(&id) {
-            self.is_stale |= scan.failed_topics.remove(&topic).is_some();
+            self.is_stale |= scan.interrupted_topics.remove(&topic).is_some();
         }
     }
 }
@@ -121,11 +118,10 @@ impl Holder {
     pub(super) fn update_progress(&mut self, now: Time) {
         self.progress.is_stale = false;
         for scan in self.progress.scans.values_mut() {
-            scan.failed_topics.retain(|_, failed_at| now < *failed_at + PEER_TIMEOUT);
+            scan.interrupted_topics.retain(|_, failed_at| now < *failed_at + PEER_TIMEOUT);
         }
         let (id, pulled) = (self.context.id, self.find_pulled_partitions(now));
-        let (mut complete, mut catching_up) = (PartitionSet::default(), PartitionSet::default());
-        let mut incomplete_count = 0;
+        let (mut complete, mut incomplete_count) = (PartitionSet::default(), 0);
         for partition in
             iter_partitions().filter(|partition| self.topology.is_home(&id, *partition))
         {
@@ -137,14 +133,10 @@ impl Holder {
                 && (self.progress.complete.contains(partition) || pulled.contains(partition))
             {
                 complete.insert(partition);
-                continue;
-            }
-            incomplete_count += 1;
-            if is_current {
-                catching_up.insert(partition);
+            } else {
+                incomplete_count += 1;
             }
         }
-        self.progress.catching_up = catching_up;
         if std::mem::replace(&mut self.progress.complete, complete) != complete {
             self.send_to_router(RouterInput::Complete(complete));
         }
@@ -172,7 +164,7 @@ impl Holder {
                 let is_current = scan.progress.directory_version == directory.version;
                 end = end.min(if is_current { scan.progress.next_partition } else { 0 });
             }
-            scan.failed_topics.keys().for_each(|topic| failed.insert(get_partition(topic)));
+            scan.interrupted_topics.keys().for_each(|topic| failed.insert(get_partition(topic)));
         }
         iter_partitions()
             .filter(|partition| *partition < end && !failed.contains(*partition))

@@ -10,7 +10,7 @@ use hoska_wire::frame::{EnvelopeBatch, Refusal};
 use hoska_wire::placement::get_partition;
 use hoska_wire::{Envelope, EventId, Fingerprint, RelayId, Topic};
 
-use super::ingest::{Batch, Origin};
+use super::ingest::Staging;
 use super::{Holder, Result};
 use crate::endpoint::Time;
 use crate::message::{Peer, parse_publish};
@@ -21,18 +21,22 @@ use crate::store::Bucket;
 const PULL_TIMEOUT: Duration = Duration::from_secs(10);
 /// Further dependencies are not requested; anti-entropy or the publishing device supplies them.
 const MAX_PULL_COUNT: usize = 1024;
-const MAX_REQUESTED_IDS: usize = 1024;
+const MAX_REQUESTED_IDS: usize = 2048;
+/// The most bytes of events that one pull keeps while it fetches their dependencies.
+const MAX_DEFERRED_LENGTH: usize = 2 << 20;
 /// A pull pushes this many events, and then has subscribers compare instead. Edges discard recent
 /// events as duplicates, but the events of a scan may be too old for that.
 const MAX_PUSHED_RECENT_EVENTS: usize = 4096;
 const MAX_PUSHED_SCANNED_EVENTS: usize = 64;
 
 /// Also the ID of each of the pull's requests.
-pub(super) type PullId = u64;
+type PullId = u64;
 
 #[derive(Default)]
 pub(super) struct Pulls {
     active: BTreeMap<PullId, Pull>,
+    /// The pulls that continue after the next commit.
+    uncommitted: Vec<PullId>,
     /// The topics whose control events this relay is copying as a stand-in.
     copied_topics: BTreeSet<Topic>,
     next_id: PullId,
@@ -48,6 +52,16 @@ pub(super) enum Purpose {
     Events,
     /// What a stand-in needs before it can save anything.
     ControlHistory,
+}
+
+/// How a pull has gone, from best to worst.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Outcome {
+    Complete,
+    /// The peer could not supply some events or their dependencies.
+    Partial,
+    /// The pull stopped early, so a retry would get more.
+    Interrupted,
 }
 
 /// What a pull has left to do. It takes the first field that is not empty.
@@ -77,54 +91,76 @@ struct Pull {
     topic: Topic,
     purpose: Purpose,
     work: Work,
-    /// When the outstanding request times out. `None` while a page waits to be committed.
+    /// Events by a dependency that is in another bucket. They do not hold up the other events.
+    deferred: BTreeMap<EventId, BTreeMap<EventId, Envelope>>,
+    deferred_length: usize,
+    /// When the outstanding request times out. `None` while the pull waits for a commit.
     deadline: Option<Time>,
-    event_count: usize,
+    /// How many more events are pushed to subscribers.
+    push_quota: usize,
     /// Subscribers must compare when the pull ends.
     has_unpushed_events: bool,
-    has_failed: bool,
+    outcome: Outcome,
+}
+
+impl Pull {
+    fn defer(&mut self, envelope: Envelope, dependency: EventId) {
+        if self.deferred_length > MAX_DEFERRED_LENGTH {
+            self.outcome = Outcome::Interrupted;
+            return;
+        }
+        let waiting = self.deferred.entry(dependency).or_insert_with(|| {
+            self.work.ids.push_front(dependency);
+            BTreeMap::new()
+        });
+        waiting.entry(envelope.id()).or_insert_with(|| {
+            self.deferred_length += envelope.bytes().len();
+            envelope
+        });
+    }
+
+    fn release_deferred(&mut self, dependency: EventId, queue: &mut VecDeque<Envelope>) {
+        for envelope in self.deferred.remove(&dependency).unwrap_or_default().into_values() {
+            self.deferred_length -= envelope.bytes().len();
+            queue.push_back(envelope);
+        }
+    }
+
+    /// Returns the valid, requested events of a page.
+    fn parse_page(&mut self, page: &EnvelopeBatch, searched_count: usize) -> VecDeque<Envelope> {
+        let searched_count = searched_count.max(1).min(self.work.ids.len());
+        let mut requested: HashSet<EventId> = self.work.ids.drain(..searched_count).collect();
+        let parsed = parse_publish(&page.expand().unwrap_or_default()).ok();
+        let envelopes =
+            parsed.filter(|page| page.0 == self.topic).into_iter().flat_map(|page| page.1);
+        let envelopes = envelopes.filter(|envelope| requested.remove(&envelope.id())).collect();
+        if !requested.is_empty() {
+            self.outcome = self.outcome.max(Outcome::Partial);
+        }
+        envelopes
+    }
 }
 
 impl Holder {
-    /// Asks the relays that are likely to have the `missing` dependencies of `batch`.
-    pub(super) fn request_dependencies(
-        &mut self,
-        batch: &Batch,
-        missing: &[EventId],
-        now: Time,
-    ) -> Result<()> {
-        let topic = batch.topic;
-        let peers = match batch.origin {
-            Origin::Pull(id) => {
-                self.pulls.active.get(&id).map(|pull| pull.peer).into_iter().collect()
-            }
-            Origin::Publish { .. } => self.get_linked_homes(&topic),
-        };
-        let needs_history = matches!(batch.origin, Origin::Publish { .. })
-            && !self.topology.is_home(&self.context.id, get_partition(&topic));
-        // By ID, a chain of keys would take one round trip for each.
-        if needs_history
-            && self.pulls.active.len() < MAX_PULL_COUNT
-            && let Some(&peer) = peers.first()
+    /// Asks the other homes for events.
+    pub(super) fn pull_events(&mut self, topic: Topic, ids: &[EventId], now: Time) -> Result<()> {
+        let room = MAX_PULL_COUNT.saturating_sub(self.pulls.active.len());
+        for peer in self.get_linked_homes(&topic).into_iter().take(room) {
+            let work = Work { ids: ids.iter().copied().collect(), ..Work::default() };
+            self.start_pull(peer, topic, Purpose::Events, work, now)?;
+        }
+        Ok(())
+    }
+
+    /// Copies all control events from a home. By ID, a chain of keys takes a round trip for each.
+    pub(super) fn pull_control_history(&mut self, topic: Topic, now: Time) -> Result<()> {
+        if self.pulls.active.len() < MAX_PULL_COUNT
+            && let Some(&peer) = self.get_linked_homes(&topic).first()
             && self.pulls.copied_topics.insert(topic)
         {
             let bucket_range = Some([Bucket::FIRST, Bucket::LAST_CONTROL]);
             let work = Work { bucket_range, ..Work::default() };
             self.start_pull(peer, topic, Purpose::ControlHistory, work, now)?;
-        }
-        self.request_events(&peers, topic, missing, now)
-    }
-
-    pub(super) fn request_events(
-        &mut self,
-        peers: &[Peer],
-        topic: Topic,
-        ids: &[EventId],
-        now: Time,
-    ) -> Result<()> {
-        for &peer in peers.iter().take(MAX_PULL_COUNT.saturating_sub(self.pulls.active.len())) {
-            let work = Work { ids: ids.iter().copied().collect(), ..Work::default() };
-            self.start_pull(peer, topic, Purpose::Events, work, now)?;
         }
         Ok(())
     }
@@ -137,49 +173,57 @@ impl Holder {
         work: Work,
         now: Time,
     ) -> Result<()> {
+        let push_quota = match purpose {
+            Purpose::Offer { lane: Lane::Recent, .. } | Purpose::Events => MAX_PUSHED_RECENT_EVENTS,
+            Purpose::Offer { .. } if self.progress.is_complete(get_partition(&topic)) => {
+                MAX_PUSHED_SCANNED_EVENTS
+            }
+            Purpose::Offer { .. } | Purpose::ControlHistory => 0,
+        };
         let pull = Pull {
             peer,
             topic,
             purpose,
             work,
+            deferred: BTreeMap::new(),
+            deferred_length: 0,
             deadline: None,
-            event_count: 0,
+            push_quota,
             has_unpushed_events: false,
-            has_failed: false,
+            outcome: Outcome::Complete,
         };
         self.pulls.next_id += 1;
-        self.pulls.active.insert(self.pulls.next_id, pull);
-        self.continue_pull(self.pulls.next_id, now)
+        self.continue_pull(self.pulls.next_id, pull, now)
     }
 
     /// Sends the next request of a pull, or finishes it.
-    pub(super) fn continue_pull(&mut self, request_id: PullId, now: Time) -> Result<()> {
-        let Some(pull) = self.pulls.active.get_mut(&request_id) else { return Ok(()) };
+    fn continue_pull(&mut self, request_id: PullId, mut pull: Pull, now: Time) -> Result<()> {
+        let (work, topic) = (&mut pull.work, pull.topic);
         // Consecutive buckets that differ share one listing.
-        let needs_listing = pull.work.ids.is_empty() && pull.work.listing.is_none();
-        while needs_listing && let Some((bucket, fingerprint)) = pull.work.buckets.pop_front() {
-            let digest = self.writer.store().get_digest(pull.topic, Some(bucket))?;
-            if digest.to_fingerprint() != fingerprint {
-                pull.work
-                    .listing
-                    .get_or_insert(Listing { first: bucket, skip: 0, last: bucket })
-                    .last = bucket;
-            } else if pull.work.listing.is_some() {
+        let needs_listing = work.ids.is_empty() && work.listing.is_none();
+        while needs_listing && let Some((bucket, fingerprint)) = work.buckets.pop_front() {
+            if self.writer.store().get_digest(topic, Some(bucket))?.to_fingerprint() != fingerprint
+            {
+                work.listing.get_or_insert(Listing { first: bucket, skip: 0, last: bucket }).last =
+                    bucket;
+            } else if work.listing.is_some() {
                 break;
             }
         }
-        let request = if !pull.work.ids.is_empty() {
-            PullRequest::Events(pull.work.ids.iter().take(MAX_REQUESTED_IDS).copied().collect())
-        } else if let Some(listing) = pull.work.listing {
+        let request = if !work.ids.is_empty() {
+            PullRequest::Events(work.ids.iter().take(MAX_REQUESTED_IDS).copied().collect())
+        } else if let Some(listing) = work.listing {
             PullRequest::Ids(listing)
-        } else if let Some(range) = pull.work.bucket_range {
+        } else if let Some(range) = work.bucket_range {
             PullRequest::Buckets(range)
         } else {
-            return self.finish_pull(request_id, now);
+            let outcome =
+                if pull.deferred.is_empty() { Outcome::Complete } else { Outcome::Partial };
+            return self.finish_pull(&pull, outcome, now);
         };
         pull.deadline = Some(now + PULL_TIMEOUT);
-        let (peer, topic) = (pull.peer, pull.topic);
-        self.send(peer, PeerFrame::Pull { request_id, topic, request });
+        self.send(pull.peer, PeerFrame::Pull { request_id, topic, request });
+        self.pulls.active.insert(request_id, pull);
         Ok(())
     }
 
@@ -190,12 +234,15 @@ impl Holder {
         result: std::result::Result<PullResponse, Refusal>,
         now: Time,
     ) -> Result<()> {
-        let is_expected = |pull: &&mut Pull| pull.peer == peer && pull.deadline.is_some();
-        let Some(pull) = self.pulls.active.get_mut(&id).filter(is_expected) else { return Ok(()) };
-        pull.deadline = None;
+        let is_expected =
+            |_: &PullId, pull: &mut Pull| pull.peer == peer && pull.deadline.is_some();
+        let Some((_, mut pull)) = self.pulls.active.extract_if(id..=id, is_expected).next() else {
+            return Ok(());
+        };
         match (result, pull.work.listing, pull.work.bucket_range) {
             (Ok(PullResponse::Events { envelopes, searched_count }), ..) => {
-                return self.ingest_page(id, &envelopes, searched_count as usize, now);
+                let envelopes = pull.parse_page(&envelopes, searched_count as usize);
+                self.stage_page(&mut pull, envelopes)?;
             }
             (Ok(PullResponse::Ids { ids, next }), Some(listing), _) => {
                 pull.work.listing = next.filter(|next| *next > listing);
@@ -207,85 +254,79 @@ impl Holder {
                         pull.work.ids.push_back(id);
                     }
                 }
-                // An event that is only staged may still be lost, so this waits for a commit.
-                self.ingest.wait_for_commit(Origin::Pull(id));
-                return Ok(());
             }
             (Ok(PullResponse::Buckets { buckets, next }), None, Some([first, last])) => {
                 pull.work.bucket_range = next.filter(|next| *next > first).map(|next| [next, last]);
                 pull.work.buckets = buckets.into();
             }
-            _ => return self.fail_pull(id, now),
+            _ => return self.finish_pull(&pull, Outcome::Interrupted, now),
         }
-        self.continue_pull(id, now)
+        // The pull may rely on events that are only staged.
+        pull.deadline = None;
+        self.pulls.active.insert(id, pull);
+        self.pulls.uncommitted.push(id);
+        Ok(())
     }
 
-    fn ingest_page(
-        &mut self,
-        id: PullId,
-        page: &EnvelopeBatch,
-        searched_count: usize,
-        now: Time,
-    ) -> Result<()> {
-        let Some(pull) = self.pulls.active.get_mut(&id) else { return Ok(()) };
-        let requested: HashSet<EventId> =
-            pull.work.ids.drain(..searched_count.max(1).min(pull.work.ids.len())).collect();
-        let parsed = parse_publish(&page.expand().unwrap_or_default());
-        let (_, mut envelopes) =
-            parsed.ok().filter(|page| page.0 == pull.topic).unwrap_or((pull.topic, Vec::new()));
-        envelopes.retain(|envelope: &Envelope| requested.contains(&envelope.id()));
-        pull.has_failed |= envelopes.len() < requested.len();
-        pull.event_count += envelopes.len();
-        // Edges resync anyway when a relay that is catching up becomes complete.
-        let is_silent = match pull.purpose {
-            Purpose::Offer { lane: Lane::Scan(_), .. } => {
-                self.progress.is_catching_up(get_partition(&pull.topic))
+    fn stage_page(&mut self, pull: &mut Pull, mut queue: VecDeque<Envelope>) -> Result<()> {
+        while let Some(envelope) = queue.pop_front() {
+            match self.stage_event(&envelope, pull.push_quota > 0)? {
+                Staging::New => {
+                    self.context.metrics.repaired_events.inc();
+                    pull.has_unpushed_events |= pull.push_quota == 0;
+                    pull.push_quota = pull.push_quota.saturating_sub(1);
+                    pull.release_deferred(envelope.id(), &mut queue);
+                }
+                Staging::Known => pull.release_deferred(envelope.id(), &mut queue),
+                Staging::MissingDependency(id) => pull.defer(envelope, id),
+                Staging::Refused(Refusal::Invalid(_)) => {
+                    pull.outcome = pull.outcome.max(Outcome::Partial)
+                }
+                Staging::Refused(_) => {
+                    (pull.work, pull.outcome) = (Work::default(), Outcome::Interrupted)
+                }
             }
-            purpose => purpose == Purpose::ControlHistory,
-        };
-        let max_pushed_count = match pull.purpose {
-            Purpose::Offer { lane: Lane::Scan(_), .. } => MAX_PUSHED_SCANNED_EVENTS,
-            _ => MAX_PUSHED_RECENT_EVENTS,
-        };
-        let is_pushed = !is_silent && pull.event_count <= max_pushed_count;
-        pull.has_unpushed_events |= !is_silent && !is_pushed;
-        let (topic, origin) = (pull.topic, Origin::Pull(id));
-        self.ingest(Batch { topic, envelopes: envelopes.into(), origin, is_pushed }, now)
+        }
+        Ok(())
     }
 
-    pub(super) fn fail_pull(&mut self, id: PullId, now: Time) -> Result<()> {
-        if let Some(pull) = self.pulls.active.get_mut(&id) {
-            pull.has_failed = true;
+    pub(super) fn continue_committed_pulls(&mut self, now: Time) -> Result<()> {
+        for id in std::mem::take(&mut self.pulls.uncommitted) {
+            if let Some(pull) = self.pulls.active.remove(&id) {
+                self.continue_pull(id, pull, now)?;
+            }
         }
-        self.finish_pull(id, now)
+        Ok(())
     }
 
-    fn finish_pull(&mut self, id: PullId, now: Time) -> Result<()> {
-        let Some(pull) = self.pulls.active.remove(&id) else { return Ok(()) };
-        if pull.has_unpushed_events {
-            self.changed_topics.push(pull.topic);
-        }
+    fn finish_pull(&mut self, pull: &Pull, outcome: Outcome, now: Time) -> Result<()> {
         if pull.purpose == Purpose::ControlHistory {
             self.pulls.copied_topics.remove(&pull.topic);
+        } else if pull.has_unpushed_events {
+            self.changed_topics.push(pull.topic);
         }
         let Purpose::Offer { lane, is_whole_topic } = pull.purpose else { return Ok(()) };
-        if is_whole_topic && !pull.has_failed {
+        let outcome = outcome.max(pull.outcome);
+        if is_whole_topic && outcome != Outcome::Interrupted {
             self.progress.note_pulled(pull.peer.id, pull.topic);
         }
-        self.finish_offered_pull(pull.peer, lane, pull.has_failed.then_some(pull.topic), now)
+        self.finish_offered_pull(pull.peer, lane, pull.topic, outcome, now)
     }
 
-    pub(super) fn expire_pulls(&mut self, now: Time) -> Result<()> {
-        self.fail_pulls(|pull| pull.deadline.is_some_and(|deadline| deadline <= now), now)
+    pub(super) fn interrupt_expired_pulls(&mut self, now: Time) -> Result<()> {
+        self.interrupt_pulls(|pull| pull.deadline.is_some_and(|deadline| deadline <= now), now)
     }
 
-    pub(super) fn cancel_pulls(&mut self, id: RelayId, now: Time) -> Result<()> {
-        self.fail_pulls(|pull| pull.peer.id == id, now)
+    pub(super) fn interrupt_uncommitted_pulls(&mut self, now: Time) -> Result<()> {
+        self.interrupt_pulls(|pull| pull.deadline.is_none(), now)
     }
 
-    fn fail_pulls(&mut self, is_selected: impl Fn(&Pull) -> bool, now: Time) -> Result<()> {
-        let selected = self.pulls.active.iter().filter(|(_, pull)| is_selected(pull));
-        let ids: Vec<PullId> = selected.map(|(id, _)| *id).collect();
-        ids.into_iter().try_for_each(|id| self.fail_pull(id, now))
+    pub(super) fn interrupt_pulls_from(&mut self, id: RelayId, now: Time) -> Result<()> {
+        self.interrupt_pulls(|pull| pull.peer.id == id, now)
+    }
+
+    fn interrupt_pulls(&mut self, is_selected: impl Fn(&Pull) -> bool, now: Time) -> Result<()> {
+        let pulls: Vec<_> = self.pulls.active.extract_if(.., |_, pull| is_selected(pull)).collect();
+        pulls.iter().try_for_each(|(_, pull)| self.finish_pull(pull, Outcome::Interrupted, now))
     }
 }

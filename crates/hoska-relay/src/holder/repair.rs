@@ -55,7 +55,7 @@ impl Holder {
         for events in damaged.chunk_by(|left, right| left.0 == right.0) {
             let (topic, ids): (_, Vec<_>) =
                 (events[0].0, events.iter().map(|event| event.1).collect());
-            self.request_events(&self.get_linked_homes(&topic), topic, &ids, now)?;
+            self.pull_events(topic, &ids, now)?;
         }
         let job = self.repairs.scrub_cursor.take().map(ReadJob::Scrub);
         self.messages.extend(job.map(Message::Reader));

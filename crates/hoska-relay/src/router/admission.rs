@@ -4,16 +4,19 @@ use std::collections::HashMap;
 
 use hoska_wire::{Class, Topic};
 
-/// In the units of [`crate::message::get_publish_cost`]: under a second of work for a holder.
-const CAPACITY: usize = 32 << 20;
+/// The capacity of an edge, in the units of [`crate::message::get_publish_cost`]. It must take the
+/// holders much less than the publish timeout, or an overload turns all work into timeouts.
+pub(super) const EDGE_CAPACITY: usize = 32 << 20;
+/// A holder has room for several edges. It is better that an edge refuses, before any work is done.
+pub(super) const HOLDER_CAPACITY: usize = 4 * EDGE_CAPACITY;
 
 #[derive(Debug, Default)]
-pub(super) struct Admission {
+pub(super) struct Admission<const CAPACITY: usize> {
     total_cost: usize,
     topic_costs: HashMap<Topic, usize>,
 }
 
-impl Admission {
+impl<const CAPACITY: usize> Admission<CAPACITY> {
     /// Reserves `cost` and returns true, unless the queue is too long for this topic and class.
     pub fn try_admit(&mut self, topic: Topic, class: Class, cost: usize) -> bool {
         let limit = match class {
@@ -52,7 +55,7 @@ mod tests {
 
     #[test]
     fn hot_topic_leaves_room_for_others_and_messages_leave_room_for_control() {
-        let (mut admission, hot_topic) = (Admission::default(), Topic([0; 32]));
+        let (mut admission, hot_topic) = (Admission::<EDGE_CAPACITY>::default(), Topic([0; 32]));
         while admission.try_admit(hot_topic, Class::Message, 1 << 20) {}
         assert!(!admission.try_admit(Topic([1; 32]), Class::Bulk, 1));
         let mut topics = (1..).map(|index| Topic([index; 32]));

@@ -148,7 +148,7 @@ impl Router {
                 self.handle_answer(peer, request_id, result, now);
             }
             PeerFrame::Push { topic, events } => self.handle_push(peer, topic, events, now),
-            PeerFrame::Changed(topic) => self.resync_topics([topic]),
+            PeerFrame::Changed(topic) => self.handle_change(peer, topic),
             PeerFrame::PushBroadcast { topic, payload } => {
                 self.fan_out_broadcast(topic, payload, now)
             }

@@ -8,7 +8,7 @@ use hoska_wire::frame::{Receipt, Refusal, RelayFrame};
 use hoska_wire::placement::{SAVED_RECEIPT_COUNT, get_partition};
 
 use super::Router;
-use super::admission::Admission;
+use super::admission::{Admission, EDGE_CAPACITY};
 use crate::endpoint::Time;
 use crate::message::{DevicePublish, OVERLOADED, Peer, ShardInput, UNAVAILABLE};
 use crate::protocol::{PeerFrame, PeerRequestId};
@@ -21,7 +21,7 @@ const PUBLISH_TIMEOUT: Duration = Duration::from_secs(3);
 #[derive(Default)]
 pub(super) struct Publishes {
     pending: BTreeMap<PeerRequestId, PendingPublish>,
-    admission: Admission,
+    admission: Admission<EDGE_CAPACITY>,
 }
 
 struct PendingPublish {

@@ -138,6 +138,17 @@ impl Router {
         self.report_readiness();
     }
 
+    /// A holder that is catching up mostly obtains what the complete homes have pushed long ago,
+    /// and they will obtain the rest too.
+    pub(super) fn handle_change(&mut self, peer: Peer, topic: Topic) {
+        let holders = self.get_route(&topic).holders.iter();
+        let mut complete_homes =
+            holders.filter(|holder| holder.role == Role::CompleteHome).peekable();
+        if complete_homes.peek().is_none() || complete_homes.any(|home| home.peer == peer) {
+            self.resync_topics([topic]);
+        }
+    }
+
     /// Sends `to_frame` of each topic to the holders of that topic.
     pub(super) fn send_to_holders(
         &mut self,

@@ -11,7 +11,7 @@ use hoska_wire::query::{MAX_PAGE_BYTES, Query};
 use hoska_wire::{Class, Envelope, Topic, WrapHint};
 
 use super::Router;
-use super::admission::Admission;
+use super::admission::{Admission, HOLDER_CAPACITY};
 use crate::message::{
     HolderInput, Message, OVERLOADED, Peer, ReadJob, get_publish_cost, get_query_cost,
 };
@@ -23,7 +23,7 @@ const MAX_READ_COST: usize = 64 << 20;
 #[derive(Debug, Default)]
 pub(super) struct Serving {
     edges_by_topic: HashMap<Topic, Vec<Peer>>,
-    admission: Admission,
+    admission: Admission<HOLDER_CAPACITY>,
     read_cost: usize,
 }
 

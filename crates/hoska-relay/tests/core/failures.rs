@@ -106,10 +106,10 @@ fn relay_with_an_old_or_empty_disk_is_incomplete_until_it_has_caught_up() {
 fn catch_up_handles_many_topics_and_replies_across_classes() {
     let mut cluster = Cluster::start(3);
     cluster.kill(2);
-    let sender = cluster.connect(0);
-    (0..2500).for_each(|seed| {
-        _ = cluster.devices[sender].publish(&Group::new(seed).control_events[..1])
-    });
+    for seed in 0..2500 {
+        let sender = cluster.connect(seed as usize % 2);
+        cluster.devices[sender].publish(&Group::new(seed).control_events[..1]);
+    }
     let group = cluster.create_group(1);
     let mut chain = vec![group.create_message()];
     for class in [Class::Urgent, Class::Message].repeat(10) {

@@ -11,7 +11,7 @@ use crate::cluster::{Cluster, DeviceIndex};
 use crate::support::Group;
 
 /// Seeds that once failed; `journal/relay-replication.md` has the causes.
-const REGRESSION_SEEDS: [u64; 5] = [246, 567, 1471, 2086, 2894];
+const REGRESSION_SEEDS: [u64; 6] = [246, 567, 1471, 2086, 2894, 3088];
 
 struct Scenario {
     rng: StdRng,
@@ -90,7 +90,10 @@ impl Scenario {
                 let storage = &cluster.nodes[unreliable].storage;
                 storage.corrupt_log(rng.random_range(0..=storage.get_log_length()));
             }
-            10 if cluster.nodes[first].relay.is_some() => _ = self.devices.remove(&first),
+            10 if cluster.nodes[first].relay.is_some() => {
+                self.devices.remove(&first);
+                self.reconnect_devices();
+            }
             _ => self.heal(),
         }
     }
