@@ -2,17 +2,19 @@
 
 use std::fs::{self, File, TryLockError};
 use std::io;
-use std::net::{Ipv4Addr, TcpListener};
+use std::net::{Ipv4Addr, SocketAddr};
 use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::process::Command;
+use std::sync::LazyLock;
+use std::sync::atomic::{AtomicUsize, Ordering};
 
 use hoska_relay::admin::{self, RelayStatus};
 use hoska_relay::provision::{Operator, RelayFiles, RelaySpec};
 use hoska_wire::RelayId;
 use hoska_wire::placement::SAVED_RECEIPT_COUNT;
-use rand::seq::SliceRandom;
 use serde::{Deserialize, Serialize};
+use tokio::net::TcpSocket;
 
 use super::{ChildProcess, START_TIMEOUT, wait_until};
 use crate::server::build_runtime;
@@ -191,11 +193,22 @@ fn lock_directory(root: &Path) -> Result<File, Error> {
     }
 }
 
+/// Binds without listening. A child that another thread is spawning shares the socket until its
+/// `exec`, and a listening one would keep the relay from binding.
+fn is_address_free(address: SocketAddr) -> bool {
+    TcpSocket::new_v4().and_then(|it| it.set_reuseaddr(true).and(it.bind(address))).is_ok()
+}
+
 fn allocate_addresses(relay_count: usize) -> Result<Vec<RelaySpec>, Error> {
-    let mut ports: Vec<u16> = RELAY_PORTS.collect();
-    ports.shuffle(&mut rand::rng());
-    let specs: Vec<_> = (ports.into_iter())
-        .filter_map(|port| TcpListener::bind((Ipv4Addr::LOCALHOST, port)).ok()?.local_addr().ok())
+    // Clusters of one process take consecutive ports, and so never that of a relay which is down.
+    static NEXT_INDEX: LazyLock<AtomicUsize> =
+        LazyLock::new(|| rand::random_range(0..RELAY_PORTS.len()).into());
+    let specs: Vec<_> = RELAY_PORTS
+        .filter_map(|_| {
+            RELAY_PORTS.clone().nth(NEXT_INDEX.fetch_add(1, Ordering::Relaxed) % RELAY_PORTS.len())
+        })
+        .map(|port| SocketAddr::from((Ipv4Addr::LOCALHOST, port)))
+        .filter(|&address| is_address_free(address))
         .map(RelaySpec::new)
         .take(relay_count)
         .collect();

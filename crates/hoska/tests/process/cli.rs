@@ -162,10 +162,11 @@ fn backup_of_a_running_device_restores_and_catches_up() {
     restored.wait_for_text(group_id, "after the backup");
     restored.send_text(group_id, "restored");
     for device in [&restored, &bob] {
-        device.wait_for_text(group_id, "restored");
+        let expected = ["after the backup", "queued in the backup", "restored"];
+        expected.iter().for_each(|text| device.wait_for_text(group_id, text));
         let mut texts = device.list_texts(group_id);
         texts.sort();
-        assert_eq!(texts, ["after the backup", "queued in the backup", "restored"]);
+        assert_eq!(texts, expected);
     }
 }
 

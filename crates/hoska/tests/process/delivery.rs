@@ -50,6 +50,8 @@ fn draft_survives_sigkill_and_is_sent_once() {
     alice.restart(ONLINE).unwrap();
     alice.wait_until_saved(operation_id, TIMEOUT).unwrap();
     alice.send_text(group_id, "last");
+    // A live message may be shown before an older one that is still being downloaded.
+    bob.wait_for_text(group_id, "draft");
     bob.wait_for_text(group_id, "last");
     assert_eq!(bob.list_texts(group_id), ["draft", "last"]);
 }
