@@ -11,7 +11,6 @@ use hoska_wire::placement::Partition;
 use hoska_wire::{Envelope, EventId, Topic};
 
 use super::Router;
-use super::routes::HANDOVER_TIME;
 use crate::endpoint::Time;
 use crate::message::{Client, Peer, ShardInput};
 use crate::protocol::PeerFrame;
@@ -19,7 +18,9 @@ use crate::rate_limit::RateLimit;
 use crate::store::{FIRST_TOPIC, LAST_TOPIC, TopicCursor, to_cursor};
 
 /// A later copy of an event is delivered again, and the device discards it.
-const EVENT_MEMORY: Duration = Duration::from_secs(15);
+const EVENT_MEMORY: Duration = Duration::from_secs(5);
+/// A comparer must outlast the memory of every event that arrived before it.
+const COMPARER_MEMORY: Duration = Duration::from_secs(2 * EVENT_MEMORY.as_secs() + 1);
 /// Equal broadcasts within this time are sent once.
 const BROADCAST_MEMORY: Duration = Duration::from_millis(500);
 const MAX_REMEMBERED_COUNT: usize = 200_000;
@@ -53,7 +54,7 @@ struct TopicState {
 /// A device that has recently compared with `holder`.
 ///
 /// An event that was delivered before the device subscribed, but had not reached `holder` yet, is
-/// neither in the device's live stream nor in its answer. The holder pushes it a moment later, as
+/// neither in the device's live stream nor in its answer. The holder pushes it later, as
 /// what would otherwise be a duplicate.
 #[derive(Debug)]
 struct Comparer {
@@ -106,7 +107,7 @@ impl Deliveries {
         if state.comparers.len() >= MAX_COMPARERS {
             state.comparers.pop_front();
         }
-        let expires_at = now + HANDOVER_TIME;
+        let expires_at = now + COMPARER_MEMORY;
         state.comparers.push_back(Comparer { client, holder, sequence: self.sequence, expires_at });
         self.comparer_expiries.push_back((expires_at, topic));
     }

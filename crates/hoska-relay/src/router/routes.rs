@@ -17,7 +17,7 @@ use crate::topology::iter_partitions;
 
 /// After this long, the earlier sources have obtained and pushed whatever a new source had when it
 /// was subscribed to, so it can take over from them. Several rounds of anti-entropy.
-pub(super) const HANDOVER_TIME: Duration = Duration::from_secs(5);
+const HANDOVER_TIME: Duration = Duration::from_secs(5);
 const MAX_TOPICS_PER_FRAME: usize = 8192;
 
 #[derive(Debug, Default)]

@@ -17,7 +17,8 @@ fn build_comparison(messages: &[Envelope]) -> Query {
 fn connect_follower(cluster: &mut Cluster, edge: usize, topic: Topic) -> DeviceIndex {
     let device = cluster.connect(edge);
     cluster.devices[device].follow(topic);
-    cluster.run_for(6);
+    // Until the edge has forgotten which holder the device compared with.
+    cluster.run_for(12);
     device
 }
 

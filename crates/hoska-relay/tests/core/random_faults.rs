@@ -11,7 +11,7 @@ use crate::cluster::{Cluster, DeviceIndex};
 use crate::support::Group;
 
 /// Seeds that once failed; `journal/relay-replication.md` has the causes.
-const REGRESSION_SEEDS: [u64; 6] = [246, 567, 1471, 2086, 2894, 3088];
+const REGRESSION_SEEDS: [u64; 9] = [246, 567, 1471, 2086, 2894, 3088, 4304, 5130, 6127];
 
 struct Scenario {
     rng: StdRng,
