@@ -28,10 +28,13 @@ pub use query::ExportCursor;
 use rand::rngs::StdRng;
 use rusqlite::Connection;
 
-use self::store::{database, decode};
+use self::store::database::{self, Workload};
+use self::store::decode;
 use self::transaction::{Memory, Transaction};
 use crate::Error;
 use crate::model::Sequence;
+
+const MIN_BULK_EVENT_COUNT: u64 = 256;
 
 /// What an engine takes from outside its store. A simulator replaces all of it.
 pub struct Environment {
@@ -55,6 +58,7 @@ pub struct Engine {
     gate: Gate,
     network: Network,
     memory: Memory,
+    workload: Workload,
 }
 
 impl Engine {
@@ -134,6 +138,7 @@ impl Engine {
 
     /// Commits one bounded batch of pending work.
     pub fn run_pending_work(&mut self) -> Result<(), Error> {
+        self.tune_store(0)?;
         self.transact(|transaction| {
             transaction.run_cascade()?;
             transaction.run_group_work()
@@ -170,6 +175,7 @@ impl Engine {
             gate: Gate::open(&connection, environment.limits)?,
             connection,
             network: decode(&network)?,
+            workload: Workload::Live,
             memory: Memory::new(environment, decode(&secrets)?, decode(&contact)?),
         };
         engine.transact(|transaction| {
@@ -177,6 +183,19 @@ impl Engine {
             transaction.load_group_work()
         })?;
         Ok(engine)
+    }
+
+    /// Prepares the store for a transaction with `event_count` new events and any pending cascade.
+    fn tune_store(&mut self, event_count: usize) -> Result<(), Error> {
+        let counts = self.gate.get_counts();
+        let releasable_count = if counts.pending > 0 { counts.held } else { 0 };
+        let is_bulk = event_count as u64 + releasable_count >= MIN_BULK_EVENT_COUNT;
+        let workload = if is_bulk { Workload::Bulk } else { Workload::Live };
+        if workload != self.workload {
+            database::set_workload(&self.connection, workload)?;
+            self.workload = workload;
+        }
+        Ok(())
     }
 
     /// Runs `operation` in one transaction. After a failure, memory agrees with the store again.

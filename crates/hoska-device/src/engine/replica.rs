@@ -101,6 +101,7 @@ impl Replica for Engine {
     }
 
     fn receive(&mut self, envelopes: Vec<Envelope>) -> Result<(), Error> {
+        self.tune_store(envelopes.len())?;
         self.transact(|transaction| transaction.admit_all(envelopes, Source::Relay).map(drop))
     }
 

@@ -56,6 +56,7 @@ impl Engine {
         messages: Vec<NewMessage>,
     ) -> Result<Vec<OperationId>, Error> {
         check_length("messages", messages.len(), MAX_PAGE_LENGTH)?;
+        self.tune_store(messages.len())?;
         let sends = messages.into_iter().map(|message| (message, None));
         self.transact(|transaction| transaction.send(group_id, sends))
     }

@@ -80,6 +80,7 @@ impl Engine {
     /// Stores events from a file or another device in one commit. `invalid` is always 0.
     pub fn import(&mut self, envelopes: Vec<Envelope>) -> Result<ImportCounts, Error> {
         let topics: BTreeSet<_> = envelopes.iter().map(Envelope::topic).collect();
+        self.tune_store(envelopes.len())?;
         let total_count = envelopes.len() as u64;
         self.transact(|transaction| {
             let accepted = transaction.admit_all(envelopes, Source::Local)?;

@@ -7,6 +7,7 @@ use std::path::Path;
 use std::time::Duration;
 
 use rusqlite::backup::Backup;
+use rusqlite::config::DbConfig;
 use rusqlite::{Connection, ErrorCode};
 
 use crate::Error;
@@ -25,8 +26,31 @@ const SETTINGS: &str = "
     PRAGMA synchronous = FULL;
     PRAGMA fullfsync = ON;
     PRAGMA temp_store = MEMORY;
-    PRAGMA journal_size_limit = 33554432;
     PRAGMA wal_checkpoint;";
+
+/// The size of the transactions that the store is tuned for. See `journal/store-tuning.md`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Workload {
+    /// A few events. The cache is small, and the WAL wraps early: syncing blocks that are
+    /// overwritten costs less than syncing a file that grows.
+    Live,
+    /// Thousands. The cache holds a whole transaction, and a checkpoint covers several.
+    Bulk,
+}
+
+/// Tunes the cache and the WAL. It does not affect durability.
+pub fn set_workload(connection: &Connection, workload: Workload) -> Result<(), Error> {
+    Ok(connection.execute_batch(match workload {
+        Workload::Live => {
+            "PRAGMA cache_size = -1024; PRAGMA wal_autocheckpoint = 256;
+             PRAGMA journal_size_limit = 2097152"
+        }
+        Workload::Bulk => {
+            "PRAGMA cache_size = -12288; PRAGMA wal_autocheckpoint = 4096;
+             PRAGMA journal_size_limit = 33554432"
+        }
+    })?)
+}
 
 /// Creates a store, and commits the schema together with the rows that `populate` writes.
 pub fn create(
@@ -99,6 +123,9 @@ fn connect(directory: &Path) -> Result<(Connection, u32), Error> {
         Some(ErrorCode::DatabaseBusy) => Error::StoreLocked(directory.to_owned()),
         _ => error.into(),
     })?;
+    // Otherwise SQLite compiles some cached statements again whenever a parameter changes.
+    connection.set_db_config(DbConfig::SQLITE_DBCONFIG_ENABLE_QPSG, true)?;
+    set_workload(&connection, Workload::Live)?;
     let version = connection.pragma_query_value(None, "user_version", |row| row.get(0))?;
     Ok((connection, version))
 }
