@@ -3,16 +3,17 @@
 use std::collections::{BTreeMap, HashMap, HashSet};
 
 use hoska_wire::{EventId, Topic};
-use rusqlite::{Connection, OptionalExtension, Params, Row, Transaction};
+use rusqlite::{Connection, OptionalExtension, Params, Row};
 
 use crate::counters::{Counters, Counts};
 use crate::feed::Change;
+use crate::filter::{AbsenceFilter, Index};
 use crate::{Candidate, Condition, Error, Event, Gate, Origin, Outcome, Ready, State};
 
 /// A transaction on the gate. Dropping it rolls everything back.
 pub struct Batch<'a> {
     pub(crate) gate: &'a mut Gate,
-    transaction: Transaction<'a>,
+    pub(crate) connection: &'a Connection,
     pub(crate) counters: Counters,
     /// The current held count of each topic that this batch has touched.
     pub(crate) held_counts: BTreeMap<Topic, u64>,
@@ -20,22 +21,22 @@ pub struct Batch<'a> {
     pub(crate) unresolved: HashSet<EventId>,
     /// Caches the outcomes of dependencies: hundreds of events name the same one.
     outcomes: HashMap<EventId, Outcome>,
+    pub(crate) filter: AbsenceFilter,
 }
 
 impl<'a> Batch<'a> {
     pub(crate) fn begin(gate: &'a mut Gate, connection: &'a Connection) -> Result<Self, Error> {
+        // Unlike `Connection::transaction`, this compiles no SQL, which would cost as much as a read.
+        connection.prepare_cached("BEGIN")?.execute([])?;
         Ok(Self {
-            transaction: connection.unchecked_transaction()?,
+            connection,
             counters: gate.counters,
             gate,
             held_counts: BTreeMap::new(),
             unresolved: HashSet::new(),
             outcomes: HashMap::new(),
+            filter: AbsenceFilter::default(),
         })
-    }
-
-    pub(crate) fn connection(&self) -> &Connection {
-        &self.transaction
     }
 
     /// Returns the counts, including this batch's changes.
@@ -53,7 +54,8 @@ impl<'a> Batch<'a> {
 
     /// Admits an event, or returns `None` if it is a duplicate. An expired event is admitted again.
     pub fn offer(&mut self, event: Event) -> Result<Option<Candidate>, Error> {
-        let origin = match self.get_state(event.id)? {
+        let may_be_stored = self.may_contain(Index::Events, event.id)?;
+        let origin = match if may_be_stored { self.get_state(event.id)? } else { None } {
             None => Origin::New,
             Some(State::Expired) => {
                 self.execute("DELETE FROM gate_held WHERE id = ?", [event.id.0])?;
@@ -62,6 +64,7 @@ impl<'a> Batch<'a> {
             }
             Some(State::Held | State::Settled(_)) => return Ok(None),
         };
+        self.filter.insert(Index::Events, event.id);
         Ok(self.unresolved.insert(event.id).then_some(Candidate { event, origin }))
     }
 
@@ -121,8 +124,8 @@ impl<'a> Batch<'a> {
         for (topic, &held_count) in &self.held_counts {
             self.execute("REPLACE INTO gate_topics VALUES (?, ?)", (topic.0, held_count))?;
         }
-        self.counters.store(&self.gate.counters, &self.transaction)?;
-        self.transaction.commit()?;
+        self.counters.store(&self.gate.counters, self.connection)?;
+        self.execute("COMMIT", [])?;
         self.gate.counters = self.counters;
         Ok(())
     }
@@ -141,12 +144,12 @@ impl<'a> Batch<'a> {
 
     /// Runs a cached statement in this transaction and returns the number of changed rows.
     pub fn execute(&self, sql: &str, parameters: impl Params) -> Result<usize, Error> {
-        Ok(self.transaction.prepare_cached(sql)?.execute(parameters)?)
+        Ok(self.connection.prepare_cached(sql)?.execute(parameters)?)
     }
 
     /// Runs a cached statement that inserts one row, and returns its rowid.
     pub fn insert(&self, sql: &str, parameters: impl Params) -> Result<i64, Error> {
-        Ok(self.transaction.prepare_cached(sql)?.insert(parameters)?)
+        Ok(self.connection.prepare_cached(sql)?.insert(parameters)?)
     }
 
     /// Runs a cached query in this transaction and reads its first row.
@@ -156,7 +159,7 @@ impl<'a> Batch<'a> {
         parameters: impl Params,
         read_row: impl FnOnce(&Row<'_>) -> rusqlite::Result<T>,
     ) -> Result<Option<T>, Error> {
-        Ok(self.transaction.prepare_cached(sql)?.query_row(parameters, read_row).optional()?)
+        Ok(self.connection.prepare_cached(sql)?.query_row(parameters, read_row).optional()?)
     }
 
     /// Runs a cached query in this transaction and reads all its rows.
@@ -166,7 +169,16 @@ impl<'a> Batch<'a> {
         parameters: impl Params,
         read_row: impl FnMut(&Row<'_>) -> rusqlite::Result<T>,
     ) -> Result<Vec<T>, Error> {
-        let mut statement = self.transaction.prepare_cached(sql)?;
+        let mut statement = self.connection.prepare_cached(sql)?;
         Ok(statement.query_map(parameters, read_row)?.collect::<Result<_, _>>()?)
+    }
+}
+
+impl Drop for Batch<'_> {
+    fn drop(&mut self) {
+        // Some errors end the transaction by themselves. If the rollback fails, so does the next begin.
+        if !self.connection.is_autocommit() {
+            let _ = self.execute("ROLLBACK", []);
+        }
     }
 }

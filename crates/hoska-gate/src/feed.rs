@@ -77,7 +77,7 @@ impl Batch<'_> {
         max_bytes: usize,
     ) -> Result<Vec<Entry>, Error> {
         let mut statement = self
-            .connection()
+            .connection
             .prepare_cached("SELECT * FROM gate_log WHERE sequence > ? ORDER BY sequence")?;
         let rows = statement.query_map([after.min(self.counters.last_sequence)], Entry::read)?;
         let (mut entries, mut byte_count) = (Vec::new(), 0);
@@ -115,7 +115,7 @@ impl Batch<'_> {
         let (first, last) = EventId::bound_prefix(prefix);
         let query = "SELECT id, annotation FROM gate_log
                      WHERE id BETWEEN ? AND ? AND change < 3 AND change = 0";
-        let mut statement = self.connection().prepare_cached(query).map_err(Error::from)?;
+        let mut statement = self.connection.prepare_cached(query).map_err(Error::from)?;
         let mut rows = statement.query([first.0, last.0]).map_err(Error::from)?;
         while let Some(row) = rows.next().map_err(Error::from)? {
             let read_row = || Ok((EventId(row.get(0)?), row.get_ref(1)?.as_blob()?));

@@ -5,6 +5,7 @@ use hoska_wire::{EventId, Topic};
 use rusqlite::{Row, params};
 
 use crate::feed::Change;
+use crate::filter::Index;
 use crate::{Batch, Candidate, Condition, Error, Event, Origin, State};
 
 /// How much of its payload an expired event keeps: enough for the caller to classify it.
@@ -38,16 +39,19 @@ impl Batch<'_> {
         self.insert_row(&event, number, false)?;
         self.counters.held += 1;
         *self.get_held_count(event.topic)? += 1;
-        self.execute(
-            "UPDATE OR ROLLBACK gate_conditions SET state = 1 WHERE id = ? AND facet = 0",
-            [event.id.0],
-        )?;
+        if self.may_contain(Index::Conditions, event.id)? {
+            let update =
+                "UPDATE OR ROLLBACK gate_conditions SET state = 1 WHERE id = ? AND facet = 0";
+            self.execute(update, [event.id.0])?;
+        }
         Ok(())
     }
 
     /// Queues the events that wait for `condition` for [`Batch::take_released`].
     pub fn satisfy(&mut self, condition: Condition) -> Result<(), Error> {
-        if self.counters.conditions > self.counters.satisfied {
+        if self.counters.conditions > self.counters.satisfied
+            && self.may_contain(Index::Conditions, condition.id)?
+        {
             self.counters.satisfied += self.execute(
                 "UPDATE OR ROLLBACK gate_conditions SET id = NULL, state = 2, due_ms = 0
                  WHERE id = ? AND facet = ?",
@@ -70,8 +74,14 @@ impl Batch<'_> {
         };
         let (waiters, is_exhausted) = self.read_waiters(number, max_count, max_bytes)?;
         let mut candidates = Vec::with_capacity(waiters.len());
+        if is_exhausted {
+            self.execute("DELETE FROM gate_held WHERE condition = ?", [number])?;
+        }
         for waiter in waiters {
-            self.remove_row(&waiter)?;
+            if !is_exhausted {
+                self.delete_row(&waiter)?;
+            }
+            self.count_removal(&waiter)?;
             let Waiter { event, is_expired, .. } = waiter;
             if is_expired {
                 // The event can be applied now, so it becomes a root and is fetched again.
@@ -80,6 +90,7 @@ impl Batch<'_> {
                 self.insert_expired(event, own_number)?;
             } else {
                 self.unresolved.insert(event.id);
+                self.filter.insert(Index::Events, event.id);
                 candidates.push(Candidate { event, origin: Origin::Released });
             }
         }
@@ -111,7 +122,8 @@ impl Batch<'_> {
         )?;
         let expired_count = waiters.len();
         for waiter in waiters {
-            self.remove_row(&waiter)?;
+            self.delete_row(&waiter)?;
+            self.count_removal(&waiter)?;
             self.record_expiry(&waiter.event)?;
             // Whatever waited for this event is an orphan of its own now.
             self.execute(
@@ -140,7 +152,7 @@ impl Batch<'_> {
         max_bytes: usize,
     ) -> Result<(Vec<Waiter>, bool), Error> {
         let mut statement =
-            self.connection().prepare_cached("SELECT * FROM gate_held WHERE condition = ?")?;
+            self.connection.prepare_cached("SELECT * FROM gate_held WHERE condition = ?")?;
         let (mut waiters, mut byte_count) = (Vec::new(), 0);
         for waiter in statement.query_map([number], Waiter::read)? {
             if waiters.len() >= max_count || byte_count >= max_bytes {
@@ -174,8 +186,11 @@ impl Batch<'_> {
         Ok(())
     }
 
-    fn remove_row(&mut self, waiter: &Waiter) -> Result<(), Error> {
-        self.execute("DELETE FROM gate_held WHERE position = ?", [waiter.position])?;
+    fn delete_row(&self, waiter: &Waiter) -> Result<(), Error> {
+        self.execute("DELETE FROM gate_held WHERE position = ?", [waiter.position]).map(drop)
+    }
+
+    fn count_removal(&mut self, waiter: &Waiter) -> Result<(), Error> {
         if waiter.is_expired {
             self.counters.expired -= 1;
         } else {

@@ -11,6 +11,7 @@
 mod batch;
 mod counters;
 mod feed;
+mod filter;
 mod held;
 mod orphans;
 

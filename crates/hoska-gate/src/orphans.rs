@@ -7,6 +7,7 @@ use std::time::Duration;
 use hoska_wire::{EventId, Topic};
 use rusqlite::{Row, params};
 
+use crate::filter::Index;
 use crate::{Batch, Condition, Error, State};
 
 /// A root is usually already in flight, so the first request waits this long.
@@ -171,7 +172,8 @@ impl Batch<'_> {
                     params![id.0, facet, topic.0, is_held, now_ms, due_ms],
                 )?;
                 self.counters.conditions += 1;
-                Ok(self.connection().last_insert_rowid())
+                self.filter.insert(Index::Conditions, id);
+                Ok(self.connection.last_insert_rowid())
             }
         }
     }

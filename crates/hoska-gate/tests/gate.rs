@@ -15,7 +15,8 @@ use rusqlite::Connection;
 const TOPIC: Topic = Topic([9; 32]);
 
 fn build_id(number: u32) -> EventId {
-    EventId::bound_prefix(&number.to_be_bytes()).0
+    // Runs of 64 events share a key prefix, as the messages under one key do.
+    EventId::bound_prefix([(number / 64).to_be_bytes(), number.to_be_bytes()].as_flattened()).0
 }
 
 fn build_event(number: u32, is_valid: bool, dependencies: &[u32]) -> Event {
@@ -165,6 +166,19 @@ fn chain_of_100_000_is_released_by_its_first_event_alone() {
     store.offer([build_event(0, true, &[])]).unwrap();
     store.drain();
     assert_eq!(store.gate.get_counts().applied, 100_000);
+}
+
+#[test]
+fn large_batch_finds_stored_duplicates_and_waiters() {
+    let mut store = Store::new(Limits::default());
+    let stored = [build_event(50, true, &[]), build_event(51, true, &[40])];
+    store.offer(stored.clone()).unwrap();
+    let waiter = build_event(52, true, &[41]);
+    let fresh = |range: std::ops::Range<u32>| range.map(|number| build_event(number, true, &[]));
+    store.offer(fresh(0..30).chain(stored).chain([waiter]).chain(fresh(0..45))).unwrap();
+    store.drain();
+    let counts = store.gate.get_counts();
+    assert_eq!((counts.applied, counts.held), (48, 0));
 }
 
 #[test]
