@@ -59,6 +59,20 @@ fn revocation_seen_in_one_group_binds_sends_in_another() {
 }
 
 #[test]
+fn revoked_device_learns_of_it_and_refuses_sends() {
+    let mut alice = Peer::create_user("alice");
+    let group = alice.create_group_with(&mut []);
+    let mut phone = alice.link_sibling("phone");
+    phone.pull(&mut alice);
+    let operation_id = phone.queue_draft(group, build_message("draft"));
+    alice.revoke_device(phone.get_device_id()).unwrap();
+    phone.pull(&mut alice);
+    assert!(!phone.list_groups().unwrap()[0].is_member);
+    assert_eq!(phone.get_operation(operation_id).unwrap().state, OperationState::Failed);
+    assert!(phone.send_messages(group, vec![build_message("refused")]).is_err());
+}
+
+#[test]
 fn removed_device_stops_following_the_group_until_it_is_invited_again() {
     use hoska_device::replica::TopicMode::{Archived, Subscribed};
     let [mut alice, mut bob] = ["alice", "bob"].map(Peer::create_user);

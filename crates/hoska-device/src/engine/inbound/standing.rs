@@ -49,6 +49,9 @@ impl Transaction<'_> {
         let mut merged = self.get_signer()?.contact.log.clone();
         // Anyone can send another user's log, which is not an error of this device.
         if merged.merge(log) == Ok(true) {
+            if !merged.is_live(self.memory.secrets.id()) {
+                self.changed_groups.extend(self.list_live_groups()?);
+            }
             self.store_own_log(merged)?;
             self.gate.execute("UPDATE groups SET needs_rotation = last_epoch IS NULL", [])?;
             self.memory.rotation_delay.get_or_insert(ROTATION_DELAY);
@@ -90,7 +93,10 @@ impl Transaction<'_> {
             self.merge_own_log(&log)?;
         }
         let stored = self.find_standing(topic)?;
-        let last_epoch = (!group.is_live(author)).then(|| {
+        // A revoked device cannot read the key event that revokes it, but its inbox has the log.
+        let is_live =
+            group.is_live(author) && self.get_signer()?.contact.log.is_live(author.device);
+        let last_epoch = (!is_live).then(|| {
             group.list_heads().into_iter().filter_map(|id| group.get_epoch(id)).max().unwrap_or(0)
         });
         let standing = Standing { first_epoch, last_epoch };

@@ -20,7 +20,7 @@ impl Engine {
                 return Ok(device_id);
             }
             log.link_device(LogSigner::Device(&signer.secrets), keys).map_err(convert_log_error)?;
-            transaction.publish_log(log, device_id)?;
+            transaction.publish_log(log)?;
             let contact = (*transaction.get_signer()?.contact).clone();
             transaction.send_notice(&keys, &Notice::Link { token, contact })?;
             Ok(device_id)
@@ -45,21 +45,23 @@ impl Engine {
             }
             log.revoke_device(LogSigner::Device(&signer.secrets), device_id, cutoffs)
                 .map_err(convert_log_error)?;
-            transaction.publish_log(log, device_id)
+            transaction.publish_log(log)
         })
     }
 }
 
 impl Transaction<'_> {
-    /// Stores the user's new log, and takes it to every group and to every sibling but `subject`.
-    fn publish_log(&mut self, log: UserLog, subject: DeviceId) -> Result<(), Error> {
+    /// Stores the user's new log, and takes it to every group and to every sibling that was live
+    /// before. A revoked one then stops accepting sends that nobody would see.
+    fn publish_log(&mut self, log: UserLog) -> Result<(), Error> {
+        let previous = self.get_signer()?.contact;
         self.store_own_log(log.clone())?;
         for topic in self.list_live_groups()? {
             self.rotate_if_logs_are_missing(topic)?;
         }
-        let notice = Notice::UserLog(log.clone());
-        for sibling in log.iter_live_devices() {
-            if sibling.id != subject && sibling.id != self.memory.secrets.id() {
+        let notice = Notice::UserLog(log);
+        for sibling in previous.log.iter_live_devices() {
+            if sibling.id != self.memory.secrets.id() {
                 self.send_notice(&sibling.keys, &notice)?;
             }
         }
