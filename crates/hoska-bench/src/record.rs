@@ -62,7 +62,7 @@ pub enum Entry {
     Final(FinalState),
 }
 
-/// An entry of the device's feed, at the time when the application had read it.
+/// An entry of the device's feed, with the time at which the device announced its commit.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct FeedRecord {
     pub sequence: Sequence,

@@ -1,5 +1,6 @@
 //! Compares the messages that a device applied with those that it must and must not get.
 
+use std::cmp::Reverse;
 use std::collections::HashMap;
 use std::ops::Range;
 
@@ -134,7 +135,7 @@ impl DeviceCheck<'_> {
             .map(|(&send, &time)| (schedule.get_send(send), time))
             .filter(|(send, _)| send.device != self.device)
             .collect();
-        received.sort_unstable_by_key(|&(send, time)| (send.time, time));
+        received.sort_unstable_by_key(|&(send, time)| (send.time, Reverse(time)));
         let spare_rate = self.compute_spare_rate(&received);
         let mut extended_outages = Vec::new();
         for interval in device.outages.iter().map(|outage| &outage.interval) {
@@ -160,7 +161,7 @@ impl DeviceCheck<'_> {
             catch_ups.duration.record(last_time - interval.end);
             catch_ups.slow_count += u64::from(last_time > deadline);
             catch_ups.samples.push((link_time, to_seconds(last_time - interval.end)));
-            if let Some((_, time)) = waiting.clone().rfind(|(send, _)| send.time >= 0) {
+            if let Some((_, time)) = waiting.clone().next_back() {
                 catch_ups.newest_message_delay.record(time - interval.end);
             }
         }

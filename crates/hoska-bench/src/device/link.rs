@@ -2,7 +2,7 @@
 
 use std::io;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicI64, AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicI64, AtomicU64, Ordering};
 
 use bytes::{Bytes, BytesMut};
 use hoska_device::{ConnectFuture, Connector, Stream};
@@ -53,6 +53,7 @@ struct Direction {
     bytes_per_second: f64,
     /// The time at which the bottleneck has transmitted everything that is queued.
     idle_time: AtomicI64,
+    is_throttled: AtomicBool,
     byte_count: AtomicU64,
 }
 
@@ -96,6 +97,7 @@ impl Link {
             jitter: profile.jitter / 2,
             bytes_per_second,
             idle_time: AtomicI64::new(0),
+            is_throttled: AtomicBool::new(true),
             byte_count: AtomicU64::new(0),
         };
         Arc::new(Self {
@@ -108,6 +110,13 @@ impl Link {
     /// Taking the link down closes its connections and makes new ones wait.
     pub fn set_up(&self, is_up: bool) {
         self.is_up.send_replace(is_up);
+    }
+
+    /// Lifts or restores the bandwidth limits. The delays stay.
+    pub fn set_throttled(&self, is_throttled: bool) {
+        for direction in [&self.down, &self.up] {
+            direction.is_throttled.store(is_throttled, Ordering::Relaxed);
+        }
     }
 
     pub fn is_up(&self) -> bool {
@@ -177,7 +186,9 @@ impl Direction {
     /// Queues `length` bytes, and returns the time at which their transmission ends.
     fn reserve_bottleneck(&self, length: usize) -> Micros {
         self.byte_count.fetch_add(length as u64, Ordering::Relaxed);
-        let duration = to_micros(length as f64 / self.bytes_per_second);
+        let is_throttled = self.is_throttled.load(Ordering::Relaxed);
+        let duration =
+            if is_throttled { to_micros(length as f64 / self.bytes_per_second) } else { 0 };
         self.idle_time.fetch_max(get_time(), Ordering::Relaxed);
         self.idle_time.fetch_add(duration, Ordering::Relaxed) + duration
     }

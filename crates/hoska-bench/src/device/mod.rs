@@ -7,7 +7,7 @@ mod operations;
 pub mod plan;
 
 use std::cell::{Cell, RefCell};
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, HashMap, VecDeque};
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
@@ -20,7 +20,7 @@ use tokio::net::UnixStream;
 pub use link::LinkProfile;
 
 use crate::channel::{read_message, write_message};
-use crate::clock::RunClock;
+use crate::clock::{Micros, RunClock};
 use crate::record::{Entry, RecordWriter};
 use crate::schedule::{GroupIndex, SendIndex};
 use link::{Link, LinkConnector};
@@ -38,6 +38,8 @@ struct Application {
     progress: Cell<Progress>,
     /// The last feed entry that is in the record.
     sequence: Cell<Sequence>,
+    /// The last sequence and the time of each commit that is not in the record yet.
+    commit_times: RefCell<VecDeque<(Sequence, Micros)>>,
     group_indexes: RefCell<HashMap<GroupId, GroupIndex>>,
     groups: RefCell<BTreeMap<GroupIndex, KnownGroup>>,
     /// The sends that are neither saved nor failed, and whether a refusal is recorded for each.
@@ -62,6 +64,7 @@ pub async fn run(plan: DevicePlan, mut channel: UnixStream) -> Result<()> {
         record: RefCell::new(RecordWriter::create(&plan.directory)?),
         progress: Cell::default(),
         sequence: Cell::default(),
+        commit_times: RefCell::default(),
         group_indexes: RefCell::default(),
         groups: RefCell::default(),
         unsaved: RefCell::default(),
@@ -70,7 +73,7 @@ pub async fn run(plan: DevicePlan, mut channel: UnixStream) -> Result<()> {
     let (commands, reports) = channel.split();
     tokio::select! {
         result = application.follow_phases(commands) => result?,
-        result = application.follow_feed() => result?,
+        result = application.follow_commits() => result?,
         result = application.report_progress(reports) => result?,
     }
     application.record_final_state().await
@@ -100,6 +103,8 @@ impl Application {
         if self.plan.disconnections.first().is_some_and(|interval| interval.start < 0) {
             self.link.set_up(false);
         }
+        // The history stands for hours of traffic, which a slow link would take hours to carry.
+        self.link.set_throttled(false);
         // Lets the whole cohort notice that it is away before the first message is sent.
         tokio::time::sleep(POLL_INTERVAL).await;
         self.send_history_batches().await?;
@@ -111,6 +116,7 @@ impl Application {
     }
 
     async fn run_schedule(&self, clock: RunClock) -> Result<()> {
+        self.link.set_throttled(true);
         let switch_link = async {
             clock.sleep_until(0).await;
             self.link.take_received_bytes();
@@ -142,6 +148,8 @@ impl Application {
         let mut reported = Progress::default();
         loop {
             tokio::time::sleep(POLL_INTERVAL).await;
+            let last_sequence = *self.device.watch_feed().borrow();
+            self.record_feed(last_sequence).await?;
             self.poll_operations().await?;
             if !reported.has_joined && self.has_joined().await? {
                 self.progress.update(|progress| Progress { has_joined: true, ..progress });

@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use hoska_device::model::{
     Change, EventId, EventKind, FeedEntry, GroupId, OperationState, Order, Sequence,
 };
@@ -10,7 +10,7 @@ use hoska_device::{Engine, Error};
 
 use super::Application;
 use super::plan::{Progress, parse_name};
-use crate::clock::get_time;
+use crate::clock::{Micros, get_time};
 use crate::record::{Entry, FeedRecord, FinalState, GroupState, ShownMessage};
 use crate::schedule::GroupIndex;
 use crate::text::{get_event_key, verify_text};
@@ -27,19 +27,36 @@ pub struct KnownGroup {
 }
 
 impl Application {
-    /// Records the feed from its start, also after a restart, so that the checker can compare it
-    /// with what the device showed before.
-    pub(super) async fn follow_feed(&self) -> Result<()> {
+    /// Notes the time at which the device announces each commit. The entries are read later and in
+    /// pages, because a call for each would add to the cost of every delivery.
+    pub(super) async fn follow_commits(&self) -> Result<()> {
         let mut last_sequence = self.device.watch_feed();
         loop {
-            last_sequence.wait_for(|&sequence| sequence > self.sequence.get()).await?;
+            let commit = (*last_sequence.borrow_and_update(), get_time());
+            self.commit_times.borrow_mut().push_back(commit);
+            last_sequence.changed().await.context("the device has stopped")?;
+        }
+    }
+
+    /// Records the feed up to `last_sequence`. A restarted process begins at the first entry, so
+    /// that the checker can compare the feed with what the device showed before.
+    pub(super) async fn record_feed(&self, last_sequence: Sequence) -> Result<()> {
+        while self.sequence.get() < last_sequence {
             self.record_feed_page().await?;
         }
+        Ok(())
+    }
+
+    /// Returns the time of the commit of `sequence`, and forgets earlier commits.
+    fn take_commit_time(&self, sequence: Sequence) -> Micros {
+        let mut commit_times = self.commit_times.borrow_mut();
+        while commit_times.pop_front_if(|(last, _)| *last < sequence).is_some() {}
+        commit_times.front().map_or_else(get_time, |&(_, time)| time)
     }
 
     async fn record_feed_page(&self) -> Result<()> {
         let after = self.sequence.get();
-        let (time, page) = self.device.call(move |engine| read_feed_page(engine, after)).await?;
+        let page = self.device.call(move |engine| read_feed_page(engine, after)).await?;
         for (entry, message) in page {
             let group = match entry.group_id {
                 Some(group_id) => self.find_group_index(group_id).await?,
@@ -51,7 +68,7 @@ impl Application {
             self.sequence.set(entry.sequence);
             self.append(&Entry::Feed(FeedRecord {
                 sequence: entry.sequence,
-                time,
+                time: self.take_commit_time(entry.sequence),
                 change: entry.change,
                 kind: entry.kind,
                 event: get_event_key(entry.event_id),
@@ -119,7 +136,7 @@ impl Application {
         Ok(true)
     }
 
-    /// Records what has become of the oldest unsaved sends.
+    /// Records what has become of the unsaved sends.
     pub(super) async fn poll_operations(&self) -> Result<()> {
         let unsaved: Vec<_> = self.unsaved.borrow().clone().into_iter().collect();
         for page in unsaved.chunks(PAGE_LENGTH) {
@@ -158,9 +175,7 @@ impl Application {
         // One call gives a consistent snapshot.
         let (status, groups) =
             self.device.call(|engine| Ok((engine.get_status()?, read_groups(engine)?))).await?;
-        while self.sequence.get() < status.sequence {
-            self.record_feed_page().await?;
-        }
+        self.record_feed(status.sequence).await?;
         self.append(&Entry::Final(FinalState { status, groups, received_bytes }))?;
         self.record.borrow_mut().flush()
     }
@@ -168,10 +183,9 @@ impl Application {
 
 type FeedPage = Vec<(FeedEntry, Option<ShownMessage>)>;
 
-/// Reads feed entries with their messages, and returns the time at which it had the entries.
-fn read_feed_page(engine: &mut Engine, after: Sequence) -> Result<(i64, FeedPage), Error> {
+/// Reads feed entries with their messages.
+fn read_feed_page(engine: &mut Engine, after: Sequence) -> Result<FeedPage, Error> {
     let entries = engine.read_feed(after, PAGE_LENGTH)?;
-    let time = get_time();
     let mut page = Vec::with_capacity(entries.len());
     for entry in entries {
         let message = match (entry.change, entry.kind, entry.group_id) {
@@ -188,7 +202,7 @@ fn read_feed_page(engine: &mut Engine, after: Sequence) -> Result<(i64, FeedPage
         };
         page.push((entry, message));
     }
-    Ok((time, page))
+    Ok(page)
 }
 
 /// Reads the state of each group that the device is a member of.

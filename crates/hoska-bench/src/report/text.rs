@@ -70,8 +70,10 @@ impl Report {
         for catch_ups in &self.catch_ups {
             let (link, duration) = (&catch_ups.link, catch_ups.duration_s.format("s"));
             let (slow_count, count) = (catch_ups.slow_count, catch_ups.duration_s.count);
+            let newest = catch_ups.newest_message_delay_s.p99;
+            let newest = format!("newest message after {newest:.1} s at p99");
             let slow = format!("{slow_count} of {count} above 1.25 x link time + 2 s");
-            rows.push(("reconnection", format!("{link} link: {duration}; {slow}")));
+            rows.push(("reconnection", format!("{link} link: {duration}; {slow}; {newest}")));
         }
     }
 }
