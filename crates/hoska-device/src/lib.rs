@@ -13,5 +13,5 @@ pub mod transfer;
 pub use engine::{Engine, Environment, ExportCursor, Limits};
 pub use error::{Error, ErrorCategory};
 pub use runtime::{
-    ConnectFuture, Connector, Device, DeviceOptions, StartError, Stream, TcpConnector,
+    ConnectFuture, Connector, Device, DeviceOptions, LanOptions, StartError, Stream, TcpConnector,
 };

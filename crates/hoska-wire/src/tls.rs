@@ -47,12 +47,25 @@ pub fn build_client_config_for(
     client_key: &SigningKey,
     relay: RelayId,
 ) -> Arc<ClientConfig> {
+    assemble_client_config(protocol, client_key, PinnedServerKey(Some(relay)))
+}
+
+/// Accepts any server that proves possession of a key. The caller must then check [`get_peer_key`].
+pub fn build_unpinned_client_config(protocol: &[u8], client_key: &SigningKey) -> Arc<ClientConfig> {
+    assemble_client_config(protocol, client_key, PinnedServerKey(None))
+}
+
+fn assemble_client_config(
+    protocol: &[u8],
+    client_key: &SigningKey,
+    verifier: PinnedServerKey,
+) -> Arc<ClientConfig> {
     let resolver = AlwaysResolvesClientRawPublicKeys::new(to_certified_key(client_key));
     let mut config = ClientConfig::builder_with_provider(PROVIDER.clone())
         .with_protocol_versions(&[&rustls::version::TLS13])
         .expect("the provider supports TLS 1.3")
         .dangerous()
-        .with_custom_certificate_verifier(Arc::new(PinnedServerKey(relay)))
+        .with_custom_certificate_verifier(Arc::new(verifier))
         .with_client_cert_resolver(Arc::new(resolver));
     config.alpn_protocols = vec![protocol.to_vec()];
     config.enable_sni = false;
@@ -134,7 +147,7 @@ macro_rules! verify_raw_key_signatures {
 }
 
 #[derive(Debug)]
-struct PinnedServerKey(RelayId);
+struct PinnedServerKey(Option<RelayId>);
 
 impl ServerCertVerifier for PinnedServerKey {
     fn verify_server_cert(
@@ -145,7 +158,8 @@ impl ServerCertVerifier for PinnedServerKey {
         _ocsp_response: &[u8],
         _now: UnixTime,
     ) -> Result<ServerCertVerified, Error> {
-        if parse_public_key(key)? != self.0 {
+        let key = parse_public_key(key)?;
+        if self.0.is_some_and(|expected| key != expected) {
             return Err(CertificateError::ApplicationVerificationFailure.into());
         }
         Ok(ServerCertVerified::assertion())

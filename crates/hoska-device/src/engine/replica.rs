@@ -1,6 +1,6 @@
 //! The engine as the sync protocol sees it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use hoska_gate::{Outcome, State};
@@ -17,6 +17,7 @@ use crate::Error;
 use crate::replica::{
     Changes, Replica, Request, TopicInterest, TopicMode, Upload, UploadPosition, UploadReport,
 };
+use crate::sync::lan::PeerReplica;
 
 impl Replica for Engine {
     fn get_network(&self) -> &Network {
@@ -145,6 +146,25 @@ impl Replica for Engine {
 
     fn handle_broadcast(&mut self, topic: Topic, payload: &[u8]) -> Result<(), Error> {
         self.transact(|transaction| transaction.answer_request(topic, payload))
+    }
+}
+
+impl PeerReplica for Engine {
+    fn get_revision(&self) -> u64 {
+        self.get_feed_sequence()
+    }
+
+    fn expand_id(&mut self, id: ShortId) -> Result<Vec<EventId>, Error> {
+        let matches = self.transact(|transaction| Ok(transaction.gate.list_by_prefix(&id.0)?))?;
+        Ok(matches.into_iter().map(|(id, _)| id).collect())
+    }
+
+    fn receive_from_peer(&mut self, envelopes: Vec<Envelope>) -> Result<(), Error> {
+        self.import(envelopes).map(drop)
+    }
+
+    fn set_peer_synced_topics(&mut self, topics: BTreeSet<Topic>) {
+        self.memory.peer_synced_topics = topics;
     }
 }
 

@@ -48,6 +48,8 @@ pub struct Memory {
     /// Groups that may have drafts to seal or a rotation to make once they are synced.
     pub groups_with_work: BTreeSet<Topic>,
     pub synced_topics: BTreeSet<Topic>,
+    /// Like `synced_topics`, for other devices on a LAN instead of relays.
+    pub peer_synced_topics: BTreeSet<Topic>,
     /// The connected time until groups that need a rotation become work.
     pub rotation_delay: Option<Duration>,
     /// The connected time until the gate has a root to request.
@@ -70,6 +72,7 @@ impl Memory {
             groups_with_current_logs: BTreeSet::new(),
             groups_with_work: BTreeSet::new(),
             synced_topics: BTreeSet::new(),
+            peer_synced_topics: BTreeSet::new(),
             rotation_delay: None,
             request_delay: None,
             last_upload_number: 0,
@@ -84,7 +87,9 @@ impl Memory {
 
     /// Returns whether a message sealed now would reflect every reachable removal in `topic`.
     pub fn is_synced(&self, topic: Topic) -> bool {
-        self.synced_topics.contains(&topic) && self.synced_topics.contains(&self.get_inbox())
+        [&self.synced_topics, &self.peer_synced_topics]
+            .iter()
+            .any(|topics| topics.contains(&topic) && topics.contains(&self.get_inbox()))
     }
 }
 

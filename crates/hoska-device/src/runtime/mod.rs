@@ -2,22 +2,22 @@
 
 mod clock;
 mod connector;
+mod lan;
 mod sockets;
 mod writer;
 
 use std::io;
+use std::net::SocketAddr;
 use std::sync::Arc;
 
 use tokio::sync::{mpsc, oneshot, watch};
 
 pub use self::connector::{ConnectFuture, Connector, Stream, TcpConnector};
+pub use self::lan::LanOptions;
 use self::writer::{Command, Writer};
 use crate::model::Sequence;
 use crate::sync::Connectivity;
 use crate::{Engine, Error};
-
-/// The number of calls that may wait for the writer before further callers are suspended.
-const COMMAND_QUEUE_LENGTH: usize = 256;
 
 /// How a [`Device`] uses the network.
 #[derive(Clone)]
@@ -26,11 +26,13 @@ pub struct DeviceOptions {
     pub offline: bool,
     /// Opens the streams over which TLS runs.
     pub connector: Arc<dyn Connector>,
+    /// Direct connections to other devices. `offline` does not affect them.
+    pub lan: LanOptions,
 }
 
 impl Default for DeviceOptions {
     fn default() -> Self {
-        Self { offline: false, connector: Arc::new(TcpConnector) }
+        Self { offline: false, connector: Arc::new(TcpConnector), lan: LanOptions::default() }
     }
 }
 
@@ -41,6 +43,14 @@ pub enum StartError {
     /// The operating system refused a thread or an event queue.
     #[error("cannot start the device's writer thread: {0}")]
     Thread(#[source] io::Error),
+    /// [`LanOptions::listen_address`] is in use or is not an address of this machine.
+    #[error("cannot listen on {address}: {source}")]
+    Listen {
+        /// The address.
+        address: SocketAddr,
+        /// The cause.
+        source: io::Error,
+    },
 }
 
 /// A handle to a running device. The device stops when its last handle is dropped.
@@ -57,11 +67,7 @@ pub struct Device {
 impl Device {
     /// Starts the writer thread, which resumes pending work and connects to relays.
     pub fn start(engine: Engine, options: DeviceOptions) -> Result<Self, StartError> {
-        let (commands, command_receiver) = mpsc::channel(COMMAND_QUEUE_LENGTH);
-        let writer = Writer::new(engine, options, command_receiver);
-        let (feed_sequence, connectivity) = writer.subscribe();
-        writer.spawn().map_err(StartError::Thread)?;
-        Ok(Self { commands, feed_sequence, connectivity })
+        Writer::spawn(engine, options)
     }
 
     /// Runs `operation` on the writer thread. Once queued, it runs even if the future is dropped.

@@ -1,4 +1,4 @@
-//! The TLS connections behind the sync client's [`Transport`].
+//! The TLS connections behind a [`Transport`].
 
 use std::collections::BTreeMap;
 use std::io;
@@ -10,19 +10,25 @@ use bytes::{Buf, BytesMut};
 use hoska_wire::signature::SigningKey;
 use hoska_wire::{RelayEntry, tls};
 use tokio::io::{AsyncBufRead, AsyncRead, AsyncWrite, ReadBuf};
-use tokio_rustls::{TlsConnector, TlsStream};
+use tokio_rustls::rustls::ClientConfig;
+use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
 
 use super::connector::{Connector, Stream};
-use crate::sync::{Client, ConnectionId, Time, Transport};
+use crate::sync::lan::LAN_PROTOCOL;
+use crate::sync::{ConnectionId, Transport};
 
 /// The most bytes read from one connection between two commits. The rest stays in the socket, which
 /// applies backpressure to the sender.
 const READ_BUDGET: usize = 2 << 20;
 
-type Handshake = Pin<Box<dyn Future<Output = io::Result<TlsStream<ProgressStream>>> + Send>>;
+/// The windows keep the output far below this, unless the other side sends and does not read.
+const MAX_OUTPUT_LENGTH: usize = 16 << 20;
+
+pub(super) type SecureStream = TlsStream<ProgressStream>;
+type Handshake = Pin<Box<dyn Future<Output = io::Result<SecureStream>> + Send>>;
 
 /// Notices bytes before TLS has a whole record, which takes a second on a slow link.
-struct ProgressStream {
+pub(super) struct ProgressStream {
     inner: Box<dyn Stream>,
     has_progress: bool,
 }
@@ -59,8 +65,8 @@ impl AsyncWrite for ProgressStream {
 }
 
 struct OpenSocket {
-    stream: TlsStream<ProgressStream>,
-    /// What the socket has not accepted yet. The client's windows bound it.
+    stream: SecureStream,
+    /// What the socket has not accepted yet.
     output: BytesMut,
 }
 
@@ -113,7 +119,15 @@ enum Socket {
     Failed(io::Error),
 }
 
-/// All sockets of a device. They share the writer's waker.
+/// What has happened on a connection.
+pub(super) enum SocketEvent<'a> {
+    Connected(&'a SecureStream),
+    /// Empty if only part of a TLS record has arrived.
+    Bytes(&'a [u8]),
+    Closed(io::Error),
+}
+
+/// The sockets of one state machine. They share the writer's waker.
 pub(super) struct Sockets {
     connector: Arc<dyn Connector>,
     credential_key: SigningKey,
@@ -126,71 +140,115 @@ impl Sockets {
         Self { connector, credential_key, sockets: BTreeMap::new(), waker: Waker::noop().clone() }
     }
 
-    /// Advances every socket and reports to `client`. Returns whether more input is available.
+    /// Advances every socket, and returns whether more input is available.
     pub fn poll_sockets(
         &mut self,
         context: &mut Context<'_>,
-        client: &mut Client,
-        now: Time,
+        mut handle_event: impl FnMut(ConnectionId, SocketEvent<'_>),
     ) -> bool {
         self.waker.clone_from(context.waker());
         let mut has_more_input = false;
         self.sockets.retain(|&connection, socket| {
-            let result = poll_socket(context, connection, socket, client, now);
-            match &result {
-                Ok(has_more) => has_more_input |= has_more,
-                Err(error) => client.handle_closed(connection, &error.to_string(), now),
-            }
-            result.is_ok()
+            poll_socket(context, socket, |event| handle_event(connection, event))
+                .map(|has_more| has_more_input |= has_more)
+                .map_err(|error| handle_event(connection, SocketEvent::Closed(error)))
+                .is_ok()
         });
         has_more_input
+    }
+
+    /// Starts the server's side of a handshake.
+    pub fn accept(
+        &mut self,
+        connection: ConnectionId,
+        acceptor: &TlsAcceptor,
+        stream: Box<dyn Stream>,
+    ) {
+        let handshake = acceptor.accept(ProgressStream { inner: stream, has_progress: false });
+        self.insert_socket(
+            connection,
+            Socket::Connecting(Box::pin(async { Ok(handshake.await?.into()) })),
+        );
+    }
+
+    fn insert_socket(&mut self, connection: ConnectionId, socket: Socket) {
+        self.sockets.insert(connection, socket);
+        self.waker.wake_by_ref();
     }
 }
 
 fn poll_socket(
     context: &mut Context<'_>,
-    connection: ConnectionId,
     socket: &mut Socket,
-    client: &mut Client,
-    now: Time,
+    mut handle_event: impl FnMut(SocketEvent<'_>),
 ) -> io::Result<bool> {
     if let Socket::Connecting(handshake) = socket
         && let Poll::Ready(stream) = handshake.as_mut().poll(context)?
     {
+        handle_event(SocketEvent::Connected(&stream));
         *socket = Socket::Open(Box::new(OpenSocket { stream, output: BytesMut::new() }));
-        client.handle_connected(connection, now);
     }
     match socket {
         Socket::Connecting(_) => Ok(false),
         Socket::Failed(error) => Err(error.kind().into()),
         Socket::Open(open) => {
-            let consume = |bytes: &[u8]| client.handle_bytes(connection, bytes, now);
-            let has_more_input = open.read_input(context, consume)?;
+            let has_more_input =
+                open.read_input(context, |bytes| handle_event(SocketEvent::Bytes(bytes)))?;
             open.flush_output(context)?;
             Ok(has_more_input)
         }
     }
 }
 
-impl Transport for Sockets {
-    fn connect(&mut self, connection: ConnectionId, relay: &RelayEntry) {
-        let connector =
-            TlsConnector::from(tls::build_client_config(&self.credential_key, relay.id));
-        let stream = self.connector.connect(&relay.address);
+/// Something that a device can connect to.
+pub(super) trait Target {
+    fn address(&self) -> &str;
+
+    fn build_config(&self, credential_key: &SigningKey) -> Arc<ClientConfig>;
+}
+
+impl Target for RelayEntry {
+    fn address(&self) -> &str {
+        &self.address
+    }
+
+    fn build_config(&self, credential_key: &SigningKey) -> Arc<ClientConfig> {
+        tls::build_client_config(credential_key, self.id)
+    }
+}
+
+/// The address of another device, whose key is checked after the handshake.
+impl Target for str {
+    fn address(&self) -> &str {
+        self
+    }
+
+    fn build_config(&self, credential_key: &SigningKey) -> Arc<ClientConfig> {
+        tls::build_unpinned_client_config(LAN_PROTOCOL, credential_key)
+    }
+}
+
+impl<T: Target + ?Sized> Transport<T> for Sockets {
+    fn connect(&mut self, connection: ConnectionId, target: &T) {
+        let connector = TlsConnector::from(target.build_config(&self.credential_key));
+        let stream = self.connector.connect(target.address());
         let handshake = Box::pin(async move {
             let stream = ProgressStream { inner: stream.await?, has_progress: false };
             Ok(connector.connect(tls::get_server_name(), stream).await?.into())
         });
-        self.sockets.insert(connection, Socket::Connecting(handshake));
-        self.waker.wake_by_ref();
+        self.insert_socket(connection, Socket::Connecting(handshake));
     }
 
     fn send(&mut self, connection: ConnectionId, bytes: &[u8]) {
         let Some(Socket::Open(open)) = self.sockets.get_mut(&connection) else { return };
-        open.output.extend_from_slice(bytes);
-        if let Err(error) = open.flush_output(&mut Context::from_waker(&self.waker)) {
-            self.sockets.insert(connection, Socket::Failed(error));
-            self.waker.wake_by_ref();
+        let result = if open.output.len() > MAX_OUTPUT_LENGTH {
+            Err(io::ErrorKind::TimedOut.into())
+        } else {
+            open.output.extend_from_slice(bytes);
+            open.flush_output(&mut Context::from_waker(&self.waker))
+        };
+        if let Err(error) = result {
+            self.insert_socket(connection, Socket::Failed(error));
         }
     }
 

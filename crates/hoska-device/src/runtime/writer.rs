@@ -9,13 +9,17 @@ use std::time::{Duration, Instant};
 use tokio::sync::{mpsc, watch};
 use tokio::time::Sleep;
 
-use super::DeviceOptions;
 use super::clock::Clock;
-use super::sockets::Sockets;
+use super::lan::Lan;
+use super::sockets::{SocketEvent, Sockets};
+use super::{Device, DeviceOptions, StartError};
 use crate::Engine;
 use crate::model::Sequence;
 use crate::replica::Replica;
 use crate::sync::{Client, Connectivity, Time};
+
+/// The number of calls that may wait for the writer before further callers are suspended.
+const COMMAND_QUEUE_LENGTH: usize = 256;
 
 /// After this much time in calls, the sockets and the cascade get their turn.
 const CALL_BUDGET: Duration = Duration::from_millis(2);
@@ -39,6 +43,7 @@ pub(super) struct Writer {
     engine: Engine,
     client: Client,
     sockets: Sockets,
+    lan: Option<Lan>,
     clock: Clock,
     work_retry_time: Time,
     commands: mpsc::Receiver<Command>,
@@ -48,39 +53,54 @@ pub(super) struct Writer {
 }
 
 impl Writer {
-    pub fn new(engine: Engine, options: DeviceOptions, commands: mpsc::Receiver<Command>) -> Self {
+    /// Starts the thread and waits until it has created its runtime and its listener.
+    pub fn spawn(engine: Engine, options: DeviceOptions) -> Result<Device, StartError> {
+        let (result_sender, result_receiver) = std::sync::mpsc::sync_channel(1);
+        let run_thread = move || {
+            // The runtime is built on this thread, because it may not be dropped inside another.
+            let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build();
+            let started = runtime.map_err(StartError::Thread).and_then(|runtime| {
+                let (writer, device) = runtime.block_on(async { Self::new(engine, options) })?;
+                Ok((runtime, writer, device))
+            });
+            match started {
+                Ok((runtime, writer, device)) => {
+                    drop(result_sender.send(Ok(device)));
+                    // The budgets of this module replace tokio's, which would truncate batches.
+                    runtime.block_on(tokio::task::coop::unconstrained(writer.run()));
+                }
+                Err(error) => drop(result_sender.send(Err(error))),
+            }
+        };
+        let builder = std::thread::Builder::new().name("hoska-writer".to_owned());
+        builder.spawn(run_thread).map_err(StartError::Thread)?;
+        result_receiver.recv().map_err(|error| StartError::Thread(io::Error::other(error)))?
+    }
+
+    fn new(engine: Engine, options: DeviceOptions) -> Result<(Self, Device), StartError> {
+        let DeviceOptions { offline, connector, lan } = options;
+        let key = &engine.get_network().credential.key;
+        let (command_sender, commands) = mpsc::channel(COMMAND_QUEUE_LENGTH);
         let mut client = Client::new(&engine, rand::random());
-        client.set_offline(options.offline);
-        Self {
+        client.set_offline(offline);
+        let writer = Self {
             client,
-            sockets: Sockets::new(options.connector, engine.get_network().credential.key.clone()),
+            sockets: Sockets::new(connector.clone(), key.clone()),
+            lan: Lan::start(lan, connector, key.clone())?,
             clock: Clock::new(),
             work_retry_time: Time::ZERO,
             commands,
             connectivity: watch::Sender::default(),
             feed_sequence: watch::Sender::new(engine.get_feed_sequence()),
             engine,
-        }
-    }
-
-    pub fn subscribe(&self) -> (watch::Receiver<Sequence>, watch::Receiver<Connectivity>) {
-        (self.feed_sequence.subscribe(), self.connectivity.subscribe())
-    }
-
-    pub fn spawn(self) -> io::Result<()> {
-        // The runtime is built on its own thread, because it may not be dropped inside another.
-        let (result_sender, result_receiver) = std::sync::mpsc::sync_channel(1);
-        std::thread::Builder::new().name("hoska-writer".to_owned()).spawn(move || {
-            match tokio::runtime::Builder::new_current_thread().enable_all().build() {
-                Ok(runtime) => {
-                    let _ = result_sender.send(Ok(()));
-                    // The budgets of this module replace tokio's, which would truncate batches.
-                    runtime.block_on(tokio::task::coop::unconstrained(self.run()));
-                }
-                Err(error) => drop(result_sender.send(Err(error))),
-            }
-        })?;
-        result_receiver.recv().map_err(io::Error::other)?
+        };
+        writer.publish_connectivity();
+        let device = Device {
+            commands: command_sender,
+            feed_sequence: writer.feed_sequence.subscribe(),
+            connectivity: writer.connectivity.subscribe(),
+        };
+        Ok((writer, device))
     }
 
     async fn run(mut self) {
@@ -107,15 +127,21 @@ impl Writer {
             Poll::Ready(Progress::Busy) => true,
             Poll::Pending => false,
         };
-        is_busy |= self.sockets.poll_sockets(context, &mut self.client, self.clock.get_time());
-        self.client.step(&mut self.engine, &mut self.sockets, self.clock.get_time());
+        if let Some(lan) = &mut self.lan {
+            is_busy |= lan.poll_step(context, &mut self.engine, self.clock.get_time());
+        }
+        let previous_sequence = self.engine.get_feed_sequence();
+        is_busy |= self.poll_relays(context);
+        // Peers learn of new events in their own step.
+        is_busy |= self.lan.is_some() && self.engine.get_feed_sequence() != previous_sequence;
         self.publish_feed_sequence();
-        self.connectivity.send_replace(self.client.get_connectivity());
+        self.publish_connectivity();
         is_busy |= self.run_pending_work();
 
         let retry_time = self.engine.has_pending_work().then_some(self.work_retry_time);
-        let deadline = self.client.get_deadline().into_iter().chain(retry_time).min();
-        if let Some(deadline) = self.clock.finish_iteration(deadline) {
+        let deadlines =
+            [self.client.get_deadline(), self.lan.as_ref().and_then(Lan::get_deadline), retry_time];
+        if let Some(deadline) = self.clock.finish_iteration(deadlines.into_iter().flatten().min()) {
             timer.as_mut().reset(deadline.into());
             is_busy |= timer.poll(context).is_ready();
         }
@@ -134,6 +160,18 @@ impl Writer {
         Poll::Ready(Progress::Stopped)
     }
 
+    /// Steps the client, and returns whether more input is available.
+    fn poll_relays(&mut self, context: &mut Context<'_>) -> bool {
+        let (client, now) = (&mut self.client, self.clock.get_time());
+        let has_more_input = self.sockets.poll_sockets(context, |connection, event| match event {
+            SocketEvent::Connected(_) => client.handle_connected(connection, now),
+            SocketEvent::Bytes(bytes) => client.handle_bytes(connection, bytes, now),
+            SocketEvent::Closed(error) => client.handle_closed(connection, &error.to_string(), now),
+        });
+        client.step(&mut self.engine, &mut self.sockets, self.clock.get_time());
+        has_more_input
+    }
+
     /// Commits one batch of pending work, and returns whether it did.
     fn run_pending_work(&mut self) -> bool {
         if !self.engine.has_pending_work() || self.clock.get_time() < self.work_retry_time {
@@ -146,6 +184,15 @@ impl Writer {
         }
         self.publish_feed_sequence();
         true
+    }
+
+    fn publish_connectivity(&self) {
+        let mut connectivity = self.client.get_connectivity();
+        if let Some(lan) = &self.lan {
+            connectivity.lan_address = lan.listen_address.map(|address| address.to_string());
+            connectivity.lan_peer_count = lan.peers.count_peers();
+        }
+        self.connectivity.send_replace(connectivity);
     }
 
     fn publish_feed_sequence(&self) {

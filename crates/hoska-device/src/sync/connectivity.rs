@@ -25,6 +25,10 @@ pub struct Connectivity {
     pub received_bytes: u64,
     /// The bytes of all frames sent, without TLS overhead.
     pub sent_bytes: u64,
+    /// The address on which the device accepts other devices.
+    pub lan_address: Option<String>,
+    /// The number of direct connections to other devices.
+    pub lan_peer_count: usize,
     /// Why the latest connection or store operation failed. Cleared when a catch-up completes.
     pub last_error: Option<String>,
 }

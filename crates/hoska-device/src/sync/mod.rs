@@ -9,6 +9,7 @@ mod backoff;
 mod candidates;
 mod client;
 mod connectivity;
+pub mod lan;
 mod link;
 mod links;
 mod publisher;
@@ -32,10 +33,11 @@ pub type Time = Duration;
 pub struct ConnectionId(pub u64);
 
 /// Authenticated, reliable byte streams. No method blocks or reports failure directly.
-pub trait Transport {
-    /// Starts to connect to `relay`, authenticating it by its ID and this device by its credential.
+pub trait Transport<Target: ?Sized = RelayEntry> {
+    /// Starts to connect to `target` with the key of this device's credential. A relay must prove
+    /// its ID.
     /// [`Client::handle_connected`] or [`Client::handle_closed`] reports the result.
-    fn connect(&mut self, connection: ConnectionId, relay: &RelayEntry);
+    fn connect(&mut self, connection: ConnectionId, target: &Target);
 
     /// Sends `bytes` on an established connection. The client bounds what is unanswered.
     fn send(&mut self, connection: ConnectionId, bytes: &[u8]);

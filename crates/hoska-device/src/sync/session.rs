@@ -3,12 +3,12 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use hoska_wire::frame::{FrontCoded, Handle, MAX_SHARED_LENGTH, SubscriptionMode};
+use hoska_wire::frame::{DeviceFrame, FrontCoded, Handle, MAX_SHARED_LENGTH, SubscriptionMode};
 use hoska_wire::{Class, Envelope};
 use rand::rngs::StdRng;
 
 use super::link::Link;
-use super::reconciler::{Reconciler, SYNCED_CLASSES, UploadPolicy};
+use super::reconciler::{OutgoingQuery, Reconciler, SYNCED_CLASSES, UploadPolicy};
 use super::subscriptions::{InterestChange, Subscriptions};
 use super::{ConnectionId, Time};
 use crate::replica::TopicMode;
@@ -61,6 +61,19 @@ impl Session {
                 self.reconciler.schedule_rounds(new.topic, classes, policy, start_time);
             }
         }
+    }
+
+    pub fn dispatch_queries(&mut self, link: &mut Link, now: Time) {
+        let send = |OutgoingQuery { topic, wrap_hint, holder, query }| {
+            link.send_request(|request_id| DeviceFrame::Query {
+                request_id,
+                topic,
+                wrap_hint,
+                holder,
+                query,
+            })
+        };
+        self.reconciler.dispatch_queries(send, now);
     }
 
     /// Returns `None` if the delivery is corrupt.

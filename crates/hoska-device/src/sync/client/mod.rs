@@ -162,6 +162,7 @@ impl Client {
             received_bytes: self.received_bytes,
             sent_bytes: self.links.sent_bytes,
             last_error: self.links.last_error.clone(),
+            ..Connectivity::default()
         }
     }
 
@@ -205,7 +206,7 @@ impl Client {
         }
         for session in self.edge.iter_mut().chain(&mut self.standby) {
             if let Some(link) = self.links.get_mut(session.connection) {
-                session.reconciler.dispatch_queries(|build| link.send_request(build), now);
+                session.dispatch_queries(link, now);
             }
         }
         self.links.flush(transport, now);

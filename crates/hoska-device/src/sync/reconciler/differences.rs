@@ -156,7 +156,7 @@ impl Reconciler {
         let findings = &mut state.get_round(class).findings;
         findings.has_surplus = true;
         let is_uploaded = match findings.upload_policy {
-            UploadPolicy::Confirm => false,
+            UploadPolicy::Never | UploadPolicy::Confirm => false,
             UploadPolicy::IfComplete => !findings.is_holder_incomplete,
             UploadPolicy::Always => true,
         };

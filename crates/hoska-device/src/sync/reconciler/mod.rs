@@ -12,8 +12,8 @@ mod task;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use hoska_wire::frame::{DeviceFrame, Holder, Refusal, RequestId};
-use hoska_wire::query::{Answer, MAX_PAGE_BYTES};
+use hoska_wire::frame::{Holder, Refusal, RequestId};
+use hoska_wire::query::{Answer, MAX_PAGE_BYTES, Query};
 use hoska_wire::reconcile::{select_digests, sum_digests};
 use hoska_wire::{Class, Envelope, Epoch, EventId, RelayId, ShortId, Topic, WrapHint};
 use rand::rngs::StdRng;
@@ -54,6 +54,14 @@ pub(super) enum Report {
     Carried(Topic),
     /// An audit has fetched events that the edge did not deliver.
     Recovered,
+}
+
+/// The fields of a `Query` frame.
+pub(super) struct OutgoingQuery {
+    pub topic: Topic,
+    pub wrap_hint: WrapHint,
+    pub holder: Holder,
+    pub query: Query,
 }
 
 /// The fields of an `Answer` frame.
@@ -287,7 +295,7 @@ impl Reconciler {
     /// Sends the queries that fit into the window. `send` returns the request ID that it assigned.
     pub fn dispatch_queries(
         &mut self,
-        mut send: impl FnMut(&dyn Fn(RequestId) -> DeviceFrame) -> RequestId,
+        mut send: impl FnMut(OutgoingQuery) -> RequestId,
         now: Time,
     ) {
         self.paused_until = self.paused_until.filter(|time| *time > now);
@@ -303,10 +311,8 @@ impl Reconciler {
             let range_count = PAGES_PER_WINDOW.min(1 + self.in_flight.len() + self.queue.len());
             let page_length = (self.window.size() / range_count).min(MAX_PAGE_BYTES as usize);
             let Task { topic, wrap_hint, holder, .. } = task;
-            let request_id = send(&|request_id| {
-                let query = task.build_query(page_length);
-                DeviceFrame::Query { request_id, topic, wrap_hint, holder, query }
-            });
+            let query = task.build_query(page_length);
+            let request_id = send(OutgoingQuery { topic, wrap_hint, holder, query });
             let reserved_length = task.estimate_answer_length(page_length);
             let departure = self.window.record_departure(now);
             self.in_flight.insert(request_id, InFlight { task, reserved_length, departure });
@@ -351,7 +357,7 @@ impl Reconciler {
             }
             round.next = None;
             let mut upload_policy = policy;
-            if is_publishing && policy != UploadPolicy::Confirm {
+            if is_publishing && policy > UploadPolicy::Confirm {
                 round.next = Some((now + UPLOAD_POSTPONEMENT, policy));
                 if !self.unsettled.contains(&(topic, class)) {
                     continue;

@@ -24,6 +24,8 @@ const UPLOAD_BACKOFF: Backoff =
 /// What a round does with events that the holder lacks.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub enum UploadPolicy {
+    /// Ignore them, because the holder downloads for itself.
+    Never,
     /// Schedule another round, which uploads them.
     #[default]
     Confirm,
@@ -73,7 +75,7 @@ impl Round {
             return;
         }
         self.failure_count = 0;
-        if !has_surplus {
+        if !has_surplus || upload_policy == UploadPolicy::Never {
             self.upload_count = 0;
             self.is_uploaded = self.next.is_none();
         } else if upload_policy == UploadPolicy::Confirm || mode == TopicMode::Carried {

@@ -1,0 +1,124 @@
+//! The sockets of direct synchronization between devices.
+
+use std::io;
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::task::{Context, Poll};
+use std::time::Duration;
+
+use hoska_wire::signature::SigningKey;
+use hoska_wire::tls;
+use tokio::net::TcpListener;
+use tokio_rustls::TlsAcceptor;
+
+use super::StartError;
+use super::connector::Connector;
+use super::sockets::{SecureStream, SocketEvent, Sockets};
+use crate::Engine;
+use crate::sync::Time;
+use crate::sync::lan::{LAN_PROTOCOL, PeerIdentity, Peers};
+
+/// Labels the TLS exporter (RFC 8446, section 7.5) from which topic tags derive.
+const BINDING_LABEL: &[u8] = b"EXPORTER-hoska v1 lan binding";
+/// The delay after a failed `accept`, such as when no file descriptor is left.
+const ACCEPT_RETRY_DELAY: Duration = Duration::from_secs(1);
+
+/// Direct synchronization with other devices. It is off by default, because it shows anyone with a
+/// credential on the network that this device is there; see `docs/sync.md`.
+#[derive(Clone, Debug, Default)]
+pub struct LanOptions {
+    /// Accepts devices on this address. Port 0 selects a free port.
+    pub listen_address: Option<SocketAddr>,
+    /// Keeps a connection to the device at each of these addresses, which have the form `host:port`.
+    pub peer_addresses: Vec<String>,
+}
+
+pub(super) struct Lan {
+    pub peers: Peers,
+    pub listen_address: Option<SocketAddr>,
+    sockets: Sockets,
+    listener: Option<(TcpListener, TlsAcceptor)>,
+    accept_retry_time: Option<Time>,
+}
+
+impl Lan {
+    /// Call it inside the writer's runtime. Returns `None` if `options` enable nothing.
+    pub fn start(
+        options: LanOptions,
+        connector: Arc<dyn Connector>,
+        key: SigningKey,
+    ) -> Result<Option<Self>, StartError> {
+        if options.listen_address.is_none() && options.peer_addresses.is_empty() {
+            return Ok(None);
+        }
+        let mut peers = Peers::new(rand::random());
+        options.peer_addresses.into_iter().for_each(|address| peers.add_address(address));
+        let listen = |address| {
+            let listener = std::net::TcpListener::bind(address)?;
+            listener.set_nonblocking(true)?;
+            let acceptor = TlsAcceptor::from(tls::build_server_config(&key, &[LAN_PROTOCOL]));
+            io::Result::Ok((TcpListener::from_std(listener)?, acceptor))
+        };
+        let listener = (options.listen_address)
+            .map(|address| listen(address).map_err(|source| StartError::Listen { address, source }))
+            .transpose()?;
+        let listen_address = listener.as_ref().and_then(|(listener, _)| listener.local_addr().ok());
+        let sockets = Sockets::new(connector, key);
+        Ok(Some(Self { peers, listen_address, sockets, listener, accept_retry_time: None }))
+    }
+
+    pub fn get_deadline(&self) -> Option<Time> {
+        self.peers.get_deadline().into_iter().chain(self.accept_retry_time).min()
+    }
+
+    /// Does one bounded amount of work, and returns whether more input is available.
+    pub fn poll_step(&mut self, context: &mut Context<'_>, engine: &mut Engine, now: Time) -> bool {
+        self.accept_connections(context, now);
+        let has_more_input = self.sockets.poll_sockets(context, |connection, event| match event {
+            // Without an identity the connection is never used, and times out.
+            SocketEvent::Connected(stream) => {
+                if let Some(identity) = get_identity(stream) {
+                    self.peers.handle_connected(connection, identity, engine);
+                }
+            }
+            SocketEvent::Bytes(bytes) => self.peers.handle_bytes(connection, bytes, now),
+            SocketEvent::Closed(error) => {
+                self.peers.handle_closed(connection, &error.to_string(), now)
+            }
+        });
+        self.peers.step(engine, &mut self.sockets, now);
+        has_more_input
+    }
+
+    fn accept_connections(&mut self, context: &mut Context<'_>, now: Time) {
+        self.accept_retry_time = self.accept_retry_time.filter(|time| *time > now);
+        while let Some((listener, acceptor)) = &self.listener
+            && self.accept_retry_time.is_none()
+            && let Poll::Ready(result) = listener.poll_accept(context)
+        {
+            match result.and_then(|(stream, _)| stream.set_nodelay(true).map(|()| stream)) {
+                Ok(stream) => {
+                    if let Some(connection) = self.peers.accept_connection(now) {
+                        self.sockets.accept(connection, acceptor, Box::new(stream));
+                    }
+                }
+                Err(error) => {
+                    tracing::warn!(%error, "cannot accept a LAN connection");
+                    self.accept_retry_time = Some(now + ACCEPT_RETRY_DELAY);
+                }
+            }
+        }
+    }
+}
+
+fn get_identity(stream: &SecureStream) -> Option<PeerIdentity> {
+    let binding = match stream {
+        SecureStream::Client(it) => {
+            it.get_ref().1.export_keying_material([0; 32], BINDING_LABEL, None)
+        }
+        SecureStream::Server(it) => {
+            it.get_ref().1.export_keying_material([0; 32], BINDING_LABEL, None)
+        }
+    };
+    Some(PeerIdentity { key: tls::get_peer_key(stream.get_ref().1)?, binding: binding.ok()? })
+}

@@ -1,0 +1,43 @@
+//! The frames between two devices. Both sides send all of them.
+
+use hoska_wire::Topic;
+use hoska_wire::frame::RequestId;
+use hoska_wire::query::{Answer, Query};
+use hoska_wire::signature::Signature;
+use serde::{Deserialize, Serialize};
+
+/// Proves that the sender knows a topic, without revealing it to a receiver that does not.
+pub(super) type TopicTag = [u8; 16];
+
+#[derive(Serialize, Deserialize)]
+pub(super) enum PeerFrame {
+    /// The first frame. Nothing else is sent until the other side's has been verified.
+    Hello {
+        credential_signature: Signature,
+    },
+    /// The sender's inbox and groups. It replaces the previous list.
+    Topics {
+        inbox: Topic,
+        tags: Vec<TopicTag>,
+    },
+    Query {
+        request_id: RequestId,
+        topic: Topic,
+        query: Query,
+    },
+    /// `None` if the topic is not shared.
+    Answer {
+        request_id: RequestId,
+        answer: Option<Answer>,
+    },
+    /// The sender has new events, so the receiver compares again.
+    Changed,
+    Heartbeat,
+}
+
+/// A tag is valid on one connection and in one direction, so it can be neither relayed nor echoed.
+pub(super) fn compute_tag(binding: &[u8; 32], is_from_dialer: bool, topic: Topic) -> TopicTag {
+    let mut hasher = blake3::Hasher::new_keyed(binding);
+    let hash = hasher.update(&[is_from_dialer.into()]).update(&topic.0).finalize();
+    std::array::from_fn(|index| hash.as_bytes()[index])
+}

@@ -1,0 +1,242 @@
+//! Direct synchronization between devices, for a LAN without a relay.
+//!
+//! Each side treats the other as a holder and downloads with the queries that it sends to relays.
+//! A peer is trusted no more than a relay is.
+
+mod frame;
+mod peer;
+mod responder;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use hoska_wire::signature::PublicKey;
+use hoska_wire::{Envelope, EventId, ShortId, Topic};
+use rand::SeedableRng;
+use rand::rngs::StdRng;
+
+use self::peer::Peer;
+use super::backoff::Backoff;
+use super::{ConnectionId, Time, Transport};
+use crate::Error;
+use crate::replica::{Replica, TopicInterest, TopicMode};
+
+/// The ALPN name of the protocol between devices.
+pub const LAN_PROTOCOL: &[u8] = b"hoska-lan/1";
+
+/// The most connections, handshakes included, above which no more are accepted.
+const MAX_CONNECTIONS: usize = 64;
+/// Ends a silent connection, and one that has not shown a credential.
+const TIMEOUT: Duration = Duration::from_secs(10);
+const REDIAL_BACKOFF: Backoff =
+    Backoff { initial: Duration::from_millis(250), max: Duration::from_secs(5) };
+
+/// What a device needs, beyond [`Replica`], to synchronize with another.
+pub trait PeerReplica: Replica {
+    /// Returns a number that changes whenever an event is settled. It does no I/O.
+    fn get_revision(&self) -> u64;
+
+    /// Lists the IDs that start with `id`.
+    fn expand_id(&mut self, id: ShortId) -> Result<Vec<EventId>, Error>;
+
+    /// Like [`Replica::receive`], for events that relays may lack.
+    fn receive_from_peer(&mut self, envelopes: Vec<Envelope>) -> Result<(), Error>;
+
+    /// Like [`Replica::set_control_synced`], for all topics that are up to date with some peer.
+    fn set_peer_synced_topics(&mut self, topics: BTreeSet<Topic>);
+}
+
+/// What the handshake of a connection has established.
+#[derive(Clone, Copy)]
+pub struct PeerIdentity {
+    /// The key that the other side has proven to hold.
+    pub key: PublicKey,
+    /// A secret that both ends of this connection, and only they, can derive.
+    pub binding: [u8; 32],
+}
+
+struct Connection {
+    /// The address that was dialed, unless the connection was accepted.
+    address: Option<String>,
+    timeout: Time,
+    peer: Option<Peer>,
+}
+
+struct Dial {
+    /// `None` while there is a connection.
+    time: Option<Time>,
+    failure_count: u32,
+}
+
+/// The connections to other devices. It is driven like [`super::Client`].
+pub struct Peers {
+    connections: BTreeMap<ConnectionId, Connection>,
+
+    dials: BTreeMap<String, Dial>,
+    interests: Vec<TopicInterest>,
+    /// The revision for which `interests` were listed.
+    revision: Option<u64>,
+    synced_topics: BTreeSet<Topic>,
+    next_id: u64,
+    rng: StdRng,
+}
+
+impl Peers {
+    /// Creates a set without connections. `seed` determines all jitter.
+    pub fn new(seed: u64) -> Self {
+        Self {
+            connections: BTreeMap::new(),
+
+            dials: BTreeMap::new(),
+            interests: Vec::new(),
+            revision: None,
+            synced_topics: BTreeSet::new(),
+            next_id: 0,
+            rng: StdRng::seed_from_u64(seed),
+        }
+    }
+
+    /// Keeps a connection to `address` from now on.
+    pub fn add_address(&mut self, address: String) {
+        self.dials.entry(address).or_insert(Dial { time: Some(Time::ZERO), failure_count: 0 });
+    }
+
+    /// Stops dialing `address`. An established connection lasts until it fails.
+    pub fn remove_address(&mut self, address: &str) {
+        self.dials.remove(address);
+    }
+
+    /// Registers an incoming connection, unless there are too many.
+    pub fn accept_connection(&mut self, now: Time) -> Option<ConnectionId> {
+        (self.connections.len() < MAX_CONNECTIONS).then(|| self.insert_connection(None, now))
+    }
+
+    /// Reports that the handshake of a dialed or accepted connection has completed.
+    pub fn handle_connected(
+        &mut self,
+        connection: ConnectionId,
+        identity: PeerIdentity,
+        replica: &impl Replica,
+    ) {
+        if let Some(Connection { address, peer, .. }) = self.connections.get_mut(&connection) {
+            let rng = StdRng::from_rng(&mut self.rng);
+            *peer = Some(Peer::new(identity, address.is_some(), replica.get_network(), rng));
+        }
+    }
+
+    /// Reports bytes from a connection. The caller bounds what it reads between steps.
+    pub fn handle_bytes(&mut self, connection: ConnectionId, bytes: &[u8], now: Time) {
+        if let Some(Connection { peer: Some(peer), timeout, .. }) =
+            self.connections.get_mut(&connection)
+        {
+            peer.receive(bytes);
+            if peer.is_authorized {
+                *timeout = now + TIMEOUT;
+            }
+        }
+    }
+
+    /// Reports that a connection or an attempt has failed.
+    pub fn handle_closed(&mut self, connection: ConnectionId, reason: &str, now: Time) {
+        let Some(Connection { address, peer, .. }) = self.connections.remove(&connection) else {
+            return;
+        };
+        tracing::debug!(address, reason, "closing a LAN connection");
+        if let Some(dial) = address.and_then(|address| self.dials.get_mut(&address)) {
+            if peer.is_some_and(|peer| !peer.synced_topics.is_empty()) {
+                dial.failure_count = 0;
+            }
+            dial.time = Some(now + REDIAL_BACKOFF.draw_delay(dial.failure_count, &mut self.rng));
+            dial.failure_count = dial.failure_count.saturating_add(1);
+        }
+    }
+
+    /// Returns the number of connections whose credential has been verified.
+    pub fn count_peers(&self) -> usize {
+        self.iter_peers().filter(|peer| peer.is_authorized).count()
+    }
+
+    /// Returns the latest time for the next [`Peers::step`], or `None` if only input needs one.
+    pub fn get_deadline(&self) -> Option<Time> {
+        (self.dials.values().filter_map(|dial| dial.time))
+            .chain(self.connections.values().map(|connection| connection.timeout))
+            .chain(self.iter_peers().map(Peer::get_deadline))
+            .min()
+    }
+
+    /// Commits what has arrived, answers queries, runs the timers and sends what follows.
+    pub fn step(
+        &mut self,
+        replica: &mut impl PeerReplica,
+        transport: &mut impl Transport<str>,
+        now: Time,
+    ) {
+        let due = self.dials.iter_mut().filter_map(|(address, dial)| {
+            dial.time.take_if(|time| *time <= now).map(|_| address.clone())
+        });
+        for address in due.collect::<Vec<_>>() {
+            transport.connect(self.insert_connection(Some(address.clone()), now), &address);
+        }
+        self.follow_revision(replica);
+        self.step_peers(replica, transport, now);
+        // What this step has committed may concern the other peers, or add a group.
+        if self.follow_revision(replica) {
+            self.step_peers(replica, transport, now);
+        }
+        let synced_topics =
+            self.iter_peers().flat_map(|peer| &peer.synced_topics).copied().collect();
+        if self.synced_topics != synced_topics {
+            self.synced_topics = synced_topics;
+            replica.set_peer_synced_topics(self.synced_topics.clone());
+        }
+    }
+
+    fn step_peers(
+        &mut self,
+        replica: &mut impl PeerReplica,
+        transport: &mut impl Transport<str>,
+        now: Time,
+    ) {
+        let mut failures = Vec::new();
+        for (&id, Connection { timeout, peer, .. }) in &mut self.connections {
+            match peer.as_mut().map(|peer| peer.step(replica, &self.interests, now)) {
+                _ if now >= *timeout => failures.push((id, "timed out".to_owned())),
+                Some(Err(error)) => failures.push((id, error.to_string())),
+                Some(Ok(output)) if !output.is_empty() => transport.send(id, &output),
+                _ => {}
+            }
+        }
+        for (connection, reason) in failures {
+            transport.close(connection);
+            self.handle_closed(connection, &reason, now);
+        }
+    }
+
+    /// Returns whether the replica has changed in a way that peers must learn of.
+    fn follow_revision(&mut self, replica: &mut impl PeerReplica) -> bool {
+        if self.iter_peers().next().is_none() || self.revision == Some(replica.get_revision()) {
+            return false;
+        }
+        let Ok(mut interests) = replica.list_topics() else { return false };
+        // A group that the user has left is included, so that the others learn of the leave.
+        interests.retain(|interest| interest.mode != TopicMode::Carried);
+        for peer in self.connections.values_mut().filter_map(|connection| connection.peer.as_mut())
+        {
+            peer.has_new_events = true;
+            peer.has_new_topics |= interests != self.interests;
+        }
+        (self.interests, self.revision) = (interests, Some(replica.get_revision()));
+        true
+    }
+
+    fn iter_peers(&self) -> impl Iterator<Item = &Peer> {
+        self.connections.values().filter_map(|connection| connection.peer.as_ref())
+    }
+
+    fn insert_connection(&mut self, address: Option<String>, now: Time) -> ConnectionId {
+        let id = ConnectionId(self.next_id);
+        self.next_id += 1;
+        self.connections.insert(id, Connection { address, timeout: now + TIMEOUT, peer: None });
+        id
+    }
+}

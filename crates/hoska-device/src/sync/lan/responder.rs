@@ -1,0 +1,110 @@
+//! Answers queries from a device's store, as a relay does from its own. The order within an epoch
+//! is that of the IDs, and key events keep their wraps so that the requester can upload them.
+
+use bytes::Bytes;
+use hoska_wire::frame::MAX_BATCH_LENGTH;
+use hoska_wire::query::{Answer, MAX_COMPARE_RANGES, MAX_LISTED_IDS, MAX_PAGE_BYTES, Query, Range};
+use hoska_wire::reconcile::{compare_range, select_digests};
+use hoska_wire::{Epoch, EventId, Topic};
+
+use super::PeerReplica;
+use crate::Error;
+
+/// Events are loaded this many at a time, which bounds what is loaded and does not fit.
+const LOAD_COUNT: usize = 16;
+
+struct Page {
+    topic: Topic,
+    envelopes: Vec<Bytes>,
+    free_bytes: usize,
+}
+
+impl Page {
+    fn new(topic: Topic, max_bytes: u32) -> Self {
+        Self { topic, envelopes: Vec::new(), free_bytes: max_bytes.min(MAX_PAGE_BYTES) as usize }
+    }
+
+    /// Adds the events `ids` and returns the index of the first that does not fit.
+    fn fill(
+        &mut self,
+        replica: &mut impl PeerReplica,
+        ids: &[EventId],
+    ) -> Result<Option<usize>, Error> {
+        for chunk in ids.chunks(LOAD_COUNT) {
+            let envelopes = replica.load_envelopes(chunk)?;
+            for envelope in envelopes.iter().filter(|envelope| envelope.topic() == self.topic) {
+                let length = envelope.bytes().len();
+                let is_full = length > self.free_bytes || self.envelopes.len() == MAX_BATCH_LENGTH;
+                if is_full && !self.envelopes.is_empty() {
+                    return Ok(ids.iter().position(|id| *id == envelope.id()));
+                }
+                self.free_bytes = self.free_bytes.saturating_sub(length);
+                self.envelopes.push(envelope.bytes().clone());
+            }
+        }
+        Ok(None)
+    }
+}
+
+/// Returns `None` for a query that exceeds a limit.
+pub(super) fn answer_query(
+    replica: &mut impl PeerReplica,
+    topic: Topic,
+    query: Query,
+) -> Result<Option<Answer>, Error> {
+    Ok(Some(match query {
+        Query::Compare(ranges) if ranges.len() <= MAX_COMPARE_RANGES => {
+            let compare = |(range @ Range { class, .. }, fingerprint)| {
+                let digests = replica.list_digests(topic, class)?;
+                compare_range(range, fingerprint, &digests, |epoch, count| {
+                    Ok(replica
+                        .list_ids(topic, class, epoch)?
+                        .into_iter()
+                        .take(count as usize)
+                        .sum())
+                })
+            };
+            Answer::Compare(ranges.into_iter().map(compare).collect::<Result<_, Error>>()?)
+        }
+        Query::Read { range, skip, max_bytes } => {
+            let mut page = Page::new(topic, max_bytes);
+            let next = read_range(replica, &mut page, range, skip)?;
+            Answer::Read { envelopes: page.envelopes.into_iter().collect(), next }
+        }
+        Query::List { class, epoch, skip } => {
+            let ids = replica.list_ids(topic, class, epoch)?;
+            let ids = ids.iter().skip(skip as usize).take(MAX_LISTED_IDS);
+            Answer::List(ids.map(EventId::to_short).collect())
+        }
+        Query::Fetch { ids, max_bytes } if ids.len() <= MAX_LISTED_IDS => {
+            let (mut page, mut searched_count) = (Page::new(topic, max_bytes), 0);
+            for id in ids {
+                let matches = replica.expand_id(id)?;
+                if page.fill(replica, &matches)?.is_some() {
+                    break;
+                }
+                searched_count += 1;
+            }
+            Answer::Fetch { envelopes: page.envelopes.into_iter().collect(), searched_count }
+        }
+        Query::Compare(_) | Query::Fetch { .. } => return Ok(None),
+    }))
+}
+
+/// Fills `page` and returns the position of the first event that does not fit.
+fn read_range(
+    replica: &mut impl PeerReplica,
+    page: &mut Page,
+    range: Range,
+    skip: u64,
+) -> Result<Option<(Epoch, u64)>, Error> {
+    let digests = replica.list_digests(page.topic, range.class)?;
+    for &(epoch, _) in select_digests(&digests, range) {
+        let skip = if epoch == range.first { skip } else { 0 };
+        let ids = replica.list_ids(page.topic, range.class, epoch)?;
+        if let Some(index) = page.fill(replica, ids.get(skip as usize..).unwrap_or_default())? {
+            return Ok(Some((epoch, skip + index as u64)));
+        }
+    }
+    Ok(None)
+}
