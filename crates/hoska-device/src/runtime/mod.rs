@@ -85,6 +85,8 @@ impl Device {
     }
 
     /// Watches the sequence of the last durable feed entry. The channel closes at shutdown.
+    ///
+    /// The writer waits while the value is borrowed, so copy it before awaiting anything.
     pub fn watch_feed(&self) -> watch::Receiver<Sequence> {
         self.feed_sequence.clone()
     }

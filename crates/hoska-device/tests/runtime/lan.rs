@@ -1,0 +1,91 @@
+//! Devices that synchronize with each other and not with relays.
+
+use hoska_device::{Device, DeviceOptions, Engine, LanOptions, StartError};
+
+use crate::fixture::*;
+
+/// Listens on a free port and dials `peers`.
+fn build_options(offline: bool, peers: &[&Device]) -> DeviceOptions {
+    let lan = LanOptions {
+        listen_address: Some("127.0.0.1:0".parse().unwrap()),
+        peer_addresses: peers
+            .iter()
+            .filter_map(|peer| peer.get_connectivity().lan_address)
+            .collect(),
+    };
+    DeviceOptions { offline, lan, ..DeviceOptions::default() }
+}
+
+#[tokio::test]
+async fn invitation_messages_and_a_leave_travel_without_relays() {
+    let fixture = Fixture::new();
+    let ana = fixture.start_device("ana", build_options(true, &[]));
+    let ben = fixture.start_device("ben", build_options(true, &[&ana]));
+    let group = create_group(&ana, &[&ben]).await;
+    send_messages(&ana, group, 3_000).await;
+    wait_for_messages(&ben, group, 3_000).await;
+    send_messages(&ben, group, 7).await;
+    wait_for_messages(&ana, group, 3_007).await;
+    assert_eq!(ana.get_connectivity().lan_peer_count, 1);
+
+    let user = ben.call(Engine::get_identity).await.unwrap().user_id.unwrap();
+    ben.call(move |engine| engine.remove_member(group, user, None)).await.unwrap();
+    wait_until(async || ana.call(move |it| it.get_group(group)).await.unwrap().members.len() == 1)
+        .await;
+}
+
+#[tokio::test]
+async fn connected_peer_uploads_the_messages_of_a_device_that_is_never_online() {
+    let mut fixture = Fixture::new();
+    fixture.start_relays();
+    let ana = fixture.start_device("ana", build_options(true, &[]));
+    let ben = fixture.start_device("ben", build_options(false, &[&ana]));
+    let cleo = fixture.start_device("cleo", DeviceOptions::default());
+    let group = create_group(&ben, &[&ana, &cleo]).await;
+    send_messages(&ben, group, 1).await;
+    wait_for_messages(&ana, group, 1).await;
+    send_messages(&ana, group, 600).await;
+    wait_for_messages(&cleo, group, 601).await;
+}
+
+#[tokio::test]
+async fn peer_receives_nothing_of_a_group_that_it_is_not_in() {
+    let fixture = Fixture::new();
+    let ana = fixture.start_device("ana", build_options(true, &[]));
+    let ben = fixture.start_device("ben", build_options(true, &[&ana]));
+    let cleo = fixture.start_device("cleo", build_options(true, &[&ana]));
+    let private_group = create_group(&ana, &[&cleo]).await;
+    send_messages(&ana, private_group, 5).await;
+    wait_for_messages(&cleo, private_group, 5).await;
+    let shared_group = create_group(&ana, &[&ben]).await;
+    send_messages(&ana, shared_group, 1).await;
+    wait_for_messages(&ben, shared_group, 1).await;
+
+    let topics = ben.call(hoska_device::replica::Replica::list_topics).await.unwrap();
+    assert_eq!(topics.len(), 2, "expected the inbox and the shared group");
+    assert_eq!(ben.call(Engine::get_status).await.unwrap().held, 0);
+}
+
+#[tokio::test]
+async fn device_of_another_network_is_not_a_peer() {
+    let (fixture, other_fixture) = (Fixture::new(), Fixture::new());
+    let ana = fixture.start_device("ana", build_options(true, &[]));
+    let stranger = other_fixture.start_device("stranger", build_options(true, &[&ana]));
+    let ben = fixture.start_device("ben", build_options(true, &[&ana]));
+    let group = create_group(&ana, &[&ben, &stranger]).await;
+    send_messages(&ana, group, 1).await;
+    wait_for_messages(&ben, group, 1).await;
+
+    assert_eq!(ana.get_connectivity().lan_peer_count, 1);
+    assert!(stranger.call(Engine::list_groups).await.unwrap().is_empty());
+}
+
+#[tokio::test]
+async fn address_in_use_is_a_start_error() {
+    let fixture = Fixture::new();
+    let ana = fixture.start_device("ana", build_options(true, &[]));
+    let mut options = build_options(true, &[]);
+    options.lan.listen_address = ana.get_connectivity().lan_address.map(|it| it.parse().unwrap());
+    let result = Device::start(fixture.create_engine("ben"), options);
+    assert!(matches!(result, Err(StartError::Listen { .. })));
+}

@@ -1,0 +1,7 @@
+//! Runs real devices and relays in one process, over TLS on loopback.
+
+#![allow(clippy::unwrap_used)]
+
+mod fixture;
+mod lan;
+mod relays;

@@ -1,0 +1,109 @@
+//! The writer thread with relays.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::Duration;
+
+use hoska_device::{
+    ConnectFuture, Connector, DeviceOptions, Engine, Environment, Error, TcpConnector,
+};
+
+use crate::fixture::*;
+
+#[derive(Default)]
+struct CountingConnector(AtomicUsize);
+
+impl Connector for CountingConnector {
+    fn connect(&self, address: &str) -> ConnectFuture {
+        self.0.fetch_add(1, Ordering::Relaxed);
+        TcpConnector.connect(address)
+    }
+}
+
+#[tokio::test]
+async fn drafts_are_delivered_once_relays_start_and_after_the_edge_stops() {
+    let mut fixture = Fixture::new();
+    let [ana, ben] =
+        ["ana", "ben"].map(|name| fixture.start_device(name, DeviceOptions::default()));
+    let group = create_group(&ana, &[&ben]).await;
+    send_messages(&ana, group, 1_200).await;
+    fixture.start_relays();
+    wait_for_messages(&ben, group, 1_200).await;
+    wait_until_saved(&ana).await;
+    wait_until(async || *ben.watch_feed().borrow() > 1_200).await;
+
+    let edge = ben.get_connectivity().edge.unwrap();
+    let index = fixture.operator.list_relays().iter().position(|relay| relay.id == edge).unwrap();
+    let (stop, relay) = fixture.relays.remove(index);
+    drop(stop);
+    relay.await.unwrap();
+    send_messages(&ana, group, 1).await;
+    wait_for_messages(&ben, group, 1_201).await;
+    wait_until_saved(&ana).await;
+}
+
+#[tokio::test]
+async fn busy_writer_keeps_its_connections() {
+    let mut fixture = Fixture::new();
+    fixture.start_relays();
+    let device = fixture.start_device("ana", DeviceOptions::default());
+    let group = create_group(&device, &[]).await;
+    wait_until_saved(&device).await;
+    wait_until(async || device.get_connectivity().standby.is_some()).await;
+    let before = device.get_connectivity();
+
+    // Longer than the timeouts of the edge and of the standby.
+    let block_writer = |_: &mut Engine| {
+        std::thread::sleep(Duration::from_secs(4));
+        Ok(())
+    };
+    device.call(block_writer).await.unwrap();
+    send_messages(&device, group, 1).await;
+    wait_until_saved(&device).await;
+    let after = device.get_connectivity();
+    assert_eq!((after.edge, after.failover_count), (before.edge, before.failover_count));
+}
+
+#[tokio::test]
+async fn full_store_catches_up_when_space_returns() {
+    let mut fixture = Fixture::new();
+    fixture.start_relays();
+    let [ana, ben] =
+        ["ana", "ben"].map(|name| fixture.start_device(name, DeviceOptions::default()));
+    let group = create_group(&ana, &[&ben]).await;
+    send_messages(&ana, group, 1).await;
+    wait_for_messages(&ben, group, 1).await;
+
+    ben.call(|engine| engine.set_storage_limit(Some(0))).await.unwrap();
+    send_messages(&ana, group, 2_000).await;
+    wait_until_saved(&ana).await;
+    wait_until(async || ben.get_connectivity().last_error.is_some()).await;
+    ben.call(|engine| engine.set_storage_limit(None)).await.unwrap();
+    wait_for_messages(&ben, group, 2_001).await;
+}
+
+#[tokio::test]
+async fn offline_device_opens_no_connection_and_shutdown_unlocks_its_store() {
+    let (fixture, connector) = (Fixture::new(), Arc::new(CountingConnector::default()));
+    let options =
+        DeviceOptions { offline: true, connector: connector.clone(), ..DeviceOptions::default() };
+    let device = fixture.start_device("ana", options);
+    send_messages(&device, create_group(&device, &[]).await, 1).await;
+    device.shutdown().await;
+
+    assert_eq!(connector.0.load(Ordering::Relaxed), 0);
+    assert!(matches!(device.call(Engine::get_status).await, Err(Error::Stopped)));
+    Engine::open(&fixture.get_store_directory("ana"), Environment::default()).unwrap();
+}
+
+#[tokio::test]
+async fn revoked_credential_is_reported() {
+    let mut fixture = Fixture::new();
+    let engine = fixture.create_engine("ana");
+    let key = hoska_device::replica::Replica::get_network(&engine).credential.key.public_key();
+    fixture.operator.revoke_credential(key).unwrap();
+    fixture.start_relays();
+    let device = hoska_device::Device::start(engine, DeviceOptions::default()).unwrap();
+    let is_reported = |error: String| error.contains("credential is invalid or revoked");
+    wait_until(async || device.get_connectivity().last_error.is_some_and(is_reported)).await;
+}
