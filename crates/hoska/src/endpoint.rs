@@ -42,6 +42,12 @@ impl Endpoint {
         }
     }
 
+    /// Returns the link that opens the web client. The token is in the fragment, which a browser
+    /// never sends.
+    pub fn get_web_link(&self) -> String {
+        format!("{}/#token={}", self.url, self.token)
+    }
+
     /// Atomically writes the file, with mode 0600. Call it only with the store open, so that a
     /// second process cannot replace the file of the first.
     pub fn publish(&self, data_directory: &Path) -> Result<PublishedEndpoint, Error> {

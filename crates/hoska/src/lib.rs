@@ -1,6 +1,6 @@
 //! The parts of the `hoska` binary that tests, benchmarks and other programs can reuse.
 //!
-//! - [`api`] has the HTTP routes of a device, and [`server`] serves them on loopback.
+//! - [`api`] has the HTTP routes of a device, and [`server`] serves them and the web client.
 //! - [`endpoint`] finds a running device, and [`client`] calls its routes.
 //! - [`process`] starts relays and devices as child processes.
 //! - [`roster`] reads contacts from a spreadsheet's CSV file.
@@ -14,5 +14,6 @@ pub mod process;
 pub mod roster;
 pub mod server;
 pub mod verify;
+mod web;
 
 pub use error::{Error, ErrorBody, ErrorCode};

@@ -5,11 +5,15 @@ pub mod devices;
 pub mod events;
 mod extract;
 pub mod feed;
+pub mod files;
 pub mod groups;
 pub mod messages;
 mod openapi;
 pub mod operations;
+mod qr_codes;
+pub mod read_markers;
 mod response;
+mod rosters;
 pub mod transfer;
 
 use std::sync::Arc;
@@ -27,11 +31,12 @@ use crate::{Error, ErrorCode};
 /// Routes together with their OpenAPI descriptions.
 type Routes = OpenApiRouter<Device>;
 
-/// Builds the API of `device`. Every `/v1` route requires `token`.
+/// Builds the API and the web client of `device`. Every `/v1` route requires `token`.
 pub fn build_router(device: Device, token: &str) -> Router {
     Router::from(collect_routes())
         .method_not_allowed_fallback(reject_method)
         .route_layer(from_fn_with_state(Arc::from(token), access::require_token))
+        .merge(crate::web::build_routes().method_not_allowed_fallback(reject_method))
         .fallback(reject_path)
         .layer(from_fn(access::require_local_origin))
         .with_state(device)
@@ -42,10 +47,14 @@ fn collect_routes() -> Routes {
         .merge(devices::build_routes())
         .merge(groups::build_routes())
         .merge(messages::build_routes())
+        .merge(files::build_routes())
+        .merge(read_markers::build_routes())
         .merge(operations::build_routes())
         .merge(feed::build_routes())
         .merge(events::build_routes())
         .merge(transfer::build_routes())
+        .merge(rosters::build_routes())
+        .merge(qr_codes::build_routes())
         .merge(openapi::build_routes())
 }
 

@@ -2,6 +2,7 @@
 
 use axum::Json;
 use axum::extract::State;
+use axum::response::NoContent;
 use hoska_device::Device;
 use hoska_device::model::{GroupId, Operation, OperationId};
 use serde::{Deserialize, Serialize};
@@ -20,7 +21,9 @@ pub struct OperationList {
 }
 
 pub(super) fn build_routes() -> Routes {
-    Routes::new().routes(routes!(get_operation)).routes(routes!(list_unsaved_operations))
+    Routes::new()
+        .routes(routes!(get_operation, discard_operation))
+        .routes(routes!(list_unsaved_operations))
 }
 
 /// Returns a send.
@@ -35,6 +38,21 @@ async fn get_operation(
     Path(operation_id): Path<OperationId>,
 ) -> Result<Json<Operation>, Error> {
     Ok(Json(device.call(move |engine| engine.get_operation(operation_id)).await?))
+}
+
+/// Deletes a failed send with its text.
+#[utoipa::path(
+    delete,
+    path = "/v1/operations/{operation_id}",
+    params(("operation_id" = OperationId, Path)),
+    responses((status = NO_CONTENT))
+)]
+async fn discard_operation(
+    State(device): State<Device>,
+    Path(operation_id): Path<OperationId>,
+) -> Result<NoContent, Error> {
+    device.call(move |engine| engine.discard_operation(operation_id)).await?;
+    Ok(NoContent)
 }
 
 /// Lists a group's queued, sealed and failed sends.

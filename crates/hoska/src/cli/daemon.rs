@@ -1,5 +1,6 @@
-//! `hoska device` and `hoska relay`, which run until SIGINT or SIGTERM.
+//! `hoska device` and `hoska relay`, which run until SIGINT or SIGTERM, and `hoska web`.
 
+use std::io::{self, IsTerminal};
 use std::path::PathBuf;
 
 use clap::Args;
@@ -7,9 +8,11 @@ use hoska::Error;
 use hoska::server::{Server, build_runtime};
 use hoska_device::{Device, DeviceOptions};
 use hoska_relay::RelayConfig;
+use serde_json::json;
 use tokio::signal::unix::{SignalKind, signal};
 
 use super::connection::{Access, DataDirectory};
+use super::output::{Output, print_lines};
 
 #[derive(Args)]
 pub struct DeviceCommand {
@@ -21,6 +24,12 @@ pub struct DeviceCommand {
     /// The loopback port of the HTTP API [default: a free one]
     #[arg(long)]
     port: Option<u16>,
+}
+
+#[derive(Args)]
+pub struct WebCommand {
+    #[command(flatten)]
+    data_directory: DataDirectory,
 }
 
 #[derive(Args)]
@@ -43,6 +52,12 @@ impl DeviceCommand {
             let device = Device::start(*engine, options)?;
             let published_endpoint = server.endpoint().publish(directory)?;
             tracing::info!(url = server.endpoint().url, "device is ready");
+            // The link has the token, which must not end up in a log file.
+            if io::stdout().is_terminal() {
+                print_lines([format!("Web client: {}", server.endpoint().get_web_link())])?;
+            } else {
+                tracing::info!("`hoska web` prints the link to the web client");
+            }
             let result = tokio::select! {
                 result = server.serve(device.clone()) => result,
                 () = termination => Ok(()),
@@ -53,6 +68,15 @@ impl DeviceCommand {
             device.shutdown().await;
             result
         })
+    }
+}
+
+impl WebCommand {
+    pub fn run(self, output: Output) -> Result<(), Error> {
+        let connection = self.data_directory.connect()?;
+        connection.require_running_device("the web client")?;
+        let link = connection.endpoint().get_web_link();
+        output.print(&json!({ "link": link }), [&link])
     }
 }
 

@@ -2,6 +2,7 @@
 
 use std::collections::HashMap;
 use std::io;
+use std::path::PathBuf;
 use std::time::Duration;
 
 use clap::Args;
@@ -14,6 +15,7 @@ use jiff::tz::TimeZone;
 use serde::Serialize;
 
 use super::connection::DataDirectory;
+use super::files::send_file;
 use super::groups::GroupArgument;
 use super::input::read_bounded;
 use super::lookup::find_group;
@@ -24,11 +26,18 @@ pub struct SendCommand {
     #[command(flatten)]
     group: GroupArgument,
     /// The text, or `-` to read it from standard input
-    text: String,
+    #[arg(required_unless_present_any = ["file", "location"])]
+    text: Option<String>,
+    /// Attach a file of up to 16 MiB, which recipients fetch on demand
+    #[arg(long, value_name = "FILE", conflicts_with = "location")]
+    file: Option<PathBuf>,
+    /// Attach a position, in degrees north and east
+    #[arg(long, value_name = "LATITUDE,LONGITUDE", allow_hyphen_values = true, value_parser = parse_location)]
+    location: Option<Location>,
     /// The event ID of the message that this one replies to
     #[arg(long, value_name = "EVENT_ID")]
     parent: Option<EventId>,
-    /// Go ahead of any backlog
+    /// Go ahead of any backlog, and ask the recipients for acknowledgments
     #[arg(long)]
     urgent: bool,
     /// Repeating a command with the same key sends nothing
@@ -49,6 +58,9 @@ pub struct ReadCommand {
     /// Print every message
     #[arg(long, conflicts_with = "limit")]
     all: bool,
+    /// Set the group's unread count to zero
+    #[arg(long)]
+    mark_read: bool,
 }
 
 #[derive(Args)]
@@ -70,14 +82,18 @@ pub struct OutboxCommand {
 
 impl SendCommand {
     pub fn run(self, output: Output) -> Result<(), Error> {
-        let text = if self.text == "-" { read_text_from_stdin()? } else { self.text };
+        let text = self.text.unwrap_or_default();
+        let text = if text == "-" { read_text_from_stdin()? } else { text };
         let (connection, group_id) = self.group.connect()?;
         if self.wait.is_some() {
             connection.require_running_device("--wait")?;
         }
-        let Self { parent, urgent, idempotency_key, .. } = self;
-        let message = NewMessage { text, parent, urgent, idempotency_key, ..NewMessage::default() };
-        let operation_id = connection.send_message(group_id, &message)?;
+        let Self { parent, urgent, idempotency_key, location, .. } = self;
+        let message = NewMessage { text, parent, urgent, idempotency_key, location };
+        let operation_id = match &self.file {
+            Some(path) => send_file(&connection, group_id, message, path)?,
+            None => connection.send_message(group_id, &message)?,
+        };
         let operation = match self.wait {
             Some(seconds) => {
                 connection.wait_until_saved(operation_id, Duration::from_secs(seconds.into()))?
@@ -93,13 +109,19 @@ impl ReadCommand {
     pub fn run(self, output: Output) -> Result<(), Error> {
         let (connection, group_id) = self.group.connect()?;
         let mut printer = MessagePrinter::new(&connection, output);
+        let unread_count = connection.get_group(group_id)?.summary.unread_count;
         if self.all {
-            let mut pages = connection.iter_message_pages(group_id);
-            return pages
-                .try_for_each(|page| page?.iter().try_for_each(|it| printer.print(group_id, it)));
+            for page in connection.iter_message_pages(group_id) {
+                page?.iter().try_for_each(|message| printer.print(group_id, message))?;
+            }
+        } else {
+            let page = connection.list_messages(group_id, None, Order::Descending, self.limit)?;
+            page.messages.iter().rev().try_for_each(|message| printer.print(group_id, message))?;
         }
-        let page = connection.list_messages(group_id, None, Order::Descending, self.limit)?;
-        page.messages.iter().rev().try_for_each(|message| printer.print(group_id, message))
+        if self.mark_read {
+            connection.mark_read(group_id, Some(unread_count))?;
+        }
+        Ok(())
     }
 }
 
@@ -210,7 +232,13 @@ fn list_remarks(message: &Message) -> impl Iterator<Item = String> {
         follows_gap.then(|| "an earlier message of this author is missing".to_owned()),
         parent.map(|parent| format!("reply to {parent}")),
         location.map(|location| format!("at {}, {}", location.latitude, location.longitude)),
-        attachment.as_ref().map(|file| format!("file {}, {} bytes", file.name, file.size)),
+        attachment.as_ref().map(|file| {
+            format!("file of {} bytes in {}: {}", file.size, message.event_id, file.name)
+        }),
+        (!message.acknowledged_by.is_empty()).then(|| {
+            let users = message.acknowledged_by.iter().map(|id| abbreviate_id(id).to_string());
+            format!("delivered to {}", users.collect::<Vec<_>>().join(", "))
+        }),
     ];
     remarks.into_iter().flatten()
 }
@@ -224,6 +252,14 @@ fn format_operation(operation: &Operation) -> String {
         operation.text.as_ref().map(|text| format!("{text:?}")),
     ];
     fields.into_iter().flatten().collect::<Vec<_>>().join("  ")
+}
+
+fn parse_location(text: &str) -> Result<Location, &'static str> {
+    let parse = |degrees: &str| degrees.trim().parse().ok();
+    let location = text.split_once(',').and_then(|(latitude, longitude)| {
+        Some(Location { latitude: parse(latitude)?, longitude: parse(longitude)? })
+    });
+    location.ok_or("expected two decimal numbers, such as -19.8333,34.85")
 }
 
 fn read_text_from_stdin() -> Result<String, Error> {

@@ -4,6 +4,7 @@ mod cluster;
 mod connection;
 mod daemon;
 mod demo;
+mod files;
 mod groups;
 mod identity;
 mod input;
@@ -43,8 +44,10 @@ enum Command {
     Demo(demo::DemoCommand),
     /// Create a device: for a new user, to be linked, or from a recovery key
     Init(identity::InitCommand),
-    /// Run a device and its HTTP API
+    /// Run a device, with its HTTP API and web client
     Device(daemon::DeviceCommand),
+    /// Print the link that opens the running device in a browser
+    Web(daemon::WebCommand),
     /// Show this device's IDs, and its contact or link request
     Me(identity::MeCommand),
     /// List, link and revoke the user's devices
@@ -57,6 +60,8 @@ enum Command {
     Send(messages::SendCommand),
     /// Print a group's messages in display order
     Read(messages::ReadCommand),
+    /// Fetch a message's file
+    Download(files::DownloadCommand),
     /// Print messages as they are applied
     Follow(messages::FollowCommand),
     /// List a group's messages that are queued, not saved yet, or failed
@@ -121,11 +126,13 @@ impl Command {
             Self::Demo(command) => command.run(output),
             Self::Init(command) => command.run(output),
             Self::Device(command) => command.run(),
+            Self::Web(command) => command.run(output),
             Self::Me(command) => command.run(output),
             Self::Devices(command) => command.run(output),
             Self::Group(command) => command.run(output),
             Self::Send(command) => command.run(output),
             Self::Read(command) => command.run(output),
+            Self::Download(command) => command.run(output),
             Self::Follow(command) => command.run(output),
             Self::Outbox(command) => command.run(output),
             Self::Status(command) => command.run(output),

@@ -1,5 +1,6 @@
 //! A blocking client with one method per route of the HTTP API.
 
+mod files;
 mod transport;
 mod wait;
 
@@ -20,6 +21,7 @@ use crate::api::feed::{EVENT_STREAM_TYPE, FeedPage};
 use crate::api::groups::{AffectedGroups, CreatedGroup, GroupList, NewMembers, Removal};
 use crate::api::messages::{MessageBatch, SentBatch, SentMessage};
 use crate::api::operations::OperationList;
+use crate::api::read_markers::ReadMarker;
 use crate::api::transfer::{BackupRequest, ExportRequest, NDJSON_TYPE, SEQUENCE_HEADER};
 use crate::endpoint::Endpoint;
 
@@ -139,6 +141,11 @@ impl Client {
         self.0.get(&format!("/v1/operations/{operation_id}"))
     }
 
+    /// Deletes a failed send with its text.
+    pub fn discard_operation(&self, operation_id: OperationId) -> Result<(), Error> {
+        self.0.delete(&format!("/v1/operations/{operation_id}")).map(drop)
+    }
+
     /// Lists a group's queued, sealed and failed sends, oldest first.
     pub fn list_unsaved_operations(&self, group_id: GroupId) -> Result<Vec<Operation>, Error> {
         Ok(self.0.get::<OperationList>(&format!("/v1/groups/{group_id}/operations"))?.operations)
@@ -184,6 +191,15 @@ impl Client {
     /// Returns one message.
     pub fn get_message(&self, group_id: GroupId, event_id: EventId) -> Result<Message, Error> {
         self.0.get(&format!("/v1/groups/{group_id}/messages/{event_id}"))
+    }
+
+    /// Marks a group as read, unless it has more than `max_unread_count` unread messages.
+    pub fn mark_read(
+        &self,
+        group_id: GroupId,
+        max_unread_count: Option<u64>,
+    ) -> Result<GroupSummary, Error> {
+        self.0.post(&format!("/v1/groups/{group_id}/read"), &ReadMarker { max_unread_count })
     }
 
     /// Reads up to `limit` entries of the feed after `after`.

@@ -8,6 +8,7 @@
 mod api;
 mod cascade;
 mod cli;
+mod content;
 mod delivery;
 mod malformed;
 mod operator;

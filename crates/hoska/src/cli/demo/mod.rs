@@ -61,8 +61,10 @@ impl DemoCommand {
 
         if self.keep_running {
             print_devices(&scenario, output)?;
-            output.print_note("Press Ctrl-C to stop.");
+            output.print_note("Open the links in a browser. Press Ctrl-C to stop.");
             runtime.block_on(termination);
+        } else {
+            output.print_note("With --keep-running, the demo prints links to the web clients.");
         }
         Ok(())
     }
@@ -71,8 +73,13 @@ impl DemoCommand {
 fn print_devices(scenario: &Scenario, output: Output) -> Result<(), Error> {
     for (name, device) in scenario.list_devices() {
         let (directory, url) = (&device.data_directory, &device.endpoint().url);
-        let line = format!("{name:6}  {url}  hoska follow --data-dir {}", directory.display());
-        output.print(&json!({ "name": name, "url": url, "data_dir": directory }), [line])?;
+        let link = device.endpoint().get_web_link();
+        let lines = [
+            format!("{name:6}  {link}"),
+            format!("{:6}  hoska follow --data-dir {}", "", directory.display()),
+        ];
+        let value = json!({ "name": name, "url": url, "link": link, "data_dir": directory });
+        output.print(&value, lines)?;
     }
     Ok(())
 }

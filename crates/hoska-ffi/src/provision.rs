@@ -1,0 +1,50 @@
+//! Creates device stores. These functions write to disk and block, and need no connection.
+
+use std::path::Path;
+
+use hoska_device::{Engine, Environment};
+use hoska_wire::Network;
+
+use crate::error::HoskaError;
+
+/// Creates a store with a new user, and returns the recovery key, which is not stored.
+/// `network` is the content of the operator's network file.
+#[uniffi::export]
+fn create_user(directory: &str, network: &str, name: &str) -> Result<String, HoskaError> {
+    let (directory, network) = (Path::new(directory), parse_network(network)?);
+    Ok(Engine::create_user(directory, network, name, Environment::default())?.1)
+}
+
+/// Creates a store with a device that waits to be linked by another device of its user.
+#[uniffi::export]
+fn create_unlinked_device(directory: &str, network: &str) -> Result<(), HoskaError> {
+    Engine::create_unlinked(Path::new(directory), parse_network(network)?, Environment::default())?;
+    Ok(())
+}
+
+/// Creates a store with a new device of the user that owns `recovery_key`. With the user's
+/// `previous_contact`, a stolen device that is revoked there cannot revoke the new one.
+#[uniffi::export(default(previous_contact = None))]
+fn recover_user(
+    directory: &str,
+    network: &str,
+    name: &str,
+    recovery_key: &str,
+    previous_contact: Option<String>,
+) -> Result<(), HoskaError> {
+    let (directory, network) = (Path::new(directory), parse_network(network)?);
+    Engine::recover_user(
+        directory,
+        network,
+        name,
+        recovery_key,
+        previous_contact.as_deref(),
+        Environment::default(),
+    )?;
+    Ok(())
+}
+
+fn parse_network(json: &str) -> Result<Network, HoskaError> {
+    Network::from_json(json.as_bytes())
+        .map_err(|error| HoskaError::InvalidArgument(format!("invalid network: {error}")))
+}

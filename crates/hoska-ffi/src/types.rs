@@ -1,0 +1,261 @@
+//! Declares the types of [`hoska_device::model`] to UniFFI. That module documents them.
+//!
+//! The compiler checks each declaration against the original, so the bindings cannot drift.
+
+use hoska_device::model::*;
+use hoska_device::sync::Connectivity;
+
+use crate::error::HoskaError;
+
+/// IDs cross the boundary as the hexadecimal strings of the HTTP API.
+macro_rules! declare_ids {
+    ($($id:ident),*) => {$(
+        uniffi::custom_type!($id, String, {
+            remote,
+            lower: |id| id.to_string(),
+            try_lift: |text| Ok(parse_id(stringify!($id), &text)?),
+        });
+    )*};
+}
+
+declare_ids!(DeviceId, EventId, GroupId, OperationId, RelayId, UserId);
+
+fn parse_id<Id: std::str::FromStr<Err: std::fmt::Display>>(
+    kind: &str,
+    text: &str,
+) -> Result<Id, HoskaError> {
+    text.parse().map_err(|error| HoskaError::InvalidArgument(format!("invalid {kind}: {error}")))
+}
+
+#[uniffi::remote(Record)]
+struct Identity {
+    user_id: Option<UserId>,
+    device_id: DeviceId,
+    name: Option<String>,
+    contact: Option<String>,
+    link_request: Option<String>,
+}
+
+#[uniffi::remote(Record)]
+struct LinkedDevice {
+    device_id: DeviceId,
+    is_live: bool,
+}
+
+#[uniffi::remote(Enum)]
+enum Role {
+    Member,
+    Admin,
+}
+
+#[uniffi::remote(Record)]
+struct NewGroup {
+    name: String,
+    #[uniffi(default)]
+    contacts: Vec<String>,
+    #[uniffi(default)]
+    direct: bool,
+    #[uniffi(default)]
+    predecessor: Option<GroupId>,
+}
+
+#[uniffi::remote(Record)]
+struct GroupSummary {
+    group_id: GroupId,
+    name: String,
+    direct: bool,
+    is_member: bool,
+    unread_count: u64,
+    read_sequence: Sequence,
+    last_sequence: Sequence,
+}
+
+#[uniffi::remote(Record)]
+struct GroupDetails {
+    summary: GroupSummary,
+    predecessor: Option<GroupId>,
+    members: Vec<Member>,
+}
+
+#[uniffi::remote(Record)]
+struct Member {
+    user_id: UserId,
+    name: String,
+    role: Role,
+    contact: String,
+}
+
+#[uniffi::remote(Record)]
+struct Location {
+    latitude: f64,
+    longitude: f64,
+}
+
+#[uniffi::remote(Record)]
+struct NewMessage {
+    text: String,
+    #[uniffi(default)]
+    parent: Option<EventId>,
+    #[uniffi(default)]
+    idempotency_key: Option<String>,
+    #[uniffi(default)]
+    urgent: bool,
+    #[uniffi(default)]
+    location: Option<Location>,
+}
+
+#[uniffi::remote(Enum)]
+enum OperationState {
+    Queued,
+    Sealed,
+    Saved,
+    Failed,
+}
+
+#[uniffi::remote(Record)]
+struct Operation {
+    operation_id: OperationId,
+    group_id: GroupId,
+    state: OperationState,
+    event_id: Option<EventId>,
+    relays: Vec<RelayId>,
+    error: Option<String>,
+    text: Option<String>,
+}
+
+#[uniffi::remote(Record)]
+struct Attachment {
+    name: String,
+    media_type: String,
+    size: u64,
+}
+
+/// How much of an attachment a device has.
+#[derive(uniffi::Record)]
+pub struct Download {
+    /// The file, once it is complete.
+    content: Option<Vec<u8>>,
+    /// The fraction of the chunks that have arrived, from 0 to 1.
+    progress: f64,
+}
+
+impl From<AttachmentContent> for Download {
+    fn from(content: AttachmentContent) -> Self {
+        match content {
+            AttachmentContent::Complete(bytes) => Self { content: Some(bytes), progress: 1.0 },
+            AttachmentContent::Partial { received_count, chunk_count } => {
+                Self { content: None, progress: received_count as f64 / chunk_count as f64 }
+            }
+        }
+    }
+}
+
+#[uniffi::remote(Record)]
+struct Message {
+    event_id: EventId,
+    sequence: Sequence,
+    author_user_id: UserId,
+    author_name: String,
+    author_device_id: DeviceId,
+    text: Option<String>,
+    parent: Option<EventId>,
+    after_removal: bool,
+    follows_gap: bool,
+    sent_at_ms: u64,
+    urgent: bool,
+    location: Option<Location>,
+    attachment: Option<Attachment>,
+    acknowledged_by: Vec<UserId>,
+}
+
+#[uniffi::remote(Enum)]
+enum Order {
+    Ascending,
+    Descending,
+}
+
+#[uniffi::remote(Record)]
+struct MessagePage {
+    messages: Vec<Message>,
+    next_cursor: Option<String>,
+}
+
+#[uniffi::remote(Enum)]
+enum Change {
+    Applied,
+    Opaque,
+    Rejected,
+    Expired,
+    Flagged,
+}
+
+#[uniffi::remote(Enum)]
+enum EventKind {
+    Create,
+    Membership,
+    Key,
+    Message,
+    Chunk,
+    Notice,
+}
+
+#[uniffi::remote(Record)]
+struct FeedEntry {
+    sequence: Sequence,
+    change: Change,
+    event_id: EventId,
+    kind: EventKind,
+    group_id: Option<GroupId>,
+    dependencies: Vec<EventId>,
+    reason: Option<String>,
+}
+
+#[uniffi::remote(Record)]
+struct Status {
+    applied: u64,
+    opaque: u64,
+    held: u64,
+    rejected: u64,
+    expired: u64,
+    pending: u64,
+    unsaved: u64,
+    sequence: Sequence,
+}
+
+#[uniffi::remote(Enum)]
+enum MissingReason {
+    Event,
+    Key,
+    Link,
+    Quota,
+}
+
+#[uniffi::remote(Record)]
+struct Missing {
+    event_id: EventId,
+    group_id: GroupId,
+    reason: MissingReason,
+    waiting_count: u64,
+    request_count: u32,
+}
+
+#[uniffi::remote(Record)]
+struct ImportCounts {
+    accepted: u64,
+    duplicate: u64,
+    invalid: u64,
+}
+
+#[uniffi::remote(Record)]
+struct Connectivity {
+    edge: Option<RelayId>,
+    standby: Option<RelayId>,
+    round_trip_ms: Option<u64>,
+    is_caught_up: bool,
+    backlog_remaining: u64,
+    backlog_downloaded: u64,
+    failover_count: u64,
+    received_bytes: u64,
+    sent_bytes: u64,
+    last_error: Option<String>,
+}

@@ -1,0 +1,55 @@
+"""The programs in examples/."""
+
+import subprocess
+import sys
+
+import hoska
+
+from support import (
+    BUILD_DIRECTORY,
+    REPOSITORY,
+    TIMEOUT_SECONDS,
+    NetworkTestCase,
+    create_group,
+    wait_for_messages,
+)
+
+BATCH_LENGTH = 20
+
+
+class ExamplesTest(NetworkTestCase):
+    def start_bot(self) -> subprocess.Popen[bytes]:
+        command = [sys.executable, str(REPOSITORY / "examples/bot.py"), str(self.root / "Bot")]
+        process = self.enterContext(subprocess.Popen(command, stdout=subprocess.DEVNULL))
+        self.addCleanup(process.kill)
+        return process
+
+    async def test_bot_answers_each_command_once_across_crashes(self) -> None:
+        amina, bot = self.create_device("Amina"), self.create_device("Bot", offline=True)
+        group_id = await create_group(amina, bot)
+        await bot.shutdown()
+
+        message_count = 0
+        for loses_position in [False, False, True, False]:
+            # These commands are sent while the bot is down.
+            await amina.send_messages(group_id, [hoska.NewMessage(text="!ping")] * BATCH_LENGTH)
+            if loses_position:
+                (self.root / "Bot/bot-position").write_text("")
+            process = self.start_bot()
+            message_count += 2 * BATCH_LENGTH
+            await wait_for_messages(amina, group_id, message_count)
+            process.kill()
+            process.wait()
+
+        # The bot's own store would have any repeated answer that it did not get to upload.
+        bot = self.open_device("Bot", offline=True)
+        await bot.start_export()
+        messages = await wait_for_messages(bot, group_id, message_count)
+        commands = [message.event_id for message in messages if message.text == "!ping"]
+        parents = [message.parent for message in messages if message.text == "pong, Amina"]
+        self.assertCountEqual(parents, commands)
+
+    def test_rust_example_delivers_its_message(self) -> None:
+        command = [BUILD_DIRECTORY / "examples/embed", self.network_file]
+        output = subprocess.check_output(command, text=True, timeout=TIMEOUT_SECONDS)
+        self.assertEqual(output, 'Bao received "The truck arrives at noon."\n')

@@ -1,0 +1,119 @@
+//! Sending and downloading attachments.
+
+use axum::Json;
+use axum::body::Body;
+use axum::extract::State;
+use axum::http::{StatusCode, header};
+use axum::response::{IntoResponse, Response};
+use hoska_device::Device;
+use hoska_device::model::{
+    AttachmentContent, EventId, GroupId, MAX_ATTACHMENT_SIZE, NewFile, NewMessage,
+};
+use serde::{Deserialize, Serialize};
+use utoipa::{IntoParams, ToSchema};
+use utoipa_axum::routes;
+
+use super::Routes;
+use super::extract::{BodyReader, Path, Query};
+use super::messages::SentMessage;
+use crate::Error;
+
+/// The media type of a file that has no other, and of every download.
+pub const BINARY_TYPE: &str = "application/octet-stream";
+
+/// Describes the file in the body of a request, and the message that carries it.
+#[derive(Debug, Default, Serialize, Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct FileParameters {
+    /// The file name.
+    pub name: String,
+    /// The default is `application/octet-stream`.
+    pub media_type: Option<String>,
+    /// The caption.
+    #[serde(default)]
+    pub text: String,
+    /// The message that this one replies to.
+    pub parent: Option<EventId>,
+    /// A repeated key returns the first operation and sends nothing.
+    pub idempotency_key: Option<String>,
+    /// Whether the message is urgent. The file's bytes never are.
+    #[serde(default)]
+    pub urgent: bool,
+}
+
+/// An attachment that is being fetched.
+#[derive(Debug, Serialize, Deserialize, ToSchema)]
+pub struct DownloadProgress {
+    /// The chunks that have arrived.
+    pub received_count: usize,
+    /// All chunks.
+    pub chunk_count: usize,
+}
+
+/// The bytes of a file.
+#[derive(ToSchema)]
+#[schema(value_type = String, format = Binary)]
+struct FileBytes(Vec<u8>);
+
+impl IntoResponse for FileBytes {
+    /// The sender chooses the bytes and their media type. These headers keep a browser from running
+    /// them as a page of this origin, which could read the token.
+    fn into_response(self) -> Response {
+        let headers = [
+            (header::CONTENT_TYPE, BINARY_TYPE),
+            (header::CONTENT_DISPOSITION, "attachment"),
+            (header::CONTENT_SECURITY_POLICY, "default-src 'none'; sandbox"),
+        ];
+        (headers, self.0).into_response()
+    }
+}
+
+pub(super) fn build_routes() -> Routes {
+    Routes::new().routes(routes!(send_file)).routes(routes!(read_attachment))
+}
+
+/// Sends the request body, up to 16 MiB, as an attachment.
+#[utoipa::path(
+    post,
+    path = "/v1/groups/{group_id}/files",
+    params(("group_id" = GroupId, Path), FileParameters),
+    request_body(content = inline(FileBytes), content_type = "application/octet-stream"),
+    responses((status = OK, body = SentMessage))
+)]
+async fn send_file(
+    State(device): State<Device>,
+    Path(group_id): Path<GroupId>,
+    Query(parameters): Query<FileParameters>,
+    body: Body,
+) -> Result<Json<SentMessage>, Error> {
+    let bytes = BodyReader::new(body).read_to_end(MAX_ATTACHMENT_SIZE).await?.into();
+    let FileParameters { name, media_type, text, parent, idempotency_key, urgent } = parameters;
+    let media_type = media_type.unwrap_or_else(|| BINARY_TYPE.to_owned());
+    let file = NewFile { name, media_type, bytes };
+    let message = NewMessage { text, parent, idempotency_key, urgent, location: None };
+    let operation_id = device.call(move |engine| engine.send_file(group_id, message, file)).await?;
+    Ok(Json(SentMessage { operation_id }))
+}
+
+/// Returns a message's file. If chunks are missing, requests them and returns the progress.
+#[utoipa::path(
+    get,
+    path = "/v1/groups/{group_id}/messages/{event_id}/attachment",
+    params(("group_id" = GroupId, Path), ("event_id" = EventId, Path)),
+    responses(
+        (status = OK, body = inline(FileBytes), content_type = "application/octet-stream"),
+        (status = ACCEPTED, body = DownloadProgress)
+    )
+)]
+async fn read_attachment(
+    State(device): State<Device>,
+    Path((group_id, event_id)): Path<(GroupId, EventId)>,
+) -> Result<Response, Error> {
+    Ok(match device.call(move |engine| engine.read_attachment(group_id, event_id)).await? {
+        AttachmentContent::Complete(bytes) => FileBytes(bytes).into_response(),
+        AttachmentContent::Partial { received_count, chunk_count } => {
+            let progress = DownloadProgress { received_count, chunk_count };
+            (StatusCode::ACCEPTED, Json(progress)).into_response()
+        }
+    })
+}

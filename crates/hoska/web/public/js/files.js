@@ -1,0 +1,79 @@
+/** @file Choosing, saving and scaling files. */
+
+import { createElement } from "./dom.js";
+
+/**
+ * A `blob:` URL has this page's origin, so it must never have a type that can carry a script, such
+ * as HTML or SVG.
+ */
+const RASTER_TYPES = new Set(["image/gif", "image/jpeg", "image/png", "image/webp"]);
+const MAX_PHOTO_SIDE = 1600;
+const PHOTO_QUALITY = 0.7;
+const DOWNLOAD_URL_LIFETIME_MS = 60_000;
+
+/** @param {string} mediaType */
+export function isRasterImage(mediaType) {
+  return RASTER_TYPES.has(mediaType);
+}
+
+/**
+ * @param {BlobPart} content
+ * @param {string} claimedType The media type that the sender chose.
+ */
+export function createInertUrl(content, claimedType) {
+  const type = isRasterImage(claimedType) ? claimedType : "application/octet-stream";
+  return URL.createObjectURL(new Blob([content], { type }));
+}
+
+/**
+ * @param {BlobPart} content
+ * @param {string} name
+ */
+export function saveFile(content, name) {
+  const url = createInertUrl(content, "");
+  createElement("a", { href: url, download: name }).click();
+  setTimeout(() => URL.revokeObjectURL(url), DOWNLOAD_URL_LIFETIME_MS);
+}
+
+/**
+ * @param {string} accept The `accept` attribute of a file input.
+ * @returns {Promise<File | undefined>}
+ */
+export function chooseFile(accept = "") {
+  return new Promise((resolve) => {
+    const input = createElement("input", { type: "file", accept });
+    input.onchange = input.oncancel = () => resolve(input.files?.[0]);
+    input.click();
+  });
+}
+
+/**
+ * Draws `source` on white, scaled down so that neither side exceeds `maxSide` pixels.
+ * @param {ImageBitmapSource} source
+ * @param {number} maxSide
+ */
+export async function drawScaled(source, maxSide) {
+  const bitmap = await createImageBitmap(source);
+  const scale = Math.min(1, maxSide / Math.max(bitmap.width, bitmap.height));
+  const [width, height] = [bitmap.width, bitmap.height].map((side) => Math.ceil(side * scale));
+  const context = new OffscreenCanvas(width, height).getContext("2d");
+  if (!context) throw new Error("The browser has no 2D canvas.");
+  context.fillStyle = "white";
+  context.fillRect(0, 0, width, height);
+  context.imageSmoothingQuality = "high";
+  context.drawImage(bitmap, 0, 0, width, height);
+  bitmap.close();
+  return context;
+}
+
+/**
+ * Returns a smaller JPEG of a photo for slow links, or `null` if there is none.
+ * @param {File} file
+ */
+export async function reducePhoto(file) {
+  if (!isRasterImage(file.type)) return null;
+  const context = await drawScaled(file, MAX_PHOTO_SIDE).catch(() => null);
+  const jpeg = await context?.canvas.convertToBlob({ type: "image/jpeg", quality: PHOTO_QUALITY });
+  if (!jpeg || jpeg.size >= file.size) return null;
+  return new File([jpeg], file.name.replace(/(\.[^.]*)?$/, ".jpg"), { type: jpeg.type });
+}

@@ -1,0 +1,26 @@
+/** @file Takes the token from the link, and starts the client. */
+
+import { Api } from "./api.js";
+import { Store } from "./state/store.js";
+import { App } from "./views/app.js";
+import { showError } from "./views/toast.js";
+
+const TOKEN_KEY = "token";
+
+function readLinkToken() {
+  return new URLSearchParams(location.hash.slice(1)).get(TOKEN_KEY);
+}
+
+// Session storage keeps the token across a reload, but out of the address bar and of other tabs.
+const linkToken = readLinkToken();
+if (linkToken !== null) {
+  sessionStorage.setItem(TOKEN_KEY, linkToken);
+  history.replaceState(null, "", "/");
+}
+// The link of a device that has restarted on the same port differs only in its fragment.
+addEventListener("hashchange", () => readLinkToken() !== null && location.reload());
+addEventListener("unhandledrejection", (event) => showError(event.reason));
+
+const store = new Store(new Api(encodeURIComponent(sessionStorage.getItem(TOKEN_KEY) ?? "")));
+new App(store, document.body);
+store.start();

@@ -1,0 +1,73 @@
+/** @file Derives the conversations that the user sees from the device's groups. */
+
+/** @import {GroupSummary, Member, Message} from "../model.js" */
+
+/**
+ * @typedef {object} GroupExtras
+ * @property {Member[]} members
+ * @property {Message | null} lastMessage
+ * @property {Message | null} lastUrgentMessage Of another user, among recent arrivals.
+ */
+
+/** @typedef {GroupSummary & GroupExtras} Group */
+
+/**
+ * One group, or all direct groups of one pair of users. A pair has several if both started one
+ * before either invitation arrived.
+ * @typedef {object} Conversation
+ * @property {string} id The ID of the group that new messages go to.
+ * @property {string} title
+ * @property {Member | null} peer The other user of a direct conversation.
+ * @property {boolean} isDirect
+ * @property {boolean} isMember
+ * @property {Member[]} members
+ * @property {Group[]} groups
+ * @property {Message | null} lastMessage
+ * @property {number} lastSequence
+ */
+
+/**
+ * @param {Group[]} groups
+ * @param {string | null} ownUserId
+ * @returns {Conversation[]} The most recently active first.
+ */
+export function buildConversations(groups, ownUserId) {
+  /** @param {Group} group */
+  const findPeer = ({ direct, members }) =>
+    (direct && members.find((member) => member.user_id !== ownUserId)) || null;
+
+  /** @type {Map<string, Group[]>} */
+  const merged = new Map();
+  for (const group of groups.toSorted(compareSendPriority)) {
+    const peer = findPeer(group);
+    const key = peer ? `user ${peer.user_id}` : `group ${group.group_id}`;
+    merged.set(key, [...(merged.get(key) ?? []), group]);
+  }
+  const conversations = [...merged.values()].map((groups) => {
+    const [primary] = groups;
+    const peer = findPeer(primary);
+    const lastMessages = groups.flatMap((group) => group.lastMessage ?? []);
+    return {
+      id: primary.group_id,
+      title: peer?.name || primary.name || "Unnamed conversation",
+      peer,
+      isDirect: primary.direct,
+      isMember: primary.is_member,
+      members: primary.members,
+      groups,
+      lastMessage: lastMessages.sort((a, b) => b.sent_at_ms - a.sent_at_ms)[0] ?? null,
+      lastSequence: Math.max(...groups.map((group) => group.last_sequence)),
+    };
+  });
+  return conversations.sort((a, b) => b.lastSequence - a.lastSequence);
+}
+
+/**
+ * Both users of a pair choose the same group, so that the others fall silent.
+ * @param {Group} first
+ * @param {Group} second
+ */
+function compareSendPriority(first, second) {
+  const byMembership = Number(second.is_member) - Number(first.is_member);
+  return byMembership || (first.group_id < second.group_id ? -1 : 1);
+}

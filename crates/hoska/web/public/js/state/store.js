@@ -1,0 +1,172 @@
+/** @file The state of the device as a whole, kept current from the feed and by polling. */
+
+import { ApiError } from "../api.js";
+import { coalesceRuns, sleep } from "../tasks.js";
+import { buildConversations } from "./conversations.js";
+import { ReadTracker, isIncoming } from "./read-tracker.js";
+
+/** @import {Api} from "../api.js" */
+/** @import * as Model from "../model.js" */
+/** @import {Conversation, Group} from "./conversations.js" */
+
+/** Receipts, held events and connectivity have no feed entries. */
+const POLL_INTERVAL_MS = 1000;
+const MIN_REFRESH_INTERVAL_MS = 100;
+/** The newest unread messages of a group that are searched for an urgent one. */
+const MAX_PREVIEW_LENGTH = 200;
+
+/** @typedef {{connectivity: Model.Connectivity, status: Model.Status, missing: Model.Missing[]}} Health */
+
+export class Store {
+  /** @type {Model.Identity | null} */
+  identity = null;
+  isRevoked = false;
+  /** @type {Health | null} */
+  health = null;
+  /** @type {Conversation[]} */
+  conversations = [];
+  /**
+   * Why the latest refresh failed.
+   * @type {ApiError | null}
+   */
+  failure = null;
+  readTracker = new ReadTracker();
+  /** @type {Set<() => void>} */
+  changeListeners = new Set();
+  /** @type {Set<(entries: Model.FeedEntry[]) => void>} */
+  feedListeners = new Set();
+
+  /** @type {Map<string, Group>} */
+  #groups = new Map();
+  #areGroupsStale = true;
+  /**
+   * The groups with a control event since their members were read.
+   * @type {Set<string | null>}
+   */
+  #staleMemberLists = new Set();
+  #isFollowingFeed = false;
+  #requestRefresh = coalesceRuns(() => this.#refresh(), MIN_REFRESH_INTERVAL_MS);
+
+  /** @param {Api} api */
+  constructor(api) {
+    this.api = api;
+  }
+
+  get ownUserId() {
+    return this.identity?.user_id ?? null;
+  }
+
+  start() {
+    setInterval(() => document.hidden || this.#requestRefresh(), POLL_INTERVAL_MS);
+    // Another tab may have moved a read marker.
+    document.addEventListener("visibilitychange", () => this.reload());
+    this.reload();
+  }
+
+  /** Reads the identity and the groups again. Call it after a write. */
+  reload() {
+    this.#areGroupsStale = true;
+    return this.#requestRefresh();
+  }
+
+  /** @param {string} groupId */
+  findConversation(groupId) {
+    return this.conversations.find(({ groups }) => groups.some((it) => it.group_id === groupId));
+  }
+
+  /** Lists the members of all groups except the user, by name. */
+  listKnownUsers() {
+    const members = this.conversations.toReversed().flatMap((it) => it.members);
+    const users = new Map(members.map((member) => [member.user_id, member]));
+    users.delete(this.ownUserId ?? "");
+    return [...users.values()].sort((a, b) => a.name.localeCompare(b.name));
+  }
+
+  notifyChange() {
+    this.changeListeners.forEach((listener) => listener());
+  }
+
+  async #refresh() {
+    try {
+      const [connectivity, status] = await Promise.all([
+        this.api.getConnectivity(),
+        this.api.getStatus(),
+      ]);
+      const missing = status.held > 0 ? await this.api.listMissing() : [];
+      // The feed starts before the groups are read, so that no change falls between the two.
+      if (!this.#isFollowingFeed) this.#followFeed(status.sequence);
+      if (this.#areGroupsStale) await this.#readGroups();
+      this.health = { connectivity, status, missing };
+      this.failure = null;
+    } catch (error) {
+      if (!(error instanceof ApiError)) throw error;
+      this.failure = error;
+      this.#groups.clear();
+      this.#areGroupsStale = true;
+    }
+    this.notifyChange();
+  }
+
+  async #readGroups() {
+    const staleMemberLists = this.#staleMemberLists;
+    this.#staleMemberLists = new Set();
+    this.#areGroupsStale = false;
+    const identity = await this.api.getIdentity();
+    const summaries = identity.user_id ? await this.api.listGroups() : [];
+    const devices = identity.user_id ? await this.api.listDevices() : [];
+    this.identity = identity;
+    this.isRevoked = devices.some((it) => it.device_id === identity.device_id && !it.is_live);
+    const groups = await Promise.all(
+      summaries.map((it) => this.#readGroup(it, staleMemberLists.has(it.group_id))),
+    );
+    this.#groups = new Map(groups.map((group) => [group.group_id, group]));
+    this.conversations = buildConversations(groups, identity.user_id);
+  }
+
+  /**
+   * @param {Model.GroupSummary} summary
+   * @param {boolean} hasControlEvent
+   * @returns {Promise<Group>}
+   */
+  async #readGroup(summary, hasControlEvent) {
+    const { group_id, last_sequence, unread_count } = summary;
+    const cached = this.#groups.get(group_id);
+    const members =
+      cached && !hasControlEvent ? cached.members : await this.api.listMembers(group_id);
+    // A control event can mark the last message `after_removal`, but it also moves the sequence.
+    if (cached?.last_sequence === last_sequence) return { ...cached, ...summary, members };
+
+    const isRead = cached?.read_sequence !== summary.read_sequence;
+    const arrivalCount = unread_count - (isRead ? 0 : cached.unread_count);
+    const limit = Math.max(1, Math.min(arrivalCount + 1, MAX_PREVIEW_LENGTH));
+    const { messages } = await this.api.listMessages(group_id, "", limit);
+    const urgentMessage = messages.find((it) => it.urgent && isIncoming(it, this.ownUserId));
+    const lastUrgentMessage = urgentMessage ?? cached?.lastUrgentMessage ?? null;
+    return { ...summary, members, lastMessage: messages.at(0) ?? null, lastUrgentMessage };
+  }
+
+  /** @param {number} after */
+  async #followFeed(after) {
+    this.#isFollowingFeed = true;
+    for (;;) {
+      try {
+        for await (const entries of this.api.followFeed(after)) {
+          after = entries[entries.length - 1].sequence;
+          this.#handleEntries(entries);
+        }
+      } catch {
+        // Polling reports that the device is unreachable.
+      }
+      await sleep(POLL_INTERVAL_MS);
+    }
+  }
+
+  /** @param {Model.FeedEntry[]} entries */
+  #handleEntries(entries) {
+    for (const { kind, group_id } of entries) {
+      if (kind !== "message" && kind !== "chunk") this.#staleMemberLists.add(group_id);
+    }
+    this.feedListeners.forEach((listener) => listener(entries));
+    this.reload();
+  }
+}

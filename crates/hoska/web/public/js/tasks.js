@@ -1,0 +1,50 @@
+/** @file Scheduling of asynchronous work. */
+
+/**
+ * @param {number} milliseconds
+ * @returns {Promise<void>}
+ */
+export function sleep(milliseconds) {
+  return new Promise((resolve) => setTimeout(resolve, milliseconds));
+}
+
+/**
+ * Returns a function that requests a run of `task`. Runs never overlap and are at least
+ * `minIntervalMs` apart, and all requests during one run share the next, so a burst of feed
+ * entries costs a bounded number of API calls.
+ * @param {() => Promise<void>} task
+ * @param {number} minIntervalMs
+ * @returns {() => Promise<void>} Settles with a run that started after the call.
+ */
+export function coalesceRuns(task, minIntervalMs) {
+  let previousRun = Promise.resolve();
+  /** @type {Promise<void> | null} */
+  let nextRun = null;
+  return () => {
+    if (!nextRun) {
+      nextRun = previousRun.then(() => {
+        nextRun = null;
+        return task();
+      });
+      const pause = () => sleep(minIntervalMs);
+      previousRun = nextRun.then(pause, pause);
+    }
+    return nextRun;
+  };
+}
+
+/** Runs tasks one at a time, in the order of submission. */
+export class TaskQueue {
+  /** @type {Promise<unknown>} */
+  #tail = Promise.resolve();
+
+  /**
+   * @template T
+   * @param {() => Promise<T>} task
+   */
+  run(task) {
+    const result = this.#tail.then(task);
+    this.#tail = result.catch(() => {});
+    return result;
+  }
+}

@@ -1,0 +1,121 @@
+/** @file Photos and files, which cross the network only when the user asks for them. */
+
+import { createBox, createElement, createText } from "../dom.js";
+import { createInertUrl, isRasterImage } from "../files.js";
+import { formatError, formatSize } from "../format.js";
+import { sleep } from "../tasks.js";
+import { openDialog } from "../dialogs/dialog.js";
+import { createIcon } from "./icons.js";
+import { createButton, createLines } from "./widgets.js";
+
+/** @import {Api} from "../api.js" */
+/** @import {Attachment, Message} from "../model.js" */
+
+const POLL_INTERVAL_MS = 400;
+
+/** @typedef {{progress: number} | {url: string} | {error: string}} Download */
+
+/** The attachments of one conversation that are being fetched or are in memory. */
+export class Downloads {
+  /** @type {Map<string, Download>} */
+  #downloads = new Map();
+  #api;
+  #onChange;
+  #isClosed = false;
+
+  /**
+   * @param {Api} api
+   * @param {() => void} onChange
+   */
+  constructor(api, onChange) {
+    this.#api = api;
+    this.#onChange = onChange;
+  }
+
+  /** The device completes the downloads that it has started. */
+  close() {
+    this.#isClosed = true;
+    this.#downloads.forEach((download) => "url" in download && URL.revokeObjectURL(download.url));
+  }
+
+  /**
+   * @param {Message} message
+   * @param {boolean} isLocal Whether the file is on this device, so that showing it costs nothing.
+   */
+  getDownload(message, isLocal) {
+    const isPhoto = isRasterImage(message.attachment?.media_type ?? "");
+    if (isLocal && isPhoto && !this.#downloads.has(message.event_id)) this.#fetch(message);
+    return this.#downloads.get(message.event_id) ?? null;
+  }
+
+  /** @param {Message} message */
+  start(message) {
+    this.#fetch(message);
+    this.#onChange();
+  }
+
+  /** @param {Message} message */
+  async #fetch(message) {
+    const { event_id, attachment } = message;
+    this.#downloads.set(event_id, { progress: 0 });
+    for (;;) {
+      const result = await this.#api.readAttachment(message).catch(formatError);
+      if (this.#isClosed) return;
+      /** @type {Download} */
+      let download;
+      if (typeof result === "string") {
+        download = { error: result };
+      } else if (result instanceof ArrayBuffer) {
+        download = { url: createInertUrl(result, attachment?.media_type ?? "") };
+      } else {
+        download = { progress: result.received_count / result.chunk_count };
+      }
+      this.#downloads.set(event_id, download);
+      this.#onChange();
+      if (!("progress" in download)) return;
+      await sleep(POLL_INTERVAL_MS);
+    }
+  }
+}
+
+/**
+ * @param {Attachment} attachment
+ * @param {Download | null} download
+ * @param {() => void} startDownload
+ */
+export function renderAttachment({ name, media_type, size }, download, startDownload) {
+  const isPhoto = isRasterImage(media_type);
+  const createContent = (/** @type {string} */ detail) => [
+    createBox("card-icon", createIcon(isPhoto ? "image" : "file")),
+    createLines(createText("", name), `${formatSize(size)} · ${detail}`),
+  ];
+  if (download && "url" in download) {
+    if (isPhoto) return renderPhoto(name, download.url);
+    const properties = { className: "card", href: download.url, download: name };
+    return createElement("a", properties, ...createContent("Save"), createIcon("check"));
+  }
+  if (download && "progress" in download) {
+    const [icon, lines] = createContent("Downloading");
+    lines.append(createElement("progress", { value: download.progress, ariaLabel: name }));
+    return createBox("card", icon, lines);
+  }
+  const button = createButton("", startDownload, { className: "card" });
+  button.append(...createContent(download?.error ?? "Download"), createIcon("download"));
+  return button;
+}
+
+/**
+ * @param {string} name
+ * @param {string} url
+ */
+function renderPhoto(name, url) {
+  const createImage = () => createElement("img", { src: url, alt: name });
+  const showPhoto = () => {
+    const properties = { className: "button", href: url, download: name };
+    const link = createElement("a", properties, createIcon("download"), "Save");
+    openDialog(name, createImage(), createBox("actions", link)).classList.add("is-photo");
+  };
+  const button = createButton("", showPhoto, { className: "photo" });
+  button.append(createImage());
+  return button;
+}

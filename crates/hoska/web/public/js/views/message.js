@@ -1,0 +1,196 @@
+/** @file Renders the rows of a timeline. */
+
+import { createBox, createElement, createText } from "../dom.js";
+import { formatCount, formatError, formatPosition, formatTime } from "../format.js";
+import { renderAttachment } from "./attachment.js";
+import { createIcon } from "./icons.js";
+import {
+  createAvatar,
+  createButton,
+  createCopyButton,
+  createIconButton,
+  createLines,
+  getColorClass,
+} from "./widgets.js";
+
+/** @import {Child} from "../dom.js" */
+/** @import {Message, Operation, Position} from "../model.js" */
+/** @import {IconName} from "./icons.js" */
+/** @import {CollapsedRow, DraftRow, MessageRow, Row} from "./rows.js" */
+
+/**
+ * @typedef {object} RowActions
+ * @property {(message: Message) => void} reply
+ * @property {(message: Message) => void} showReceipts
+ * @property {(message: Message) => void} download
+ * @property {(operation: Operation) => unknown} discard
+ * @property {(eventId: string) => void} reveal
+ * @property {(messages: Message[]) => void} expand
+ */
+
+/** @type {Record<Operation["state"] | "delivered", [IconName, string, string]>} */
+const STATE_LABELS = {
+  queued: ["clock", "Queued", "On this device until a relay is in reach"],
+  sealed: ["clock", "Sending", "Encrypted, and not yet on two relays"],
+  saved: ["check", "Saved", "Stored on two relays"],
+  delivered: ["checks", "Delivered", "On a device of the recipient"],
+  failed: ["alert", "Failed", "Cannot be sent"],
+};
+
+/**
+ * @param {Row} row
+ * @param {RowActions} actions
+ */
+export function renderRow(row, actions) {
+  if (row.kind === "collapsed") return renderCollapsed(row, actions);
+  return row.kind === "draft" ? renderDraft(row, actions) : renderMessage(row, actions);
+}
+
+/** @param {Child[]} children */
+function createRow(...children) {
+  return createElement("li", { className: "row", tabIndex: -1 }, ...children);
+}
+
+/**
+ * @param {MessageRow} row
+ * @param {RowActions} actions
+ */
+function renderMessage(row, actions) {
+  const { message, author, isContinuation, progress } = row;
+  const { author_user_id, text, location, attachment, urgent, after_removal } = message;
+  const bubble = createBox(
+    "bubble",
+    author !== null &&
+      !isContinuation &&
+      createText(`author ${getColorClass(author_user_id)}`, author),
+    urgent && createBox("tag", createIcon("alert"), "Urgent"),
+    after_removal && createBox("hint", "May have been sent after the author's removal"),
+    renderQuotation(row, actions),
+    attachment && renderAttachment(attachment, row.download, () => actions.download(message)),
+    location && renderLocation(location),
+    text === null
+      ? createBox("hint", "This message needs a newer version of Hoska.")
+      : text && createElement("p", { className: "text", dir: "auto" }, text),
+    progress?.error &&
+      progress.state === "sealed" &&
+      createBox("hint", `Retrying. ${formatError(progress.error)}`),
+    renderFooter(row, actions),
+  );
+  const line = createBox(
+    "message",
+    author !== null &&
+      (isContinuation ? createBox("avatar") : createAvatar(author_user_id, message.author_name)),
+    bubble,
+    row.canReply && createIconButton("reply", "Reply", () => actions.reply(message)),
+  );
+  line.classList.toggle("is-own", row.isOwn);
+  line.classList.toggle("is-continuation", isContinuation);
+  line.classList.toggle("is-urgent", urgent && !after_removal);
+  const gapText = [
+    "An earlier message from ",
+    createText("", message.author_name),
+    " has not arrived yet",
+  ];
+  return createRow(
+    row.hasDivider
+      ? createBox("separator is-unread", row.day ? `Unread · ${row.day}` : "Unread")
+      : row.day && createBox("separator", row.day),
+    message.follows_gap &&
+      createBox("remark", createIcon("clock"), createElement("span", {}, ...gapText)),
+    line,
+  );
+}
+
+/**
+ * @param {MessageRow} row
+ * @param {RowActions} actions
+ */
+function renderQuotation({ quotation, message }, actions) {
+  if (quotation === "unreadable") {
+    return createBox("quotation hint", "Reply to a message from before you joined");
+  }
+  if (!quotation) return null;
+  const button = createButton("", () => actions.reveal(message.parent ?? ""), {
+    className: "quotation",
+  });
+  button.append(createLines(createText("", quotation.author), createText("", quotation.summary)));
+  return button;
+}
+
+/** @param {Position} position */
+function renderLocation(position) {
+  // A `geo:` link opens the user's own map application, and makes no request from this page.
+  const href = `geo:${position.latitude.toFixed(7)},${position.longitude.toFixed(7)}`;
+  const text = formatPosition(position);
+  const copyButton = createCopyButton("", text);
+  Object.assign(copyButton, { className: "icon-button", ariaLabel: "Copy the coordinates" });
+  const lines = createLines(text, createElement("a", { href }, "Open in a map"));
+  return createBox("card", createBox("card-icon", createIcon("pin")), lines, copyButton);
+}
+
+/**
+ * @param {MessageRow} row
+ * @param {RowActions} actions
+ */
+function renderFooter({ message, progress, receipts }, actions) {
+  const isDelivered =
+    !receipts && progress?.state === "saved" && message.acknowledged_by.length > 0;
+  return createBox(
+    "footer",
+    receipts &&
+      createButton(
+        `Delivered to ${receipts.count} of ${receipts.total}`,
+        () => actions.showReceipts(message),
+        { icon: "checks", className: "link-button" },
+      ),
+    createElement("time", {}, formatTime(message.sent_at_ms)),
+    progress && renderState(isDelivered ? "delivered" : progress.state),
+  );
+}
+
+/** @param {keyof typeof STATE_LABELS} state */
+function renderState(state) {
+  const [icon, label, title] = STATE_LABELS[state];
+  return createElement("span", { className: `state is-${state}`, title }, createIcon(icon), label);
+}
+
+/**
+ * @param {DraftRow} row
+ * @param {RowActions} actions
+ */
+function renderDraft({ operation }, actions) {
+  const { state, text, error } = operation;
+  const isFailed = state === "failed";
+  const bubble = createBox(
+    "bubble",
+    text
+      ? createElement("p", { className: "text", dir: "auto" }, text)
+      : createBox("hint", "A file or location"),
+    isFailed && createBox("error", formatError(error ?? "cannot be sent")),
+    isFailed &&
+      createBox(
+        "actions",
+        text && createCopyButton("Copy", text),
+        createButton("Discard", () => actions.discard(operation)),
+      ),
+    createBox("footer", renderState(state)),
+  );
+  return createRow(createBox(`message is-own is-${state}`, bubble));
+}
+
+/**
+ * @param {CollapsedRow} row
+ * @param {RowActions} actions
+ */
+function renderCollapsed({ messages }, actions) {
+  const names = [...new Set(messages.map(({ author_name }) => author_name))].join(", ");
+  const text = createElement(
+    "span",
+    {},
+    `${formatCount(messages.length, "message")} from `,
+    createText("", names),
+    " may have been sent after removal",
+  );
+  const button = createButton("Show", () => actions.expand(messages), { className: "link-button" });
+  return createRow(createBox("remark", createIcon("lock"), text, button));
+}

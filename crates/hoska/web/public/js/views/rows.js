@@ -1,0 +1,162 @@
+/** @file Describes each row of a timeline as a plain value, from which message.js renders it. */
+
+import { abbreviateId, formatDay, isSameDay, summarizeMessage } from "../format.js";
+
+/** @import {Message, Operation} from "../model.js" */
+/** @import {Store} from "../state/store.js" */
+/** @import {Thread} from "../state/thread.js" */
+/** @import {Download, Downloads} from "./attachment.js" */
+
+/** Messages of one author that are closer in time than this share a heading. */
+const CONTINUATION_INTERVAL_MS = 5 * 60_000;
+
+/**
+ * @typedef {object} MessageRow
+ * @property {"message"} kind
+ * @property {string} key
+ * @property {Message} message
+ * @property {string | null} day Set on the first message of a day.
+ * @property {boolean} hasDivider Whether unread messages start here.
+ * @property {boolean} isOwn
+ * @property {boolean} isContinuation
+ * @property {string | null} author Null where the side of the row implies it.
+ * @property {{author: string, summary: string} | "unreadable" | null} quotation
+ * @property {Pick<Operation, "state" | "relays" | "error"> | null} progress
+ * @property {{count: number, total: number} | null} receipts Of an own, urgent message in a group.
+ * @property {Download | null} download
+ * @property {boolean} canReply
+ */
+
+/** @typedef {{kind: "collapsed", key: string, messages: Message[]}} CollapsedRow */
+/** @typedef {{kind: "draft", key: string, operation: Operation}} DraftRow */
+/** @typedef {MessageRow | CollapsedRow | DraftRow} Row */
+/** @typedef {Pick<MessageRow, "kind" | "key" | "message"> | CollapsedRow | DraftRow} Item */
+
+export class RowBuilder {
+  /**
+   * The `after_removal` messages that the user has chosen to see.
+   * @type {Set<string>}
+   */
+  expandedIds = new Set();
+  /** @type {string | null} */
+  dividerId = null;
+  /** @type {Item[]} */
+  #items = [];
+  #store;
+  #thread;
+  #downloads;
+
+  /**
+   * @param {Store} store
+   * @param {Thread} thread
+   * @param {Downloads} downloads
+   */
+  constructor(store, thread, downloads) {
+    this.#store = store;
+    this.#thread = thread;
+    this.#downloads = downloads;
+  }
+
+  /** Takes the thread's current messages and drafts, and returns the key of each row. */
+  listKeys() {
+    this.#items = [];
+    for (const message of this.#thread.messages) {
+      const key = message.event_id;
+      const previous = this.#items.at(-1);
+      if (!message.after_removal || this.expandedIds.has(key)) {
+        this.#items.push({ kind: "message", key, message });
+      } else if (previous?.kind === "collapsed") {
+        previous.messages.push(message);
+      } else {
+        this.#items.push({ kind: "collapsed", key, messages: [message] });
+      }
+    }
+    for (const operation of this.#thread.drafts) {
+      this.#items.push({ kind: "draft", key: operation.operation_id, operation });
+    }
+    return this.#items.map(({ key }) => key);
+  }
+
+  /**
+   * Lists the messages of a range of rows, except collapsed ones.
+   * @param {number} start
+   * @param {number} [end]
+   */
+  listMessages(start, end) {
+    return this.#items.slice(start, end).flatMap((it) => (it.kind === "message" ? it.message : []));
+  }
+
+  /**
+   * @param {number} index
+   * @returns {Row}
+   */
+  buildRow(index) {
+    const item = this.#items[index];
+    if (item.kind !== "message") return item;
+    const { message } = item;
+    const previous = index > 0 ? this.#items[index - 1] : null;
+    const previousMessage = previous?.kind === "message" ? previous.message : null;
+    const previousTime =
+      previous?.kind === "collapsed"
+        ? previous.messages[0].sent_at_ms
+        : previousMessage?.sent_at_ms;
+    const isNewDay = previousTime === undefined || !isSameDay(previousTime, message.sent_at_ms);
+    const hasDivider = message.event_id === this.dividerId;
+    const isContinuation =
+      previousMessage?.author_user_id === message.author_user_id &&
+      Math.abs(message.sent_at_ms - previousMessage.sent_at_ms) < CONTINUATION_INTERVAL_MS &&
+      !(isNewDay || hasDivider || message.follows_gap);
+    const { isDirect, isMember } = this.#thread.conversation;
+    const isOwn = message.author_user_id === this.#store.ownUserId;
+    const progress = this.#thread.getSendProgress(message);
+    return {
+      ...item,
+      day: isNewDay ? formatDay(message.sent_at_ms) : null,
+      hasDivider,
+      isOwn,
+      isContinuation,
+      author: isOwn || isDirect ? null : this.#formatAuthor(message),
+      quotation: this.#buildQuotation(message),
+      progress,
+      receipts: progress && message.urgent && !isDirect ? this.#countReceipts(message) : null,
+      download: this.#downloads.getDownload(message, progress !== null),
+      canReply: isMember,
+    };
+  }
+
+  /**
+   * Anyone can choose any name, so a name that another member has too gets the user's ID.
+   * @param {Message} message
+   */
+  #formatAuthor({ author_name, author_user_id }) {
+    const isAmbiguous = this.#thread.conversation.members.some(
+      ({ name, user_id }) => name === author_name && user_id !== author_user_id,
+    );
+    return isAmbiguous ? `${abbreviateId(author_user_id)} ${author_name}` : author_name;
+  }
+
+  /**
+   * @param {Message} message
+   * @returns {MessageRow["quotation"]}
+   */
+  #buildQuotation({ group_id, parent: parentId }) {
+    if (!parentId) return null;
+    const parent = this.#thread.getParent(group_id, parentId);
+    if (parent === null) return "unreadable";
+    if (!parent) return { author: "…", summary: "…" };
+    const isOwn = parent.author_user_id === this.#store.ownUserId;
+    return {
+      author: isOwn ? "You" : this.#formatAuthor(parent),
+      summary: summarizeMessage(parent),
+    };
+  }
+
+  /** @param {Message} message */
+  #countReceipts({ acknowledged_by, author_user_id }) {
+    const recipients = this.#thread.conversation.members.filter(
+      (it) => it.user_id !== author_user_id,
+    );
+    const count = recipients.filter(({ user_id }) => acknowledged_by.includes(user_id)).length;
+    return { count, total: recipients.length };
+  }
+}
