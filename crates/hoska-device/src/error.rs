@@ -45,6 +45,9 @@ pub enum Error {
     /// Another process has the store open.
     #[error("the device store in {} is in use by another process", .0.display())]
     StoreLocked(PathBuf),
+    /// Another backup of the store has not finished.
+    #[error("another backup of the device store is in progress")]
+    BackupInProgress,
     /// A later release wrote the store.
     #[error("device store has format version {found}; this release supports {supported}")]
     UnsupportedStoreVersion {
@@ -136,9 +139,10 @@ impl Error {
             Self::InvalidArgument { .. } => ErrorCategory::InvalidArgument,
             Self::NotFound { .. } | Self::StoreMissing(_) => ErrorCategory::NotFound,
             Self::NotPermitted(_) => ErrorCategory::NotPermitted,
-            Self::NotLinked | Self::StoreExists(_) | Self::StoreLocked(_) => {
-                ErrorCategory::Conflict
-            }
+            Self::NotLinked
+            | Self::BackupInProgress
+            | Self::StoreExists(_)
+            | Self::StoreLocked(_) => ErrorCategory::Conflict,
             Self::QuotaExceeded { .. } => ErrorCategory::StorageFull,
             Self::Store(error)
                 if error.sqlite_error_code() == Some(rusqlite::ErrorCode::DiskFull) =>

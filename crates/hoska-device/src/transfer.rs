@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 use tokio::task::JoinHandle;
 
 use crate::model::{ImportCounts, Sequence};
-use crate::{Device, Error, ExportCursor};
+use crate::{Device, Engine, Error, ExportCursor};
 
 /// The longest line in bytes. The largest envelope fits even if its base64 is partly escaped.
 pub const MAX_LINE_LENGTH: usize = 2 * MAX_ENVELOPE_LENGTH;
@@ -24,6 +24,8 @@ pub const MAX_REPORTED_LINES: usize = 20;
 /// An import commits once it has buffered this many events or bytes.
 const COMMIT_EVENT_COUNT: usize = 4096;
 const COMMIT_BYTE_COUNT: usize = 2 << 20;
+
+const MAX_PREPARATION_STEPS: usize = 1000;
 
 const BYTE_ORDER_MARK: &[u8] = "\u{feff}".as_bytes();
 
@@ -104,6 +106,13 @@ pub struct Exporter {
 impl Exporter {
     /// Seals queued drafts, and starts an export of held events and of the feed after `after`.
     pub async fn start(device: Device, after: Sequence) -> Result<Self, Error> {
+        // One batch per call lets deliveries continue while many drafts are sealed. The bound
+        // covers a catch-up or a sender that never pauses; `start_export` does what remains.
+        for _ in 0..MAX_PREPARATION_STEPS {
+            if !device.call(Engine::prepare_export).await? {
+                break;
+            }
+        }
         let (cursor, sequence) = device
             .call(move |engine| Ok((engine.start_export(after)?, engine.get_feed_sequence())))
             .await?;

@@ -11,6 +11,7 @@ use std::fs::File;
 use std::io;
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
+use std::thread;
 use std::time::{Duration, Instant};
 
 use hoska::client::Client;
@@ -155,16 +156,31 @@ impl Bench {
         let [export, backup] =
             ["export.ndjson", "backup"].map(|name| self.get_path(name).display().to_string());
         let sequence = self.device.get_status()?.sequence.to_string();
-        time_command(
-            directory,
+        self.time_with_stall(
             "export --after (seals 50000 drafts)",
-            1,
             &["export", "-", "--after", &sequence],
         )?;
         time_command(directory, "export", 1, &["export", &export])?;
         time_command(directory, "import (duplicates)", 1, &["import", &export])?;
-        time_command(directory, "backup", 1, &["backup", &backup])?;
+        self.time_with_stall("backup", &["backup", &backup])?;
         time_command(&self.get_path("restored"), "restore", 1, &["restore", &backup])
+    }
+
+    /// Times a long command, and the slowest send that the device serves meanwhile.
+    fn time_with_stall(&self, name: &str, arguments: &[&str]) -> Result<(), Error> {
+        thread::scope(|scope| {
+            let command =
+                scope.spawn(|| time_command(&self.device.data_directory, name, 1, arguments));
+            let mut durations = Vec::new();
+            while durations.is_empty() || !command.is_finished() {
+                let start = Instant::now();
+                self.device.send_message(self.group_id, &build_message())?;
+                durations.push(start.elapsed());
+                thread::sleep(Duration::from_millis(20));
+            }
+            print_durations("    POST message meanwhile", durations);
+            command.join().expect("time_command does not panic")
+        })
     }
 
     fn time_commands(&self, device_state: &str) -> Result<(), Error> {
@@ -253,9 +269,14 @@ fn time_runs<T>(
         operation(index).map_err(|error| error.add_context(name))?;
         durations.push(start.elapsed());
     }
+    print_durations(name, durations);
+    Ok(())
+}
+
+fn print_durations(name: &str, mut durations: Vec<Duration>) {
+    let run_count = durations.len();
     durations.sort();
     let to_ms = |duration: Duration| duration.as_secs_f64() * 1e3;
     let (median, max) = (to_ms(durations[run_count / 2]), to_ms(durations[run_count - 1]));
     println!("{name:<58} {median:>10.1} {max:>10.1}");
-    Ok(())
 }

@@ -8,7 +8,9 @@
 //! | `query` | What applications read |
 //! | `repair` | Requests for missing events and keys, and answers to them |
 //! | `replica` | What the sync protocol calls |
+//! | `backup` | Copies of the store |
 
+pub(crate) mod backup;
 mod inbound;
 mod outbound;
 mod query;
@@ -28,6 +30,7 @@ pub use query::ExportCursor;
 use rand::rngs::StdRng;
 use rusqlite::Connection;
 
+use self::backup::BackupSource;
 use self::store::database::{self, Workload};
 use self::store::decode;
 use self::transaction::{Memory, Transaction};
@@ -55,6 +58,8 @@ impl Default for Environment {
 /// A device without its network. Every method that writes is atomic and durable.
 pub struct Engine {
     connection: Connection,
+    /// Must be dropped after `connection`.
+    backup_source: BackupSource,
     gate: Gate,
     network: Network,
     memory: Memory,
@@ -117,12 +122,7 @@ impl Engine {
 
     /// Opens a store and locks it against other processes.
     pub fn open(directory: &Path, environment: Environment) -> Result<Self, Error> {
-        Self::load(database::open(directory)?, environment)
-    }
-
-    /// Copies the store into `directory`, where [`Engine::open`] restores it.
-    pub fn create_backup(&mut self, directory: &Path) -> Result<(), Error> {
-        database::copy(&self.connection, directory)
+        Self::load(directory, database::open(directory)?, environment)
     }
 
     /// Makes operations fail as on a full disk when the store would grow beyond `max_bytes`.
@@ -165,15 +165,20 @@ impl Engine {
         let connection = database::create(directory, |connection| {
             connection.execute("INSERT INTO profile VALUES (?, ?, ?)", row).map(drop)
         })?;
-        Self::load(connection, environment)
+        Self::load(directory, connection, environment)
     }
 
-    fn load(connection: Connection, environment: Environment) -> Result<Self, Error> {
+    fn load(
+        directory: &Path,
+        connection: Connection,
+        environment: Environment,
+    ) -> Result<Self, Error> {
         let (secrets, contact, network): (Vec<u8>, Vec<u8>, Vec<u8>) =
             connection.query_row("SELECT * FROM profile", [], |row| row.try_into())?;
         let mut engine = Self {
             gate: Gate::open(&connection, environment.limits)?,
             connection,
+            backup_source: BackupSource::new(directory),
             network: decode(&network)?,
             workload: Workload::Live,
             memory: Memory::new(environment, decode(&secrets)?, decode(&contact)?),
@@ -190,7 +195,13 @@ impl Engine {
         let counts = self.gate.get_counts();
         let releasable_count = if counts.pending > 0 { counts.held } else { 0 };
         let is_bulk = event_count as u64 + releasable_count >= MIN_BULK_EVENT_COUNT;
-        let workload = if is_bulk { Workload::Bulk } else { Workload::Live };
+        let workload = if self.backup_source.is_in_use() {
+            Workload::Backup
+        } else if is_bulk {
+            Workload::Bulk
+        } else {
+            Workload::Live
+        };
         if workload != self.workload {
             database::set_workload(&self.connection, workload)?;
             self.workload = workload;

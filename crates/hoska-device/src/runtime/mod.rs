@@ -8,6 +8,7 @@ mod writer;
 
 use std::io;
 use std::net::SocketAddr;
+use std::path::PathBuf;
 use std::sync::Arc;
 
 use tokio::sync::{mpsc, oneshot, watch};
@@ -15,6 +16,7 @@ use tokio::sync::{mpsc, oneshot, watch};
 pub use self::connector::{ConnectFuture, Connector, Stream, TcpConnector};
 pub use self::lan::LanOptions;
 use self::writer::{Command, Writer};
+use crate::engine::backup::write_backup;
 use crate::model::Sequence;
 use crate::sync::Connectivity;
 use crate::{Engine, Error};
@@ -82,6 +84,19 @@ impl Device {
         });
         self.commands.send(Command::Call(call)).await.map_err(|_| Error::Stopped)?;
         receiver.await.map_err(|_| Error::Stopped)?
+    }
+
+    /// Copies the store into `directory` as it is now, while deliveries and other calls continue.
+    /// Unlike the other methods, this one needs a tokio runtime.
+    pub async fn create_backup(&self, directory: PathBuf) -> Result<(), Error> {
+        let snapshot = self.call(Engine::take_snapshot).await?;
+        let (device, runtime) = (self.clone(), tokio::runtime::Handle::current());
+        let read_chunk = move |offset| {
+            let snapshot = snapshot.clone();
+            runtime.block_on(device.call(move |engine| engine.read_snapshot(&snapshot, offset)))
+        };
+        let task = tokio::task::spawn_blocking(move || write_backup(&directory, read_chunk));
+        task.await.map_err(|_| Error::Stopped)?
     }
 
     /// Watches the sequence of the last durable feed entry. The channel closes at shutdown.

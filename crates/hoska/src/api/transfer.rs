@@ -112,6 +112,6 @@ async fn create_backup(
         let message = format!("directory is {directory:?}; expected an absolute path");
         return Err(Error::invalid_argument(message));
     }
-    device.call(move |engine| engine.create_backup(&directory)).await?;
+    device.create_backup(directory).await?;
     Ok(NoContent)
 }

@@ -1,15 +1,16 @@
 //! The HTTP API's access control, errors and streams.
 
 use std::collections::BTreeSet;
-use std::fs;
 use std::io::{BufRead, BufReader};
 use std::os::unix::fs::PermissionsExt;
+use std::{fs, thread};
 
 use hoska::api::MAX_BODY_SIZE;
 use hoska::client::Client;
 use hoska::endpoint::{ENDPOINT_FILE, Endpoint};
 use hoska::{ErrorBody, ErrorCode};
 use hoska_device::model::*;
+use hoska_device::{Engine, Environment};
 use serde_json::Value;
 use ureq::http::{Request, Response};
 use ureq::{Agent, Body};
@@ -205,6 +206,32 @@ fn second_process_is_refused_and_leaves_the_first_reachable() {
     let _open_stream = device.follow_feed(0).unwrap();
     assert!(device.process.stop().unwrap().success());
     assert!(!endpoint_file.exists());
+}
+
+#[test]
+fn backup_under_load_is_a_consistent_prefix_and_keeps_the_store_locked() {
+    let fixture = Fixture::start(2);
+    let device = fixture.start_user("alice", OFFLINE);
+    let group_id = device.create_group_with("Shelter", &[]);
+    // Each batch is large enough to trigger a checkpoint.
+    let send_batch = || {
+        device.send_batch(group_id, vec![build_message("x".repeat(50_000)); 100]).unwrap();
+        device.seal_drafts();
+    };
+    (0..8).for_each(|_| send_batch());
+    thread::scope(|scope| {
+        let backup = scope.spawn(|| device.create_backup(&fixture.get_path("backup")).unwrap());
+        while !backup.is_finished() {
+            send_batch();
+        }
+    });
+
+    let restored = fixture.start_device("backup", OFFLINE);
+    let (prefix, history) = (restored.get_history(group_id), device.get_history(group_id));
+    assert!(prefix.len() >= 800 && history.starts_with(&prefix), "{} messages", prefix.len());
+    assert!(device.read_checked_feed().starts_with(&restored.read_checked_feed()));
+    let second_engine = Engine::open(&device.data_directory, Environment::default());
+    assert!(matches!(second_engine, Err(hoska_device::Error::StoreLocked(_))));
 }
 
 #[test]

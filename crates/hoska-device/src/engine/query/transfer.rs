@@ -30,16 +30,21 @@ pub struct ExportCursor {
 }
 
 impl Engine {
+    /// Commits one bounded batch of the work that precedes an export, and returns whether there was
+    /// any. Calling it until there is none keeps [`Engine::start_export`] short.
+    pub fn prepare_export(&mut self) -> Result<bool, Error> {
+        // A held removal that is ready to be applied must bind the drafts.
+        if self.gate.get_counts().pending > 0 {
+            return self.run_pending_work().map(|()| true);
+        }
+        let Some(&topic) = self.memory.groups_with_work.first() else { return Ok(false) };
+        self.transact(|transaction| transaction.run_work_of(topic)).map(|()| true)
+    }
+
     /// Seals every queued draft, and starts an export of held events and of the feed after `after`.
     pub fn start_export(&mut self, after: Sequence) -> Result<ExportCursor, Error> {
-        // A held removal that is ready to be applied must bind the drafts.
-        while self.gate.get_counts().pending > 0 {
-            self.transact(|transaction| transaction.run_cascade())?;
-        }
         self.transact(|transaction| transaction.load_group_work())?;
-        while let Some(&topic) = self.memory.groups_with_work.first() {
-            self.transact(|transaction| transaction.run_work_of(topic))?;
-        }
+        while self.prepare_export()? {}
         Ok(ExportCursor { held: Some(None), after, last_sequence: 0 })
     }
 

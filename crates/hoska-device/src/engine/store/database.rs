@@ -12,7 +12,8 @@ use rusqlite::{Connection, ErrorCode};
 
 use crate::Error;
 
-const FILE_NAME: &str = "device.db";
+pub const FILE_NAME: &str = "device.db";
+pub const WAL_FILE_NAME: &str = "device.db-wal";
 const FORMAT_VERSION: u32 = 1;
 /// Above the number of distinct statements, so that none is ever compiled twice.
 const STATEMENT_CACHE_CAPACITY: usize = 128;
@@ -36,6 +37,8 @@ pub enum Workload {
     Live,
     /// Thousands. The cache holds a whole transaction, and a checkpoint covers several.
     Bulk,
+    /// Any, while a backup reads the database file. The WAL grows instead of that file changing.
+    Backup,
 }
 
 /// Tunes the cache and the WAL. It does not affect durability.
@@ -49,6 +52,7 @@ pub fn set_workload(connection: &Connection, workload: Workload) -> Result<(), E
             "PRAGMA cache_size = -12288; PRAGMA wal_autocheckpoint = 4096;
              PRAGMA journal_size_limit = 33554432"
         }
+        Workload::Backup => "PRAGMA wal_autocheckpoint = 0",
     })?)
 }
 
