@@ -20,6 +20,14 @@ macro_rules! declare_ids {
 
 declare_ids!(DeviceId, EventId, GroupId, OperationId, RelayId, UserId);
 
+// UniFFI has no `usize`.
+type Count = usize;
+uniffi::custom_type!(Count, u64, {
+    remote,
+    lower: |count| count as u64,
+    try_lift: |count| Ok(count.try_into()?),
+});
+
 fn parse_id<Id: std::str::FromStr<Err: std::fmt::Display>>(
     kind: &str,
     text: &str,
@@ -257,5 +265,7 @@ struct Connectivity {
     failover_count: u64,
     received_bytes: u64,
     sent_bytes: u64,
+    lan_address: Option<String>,
+    lan_peer_count: Count,
     last_error: Option<String>,
 }
