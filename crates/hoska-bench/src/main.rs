@@ -28,8 +28,9 @@ mod worker;
 
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, bail};
 use clap::Parser;
+use tokio::signal::unix::{SignalKind, signal};
 use tracing_subscriber::EnvFilter;
 
 use commands::{RunOptions, ScenarioOptions};
@@ -90,10 +91,12 @@ fn main() -> Result<()> {
         eprintln!("keeping {}", directory.path().display());
     }
     tokio::runtime::Runtime::new()?.block_on(async {
+        let mut termination = signal(SignalKind::terminate())?;
         // Returning kills the child processes and removes the directory.
         tokio::select! {
             result = run_command(command, directory.path()) => result,
-            _ = tokio::signal::ctrl_c() => anyhow::bail!("interrupted"),
+            _ = tokio::signal::ctrl_c() => bail!("interrupted"),
+            _ = termination.recv() => bail!("terminated"),
         }
     })
 }

@@ -8,7 +8,7 @@ use super::DeviceCheck;
 use crate::clock::{Micros, SECOND, to_micros, to_seconds};
 use crate::device::LinkProfile;
 use crate::report::Promise;
-use crate::schedule::{Membership, Send, SendIndex};
+use crate::schedule::{DeviceIndex, Membership, Schedule, Send, SendIndex};
 
 /// The longest time from when an event is reachable until a connected device applies it.
 const DELIVERY_LIMIT: Micros = 10 * SECOND;
@@ -109,10 +109,8 @@ impl DeviceCheck<'_> {
     /// Returns the start of the first [`DELIVERY_LIMIT`] in which nothing keeps `send` from this
     /// device, and whether both ends were connected when it was sent.
     fn find_reachable_time(&self, send: &Send, outages: &[Range<Micros>]) -> (Micros, bool) {
-        let devices = [send.device, self.device].map(|device| self.schedule.get_device(device));
-        let obstacles = (devices[0].outages.iter().map(|outage| outage.interval.clone()))
-            .chain(outages.iter().cloned())
-            .chain(self.schedule.iter_separations(devices.map(|device| device.user)));
+        let obstacles =
+            iter_obstacles(self.schedule, send, self.device).chain(outages.iter().cloned());
         let find_obstacle = |range: Range<Micros>| {
             obstacles
                 .clone()
@@ -151,9 +149,7 @@ impl DeviceCheck<'_> {
             }
             // A message whose sender was cut off too was not reachable when this device returned.
             let waiting = backlog.filter(|(send, _)| {
-                let sender = schedule.get_device(send.device);
-                let mut obstacles = (sender.outages.iter().map(|outage| outage.interval.clone()))
-                    .chain(schedule.iter_separations([sender.user, device.user]));
+                let mut obstacles = iter_obstacles(schedule, send, self.device);
                 !obstacles.any(|obstacle| obstacle.start < deadline && send.time < obstacle.end)
             });
             let Some(last_time) = waiting.clone().map(|&(_, time)| time).max() else { continue };
@@ -171,14 +167,30 @@ impl DeviceCheck<'_> {
     /// Returns the bytes per second that the device's link has left beside its live traffic.
     fn compute_spare_rate(&self, received: &[(&Send, Micros)]) -> f64 {
         let scenario = &self.schedule.scenario;
-        let link = scenario.links.get(self.schedule.get_device(self.device).link_class);
-        let rate = link.map_or(f64::INFINITY, |link| LinkProfile::from(link).down_bytes_per_second);
+        let link_class = self.schedule.get_device(self.device).link_class;
+        let rate = LinkProfile::get(scenario, link_class).down_bytes_per_second;
         let live_sends = received.iter().filter(|(send, _)| send.time >= 0);
         let live_rate =
             live_sends.map(|(send, _)| get_size(send)).sum::<f64>() / scenario.duration_s;
         // A link that live traffic fills catches up when that ends.
         (rate - live_rate).max(rate / 10.0)
     }
+}
+
+/// Iterates over the times in which `send` cannot leave its sender for `recipient`: partitions, and
+/// the sender's outages extended by the time that its link needs for its drafts.
+fn iter_obstacles<'a>(
+    schedule: &'a Schedule,
+    send: &Send,
+    recipient: DeviceIndex,
+) -> impl Iterator<Item = Range<Micros>> + Clone + use<'a> {
+    let sender = schedule.get_device(send.device);
+    let outages = sender.outages.iter().map(|outage| {
+        let size = outage.draft_text_bytes as f64 + outage.draft_count as f64 * MESSAGE_OVERHEAD;
+        let rate = LinkProfile::get(&schedule.scenario, sender.link_class).up_bytes_per_second;
+        outage.interval.start..outage.interval.end + to_micros(size / rate * CATCH_UP_FACTOR)
+    });
+    outages.chain(schedule.iter_separations([sender.user, schedule.get_device(recipient).user]))
 }
 
 fn get_size(send: &Send) -> f64 {

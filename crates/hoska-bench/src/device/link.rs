@@ -14,7 +14,7 @@ use tokio::runtime::Handle;
 use tokio::sync::{mpsc, watch};
 
 use crate::clock::{Micros, get_time, sleep_until, to_micros};
-use crate::scenario::LinkClass;
+use crate::scenario::Scenario;
 
 /// Data is released in segments that take at most this long to transmit, or one packet.
 const SEGMENT_TIME: Micros = 2000;
@@ -30,7 +30,7 @@ pub struct LinkProfile {
     round_trip: Micros,
     jitter: Micros,
     pub down_bytes_per_second: f64,
-    up_bytes_per_second: f64,
+    pub up_bytes_per_second: f64,
 }
 
 /// A link that all connections of a device share.
@@ -64,10 +64,10 @@ impl LinkProfile {
         down_bytes_per_second: f64::INFINITY,
         up_bytes_per_second: f64::INFINITY,
     };
-}
 
-impl From<&LinkClass> for LinkProfile {
-    fn from(class: &LinkClass) -> Self {
+    /// Returns the link of the devices in `link_class`.
+    pub fn get(scenario: &Scenario, link_class: usize) -> Self {
+        let Some(class) = scenario.links.get(link_class) else { return Self::UNSHAPED };
         Self {
             round_trip: to_micros(class.round_trip_ms / 1e3),
             jitter: to_micros(class.jitter_ms / 1e3),
@@ -90,8 +90,7 @@ impl Connector for LinkConnector {
 }
 
 impl Link {
-    pub fn new(profile: Option<LinkProfile>) -> Arc<Self> {
-        let profile = profile.unwrap_or(LinkProfile::UNSHAPED);
+    pub fn new(profile: LinkProfile) -> Arc<Self> {
         let build_direction = |bytes_per_second| Direction {
             delay: profile.round_trip / 2,
             jitter: profile.jitter / 2,
@@ -202,7 +201,7 @@ mod tests {
     async fn jitter_keeps_the_bytes_in_order() {
         let profile =
             LinkProfile { jitter: 4000, down_bytes_per_second: 5e5, ..LinkProfile::UNSHAPED };
-        let link = Link::new(Some(profile));
+        let link = Link::new(profile);
         let sent: Vec<u8> = (0..20_000_u32).map(|index| (index % 251) as u8).collect();
         let mut received = Vec::new();
         link.down.forward(&sent[..], &mut received).await.unwrap();
@@ -211,8 +210,7 @@ mod tests {
 
     #[test]
     fn connections_share_the_bandwidth() {
-        let link =
-            Link::new(Some(LinkProfile { up_bytes_per_second: 1.0, ..LinkProfile::UNSHAPED }));
+        let link = Link::new(LinkProfile { up_bytes_per_second: 1.0, ..LinkProfile::UNSHAPED });
         let first_end = link.up.reserve_bottleneck(1000);
         assert_eq!(link.up.reserve_bottleneck(500) - first_end, to_micros(500.0));
     }

@@ -16,7 +16,7 @@ pub struct DevicePlan {
     /// Contains the store and the record.
     pub directory: PathBuf,
     pub seed: u64,
-    pub link: Option<LinkProfile>,
+    pub link: LinkProfile,
     pub clock_offset_s: f64,
     /// The groups that the device must have joined before the run starts, with their sizes.
     pub initial_groups: Vec<(GroupIndex, usize)>,

@@ -13,6 +13,7 @@ use rayon::prelude::*;
 use super::Node;
 use super::progress::Tracker;
 use crate::clock::Micros;
+use crate::device::LinkProfile;
 use crate::device::plan::{ChangeRequest, DevicePlan, Operation, format_name, get_store_directory};
 use crate::provision::{export_events, import_events};
 use crate::scenario::Action;
@@ -172,7 +173,7 @@ impl Population<'_> {
         Ok(DevicePlan {
             directory: self.get_directory(index),
             seed: scenario.seed,
-            link: scenario.links.get(device.link_class).map(Into::into),
+            link: LinkProfile::get(scenario, device.link_class),
             clock_offset_s: device.clock_offset_s,
             initial_groups: (schedule.list_memberships(index).iter())
                 .filter(|membership| membership.grant.is_none() && device.link.is_none())

@@ -70,6 +70,9 @@ pub struct Device {
 pub struct Outage {
     pub interval: Range<Micros>,
     pub kind: OutageKind,
+    /// The device's own sends in the interval.
+    pub draft_count: u64,
+    pub draft_text_bytes: u64,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -68,7 +68,8 @@ impl Device {
     pub(super) fn add_outage(&mut self, interval: Range<Micros>, kind: OutageKind) {
         let index = self.outages.partition_point(|other| other.interval.end < interval.start);
         if self.outages.get(index).is_none_or(|next| interval.end < next.interval.start) {
-            self.outages.insert(index, Outage { interval, kind });
+            self.outages
+                .insert(index, Outage { interval, kind, draft_count: 0, draft_text_bytes: 0 });
         }
     }
 

@@ -51,6 +51,11 @@ impl Schedule {
         }
         for (index, send) in sends.iter().enumerate() {
             self.groups[send.group as usize].sends.push(index as SendIndex);
+            let outages = &mut self.devices[send.device as usize].outages;
+            if let Some(outage) = outages.iter_mut().find(|it| it.interval.contains(&send.time)) {
+                outage.draft_count += 1;
+                outage.draft_text_bytes += u64::from(send.text_length);
+            }
         }
         self.sends = sends;
     }
