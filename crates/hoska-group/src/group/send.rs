@@ -183,7 +183,7 @@ mod tests {
             let [connected, absent] = [true, false].map(|flag| simulate_hot_group(delay, flag));
             println!("delay {delay}: {connected:.2} with the key's author, {absent:.2} without");
             assert!(delay > 40 || connected <= 1.3);
-            assert!(delay > 1 || absent <= 1.3);
+            assert!(delay > 2 || absent <= 1.3);
         }
     }
 }

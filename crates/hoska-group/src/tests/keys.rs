@@ -21,6 +21,7 @@ fn joiner_validates_the_control_dag_from_one_wrap_and_reads_no_old_message() {
     assert!(carol.can_read(&new) && !carol.can_read(&old));
     assert_eq!(carol.group().find_first_epoch(carol.user()), Some(new.header().epoch));
     assert_eq!(carol.group().find_first_epoch(alice.user()), Some(1));
+    assert_eq!(carol.group().get_epoch(old.header().key_id().unwrap()), Some(52));
 }
 
 #[test]
@@ -104,6 +105,10 @@ fn each_other_device_answers_exactly_one_attempt_per_cycle() {
     assert!(all.len() == 8 && !all.contains(&devices[0].author()));
     assert_eq!(list_responders(4), list_responders(0));
     assert_eq!(list_responders(12).len(), 8);
+
+    let requester = Device::new("stranger").author();
+    let request = Request { kind: RequestKind::LostEvents, requester, attempt: 12, ids: vec![] };
+    assert!(!devices[0].group().is_responder(devices[0].author(), &request));
 }
 
 #[test]

@@ -212,3 +212,14 @@ fn oversized_names_and_empty_operations_are_refused() {
         Rejection::UserCount(0),
     );
 }
+
+#[test]
+fn grant_beyond_the_member_limit_is_refused() {
+    let [mut alice, bob] = create_members(["alice", "bob"]);
+    let contacts: Vec<_> =
+        (2..MAX_MEMBERS).map(|index| Device::new(&index.to_string()).to_contact()).collect();
+    alice.commit(|group, local, rng| group.grant(local, &contacts, Role::Member, rng)).unwrap();
+    let result = alice.grant(&Device::new("carol"), Role::Member);
+    assert_eq!(result.unwrap_err(), AuthorError::GroupFull(MAX_MEMBERS + 1));
+    alice.grant(&bob, Role::Admin).expect("a promotion adds nobody");
+}

@@ -172,9 +172,35 @@ fn rotation_over_more_heads_than_a_header_holds_excludes_removed_members() {
     let concurrent: Vec<_> =
         (0..MAX_DEPENDENCIES + 9).flat_map(|_| rotate().unwrap().events).collect();
     alice.receive(&concurrent);
+    for parent_key in [concurrent.first(), concurrent.last()].map(|key| key.unwrap().id()) {
+        let mut copy = alice.back_up();
+        let authored =
+            copy.commit(|group, local, rng| group.rotate_key(local, &[], Some(parent_key), rng));
+        assert!(copy.group().follows(authored.unwrap().secrets[0].0, parent_key));
+    }
     let authored = alice.remove(&carol).unwrap();
     assert_eq!(authored.events.last().unwrap().header().dependencies.len(), MAX_DEPENDENCIES);
     assert!(!alice.select_key(None).unwrap().unwrap().is_entitled(carol.user()));
     alice.rotate_key();
     assert_eq!(alice.group().list_heads().len(), 1);
+}
+
+#[test]
+fn rotation_keeps_the_necessary_change_among_more_changes_than_a_header_holds() {
+    let [mut alice, mut bob, carol] = create_members(["alice", "bob", "carol"]);
+    promote(&mut alice, &mut bob);
+    let mut events = bob.back_up().remove(&carol).unwrap().events;
+    let mut dave = Device::new("dave");
+    alice.grant(&dave, Role::Member).unwrap();
+    dave.pull(&alice);
+    // Each of these keys is a distinct change, and any one of them gives the same state.
+    dave.link_sibling();
+    events.extend((0..MAX_DEPENDENCIES + 9).flat_map(|_| {
+        let local = LocalDevice { secrets: &dave.secrets, log: &dave.log };
+        dave.group().clone().rotate_key(local, &[], None, &mut dave.rng).unwrap().events
+    }));
+    alice.receive(&events);
+    let key_id = alice.rotate_key();
+    assert_eq!(alice.find_send_key(), Some(key_id));
+    assert!(!alice.group().get_key_view(key_id).unwrap().is_entitled(carol.user()));
 }

@@ -111,3 +111,18 @@ fn device_secrets_survive_serialization_and_stay_out_of_debug_output() {
     assert_eq!(format!("{restored:?}"), format!("DeviceSecrets({:?})", restored.id()));
     assert!(!format!("{:?}", alice.recovery_key).contains(&alice.recovery_key.to_text()[..8]));
 }
+
+#[test]
+fn log_holds_a_bounded_number_of_entries() {
+    let mut laptop = Device::new("alice");
+    let mut concurrent = laptop.back_up();
+    concurrent.link_sibling();
+    for _ in 0..MAX_LOG_ENTRIES / 2 - 1 {
+        let phone = laptop.link_sibling();
+        revoke(&mut laptop, &phone).unwrap();
+    }
+    let phone = laptop.link_sibling();
+    let expected = LogError::TooLong(MAX_LOG_ENTRIES + 1);
+    assert_eq!(revoke(&mut laptop, &phone), Err(expected));
+    assert_eq!(laptop.log.merge(&concurrent.log), Err(expected));
+}

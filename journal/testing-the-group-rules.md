@@ -1,0 +1,34 @@
+# Testing the group rules
+
+## Problem
+
+The scenario tests and the reference model passed on their first run, which says little until they are shown to be able to
+fail. The parsers behind the cipher are also out of reach of ordinary fuzzing, because mutated ciphertext never decrypts.
+
+## Mutation testing
+
+`cargo mutants` made 403 changes to `src/group`, `src/membership` and the user log of `hoska-group`, with the test vectors
+excluded so that they could not catch a change by accident. Of the 333 that compiled, 305 failed a test, 4 timed out, and 24
+survived.
+
+No survivor changed who is a member, what is void or who gets a key.
+
+| Survivors | Change | Action |
+|---|---|---|
+| 7 | The limits on members and log entries | New tests |
+| 5 | The parent's key among more than 1,024 heads; a request from an outsider; the rotation threshold; `get_epoch` | New assertions |
+| 7 | The size of the view cache, shortcuts that only save work, and the order or cycle length of responders | None: any value is correct |
+| 5 | Boundaries of the audit size, the name length and the head count; auditing every key | None |
+
+The run was not repeated after those additions.
+
+## Fuzzing
+
+The targets for bodies sign and encrypt their input with a second implementation of sealing, and apply it to the group of the
+test vectors. Five minutes of libFuzzer on each of the eight targets, 153 million executions in all, found nothing. The slowest
+target, `message`, ran 2.5 million.
+
+## The specification
+
+A throwaway Python script that used only the formulas of `docs/protocol.md`, with the `cryptography` and `blake3` packages,
+reproduced the IDs, commitments and a wrap of the events in `vectors.json`, decrypted them and verified their signatures.
