@@ -4,7 +4,7 @@ use std::path::Path;
 
 use hoska_device::model::*;
 use hoska_device::sync::Connectivity;
-use hoska_device::{DeviceOptions, Engine, Environment, Error};
+use hoska_device::{DeviceOptions, Engine, Environment, Error, LanOptions};
 
 use crate::error::HoskaError;
 use crate::types::Download;
@@ -26,10 +26,12 @@ impl Device {
 #[uniffi::export]
 impl Device {
     /// Opens and locks the store in `directory`, and connects to relays unless `offline` is set.
-    #[uniffi::constructor(default(offline = false))]
-    fn new(directory: &str, offline: bool) -> Result<Self, HoskaError> {
+    /// With `lan`, it also synchronizes directly with other devices.
+    #[uniffi::constructor(default(offline = false, lan = None))]
+    fn new(directory: &str, offline: bool, lan: Option<LanOptions>) -> Result<Self, HoskaError> {
         let engine = Engine::open(Path::new(directory), Environment::default())?;
-        let options = DeviceOptions { offline, ..DeviceOptions::default() };
+        let options =
+            DeviceOptions { offline, lan: lan.unwrap_or_default(), ..DeviceOptions::default() };
         let device = hoska_device::Device::start(engine, options);
         device.map(Self).map_err(|error| HoskaError::Internal(error.to_string()))
     }
@@ -227,6 +229,6 @@ impl Device {
 
     /// Copies the store, with its secret keys, into `directory`.
     async fn create_backup(&self, directory: String) -> Result<(), HoskaError> {
-        self.call(move |engine| engine.create_backup(Path::new(&directory))).await
+        Ok(self.0.create_backup(directory.into()).await?)
     }
 }

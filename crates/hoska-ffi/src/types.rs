@@ -2,23 +2,28 @@
 //!
 //! The compiler checks each declaration against the original, so the bindings cannot drift.
 
+use std::fmt::Display;
+use std::net::SocketAddr;
+use std::str::FromStr;
+
+use hoska_device::LanOptions;
 use hoska_device::model::*;
 use hoska_device::sync::Connectivity;
 
 use crate::error::HoskaError;
 
-/// IDs cross the boundary as the hexadecimal strings of the HTTP API.
-macro_rules! declare_ids {
-    ($($id:ident),*) => {$(
-        uniffi::custom_type!($id, String, {
+/// Makes each type a string in the foreign languages. IDs are hexadecimal, as in the HTTP API.
+macro_rules! declare_strings {
+    ($($name:ident),*) => {$(
+        uniffi::custom_type!($name, String, {
             remote,
-            lower: |id| id.to_string(),
-            try_lift: |text| Ok(parse_id(stringify!($id), &text)?),
+            lower: |value| value.to_string(),
+            try_lift: |text| Ok(parse_text(stringify!($name), &text)?),
         });
     )*};
 }
 
-declare_ids!(DeviceId, EventId, GroupId, OperationId, RelayId, UserId);
+declare_strings!(DeviceId, EventId, GroupId, OperationId, RelayId, SocketAddr, UserId);
 
 // UniFFI has no `usize`.
 type Count = usize;
@@ -28,10 +33,7 @@ uniffi::custom_type!(Count, u64, {
     try_lift: |count| Ok(count.try_into()?),
 });
 
-fn parse_id<Id: std::str::FromStr<Err: std::fmt::Display>>(
-    kind: &str,
-    text: &str,
-) -> Result<Id, HoskaError> {
+fn parse_text<Value: FromStr<Err: Display>>(kind: &str, text: &str) -> Result<Value, HoskaError> {
     text.parse().map_err(|error| HoskaError::InvalidArgument(format!("invalid {kind}: {error}")))
 }
 
@@ -268,4 +270,12 @@ struct Connectivity {
     lan_address: Option<String>,
     lan_peer_count: Count,
     last_error: Option<String>,
+}
+
+#[uniffi::remote(Record)]
+struct LanOptions {
+    #[uniffi(default)]
+    listen_address: Option<SocketAddr>,
+    #[uniffi(default)]
+    peer_addresses: Vec<String>,
 }

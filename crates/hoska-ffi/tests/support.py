@@ -67,9 +67,11 @@ class NetworkTestCase(unittest.IsolatedAsyncioTestCase):
         self.network_file = Path(json.loads(manifest.read_text())["network"])
         self.network = self.network_file.read_text()
 
-    def open_device(self, name: str, *, offline: bool = False) -> hoska.Device:
+    def open_device(
+        self, name: str, *, offline: bool = False, lan: hoska.LanOptions | None = None
+    ) -> hoska.Device:
         """Starts the store in the directory `name`."""
-        device = hoska.Device(str(self.root / name), offline)
+        device = hoska.Device(str(self.root / name), offline, lan)
         self.addAsyncCleanup(device.shutdown)
         return device
 

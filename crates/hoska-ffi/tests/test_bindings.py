@@ -80,6 +80,20 @@ class BindingsTest(NetworkTestCase):
         with self.assertRaises(HoskaError.NotPermitted):
             await bao.send_message(group_id, hoska.NewMessage(text="again"))
 
+    async def test_devices_sync_on_a_lan_without_relays(self) -> None:
+        for name in ["Amina", "Bao"]:
+            hoska.create_user(str(self.root / name), self.network, name)
+        listener = hoska.LanOptions(listen_address="127.0.0.1:0")
+        amina = self.open_device("Amina", offline=True, lan=listener)
+        address = await wait_until(
+            lambda: asyncio.to_thread(lambda: amina.get_connectivity().lan_address)
+        )
+        bao = self.open_device("Bao", offline=True, lan=hoska.LanOptions(peer_addresses=[address]))
+        group_id = await create_group(amina, bao)
+        await amina.send_message(group_id, hoska.NewMessage(text="Nearby"))
+        [message] = await wait_for_messages(bao, group_id, 1)
+        self.assertEqual(message.text, "Nearby")
+
     async def test_bad_input_raises_a_typed_error(self) -> None:
         amina = self.create_device("Amina", offline=True)
         with self.assertRaisesRegex(HoskaError.InvalidArgument, "GroupId"):

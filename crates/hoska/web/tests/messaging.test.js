@@ -13,6 +13,7 @@ import {
   openConversation,
   scanQrCode,
   sendText,
+  showQrCodeToCamera,
 } from "./support/browser.js";
 import { waitUntil } from "./support/processes.js";
 
@@ -190,7 +191,7 @@ test("a device is linked by QR code and revoked", async (context) => {
 
   await clickButton(laptop, "Account and devices");
   await clickButton(laptop, "Link a device");
-  await scanQrCode(phone, laptop);
+  await showQrCodeToCamera(phone, laptop);
   await clickButton(laptop, "Link");
   await openConversation(phone, "Notes");
   await findRow(phone, "Written before the link").waitFor();
@@ -199,6 +200,8 @@ test("a device is linked by QR code and revoked", async (context) => {
   await laptop.getByRole("dialog", { name: "Revoke device" }).waitFor();
   await clickButton(laptop, "Revoke");
   await laptop.getByText("Other device, revoked").waitFor();
+  await phone.getByRole("main").getByText("This device was revoked").waitFor();
+  await phone.getByRole("main").getByText("You are no longer a member").waitFor();
 });
 
 test("members are added from pasted text and from a roster", async (context) => {

@@ -104,6 +104,8 @@
  * @property {number} backlog_downloaded
  * @property {number} received_bytes
  * @property {number} sent_bytes
+ * @property {string | null} lan_address
+ * @property {number} lan_peer_count
  * @property {string | null} last_error
  */
 

@@ -150,3 +150,27 @@ export async function scanQrCode(source, target) {
   await chooseFile(target, "Choose an image", { name: "code.png", mimeType: "image/png", buffer });
   await target.getByRole("dialog", { name: "Scan a QR code" }).waitFor({ state: "detached" });
 }
+
+/**
+ * Makes the QR code on one page the picture of another's camera, and scans it.
+ * @param {Page} source
+ * @param {Page} target
+ */
+export async function showQrCodeToCamera(source, target) {
+  const png = await source.getByRole("img", { name: "QR code" }).screenshot();
+  await target.evaluate(
+    async (bytes) => {
+      const code = await createImageBitmap(new Blob([new Uint8Array(bytes)]));
+      const canvas = Object.assign(document.createElement("canvas"), { width: 1280, height: 720 });
+      const context = /** @type {CanvasRenderingContext2D} */ (canvas.getContext("2d"));
+      context.fillStyle = "gray";
+      context.fillRect(0, 0, canvas.width, canvas.height);
+      context.rotate(0.2);
+      setInterval(() => context.drawImage(code, 500, 0, 480, 480), 100);
+      navigator.mediaDevices.getUserMedia = async () => canvas.captureStream();
+    },
+    [...png],
+  );
+  await clickButton(target, "Scan a QR code");
+  await target.getByRole("dialog", { name: "Scan a QR code" }).waitFor({ state: "detached" });
+}

@@ -39,6 +39,8 @@ function listFacts({ connectivity, status }) {
     Relay: edge ? abbreviateId(edge) : "None",
     "Standby relay": standby ? abbreviateId(standby) : "None",
     "Round trip": edge && round_trip_ms !== null ? `${round_trip_ms} ms` : null,
+    "Local address": connectivity.lan_address,
+    "Devices nearby": connectivity.lan_peer_count > 0 ? `${connectivity.lan_peer_count}` : null,
     "Data since start": `${formatSize(received_bytes)} in, ${formatSize(sent_bytes)} out`,
     "Not yet on two relays": status.unsaved.toLocaleString(),
     Waiting: status.held.toLocaleString(),

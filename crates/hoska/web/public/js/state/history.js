@@ -19,11 +19,17 @@ export class GroupHistory {
    * @type {string | null}
    */
   #cursor = "";
+  /** The highest feed sequence of any message that was loaded. */
+  maxSequence = 0;
   #readPage;
 
   /** @param {ReadPage} readPage */
   constructor(readPage) {
-    this.#readPage = readPage;
+    this.#readPage = async (/** @type {string} */ cursor, /** @type {number} */ limit) => {
+      const page = await readPage(cursor, limit);
+      this.maxSequence = Math.max(this.maxSequence, ...page.messages.map((it) => it.sequence));
+      return page;
+    };
   }
 
   get hasOlder() {

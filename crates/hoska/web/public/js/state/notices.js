@@ -39,8 +39,13 @@ export function describeConnection({ failure, health, isRevoked }) {
     const detail = "It keeps its messages, and cannot read or send new ones.";
     return { key, tone: "danger", title: "This device was revoked", detail };
   }
-  const { edge, is_caught_up, backlog_remaining, backlog_downloaded } = health.connectivity;
+  const { edge, is_caught_up, backlog_remaining, backlog_downloaded, lan_peer_count } =
+    health.connectivity;
   const { pending, unsaved } = health.status;
+  if (!edge && lan_peer_count > 0) {
+    const detail = `Syncing with ${formatCount(lan_peer_count, "device")} nearby. No relay is in reach.`;
+    return { key, tone: "warning", title: "Local network only", detail };
+  }
   if (!edge) {
     const detail = "Messages leave when a relay is in reach.";
     return { key, tone: "warning", title: "Offline", detail };

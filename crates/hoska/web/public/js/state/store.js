@@ -40,10 +40,10 @@ export class Store {
   #groups = new Map();
   #areGroupsStale = true;
   /**
-   * The groups with a control event since their members were read.
+   * The groups whose members or `after_removal` marks may have changed since they were read.
    * @type {Set<string | null>}
    */
-  #staleMemberLists = new Set();
+  #staleGroupIds = new Set();
   #isFollowingFeed = false;
   #requestRefresh = coalesceRuns(() => this.#refresh(), MIN_REFRESH_INTERVAL_MS);
 
@@ -108,8 +108,8 @@ export class Store {
   }
 
   async #readGroups() {
-    const staleMemberLists = this.#staleMemberLists;
-    this.#staleMemberLists = new Set();
+    const staleGroupIds = this.#staleGroupIds;
+    this.#staleGroupIds = new Set();
     this.#areGroupsStale = false;
     const identity = await this.api.getIdentity();
     const summaries = identity.user_id ? await this.api.listGroups() : [];
@@ -117,7 +117,7 @@ export class Store {
     this.identity = identity;
     this.isRevoked = devices.some((it) => it.device_id === identity.device_id && !it.is_live);
     const groups = await Promise.all(
-      summaries.map((it) => this.#readGroup(it, staleMemberLists.has(it.group_id))),
+      summaries.map((it) => this.#readGroup(it, staleGroupIds.has(it.group_id))),
     );
     this.#groups = new Map(groups.map((group) => [group.group_id, group]));
     this.conversations = buildConversations(groups, identity.user_id);
@@ -125,20 +125,18 @@ export class Store {
 
   /**
    * @param {Model.GroupSummary} summary
-   * @param {boolean} hasControlEvent
+   * @param {boolean} isStale
    * @returns {Promise<Group>}
    */
-  async #readGroup(summary, hasControlEvent) {
+  async #readGroup(summary, isStale) {
     const { group_id, last_sequence, unread_count } = summary;
-    const cached = this.#groups.get(group_id);
-    const members =
-      cached && !hasControlEvent ? cached.members : await this.api.listMembers(group_id);
-    // A control event can mark the last message `after_removal`, but it also moves the sequence.
-    if (cached?.last_sequence === last_sequence) return { ...cached, ...summary, members };
+    const cached = isStale ? undefined : this.#groups.get(group_id);
+    if (cached?.last_sequence === last_sequence) return { ...cached, ...summary };
 
-    const isRead = cached?.read_sequence !== summary.read_sequence;
-    const arrivalCount = unread_count - (isRead ? 0 : cached.unread_count);
-    const limit = Math.max(1, Math.min(arrivalCount + 1, MAX_PREVIEW_LENGTH));
+    const members = cached?.members ?? (await this.api.listMembers(group_id));
+    const knownCount = cached?.read_sequence === summary.read_sequence ? cached.unread_count : 0;
+    // The user's own messages lie between the unread ones.
+    const limit = Math.max(1, Math.min(4 * (unread_count - knownCount), MAX_PREVIEW_LENGTH));
     const { messages } = await this.api.listMessages(group_id, "", limit);
     const urgentMessage = messages.find((it) => it.urgent && isIncoming(it, this.ownUserId));
     const lastUrgentMessage = urgentMessage ?? cached?.lastUrgentMessage ?? null;
@@ -163,8 +161,9 @@ export class Store {
 
   /** @param {Model.FeedEntry[]} entries */
   #handleEntries(entries) {
-    for (const { kind, group_id } of entries) {
-      if (kind !== "message" && kind !== "chunk") this.#staleMemberLists.add(group_id);
+    for (const { kind, change, group_id } of entries) {
+      const isContent = kind === "message" || kind === "chunk";
+      if (!isContent || change === "flagged") this.#staleGroupIds.add(group_id);
     }
     this.feedListeners.forEach((listener) => listener(entries));
     this.reload();

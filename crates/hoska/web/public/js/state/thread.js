@@ -17,6 +17,7 @@ const MAX_INITIAL_LENGTH = 1000;
 const MAX_FOLLOWED_LENGTH = 5000;
 const SEARCH_PAGE_LENGTH = 1000;
 const MIN_REFRESH_INTERVAL_MS = 50;
+const SEEN_INTERVAL_MS = 400;
 
 /** @typedef {{history: GroupHistory, staleIds: Set<string>}} Source */
 
@@ -48,12 +49,15 @@ export class Thread {
    * @type {Map<string, Message | null | undefined>}
    */
   #parents = new Map();
+  #searchCount = 0;
   #queue = new TaskQueue();
   #requestRefresh = coalesceRuns(
     () => this.#queue.run(() => this.#refresh()),
     MIN_REFRESH_INTERVAL_MS,
   );
   #requestMarkers = coalesceRuns(() => this.#moveMarkers(), MIN_REFRESH_INTERVAL_MS);
+  /** Scrolling through unread messages would otherwise update every view in every frame. */
+  #announceSeen = coalesceRuns(async () => this.#store.notifyChange(), SEEN_INTERVAL_MS);
 
   /**
    * @param {Store} store
@@ -71,20 +75,19 @@ export class Thread {
   }
 
   close() {
+    this.#requestMarkers();
     this.#store.feedListeners.delete(this.#handleEntries);
     this.#store.changeListeners.delete(this.#handleStoreChange);
     this.#onChange = () => {};
   }
 
   get hasOlder() {
-    return [...this.#sources.values()].some(({ history }) => history.hasOlder);
+    return this.#listHistories().some((history) => history.hasOlder);
   }
 
-  loadOlder(count = PAGE_LENGTH) {
-    return this.#queue.run(async () => {
-      await Promise.all([...this.#sources.values()].map((it) => it.history.loadOlder(count)));
-      this.#publish();
-    });
+  async loadOlder() {
+    await this.#loadOlder(PAGE_LENGTH);
+    this.#onChange();
   }
 
   /**
@@ -93,10 +96,14 @@ export class Thread {
    */
   async search(find) {
     let found = find(this.messages);
-    while (!found && this.hasOlder) {
-      this.isFollowing = false;
-      await this.loadOlder(SEARCH_PAGE_LENGTH);
-      found = find(this.messages);
+    this.#searchCount += 1;
+    try {
+      while (!found && this.hasOlder) {
+        await this.#loadOlder(SEARCH_PAGE_LENGTH);
+        found = find(this.messages);
+      }
+    } finally {
+      this.#searchCount -= 1;
     }
     return found;
   }
@@ -134,16 +141,16 @@ export class Thread {
 
   /**
    * Returns the first of the last consecutive unseen messages. Messages that never count as unread
-   * do not interrupt a run.
+   * do not interrupt a run. There is none if the run may start before the loaded messages.
    * @param {Message[]} messages
    */
   findUnseenRun(messages) {
     let first;
     for (const message of messages.toReversed()) {
       if (this.isUnseen(message)) first = message;
-      else if (first && isIncoming(message, this.#store.ownUserId)) break;
+      else if (first && isIncoming(message, this.#store.ownUserId)) return first;
     }
-    return first;
+    return this.hasOlder ? undefined : first;
   }
 
   countUnseen() {
@@ -155,7 +162,7 @@ export class Thread {
     const unseen = messages.filter((message) => this.isUnseen(message));
     if (unseen.length === 0) return;
     unseen.forEach((message) => this.#store.readTracker.markSeen(message));
-    this.#store.notifyChange();
+    this.#announceSeen();
   }
 
   /** Marks as read what `countUnseen` counts, but nothing that has arrived since. */
@@ -200,7 +207,8 @@ export class Thread {
     conversation.groups.forEach((group) => this.#store.readTracker.prune(group));
     this.conversation = conversation;
     this.isLoaded = true;
-    this.#publish();
+    this.messages = mergeHistories(this.#listHistories());
+    this.#onChange();
   }
 
   /** @param {Conversation["groups"][0]} group */
@@ -212,12 +220,14 @@ export class Thread {
         api.listMessages(group_id, cursor, limit),
       );
       this.#sources.set(group_id, { history, staleIds: new Set() });
-      await history.loadOlder(Math.min(unread_count + PAGE_LENGTH, MAX_INITIAL_LENGTH));
+      const length = unread_count + PAGE_LENGTH;
+      await history.loadOlder(length <= MAX_INITIAL_LENGTH ? length : PAGE_LENGTH);
     } else if (source.staleIds.size > 0) {
       const { history, staleIds } = source;
       source.staleIds = new Set();
       const length = history.messages.length + staleIds.size;
-      if (this.isFollowing && length > MAX_FOLLOWED_LENGTH) history.clear();
+      const isIdle = this.isFollowing && this.#searchCount === 0;
+      if (isIdle && length > MAX_FOLLOWED_LENGTH) history.clear();
       await history.refresh(staleIds).catch((error) => {
         staleIds.forEach((id) => source.staleIds.add(id));
         throw error;
@@ -231,13 +241,12 @@ export class Thread {
    * @param {Conversation} conversation
    */
   async #refreshOutbox({ groups }) {
-    const loaded = [...this.#sources.values()].flatMap(({ history }) => history.messages);
     const lists = groups.map((group) => this.#store.api.listUnsavedOperations(group.group_id));
     const operations = (await Promise.all(lists)).flat();
     this.drafts = operations.filter((operation) => operation.event_id === null);
     this.#unsavedEvents = new Map(operations.map((it) => [it.event_id ?? "", it]));
     if (operations.length < MAX_LIST_LENGTH) {
-      this.#checkedSequence = loaded.reduce((max, { sequence }) => Math.max(max, sequence), 0);
+      this.#checkedSequence = Math.max(...this.#listHistories().map((it) => it.maxSequence));
     }
   }
 
@@ -266,8 +275,15 @@ export class Thread {
     this.#onChange();
   }
 
-  #publish() {
-    this.messages = mergeHistories([...this.#sources.values()].map(({ history }) => history));
-    this.#onChange();
+  #listHistories() {
+    return [...this.#sources.values()].map(({ history }) => history);
+  }
+
+  /** @param {number} count */
+  #loadOlder(count) {
+    return this.#queue.run(async () => {
+      await Promise.all(this.#listHistories().map((history) => history.loadOlder(count)));
+      this.messages = mergeHistories(this.#listHistories());
+    });
   }
 }

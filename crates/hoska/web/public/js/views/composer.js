@@ -60,11 +60,11 @@ export class Composer {
 
     this.#input.oninput = () => this.#edit({ text: this.#input.value });
     this.#input.onkeydown = (event) => this.#handleKey(event);
-    this.#input.onpaste = (event) => this.#attach(event.clipboardData?.files[0]);
+    this.#input.onpaste = (event) => this.attach(event.clipboardData?.files[0]);
     this.#sendButton.classList.add("send-button");
     // Moving the focus would close the on-screen keyboard after every message.
     this.#sendButton.onmousedown = (event) => event.preventDefault();
-    const attachFile = async () => this.#attach(await chooseFile());
+    const attachFile = async () => this.attach(await chooseFile());
     const attachLocation = () =>
       openLocationDialog((location) => this.#edit({ location, file: undefined }));
     const controls = createBox(
@@ -87,6 +87,21 @@ export class Composer {
   startReply(parent) {
     this.#edit({ parent });
     this.#input.focus();
+  }
+
+  /** @param {File | undefined} original */
+  async attach(original) {
+    if (!original) return;
+    const reduced = await reducePhoto(original);
+    const file = reduced ?? original;
+    if (file.size > MAX_ATTACHMENT_SIZE) {
+      const limit = formatSize(MAX_ATTACHMENT_SIZE);
+      this.#error.textContent = `The file has ${formatSize(file.size)}. The limit is ${limit}.`;
+      return;
+    }
+    const canSendOriginal = reduced && original.size <= MAX_ATTACHMENT_SIZE;
+    this.#edit({ file, originalFile: canSendOriginal ? original : undefined, location: undefined });
+    this.focus();
   }
 
   /** @returns {Draft} */
@@ -150,21 +165,6 @@ export class Composer {
     } else if (event.key === "Escape") {
       this.#edit({ parent: undefined });
     }
-  }
-
-  /** @param {File | undefined} original */
-  async #attach(original) {
-    if (!original) return;
-    const reduced = await reducePhoto(original);
-    const file = reduced ?? original;
-    if (file.size > MAX_ATTACHMENT_SIZE) {
-      const limit = formatSize(MAX_ATTACHMENT_SIZE);
-      this.#error.textContent = `The file has ${formatSize(file.size)}. The limit is ${limit}.`;
-      return;
-    }
-    const canSendOriginal = reduced && original.size <= MAX_ATTACHMENT_SIZE;
-    this.#edit({ file, originalFile: canSendOriginal ? original : undefined, location: undefined });
-    this.focus();
   }
 
   /** The draft stays until the device has stored the message. */

@@ -3,7 +3,7 @@
 import { openMembersDialog } from "../dialogs/members.js";
 import { openReceiptsDialog } from "../dialogs/receipts.js";
 import { KeyedList, createBox, createElement, createText } from "../dom.js";
-import { formatCount } from "../format.js";
+import { abbreviateId, formatCount } from "../format.js";
 import { describeConnection, describeHeld } from "../state/notices.js";
 import { Thread } from "../state/thread.js";
 import { Downloads } from "./attachment.js";
@@ -67,6 +67,12 @@ export class ConversationView {
       this.#composer.element,
       this.#formerMemberNote,
     );
+    this.element.ondragover = () => false;
+    this.element.ondrop = (event) => {
+      const file = event.dataTransfer?.files[0];
+      if (file) event.preventDefault();
+      this.#composer.attach(file);
+    };
     store.changeListeners.add(this.#updateFrame);
     this.#updateFrame();
   }
@@ -89,7 +95,9 @@ export class ConversationView {
 
   #updateFrame = () => {
     const { id, title, peer, isDirect, isMember, members, groups } = this.#thread.conversation;
-    const subtitle = isDirect ? "Direct conversation" : formatCount(members.length, "member");
+    const subtitle = peer
+      ? `Direct · ${abbreviateId(peer.user_id)}`
+      : formatCount(members.length, "member");
     this.#heading.update([{ key: peer?.user_id ?? id, title, subtitle, isDirect }]);
 
     const connection = describeConnection(this.#store);

@@ -1,6 +1,7 @@
 /** @file Describes each row of a timeline as a plain value, from which message.js renders it. */
 
 import { abbreviateId, formatDay, isSameDay, summarizeMessage } from "../format.js";
+import { findPartitionPoint } from "../search.js";
 
 /** @import {Message, Operation} from "../model.js" */
 /** @import {Store} from "../state/store.js" */
@@ -34,14 +35,23 @@ const CONTINUATION_INTERVAL_MS = 5 * 60_000;
 
 export class RowBuilder {
   /**
-   * The `after_removal` messages that the user has chosen to see.
-   * @type {Set<string>}
+   * The message above which the "Unread" line is.
+   * @type {string | null}
    */
-  expandedIds = new Set();
-  /** @type {string | null} */
   dividerId = null;
+  /** @type {Set<string>} */
+  #expandedIds = new Set();
+  /** @type {{messages: Message[], fingerprint: string} | null} */
+  #source = null;
   /** @type {Item[]} */
   #items = [];
+  /** @type {string[]} */
+  #keys = [];
+  /**
+   * The rows with an unseen message, ascending.
+   * @type {number[]}
+   */
+  #unseenIndexes = [];
   #store;
   #thread;
   #downloads;
@@ -57,13 +67,31 @@ export class RowBuilder {
     this.#downloads = downloads;
   }
 
-  /** Takes the thread's current messages and drafts, and returns the key of each row. */
+  /** @param {Message[]} messages `after_removal` messages that the user has chosen to see. */
+  expand(messages) {
+    messages.forEach(({ event_id }) => this.#expandedIds.add(event_id));
+    this.#source = null;
+  }
+
+  /**
+   * Takes the thread's current messages and drafts, and returns the key of each row. This is linear
+   * in the loaded messages, so it runs only when they have changed, and scrolling never needs it.
+   */
   listKeys() {
+    const { messages, drafts, conversation } = this.#thread;
+    const markers = conversation.groups.map((group) => group.read_sequence);
+    const fingerprint = JSON.stringify([drafts, markers]);
+    if (this.#source?.messages === messages && this.#source.fingerprint === fingerprint) {
+      return this.#keys;
+    }
+    this.#source = { messages, fingerprint };
     this.#items = [];
-    for (const message of this.#thread.messages) {
+    this.#unseenIndexes = [];
+    for (const message of messages) {
       const key = message.event_id;
       const previous = this.#items.at(-1);
-      if (!message.after_removal || this.expandedIds.has(key)) {
+      if (this.#thread.isUnseen(message)) this.#unseenIndexes.push(this.#items.length);
+      if (!message.after_removal || this.#expandedIds.has(key)) {
         this.#items.push({ kind: "message", key, message });
       } else if (previous?.kind === "collapsed") {
         previous.messages.push(message);
@@ -71,19 +99,24 @@ export class RowBuilder {
         this.#items.push({ kind: "collapsed", key, messages: [message] });
       }
     }
-    for (const operation of this.#thread.drafts) {
+    for (const operation of drafts) {
       this.#items.push({ kind: "draft", key: operation.operation_id, operation });
     }
-    return this.#items.map(({ key }) => key);
+    this.#keys = this.#items.map(({ key }) => key);
+    return this.#keys;
   }
 
   /**
-   * Lists the messages of a range of rows, except collapsed ones.
+   * Marks a range of rows as seen, and returns the number of unseen messages below it.
    * @param {number} start
-   * @param {number} [end]
+   * @param {number} end
    */
-  listMessages(start, end) {
-    return this.#items.slice(start, end).flatMap((it) => (it.kind === "message" ? it.message : []));
+  markSeen(start, end) {
+    const first = findPartitionPoint(this.#unseenIndexes, (index) => index < start);
+    const count = findPartitionPoint(this.#unseenIndexes, (index) => index < end) - first;
+    const items = this.#unseenIndexes.splice(first, count).map((index) => this.#items[index]);
+    this.#thread.markSeen(items.flatMap((item) => (item.kind === "message" ? item.message : [])));
+    return this.#unseenIndexes.length - first;
   }
 
   /**

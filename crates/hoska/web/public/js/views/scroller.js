@@ -6,6 +6,7 @@
  */
 
 import { KeyedList, createElement } from "../dom.js";
+import { findPartitionPoint } from "../search.js";
 
 /** The rows that are rendered on each side of the viewport. */
 const OVERSCAN_COUNT = 60;
@@ -54,11 +55,13 @@ export class Scroller {
    */
   getVisibleRange(insetPx = 0) {
     const { top, bottom } = this.element.getBoundingClientRect();
-    const boxes = [...this.#list.children].map((row) => row.getBoundingClientRect());
-    const { startIndex } = this.#rendered;
+    /** @param {(box: DOMRect) => boolean} isBefore */
+    const findIndex = (isBefore) =>
+      this.#rendered.startIndex +
+      findPartitionPoint(this.#list.children, (row) => isBefore(row.getBoundingClientRect()));
     return {
-      start: startIndex + boxes.filter((box) => box.bottom <= top + insetPx).length,
-      end: startIndex + boxes.filter((box) => box.top < bottom - insetPx).length,
+      start: findIndex((box) => box.bottom <= top + insetPx),
+      end: findIndex((box) => box.top < bottom - insetPx),
     };
   }
 
@@ -83,6 +86,11 @@ export class Scroller {
     const previousBottom = measureAnchor();
     this.#renderAround(keys.indexOf(anchorKey), end - start);
     this.#setScrollTop(this.element.scrollTop + measureAnchor() - previousBottom);
+  }
+
+  /** @param {number} index */
+  getKey(index) {
+    return this.#keys.at(index);
   }
 
   scrollToEnd() {

@@ -54,7 +54,7 @@ export class Timeline {
       download: (message) => downloads.start(message),
       reveal: (eventId) => this.#showParent(eventId),
       expand: (messages) => {
-        messages.forEach(({ event_id }) => this.#builder.expandedIds.add(event_id));
+        this.#builder.expand(messages);
         this.#scroller.scrollToRow(messages[0].event_id, this.#builder.listKeys());
       },
     };
@@ -105,16 +105,12 @@ export class Timeline {
   }
 
   #handleViewportChange() {
-    if (!this.#isPositioned || !this.element.isConnected) return;
+    if (!this.#isPositioned || !this.element.isConnected || document.hidden) return;
     const { start, end } = this.#scroller.getVisibleRange(SEEN_INSET_PX);
     this.#thread.isFollowing = this.#scroller.isAtEnd;
-    if (!document.hidden) this.#thread.markSeen(this.#builder.listMessages(start, end));
-
-    const countUnseen = (/** @type {Message[]} */ messages) =>
-      messages.filter((message) => this.#thread.isUnseen(message)).length;
-    const belowCount = countUnseen(this.#builder.listMessages(end));
+    const belowCount = this.#builder.markSeen(start, end);
     const aboveCount = this.#thread.countUnseen() - belowCount;
-    this.#unreadBar.hidden = aboveCount <= 0 || document.hidden;
+    this.#unreadBar.hidden = aboveCount <= 0;
     this.#unreadLabel.data = `${formatCount(aboveCount, "unread message")} above`;
     this.#newestButton.hidden = this.#scroller.isAtEnd;
     this.#newestBadge.hidden = belowCount === 0;
@@ -129,12 +125,10 @@ export class Timeline {
 
   async #showUnseenAbove() {
     const { start } = this.#scroller.getVisibleRange(SEEN_INSET_PX);
-    const firstVisibleId = this.#builder.listMessages(start).at(0)?.event_id;
-    const message = await this.#thread.search((messages) => {
-      const index = messages.findIndex(({ event_id }) => event_id === firstVisibleId);
-      const found = this.#thread.findUnseenRun(index < 0 ? messages : messages.slice(0, index));
-      // A run that includes the oldest loaded message may start earlier.
-      return found === messages[0] && this.#thread.hasOlder ? undefined : found;
+    const firstVisibleKey = this.#scroller.getKey(start);
+    const message = await this.#search((messages) => {
+      const index = messages.findLastIndex(({ event_id }) => event_id === firstVisibleKey);
+      return this.#thread.findUnseenRun(index < 0 ? messages : messages.slice(0, index));
     });
     if (message) {
       this.#builder.dividerId = message.event_id;
@@ -147,12 +141,20 @@ export class Timeline {
 
   /** @param {string} eventId */
   async #showParent(eventId) {
-    const parent = await this.#thread.search((all) =>
-      all.findLast((it) => it.event_id === eventId),
-    );
+    const parent = await this.#search((all) => all.findLast((it) => it.event_id === eventId));
     if (!parent) return;
-    this.#builder.expandedIds.add(eventId);
+    if (parent.after_removal) this.#builder.expand([parent]);
     this.#highlight(parent);
+  }
+
+  /** @type {Thread["search"]} */
+  async #search(find) {
+    this.element.ariaBusy = "true";
+    try {
+      return await this.#thread.search(find);
+    } finally {
+      this.element.ariaBusy = null;
+    }
   }
 
   /** @param {Message} message */
