@@ -142,7 +142,8 @@ impl Writer {
         let deadlines =
             [self.client.get_deadline(), self.lan.as_ref().and_then(Lan::get_deadline), retry_time];
         if let Some(deadline) = self.clock.finish_iteration(deadlines.into_iter().flatten().min()) {
-            timer.as_mut().reset(deadline.into());
+            // `reset` to a later time would leave the old wake-up in place, one per heartbeat.
+            timer.set(tokio::time::sleep_until(deadline.into()));
             is_busy |= timer.poll(context).is_ready();
         }
         if is_busy { Poll::Ready(Progress::Busy) } else { Poll::Pending }

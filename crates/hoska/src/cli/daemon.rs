@@ -1,12 +1,13 @@
 //! `hoska device` and `hoska relay`, which run until SIGINT or SIGTERM, and `hoska web`.
 
 use std::io::{self, IsTerminal};
+use std::net::SocketAddr;
 use std::path::PathBuf;
 
 use clap::Args;
 use hoska::Error;
 use hoska::server::{Server, build_runtime};
-use hoska_device::{Device, DeviceOptions};
+use hoska_device::{Device, DeviceOptions, LanOptions};
 use hoska_relay::RelayConfig;
 use serde_json::json;
 use tokio::signal::unix::{SignalKind, signal};
@@ -18,9 +19,15 @@ use super::output::{Output, print_lines};
 pub struct DeviceCommand {
     #[command(flatten)]
     data_directory: DataDirectory,
-    /// Make no connections
+    /// Make no connections to relays
     #[arg(long)]
     offline: bool,
+    /// Let other devices synchronize directly, for example on 0.0.0.0:7450
+    #[arg(long, value_name = "IP:PORT")]
+    lan_listen: Option<SocketAddr>,
+    /// Synchronize directly with the device that listens at this address. May be repeated
+    #[arg(long, value_name = "HOST:PORT", value_parser = parse_peer_address)]
+    lan_peer: Vec<String>,
     /// The loopback port of the HTTP API [default: a free one]
     #[arg(long)]
     port: Option<u16>,
@@ -48,7 +55,8 @@ impl DeviceCommand {
         build_runtime()?.block_on(async {
             let termination = listen_for_termination()?;
             let server = Server::bind(self.port.unwrap_or(0)).await?;
-            let options = DeviceOptions { offline: self.offline, ..DeviceOptions::default() };
+            let lan = LanOptions { listen_address: self.lan_listen, peer_addresses: self.lan_peer };
+            let options = DeviceOptions { offline: self.offline, lan, ..DeviceOptions::default() };
             let device = Device::start(*engine, options)?;
             let published_endpoint = server.endpoint().publish(directory)?;
             tracing::info!(url = server.endpoint().url, "device is ready");
@@ -85,6 +93,15 @@ impl RelayCommand {
         let config = RelayConfig::load(&self.config)?;
         build_runtime()?
             .block_on(async { Ok(hoska_relay::serve(config, listen_for_termination()?).await?) })
+    }
+}
+
+fn parse_peer_address(text: &str) -> Result<String, &'static str> {
+    match text.rsplit_once(':') {
+        Some((host, port)) if !host.is_empty() && port.parse::<u16>().is_ok() => {
+            Ok(text.to_owned())
+        }
+        _ => Err("expected HOST:PORT"),
     }
 }
 

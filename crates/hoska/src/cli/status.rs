@@ -67,6 +67,14 @@ impl HeldCommand {
 
 fn format_connectivity(connectivity: Option<&Connectivity>) -> String {
     let Some(connectivity) = connectivity else { return "device is not running".to_owned() };
+    let relays = format_relays(connectivity);
+    match connectivity.lan_peer_count {
+        0 => relays,
+        count => format!("{relays}; devices on the LAN: {count}"),
+    }
+}
+
+fn format_relays(connectivity: &Connectivity) -> String {
     let Some(edge) = connectivity.edge else { return "offline".to_owned() };
     let standby = connectivity.standby.map(|id| abbreviate_id(id).to_string());
     let progress = if connectivity.is_caught_up {
