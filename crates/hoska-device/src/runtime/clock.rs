@@ -5,8 +5,9 @@ use std::time::{Duration, Instant, SystemTime};
 use crate::sync::Time;
 
 /// The most time that one iteration of the writer adds to the clock. Sockets are not polled during
-/// an iteration, so a long commit would otherwise expire the timeouts of healthy connections.
-const MAX_ITERATION_TIME: Duration = Duration::from_millis(100);
+/// an iteration, so a long commit would otherwise expire the timeouts of healthy connections. A
+/// much lower value would slow the retries of a device that is always busy.
+const MAX_ITERATION_TIME: Duration = Duration::from_millis(500);
 
 /// A wake-up that is later than its deadline by this much means that the process was suspended.
 const SUSPENSION_THRESHOLD: Duration = Duration::from_secs(3);

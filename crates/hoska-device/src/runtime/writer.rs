@@ -21,8 +21,8 @@ use crate::sync::{Client, Connectivity, Time};
 /// The number of calls that may wait for the writer before further callers are suspended.
 const COMMAND_QUEUE_LENGTH: usize = 256;
 
-/// After this much time in calls, the sockets and the cascade get their turn.
-const CALL_BUDGET: Duration = Duration::from_millis(2);
+/// Queued calls run together for at least this long before the sockets get their turn.
+const MIN_CALL_BUDGET: Duration = Duration::from_millis(20);
 
 /// The delay before pending work is repeated after a store error, such as a full disk.
 const WORK_RETRY_DELAY: Duration = Duration::from_secs(1);
@@ -46,6 +46,9 @@ pub(super) struct Writer {
     lan: Option<Lan>,
     clock: Clock,
     work_retry_time: Time,
+    /// What the last iteration spent outside calls. Calls get as much, so a backlog or a slow disk
+    /// cannot starve them.
+    call_budget: Duration,
     commands: mpsc::Receiver<Command>,
     connectivity: watch::Sender<Connectivity>,
     /// Dropped after `engine`, so that a closed channel implies an unlocked store.
@@ -89,6 +92,7 @@ impl Writer {
             lan: Lan::start(lan, connector, key.clone())?,
             clock: Clock::new(),
             work_retry_time: Time::ZERO,
+            call_budget: Duration::ZERO,
             commands,
             connectivity: watch::Sender::default(),
             feed_sequence: watch::Sender::new(engine.get_feed_sequence()),
@@ -127,6 +131,7 @@ impl Writer {
             Poll::Ready(Progress::Busy) => true,
             Poll::Pending => false,
         };
+        let calls_end = Instant::now();
         if let Some(lan) = &mut self.lan {
             is_busy |= lan.poll_step(context, &mut self.engine, self.clock.get_time());
         }
@@ -137,11 +142,15 @@ impl Writer {
         self.publish_feed_sequence();
         self.publish_connectivity();
         is_busy |= self.run_pending_work();
+        self.call_budget = calls_end.elapsed();
 
         let retry_time = self.engine.has_pending_work().then_some(self.work_retry_time);
         let deadlines =
             [self.client.get_deadline(), self.lan.as_ref().and_then(Lan::get_deadline), retry_time];
-        if let Some(deadline) = self.clock.finish_iteration(deadlines.into_iter().flatten().min()) {
+        let deadline = deadlines.into_iter().flatten().min();
+        // The timer rounds up to the next millisecond.
+        is_busy |= deadline.is_some_and(|deadline| deadline <= self.clock.get_time());
+        if let Some(deadline) = self.clock.finish_iteration(deadline) {
             // `reset` to a later time would leave the old wake-up in place, one per heartbeat.
             timer.set(tokio::time::sleep_until(deadline.into()));
             is_busy |= timer.poll(context).is_ready();
@@ -154,7 +163,7 @@ impl Writer {
         while let Some(Command::Call(call)) = std::task::ready!(self.commands.poll_recv(context)) {
             call(&mut self.engine);
             self.publish_feed_sequence();
-            if start.elapsed() >= CALL_BUDGET {
+            if start.elapsed() >= self.call_budget.max(MIN_CALL_BUDGET) {
                 return Poll::Ready(Progress::Busy);
             }
         }

@@ -1,9 +1,9 @@
 //! Checks the standby's announcements against what the edge has delivered.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
-use hoska_wire::{ShortId, Topic};
+use hoska_wire::{Envelope, ShortId, Topic};
 
 use super::Time;
 use crate::Error;
@@ -12,8 +12,13 @@ use crate::replica::Replica;
 /// The most IDs that wait for a check. Beyond it, the topic is compared instead.
 const MAX_PENDING_IDS: usize = 64 << 10;
 
+/// The most committed IDs that are remembered until their announcement.
+const MAX_RECENT_IDS: usize = 1024;
+
 #[derive(Default)]
 pub(super) struct Audit {
+    /// Spares the store a lookup for each live event. The store decides about all other IDs.
+    recent_ids: BTreeSet<ShortId>,
     unchecked: Vec<(Topic, Vec<ShortId>)>,
     /// IDs that were unknown when they were announced, each list with the end of its grace period.
     suspected: VecDeque<(Time, Topic, Vec<ShortId>)>,
@@ -21,8 +26,22 @@ pub(super) struct Audit {
 }
 
 impl Audit {
+    /// Returns the IDs to pass to [`Self::record_committed`]: none for a backlog.
+    pub fn select_ids(&self, arrivals: &[Envelope]) -> Vec<ShortId> {
+        let live = arrivals.iter().filter(|_| arrivals.len() <= MAX_RECENT_IDS / 4);
+        live.map(|envelope| envelope.id().to_short()).collect()
+    }
+
+    pub fn record_committed(&mut self, ids: Vec<ShortId>) {
+        if self.recent_ids.len() + ids.len() > MAX_RECENT_IDS {
+            self.recent_ids.clear();
+        }
+        self.recent_ids.extend(ids);
+    }
+
     /// Returns false if there is no room for `ids`.
-    pub fn add_announcement(&mut self, topic: Topic, ids: Vec<ShortId>) -> bool {
+    pub fn add_announcement(&mut self, topic: Topic, mut ids: Vec<ShortId>) -> bool {
+        ids.retain(|id| !self.recent_ids.remove(id));
         let has_room = self.id_count + ids.len() <= MAX_PENDING_IDS;
         if has_room && !ids.is_empty() {
             self.id_count += ids.len();

@@ -10,9 +10,9 @@ use hoska_wire::frame::{DeviceFrame, RelayFrame, RequestId};
 use super::Time;
 
 /// The least time by which a heartbeat may be late.
-const MIN_TOLERANCE: Duration = Duration::from_millis(750);
+const MIN_TOLERANCE: Duration = Duration::from_millis(500);
 /// Leaves time for a failover and a catch-up within the ten-second promise.
-const MAX_TOLERANCE: Duration = Duration::from_secs(4);
+const MAX_TOLERANCE: Duration = Duration::from_secs(3);
 /// A late heartbeat raises the tolerance for this long.
 const LATENESS_MEMORY: Duration = Duration::from_secs(60);
 /// Pages take less than this. A single large event on a slow link can take any time.
@@ -41,6 +41,8 @@ pub(super) struct Link {
     /// Frames that have not been passed to the transport.
     pub output: Vec<u8>,
     heartbeat_interval: Option<Duration>,
+    /// When a heartbeat was asked for, if nothing has arrived since.
+    unanswered_since: Option<Time>,
     /// The most by which a silence has recently exceeded the heartbeat interval, and when.
     peak_lateness: (Duration, Time),
     input: BytesMut,
@@ -61,6 +63,7 @@ impl Link {
             frame_start: now,
             output: Vec::new(),
             heartbeat_interval: None,
+            unanswered_since: None,
             peak_lateness: (Duration::ZERO, now),
             input: BytesMut::new(),
             next_request_id: 0,
@@ -69,16 +72,21 @@ impl Link {
 
     pub fn handle_connected(&mut self, now: Time) {
         self.phase = Phase::Connected;
-        // TCP and TLS take one round trip each.
-        self.round_trip = now.saturating_sub(self.started_at) / 2;
+        // An upper bound. A connector may hide the round trip of TCP, but not that of TLS.
+        self.round_trip = now.saturating_sub(self.started_at);
         self.last_progress = now;
     }
 
     pub fn handle_welcome(&mut self, now: Time) {
         if let Phase::AwaitingWelcome(hello_time) = self.phase {
-            self.round_trip = now.saturating_sub(hello_time);
+            self.record_latency(now.saturating_sub(hello_time));
             self.phase = Phase::Welcomed;
         }
+    }
+
+    /// The round trip is the lowest latency seen, because queues and busy threads only add to it.
+    pub fn record_latency(&mut self, latency: Duration) {
+        self.round_trip = self.round_trip.min(latency);
     }
 
     pub fn send(&mut self, frame: &DeviceFrame) {
@@ -96,14 +104,10 @@ impl Link {
     }
 
     /// Asks for a heartbeat now and after every silence of `interval`.
-    pub fn request_heartbeats(&mut self, interval: Duration) {
+    pub fn request_heartbeats(&mut self, interval: Duration, now: Time) {
         self.heartbeat_interval = Some(interval);
+        (self.last_progress, self.unanswered_since) = (now, Some(now));
         self.send(&DeviceFrame::Heartbeat { interval_ms: interval.as_millis() as u32 });
-    }
-
-    /// Restarts the silence, because the relay has not yet been asked for the current interval.
-    pub fn restart_silence(&mut self, now: Time) {
-        self.last_progress = now;
     }
 
     pub fn receive(&mut self, bytes: &[u8], now: Time) -> Result<Vec<RelayFrame>, DecodeError> {
@@ -112,7 +116,7 @@ impl Link {
         if lateness >= self.peak_lateness.0 || now > self.peak_lateness.1 + LATENESS_MEMORY {
             self.peak_lateness = (lateness, now);
         }
-        self.last_progress = now;
+        (self.last_progress, self.unanswered_since) = (now, None);
         let was_empty = self.input.is_empty();
         self.input.extend_from_slice(bytes);
         let mut frames = Vec::new();
@@ -139,7 +143,10 @@ impl Link {
 
     /// Returns when the next heartbeat is due if nothing else arrives.
     pub fn get_heartbeat_time(&self) -> Time {
-        self.last_progress + self.heartbeat_interval.unwrap_or_default()
+        match self.unanswered_since {
+            Some(time) => time + self.round_trip,
+            None => self.last_progress + self.heartbeat_interval.unwrap_or_default(),
+        }
     }
 
     /// Returns when the link counts as silent if nothing arrives.

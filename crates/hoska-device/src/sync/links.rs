@@ -15,8 +15,8 @@ use super::candidates::Candidates;
 use super::link::{Link, Phase};
 use super::{ConnectionId, Time, Transport};
 
-const EDGE_HEARTBEAT_INTERVAL: Duration = Duration::from_millis(500);
-const STANDBY_HEARTBEAT_INTERVAL: Duration = Duration::from_secs(2);
+const EDGE_HEARTBEAT_INTERVAL: Duration = Duration::from_millis(800);
+const STANDBY_HEARTBEAT_INTERVAL: Duration = Duration::from_secs(4);
 /// An attempt that takes longer than this is joined by one to the next relay.
 const ATTEMPT_STAGGER: Duration = Duration::from_secs(1);
 /// Ends an attempt, and a silent connection that nothing has replaced.
@@ -151,11 +151,11 @@ impl Links {
         }
         self.next_attempt_time = now;
         if self.edge.is_none() {
-            link.request_heartbeats(EDGE_HEARTBEAT_INTERVAL);
+            link.request_heartbeats(EDGE_HEARTBEAT_INTERVAL, now);
             self.edge = Some(connection);
             return;
         }
-        link.request_heartbeats(STANDBY_HEARTBEAT_INTERVAL);
+        link.request_heartbeats(STANDBY_HEARTBEAT_INTERVAL, now);
         if !self.needs_connection(now) {
             return self.remove_link(connection);
         }
@@ -284,7 +284,7 @@ impl Links {
         let Some(standby) = self.links.get_mut(&standby) else { return };
         match &mut self.probe {
             None if is_probe_due => {
-                standby.request_heartbeats(STANDBY_HEARTBEAT_INTERVAL);
+                standby.request_heartbeats(STANDBY_HEARTBEAT_INTERVAL, now);
                 self.probe = Some(Probe { sent_at: now, answered_at: None });
             }
             Some(probe) if standby.last_progress > probe.sent_at => {
@@ -327,11 +327,10 @@ impl Links {
         connection.is_some_and(|id| self.is_serving(id) && now < self.links[&id].get_silence_time())
     }
 
-    /// An unanswered probe starts attempts too, because both relays may be unreachable.
+    /// A new connection becomes the standby unless there is no edge, so a silent edge is replaced
+    /// in two steps.
     fn needs_connection(&self, now: Time) -> bool {
-        let is_probe_unanswered = self.probe.is_some_and(|probe| probe.answered_at.is_none());
         !self.is_healthy(self.standby, now)
-            || (is_probe_unanswered && !self.is_healthy(self.edge, now))
     }
 
     fn find_attempt(&self) -> Option<ConnectionId> {
@@ -384,8 +383,8 @@ impl Links {
         let Some(standby) = self.standby.take() else { return };
         match self.links.get_mut(&standby).filter(|link| now < link.get_silence_time()) {
             Some(link) => {
-                link.request_heartbeats(EDGE_HEARTBEAT_INTERVAL);
-                link.restart_silence(now);
+                link.request_heartbeats(EDGE_HEARTBEAT_INTERVAL, now);
+
                 self.edge = Some(standby);
                 self.failover_count += 1;
             }

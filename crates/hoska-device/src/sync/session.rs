@@ -18,7 +18,7 @@ const MAX_EDGE_QUERIES: usize = 128;
 /// The second comparison is paced, so that it never fills a slow uplink.
 const MAX_STANDBY_QUERIES: usize = 16;
 /// Longer than the time in which an edge gives up on its holders and says so.
-const QUERY_TIMEOUT: Duration = Duration::from_millis(4250);
+const QUERY_TIMEOUT: Duration = Duration::from_millis(4500);
 
 pub(super) struct Session {
     pub connection: ConnectionId,

@@ -35,6 +35,11 @@ impl Window {
         self.size
     }
 
+    pub fn set_min_size(&mut self, min_size: usize) {
+        self.bounds = min_size..=*self.bounds.end();
+        self.resize(self.size);
+    }
+
     pub fn record_departure(&self, now: Time) -> Departure {
         Departure { time: now, size: self.size, delivered_bytes: self.delivered_bytes }
     }

@@ -112,7 +112,8 @@ impl Client {
         self.store_retry_time = self.store_retry_time.filter(|time| *time > now);
         self.expire_queries(now);
         self.links.advance(now);
-        if !self.arrivals.is_empty() {
+        let is_receiving = !self.arrivals.is_empty();
+        if is_receiving {
             // The link works on the next pages and publishes while this thread commits.
             self.send_output(replica, transport, now);
         }
@@ -120,7 +121,7 @@ impl Client {
             self.restart_downloads(replica, &error, now);
         }
         self.send_output(replica, transport, now);
-        if let Err(error) = self.publisher.commit_reports(replica, now) {
+        if let Err(error) = self.publisher.commit_reports(replica, is_receiving, now) {
             self.record_store_error(&error);
         }
     }
@@ -172,7 +173,9 @@ impl Client {
             for session in self.edge.iter_mut().chain(&mut self.standby) {
                 session.reconciler.check_page_progress(replica, now)?;
             }
+            let ids = self.audit.select_ids(&arrivals);
             replica.receive(arrivals)?;
+            self.audit.record_committed(ids);
         }
         if self.store_retry_time.is_some() {
             return Ok(());

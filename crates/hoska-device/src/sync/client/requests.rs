@@ -23,7 +23,7 @@ impl Client {
         now: Time,
     ) -> Result<(), Error> {
         let edge = self.links.edge().and_then(|connection| self.links.get(connection));
-        let grace_period = edge.map(|link| link.get_tolerance()).unwrap_or_default();
+        let grace_period = edge.map(|link| link.get_tolerance() * 3 / 2).unwrap_or_default();
         for (topic, ids) in self.audit.find_omissions(replica, grace_period, now)? {
             self.fetch_omitted(topic, ids);
         }

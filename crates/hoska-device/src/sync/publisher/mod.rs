@@ -23,6 +23,10 @@ use crate::replica::{Replica, UploadPosition, UploadReport};
 
 /// About half a second of a 2G uplink.
 const MIN_WINDOW: usize = 3 << 10;
+/// A link with a round trip below [`SLOW_ROUND_TRIP`] is not 2G. There, late receipts more often
+/// mean a busy device than a full uplink, and a smaller window would only starve its sends.
+const MIN_FAST_WINDOW: usize = 32 << 10;
+const SLOW_ROUND_TRIP: Duration = Duration::from_millis(150);
 const MAX_WINDOW: usize = 1 << 20;
 /// Several batches share the window, so that the link is busy while receipts travel.
 const BATCHES_PER_WINDOW: usize = 3;
@@ -31,9 +35,10 @@ const MAX_BATCH_COUNT: usize = 1024;
 /// such as with a single relay; the rest then waits in the store.
 const MAX_RETAINED_LENGTH: usize = 4 << 20;
 /// The time that an edge has for a publish, on top of what the link needs.
-const PUBLISH_TIMEOUT: Duration = Duration::from_millis(1250);
+const PUBLISH_TIMEOUT: Duration = Duration::from_millis(1500);
 /// The edge, the standby, and then each home directly.
 const ROUTE_COUNT: u32 = 2 + HOME_COUNT as u32;
+const MAX_REPORT_DELAY: Duration = Duration::from_millis(500);
 const STORE_RETRY_DELAY: Duration = Duration::from_secs(1);
 
 /// How far the upload queue of one class has been read.
@@ -52,6 +57,7 @@ pub(super) struct Publisher {
     /// Refusals for missing dependencies, which need the replica.
     missing_dependencies: Vec<(BatchKey, Vec<EventId>)>,
     reports: Vec<UploadReport>,
+    first_report_time: Option<Time>,
     window: Window,
     /// Indexed by lane.
     paused_until: [Option<Time>; Lane::ALL.len()],
@@ -67,6 +73,7 @@ impl Publisher {
             repairs: BTreeMap::new(),
             missing_dependencies: Vec::new(),
             reports: Vec::new(),
+            first_report_time: None,
             window: Window::new(MIN_WINDOW, MIN_WINDOW..=MAX_WINDOW),
             paused_until: Default::default(),
             store_retry_time: None,
@@ -107,7 +114,12 @@ impl Publisher {
     pub fn get_deadline(&self) -> Option<Time> {
         self.store_retry_time.or_else(|| {
             let batch_deadline = self.table.get_first_deadline().map(|(time, _)| time);
-            self.paused_until.into_iter().flatten().chain(batch_deadline).min()
+            self.paused_until
+                .into_iter()
+                .flatten()
+                .chain(batch_deadline)
+                .chain(self.first_report_time)
+                .min()
         })
     }
 
@@ -118,6 +130,9 @@ impl Publisher {
         links: &mut Links,
         now: Time,
     ) -> Result<(), Error> {
+        let edge = links.edge().and_then(|edge| links.get(edge));
+        let is_fast = edge.is_some_and(|link| link.round_trip < SLOW_ROUND_TRIP);
+        self.window.set_min_size(if is_fast { MIN_FAST_WINDOW } else { MIN_WINDOW });
         self.use_store(now, |publisher| {
             publisher.expire_batches(links, now);
             while let Some((key, ids)) = publisher.missing_dependencies.pop() {
@@ -129,14 +144,24 @@ impl Publisher {
         })
     }
 
-    /// Records receipts and refusals in the replica.
-    pub fn commit_reports(&mut self, replica: &mut impl Replica, now: Time) -> Result<(), Error> {
+    /// Records receipts and refusals in the replica. A device that `is_receiving` collects them for
+    /// a while, so that they do not double its commits.
+    pub fn commit_reports(
+        &mut self,
+        replica: &mut impl Replica,
+        is_receiving: bool,
+        now: Time,
+    ) -> Result<(), Error> {
         if self.reports.is_empty() {
+            return Ok(());
+        }
+        let first_report_time = *self.first_report_time.get_or_insert(now);
+        if is_receiving && now < first_report_time + MAX_REPORT_DELAY {
             return Ok(());
         }
         self.use_store(now, |publisher| {
             replica.record_uploads(&publisher.reports)?;
-            publisher.reports = Vec::new();
+            (publisher.reports, publisher.first_report_time) = (Vec::new(), None);
             Ok(())
         })
     }

@@ -43,9 +43,10 @@ impl Publisher {
             return;
         }
         if let BatchState::InFlight { departure, .. } = batch.state
-            && let Some(link) = links.get(request.0)
+            && let Some(link) = links.get_mut(request.0)
             && batch.requests.last() == Some(&request)
         {
+            link.record_latency(now.saturating_sub(departure.time));
             self.window.record_completion(departure, batch.length, link.round_trip, now);
         }
         let Some(mut batch) = self.table.remove(key) else { return };

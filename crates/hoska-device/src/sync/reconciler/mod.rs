@@ -21,7 +21,7 @@ use rand::rngs::StdRng;
 pub(super) use self::round::UploadPolicy;
 use self::round::{Findings, TopicRounds};
 pub(super) use self::task::Fetch;
-use self::task::{Task, Work};
+use self::task::{PageSize, Task, Work};
 use super::Time;
 use super::backoff::draw_retry_delay;
 use super::window::{Departure, Window};
@@ -36,6 +36,7 @@ const MIN_WINDOW: usize = 12 << 10;
 const MAX_WINDOW: usize = 4 << 20;
 /// Several pages share the window, so that the link is busy while the next request travels.
 const PAGES_PER_WINDOW: usize = 4;
+const INITIAL_EVENT_LENGTH: usize = 400;
 /// Single fetches are dropped above this many queued tasks. The replica repeats its requests.
 const MAX_QUEUED_FETCHES: usize = 4096;
 /// How long a round that would upload waits for the device's own uploads, which it would repeat.
@@ -90,6 +91,8 @@ pub(super) struct Reconciler {
     in_flight: BTreeMap<RequestId, InFlight>,
     max_in_flight: usize,
     window: Window,
+    /// A moving average. The window would be underused if reservations exceeded the answers.
+    event_length: usize,
     paused_until: Option<Time>,
     stall_start: Option<Time>,
     /// The last ID of each page that is not committed yet.
@@ -112,6 +115,7 @@ impl Reconciler {
             in_flight: BTreeMap::new(),
             max_in_flight,
             window: Window::new(INITIAL_WINDOW, MIN_WINDOW..=MAX_WINDOW),
+            event_length: INITIAL_EVENT_LENGTH,
             paused_until: None,
             stall_start: None,
             page_samples: Vec::new(),
@@ -246,8 +250,11 @@ impl Reconciler {
         let result = self.process_page(&task, response.answer);
         let has_failed = result.is_err();
         if let Ok(envelopes) = result {
-            let length = envelopes.iter().map(|envelope| envelope.bytes().len()).sum();
+            let length: usize = envelopes.iter().map(|envelope| envelope.bytes().len()).sum();
             self.window.record_completion(departure, length, round_trip, now);
+            if let Some(mean_length) = length.checked_div(envelopes.len()) {
+                self.event_length = (3 * self.event_length + mean_length) / 4;
+            }
             self.downloaded_count += envelopes.len() as u64;
             self.page_samples.extend(envelopes.last().map(|envelope| envelope.id().to_short()));
             arrivals.extend(envelopes);
@@ -303,22 +310,29 @@ impl Reconciler {
             && self.in_flight.len() < self.max_in_flight
             && let Some(mut task) = self.take_next_task()
         {
-            let shared_length = self.window.size() / PAGES_PER_WINDOW;
-            if let Some(rest) = task.split_off_rest(shared_length.min(MAX_PAGE_BYTES as usize)) {
+            if let Some(rest) = task.split_off_rest(self.get_page_size(PAGES_PER_WINDOW)) {
                 self.enqueue_task(rest);
             }
+            if task.rank == 0 || self.queue.is_empty() {
+                task.convert_to_list(self.get_page_size(1));
+            }
             // The pages of one range are sequential, so fewer ranges get larger pages.
-            let range_count = PAGES_PER_WINDOW.min(1 + self.in_flight.len() + self.queue.len());
-            let page_length = (self.window.size() / range_count).min(MAX_PAGE_BYTES as usize);
+            let range_count = 1 + self.in_flight.len() + self.queue.len();
+            let page = self.get_page_size(range_count.min(PAGES_PER_WINDOW));
             let Task { topic, wrap_hint, holder, .. } = task;
-            let query = task.build_query(page_length);
+            let query = task.build_query(page);
             let request_id = send(OutgoingQuery { topic, wrap_hint, holder, query });
-            let reserved_length = task.estimate_answer_length(page_length);
+            let reserved_length = task.estimate_answer_length(page);
             let departure = self.window.record_departure(now);
             self.in_flight.insert(request_id, InFlight { task, reserved_length, departure });
         }
         let is_busy = !self.in_flight.is_empty() || !self.queue.is_empty();
         self.stall_start = is_busy.then(|| self.stall_start.unwrap_or(now));
+    }
+
+    fn get_page_size(&self, pages_per_window: usize) -> PageSize {
+        let length = (self.window.size() / pages_per_window).min(MAX_PAGE_BYTES as usize);
+        PageSize { length, event_length: self.event_length }
     }
 
     fn take_next_task(&mut self) -> Option<Task> {

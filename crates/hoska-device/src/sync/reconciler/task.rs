@@ -3,13 +3,25 @@
 use std::collections::BTreeMap;
 
 use hoska_wire::frame::Holder;
-use hoska_wire::query::{MAX_LISTED_IDS, Query, Range};
+use hoska_wire::query::{MAX_LISTED_IDS, MAX_PAGE_BYTES, Query, Range};
 use hoska_wire::{Class, Epoch, EventId, Fingerprint, ShortId, Topic, WrapHint};
 
-/// The assumed length of an envelope, before a page has arrived.
-const EXPECTED_EVENT_LENGTH: usize = 512;
 /// The assumed length of a difference, per range.
 const EXPECTED_DIFFERENCE_LENGTH: usize = 32;
+
+/// The size of a page.
+#[derive(Clone, Copy)]
+pub(super) struct PageSize {
+    pub length: usize,
+    /// The mean length of recent envelopes.
+    pub event_length: usize,
+}
+
+impl PageSize {
+    fn count_events(self) -> usize {
+        (self.length / self.event_length).clamp(1, MAX_LISTED_IDS)
+    }
+}
 
 pub(super) struct Task {
     pub topic: Topic,
@@ -71,16 +83,17 @@ impl Task {
         }
     }
 
-    /// Estimates the length of the answer if a page may have `page_length` bytes.
-    pub fn estimate_answer_length(&self, page_length: usize) -> usize {
+    pub fn estimate_answer_length(&self, page: PageSize) -> usize {
         match &self.work {
             Work::Compare(ranges) => EXPECTED_DIFFERENCE_LENGTH * (1 + ranges.len()),
             Work::List(listing) => {
-                listing.expected_count.min(MAX_LISTED_IDS as u64) as usize * size_of::<ShortId>()
+                listing.expected_count.saturating_sub(listing.skip).min(MAX_LISTED_IDS as u64)
+                    as usize
+                    * size_of::<ShortId>()
             }
             Work::Read { .. } | Work::Fetch(_) => {
-                let length = self.count_events().saturating_mul(EXPECTED_EVENT_LENGTH as u64);
-                length.min(page_length as u64) as usize
+                let length = self.count_events().saturating_mul(page.event_length as u64);
+                length.min(page.length as u64) as usize
             }
         }
     }
@@ -88,8 +101,8 @@ impl Task {
     /// Reduces the task to about one page and returns the rest, which can be read in parallel.
     /// Of messages it keeps the newest epochs. Control events are read in order, because each
     /// depends on earlier ones.
-    pub fn split_off_rest(&mut self, page_length: usize) -> Option<Self> {
-        let page_count = (page_length / EXPECTED_EVENT_LENGTH).clamp(1, MAX_LISTED_IDS);
+    pub fn split_off_rest(&mut self, page: PageSize) -> Option<Self> {
+        let (page_count, mut rank) = (page.count_events(), self.rank);
         let rest = match &mut self.work {
             Work::Read { range, skip, expected_count } if range.class != Class::Control => {
                 let epoch_count = u64::from(range.last - range.first) + 1;
@@ -103,20 +116,45 @@ impl Task {
                 range.first = older.last + 1;
                 *expected_count -= older_count;
                 let skip = std::mem::take(skip);
+                rank = rank.saturating_add(1);
                 Work::Read { range: older, skip, expected_count: older_count.max(1) }
             }
             Work::Fetch(fetch) if fetch.ids.len() > page_count => {
-                let ids = fetch.ids.split_off(page_count);
+                let ids = match self.classes[..] {
+                    [Class::Urgent | Class::Message] => {
+                        let newest = fetch.ids.split_off(fetch.ids.len() - page_count);
+                        std::mem::replace(&mut fetch.ids, newest)
+                    }
+                    _ => fetch.ids.split_off(page_count),
+                };
                 Work::Fetch(Fetch { ids, fallbacks: fetch.fallbacks.clone(), ..*fetch })
             }
             _ => return None,
         };
-        Some(Self { rank: self.rank.saturating_add(1), ..self.derive(rest) })
+        Some(Self { rank, ..self.derive(rest) })
     }
 
-    pub fn build_query(&self, page_length: usize) -> Query {
-        // A small backlog reserves little of the window, so its page must be small too.
-        let max_bytes = (2 * self.estimate_answer_length(page_length)).min(page_length) as u32;
+    /// Replaces a read of one epoch of messages that is longer than `window` with a list. Its pages
+    /// would be sequential and oldest first, whereas listed IDs can be fetched in any order.
+    pub fn convert_to_list(&mut self, window: PageSize) {
+        if let Work::Read { range: Range { class, first, last }, skip, expected_count } = self.work
+            && class != Class::Control
+            && first == last
+            && expected_count > 2 * window.count_events() as u64
+        {
+            let (expected_count, unlisted) = (expected_count.saturating_add(skip), BTreeMap::new());
+            self.work = Work::List(Listing { class, epoch: first, skip, expected_count, unlisted });
+        }
+    }
+
+    pub fn build_query(&self, page: PageSize) -> Query {
+        let max_bytes = match self.work {
+            // A small backlog reserves little of the window, so its page must be small too.
+            Work::Read { .. } => (2 * self.estimate_answer_length(page)).min(page.length),
+            // The IDs are about one page, and a remainder would cost a round trip.
+            _ => 2 * page.length,
+        }
+        .min(MAX_PAGE_BYTES as usize) as u32;
         match &self.work {
             Work::Compare(ranges) => Query::Compare(ranges.clone()),
             Work::Read { range, skip, .. } => Query::Read { range: *range, skip: *skip, max_bytes },
