@@ -1,13 +1,15 @@
 //! A device process: a production device, and an application that follows a plan and records what
 //! it observes through the public interface.
 
+mod commits;
 mod link;
 mod observer;
 mod operations;
 pub mod plan;
+mod shaping;
 
 use std::cell::{Cell, RefCell};
-use std::collections::{BTreeMap, HashMap, VecDeque};
+use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
@@ -16,34 +18,38 @@ use hoska_device::model::{GroupId, OperationId, Sequence};
 use hoska_device::{Device, DeviceOptions, Engine, Environment};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::UnixStream;
+use tokio::sync::Notify;
 
 pub use link::LinkProfile;
 
 use crate::channel::{read_message, write_message};
-use crate::clock::{Micros, RunClock};
+use crate::clock::RunClock;
 use crate::record::{Entry, RecordWriter};
 use crate::schedule::{GroupIndex, SendIndex};
-use link::{Link, LinkConnector};
+use commits::CommitTimes;
+use link::Link;
 use observer::KnownGroup;
 use plan::{DevicePlan, Phase, Progress};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(500);
+/// Replaces [`POLL_INTERVAL`] for the feed of a device that has joined and will not crash.
+const SLOW_POLL_INTERVAL: Duration = Duration::from_secs(2);
 
 /// The state that the process's tasks share. They all run on one thread.
 struct Application {
     plan: DevicePlan,
     device: Device,
-    link: Arc<Link>,
+    link: Link,
     record: RefCell<RecordWriter>,
     progress: Cell<Progress>,
     /// The last feed entry that is in the record.
     sequence: Cell<Sequence>,
-    /// The last sequence and the time of each commit that is not in the record yet.
-    commit_times: RefCell<VecDeque<(Sequence, Micros)>>,
+    commit_times: CommitTimes,
     group_indexes: RefCell<HashMap<GroupId, GroupIndex>>,
     groups: RefCell<BTreeMap<GroupIndex, KnownGroup>>,
     /// The sends that are neither saved nor failed, and whether a refusal is recorded for each.
     unsaved: RefCell<BTreeMap<SendIndex, (OperationId, bool)>>,
+    has_sent: Notify,
 }
 
 /// Runs a device until its shard finishes it.
@@ -55,25 +61,25 @@ pub async fn run(plan: DevicePlan, mut channel: UnixStream) -> Result<()> {
     let environment = Environment { clock: Box::new(clock), ..Environment::default() };
     let engine = Engine::open(&plan::get_store_directory(&plan.directory), environment)?;
     let link = Link::new(plan.link);
-    let connector =
-        LinkConnector { link: link.clone(), runtime: tokio::runtime::Handle::current() };
-    let options = DeviceOptions { connector: Arc::new(connector), ..DeviceOptions::default() };
+    let options = DeviceOptions { connector: Arc::new(link.clone()), ..DeviceOptions::default() };
+    let device = Device::start(engine, options)?;
     let application = Application {
-        device: Device::start(engine, options)?,
+        commit_times: CommitTimes::follow(&device).await?,
+        device,
         link,
         record: RefCell::new(RecordWriter::create(&plan.directory)?),
         progress: Cell::default(),
         sequence: Cell::default(),
-        commit_times: RefCell::default(),
         group_indexes: RefCell::default(),
         groups: RefCell::default(),
         unsaved: RefCell::default(),
+        has_sent: Notify::new(),
         plan,
     };
     let (commands, reports) = channel.split();
     tokio::select! {
         result = application.follow_phases(commands) => result?,
-        result = application.follow_commits() => result?,
+        result = application.follow_operations() => result?,
         result = application.report_progress(reports) => result?,
     }
     application.record_final_state().await
@@ -107,7 +113,9 @@ impl Application {
         self.link.set_throttled(false);
         // Lets the whole cohort notice that it is away before the first message is sent.
         tokio::time::sleep(POLL_INTERVAL).await;
-        self.send_history_batches().await?;
+        let operations = &self.plan.operations;
+        self.perform_operations(&operations[..operations.partition_point(|(time, _)| *time < 0)])
+            .await?;
         while self.link.is_up() && !self.unsaved.borrow().is_empty() {
             tokio::time::sleep(POLL_INTERVAL).await;
         }
@@ -131,9 +139,16 @@ impl Application {
             Ok(())
         };
         let operate = async {
-            for (time, operation) in self.plan.operations.iter().filter(|(time, _)| *time >= 0) {
-                clock.sleep_until(*time).await;
-                self.perform_operation(operation).await?;
+            let operations = &self.plan.operations;
+            let mut remaining = &operations[operations.partition_point(|(time, _)| *time < 0)..];
+            while let Some(&(next_time, _)) = remaining.first() {
+                clock.sleep_until(next_time).await;
+                // Whatever has become due during the previous operations goes together.
+                let now = clock.get_time().max(next_time);
+                let (due, later) =
+                    remaining.split_at(remaining.partition_point(|(time, _)| *time <= now));
+                self.perform_operations(due).await?;
+                remaining = later;
             }
             while !self.unsaved.borrow().is_empty() {
                 tokio::time::sleep(POLL_INTERVAL).await;
@@ -144,13 +159,26 @@ impl Application {
         tokio::try_join!(switch_link, operate).map(drop)
     }
 
+    /// Polls the sends until they are saved.
+    async fn follow_operations(&self) -> Result<()> {
+        loop {
+            self.has_sent.notified().await;
+            while !self.unsaved.borrow().is_empty() {
+                tokio::time::sleep(POLL_INTERVAL).await;
+                self.poll_operations().await?;
+            }
+        }
+    }
+
     async fn report_progress(&self, mut reports: impl AsyncWrite + Unpin) -> Result<()> {
         let mut reported = Progress::default();
         loop {
-            tokio::time::sleep(POLL_INTERVAL).await;
+            let is_slow = reported.has_joined && !self.plan.will_crash;
+            // A random interval keeps the devices of a machine from waking together.
+            let interval = if is_slow { SLOW_POLL_INTERVAL } else { POLL_INTERVAL };
+            tokio::time::sleep(interval.mul_f64(rand::random_range(0.75..1.25))).await;
             let last_sequence = *self.device.watch_feed().borrow();
             self.record_feed(last_sequence).await?;
-            self.poll_operations().await?;
             if !reported.has_joined && self.has_joined().await? {
                 self.progress.update(|progress| Progress { has_joined: true, ..progress });
             }

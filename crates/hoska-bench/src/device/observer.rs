@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 use hoska_device::model::{
     Change, EventId, EventKind, FeedEntry, GroupId, OperationState, Order, Sequence,
 };
@@ -10,13 +10,13 @@ use hoska_device::{Engine, Error};
 
 use super::Application;
 use super::plan::{Progress, parse_name};
-use crate::clock::{Micros, get_time};
+use crate::clock::get_time;
 use crate::record::{Entry, FeedRecord, FinalState, GroupState, ShownMessage};
 use crate::schedule::GroupIndex;
 use crate::text::{get_event_key, verify_text};
 
 /// Reading a page delays the device's other work, so pages are short.
-const PAGE_LENGTH: usize = 256;
+const PAGE_LENGTH: usize = 64;
 const PARENT_CANDIDATE_COUNT: usize = 8;
 
 /// What the application remembers of a group.
@@ -27,17 +27,6 @@ pub struct KnownGroup {
 }
 
 impl Application {
-    /// Notes the time at which the device announces each commit. The entries are read later and in
-    /// pages, because a call for each would add to the cost of every delivery.
-    pub(super) async fn follow_commits(&self) -> Result<()> {
-        let mut last_sequence = self.device.watch_feed();
-        loop {
-            let commit = (*last_sequence.borrow_and_update(), get_time());
-            self.commit_times.borrow_mut().push_back(commit);
-            last_sequence.changed().await.context("the device has stopped")?;
-        }
-    }
-
     /// Records the feed up to `last_sequence`. A restarted process begins at the first entry, so
     /// that the checker can compare the feed with what the device showed before.
     pub(super) async fn record_feed(&self, last_sequence: Sequence) -> Result<()> {
@@ -45,13 +34,6 @@ impl Application {
             self.record_feed_page().await?;
         }
         Ok(())
-    }
-
-    /// Returns the time of the commit of `sequence`, and forgets earlier commits.
-    fn take_commit_time(&self, sequence: Sequence) -> Micros {
-        let mut commit_times = self.commit_times.borrow_mut();
-        while commit_times.pop_front_if(|(last, _)| *last < sequence).is_some() {}
-        commit_times.front().map_or_else(get_time, |&(_, time)| time)
     }
 
     async fn record_feed_page(&self) -> Result<()> {
@@ -68,7 +50,7 @@ impl Application {
             self.sequence.set(entry.sequence);
             self.append(&Entry::Feed(FeedRecord {
                 sequence: entry.sequence,
-                time: self.take_commit_time(entry.sequence),
+                time: self.commit_times.take_time(entry.sequence),
                 change: entry.change,
                 kind: entry.kind,
                 event: get_event_key(entry.event_id),

@@ -3,49 +3,50 @@
 use std::collections::BTreeMap;
 
 use anyhow::{Context, Result};
+use futures_util::future::try_join_all;
 use hoska_device::Engine;
 use hoska_device::model::{EventId, EventKind, GroupId, MAX_PAGE_LENGTH, NewMessage, Role};
 use hoska_wire::{Class, Envelope};
 
 use super::Application;
 use super::plan::{ChangeRequest, Operation, parse_name};
-use crate::clock::get_time;
+use crate::clock::{Micros, get_time};
 use crate::record::Entry;
 use crate::schedule::{ChangeIndex, GroupIndex, Reply, Send, SendIndex, derive_rng};
 use crate::synthetic;
 use crate::text::{build_text, get_event_key};
 
-const HISTORY_BATCH_LENGTH: usize = 100;
+const MAX_BATCH_LENGTH: usize = 100;
 
 impl Application {
-    pub(super) async fn perform_operation(&self, operation: &Operation) -> Result<()> {
-        let result = match *operation {
-            Operation::Send(index, send) => {
-                return self.send_messages(send.group, &[(index, send)]).await;
-            }
-            Operation::Change(change, ref request) => self.make_change(change, request).await,
-            Operation::InjectOrphans { timeline_index, count } => {
-                self.inject_orphans(timeline_index, count).await
-            }
-            Operation::InjectInvalidEvents { count } => self.inject_invalid_events(count).await,
-            Operation::ReplayEvents => self.replay_events().await,
-        };
-        result.or_else(|error| self.append(&Entry::OperationFailed { error: format!("{error:#}") }))
-    }
-
-    pub(super) async fn send_history_batches(&self) -> Result<()> {
+    /// Performs operations that are due. Sends go in batches by group, and concurrently, so that a
+    /// device whose commits are slow does not fall further and further behind the schedule.
+    pub(super) async fn perform_operations(
+        &self,
+        operations: &[(Micros, Operation)],
+    ) -> Result<()> {
         let mut sends = BTreeMap::<GroupIndex, Vec<_>>::new();
-        for (time, operation) in &self.plan.operations {
-            if let (..0, Operation::Send(index, send)) = (time, operation) {
-                sends.entry(send.group).or_default().push((*index, *send));
+        for (_, operation) in operations {
+            let result = match *operation {
+                Operation::Send(index, send) => {
+                    sends.entry(send.group).or_default().push((index, send));
+                    continue;
+                }
+                Operation::Change(change, ref request) => self.make_change(change, request).await,
+                Operation::InjectOrphans { timeline_index, count } => {
+                    self.inject_orphans(timeline_index, count).await
+                }
+                Operation::InjectInvalidEvents { count } => self.inject_invalid_events(count).await,
+                Operation::ReplayEvents => self.replay_events().await,
+            };
+            if let Err(error) = result {
+                self.append(&Entry::OperationFailed { error: format!("{error:#}") })?;
             }
         }
-        for (group, sends) in sends {
-            for batch in sends.chunks(HISTORY_BATCH_LENGTH) {
-                self.send_messages(group, batch).await?;
-            }
-        }
-        Ok(())
+        let batches = sends.iter().flat_map(|(&group, sends)| {
+            sends.chunks(MAX_BATCH_LENGTH).map(move |batch| self.send_messages(group, batch))
+        });
+        try_join_all(batches).await.map(drop)
     }
 
     async fn send_messages(&self, group: GroupIndex, sends: &[(SendIndex, Send)]) -> Result<()> {
@@ -56,7 +57,7 @@ impl Application {
             messages.push(NewMessage {
                 text: build_text(index, parent, send.text_length as usize),
                 parent,
-                idempotency_key: Some(index.to_string()),
+                idempotency_key: self.plan.will_crash.then(|| index.to_string()),
                 ..NewMessage::default()
             });
         }
@@ -69,6 +70,7 @@ impl Application {
             Ok(ids) => {
                 let operations = ids.into_iter().map(|id| (id, false));
                 self.unsaved.borrow_mut().extend(indexes.zip(operations));
+                self.has_sent.notify_one();
             }
             Err(error) => {
                 for send in indexes {

@@ -20,6 +20,8 @@ pub struct DevicePlan {
     pub clock_offset_s: f64,
     /// The groups that the device must have joined before the run starts, with their sizes.
     pub initial_groups: Vec<(GroupIndex, usize)>,
+    /// Such a device sends with idempotency keys, and repeats every send when it restarts.
+    pub will_crash: bool,
     pub disconnections: Vec<Range<Micros>>,
     /// By ascending time. Those with a negative time make up the history.
     pub operations: Vec<(Micros, Operation)>,

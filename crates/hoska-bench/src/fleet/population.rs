@@ -179,6 +179,7 @@ impl Population<'_> {
                 .filter(|membership| membership.grant.is_none() && device.link.is_none())
                 .map(|membership| get_size(membership.group))
                 .collect(),
+            will_crash: device.has_crash(),
             disconnections: (device.outages.iter())
                 .filter(|outage| outage.kind == OutageKind::Disconnect)
                 .map(|outage| outage.interval.clone())
