@@ -92,7 +92,11 @@ impl Metrics {
             Refusal::Unauthorized => "unauthorized",
             Refusal::Invalid(_) => "invalid",
         };
-        self.refusals.get_or_create(&[("reason", reason)]).inc();
+        let count = self.refusals.get_or_create(&[("reason", reason)]).inc() + 1;
+        // Logging each would add to an overload.
+        if count.is_power_of_two() {
+            tracing::warn!(count, %refusal, "refused a request");
+        }
     }
 
     pub fn get_status(&self, id: RelayId) -> RelayStatus {

@@ -6,8 +6,9 @@ use super::Router;
 use crate::endpoint::Time;
 use crate::message::{HolderInput, Message, ShardInput};
 
-/// While a shard is this far behind, the edge refuses ordinary messages.
-const MAX_FAN_OUT_LAG: Duration = Duration::from_millis(200);
+/// While a shard is this far behind, the edge refuses ordinary messages. It is above the lag
+/// that the devices of a failed relay cause when they move here.
+const MAX_FAN_OUT_LAG: Duration = Duration::from_millis(500);
 /// A shard that is this far behind gets no more events, which bounds its queue.
 const SHARD_STALL_TIMEOUT: Duration = Duration::from_secs(2);
 /// A holder that is this far behind is advertised as unavailable.

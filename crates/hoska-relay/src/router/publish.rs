@@ -126,7 +126,7 @@ impl Router {
             if !is_expired {
                 self.ask_holders(request_id, &mut publish, now);
             }
-            if is_expired || self.is_hopeless(&publish) {
+            if is_expired || self.cannot_be_saved(&publish, now) {
                 let (relay, refusal) = match publish.iter_refusals().next() {
                     Some((peer, refusal)) => (peer.id, refusal.clone()),
                     None => (self.context.id, UNAVAILABLE),
@@ -172,12 +172,22 @@ impl Router {
     }
 
     /// Returns true if the holders that may still answer cannot make the publish saved.
-    fn is_hopeless(&self, publish: &PendingPublish) -> bool {
+    fn cannot_be_saved(&self, publish: &PendingPublish, now: Time) -> bool {
         let is_waiting =
             |attempt: &&Attempt| attempt.result.is_none() && self.is_linked(attempt.peer);
         let waiting_count = publish.attempts.iter().filter(is_waiting).count();
         if publish.iter_refusals().next().is_some() {
-            publish.count_receipts() + waiting_count < SAVED_RECEIPT_COUNT
+            let possible_count = publish.count_receipts() + waiting_count;
+            // A holder that lacks a dependency fetches it from one that has not refused. A single
+            // silent holder must not delay the refusal, which the device can act on.
+            let can_fetch = (publish.count_receipts() > 0
+                || publish.iter_refusals().count() <= waiting_count)
+                && now < publish.started_at + STAND_IN_TIMEOUT;
+            let is_fetching = |(_, refusal): &(Peer, &Refusal)| {
+                matches!(refusal, Refusal::MissingDependencies(_)) && can_fetch
+            };
+            possible_count + publish.iter_refusals().filter(is_fetching).count()
+                < SAVED_RECEIPT_COUNT
         } else {
             waiting_count == 0 && !self.is_starting
         }

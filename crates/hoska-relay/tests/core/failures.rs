@@ -55,6 +55,23 @@ fn silent_home_delays_nothing_and_causes_no_resync() {
 }
 
 #[test]
+fn publish_is_not_refused_while_one_of_two_homes_fetches_its_key() {
+    let mut cluster = Cluster::start(3);
+    let mut group = cluster.create_group(1);
+    cluster.kill(2);
+    cluster.cuts.insert((0, 1));
+    let key_sender = cluster.connect(0);
+    cluster.devices[key_sender].publish(&[group.rotate_key()]);
+    let sender = cluster.connect(1);
+    cluster.run_steps(2);
+    let request = cluster.devices[sender].publish(&[group.create_message()]);
+    cluster.run_steps(10);
+    cluster.cuts.clear();
+    let outcome = cluster.wait_for_outcome(sender, request);
+    assert_eq!((outcome.receipts.len(), &outcome.refusal), (2, &None));
+}
+
+#[test]
 fn query_to_a_silent_home_is_answered_by_another() {
     let mut cluster = Cluster::start(4);
     let topic = cluster.create_group(1).topic;
