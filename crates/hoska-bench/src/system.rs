@@ -14,6 +14,10 @@ pub fn raise_file_limit() -> Result<()> {
     Ok(setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum })?)
 }
 
+pub fn get_file_limit() -> u64 {
+    getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX)
+}
+
 /// Returns the number of cores that the process may use.
 pub fn get_core_count() -> usize {
     std::thread::available_parallelism().map_or(1, usize::from)

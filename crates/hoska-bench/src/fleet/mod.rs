@@ -30,6 +30,7 @@ use relays::RelayHost;
 
 /// The time between choosing the start of the run and that start, in which every process learns it.
 const START_DELAY: Micros = 2 * SECOND;
+const START_DELAY_PER_NODE: Micros = SECOND / 50;
 /// Lets control events and standby connections settle after the last expected message.
 const SETTLE_TIME: Micros = 2 * SECOND;
 const DRAIN_ROUND_TIMEOUT: Duration = Duration::from_secs(60);
@@ -64,6 +65,7 @@ pub trait Clients {
 
 /// Runs this node's part of `schedule`. Returns its own measurements.
 pub async fn run_node(node: &mut Node<'_>) -> Result<Measurements> {
+    check_file_limit(node)?;
     let fingerprint = (node.schedule.compute_fingerprint()?, node.layout.get_shape());
     let fingerprints = node.hub.gather(fingerprint).await?;
     ensure!(
@@ -85,6 +87,28 @@ pub async fn run_node(node: &mut Node<'_>) -> Result<Measurements> {
     measure(node, relays, devices, &tracker).await
 }
 
+/// Fails before any work is done if a process of this node would run out of file descriptors.
+fn check_file_limit(Node { schedule, layout, .. }: &Node) -> Result<()> {
+    let (scenario, device_count) = (&schedule.scenario, schedule.devices.len());
+    let is_light = scenario.clients != ClientMode::Devices;
+    // A device has two connections, and the other relays take over from one that fails.
+    let per_relay = match is_light {
+        true => device_count / scenario.relays.count,
+        false => 2 * device_count / (scenario.relays.count - 1),
+    };
+    let has_relays = !layout.list_local_relays(scenario.relays.count).is_empty();
+    let local_count =
+        schedule.devices.iter().filter(|it| layout.get_user_node(it.user) == layout.index).count();
+    let per_shard = if is_light { local_count } else { 2 * local_count };
+    let required = per_shard.max(if has_relays { per_relay } else { 0 }) * 21 / 20 + 100;
+    let limit = crate::system::get_file_limit();
+    ensure!(
+        required as u64 <= limit,
+        "a process needs {required} open files; ulimit -Hn is {limit}"
+    );
+    Ok(())
+}
+
 async fn measure(
     node: &mut Node<'_>,
     mut servers: impl Servers,
@@ -94,7 +118,8 @@ async fn measure(
     node.hub.synchronize().await?;
     let first_offset = node.hub.measure_clock_offset().await?;
     node.hub.synchronize().await?;
-    let proposals = node.hub.gather(get_time() + first_offset.offset + START_DELAY).await?;
+    let start_delay = START_DELAY + START_DELAY_PER_NODE * node.layout.node_count as Micros;
+    let proposals = node.hub.gather(get_time() + first_offset.offset + start_delay).await?;
     let clock = RunClock { origin: proposals[0] - first_offset.offset };
     // From here on, losing a node that hosts relays is a fault like any other.
     node.hub.tolerates_lost_nodes = true;
@@ -113,14 +138,21 @@ async fn measure(
 
     eprintln!("checking");
     let mut measurements = servers.read_usage().merge(clients.finish(node, clock).await?);
-    measurements.nodes.push(NodeUsage {
+    let latency = measurements.sum_latencies();
+    let usage = NodeUsage {
         index: node.layout.index,
         core_count: crate::system::get_core_count(),
         device_count: tracker.list_devices().len(),
         cpu_utilization,
         fsync_p99_ms,
         clock_error_ms: to_seconds(clock_error) * 1e3,
-    });
+        latency_p50_ms: latency.get_quantile(0.5) / 1e3,
+        latency_p99_ms: latency.get_quantile(0.99) / 1e3,
+    };
+    if node.layout.node_count > 1 {
+        eprintln!("{usage:.2?}, violated promises: {:?}", measurements.violations.keys());
+    }
+    measurements.nodes.push(usage);
     Ok(measurements)
 }
 

@@ -110,11 +110,21 @@ pub struct NodeUsage {
     pub fsync_p99_ms: f64,
     /// A bound on the error of this node's clock relative to node 0, drift included.
     pub clock_error_ms: f64,
+    /// The send-to-apply latency of the node's own devices.
+    pub latency_p50_ms: f64,
+    pub latency_p99_ms: f64,
 }
 
 impl Measurements {
     pub fn get_window(&mut self, index: usize) -> &mut Window {
         self.windows.entry(index).or_default()
+    }
+
+    /// Returns the latencies of all windows.
+    pub fn sum_latencies(&self) -> Histogram {
+        let mut latency = Histogram::default();
+        self.windows.values().for_each(|window| latency.merge(&window.latency));
+        latency
     }
 
     pub fn add_violation(&mut self, promise: Promise, describe: impl FnOnce() -> String) {

@@ -111,8 +111,6 @@ impl Report {
             measurements.add_violation(Promise::Integrity, describe);
         }
         measurements.relays.sort_by_key(|relay| relay.index);
-        let mut latency = Histogram::default();
-        measurements.windows.values().for_each(|window| latency.merge(&window.latency));
         let windows = summarize_windows(&scenario, &measurements);
         let duration_s = match scenario.traffic.in_flight_per_sender {
             Some(_) => to_seconds(measurements.last_delivery_time),
@@ -125,7 +123,7 @@ impl Report {
         Self {
             is_clean: measurements.violations.is_empty(),
             bottlenecks: find_bottlenecks(&measurements.nodes, node_count, send_lag_ms),
-            latency_ms: Quantiles::new(&latency, 1e3),
+            latency_ms: Quantiles::new(&measurements.sum_latencies(), 1e3),
             worst_window_p99_ms: windows
                 .iter()
                 .map(|it| it.latency_ms.p99)
