@@ -4,7 +4,7 @@ use std::io;
 use std::time::Duration;
 
 use bytes::BytesMut;
-use hoska_wire::signature::{Signature, SigningKey};
+use hoska_wire::signature::SigningKey;
 use hoska_wire::{Network, RelayEntry, RelayId, SignedDirectory, codec, tls};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -13,17 +13,12 @@ use tokio::net::TcpStream;
 use tokio_rustls::TlsConnector;
 use tokio_rustls::client::TlsStream;
 
-/// The ALPN name of one [`AdminRequest`] and its response: the status, or `None` for a stranger.
+/// The ALPN name of one exchange. The client sends the 64 bytes of its credential's signature and
+/// a frame with an optional directory. The response is the status, or `None` for a stranger. Any
+/// credential will do, because a directory carries its own signature.
 pub(crate) const ADMIN_PROTOCOL: &[u8] = b"hoska-admin/1";
 
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(3);
-
-/// Any credential may make a request, because a directory carries its own signature.
-#[derive(Serialize, Deserialize)]
-pub(crate) struct AdminRequest {
-    pub credential_signature: Signature,
-    pub directory: Option<SignedDirectory>,
-}
 
 /// A relay's report on itself.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -92,8 +87,8 @@ async fn send_request(
 ) -> Result<RelayStatus, AdminError> {
     let exchange = async {
         let mut stream = connect(relay, ADMIN_PROTOCOL, &network.credential.key).await?;
-        let credential_signature = network.credential.signature;
-        write_frame(&mut stream, &AdminRequest { credential_signature, directory }).await?;
+        stream.write_all(&network.credential.signature.0).await?;
+        write_frame(&mut stream, &directory).await?;
         read_frame(&mut stream).await
     };
     let result = tokio::time::timeout(REQUEST_TIMEOUT, exchange).await;

@@ -13,6 +13,9 @@ use crate::topology::PartitionSet;
 /// The ALPN name of these frames. It changes when they change incompatibly.
 pub(crate) const PEER_PROTOCOL: &[u8] = b"hoska-relay/1";
 
+/// Leaves room for the fields that an edge adds when it forwards a response to a device.
+pub(crate) const MAX_PEER_FRAME_LENGTH: usize = hoska_wire::codec::MAX_FRAME_LENGTH - 128;
+
 /// Matches a response to its request. Unique within one run of the requester.
 pub(crate) type PeerRequestId = u64;
 

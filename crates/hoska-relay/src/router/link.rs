@@ -3,14 +3,14 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use bytes::{Bytes, BytesMut};
+use bytes::BytesMut;
 use hoska_wire::RelayId;
 use hoska_wire::codec::{self, DecodeError};
 
 use super::Router;
 use crate::endpoint::{ConnectionKey, OUTPUT_CHUNK_LENGTH, OutputState, Time};
 use crate::message::{HolderInput, Message, Peer};
-use crate::protocol::{HolderState, PeerFrame};
+use crate::protocol::{HolderState, MAX_PEER_FRAME_LENGTH, PeerFrame};
 
 const DIAL_INTERVAL: Duration = Duration::from_millis(250);
 const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(200);
@@ -25,6 +25,9 @@ const LINK_TIMEOUT: Duration = Duration::from_secs(2);
 const MAX_OUTPUT_LENGTH: usize = 128 << 20;
 /// A link with more unsent answers gets no further reads.
 const MAX_BACKLOG_LENGTH: usize = 16 << 20;
+
+/// The most links of keys that are not in the directory, each of which may buffer one frame.
+const MAX_UNKNOWN_LINKS: usize = 16;
 
 pub(super) struct Link {
     id: RelayId,
@@ -64,8 +67,14 @@ impl Link {
         self.input.extend_from_slice(bytes);
     }
 
-    pub fn split_frame(&mut self) -> Result<Option<Bytes>, DecodeError> {
-        codec::split_frame(&mut self.input)
+    /// Returns the next frame, or `None` if it is incomplete.
+    pub fn decode_frame(&mut self) -> Result<Option<PeerFrame>, DecodeError> {
+        match codec::split_frame(&mut self.input)? {
+            Some(payload) if payload.len() > MAX_PEER_FRAME_LENGTH => {
+                Err(DecodeError::FrameTooLong { length: payload.len() })
+            }
+            payload => payload.map(|payload| codec::decode(&payload)).transpose(),
+        }
     }
 
     pub fn take_chunk(&mut self, buffer: &mut Vec<u8>, now: Time) -> OutputState {
@@ -100,6 +109,10 @@ impl Router {
             last_sent: now,
         });
         self.greet_if_known(connection);
+        let unknown = self.links.iter_mut().filter(|(_, link)| link.phase == Phase::Unknown);
+        if unknown.count() > MAX_UNKNOWN_LINKS {
+            self.begin_close(connection, "too many links are not admitted");
+        }
         connection
     }
 

@@ -18,7 +18,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use hoska_wire::signature::PublicKey;
-use hoska_wire::{RelayId, SignedDirectory, codec};
+use hoska_wire::{RelayId, SignedDirectory};
 
 use self::delivery::Deliveries;
 use self::link::Link;
@@ -230,9 +230,7 @@ impl Endpoint for Router {
         let Some(link) = self.links.get_mut(connection) else { return };
         link.buffer_input(bytes, now);
         while let Some(link) = self.links.get_mut(connection).filter(|link| !link.is_closing()) {
-            let payload = link.split_frame();
-            match payload.and_then(|payload| payload.map(|bytes| codec::decode(&bytes)).transpose())
-            {
+            match link.decode_frame() {
                 Ok(Some(frame)) => self.receive_frame(connection, frame, now),
                 Ok(None) => break,
                 Err(error) => self.begin_close(connection, &error.to_string()),

@@ -49,14 +49,17 @@ pub(super) struct Connector {
 }
 
 impl Connector {
-    pub async fn accept_connections(self, listener: TcpListener) {
+    pub async fn accept_connections(self, listener: TcpListener, socket_limit: usize) {
         let protocols = [DEVICE_PROTOCOL, PEER_PROTOCOL, ADMIN_PROTOCOL];
         let acceptor = TlsAcceptor::from(tls::build_server_config(&self.context.key, &protocols));
         let (mut handshakes, device_count) = (JoinSet::new(), Arc::new(AtomicUsize::new(0)));
         loop {
+            let connection_count = self.context.metrics.device_connections.get() as usize;
+            let max_handshakes =
+                socket_limit.saturating_sub(connection_count).clamp(1, MAX_HANDSHAKES);
             let accepted = tokio::select! {
                 Some(_) = handshakes.join_next() => continue,
-                accepted = listener.accept(), if handshakes.len() < MAX_HANDSHAKES => accepted,
+                accepted = listener.accept(), if handshakes.len() < max_handshakes => accepted,
             };
             match accepted {
                 Ok((socket, _)) => {

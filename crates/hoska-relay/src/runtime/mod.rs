@@ -20,7 +20,7 @@ use tokio::task::JoinSet;
 
 use self::connect::Connector;
 use self::threads::Threads;
-use crate::config::RelayConfig;
+use crate::config::{Limits, RelayConfig};
 use crate::endpoint::Time;
 use crate::files::{self, FileError};
 use crate::holder::Holder;
@@ -32,6 +32,9 @@ use crate::topology::Topology;
 /// The newest directory that the relay has seen, in `data_dir`.
 const SAVED_DIRECTORY_FILE: &str = "directory.json";
 const MAX_DEFAULT_SHARD_COUNT: usize = 4;
+/// For the store and the links. A store that cannot open a file stops the relay.
+const RESERVED_DESCRIPTORS: usize = 384;
+const RESERVED_HANDSHAKES: usize = 64;
 /// The router keeps one bit for each shard.
 const MAX_SHARD_COUNT: usize = u64::BITS as usize;
 
@@ -84,7 +87,7 @@ pub async fn serve_with_omissions(
 }
 
 async fn run(
-    config: RelayConfig,
+    mut config: RelayConfig,
     omission_filter: Option<OmissionFilter>,
     shutdown: impl Future<Output = ()>,
 ) -> Result<(), ServeError> {
@@ -93,7 +96,7 @@ async fn run(
     if topology.directory().find_relay(&key.public_key()).is_none() {
         return Err(ServeError::NotInDirectory(key.public_key()));
     }
-    raise_file_limit(config.limits.max_connections);
+    let socket_limit = budget_descriptors(&mut config.limits);
     let core_count = std::thread::available_parallelism().map_or(1, NonZeroUsize::get);
     let shard_count =
         config.shard_count.map_or(core_count.min(MAX_DEFAULT_SHARD_COUNT), NonZeroUsize::get);
@@ -114,7 +117,7 @@ async fn run(
     let mut threads = Threads::start(&context, &topology, storage, dial_sender)?;
     let connector = Connector { context: context.clone(), mailboxes: threads.mailboxes.clone() };
     let mut tasks = JoinSet::new();
-    tasks.spawn(connector.clone().accept_connections(listener));
+    tasks.spawn(connector.clone().accept_connections(listener, socket_limit));
     tasks.spawn(connector.clone().dial_relays(dial_receiver));
     tasks.spawn(connector.clone().reload_directory(config.directory_file));
     tasks.spawn(connector.save_directories(config.data_dir.join(SAVED_DIRECTORY_FILE)));
@@ -139,17 +142,28 @@ fn load_topology(config: &RelayConfig) -> Result<Topology, FileError> {
     Ok(saved.ok().and_then(|saved| topology.try_update(saved)).unwrap_or(topology))
 }
 
-fn raise_file_limit(max_connections: usize) {
+/// Raises the limit on open files, and lowers `max_connections` to fit it. Returns the number of
+/// descriptors that device connections and handshakes may use together.
+fn budget_descriptors(limits: &mut Limits) -> usize {
     let Rlimit { maximum, .. } = rustix::process::getrlimit(Resource::Nofile);
     if let Err(error) =
         rustix::process::setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum })
     {
         tracing::warn!(%error, "cannot raise the limit on open files");
-    } else if let Some(file_limit) = maximum.filter(|limit| *limit < max_connections as u64) {
+    }
+    let file_limit = rustix::process::getrlimit(Resource::Nofile)
+        .current
+        .map_or(usize::MAX, |limit| limit as usize);
+    let socket_limit = file_limit - RESERVED_DESCRIPTORS.min(file_limit / 2);
+    // Relays and operators need a handshake too, however many devices are connected.
+    let max_connections = socket_limit - RESERVED_HANDSHAKES.min(socket_limit / 2);
+    if max_connections < limits.max_connections {
         tracing::info!(
             file_limit,
             max_connections,
-            "the limit on open files is below max_connections"
+            "the limit on open files lowers max_connections"
         );
+        limits.max_connections = max_connections;
     }
+    socket_limit
 }

@@ -7,14 +7,16 @@ use std::time::Duration;
 
 use axum::http::{StatusCode, header};
 use axum::routing::get;
+use hoska_wire::signature::Signature;
 use hoska_wire::{SignedDirectory, tls};
+use tokio::io::AsyncReadExt;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::time::{interval, sleep};
 use tokio_rustls::server::TlsStream;
 
 use super::connect::Connector;
 use super::event_loop::Command;
-use crate::admin::{self, AdminRequest};
+use crate::admin;
 use crate::files;
 use crate::message::{Context, RouterInput};
 
@@ -24,13 +26,16 @@ const OPENMETRICS_TYPE: &str = "application/openmetrics-text; version=1.0.0; cha
 
 impl Connector {
     pub async fn serve_operator(self, mut stream: TlsStream<TcpStream>) -> io::Result<()> {
-        let AdminRequest { credential_signature, directory } =
-            admin::read_frame(&mut stream).await?;
+        let mut credential_signature = Signature([0; 64]);
+        stream.read_exact(&mut credential_signature.0).await?;
         let topology = self.mailboxes.topology.borrow().clone();
         let client_key = tls::get_peer_key(stream.get_ref().1);
         if !client_key.is_some_and(|key| topology.is_authorized(&key, &credential_signature)) {
-            return admin::write_frame(&mut stream, &None::<admin::RelayStatus>).await;
+            admin::write_frame(&mut stream, &None::<admin::RelayStatus>).await?;
+            // Closing with unread input would reset the connection before the response is read.
+            return tokio::io::copy(&mut stream, &mut tokio::io::sink()).await.map(drop);
         }
+        let directory: Option<SignedDirectory> = admin::read_frame(&mut stream).await?;
         if let Some(newer) = directory.and_then(|directory| topology.try_update(directory)) {
             self.submit_directory(newer.signed().clone());
             while (self.context.metrics.directory_version.get() as u64) < newer.directory().version

@@ -149,6 +149,8 @@ impl Shard {
     }
 
     fn adopt_topology(&mut self, topology: Arc<Topology>, now: Time) {
+        // Devices have no use for revocations, which can be long.
+        let has_new_relays = topology.directory().relays != self.topology.directory().relays;
         let frame = RelayFrame::Directory(topology.signed().clone());
         let authorized =
             self.sessions.iter_mut().filter(|entry| entry.1.phase == Phase::Authorized);
@@ -157,7 +159,7 @@ impl Shard {
         for (connection, client_key) in client_keys {
             if topology.is_revoked(&client_key) {
                 self.begin_close(connection, Refusal::Unauthorized, now);
-            } else {
+            } else if has_new_relays {
                 self.respond(connection, &frame, now);
             }
         }

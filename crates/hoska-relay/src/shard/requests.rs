@@ -2,7 +2,6 @@
 
 use std::time::Duration;
 
-use hoska_wire::codec::MAX_FRAME_LENGTH;
 use hoska_wire::frame::{
     DeviceFrame, EnvelopeBatch, MAX_BROADCAST_LENGTH, PROTOCOL_VERSION, Refusal, RelayFrame,
     RequestId,
@@ -17,10 +16,11 @@ use crate::message::{
     Client, DevicePublish, DeviceQuery, OVERLOADED, RouterInput, UNAVAILABLE, get_publish_cost,
     get_query_cost, parse_publish,
 };
+use crate::protocol::MAX_PEER_FRAME_LENGTH;
 
 const MIN_HEARTBEAT_INTERVAL: Duration = Duration::from_millis(100);
 /// Leaves room for the fields that the edge adds when it forwards the events.
-const MAX_PUBLISH_LENGTH: usize = MAX_FRAME_LENGTH - 64;
+const MAX_PUBLISH_LENGTH: usize = MAX_PEER_FRAME_LENGTH - 128;
 /// The most cost of one connection's publishes that have no outcome yet.
 const MAX_PUBLISH_COST: usize = 16 << 20;
 /// A connection's further queries wait while its answers may occupy this much memory.

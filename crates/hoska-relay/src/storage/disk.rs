@@ -29,6 +29,7 @@ const CACHE_BYTES: u64 = 32 << 20;
 const MEMTABLE_BYTES: u64 = 16 << 20;
 /// The smallest value that fjall accepts.
 const JOURNAL_BYTES: u64 = 64 << 20;
+const MAX_OPEN_FILES: usize = 192;
 const MAX_BUFFERED_ROWS: usize = 2048;
 
 /// The [`Storage`] of a relay process.
@@ -123,7 +124,8 @@ fn open_or_replace_index(root: &Path) -> Result<(Database, Keyspace), StorageErr
 
 fn open_index(path: &Path) -> fjall::Result<(Database, Keyspace)> {
     let builder = Database::builder(path).cache_size(CACHE_BYTES).worker_threads(2);
-    let database = builder.max_journaling_size(JOURNAL_BYTES).open()?;
+    let database =
+        builder.max_journaling_size(JOURNAL_BYTES).max_cached_files(Some(MAX_OPEN_FILES)).open()?;
     // One keyspace, so that a crash always leaves a prefix of the writes. Without partitioning, a
     // lookup loads a table's whole filter, which is too large to stay in the cache.
     let index = database.keyspace("index", || {

@@ -112,3 +112,13 @@ fn record_format_is_stable() {
     record::append_record(&mut buffer, 1000, b"envelope");
     assert_eq!(hex::encode(buffer), "00000008facb9e52d006dd5bd3394c05656e76656c6f7065");
 }
+
+#[test]
+fn store_of_format_version_1_opens() {
+    let root = tempfile::tempdir().unwrap();
+    let fixture = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/fixtures/store-v1");
+    for name in ["format-version", "events.log"] {
+        fs::copy(fixture.join(name), root.path().join(name)).unwrap();
+    }
+    check_contents(&open_writer(root.path()), 0..20);
+}

@@ -32,7 +32,7 @@ fn revocation_closes_connections_at_every_relay_and_survives_a_restart() {
     });
     cluster.run_for(1);
     assert_eq!(cluster.devices[revoked].close_reason, Some(Refusal::Unauthorized));
-    assert!(cluster.is_connected(other) && cluster.devices[other].directory_count == 1);
+    assert!(cluster.is_connected(other));
     cluster.restart(2);
     let again = cluster.connect_with(2, &credential);
     cluster.run_steps(2);
@@ -77,6 +77,31 @@ fn device_over_its_rate_is_refused_until_the_stated_delay_has_passed() {
     cluster.run_for(3);
     let request = cluster.devices[device].publish(&message);
     assert_eq!(cluster.wait_for_outcome(device, request).receipts.len(), 3);
+}
+
+#[test]
+fn edge_with_a_full_queue_refuses_the_hot_group_but_not_other_groups_or_rotations() {
+    let mut cluster = Cluster::start(3);
+    let (mut hot_group, quiet_group) = (cluster.create_group(1), cluster.create_group(2));
+    let senders = [0; 3].map(|edge| cluster.connect(edge));
+    for _ in 0..1000 {
+        senders
+            .iter()
+            .for_each(|sender| _ = cluster.devices[*sender].publish(&[hot_group.create_message()]));
+    }
+    let device = cluster.connect(0);
+    cluster.devices[device].publish(&[quiet_group.create_message()]);
+    cluster.devices[device].publish(&[hot_group.rotate_key()]);
+    cluster.run_for(1);
+    assert!(cluster.devices[device].outcomes.iter().all(|outcome| outcome.receipts.len() == 3));
+    let outcomes = senders.iter().flat_map(|sender| &cluster.devices[*sender].outcomes);
+    let (saved, refused): (Vec<_>, Vec<_>) =
+        outcomes.partition(|outcome| outcome.receipts.len() == 3);
+    assert!(!refused.is_empty());
+    assert!(
+        refused.iter().all(|outcome| matches!(outcome.refusal, Some(Refusal::Overloaded { .. })))
+    );
+    assert_eq!(cluster.get_status(1).event_count, 6 + saved.len() as u64);
 }
 
 #[test]

@@ -58,6 +58,7 @@ fn added_relays_copy_their_partitions() {
     cluster.publish_directory(1, |_| {});
     load.run(&mut cluster, 30);
     load.check(&mut cluster);
+    assert_eq!(cluster.devices[load.device].directory_count, 1);
     assert!((0..7).all(|index| cluster.get_status(index).is_ready));
 }
 

@@ -3,11 +3,14 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use hoska_relay::storage::{MemoryStorage, Storage};
-use hoska_wire::{Class, Envelope, EventId};
+use hoska_wire::frame::{Holder, SubscriptionMode};
+use hoska_wire::query::Query;
+use hoska_wire::{Class, Digest, Envelope, EventId};
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 
 use crate::cluster::{Cluster, DeviceIndex};
+use crate::device::span_class;
 use crate::support::Group;
 
 /// Seeds that once failed; `journal/relay-replication.md` has the causes.
@@ -178,4 +181,37 @@ fn equal_seeds_give_equal_runs() {
         (scenario.cluster.link_bytes, deliveries)
     });
     assert_eq!(first, second);
+}
+
+#[test]
+fn mutated_requests_never_stop_a_relay() {
+    let (mut rng, mut cluster) = (StdRng::seed_from_u64(1), Cluster::start(3));
+    let mut group = cluster.create_group(1);
+    for _ in 0..3000 {
+        let index = cluster.connect(0);
+        let device = &mut cluster.devices[index];
+        // The device cannot match the responses to its requests.
+        device.is_reading_paused = true;
+        let (start, range) = (device.output.len(), span_class(Class::Control));
+        let queries = [
+            Query::Compare(vec![(range, Digest::from(group.get_key_id()).to_fingerprint())]),
+            Query::Read { range, skip: u64::MAX >> rng.random_range(0..64), max_bytes: 100 },
+            Query::List {
+                class: Class::Control,
+                epoch: 1,
+                skip: u64::MAX >> rng.random_range(0..64),
+            },
+            Query::Fetch { ids: vec![group.get_key_id().to_short(); 3], max_bytes: 0 },
+        ];
+        match rng.random_range(0..7) {
+            0 => _ = device.publish(&[group.rotate_key()]),
+            1 => _ = device.publish(&group.create_messages(2)),
+            2 => device.subscribe(group.topic, SubscriptionMode::Audit),
+            choice => _ = device.query(group.topic, Holder::Any, queries[choice - 3].clone()),
+        }
+        let mutated_index = rng.random_range(start..device.output.len().min(start + 120));
+        device.output[mutated_index] = rng.random();
+        cluster.run_steps(rng.random_bool(0.05).into());
+    }
+    cluster.create_group(2);
 }
