@@ -143,6 +143,7 @@ impl Writer {
         self.publish_connectivity();
         is_busy |= self.run_pending_work();
         self.call_budget = calls_end.elapsed();
+        self.client.record_busy_time(self.call_budget);
 
         let retry_time = self.engine.has_pending_work().then_some(self.work_retry_time);
         let deadlines =

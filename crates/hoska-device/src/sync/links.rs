@@ -38,6 +38,8 @@ struct Probe {
 pub(super) struct Links {
     pub is_offline: bool,
     pub failover_count: u64,
+    /// How long input has recently waited for this device to read it.
+    pub local_delay: Duration,
     pub sent_bytes: u64,
     pub last_error: Option<String>,
     links: BTreeMap<ConnectionId, Link>,
@@ -65,6 +67,7 @@ impl Links {
         let mut links = Self {
             is_offline: false,
             failover_count: 0,
+            local_delay: Duration::ZERO,
             sent_bytes: 0,
             last_error: None,
             links: BTreeMap::new(),
@@ -107,6 +110,12 @@ impl Links {
     /// Returns the connections that have ended since the last call.
     pub fn take_failures(&mut self) -> Vec<ConnectionId> {
         std::mem::take(&mut self.failures)
+    }
+
+    /// Returns the latency of a request on `connection` if nothing is queued on the link.
+    pub fn get_base_latency(&self, connection: ConnectionId) -> Duration {
+        self.local_delay
+            + self.links.get(&connection).map_or(Duration::ZERO, |link| link.round_trip)
     }
 
     pub fn is_listed(&self, relay: &RelayId) -> bool {

@@ -29,7 +29,7 @@ fn measure_failover(profile: LinkProfile, delay: Duration) -> Duration {
 #[test]
 fn silent_edge_is_replaced_at_every_phase_of_its_heartbeat() {
     for (profile, limit_ms) in [(LinkProfile::REFERENCE, 1_500), (LinkProfile::SLOW, 3_000)] {
-        let delays = (0..5).map(|index| Duration::from_millis(100 * index));
+        let delays = (0..8).map(|index| Duration::from_millis(100 * index));
         let latencies: Vec<_> = delays.map(|delay| measure_failover(profile, delay)).collect();
         println!("{profile:?}: {latencies:?}");
         assert!(latencies.iter().all(|latency| *latency <= Duration::from_millis(limit_ms)));

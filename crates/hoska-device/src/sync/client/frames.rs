@@ -52,9 +52,9 @@ impl Client {
                 self.publisher.handle_refusal((connection, request_id), refusal, &self.links, now);
             }
             (RelayFrame::Answer { request_id, holder, is_complete, answer }, Some(session)) => {
-                let round_trip = self.links.get(connection).map(|link| link.round_trip);
                 let response = Response { holder, is_complete, answer };
-                let (round_trip, arrivals) = (round_trip.unwrap_or_default(), &mut self.arrivals);
+                let (round_trip, arrivals) =
+                    (self.links.get_base_latency(connection), &mut self.arrivals);
                 session.reconciler.handle_answer(request_id, response, round_trip, arrivals, now);
             }
             (RelayFrame::Deliver { handle, envelope }, Some(session)) => {

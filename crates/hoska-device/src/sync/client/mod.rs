@@ -25,6 +25,9 @@ use crate::replica::Replica;
 /// The delay before a catch-up downloads again what the store could not take.
 const STORE_RETRY_DELAY: Duration = Duration::from_secs(1);
 
+/// Bounds what a slow disk adds to the windows, and so to the latency of live events.
+const MAX_LOCAL_DELAY: Duration = Duration::from_millis(400);
+
 /// Keeps a [`Replica`] synchronized with the relays of its network.
 pub struct Client {
     links: Links,
@@ -98,6 +101,13 @@ impl Client {
         self.links.close_all();
         self.edge = None;
         self.mark_unsynced(replica);
+    }
+
+    /// Reports how long the caller has just worked without reading its connections. The windows
+    /// grow by that time, which would otherwise look like a queue on the link and shrink them.
+    pub fn record_busy_time(&mut self, duration: Duration) {
+        let delay = &mut self.links.local_delay;
+        *delay = duration.min(MAX_LOCAL_DELAY).max(*delay * 3 / 4);
     }
 
     /// Commits the input that has accumulated, runs the timers and sends what follows from both.

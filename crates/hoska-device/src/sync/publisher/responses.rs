@@ -47,7 +47,12 @@ impl Publisher {
             && batch.requests.last() == Some(&request)
         {
             link.record_latency(now.saturating_sub(departure.time));
-            self.window.record_completion(departure, batch.length, link.round_trip, now);
+            self.window.record_completion(
+                departure,
+                batch.length,
+                links.get_base_latency(request.0),
+                now,
+            );
         }
         let Some(mut batch) = self.table.remove(key) else { return };
         self.reports.extend(build_report(&mut batch, None));
