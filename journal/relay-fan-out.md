@@ -1,0 +1,82 @@
+# Fan-out
+
+## Problem
+
+A four-core relay must make up to 340,000 deliveries/s to about 9,000 active connections. A TCP write to a connection
+that is not in the CPU cache costs about 16 µs here, three quarters of it in the kernel (on loopback that includes the
+receiving side). So the number of writes decides the cost, and the bytes hardly matter.
+
+All figures are from `cargo run --release -p hoska-relay --example fan_out -- --seconds 5 …` at commit e0eaaa5, on an
+otherwise idle 32-core AMD EPYC virtual machine, two runs at a time on 16 cores each, three rounds. Receivers only count.
+Relays use TLS and fsync, and their whole CPU time is counted. No run had a missing delivery or a refusal.
+
+## Coalescing
+
+`--devices 9000 --groups 38 --rate 490`: 13 deliveries per device and second, as in the reference load.
+
+| Maximum delay | Deliveries per CPU-second | p50, ms | p99, ms |
+|---|---|---|---|
+| 0 | 44-47k | 4-5 | 10-14 |
+| 15 ms | 50-53k | 17-18 | 23-28 |
+| 30 ms | 55-62k | 32 | 39-44 |
+| 45 ms | 62-66k | 46 | 51-52 |
+
+At this rate a 30 ms window holds only 1.4 events, so it gains about a quarter. The gain grows with the rate: at 37
+deliveries per device and second the relays make 78-80k per CPU-second, and at 620 (`--rate 10000`, 3.0M/s on 5 cores,
+p99 245-317 ms) they make 575-626k. I kept 30 ms, which leaves the reference link inside 150 ms.
+
+Fixed against adaptive, on a quiet relay (`--devices 300 --groups 1 --rate 10`):
+
+| | Deliveries per CPU-second | p50 / p99, ms |
+|---|---|---|
+| Fixed 30 ms | 37-38k | 31 / 34-35 |
+| Adaptive | 34-35k | 3.4 / 6.3 |
+
+The fixed delay saves 7% of 2% of a core and costs 28 ms. Under load the two are the same by construction. The fixed
+variant is `COALESCING_RATES = -2.0..-1.0`.
+
+## Wake-ups
+
+With writes coalesced, the next cost was waking threads: the router woke every shard for every event, and every event
+had its own timer. `--relays 6 --devices 9000 --groups 200 --groups-per-device 5 --rate 1500`, each change by itself:
+
+| Variant | Deliveries per CPU-second |
+|---|---|
+| None of them | 59.5-61.0k |
+| A shard with a pending timer is not woken, and timers share a 4 ms grid | 70.5-74.5k |
+| Pushes share one write per link every 4 ms | 61.8-68.0k |
+| `send` in place of `writev` for a single record | 61.0-65.5k |
+| All three | 77.6-80.0k |
+
+The last two are close to the noise by themselves. At 490 events/s all three together gain nothing that can be told
+from noise (54-57k without, 55-62k with), because events are then about as rare as the timers.
+
+## Edge fan-out against connecting to the homes
+
+`--relays 12 --devices 3000 --groups 66 --groups-per-device 5 --rate 500 --skew 1`, with and without
+`--connect-to-homes`, in which a device subscribes to each group at one of its homes, chosen at random.
+
+| | Connections | Deliveries per CPU-second | Router cores | Shard cores | Busiest / idlest relay, cores |
+|---|---|---|---|---|---|
+| Edge | 3,000 | 49-53k | 0.82-0.90 | 1.03-1.11 | 0.22-0.25 / 0.15-0.16 |
+| Homes | 12,600-12,700 | 51-54k | 0.42-0.45 | 1.37-1.45 | 0.24-0.27 / 0.11-0.12 |
+
+I expected edges to win on CPU time. They tie: edges halve the router's efficiency, since every relay receives every
+event, and gain it back by coalescing across groups and sending fewer heartbeats. This run has only 250 devices per
+relay, and the router's share does not grow with devices. Edges stay because of the other columns: a quarter of the
+connections, each of which costs a phone heartbeats and a failover, and a hot group that spreads over all relays.
+
+## Overload
+
+The first version admitted 24 MB of publishes at each edge, counted almost by length. With three one-core relays and
+80,000 publishes/s offered (`scenarios/t9-overload.toml`), that was more than 3 s of work, so every publish was stored
+and then timed out: saved events fell from 5,900/s to 0. Counting 8 KiB for each publish bounds an edge at about 2,500.
+Saved events then stayed at 8,000 to 10,700/s (one run, shared machine at load 60). A closed loop had reached 13,700/s
+earlier, so that is below the 90% of T9. Refusing 66,000 publishes/s is not free: each is still decrypted, parsed and
+answered.
+
+## What remains
+
+At the reference rate per device, the kernel's share of the writes alone is about 11 µs per delivery. Three times the
+efficiency of NATS would allow 12 µs in all, so that half of T5 is out of reach at 30 ms. The profile of the rest is flat,
+mostly cache misses on per-connection state. io_uring would save only the entry into the kernel, and was not tried.
