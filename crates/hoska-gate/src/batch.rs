@@ -1,7 +1,8 @@
 //! One transaction: admission, the dependency check and outcomes.
 
-use std::collections::{BTreeMap, HashMap, HashSet};
+use std::collections::BTreeMap;
 
+use foldhash::{HashMap, HashSet};
 use hoska_wire::{EventId, Topic};
 use rusqlite::{Connection, OptionalExtension, Params, Row};
 
@@ -33,8 +34,8 @@ impl<'a> Batch<'a> {
             counters: gate.counters,
             gate,
             held_counts: BTreeMap::new(),
-            unresolved: HashSet::new(),
-            outcomes: HashMap::new(),
+            unresolved: HashSet::default(),
+            outcomes: HashMap::default(),
             filter: AbsenceFilter::default(),
         })
     }

@@ -3,8 +3,7 @@
 //! Almost every lookup for a duplicate or a waiter finds nothing. A large batch has hundreds of
 //! events per key prefix, so one range scan per prefix answers all of those lookups.
 
-use std::collections::{HashMap, HashSet};
-
+use foldhash::{HashMap, HashSet};
 use hoska_wire::{EventId, KeyPrefix};
 
 use crate::{Batch, Error};

@@ -1,10 +1,11 @@
 //! One atomic operation on the store, with the caches that last as long as it does.
 
-use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::collections::{BTreeMap, BTreeSet};
 use std::num::NonZeroUsize;
 use std::sync::Arc;
 use std::time::Duration;
 
+use foldhash::HashMap;
 use hoska_gate::Batch;
 use hoska_group::{Author, Contact, DeviceSecrets, Group, LocalDevice, UserLog};
 use hoska_wire::{EventId, Topic, codec};
@@ -15,6 +16,7 @@ use super::inbound::{AcknowledgmentQueue, Verifier};
 use super::repair::AnswerLog;
 use super::store::buckets::{Bucket, BucketKey};
 use super::store::chains::ChainEnds;
+use super::store::duplicates::{Block, BlockKey};
 use super::store::keyring::KeyAccess;
 use crate::Error;
 use crate::replica::Changes;
@@ -113,6 +115,7 @@ pub struct Transaction<'a> {
     pub key_accesses: HashMap<(Topic, EventId), KeyAccess>,
     pub buckets: BTreeMap<BucketKey, Bucket>,
     pub chains: BTreeMap<(Topic, Author), ChainEnds>,
+    pub draft_blocks: BTreeMap<BlockKey, Block>,
     pub verifier: Verifier,
     pub acknowledgments: AcknowledgmentQueue,
     /// Groups whose members or devices have changed, and whose derived rows are not updated yet.
@@ -128,9 +131,10 @@ impl<'a> Transaction<'a> {
         Self {
             gate,
             memory,
-            key_accesses: HashMap::new(),
+            key_accesses: HashMap::default(),
             buckets: BTreeMap::new(),
             chains: BTreeMap::new(),
+            draft_blocks: BTreeMap::new(),
             verifier: Verifier::default(),
             acknowledgments: AcknowledgmentQueue::new(),
             changed_groups: BTreeSet::new(),
@@ -147,6 +151,7 @@ impl<'a> Transaction<'a> {
         self.schedule_due_rotations()?;
         self.flush_buckets()?;
         self.flush_chains()?;
+        self.flush_draft_blocks()?;
         let request_delay = self.gate.get_request_delay()?;
         self.gate.commit()?;
         self.memory.request_delay = request_delay;

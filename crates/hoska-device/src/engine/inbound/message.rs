@@ -1,7 +1,7 @@
 //! The processor of messages and attachment chunks.
 
 use hoska_gate::{Candidate, Condition, Ready};
-use hoska_group::{Author, Group, Message, OperationId, Rejection};
+use hoska_group::{Author, Group, Message, Rejection};
 use hoska_wire::{Class, Envelope, EventId, codec};
 
 use super::verifier::Unverified;
@@ -129,32 +129,5 @@ impl Transaction<'_> {
         bucket.last_sequence = sequence;
         self.active_groups.insert(group.id());
         Ok(())
-    }
-
-    /// A device that is restored from a backup can seal one draft twice. Every device shows the
-    /// copy that comes first in display order. Returns false if another copy was applied before.
-    fn deduplicate_draft(
-        &mut self,
-        envelope: &Envelope,
-        author: Author,
-        operation_id: OperationId,
-        counter: u32,
-    ) -> Result<bool, Error> {
-        let scope =
-            blake3::hash([envelope.topic().0, author.user.0, author.device.0].as_flattened());
-        let draft = [&scope.as_bytes()[..16], &operation_id.0].concat();
-        let position = (envelope.header().epoch, counter, envelope.id().0);
-        let row = (&draft, position.0, position.1, position.2);
-        if self.gate.execute("INSERT OR IGNORE INTO shown_drafts VALUES (?, ?, ?, ?)", row)? > 0 {
-            return Ok(true);
-        }
-        let query = "SELECT epoch, counter, id FROM shown_drafts WHERE draft = ?";
-        let shown =
-            self.gate.query_optional(query, [&draft], |row| row.try_into())?.unwrap_or(position);
-        if position < shown {
-            self.gate.execute("REPLACE INTO shown_drafts VALUES (?, ?, ?, ?)", row)?;
-        }
-        self.gate.execute("INSERT INTO hidden_duplicates VALUES (?)", [position.max(shown).2])?;
-        Ok(false)
     }
 }

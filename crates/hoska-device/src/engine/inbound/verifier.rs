@@ -1,9 +1,10 @@
 //! Decrypts and verifies messages on other threads while the writer works on the store.
 
-use std::collections::{HashSet, VecDeque};
+use std::collections::VecDeque;
 use std::num::NonZeroUsize;
 use std::sync::{Arc, LazyLock, mpsc};
 
+use foldhash::HashSet;
 use hoska_gate::Candidate;
 use hoska_group::{Message, MessageBatch, Rejection};
 use hoska_wire::{Envelope, EventId};

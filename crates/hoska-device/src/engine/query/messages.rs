@@ -15,7 +15,7 @@ use crate::Error;
 use crate::engine::Engine;
 use crate::engine::store::buckets::MESSAGE_CLASSES;
 use crate::engine::store::decode;
-use crate::engine::store::records::{Annotation, StoredMessage};
+use crate::engine::store::records::{Annotation, Position, StoredMessage};
 use crate::engine::transaction::Transaction;
 use crate::model::{
     Attachment, AttachmentContent, GroupId, Location, MAX_ATTACHMENT_SIZE, Message, MessagePage,
@@ -24,14 +24,6 @@ use crate::model::{
 
 /// A page ends early at this much text, which bounds its memory.
 const MAX_PAGE_BYTES: usize = 16 << 20;
-
-/// The position of a message in display order.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-struct Position {
-    epoch: Epoch,
-    counter: u32,
-    id: EventId,
-}
 
 impl Position {
     fn to_cursor(self) -> String {
@@ -182,9 +174,8 @@ impl Transaction<'_> {
         else {
             return Ok(None);
         };
-        let query = "SELECT 1 FROM hidden_duplicates WHERE id = ?";
-        let is_hidden = message.body.operation_id.is_some()
-            && self.gate.query_optional(query, [position.id.0], |_| Ok(()))?.is_some();
+        let is_hidden =
+            message.body.operation_id.is_some() && self.is_hidden_duplicate(position.id)?;
         Ok((!is_hidden).then_some(message))
     }
 

@@ -3,6 +3,7 @@
 pub(super) mod buckets;
 pub(super) mod chains;
 pub(super) mod database;
+pub(super) mod duplicates;
 pub(super) mod groups;
 pub(super) mod keyring;
 pub(super) mod records;

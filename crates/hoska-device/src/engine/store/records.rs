@@ -5,7 +5,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use hoska_gate::{Change, Entry};
 use hoska_group::{ControlKey, Message, RosterEntry, open_message};
-use hoska_wire::{Envelope, EventId, Topic};
+use hoska_wire::{Envelope, Epoch, EventId, Topic};
 use serde::{Deserialize, Serialize};
 
 use super::decode;
@@ -20,6 +20,14 @@ pub enum Annotation {
     Control { control_key: ControlKey },
     Message { counter: u32, grant: EventId },
     Chunk { grant: EventId },
+}
+
+/// The position of a message in display order.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Position {
+    pub epoch: Epoch,
+    pub counter: u32,
+    pub id: EventId,
 }
 
 /// An applied message or chunk, decrypted.

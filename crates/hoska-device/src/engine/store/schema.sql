@@ -81,12 +81,11 @@ CREATE TABLE late_messages (
 ) STRICT, WITHOUT ROWID;
 CREATE INDEX late_messages_by_author ON late_messages (topic, user, device);
 
--- Of the messages that one draft was sealed into, the one that is shown.
+-- Of the messages that one draft was sealed into, the one that is shown. A row has the operation
+-- IDs that differ only in their lowest four bits.
 CREATE TABLE shown_drafts (
-    draft   BLOB PRIMARY KEY,  -- a hash of group and author, then the operation ID
-    epoch   INTEGER NOT NULL,
-    counter INTEGER NOT NULL,
-    id      BLOB NOT NULL
+    block  BLOB PRIMARY KEY,  -- a hash of group and author, then the lowest operation ID
+    copies BLOB NOT NULL
 ) STRICT, WITHOUT ROWID;
 CREATE TABLE hidden_duplicates (id BLOB PRIMARY KEY) STRICT, WITHOUT ROWID;
 
