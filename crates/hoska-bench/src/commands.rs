@@ -3,14 +3,15 @@
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use clap::Parser;
 
+use crate::clock::to_seconds;
 use crate::fleet::{Layout, Node, Placement, run_node};
 use crate::micro::{catch_up, unblock};
 use crate::report::{Measurements, Report};
 use crate::scenario::{Overrides, Scenario};
-use crate::schedule::Schedule;
+use crate::schedule::{Change, DeviceIndex, Outage, Schedule};
 
 #[derive(clap::Args)]
 pub struct ScenarioOptions {
@@ -18,6 +19,15 @@ pub struct ScenarioOptions {
     scenario: PathBuf,
     #[command(flatten)]
     overrides: Overrides,
+}
+
+#[derive(clap::Args)]
+pub struct DescribeOptions {
+    #[command(flatten)]
+    scenario: ScenarioOptions,
+    /// Also print the schedule of these devices, which a report names in its violations
+    #[arg(long, value_delimiter = ',')]
+    devices: Vec<DeviceIndex>,
 }
 
 #[derive(clap::Args)]
@@ -94,8 +104,8 @@ async fn run_fleet(
     Ok(())
 }
 
-pub fn describe_scenario(options: &ScenarioOptions) -> Result<()> {
-    let schedule = Schedule::derive(options.load()?);
+pub fn describe_scenario(options: &DescribeOptions) -> Result<()> {
+    let schedule = Schedule::derive(options.scenario.load()?);
     let Schedule { scenario, users, devices, groups, sends, changes } = &schedule;
     let deliveries_per_second = schedule.estimate_delivery_count() as f64 / scenario.duration_s;
     let max_group_count = users.iter().map(|user| user.memberships.len()).max().unwrap_or(0);
@@ -107,6 +117,30 @@ pub fn describe_scenario(options: &ScenarioOptions) -> Result<()> {
     );
     println!("{} messages and {} membership or device changes", sends.len(), changes.len());
     println!("{deliveries_per_second:.0} deliveries/s for {} s", scenario.duration_s);
+    options.devices.iter().try_for_each(|&device| describe_device(&schedule, device))
+}
+
+fn describe_device(schedule: &Schedule, index: DeviceIndex) -> Result<()> {
+    let device = schedule
+        .devices
+        .get(index as usize)
+        .with_context(|| format!("device {index} does not exist"))?;
+    let (user, region) = (device.user, schedule.scenario.get_region(device.user));
+    let groups: Vec<_> = schedule.list_memberships(index).iter().map(|it| it.group).collect();
+    println!(
+        "device {index}: user {user}, region {region}, link class {}, groups {groups:?}",
+        device.link_class
+    );
+    for Outage { interval, kind, .. } in &device.outages {
+        let [start, end] = [interval.start, interval.end].map(to_seconds);
+        println!("    {start:.3} s: {kind:?} until {end:.3} s");
+    }
+    let memberships = schedule.list_memberships(index).iter();
+    let changes =
+        memberships.flat_map(|it| [it.grant, it.removal]).chain([device.link, device.revocation]);
+    for Change { time, actor, kind } in changes.flatten().map(|it| schedule.get_change(it)) {
+        println!("    {:.3} s: {kind:?} by device {actor}", to_seconds(*time));
+    }
     Ok(())
 }
 

@@ -33,7 +33,7 @@ use clap::Parser;
 use tokio::signal::unix::{SignalKind, signal};
 use tracing_subscriber::EnvFilter;
 
-use commands::{RunOptions, ScenarioOptions};
+use commands::{DescribeOptions, RunOptions};
 use micro::{catch_up, start_up, unblock};
 use worker::WorkerOptions;
 
@@ -66,7 +66,7 @@ enum Command {
     /// Run a scenario on this machine, or as one of several nodes
     Run(RunOptions),
     /// Validate a scenario and print the load that it makes
-    Describe(ScenarioOptions),
+    Describe(DescribeOptions),
     #[command(hide = true)]
     Worker(WorkerOptions),
 }

@@ -78,9 +78,10 @@ impl DeviceCheck<'_> {
                 self.add_violation(Promise::Saved, format_args!("never applied {origin}"));
             }
             Some(time) if reachable_time >= 0 && time > reachable_time + DELIVERY_LIMIT => {
-                let delay = to_seconds(time - reachable_time);
-                let description =
-                    format_args!("applied {origin} {delay:.1} s after it was reachable");
+                let [time, reachable_time] = [time, reachable_time].map(to_seconds);
+                let description = format_args!(
+                    "applied {origin} at {time:.1} s; reachable from {reachable_time:.1} s"
+                );
                 self.add_violation(Promise::TenSeconds, description);
             }
             _ => {}

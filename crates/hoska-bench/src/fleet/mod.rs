@@ -132,7 +132,7 @@ async fn measure(
         failure = participants => return failure,
         result = wait_for_end(node, clock, tracker) => result?,
     }
-    let (cpu_utilization, fsync_p99_ms) = monitor.finish().await?;
+    let (cpu_utilization, fsync_durations) = monitor.finish().await?;
     let last_offset = node.hub.measure_clock_offset().await?;
     let clock_error = (last_offset.offset - first_offset.offset).abs() + first_offset.uncertainty;
 
@@ -144,7 +144,8 @@ async fn measure(
         core_count: crate::system::get_core_count(),
         device_count: tracker.list_devices().len(),
         cpu_utilization,
-        fsync_p99_ms,
+        fsync_p99_ms: fsync_durations.get_quantile(0.99) / 1e3,
+        fsync_max_ms: fsync_durations.get_quantile(1.0) / 1e3,
         clock_error_ms: to_seconds(clock_error) * 1e3,
         latency_p50_ms: latency.get_quantile(0.5) / 1e3,
         latency_p99_ms: latency.get_quantile(0.99) / 1e3,

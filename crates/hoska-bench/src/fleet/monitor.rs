@@ -20,7 +20,7 @@ const PROBE_INTERVAL: Duration = Duration::from_millis(50);
 pub struct Monitor {
     /// Dropping it stops the thread.
     stop: mpsc::Sender<()>,
-    thread: JoinHandle<Result<(f64, f64)>>,
+    thread: JoinHandle<Result<(f64, Histogram)>>,
 }
 
 /// Sums the usage of the successive processes of one relay or device.
@@ -49,13 +49,13 @@ impl Monitor {
                 fsync_durations.record(get_time() - start);
             }
             let utilization = MachineTimes::read()?.compute_utilization(first_times);
-            Ok((utilization, fsync_durations.get_quantile(0.99).max(0.0) / 1e3))
+            Ok((utilization, fsync_durations))
         };
         Self { stop, thread: tokio::task::spawn_blocking(sample) }
     }
 
-    /// Returns the utilization of the cores, and the p99 of fsync in milliseconds.
-    pub async fn finish(self) -> Result<(f64, f64)> {
+    /// Returns the utilization of the cores, and the durations of fsync.
+    pub async fn finish(self) -> Result<(f64, Histogram)> {
         drop(self.stop);
         self.thread.await?
     }

@@ -108,6 +108,7 @@ pub struct NodeUsage {
     pub cpu_utilization: f64,
     /// The duration of a small write and fsync beside the stores.
     pub fsync_p99_ms: f64,
+    pub fsync_max_ms: f64,
     /// A bound on the error of this node's clock relative to node 0, drift included.
     pub clock_error_ms: f64,
     /// The send-to-apply latency of the node's own devices.

@@ -14,6 +14,7 @@ use crate::system::MIB;
 /// Above these values, the machines and not the product may have set the latency.
 const MAX_CPU_UTILIZATION: f64 = 0.8;
 const MAX_FSYNC_P99_MS: f64 = 20.0;
+const MAX_FSYNC_MS: f64 = 1000.0;
 const MAX_SEND_LAG_P99_MS: f64 = 20.0;
 const MAX_CLOCK_ERROR_MS: f64 = 10.0;
 const MESSAGES_PER_KEY: f64 = 500.0;
@@ -207,6 +208,7 @@ fn find_bottlenecks(nodes: &[NodeUsage], node_count: usize, send_lag_ms: Quantil
     };
     check_nodes("CPU utilization", MAX_CPU_UTILIZATION, |node| node.cpu_utilization);
     check_nodes("fsync p99 (ms)", MAX_FSYNC_P99_MS, |node| node.fsync_p99_ms);
+    check_nodes("slowest fsync (ms)", MAX_FSYNC_MS, |node| node.fsync_max_ms);
     check_nodes("clock error (ms)", MAX_CLOCK_ERROR_MS, |node| node.clock_error_ms);
     if send_lag_ms.p99 > MAX_SEND_LAG_P99_MS {
         bottlenecks.push(format!("send calls were {:.0} ms late at p99", send_lag_ms.p99));
