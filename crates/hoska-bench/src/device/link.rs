@@ -1,7 +1,8 @@
 //! Emulates a device's link inside its process: delay, jitter, bandwidth and dead zones.
 
 use std::io;
-use std::sync::Arc;
+use std::ops::Range;
+use std::sync::{Arc, OnceLock};
 
 use hoska_device::{ConnectFuture, Connector, Stream};
 use rustix::net::{Shutdown, shutdown};
@@ -13,7 +14,7 @@ use tokio::runtime::Handle;
 use tokio::sync::watch;
 
 use super::shaping::{Direction, ShapedReader, TIMER_SLACK};
-use crate::clock::{Micros, get_time, sleep_until, to_micros};
+use crate::clock::{Micros, RunClock, get_time, sleep_until, to_micros};
 use crate::scenario::Scenario;
 
 const SEND_BUFFER_LENGTH: usize = 64 << 10;
@@ -35,6 +36,8 @@ pub struct Link {
     down: Arc<Direction>,
     up: Arc<Direction>,
     is_up: watch::Sender<bool>,
+    /// Relay addresses, and the times of the machine in which a partition hides them.
+    separations: Arc<OnceLock<Vec<(String, Range<Micros>)>>>,
     /// Runs the uplink, which must go on while the device's own runtime waits for a commit.
     runtime: Handle,
 }
@@ -85,6 +88,7 @@ impl Link {
             down: Direction::new(profile.down_delay, profile.jitter, profile.down_bytes_per_second),
             up: Direction::new(profile.up_delay, profile.jitter, profile.up_bytes_per_second),
             is_up: watch::Sender::new(true),
+            separations: Arc::default(),
             runtime: Handle::current(),
         }
     }
@@ -96,6 +100,15 @@ impl Link {
 
     pub fn is_up(&self) -> bool {
         *self.is_up.borrow()
+    }
+
+    /// Makes connection attempts to each address wait during its interval. A relay's proxy stops
+    /// established connections, but learns who is connecting only when the handshake is over.
+    pub fn schedule_separations(&self, separations: &[(String, Range<Micros>)], clock: RunClock) {
+        let convert = |(address, interval): &(String, Range<Micros>)| {
+            (address.clone(), clock.origin + interval.start..clock.origin + interval.end)
+        };
+        self.separations.get_or_init(|| separations.iter().map(convert).collect());
     }
 
     /// Lifts or restores the bandwidth limits.
@@ -112,6 +125,11 @@ impl Link {
     /// The device polls the downlink itself, so a delivery wakes no other thread.
     async fn open_stream(self, address: String) -> io::Result<Box<dyn Stream>> {
         self.is_up.subscribe().wait_for(|&is_up| is_up).await.map_err(io::Error::other)?;
+        for (hidden_address, interval) in self.separations.get().into_iter().flatten() {
+            if *hidden_address == address && interval.contains(&get_time()) {
+                sleep_until(interval.end).await;
+            }
+        }
         // The TCP handshake takes one round trip.
         sleep_until(get_time() + self.round_trip).await;
         let socket = TcpStream::connect(address).await?;

@@ -125,6 +125,7 @@ impl Application {
 
     async fn run_schedule(&self, clock: RunClock) -> Result<()> {
         self.link.set_throttled(true);
+        self.link.schedule_separations(&self.plan.separations, clock);
         let switch_link = async {
             clock.sleep_until(0).await;
             self.link.take_received_bytes();

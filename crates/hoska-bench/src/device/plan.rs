@@ -23,6 +23,8 @@ pub struct DevicePlan {
     /// Such a device sends with idempotency keys, and repeats every send when it restarts.
     pub will_crash: bool,
     pub disconnections: Vec<Range<Micros>>,
+    /// The addresses of relays, and the times in which a partition hides them from the device.
+    pub separations: Vec<(String, Range<Micros>)>,
     /// By ascending time. Those with a negative time make up the history.
     pub operations: Vec<(Micros, Operation)>,
 }

@@ -4,13 +4,13 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail, ensure};
-use hoska_wire::Network;
 use rayon::prelude::*;
 use tokio::net::unix::OwnedWriteHalf;
 use tokio::task::{JoinHandle, block_in_place};
 
 use super::population::provision_devices;
 use super::progress::Tracker;
+use super::relays::NetworkAccess;
 use super::{Clients, Node, UsageMeter};
 use crate::channel::{read_message, write_message};
 use crate::check::{Checker, Outcomes};
@@ -47,11 +47,11 @@ impl DeviceShard {
     /// Creates and starts the devices. Returns when they have joined their groups and have the history.
     pub async fn start(
         node: &mut Node<'_>,
-        networks: &[Network],
+        access: &NetworkAccess,
         tracker: &Arc<Tracker>,
     ) -> Result<Self> {
         let start = Instant::now();
-        let plans = provision_devices(node, networks, tracker).await?;
+        let plans = provision_devices(node, access, tracker).await?;
         eprintln!("provisioned {} devices in {:.1?}", plans.len(), start.elapsed());
         let mut devices = Vec::new();
         for (slot, plan) in plans.into_iter().enumerate() {

@@ -78,12 +78,12 @@ pub async fn run_node(node: &mut Node<'_>) -> Result<Measurements> {
         let clients = LightClients::connect_to_nats(node, &addresses, &tracker).await?;
         return measure(node, servers, clients, &tracker).await;
     }
-    let (relays, networks) = RelayHost::start(node).await?;
+    let (relays, access) = RelayHost::start(node).await?;
     if node.schedule.scenario.clients == ClientMode::Light {
-        let clients = LightClients::connect_to_relays(node, &networks[0], &tracker).await?;
+        let clients = LightClients::connect_to_relays(node, &access.networks[0], &tracker).await?;
         return measure(node, relays, clients, &tracker).await;
     }
-    let devices = DeviceShard::start(node, &networks, &tracker).await?;
+    let devices = DeviceShard::start(node, &access, &tracker).await?;
     measure(node, relays, devices, &tracker).await
 }
 

@@ -12,6 +12,7 @@ use rayon::prelude::*;
 
 use super::Node;
 use super::progress::Tracker;
+use super::relays::NetworkAccess;
 use crate::clock::Micros;
 use crate::device::LinkProfile;
 use crate::device::plan::{ChangeRequest, DevicePlan, Operation, format_name, get_store_directory};
@@ -25,6 +26,7 @@ use crate::schedule::{
 struct Population<'a> {
     schedule: &'a Schedule,
     directory: &'a Path,
+    relay_addresses: &'a [String],
     /// The devices of this node.
     identities: BTreeMap<DeviceIndex, Identity>,
     /// The users that this node's admins add to groups.
@@ -34,17 +36,23 @@ struct Population<'a> {
 /// Returns the plans in the order of [`Tracker::list_devices`].
 pub async fn provision_devices(
     node: &mut Node<'_>,
-    networks: &[Network],
+    access: &NetworkAccess,
     tracker: &Tracker,
 ) -> Result<Vec<DevicePlan>> {
     let Node { schedule, layout, directory, hub } = node;
     let is_local = |user| layout.get_user_node(user) == layout.index;
     let users: Vec<_> = (0..schedule.users.len() as UserIndex).filter(|&it| is_local(it)).collect();
     let (identities, contacts) = (BTreeMap::new(), BTreeMap::new());
-    let mut population = Population { schedule, directory, identities, contacts };
+    let mut population = Population {
+        schedule,
+        directory,
+        relay_addresses: &access.addresses,
+        identities,
+        contacts,
+    };
 
     let create = |&user: &UserIndex| {
-        population.create_user(user, &networks[schedule.scenario.get_region(user) as usize])
+        population.create_user(user, &access.networks[schedule.scenario.get_region(user) as usize])
     };
     let identities: Result<Vec<_>> =
         tokio::task::block_in_place(|| users.par_iter().map(create).collect());
@@ -183,6 +191,11 @@ impl Population<'_> {
             disconnections: (device.outages.iter())
                 .filter(|outage| outage.kind == OutageKind::Disconnect)
                 .map(|outage| outage.interval.clone())
+                .collect(),
+            separations: ((0..).zip(self.relay_addresses))
+                .flat_map(|(relay, address)| {
+                    schedule.iter_separations([device.user, relay]).map(|it| (address.clone(), it))
+                })
                 .collect(),
             operations,
         })

@@ -24,6 +24,14 @@ pub struct RelayHost {
     relays: Vec<HostedRelay>,
 }
 
+/// How devices reach the relays of all nodes.
+pub struct NetworkAccess {
+    /// The network file of each region.
+    pub networks: Vec<Network>,
+    /// By the index of the relay, including those that the timeline adds.
+    pub addresses: Vec<String>,
+}
+
 struct HostedRelay {
     index: usize,
     relay: Relay,
@@ -52,9 +60,8 @@ struct NetworkFiles {
 }
 
 impl RelayHost {
-    /// Starts this node's relays. When those of all nodes are ready, returns the network file of
-    /// each region.
-    pub async fn start(node: &mut Node<'_>) -> Result<(Self, Vec<Network>)> {
+    /// Starts this node's relays, and waits until those of all nodes are ready.
+    pub async fn start(node: &mut Node<'_>) -> Result<(Self, NetworkAccess)> {
         let scenario = &node.schedule.scenario;
         let relay_count = scenario.get_total_relay_count();
         let addresses = node.layout.gather_addresses(&mut node.hub, relay_count).await?;
@@ -90,7 +97,8 @@ impl RelayHost {
             hosted.take_snapshot()?;
         }
         node.hub.synchronize().await?;
-        Ok((Self { relays }, files.networks))
+        let addresses = addresses.iter().map(ServerAddress::format_public_address).collect();
+        Ok((Self { relays }, NetworkAccess { networks: files.networks, addresses }))
     }
 }
 

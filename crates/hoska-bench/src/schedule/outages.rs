@@ -4,9 +4,7 @@ use std::ops::Range;
 
 use rand::RngExt;
 
-use super::{
-    Device, HISTORY_TIME, Outage, OutageKind, Schedule, UserIndex, derive_rng, draw_exponential,
-};
+use super::{Device, HISTORY_TIME, Outage, OutageKind, Schedule, derive_rng, draw_exponential};
 use crate::clock::{Micros, to_micros};
 use crate::scenario::Action;
 
@@ -48,12 +46,12 @@ impl Schedule {
         }
     }
 
-    /// Iterates over the times in which a partition separates two users.
+    /// Iterates over the times in which a partition separates two users or relays, by index.
     pub fn iter_separations(
         &self,
-        users: [UserIndex; 2],
+        indexes: [u32; 2],
     ) -> impl Iterator<Item = Range<Micros>> + Clone + '_ {
-        let regions = users.map(|user| self.scenario.get_region(user));
+        let regions = indexes.map(|index| self.scenario.get_region(index));
         self.scenario.timeline.iter().filter_map(move |entry| match entry.action {
             Action::Partition { region } if (regions[0] == region) != (regions[1] == region) => {
                 Some(entry.get_interval())
