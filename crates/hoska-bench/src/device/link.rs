@@ -7,7 +7,7 @@ use std::sync::{Arc, OnceLock};
 use hoska_device::{ConnectFuture, Connector, Stream};
 use rustix::net::{Shutdown, shutdown};
 use serde::{Deserialize, Serialize};
-use tokio::io::DuplexStream;
+use tokio::io::{AsyncRead, copy};
 use tokio::net::TcpStream;
 use tokio::net::tcp::OwnedWriteHalf;
 use tokio::runtime::Handle;
@@ -17,7 +17,8 @@ use super::shaping::{Direction, ShapedReader, TIMER_SLACK};
 use crate::clock::{Micros, RunClock, get_time, sleep_until, to_micros};
 use crate::scenario::Scenario;
 
-const SEND_BUFFER_LENGTH: usize = 64 << 10;
+const SOCKET_BUFFER_LENGTH: usize = 128 << 10;
+const MIN_POLLED_BYTES_PER_SECOND: f64 = 1e6;
 
 /// The properties of a link.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -29,16 +30,22 @@ pub struct LinkProfile {
     pub up_bytes_per_second: f64,
 }
 
+/// A relay's address, and a time in which a partition hides it from the device.
+pub type Separation = (String, Range<Micros>);
+
 /// A link that all connections of a device share.
 #[derive(Clone)]
 pub struct Link {
     round_trip: Micros,
+    /// The device polls a fast downlink without delay itself, so a delivery wakes no other thread.
+    /// Any other downlink would stand still during a commit if it did.
+    is_downlink_polled: bool,
     down: Arc<Direction>,
     up: Arc<Direction>,
     is_up: watch::Sender<bool>,
-    /// Relay addresses, and the times of the machine in which a partition hides them.
-    separations: Arc<OnceLock<Vec<(String, Range<Micros>)>>>,
-    /// Runs the uplink, which must go on while the device's own runtime waits for a commit.
+    /// In the time of the machine.
+    separations: Arc<OnceLock<Vec<Separation>>>,
+    /// Runs the link, which must go on while the device's own runtime waits for a commit.
     runtime: Handle,
 }
 
@@ -81,10 +88,12 @@ impl Connector for Link {
 }
 
 impl Link {
-    /// Creates a link whose uplink runs on the current runtime.
+    /// Creates a link that runs on the current runtime.
     pub fn new(profile: LinkProfile) -> Self {
         Self {
             round_trip: profile.down_delay + profile.up_delay,
+            is_downlink_polled: profile.down_delay == 0
+                && profile.down_bytes_per_second >= MIN_POLLED_BYTES_PER_SECOND,
             down: Direction::new(profile.down_delay, profile.jitter, profile.down_bytes_per_second),
             up: Direction::new(profile.up_delay, profile.jitter, profile.up_bytes_per_second),
             is_up: watch::Sender::new(true),
@@ -104,8 +113,8 @@ impl Link {
 
     /// Makes connection attempts to each address wait during its interval. A relay's proxy stops
     /// established connections, but learns who is connecting only when the handshake is over.
-    pub fn schedule_separations(&self, separations: &[(String, Range<Micros>)], clock: RunClock) {
-        let convert = |(address, interval): &(String, Range<Micros>)| {
+    pub fn schedule_separations(&self, separations: &[Separation], clock: RunClock) {
+        let convert = |(address, interval): &Separation| {
             (address.clone(), clock.origin + interval.start..clock.origin + interval.end)
         };
         self.separations.get_or_init(|| separations.iter().map(convert).collect());
@@ -122,7 +131,6 @@ impl Link {
         self.down.take_byte_count()
     }
 
-    /// The device polls the downlink itself, so a delivery wakes no other thread.
     async fn open_stream(self, address: String) -> io::Result<Box<dyn Stream>> {
         self.is_up.subscribe().wait_for(|&is_up| is_up).await.map_err(io::Error::other)?;
         for (hidden_address, interval) in self.separations.get().into_iter().flatten() {
@@ -134,22 +142,37 @@ impl Link {
         sleep_until(get_time() + self.round_trip).await;
         let socket = TcpStream::connect(address).await?;
         socket.set_nodelay(true)?;
-        let (from_relay, to_relay) = socket.into_split();
-        let (device_end, link_end) = tokio::io::duplex(SEND_BUFFER_LENGTH);
-        let downlink = ShapedReader::new(from_relay, self.down.clone());
-        self.runtime.clone().spawn(self.run_uplink(link_end, to_relay));
-        Ok(Box::new(tokio::io::join(downlink, device_end)))
+        let (device_end, link_end) = tokio::io::duplex(SOCKET_BUFFER_LENGTH);
+        let runtime = self.runtime.clone();
+        if self.is_downlink_polled {
+            let (from_relay, to_relay) = socket.into_split();
+            let downlink = ShapedReader::new(from_relay, self.down.clone());
+            runtime.spawn(self.run_uplink(link_end, to_relay));
+            return Ok(Box::new(tokio::io::join(downlink, device_end)));
+        }
+        let socket = socket.into_std()?;
+        runtime.spawn(async move {
+            let (from_relay, to_relay) = TcpStream::from_std(socket)?.into_split();
+            let (from_device, mut to_device) = tokio::io::split(link_end);
+            let mut downlink = ShapedReader::new(from_relay, self.down.clone());
+            // Dropping the streams tells both ends that the connection is gone.
+            tokio::select! {
+                result = self.run_uplink(from_device, to_relay) => result,
+                result = copy(&mut downlink, &mut to_device) => result.map(drop),
+            }
+        });
+        Ok(Box::new(device_end))
     }
 
     async fn run_uplink(
         self,
-        from_device: DuplexStream,
+        from_device: impl AsyncRead + Unpin,
         mut to_relay: OwnedWriteHalf,
     ) -> io::Result<()> {
         let (mut uplink, mut is_up) =
             (ShapedReader::new(from_device, self.up), self.is_up.subscribe());
         tokio::select! {
-            _ = tokio::io::copy(&mut uplink, &mut to_relay) => {}
+            _ = copy(&mut uplink, &mut to_relay) => {}
             _ = is_up.wait_for(|&is_up| !is_up) => {}
         }
         // Tells both ends that the connection is gone.

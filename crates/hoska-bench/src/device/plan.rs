@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use hoska_device::model::DeviceId;
 use serde::{Deserialize, Serialize};
 
-use super::link::LinkProfile;
+use super::link::{LinkProfile, Separation};
 use crate::clock::{Micros, RunClock};
 use crate::schedule::{ChangeIndex, GroupIndex, Send, SendIndex, UserIndex};
 
@@ -23,8 +23,7 @@ pub struct DevicePlan {
     /// Such a device sends with idempotency keys, and repeats every send when it restarts.
     pub will_crash: bool,
     pub disconnections: Vec<Range<Micros>>,
-    /// The addresses of relays, and the times in which a partition hides them from the device.
-    pub separations: Vec<(String, Range<Micros>)>,
+    pub separations: Vec<Separation>,
     /// By ascending time. Those with a negative time make up the history.
     pub operations: Vec<(Micros, Operation)>,
 }

@@ -1,4 +1,4 @@
-//! Puts faults between an unmodified relay and its peers: partitions, omissions and withheld keys.
+//! Puts faults between an unmodified relay and its peers: partitions, hangs, omissions and withheld keys.
 //!
 //! The benchmark generates every key of its network, so the proxy can terminate TLS as the relay,
 //! learn who is connecting, and connect to the relay as that peer.
@@ -152,9 +152,9 @@ impl Proxy {
 
     async fn wait_for_heal(&self, peer_region: u32) {
         let (_, own_region) = self.plan.identities[self.plan.relay_index];
-        let is_separating = |action| {
-            matches!(action, Action::Partition { region }
-                if (region == own_region) != (region == peer_region))
+        let is_separating = |action| match action {
+            Action::Partition { region } => (region == own_region) != (region == peer_region),
+            action => action == Action::HangRelay { relay: self.plan.relay_index },
         };
         while let Some(end) = self.find_active_fault(is_separating) {
             self.sleep_until(end).await;

@@ -22,6 +22,8 @@ pub struct TimelineEntry {
 pub enum Action {
     /// SIGSTOP: the relay's connections stay open and silent.
     PauseRelay { relay: usize },
+    /// The relay still completes TLS handshakes, and exchanges nothing after them.
+    HangRelay { relay: usize },
     /// SIGKILL, then a restart.
     KillRelay { relay: usize },
     /// SIGKILL, then a restart with an empty store.
@@ -67,6 +69,7 @@ impl Action {
     pub fn get_relay(&self) -> Option<usize> {
         match *self {
             Self::PauseRelay { relay }
+            | Self::HangRelay { relay }
             | Self::KillRelay { relay }
             | Self::WipeRelay { relay }
             | Self::RollBackRelay { relay }
@@ -90,7 +93,13 @@ impl Action {
 
     /// Returns true if relays must run behind [`crate::proxy`] for the action.
     pub fn needs_proxy(&self) -> bool {
-        matches!(self, Self::OmitEvents { .. } | Self::WithholdKeys {} | Self::Partition { .. })
+        matches!(
+            self,
+            Self::HangRelay { .. }
+                | Self::OmitEvents { .. }
+                | Self::WithholdKeys {}
+                | Self::Partition { .. }
+        )
     }
 
     /// Returns true if deliveries cannot complete until the action ends.
