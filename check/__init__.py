@@ -1,0 +1,1 @@
+"""A black-box check of Hoska's promises, written without reading the implementation."""

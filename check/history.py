@@ -1,0 +1,165 @@
+"""Indexes a record: who sent what, what each device showed, and who was entitled to it."""
+
+from collections import defaultdict
+from collections.abc import Iterator
+from dataclasses import dataclass, field
+from math import inf
+
+from check.population import Device, Population
+from check.record import Json
+
+KEY_LENGTH = 16
+
+
+@dataclass
+class Send:
+    """One message, identified by the idempotency key that also starts its text."""
+
+    line: Json
+    operation_ids: set[str] = field(default_factory=set)
+    event_ids: set[str] = field(default_factory=set)
+    saved_time: float = inf
+    has_failed: bool = False
+    # The sender's store was replaced by a copy from before this send was saved.
+    is_rolled_back: bool = False
+
+
+@dataclass
+class Change:
+    """A request to add, remove, link or revoke. Without a response, `end_time` is infinite."""
+
+    line: Json
+    end_time: float = inf
+    end_sequence: float = inf
+
+
+class History:
+    def __init__(self, population: Population, lines: list[Json]) -> None:
+        self.population = population
+        self.devices = {device.name: device for device in population.devices}
+        self.lines: dict[str, list[Json]] = defaultdict(list)
+        for line in lines:
+            self.lines[line["type"]].append(line)
+        self.sends = {line["key"]: Send(line) for line in self.lines["send"]}
+        self.changes = {line["change_id"]: Change(line) for line in self.lines["change"]}
+        for line in self.lines["changed"]:
+            change = self.changes[line["change_id"]]
+            change.end_time, change.end_sequence = line["time"], line["sequence"]
+        self._changes_by_target: dict[tuple[str, str], list[Change]] = defaultdict(list)
+        for change in self.changes.values():
+            self._changes_by_target[change.line["action"], change.line["target"]].append(change)
+        self._index_feeds(lines)
+        self._index_operations()
+        self._index_views()
+
+    def _index_feeds(self, lines: list[Json]) -> None:
+        # A rollback forks a device's feed, so each device has a list of them, the newest last.
+        self.streamed_feeds: dict[str, list[list[Json]]] = {name: [[]] for name in self.devices}
+        for line in lines:
+            if line["type"] == "feed":
+                self.streamed_feeds[line["device"]][-1].append(line["entry"])
+            elif line["type"] == "rollback":
+                forks = self.streamed_feeds[line["device"]]
+                forks.append([item for item in forks[-1] if item["sequence"] <= line["sequence"]])
+        self.feeds = [(name, feed) for name, forks in self.streamed_feeds.items() for feed in forks]
+        self.feeds += [(line["device"], line["feed"]) for line in self.lines["snapshot"]]
+        self.events: dict[str, Json] = {}
+        for _, feed in self.feeds:
+            for entry in feed:
+                if entry["change"] == "applied":
+                    self.events.setdefault(entry["event_id"], entry)
+        key_ids = {item for item, entry in self.events.items() if entry["kind"] == "key"}
+        self._keys = {
+            event_id: [item for item in entry["dependencies"] if item in key_ids]
+            for event_id, entry in self.events.items()
+        }
+
+    def _index_operations(self) -> None:
+        self.sends_by_operation: dict[str, Send] = {}
+        for line in self.lines["accept"]:
+            self.sends[line["key"]].operation_ids.add(line["operation_id"])
+            self.sends_by_operation[line["operation_id"]] = self.sends[line["key"]]
+        for line in self.lines["refusal"]:
+            self.sends[line["key"]].has_failed = not self.sends[line["key"]].operation_ids
+        for line in self.lines["operation"]:
+            send = self.sends_by_operation[line["operation_id"]]
+            send.has_failed |= line["state"] == "failed"
+            if line["event_id"] is not None:
+                send.event_ids.add(line["event_id"])
+            if line["state"] == "saved":
+                send.saved_time = min(send.saved_time, line["time"])
+        for line in self.lines["rollback"]:
+            for send in self.sends.values():
+                if send.line["device"] == line["device"] and send.line["time"] < line["time"]:
+                    send.is_rolled_back |= send.saved_time > line["backup_time"]
+        for _, _, message in self.list_shown_messages():
+            if (shown := self.get_send(message)) is not None:
+                shown.event_ids.add(message["event_id"])
+
+    def _index_views(self) -> None:
+        """Find the request behind each membership event, and the members in each event's past.
+
+        One admin changes a group's members, one request at a time, so its feed orders them.
+        """
+        self.membership_changes: dict[str, Change] = {}
+        for group in self.population.groups:
+            requests = [c for c in self.changes.values() if c.line["device"] == group.admin]
+            for entry in self.streamed_feeds[group.admin][-1]:
+                if entry["kind"] == "membership" and entry["group_id"] == group.group_id:
+                    earlier = [c for c in requests if c.line["sequence"] < entry["sequence"]]
+                    if earlier and entry["sequence"] <= earlier[-1].end_sequence:
+                        self.membership_changes[entry["event_id"]] = earlier[-1]
+        # `events` is in dependency order, unless a feed breaks the rule that says so.
+        self.pasts: dict[str, frozenset[str]] = {}
+        for event_id, entry in self.events.items():
+            if entry["kind"] in ("key", "membership"):
+                pasts = [self.pasts.get(item, frozenset()) for item in entry["dependencies"]]
+                self.pasts[event_id] = frozenset([event_id]).union(*pasts)
+        self._views = {
+            event_id: self.compute_members(self.events[event_id]["group_id"], past)
+            for event_id, past in self.pasts.items()
+        }
+
+    def compute_members(self, group_id: str, past: frozenset[str] | None = None) -> set[str]:
+        """Return the user IDs after the membership events in `past`, or after all of them."""
+        group = next(group for group in self.population.groups if group.group_id == group_id)
+        members = set(group.initial_user_ids)
+        for event_id, change in self.membership_changes.items():
+            if change.line["group_id"] == group_id and (past is None or event_id in past):
+                update = members.add if change.line["action"] == "add" else members.discard
+                update(self.devices[change.line["target"]].user_id)
+        return members
+
+    def list_keys(self, event_id: str) -> list[str]:
+        return self._keys.get(event_id, [])
+
+    def get_key_past(self, event_id: str) -> frozenset[str]:
+        keys = self.list_keys(event_id)
+        return self.pasts[keys[0]] if keys else frozenset()
+
+    def is_entitled(self, device: Device, event_id: str) -> bool:
+        return any(device.user_id in self._views[key] for key in self.list_keys(event_id))
+
+    def get_send(self, message: Json) -> Send | None:
+        return self.sends.get((message["text"] or "")[:KEY_LENGTH])
+
+    def list_changes(self, action: str, device: Device) -> list[Change]:
+        return self._changes_by_target[action, device.name]
+
+    def is_live(self, device: Device) -> bool:
+        """Return whether `device` certainly belongs to its user at the end of the run."""
+        is_linked = any(change.end_time < inf for change in self.list_changes("link", device))
+        return device.role != "spare" or (is_linked and not self.list_changes("revoke", device))
+
+    def list_snapshots(self, *phases: str) -> list[Json]:
+        return [line for line in self.lines["snapshot"] if line["phase"] in phases]
+
+    def list_shown_messages(self) -> Iterator[tuple[Device, str, Json]]:
+        """Yield the device, group ID and message for every plaintext that a device returned."""
+        for line in self.lines["shown"]:
+            yield self.devices[line["device"]], line["group_id"], line["message"]
+        for line in self.lines["snapshot"]:
+            for group_id, group in line["groups"].items():
+                for message in group["messages"]:
+                    if message["text"] is not None:
+                        yield self.devices[line["device"]], group_id, message

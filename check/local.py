@@ -1,0 +1,168 @@
+"""A whole run on one machine, with process faults in place of network and power faults."""
+
+import json
+import random
+import shutil
+import signal
+import subprocess
+import time
+from collections.abc import Callable
+from contextlib import ExitStack
+from pathlib import Path
+
+from check.client import wait_until
+from check.host import Host
+from check.population import create_population
+from check.recorder import START_TIMEOUT_S, DeviceRecorder
+from check.report import verify_records
+
+RELAY_COUNT = 4
+LINK_INTERVAL_S = 12
+# Longer than the ten-second promise, so that waiting for a paused relay is a violation.
+RELAY_PAUSE_S = 18
+FAULT_DURATION_S = 3
+
+
+class Relay:
+    def __init__(self, command: list[str], data_directory: Path) -> None:
+        self._command = command
+        self.data_directory = data_directory
+        self.start_process()
+
+    def start_process(self) -> None:
+        with self.data_directory.with_name("restarts.log").open("ab") as log:
+            self.process = subprocess.Popen(self._command, stdout=log, stderr=log)
+
+    def kill_process(self) -> None:
+        self.process.kill()
+        self.process.wait()
+
+
+def start_relays(binary: Path, directory: Path, stack: ExitStack) -> tuple[Path, list[Relay]]:
+    """Let `hoska cluster up` create a network, then run its relays as children of this process."""
+    manifest_path = directory / "cluster.json"
+    command = [str(binary), "cluster", "up", f"--data-dir={directory}", f"--relays={RELAY_COUNT}"]
+    with subprocess.Popen(command, stdout=subprocess.DEVNULL) as process:
+        try:
+            wait_until(manifest_path.exists, START_TIMEOUT_S)
+            manifest = json.loads(manifest_path.read_text())
+        finally:
+            process.terminate()
+    relays = []
+    for entry in manifest["relays"]:
+        relays.append(Relay(entry["command"], Path(entry["data_dir"])))
+        stack.callback(relays[-1].kill_process)
+    return Path(manifest["network"]), relays
+
+
+class FaultInjector:
+    def __init__(
+        self, host: Host, relays: list[Relay], recorders: list[DeviceRecorder], seed: int
+    ) -> None:
+        self._writer = host.writer
+        self._relays = relays
+        self._recorders = recorders
+        self._generator = random.Random(seed)
+
+    def inject_each_fault(self) -> None:
+        self._inject_fault("pause a relay", lambda: self._pause_relays(1))
+        self._inject_fault("kill half of the devices", self._kill_devices)
+        self._inject_fault("wipe a relay", self._wipe_relay)
+        self._inject_fault("pause a third of the devices", self._pause_devices)
+        self._inject_fault(
+            "pause all relays but one", lambda: self._pause_relays(RELAY_COUNT - 1), relay_count=1
+        )
+        self._inject_fault("roll back a device", self._roll_back_device)
+        self._inject_fault("kill all relays", self._kill_relays, relay_count=0)
+        self._inject_fault("roll back a relay", self._roll_back_relay)
+
+    def _inject_fault(
+        self, description: str, inject: Callable[[], None], relay_count: int | None = None
+    ) -> None:
+        """`relay_count` is the number of relays that keep running, if it is less than two."""
+        time.sleep(FAULT_DURATION_S)
+        start = time.time()
+        inject()
+        sides = [] if relay_count is None else [{"hosts": [0], "relay_count": relay_count}]
+        self._writer.append(
+            "fault", time=start, end=time.time(), description=description, sides=sides
+        )
+
+    def _pause_relays(self, count: int) -> None:
+        relays = self._generator.sample(self._relays, count)
+        for relay in relays:
+            relay.process.send_signal(signal.SIGSTOP)
+        time.sleep(RELAY_PAUSE_S)
+        for relay in relays:
+            relay.process.send_signal(signal.SIGCONT)
+
+    def _kill_relays(self) -> None:
+        for relay in self._relays:
+            relay.kill_process()
+        time.sleep(FAULT_DURATION_S)
+        for relay in self._relays:
+            relay.start_process()
+
+    def _wipe_relay(self) -> None:
+        relay = self._generator.choice(self._relays)
+        relay.kill_process()
+        shutil.rmtree(relay.data_directory)
+        relay.data_directory.mkdir()
+        relay.start_process()
+
+    def _roll_back_relay(self) -> None:
+        relay = self._generator.choice(self._relays)
+        backup_directory = relay.data_directory.with_name("backup")
+        relay.kill_process()
+        shutil.copytree(relay.data_directory, backup_directory)
+        relay.start_process()
+        time.sleep(FAULT_DURATION_S)
+        relay.kill_process()
+        shutil.rmtree(relay.data_directory)
+        backup_directory.rename(relay.data_directory)
+        relay.start_process()
+
+    def _kill_devices(self) -> None:
+        for recorder in self._generator.sample(self._recorders, len(self._recorders) // 2):
+            recorder.kill_process()
+            recorder.start_process()
+
+    def _pause_devices(self) -> None:
+        recorders = self._generator.sample(self._recorders, len(self._recorders) // 3)
+        for recorder in recorders:
+            recorder.pause_process()
+        time.sleep(FAULT_DURATION_S)
+        for recorder in recorders:
+            recorder.resume_process()
+
+    def _roll_back_device(self) -> None:
+        guests = [recorder for recorder in self._recorders if recorder.device.role == "guest"]
+        recorder = self._generator.choice(guests)
+        backup = recorder.copy_store()
+        time.sleep(FAULT_DURATION_S)
+        recorder.restore_store(backup)
+
+
+def run_locally(
+    binary: Path, directory: Path, round_count: int, send_interval_s: float, seed: int
+) -> bool:
+    """Return whether the run satisfies every rule. `directory` keeps the stores and the record."""
+    device_directory, record_path = directory / "devices", directory / "record.ndjson"
+    with ExitStack() as stack:
+        network_file, relays = start_relays(binary, directory / "relays", stack)
+        create_population(binary, network_file, device_directory, host_count=1, seed=seed)
+        host = Host(binary, device_directory, 0, record_path)
+        with host.run_load(send_interval_s, LINK_INTERVAL_S, seed) as recorders:
+            injector = FaultInjector(host, relays, recorders, seed)
+            for _ in range(round_count):
+                injector.inject_each_fault()
+            time.sleep(FAULT_DURATION_S)
+        # A saved event has two copies, so the witness must do without any one relay.
+        for relay in relays:
+            relay.kill_process()
+        for relay in relays[1:]:
+            relay.start_process()
+        host.run_audit()
+        relays[0].start_process()
+        host.run_settlement()
+    return verify_records(device_directory, [record_path])

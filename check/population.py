@@ -1,0 +1,97 @@
+"""The users, devices and groups of a run, created once and copied to every host."""
+
+import json
+import random
+from dataclasses import asdict, dataclass
+from pathlib import Path
+from typing import Literal
+
+from check.client import run_command
+
+# An admin changes the members of one group. A linker links and revokes its own spare devices.
+# A guest is added and removed. The witness is in every group and stays off until the audit.
+Role = Literal["admin", "linker", "guest", "witness", "spare"]
+USER_COUNTS: dict[Role, int] = {"admin": 4, "linker": 3, "guest": 5, "witness": 1}
+INITIAL_MEMBER_COUNTS: dict[Role, int] = {"admin": 2, "linker": 2, "guest": 3, "witness": 1}
+SPARES_PER_LINKER = 3
+MANIFEST_NAME = "population.json"
+
+
+@dataclass(frozen=True)
+class Device:
+    name: str
+    role: Role
+    host: int
+    user_id: str
+    device_id: str
+    # The user's contact, or the link request of a spare device.
+    introduction: str
+
+
+@dataclass(frozen=True)
+class Group:
+    group_id: str
+    admin: str
+    initial_user_ids: list[str]
+
+
+@dataclass(frozen=True)
+class Population:
+    devices: list[Device]
+    groups: list[Group]
+
+    def select_devices(self, role: Role) -> list[Device]:
+        return [device for device in self.devices if device.role == role]
+
+
+def load_population(directory: Path) -> Population:
+    manifest = json.loads((directory / MANIFEST_NAME).read_text())
+    return Population(
+        [Device(**fields) for fields in manifest["devices"]],
+        [Group(**fields) for fields in manifest["groups"]],
+    )
+
+
+def create_population(
+    binary: Path, network_file: Path, directory: Path, host_count: int, seed: int
+) -> Population:
+    """Create every store under `directory`, without a connection."""
+    population = Population([], [])
+
+    def create_device(name: str, role: Role, owner: Device | None = None) -> Device:
+        store = ["--data-dir", directory / name]
+        mode = ["--link"] if owner else ["--name", name]
+        run_command(binary, "init", *store, "--network", network_file, *mode)
+        identity = json.loads(run_command(binary, "--json", "me", *store))
+        device = Device(
+            name=name,
+            role=role,
+            host=len(population.devices) % host_count,
+            user_id=owner.user_id if owner else identity["user_id"],
+            device_id=identity["device_id"],
+            introduction=identity["link_request" if owner else "contact"],
+        )
+        population.devices.append(device)
+        return device
+
+    directory.mkdir(parents=True)
+    for role, count in USER_COUNTS.items():
+        for index in range(count):
+            create_device(f"{role}{index}", role)
+    for linker in population.select_devices("linker"):
+        for index in range(SPARES_PER_LINKER):
+            create_device(f"{linker.name}-spare{index}", "spare", linker)
+
+    generator = random.Random(seed)
+    for admin in population.select_devices("admin"):
+        members: list[Device] = []
+        for role, count in INITIAL_MEMBER_COUNTS.items():
+            candidates = [device for device in population.select_devices(role) if device != admin]
+            members += generator.sample(candidates, count)
+        contacts = [member.introduction for member in members]
+        arguments = ["--data-dir", directory / admin.name, f"Group of {admin.name}", *contacts]
+        group = json.loads(run_command(binary, "--json", "group", "create", *arguments))
+        user_ids = [member.user_id for member in [admin, *members]]
+        population.groups.append(Group(group["group_id"], admin.name, user_ids))
+    (directory / MANIFEST_NAME).write_text(json.dumps(asdict(population), indent=1))
+    return population

@@ -1,0 +1,196 @@
+"""Runs one `hoska device` process and records what it shows and what it says is saved."""
+
+import json
+import shutil
+import signal
+import subprocess
+import threading
+import time
+from collections import defaultdict, deque
+from collections.abc import Callable
+from contextlib import ExitStack
+from dataclasses import dataclass
+from pathlib import Path
+
+from check.client import ApiError, Client, UnreachableError, run_command, wait_until
+from check.population import Device
+from check.record import Json, RecordWriter
+
+START_TIMEOUT_S = 60
+POLL_INTERVAL_S = 0.1
+MAX_POLLED_OPERATIONS = 30
+MESSAGE_FIELDS = ("event_id", "author_user_id", "text", "parent", "after_removal")
+
+
+def select_message_fields(message: Json) -> Json:
+    return {field: message[field] for field in MESSAGE_FIELDS}
+
+
+@dataclass(frozen=True)
+class Backup:
+    directory: Path
+    time: float
+    sequence: int
+    open_operations: dict[str, str]
+
+
+class DeviceRecorder:
+    client: Client
+    process: "subprocess.Popen[bytes]"
+
+    def __init__(self, binary: Path, directory: Path, device: Device, writer: RecordWriter) -> None:
+        self.binary = binary
+        self.device = device
+        self.data_directory = directory / device.name
+        self.stopped = threading.Event()
+        # The last feed sequence in the record.
+        self.sequence = 0
+        # Operation ID -> last recorded state, for operations that are neither saved nor failed.
+        self.open_operations: dict[str, str] = {}
+        self.recent_event_ids: dict[str, deque[str]] = defaultdict(lambda: deque(maxlen=200))
+        self.rollback_count = 0
+        self._writer = writer
+        self._unread_entries: deque[Json] = deque()
+        self._step_locks: list[threading.Lock] = []
+
+    def record(self, line_type: str, **fields: object) -> None:
+        self._writer.append(line_type, device=self.device.name, **fields)
+
+    def start_process(self) -> None:
+        api_file = self.data_directory / "api.json"
+        api_file.unlink(missing_ok=True)
+        command = [str(self.binary), "device", "--data-dir", str(self.data_directory)]
+        log_path = self.data_directory.with_suffix(".log")
+        with log_path.open("ab") as log:
+            self.process = subprocess.Popen(command, stdout=log, stderr=log)
+        wait_until(lambda: api_file.exists() or self.process.poll() is not None, START_TIMEOUT_S)
+        if not api_file.exists():
+            raise RuntimeError(f"{self.device.name} did not start; see {log_path}")
+        self.client = Client(api_file)
+        self.record("up")
+
+    def kill_process(self) -> None:
+        if self.process.poll() is not None:
+            self.record("error", message=f"the process exited with code {self.process.returncode}")
+        self.record("down")
+        self.process.kill()
+        self.process.wait()
+
+    def pause_process(self) -> None:
+        self.record("down")
+        self.process.send_signal(signal.SIGSTOP)
+
+    def resume_process(self) -> None:
+        self.process.send_signal(signal.SIGCONT)
+        self.record("up")
+
+    def _suspend_loops(self) -> ExitStack:
+        """Wait for the running steps, which end soon after the process does."""
+        stack = ExitStack()
+        for lock in self._step_locks:
+            stack.enter_context(lock)
+        return stack
+
+    def copy_store(self) -> Backup:
+        directory = self.data_directory.with_suffix(".backup")
+        self.kill_process()
+        with self._suspend_loops():
+            status = run_command(self.binary, "--json", "status", "--data-dir", self.data_directory)
+            shutil.copytree(self.data_directory, directory)
+            sequence = json.loads(status)["sequence"]
+            backup = Backup(directory, time.time(), sequence, dict(self.open_operations))
+            self.start_process()
+        return backup
+
+    def restore_store(self, backup: Backup) -> None:
+        self.kill_process()
+        with self._suspend_loops():
+            shutil.rmtree(self.data_directory)
+            backup.directory.rename(self.data_directory)
+            self.record(
+                "rollback",
+                sequence=backup.sequence,
+                backup_time=backup.time,
+                operation_ids=list(backup.open_operations),
+            )
+            self.rollback_count += 1
+            self.sequence = min(self.sequence, backup.sequence)
+            self.open_operations = backup.open_operations
+            self.recent_event_ids.clear()
+            self._unread_entries.clear()
+            self.start_process()
+
+    def start_loop(self, step: Callable[[], None], interval_s: float) -> None:
+        """Call `step` on a new thread, `interval_s` apart, until the recorder stops."""
+        lock = threading.Lock()
+        self._step_locks.append(lock)
+
+        def run_loop() -> None:
+            while not self.stopped.wait(interval_s):
+                try:
+                    with lock:
+                        step()
+                except UnreachableError:
+                    time.sleep(POLL_INTERVAL_S)
+                except Exception as error:
+                    # A thread that ended silently would make the record look clean.
+                    self.record("error", message=repr(error))
+
+        threading.Thread(target=run_loop, daemon=True).start()
+
+    def start_recording(self) -> None:
+        self.start_process()
+        self.start_loop(self._record_feed, POLL_INTERVAL_S)
+        self.start_loop(self._record_messages, POLL_INTERVAL_S)
+        self.start_loop(self._record_operations, POLL_INTERVAL_S)
+
+    def stop_recording(self) -> None:
+        self.stopped.set()
+        self.kill_process()
+
+    def _record_feed(self) -> None:
+        """Make no other request here, or a backlog would delay the recorded delivery times."""
+        for entry in self.client.follow_feed(self.sequence):
+            self.record("feed", entry=entry)
+            self.sequence = entry["sequence"]
+            if entry["kind"] == "message" and entry["change"] == "applied":
+                self._unread_entries.append(entry)
+
+    def _record_messages(self) -> None:
+        while self._unread_entries:
+            entry = self._unread_entries.popleft()
+            group_id, event_id = entry["group_id"], entry["event_id"]
+            message = self.client.get_json(f"/v1/groups/{group_id}/messages/{event_id}")
+            self.record("shown", group_id=group_id, message=select_message_fields(message))
+            self.recent_event_ids[group_id].append(event_id)
+
+    def _record_operations(self) -> None:
+        for operation_id, state in list(self.open_operations.items())[:MAX_POLLED_OPERATIONS]:
+            try:
+                operation = self.client.get_json(f"/v1/operations/{operation_id}")
+            except ApiError:
+                del self.open_operations[operation_id]
+                raise
+            if operation["state"] != state:
+                fields = {name: operation[name] for name in ("state", "event_id", "relays")}
+                self.record("operation", operation_id=operation_id, **fields)
+                self.open_operations[operation_id] = operation["state"]
+            if operation["state"] in ("saved", "failed"):
+                del self.open_operations[operation_id]
+
+    def record_snapshot(self, phase: str) -> None:
+        groups = {}
+        for summary in self.client.get_json("/v1/groups")["groups"]:
+            group_id = summary["group_id"]
+            members = self.client.get_json(f"/v1/groups/{group_id}")["members"]
+            groups[group_id] = {
+                "members": {member["user_id"]: member["role"] for member in members},
+                "messages": list(map(select_message_fields, self.client.list_messages(group_id))),
+            }
+        # The status is read last and names its sequence, so the two describe the same prefix.
+        status = self.client.get_json("/v1/status")
+        feed = [item for item in self.client.list_feed() if item["sequence"] <= status["sequence"]]
+        missing = self.client.get_json("/v1/held")["missing"]
+        self.record(
+            "snapshot", phase=phase, groups=groups, status=status, feed=feed, missing=missing
+        )

@@ -1,0 +1,263 @@
+"""One function per promise. Each yields a description of every violation in a history."""
+
+from collections import Counter, defaultdict
+from collections.abc import Callable, Iterator
+from itertools import combinations, pairwise
+from math import inf
+
+from check.history import History
+from check.latency import measure_deliveries
+from check.population import Device
+from check.record import Json
+
+MAX_DELIVERY_S = 10.0
+# A fault takes effect and ends some time within the command that injects or undoes it.
+FAULT_MARGIN_S = 1.0
+EVENT_STATES = ("applied", "opaque", "held", "rejected", "expired")
+
+
+def list_member_groups(history: History, device: Device) -> list[str]:
+    """Return the IDs of the groups to which `device` belongs at the end."""
+    group_ids = [group.group_id for group in history.population.groups if history.is_live(device)]
+    return [item for item in group_ids if device.user_id in history.compute_members(item)]
+
+
+def check_coverage(history: History) -> Iterator[str]:
+    """A record that exercises nothing would pass every other rule."""
+    snapshots = {(line["device"], line["phase"]) for line in history.lines["snapshot"]}
+    for device in history.population.devices:
+        for phase in ["audit"] if device.role == "witness" else ["settled", "imported"]:
+            if (device.name, phase) not in snapshots:
+                yield f"{device.name} has no snapshot of phase {phase}"
+    actions = {change.line["action"] for change in history.changes.values()}
+    for action in sorted({"add", "remove", "link", "revoke"} - actions):
+        yield f"the workload made no request to {action}"
+    if not any(send.saved_time < inf and send.line["parent"] for send in history.sends.values()):
+        yield "no reply was saved"
+
+
+def check_responses(history: History) -> Iterator[str]:
+    for line in history.lines["error"]:
+        yield f"{line['device']} at {line['time']}: {line['message']}"
+    for key, send in history.sends.items():
+        sender = history.devices[send.line["device"]]
+        endings = history.list_changes("remove", sender) + history.list_changes("revoke", sender)
+        if send.has_failed and not endings:
+            yield f"send {key} failed, but {sender.name} was never removed or revoked"
+
+
+def check_receipts(history: History) -> Iterator[str]:
+    for line in history.lines["operation"]:
+        if line["state"] != "saved":
+            continue
+        if len(set(line["relays"])) < 2:
+            yield f"{line['event_id']} is saved with relays {line['relays']}"
+        send_time = history.sends_by_operation[line["operation_id"]].line["time"]
+        host = history.devices[line["device"]].host
+        for fault in history.lines["fault"]:
+            start, end = fault["time"] + FAULT_MARGIN_S, fault["end"] - FAULT_MARGIN_S
+            sides = [side for side in fault.get("sides", []) if host in side["hosts"]]
+            if sides and sides[0]["relay_count"] < 2 and start < send_time <= line["time"] < end:
+                yield f"{line['event_id']} was saved during: {fault['description']}"
+
+
+def check_no_loss(history: History) -> Iterator[str]:
+    """The relays alone have every saved message, and in the end every accepted one is saved."""
+    for key, send in history.sends.items():
+        is_finished = send.saved_time < inf or send.has_failed or send.is_rolled_back
+        if send.operation_ids and not is_finished:
+            yield f"send {key} of {send.line['device']} was accepted, but is not saved or failed"
+        if send.saved_time < inf and not any(x in history.events for x in send.event_ids):
+            yield f"send {key} of {send.line['device']} was saved, but no device applied it"
+    for snapshot in history.list_snapshots("audit", "settled"):
+        device = history.devices[snapshot["device"]]
+        for group_id in list_member_groups(history, device):
+            messages = snapshot["groups"].get(group_id, {}).get("messages", [])
+            texts = {message["text"] for message in messages}
+            for key, send in history.sends.items():
+                if (
+                    send.line["group_id"] == group_id
+                    and send.saved_time < snapshot["time"]
+                    and send.line["text"] not in texts
+                    and any(history.is_entitled(device, item) for item in send.event_ids)
+                ):
+                    yield f"{device.name} lacks saved send {key} in phase {snapshot['phase']}"
+    applied_changes = {change.line["change_id"] for change in history.membership_changes.values()}
+    for change_id, change in history.changes.items():
+        if "group_id" in change.line and change.end_time < inf and change_id not in applied_changes:
+            yield f"change {change_id} returned, but its admin has no membership event for it"
+
+
+def check_dependencies_first(history: History) -> Iterator[str]:
+    for name, feed in history.feeds:
+        satisfied: set[str] = set()
+        for entry in feed:
+            if entry["change"] in ("applied", "opaque"):
+                for dependency in set(entry["dependencies"]) - satisfied:
+                    yield f"{name} has {entry['event_id']} before its dependency {dependency}"
+                satisfied.add(entry["event_id"])
+    for event_id, entry in history.events.items():
+        if entry["kind"] == "message" and len(history.list_keys(event_id)) != 1:
+            yield f"message {event_id} lists keys {history.list_keys(event_id)}, expected one"
+    for send in history.sends.values():
+        for event_id in history.events.keys() & send.event_ids:
+            if send.line["parent"] not in [None, *history.events[event_id]["dependencies"]]:
+                yield f"reply {event_id} does not list its parent as a dependency"
+
+
+def check_event_states(history: History) -> Iterator[str]:
+    """Counts match the feed, nothing valid is discarded, and held events survive SIGKILL."""
+    event_counts = {line["device"]: line["event_count"] for line in history.lines["import"]}
+    for line in history.lines["import"]:
+        if line["accepted"] + line["duplicate"] != line["line_count"] or line["invalid"]:
+            yield f"an import of valid lines was miscounted: {line}"
+    for snapshot in history.lines["snapshot"]:
+        name, status = snapshot["device"], snapshot["status"]
+        counts = Counter(entry["change"] for entry in snapshot["feed"])
+        expected = {"applied": counts["applied"], "rejected": 0, "expired": 0}
+        if snapshot["phase"] == "imported":
+            total = sum(status[state] for state in EVENT_STATES)
+            if total < event_counts.get(name, 0):
+                yield f"{name} imported {event_counts[name]} events, but counts {total}"
+        elif history.devices[name].role != "guest" and history.is_live(history.devices[name]):
+            expected |= {"held": 0, "pending": 0, "unsaved": 0}
+        for state, count in expected.items():
+            if status[state] != count:
+                yield f"{name}, {snapshot['phase']}: {state}={status[state]}, expected {count}"
+
+
+def check_at_most_once(history: History) -> Iterator[str]:
+    for name, feed in history.feeds:
+        counts = Counter(entry["event_id"] for entry in feed if entry["change"] == "applied")
+        yield from (f"{name} applied {item} {n} times" for item, n in counts.items() if n > 1)
+    for snapshot in history.lines["snapshot"]:
+        for group in snapshot["groups"].values():
+            texts = Counter(message["text"] for message in group["messages"] if message["text"])
+            for text in (text for text, count in texts.items() if count > 1):
+                yield f"{snapshot['device']} shows {text[:20]!r} more than once"
+    for key, send in history.sends.items():
+        if len(send.operation_ids) > 1 or (len(send.event_ids) > 1 and not send.is_rolled_back):
+            yield f"send {key} has operations {send.operation_ids} and events {send.event_ids}"
+
+
+def check_append_only(history: History) -> Iterator[str]:
+    for name, feed in history.feeds:
+        for previous, sequence in pairwise([0, *(entry["sequence"] for entry in feed)]):
+            if sequence <= previous:
+                yield f"{name} has sequence {sequence} after {previous}"
+    for snapshot in history.lines["snapshot"]:
+        streamed = history.streamed_feeds[snapshot["device"]][-1]
+        for first, second in zip(streamed, snapshot["feed"], strict=False):
+            if first != second:
+                yield f"{snapshot['device']} streamed {first}, but lists {second}"
+                break
+
+
+def check_integrity(history: History) -> Iterator[str]:
+    """Every shown message was sent as shown, and only a former member's is marked."""
+    for device, group_id, message in history.list_shown_messages():
+        send = history.get_send(message)
+        if send is None or (send.has_failed and not send.is_rolled_back):
+            yield f"{device.name} shows {message}, which was not sent"
+            continue
+        author = history.devices[send.line["device"]]
+        actual = (group_id, message["text"], message["parent"], message["author_user_id"])
+        if actual != (
+            send.line["group_id"],
+            send.line["text"],
+            send.line["parent"],
+            author.user_id,
+        ):
+            yield f"{device.name} shows {message} for {send.line}"
+        if message["after_removal"] and author.role not in ("guest", "spare"):
+            yield f"{device.name} marks {message['event_id']} of member {author.name}"
+
+
+def check_removal(history: History) -> Iterator[str]:
+    """Only members in a key's past read under it, and a sender's key follows all it applied."""
+    for device, _, message in history.list_shown_messages():
+        is_linked = device.role != "spare" or history.list_changes("link", device)
+        if not is_linked or not history.is_entitled(device, message["event_id"]):
+            yield f"{device.name} shows {message['event_id']} without being entitled to it"
+    sends = {item: send for send in history.sends.values() for item in send.event_ids}
+    for name, forks in history.streamed_feeds.items():
+        for fork_index, feed in enumerate(forks):
+            removals: dict[str, set[str]] = defaultdict(set)
+            for entry in (entry for entry in feed if entry["change"] == "applied"):
+                event_id, group_id = entry["event_id"], entry["group_id"]
+                change, send = history.membership_changes.get(event_id), sends.get(event_id)
+                if change and change.line["action"] == "remove":
+                    removals[group_id].add(event_id)
+                # After a rollback, a device receives the messages that it sealed in an older fork.
+                if not send or send.line["device"] != name or (fork_index and send.is_rolled_back):
+                    continue
+                for removal in removals[group_id] - history.get_key_past(event_id):
+                    yield f"{name} applied {removal}, then sealed {event_id} under an older key"
+
+
+def check_revocation(history: History) -> Iterator[str]:
+    """A revoked device reads nothing under a key that its revoker used after revoking it."""
+    shown_ids: dict[str, set[str]] = defaultdict(set)
+    for device, _, message in history.list_shown_messages():
+        shown_ids[device.name].add(message["event_id"])
+    for change in history.changes.values():
+        if change.line["action"] != "revoke":
+            continue
+        later_keys = {
+            key
+            for send in history.sends.values()
+            if send.line["device"] == change.line["device"] and send.line["time"] > change.end_time
+            for event_id in send.event_ids
+            for key in history.list_keys(event_id)
+        }
+        for event_id in shown_ids[change.line["target"]]:
+            if not later_keys.isdisjoint(history.get_key_past(event_id)):
+                yield f"{change.line['target']} shows {event_id}, sealed after its revocation"
+
+
+def check_ten_seconds(history: History) -> Iterator[str]:
+    for delivery in measure_deliveries(history):
+        if delivery.wait_s > MAX_DELIVERY_S:
+            line = delivery.send.line
+            yield (
+                f"{delivery.recipient.name} waited {delivery.wait_s:.1f} s from "
+                f"{delivery.wait[0]:.1f} for send {line['key']} of {line['device']}"
+            )
+
+
+def check_convergence(history: History) -> Iterator[str]:
+    for group in history.population.groups:
+        admin_id = history.devices[group.admin].user_id
+        members = history.compute_members(group.group_id)
+        roles = {user_id: "admin" if user_id == admin_id else "member" for user_id in members}
+        views: dict[str, dict[str, Json]] = {}
+        for snapshot in history.list_snapshots("settled"):
+            name = snapshot["device"]
+            if group.group_id in list_member_groups(history, history.devices[name]):
+                view = snapshot["groups"].get(group.group_id, {"members": {}, "messages": []})
+                views[name] = {message["event_id"]: message for message in view["messages"]}
+                if view["members"] != roles:
+                    yield f"{name} shows members {view['members']}, expected {roles}"
+        for (name, first), (other_name, second) in combinations(views.items(), 2):
+            if [item for item in first if item in second] != [x for x in second if x in first]:
+                yield f"{name} and {other_name} order the group of {group.admin} differently"
+            elif first.keys() == second.keys() and first != second:
+                event_id = next(item for item in first if first[item] != second[item])
+                yield f"{name} shows {first[event_id]}, but {other_name} {second[event_id]}"
+
+
+RULES: dict[str, Callable[[History], Iterator[str]]] = {
+    "coverage": check_coverage,
+    "responses": check_responses,
+    "receipts": check_receipts,
+    "no-loss": check_no_loss,
+    "dependencies-first": check_dependencies_first,
+    "event-states": check_event_states,
+    "at-most-once": check_at_most_once,
+    "append-only": check_append_only,
+    "integrity": check_integrity,
+    "removal": check_removal,
+    "revocation": check_revocation,
+    "ten-seconds": check_ten_seconds,
+    "convergence": check_convergence,
+}

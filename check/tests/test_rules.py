@@ -1,0 +1,200 @@
+"""Each test corrupts a clean record in one way, and expects the rule to report it."""
+
+import unittest
+
+from check.history import History
+from check.record import Json
+from check.rules import RULES
+from check.tests.example_record import GROUP_ID, POPULATION, build_message, build_record
+
+
+class RuleTest(unittest.TestCase):
+    def setUp(self) -> None:
+        self.lines = build_record()
+
+    def list_violations(self, rule: str) -> list[str]:
+        lines = sorted(self.lines, key=lambda line: line["time"])
+        return list(RULES[rule](History(POPULATION, lines)))
+
+    def assert_violation(self, rule: str, expected_text: str) -> None:
+        self.assertIn(expected_text, "\n".join(self.list_violations(rule)))
+
+    def find_line(self, line_type: str, **fields: object) -> Json:
+        """Return the first line with `fields`, which may also be those of its entry or message."""
+        for line in self.lines:
+            flattened = {**line.get("entry", {}), **line.get("message", {}), **line}
+            if line["type"] == line_type and fields.items() <= flattened.items():
+                return line
+        raise LookupError(f"no {line_type} line has {fields}")
+
+    def find_group(self, device: str) -> Json:
+        group: Json = self.find_line("snapshot", device=device)["groups"][GROUP_ID]
+        return group
+
+    def append_line(self, line_type: str, time: float, **fields: object) -> None:
+        self.lines.append({"type": line_type, "time": time, **fields})
+
+    def show_message(self, device: str, event_id: str) -> None:
+        message = build_message(event_id)
+        self.append_line("shown", 900, device=device, group_id=GROUP_ID, message=message)
+
+    def append_partition(self, start: float, end: float, *sides: tuple[list[int], int]) -> None:
+        side_fields = [{"hosts": hosts, "relay_count": count} for hosts, count in sides]
+        self.append_line("fault", start, end=end, description="partition", sides=side_fields)
+
+    def delay_first_message(self, device: str, apply_time: float) -> None:
+        """The admin, on host 0, sends it at time 150. It is saved at time 151."""
+        self.find_line("feed", device=device, event_id="first")["time"] = apply_time
+
+    def test_clean_record_satisfies_every_rule(self) -> None:
+        for rule in RULES:
+            self.assertEqual(self.list_violations(rule), [], rule)
+
+    def test_empty_record(self) -> None:
+        self.lines.clear()
+        for expected_text in ("no snapshot", "no request to revoke", "no reply"):
+            self.assert_violation("coverage", expected_text)
+
+    def test_unexpected_error(self) -> None:
+        self.append_line("error", 10, device="admin", message="status 500")
+        self.assert_violation("responses", "status 500")
+
+    def test_failed_send_of_a_member(self) -> None:
+        self.find_line("operation", event_id="first")["state"] = "failed"
+        self.assert_violation("responses", "never removed")
+        self.assert_violation("integrity", "was not sent")
+
+    def test_two_receipts_of_one_relay(self) -> None:
+        self.find_line("operation")["relays"] = ["east", "east"]
+        self.assert_violation("receipts", "is saved with relays")
+
+    def test_saved_with_one_reachable_relay(self) -> None:
+        self.append_partition(140, 160, ([0], 1), ([1], 4))
+        self.assert_violation("receipts", "was saved during")
+
+    def test_witness_lacks_a_saved_message(self) -> None:
+        self.find_group("witness")["messages"].pop()
+        self.assert_violation("no-loss", "witness lacks saved send last")
+
+    def test_accepted_send_is_never_saved(self) -> None:
+        self.find_line("operation")["state"] = "sealed"
+        self.assert_violation("no-loss", "is not saved or failed")
+
+    def test_saved_event_exists_nowhere(self) -> None:
+        self.append_line("send", 900, device="admin", key="k", group_id="", text="", parent=None)
+        self.append_line("accept", 900, key="k", operation_id="k")
+        self.append_line("operation", 901, operation_id="k", state="saved", event_id="lost")
+        self.assert_violation("no-loss", "no device applied it")
+
+    def test_acknowledged_removal_is_lost(self) -> None:
+        self.lines.remove(self.find_line("feed", device="admin", event_id="remove"))
+        self.assert_violation("no-loss", "no membership event")
+
+    def test_reply_before_its_parent(self) -> None:
+        self.delay_first_message("linker", 400)
+        self.assert_violation("dependencies-first", "reply before its dependency first")
+
+    def test_unlisted_dependencies(self) -> None:
+        self.find_line("feed", device="admin", event_id="reply")["entry"]["dependencies"] = []
+        self.assert_violation("dependencies-first", "expected one")
+        self.assert_violation("dependencies-first", "does not list its parent")
+
+    def test_wrong_status_counts(self) -> None:
+        for state in ("applied", "held", "rejected", "expired", "pending", "unsaved"):
+            self.find_line("snapshot", device="admin")["status"][state] += 1
+            self.assert_violation("event-states", f"{state}=")
+
+    def test_imported_event_is_dropped(self) -> None:
+        self.find_line("import").update(line_count=12, event_count=12)
+        self.assert_violation("event-states", "imported 12 events, but counts 11")
+        self.assert_violation("event-states", "miscounted")
+
+    def test_event_is_applied_twice(self) -> None:
+        self.lines.append({**self.find_line("feed", device="linker", event_id="last"), "time": 900})
+        self.assert_violation("at-most-once", "applied last 2 times")
+        self.assert_violation("append-only", "sequence 11 after 11")
+
+    def test_rollback_allows_applying_again(self) -> None:
+        self.append_line("rollback", 800, device="guest", sequence=10, backup_time=520)
+        self.lines.append({**self.find_line("feed", device="guest", event_id="last"), "time": 900})
+        self.assertEqual(self.list_violations("append-only"), [])
+
+    def test_message_is_listed_twice(self) -> None:
+        self.find_group("linker")["messages"].append(build_message("first"))
+        self.assert_violation("at-most-once", "more than once")
+
+    def test_idempotency_key_is_ignored(self) -> None:
+        self.lines.append({**self.find_line("accept"), "operation_id": "other"})
+        self.assert_violation("at-most-once", "has operations")
+
+    def test_streamed_entry_changes_later(self) -> None:
+        self.find_line("snapshot", device="guest")["feed"].pop(1)
+        self.assert_violation("append-only", "guest streamed")
+
+    def test_altered_message(self) -> None:
+        for field in ("text", "parent", "author_user_id"):
+            self.lines = build_record()
+            self.find_line("shown", event_id="reply")["message"][field] += "x"
+            self.assert_violation("integrity", " for ")
+
+    def test_message_of_a_member_is_marked(self) -> None:
+        self.find_line("shown", event_id="first")["message"]["after_removal"] = True
+        self.assert_violation("integrity", "marks first")
+
+    def test_joiner_reads_history(self) -> None:
+        self.show_message("guest", "first")
+        self.assert_violation("removal", "guest shows first")
+
+    def test_removed_member_reads_after_an_import(self) -> None:
+        snapshot = self.find_line("snapshot", device="guest", phase="imported")
+        snapshot["groups"][GROUP_ID]["messages"].append(build_message("third"))
+        self.assert_violation("removal", "guest shows third")
+
+    def test_sender_keeps_the_old_key(self) -> None:
+        self.find_line("feed", device="admin", event_id="third")["entry"]["dependencies"] = ["key2"]
+        self.assert_violation("removal", "sealed third under an older key")
+
+    def test_revoked_device_reads(self) -> None:
+        self.show_message("spare", "last")
+        self.assert_violation("revocation", "spare shows last")
+
+    def test_late_delivery(self) -> None:
+        self.delay_first_message("linker", 160.1)
+        self.assert_violation("ten-seconds", "linker waited 10.1 s")
+
+    def test_missing_delivery(self) -> None:
+        self.lines.remove(self.find_line("feed", device="linker", event_id="last"))
+        self.assert_violation("ten-seconds", "linker waited 450.0 s")
+
+    def test_partition_excuses_only_the_other_side_until_it_ends(self) -> None:
+        self.append_partition(140, 170, ([0], 2), ([1], 3))
+        self.delay_first_message("linker", 179)
+        self.assertEqual(self.list_violations("ten-seconds"), [])
+        self.delay_first_message("spare", 165)
+        self.assert_violation("ten-seconds", "spare waited 15.0 s")
+        self.delay_first_message("linker", 181)
+        self.assert_violation("ten-seconds", "linker waited 11.0 s")
+
+    def test_stopped_sender_does_not_excuse_a_saved_message(self) -> None:
+        self.append_line("down", 152, device="admin")
+        self.append_line("up", 190, device="admin")
+        self.delay_first_message("linker", 191)
+        self.assert_violation("ten-seconds", "linker waited 41.0 s")
+
+    def test_stopped_recipient_is_excused(self) -> None:
+        self.append_line("down", 152, device="linker")
+        self.append_line("up", 190, device="linker")
+        self.delay_first_message("linker", 191)
+        self.assertEqual(self.list_violations("ten-seconds"), [])
+
+    def test_different_order(self) -> None:
+        self.find_group("linker")["messages"].reverse()
+        self.assert_violation("convergence", "differently")
+
+    def test_different_marks(self) -> None:
+        self.find_group("linker")["messages"][1]["after_removal"] = True
+        self.assert_violation("convergence", "but linker")
+
+    def test_different_members(self) -> None:
+        self.find_group("linker")["members"]["guest"] = "member"
+        self.assert_violation("convergence", "linker shows members")
