@@ -155,9 +155,7 @@ impl Links {
     pub fn handle_connected(&mut self, connection: ConnectionId, now: Time) {
         let Some(link) = self.links.get_mut(&connection) else { return };
         link.handle_connected(now);
-        if self.direct_expiries.contains_key(&connection) {
-            return;
-        }
+        if self.direct_expiries.contains_key(&connection) { return link.request_heartbeats(STANDBY_HEARTBEAT_INTERVAL, now); }
         self.next_attempt_time = now;
         if self.edge.is_none() {
             link.request_heartbeats(EDGE_HEARTBEAT_INTERVAL, now);
@@ -319,11 +317,8 @@ impl Links {
 
     fn iter_expiries(&self) -> impl Iterator<Item = (ConnectionId, Time)> {
         self.links.iter().map(|(connection, link)| {
-            let expiry = match self.direct_expiries.get(connection) {
-                Some(expiry) => *expiry,
-                None => link.get_silence_time() + ABANDON_TIMEOUT,
-            };
-            (*connection, expiry)
+            let timeout = link.get_silence_time() + ABANDON_TIMEOUT;
+(*connection, self.direct_expiries.get(connection).map_or(timeout, |it| timeout.min(*it)))
         })
     }
 
