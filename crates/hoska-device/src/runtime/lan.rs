@@ -1,7 +1,7 @@
 //! The sockets of direct synchronization between devices.
 
 use std::io;
-use std::net::SocketAddr;
+use std::net::{Ipv4Addr, SocketAddr};
 use std::sync::Arc;
 use std::task::{Context, Poll};
 use std::time::Duration;
@@ -13,6 +13,7 @@ use tokio_rustls::TlsAcceptor;
 
 use super::StartError;
 use super::connector::Connector;
+use super::discovery::Discovery;
 use super::sockets::{SecureStream, SocketEvent, Sockets};
 use crate::Engine;
 use crate::sync::Time;
@@ -31,6 +32,9 @@ pub struct LanOptions {
     pub listen_address: Option<SocketAddr>,
     /// Keeps a connection to the device at each of these addresses, which have the form `host:port`.
     pub peer_addresses: Vec<String>,
+    /// Announces this device and finds others with mDNS. Without a `listen_address`, it listens on
+    /// a free port of every IPv4 interface.
+    pub discover: bool,
 }
 
 pub(super) struct Lan {
@@ -39,6 +43,7 @@ pub(super) struct Lan {
     sockets: Sockets,
     listener: Option<(TcpListener, TlsAcceptor)>,
     accept_retry_time: Option<Time>,
+    discovery: Option<Discovery>,
 }
 
 impl Lan {
@@ -48,7 +53,9 @@ impl Lan {
         connector: Arc<dyn Connector>,
         key: SigningKey,
     ) -> Result<Option<Self>, StartError> {
-        if options.listen_address.is_none() && options.peer_addresses.is_empty() {
+        let any_address = options.discover.then_some((Ipv4Addr::UNSPECIFIED, 0).into());
+        let requested_address = options.listen_address.or(any_address);
+        if requested_address.is_none() && options.peer_addresses.is_empty() {
             return Ok(None);
         }
         let mut peers = Peers::new(rand::random());
@@ -59,12 +66,22 @@ impl Lan {
             let acceptor = TlsAcceptor::from(tls::build_server_config(&key, &[LAN_PROTOCOL]));
             io::Result::Ok((TcpListener::from_std(listener)?, acceptor))
         };
-        let listener = (options.listen_address)
+        let listener = requested_address
             .map(|address| listen(address).map_err(|source| StartError::Listen { address, source }))
             .transpose()?;
         let listen_address = listener.as_ref().and_then(|(listener, _)| listener.local_addr().ok());
+        let discovery =
+            listen_address.filter(|_| options.discover).map(Discovery::start).transpose();
+        let discovery = discovery.map_err(|error| StartError::Discovery(error.to_string()))?;
         let sockets = Sockets::new(connector, key);
-        Ok(Some(Self { peers, listen_address, sockets, listener, accept_retry_time: None }))
+        Ok(Some(Self {
+            peers,
+            listen_address,
+            sockets,
+            listener,
+            accept_retry_time: None,
+            discovery,
+        }))
     }
 
     pub fn get_deadline(&self) -> Option<Time> {
@@ -74,6 +91,9 @@ impl Lan {
     /// Does one bounded amount of work, and returns whether more input is available.
     pub fn poll_step(&mut self, context: &mut Context<'_>, engine: &mut Engine, now: Time) -> bool {
         self.accept_connections(context, now);
+        if let Some(discovery) = &mut self.discovery {
+            discovery.poll_events(context, &mut self.peers);
+        }
         let has_more_input = self.sockets.poll_sockets(context, |connection, event| match event {
             // Without an identity the connection is never used, and times out.
             SocketEvent::Connected(stream) => {

@@ -2,6 +2,7 @@
 
 mod clock;
 mod connector;
+mod discovery;
 mod lan;
 mod sockets;
 mod writer;
@@ -53,6 +54,9 @@ pub enum StartError {
         /// The cause.
         source: io::Error,
     },
+    /// [`LanOptions::discover`] is set and mDNS is not available.
+    #[error("cannot start mDNS discovery: {0}")]
+    Discovery(String),
 }
 
 /// A handle to a running device. The device stops when its last handle is dropped.

@@ -155,7 +155,9 @@ impl Links {
     pub fn handle_connected(&mut self, connection: ConnectionId, now: Time) {
         let Some(link) = self.links.get_mut(&connection) else { return };
         link.handle_connected(now);
-        if self.direct_expiries.contains_key(&connection) { return link.request_heartbeats(STANDBY_HEARTBEAT_INTERVAL, now); }
+        if self.direct_expiries.contains_key(&connection) {
+            return link.request_heartbeats(STANDBY_HEARTBEAT_INTERVAL, now);
+        }
         self.next_attempt_time = now;
         if self.edge.is_none() {
             link.request_heartbeats(EDGE_HEARTBEAT_INTERVAL, now);
@@ -318,7 +320,10 @@ impl Links {
     fn iter_expiries(&self) -> impl Iterator<Item = (ConnectionId, Time)> {
         self.links.iter().map(|(connection, link)| {
             let timeout = link.get_silence_time() + ABANDON_TIMEOUT;
-(*connection, self.direct_expiries.get(connection).map_or(timeout, |it| timeout.min(*it)))
+            (
+                *connection,
+                self.direct_expiries.get(connection).map_or(timeout, |it| timeout.min(*it)),
+            )
         })
     }
 

@@ -12,6 +12,7 @@ fn build_options(offline: bool, peers: &[&Device]) -> DeviceOptions {
             .iter()
             .filter_map(|peer| peer.get_connectivity().lan_address)
             .collect(),
+        discover: false,
     };
     DeviceOptions { offline, lan, ..DeviceOptions::default() }
 }
@@ -88,4 +89,29 @@ async fn address_in_use_is_a_start_error() {
     options.lan.listen_address = ana.get_connectivity().lan_address.map(|it| it.parse().unwrap());
     let result = Device::start(fixture.create_engine("ben"), options);
     assert!(matches!(result, Err(StartError::Listen { .. })));
+}
+
+/// Runs itself again in a new network namespace, so that no multicast reaches a real network.
+#[tokio::test]
+#[ignore = "needs unshare, ip and the right to create a network namespace"]
+async fn devices_discover_each_other() {
+    const NAMESPACE_VARIABLE: &str = "HOSKA_TEST_IN_NAMESPACE";
+    if std::env::var_os(NAMESPACE_VARIABLE).is_none() {
+        let script = "ip link set lo up && ip link add near type veth peer name far \
+            && ip address add 192.0.2.1/24 dev near && ip link set near up && ip link set far up \
+            && exec \"$0\" --ignored --exact lan::devices_discover_each_other";
+        let mut command = std::process::Command::new("unshare");
+        command.args(["--net", "--map-root-user", "sh", "-c", script]);
+        command.arg(std::env::current_exe().unwrap()).env(NAMESPACE_VARIABLE, "1");
+        return assert!(command.status().unwrap().success());
+    }
+    let fixture = Fixture::new();
+    let [ana, ben] = ["ana", "ben"].map(|name| {
+        let lan = LanOptions { discover: true, ..LanOptions::default() };
+        fixture.start_device(name, DeviceOptions { offline: true, lan, ..DeviceOptions::default() })
+    });
+    let group = create_group(&ana, &[&ben]).await;
+    send_messages(&ana, group, 1).await;
+    wait_for_messages(&ben, group, 1).await;
+    assert_eq!(ana.get_connectivity().lan_peer_count, 1);
 }

@@ -28,6 +28,9 @@ pub struct DeviceCommand {
     /// Synchronize directly with the device that listens at this address. May be repeated
     #[arg(long, value_name = "HOST:PORT", value_parser = parse_peer_address)]
     lan_peer: Vec<String>,
+    /// Announce this device on the local network, and synchronize directly with those it finds
+    #[arg(long)]
+    lan_discover: bool,
     /// The loopback port of the HTTP API [default: a free one]
     #[arg(long)]
     port: Option<u16>,
@@ -55,7 +58,11 @@ impl DeviceCommand {
         build_runtime()?.block_on(async {
             let termination = listen_for_termination()?;
             let server = Server::bind(self.port.unwrap_or(0)).await?;
-            let lan = LanOptions { listen_address: self.lan_listen, peer_addresses: self.lan_peer };
+            let lan = LanOptions {
+                listen_address: self.lan_listen,
+                peer_addresses: self.lan_peer,
+                discover: self.lan_discover,
+            };
             let options = DeviceOptions { offline: self.offline, lan, ..DeviceOptions::default() };
             let device = Device::start(*engine, options)?;
             let published_endpoint = server.endpoint().publish(directory)?;
