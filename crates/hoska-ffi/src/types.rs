@@ -278,4 +278,6 @@ struct LanOptions {
     listen_address: Option<SocketAddr>,
     #[uniffi(default)]
     peer_addresses: Vec<String>,
+    #[uniffi(default)]
+    discover: bool,
 }
