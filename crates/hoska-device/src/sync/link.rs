@@ -38,6 +38,8 @@ pub(super) struct Link {
     pub last_progress: Time,
     /// When a byte last arrived of a frame that takes longer than [`LONG_FRAME_TIME`].
     pub last_long_frame_progress: Time,
+    /// The relays that this one cannot reach, if they could be saving events without it.
+    pub unreachable_relays: Vec<RelayId>,
     /// Frames that have not been passed to the transport.
     pub output: Vec<u8>,
     heartbeat_interval: Option<Duration>,
@@ -61,6 +63,7 @@ impl Link {
             last_progress: now,
             last_long_frame_progress: now,
             frame_start: now,
+            unreachable_relays: Vec::new(),
             output: Vec::new(),
             heartbeat_interval: None,
             unanswered_since: None,
@@ -147,6 +150,11 @@ impl Link {
             Some(time) => time + self.round_trip,
             None => self.last_progress + self.heartbeat_interval.unwrap_or_default(),
         }
+    }
+
+    /// Returns whether a request sent now can be expected to be answered.
+    pub fn is_responsive(&self, now: Time) -> bool {
+        self.phase != Phase::Connecting && now < self.get_silence_time()
     }
 
     /// Returns when the link counts as silent if nothing arrives.

@@ -165,11 +165,14 @@ impl Links {
             return;
         }
         link.request_heartbeats(STANDBY_HEARTBEAT_INTERVAL, now);
-        if !self.needs_connection(now) {
+        let relay = link.relay;
+        if !self.needs_connection(now)
+            || (self.is_healthy(self.standby, now) && !self.is_on_other_side(&relay))
+        {
             return self.remove_link(connection);
         }
         if let Some(replaced) = self.standby.replace(connection) {
-            self.fail_link(replaced, "standby is silent or draining", now);
+            self.fail_link(replaced, "standby was replaced", now);
         }
     }
 
@@ -197,8 +200,13 @@ impl Links {
     }
 
     /// Replaces an edge that responds, but has failed at something that the standby then did.
+    /// If both report a partition, each lacks what the other has, and neither is better.
     pub fn suspect_edge(&mut self, reason: &str, now: Time) {
+        let is_partitioned = |role: Option<ConnectionId>| {
+            role.is_some_and(|id| !self.links[&id].unreachable_relays.is_empty())
+        };
         if let Some(edge) = self.edge
+            && !(is_partitioned(self.edge) && is_partitioned(self.standby))
             && now >= self.next_suspicion_time
             && self.is_healthy(self.standby, now)
         {
@@ -339,7 +347,15 @@ impl Links {
     /// A new connection becomes the standby unless there is no edge, so a silent edge is replaced
     /// in two steps.
     fn needs_connection(&self, now: Time) -> bool {
-        !self.is_healthy(self.standby, now)
+        let is_wrong_side = |standby| !self.is_on_other_side(&self.links[&standby].relay);
+        !self.is_healthy(self.standby, now) || self.standby.is_some_and(is_wrong_side)
+    }
+
+    /// While the relays are partitioned, each side saves its own events, so the standby should be
+    /// on the side that the edge cannot reach. Without a partition, any relay qualifies.
+    fn is_on_other_side(&self, relay: &RelayId) -> bool {
+        let unreachable = self.edge.map(|edge| &self.links[&edge].unreachable_relays);
+        unreachable.is_none_or(|relays| relays.is_empty() || relays.contains(relay))
     }
 
     fn find_attempt(&self) -> Option<ConnectionId> {
@@ -352,6 +368,7 @@ impl Links {
             let mut links = self.links.iter().filter(|(_, link)| link.relay == entry.id);
             links.all(|(connection, _)| self.direct_expiries.contains_key(connection))
                 && (!entry.is_draining || self.edge.is_none())
+                && (self.is_on_other_side(&entry.id) || !self.is_healthy(self.standby, now))
         };
         self.candidates.select_relay(is_usable, now.max(self.next_attempt_time))
     }

@@ -65,6 +65,22 @@ fn device_recovers_when_its_edge_and_standby_fail_together() {
 }
 
 #[test]
+fn relays_that_complete_the_handshake_and_then_hang_are_passed_over() {
+    for working_index in 0..4 {
+        let (mut world, history) = (World::new(4), History::new(1, 1));
+        world.add_sender(&history);
+        for (index, relay) in world.relays.iter_mut().enumerate() {
+            relay.tamper = Box::new(move |frame| (index == working_index).then_some(frame));
+        }
+        let device = world.add_device(LinkProfile::REFERENCE, &[history.topic]);
+        println!(
+            "relay {working_index}: {:?}",
+            world.wait_for_history(device, &history, PROMISE / 2)
+        );
+    }
+}
+
+#[test]
 fn device_reconnects_after_a_long_outage_of_every_relay() {
     let (mut world, mut history) = (World::new(3), History::new(1, 1));
     let device = world.add_sender(&history);

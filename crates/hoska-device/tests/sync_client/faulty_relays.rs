@@ -137,5 +137,5 @@ fn relay_refuses_every_request_as_overloaded() {
 
 #[test]
 fn relay_is_cut_off_from_the_other_relays() {
-    check_fault(|relay| relay.is_isolated = true);
+    check_fault(|relay| relay.side = 1);
 }

@@ -100,10 +100,25 @@ fn single_relay_delivers_without_saving_and_retries_stay_bounded() {
 }
 
 #[test]
+fn any_single_relay_delivers_a_steady_stream_from_the_start_of_a_partition() {
+    for remaining_index in 0..5 {
+        let (mut world, mut history) = (World::new(5), History::new(1, 2_200));
+        let sender = world.add_sender(&history);
+        let receiver = world.add_member(LinkProfile::REFERENCE, &history);
+        for (index, relay) in world.relays.iter_mut().enumerate() {
+            relay.is_silent = index != remaining_index;
+        }
+        let latency = world.measure_stream(sender, &[receiver], &mut history);
+        println!("relay {remaining_index}: {latency:?}");
+        assert!(latency < PROMISE / 2);
+    }
+}
+
+#[test]
 fn relays_that_cannot_reach_each_other_save_through_separate_connections() {
     let (mut world, mut history) = (World::new(8), History::new(1, 1));
     let sender = world.add_sender(&history);
-    world.relays.iter_mut().for_each(|relay| relay.is_isolated = true);
+    world.relays.iter_mut().enumerate().for_each(|(index, relay)| relay.side = index);
     world.run_for(PROMISE);
     world.get_replica(sender).queue_uploads(&history.add_messages(1));
     world.wait_until_saved(sender, PROMISE);

@@ -56,8 +56,8 @@ pub struct TestDevice {
 pub struct TestRelay {
     /// Drops all traffic without closing any connection.
     pub is_silent: bool,
-    /// Drops the traffic with other relays.
-    pub is_isolated: bool,
+    /// Only relays on the same side reach each other.
+    pub side: usize,
     /// Changes or drops what the relay sends to devices.
     pub tamper: Box<dyn FnMut(RelayFrame) -> Option<RelayFrame>>,
     /// Selects the frames from devices that the relay ignores.
@@ -193,6 +193,31 @@ impl World {
         self.run_until(timeout, |world| world.devices[device].replica.has_events(&history.events))
     }
 
+    /// Sends ten messages per second for 20 s, and returns the highest latency at any of `receivers`.
+    pub fn measure_stream(
+        &mut self,
+        sender: usize,
+        receivers: &[usize],
+        history: &mut History,
+    ) -> Duration {
+        let mut sends = Vec::new();
+        for _ in 0..200 {
+            let events = history.add_messages(1);
+            self.get_replica(sender).queue_uploads(&events);
+            sends.extend(events.into_iter().map(|event| (event, self.now)));
+            self.run_for(Duration::from_millis(100));
+        }
+        let mut max_latency = Duration::ZERO;
+        for &receiver in receivers {
+            self.wait_for_history(receiver, history, PROMISE);
+            let replica = &self.devices[receiver].replica;
+            let latencies =
+                sends.iter().map(|(event, time)| replica.get_arrival_time(event) - *time);
+            max_latency = latencies.fold(max_latency, Duration::max);
+        }
+        max_latency
+    }
+
     /// Returns the replica for a change, after which the client gets a step.
     pub fn get_replica(&mut self, device: usize) -> &mut MemoryReplica {
         let device = &mut self.devices[device];
@@ -273,7 +298,7 @@ impl World {
         let options = RelayOptions { key: key.clone(), topology, limits, omission_filter: None };
         TestRelay {
             is_silent: false,
-            is_isolated: false,
+            side: 0,
             tamper: Box::new(Some),
             ignore: |_| false,
             relay: Relay::start(options, storage.clone(), self.now).unwrap(),
@@ -382,9 +407,8 @@ impl World {
     }
 
     fn can_reach(&self, relays: [usize; 2]) -> bool {
-        relays
-            .iter()
-            .all(|index| !self.relays[*index].is_silent && !self.relays[*index].is_isolated)
+        let [left, right] = relays.map(|index| &self.relays[index]);
+        !left.is_silent && !right.is_silent && left.side == right.side
     }
 
     fn link_relays(&mut self, left: usize, right: usize) {

@@ -152,6 +152,7 @@ impl Device {
             }
             RelayFrame::Broadcast { payload, .. } => self.broadcasts.push(payload),
             RelayFrame::Heartbeat => self.heartbeat_count += 1,
+            RelayFrame::Unreachable(_) => {}
             RelayFrame::Close(refusal) => self.close_reason = Some(refusal),
         }
     }

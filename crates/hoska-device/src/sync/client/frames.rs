@@ -29,6 +29,11 @@ impl Client {
         let session = sessions.find(|session| session.connection == connection);
         match (frame, session) {
             (RelayFrame::Welcome, _) => self.links.handle_welcome(connection, now),
+            (RelayFrame::Unreachable(relays), _) => {
+                if let Some(link) = self.links.get_mut(connection) {
+                    link.unreachable_relays = relays;
+                }
+            }
             (RelayFrame::Close(refusal), _) => {
                 self.links.handle_close_frame(connection, &refusal, now)
             }

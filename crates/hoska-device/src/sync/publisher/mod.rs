@@ -95,8 +95,8 @@ impl Publisher {
         for key in self.table.iter().map(|(key, _)| key).collect::<Vec<_>>() {
             let Some(batch) = self.table.get_mut(key) else { continue };
             batch.attempt = 0;
-            if !matches!(batch.state, BatchState::InFlight { connection, .. } if links.get(connection).is_some())
-            {
+            let is_at_edge = matches!(batch.state, BatchState::InFlight { connection, .. } if Some(connection) == links.edge());
+            if !is_at_edge {
                 self.table.set_state(key, BatchState::Ready);
             }
         }
@@ -265,10 +265,13 @@ impl Publisher {
             route => (links.rank_holders(batch.topic).get(route as usize - 2))
                 .and_then(|home| links.connect_directly(*home, now)),
         };
-        let Some((connection, link)) = connection.and_then(|id| Some((id, links.get_mut(id)?)))
-        else {
-            batch.attempt += 1;
-            return;
+        // A batch never waits for a handshake or a silent relay, because it would occupy the window.
+        let is_edge = connection == links.edge();
+        let link = connection
+            .and_then(|id| links.get_mut(id))
+            .filter(|link| is_edge || link.is_responsive(now));
+        let Some((connection, link)) = connection.zip(link) else {
+            return self.retry_on_next_route(key, None, now);
         };
         let envelopes = batch.envelopes.iter().map(|envelope| envelope.bytes().clone()).collect();
         let request_id =

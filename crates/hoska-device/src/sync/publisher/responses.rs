@@ -18,7 +18,7 @@ const RETRY_BACKOFF: Backoff =
 
 /// A batch that is not from the upload queue is dropped after this many attempts. A later
 /// comparison or refusal creates it again.
-const MAX_REPAIR_ATTEMPTS: u32 = 2 * ROUTE_COUNT;
+const MAX_REPAIR_ATTEMPTS: u32 = 4 * ROUTE_COUNT;
 
 /// How long a batch is refused for overload on one route before it tries the other edge.
 const MAX_OVERLOAD_DELAY: Duration = Duration::from_secs(4);
@@ -40,6 +40,11 @@ impl Publisher {
             if let BatchState::Waiting(_) = batch.state {
                 self.reports.extend(build_report(batch, None));
             }
+            if key.depth < 0 {
+                // A single relay never saves the dependencies, but can now deliver what needs them.
+                let (topic, route) = (batch.topic, batch.attempt % ROUTE_COUNT);
+                self.wake_topic(topic, route, |other| other.receipts.is_empty());
+            }
             return;
         }
         if let BatchState::InFlight { departure, .. } = batch.state
@@ -56,7 +61,7 @@ impl Publisher {
         }
         let Some(mut batch) = self.table.remove(key) else { return };
         self.reports.extend(build_report(&mut batch, None));
-        self.wake_topic(batch.topic, batch.attempt % ROUTE_COUNT);
+        self.wake_topic(batch.topic, batch.attempt % ROUTE_COUNT, |_| true);
         if batch.failed_edge == links.edge() && Some(request.0) == links.standby() {
             links.suspect_edge("edge did not save a publish that the standby saved", now);
         }
@@ -108,7 +113,7 @@ impl Publisher {
         }
     }
 
-    /// Tries each route once without delay, and after that with backoff.
+    /// Tries the routes in turn, and backs off before it starts again at the edge.
     pub(super) fn retry_on_next_route(
         &mut self,
         key: BatchKey,
@@ -116,20 +121,23 @@ impl Publisher {
         now: Time,
     ) {
         let Some(batch) = self.table.get_mut(key) else { return };
-        batch.attempt = batch.attempt.saturating_add(1);
+        batch.attempt = batch.attempt + 1;
         self.reports.extend(build_report(batch, refusal));
-        let Some(repeat_count) = batch.attempt.checked_sub(ROUTE_COUNT) else {
-            return self.table.set_state(key, BatchState::Ready);
-        };
         // A batch with one receipt is being delivered. One such batch per topic looks for a second
         // relay, so that the retries do not grow with the length of a partition.
-        let (topic, is_delivered) = (batch.topic, !batch.receipts.is_empty());
+        let (topic, attempt, is_delivered) =
+            (batch.topic, batch.attempt, !batch.receipts.is_empty());
         let is_probing = |(_, other): (_, &Batch)| {
             !other.positions.is_empty() && other.state.get_deadline().is_some()
         };
-        let is_parked = is_delivered && self.table.iter_waiting(topic).any(is_probing);
-        let delay = RETRY_BACKOFF.draw_delay(repeat_count, &mut self.rng);
-        self.delay_batch(key, (!is_parked).then_some(now + delay));
+        if is_delivered && self.table.iter_waiting(topic).any(is_probing) {
+            self.delay_batch(key, None);
+        } else if attempt % ROUTE_COUNT == 0 {
+            let delay = RETRY_BACKOFF.draw_delay(attempt / ROUTE_COUNT - 1, &mut self.rng);
+            self.delay_batch(key, Some(now + delay));
+        } else {
+            self.table.set_state(key, BatchState::Ready);
+        }
     }
 
     fn delay_batch(&mut self, key: BatchKey, until: Option<Time>) {
@@ -144,9 +152,11 @@ impl Publisher {
     }
 
     /// Retries the waiting batches of `topic` on a route that has just worked.
-    fn wake_topic(&mut self, topic: Topic, route: u32) {
+    fn wake_topic(&mut self, topic: Topic, route: u32, is_selected: fn(&Batch) -> bool) {
         for key in self.table.iter_waiting(topic).map(|(key, _)| key).collect::<Vec<_>>() {
-            let Some(batch) = self.table.get_mut(key) else { continue };
+            let Some(batch) = self.table.get_mut(key).filter(|batch| is_selected(batch)) else {
+                continue;
+            };
             // A dependency that stays missing must not be retried at the rate of other traffic.
             if batch.missing_dependency_refusal_count < MAX_REPAIR_ATTEMPTS
                 || batch.state.get_deadline().is_none()
