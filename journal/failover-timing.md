@@ -1,0 +1,46 @@
+# Detecting a failed edge
+
+## Problem
+
+A silent edge must be replaced in about 1.5 s. A 2G link stalls for longer than that, and each needless failover costs a
+handshake and a comparison of every topic. Every heartbeat also wakes 110,000 devices.
+
+All figures are from `tests/sync_client` on a virtual clock unless they say otherwise.
+
+## A timeout alone, or a probe of the standby
+
+Five stalls of a 2G link, of 0.9 to 5 s, with the same adaptive tolerance:
+
+| Rule | Failovers |
+|---|---|
+| The edge is silent | 4 |
+| The edge is silent, and the standby has answered a probe meanwhile | 0 |
+
+The probe leaves halfway through the tolerance, so on a good link it adds no time. With it, the tolerance no longer has to
+cover the device's own link, which allowed the next change.
+
+## Heartbeat interval
+
+| Interval + tolerance; standby | A message sent as the edge fails | Wake-ups of an idle device (real process) |
+|---|---|---|
+| 500 + 750 ms; 2 s | 0.85 to 1.25 s, 2G 1.8 to 2.4 s | 5.0/s |
+| 800 + 500 ms; 4 s | 0.61 to 1.07 s, 2G 2.0 to 2.5 s | 1.8/s |
+
+The heartbeats account for 2.7 and 1.6 wake-ups per second. The rest of the first row was the runtime's timer: moving a tokio
+timer to a later time leaves the old wake-up in place. It is now replaced instead. The timers alone allow 1.3 s in the second row.
+
+## What was wrong at first
+
+- **A timeout per query.** An edge that refused every query as overloaded, or replayed one page with an advancing position,
+  stalled a catch-up forever, because the second comparison waits for the first. The timeout now runs from the last useful
+  progress: a comparison, or a page whose last event is new. Such an edge costs 5.5 s.
+- **Promoting a standby that had ignored its probe.** Its heartbeat was not due yet, so it counted as healthy, and a device
+  in a dead zone believed for more than 10 s that it was synced. A probe now makes the heartbeat due.
+- **Retries that waited on dead routes.** A check on separate machines saw messages on the side of a single relay stall until
+  the partition healed. Batches with one receipt tried each unreachable home for 2 s, and occupied the window meanwhile. A
+  route is now skipped unless its connection is established and answering. The worst latency of a steady stream fell from
+  9.4 s to 3.4 s. Our earlier test had sent one message at a time, and only after the partition had settled.
+- **A standby on the edge's side.** The same check partitioned the relays while devices reached all of them. Each side saved
+  its own events, and a device with both connections on one side waited for the partition to heal. To it, that looked like
+  failed relays. An edge now reports the relays that it cannot reach, if there are at least two, and the standby moves there.
+  One is not enough, because it cannot save, and because every relay failure would make the whole fleet dial it.
