@@ -160,6 +160,33 @@ test("a removed member's late messages collapse, and its drafts fail", async (co
   await findRow(removedPage, "Still here").waitFor({ state: "detached" });
 });
 
+test("unread messages that a removal collapses leave no unread count", async (context) => {
+  const { fixture, amina, bao, carlos, groupId } = await startGroup(context);
+  await carlos.sendTexts(groupId, ["Open the gates"]);
+  await bao.importFrom(carlos);
+  await amina.call("DELETE", `groups/${groupId}/members/${(await carlos.getIdentity()).user_id}`);
+  await bao.importFrom(amina);
+  await openConversation(await fixture.openPage(bao), "Water");
+  await waitUntil("nothing is unread", async () => (await getUnreadCount(bao, groupId)) === 0);
+});
+
+test("the keyboard alone opens a conversation and replies", async (context) => {
+  const { fixture, amina, bao, groupId } = await startGroup(context);
+  await amina.sendTexts(groupId, ["First", "Second"]);
+  await bao.importFrom(amina);
+  const page = await fixture.openPage(bao);
+  await page.getByRole("link", { name: "Water" }).press("Enter");
+  await findRow(page, "Second").waitFor();
+  await page.getByRole("region", { name: "Messages" }).focus();
+  for (const key of ["ArrowUp", "ArrowUp", "Tab", "Enter", "a", "Shift+Enter", "b", "Enter"]) {
+    await page.keyboard.press(key);
+  }
+  await page.getByText("Queued").waitFor();
+  await bao.exportLines();
+  await findRow(page, "a b").getByText("First").waitFor();
+  assert.deepEqual(await listTexts(page), ["First", "Second", "a\nb"]);
+});
+
 test("users' text stays text, and the token leaves the address bar", async (context) => {
   const markup = '<img src=x onerror="alert(1)"><b>&amp;</b>';
   const { fixture, amina, bao, groupId } = await startGroup(

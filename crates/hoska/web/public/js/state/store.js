@@ -30,6 +30,8 @@ export class Store {
    * @type {ApiError | null}
    */
   failure = null;
+  /** The last feed entry that `feedListeners` have received or need not receive. */
+  feedSequence = 0;
   readTracker = new ReadTracker();
   /** @type {Set<() => void>} */
   changeListeners = new Set();
@@ -92,10 +94,12 @@ export class Store {
         this.api.getConnectivity(),
         this.api.getStatus(),
       ]);
-      const missing = status.held > 0 ? await this.api.listMissing() : [];
+      const roots = status.held > 0 ? await this.api.listMissing() : [];
       // The feed starts before the groups are read, so that no change falls between the two.
       if (!this.#isFollowingFeed) this.#followFeed(status.sequence);
       if (this.#areGroupsStale) await this.#readGroups();
+      // No key will ever come for what a group sealed after the user's removal.
+      const missing = roots.filter((root) => this.#groups.get(root.group_id)?.is_member !== false);
       this.health = { connectivity, status, missing };
       this.failure = null;
     } catch (error) {
@@ -146,10 +150,11 @@ export class Store {
   /** @param {number} after */
   async #followFeed(after) {
     this.#isFollowingFeed = true;
+    this.feedSequence = after;
     for (;;) {
       try {
-        for await (const entries of this.api.followFeed(after)) {
-          after = entries[entries.length - 1].sequence;
+        for await (const entries of this.api.followFeed(this.feedSequence)) {
+          this.feedSequence = entries[entries.length - 1].sequence;
           this.#handleEntries(entries);
         }
       } catch {

@@ -202,6 +202,7 @@ export class Thread {
 
   async #refresh() {
     const conversation = this.#store.findConversation(this.conversation.id) ?? this.conversation;
+    const isAnnounced = conversation.lastSequence <= this.#store.feedSequence;
     await Promise.all(conversation.groups.map((group) => this.#refreshHistory(group)));
     await this.#refreshOutbox(conversation);
     conversation.groups.forEach((group) => this.#store.readTracker.prune(group));
@@ -209,6 +210,11 @@ export class Thread {
     this.isLoaded = true;
     this.messages = mergeHistories(this.#listHistories());
     this.#onChange();
+    // The device's count includes messages that were marked `after_removal` after they arrived.
+    // Only a complete history proves that no other message is behind it.
+    if (isAnnounced && !this.hasOlder && this.countUnseen() > 0) {
+      if (!this.messages.some((message) => this.isUnseen(message))) await this.dismissUnseen();
+    }
   }
 
   /** @param {Conversation["groups"][0]} group */

@@ -142,7 +142,7 @@ export class Composer {
     const originalButton =
       originalFile &&
       createButton(
-        `Send original (${formatSize(originalFile.size)})`,
+        `Original (${formatSize(originalFile.size)})`,
         () => this.#edit({ file: originalFile, originalFile: undefined }),
         { className: "link-button" },
       );

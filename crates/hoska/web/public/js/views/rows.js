@@ -107,7 +107,7 @@ export class RowBuilder {
   }
 
   /**
-   * Marks a range of rows as seen, and returns the number of unseen messages below it.
+   * Marks a range of rows as seen, and returns the numbers of loaded, unseen messages around it.
    * @param {number} start
    * @param {number} end
    */
@@ -116,7 +116,7 @@ export class RowBuilder {
     const count = findPartitionPoint(this.#unseenIndexes, (index) => index < end) - first;
     const items = this.#unseenIndexes.splice(first, count).map((index) => this.#items[index]);
     this.#thread.markSeen(items.flatMap((item) => (item.kind === "message" ? item.message : [])));
-    return this.#unseenIndexes.length - first;
+    return { aboveCount: first, belowCount: this.#unseenIndexes.length - first };
   }
 
   /**

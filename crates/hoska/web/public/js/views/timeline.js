@@ -26,6 +26,7 @@ export class Timeline {
   /** @type {Scroller<Row>} */
   #scroller;
   #isPositioned = false;
+  #buttonState = "";
   #unreadButton = createButton("", () => this.#showUnseenAbove(), { icon: "up", className: "" });
   #unreadLabel = this.#unreadButton.appendChild(new Text());
   #unreadBar;
@@ -108,14 +109,28 @@ export class Timeline {
     if (!this.#isPositioned || !this.element.isConnected || document.hidden) return;
     const { start, end } = this.#scroller.getVisibleRange(SEEN_INSET_PX);
     this.#thread.isFollowing = this.#scroller.isAtEnd;
-    const belowCount = this.#builder.markSeen(start, end);
-    const aboveCount = this.#thread.countUnseen() - belowCount;
+    const { aboveCount: loadedAboveCount, belowCount } = this.#builder.markSeen(start, end);
+    const { hasOlder } = this.#thread;
+    const aboveCount = hasOlder ? this.#thread.countUnseen() - belowCount : loadedAboveCount;
+    this.#updateButtons(aboveCount, belowCount, this.#scroller.isAtEnd);
+    if (this.#needsOlder()) this.#requestOlder();
+  }
+
+  /**
+   * Writes to the DOM only on a change, because any write makes the frame paint.
+   * @param {number} aboveCount
+   * @param {number} belowCount
+   * @param {boolean} isAtEnd
+   */
+  #updateButtons(aboveCount, belowCount, isAtEnd) {
+    const state = [aboveCount, belowCount, isAtEnd].join();
+    if (state === this.#buttonState) return;
+    this.#buttonState = state;
     this.#unreadBar.hidden = aboveCount <= 0;
     this.#unreadLabel.data = `${formatCount(aboveCount, "unread message")} above`;
-    this.#newestButton.hidden = this.#scroller.isAtEnd;
+    this.#newestButton.hidden = isAtEnd;
     this.#newestBadge.hidden = belowCount === 0;
     this.#newestBadge.textContent = belowCount.toLocaleString();
-    if (this.#needsOlder()) this.#requestOlder();
   }
 
   #needsOlder() {
@@ -134,8 +149,7 @@ export class Timeline {
       this.#builder.dividerId = message.event_id;
       this.#highlight(message);
     } else {
-      // The device's count includes messages that were marked `after_removal` later.
-      await this.#thread.dismissUnseen();
+      this.update();
     }
   }
 
