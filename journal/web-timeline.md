@@ -58,7 +58,7 @@ versions ran alternately three times on a machine with a load average of 18 to 1
 | Writing the buttons only when their counts change | 5.7, 3.5, 4.0 | 16.2, 9.6, 9.3 |
 
 The first version counted the unseen messages below the viewport in every frame, which is linear in what is loaded. After
-that fix a profile showed script at a tenth of the main thread's time or less, so the guess that row building was next
+that fix a profile showed script at about a tenth of the main thread's time or less, so the guess that row building was next
 was wrong; the layer removed painting. The last change is within the noise. Why a fully loaded history still costs twice
 as much outside script is not known.
 
