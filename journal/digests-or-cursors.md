@@ -51,5 +51,5 @@ per event for smaller events. The window was computed from delivered bytes but f
 floor. With the last row's two changes the same scenario took 14 to 16 s, on tmpfs. We did not measure them separately.
 
 A slow disk looks like a queue on the link. Adding the writer's busy time to the target latency gave a median of 20.4 s
-against 21.8 s with 150 ms injected into every fdatasync, in one run each. Both runs missed the target and had deliveries up
-to 11 s late. The emulated downlink stops during a commit, which a real one does not, so this understates the gain.
+against 21.8 s with 150 ms injected into every fdatasync, in one run each. Both runs missed the target and had deliveries later
+than 10 s. The emulated downlink stops during a commit, which a real one does not, so this understates the gain.

@@ -121,7 +121,7 @@ impl Publisher {
         now: Time,
     ) {
         let Some(batch) = self.table.get_mut(key) else { return };
-        batch.attempt = batch.attempt + 1;
+        batch.attempt += 1;
         self.reports.extend(build_report(batch, refusal));
         // A batch with one receipt is being delivered. One such batch per topic looks for a second
         // relay, so that the retries do not grow with the length of a partition.
