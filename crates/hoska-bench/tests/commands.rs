@@ -1,6 +1,6 @@
 //! Runs each benchmark at a small size with real processes. The benchmarks check their own answers.
 
-use std::net::TcpListener;
+use std::net::Ipv4Addr;
 use std::path::Path;
 use std::process::{Child, Command, Stdio};
 
@@ -33,14 +33,12 @@ fn read_report(directory: &Path) -> Value {
 #[test]
 fn smoke_scenario_is_clean_on_two_shards_and_a_relay_node() {
     let output = tempfile::tempdir().unwrap();
-    // The relays use the six ports that follow the coordinator's.
-    let is_free = |port: u16| TcpListener::bind(("127.0.0.1", port)).is_ok();
-    let first_port = 10_000 + (std::process::id() % 500) as u16 * 8;
-    let port = (first_port..).step_by(8).find(|&port| (port..port + 7).all(is_free)).unwrap();
+    // A loopback address of the test's own keeps concurrent runs apart.
+    let host = Ipv4Addr::from_bits(Ipv4Addr::new(127, 64, 0, 0).to_bits() | std::process::id());
     let nodes = [0, 1, 2].map(|index| {
         let arguments = format!(
             "{SMOKE} --node-index {index} --node-count 3 --relay-node-count 1 \
-             --coordinator 127.0.0.1 --host 127.0.0.1 --port {port}"
+             --coordinator {host} --host {host}"
         );
         start_command(&arguments, Some(output.path()))
     });

@@ -5,7 +5,7 @@ use std::net::{Ipv4Addr, SocketAddr};
 use anyhow::{Context, Result, ensure};
 
 use super::hub::{self, Hub, NodeIndex};
-use crate::relay::find_free_addresses;
+use crate::relay::{find_free_addresses, get_loopback_ip};
 use crate::schedule::UserIndex;
 
 /// The options that place one node in a run on several machines.
@@ -96,8 +96,10 @@ impl Layout {
         }
         let port = if self.hosts.is_some() { self.port } else { 0 };
         let listen_address = (self.get_listen_ip(), port).into();
-        let (address, server) = hub::start_server(listen_address, self.node_count).await?;
-        let address = SocketAddr::from((Ipv4Addr::LOCALHOST, address.port()));
+        let (mut address, server) = hub::start_server(listen_address, self.node_count).await?;
+        if address.ip().is_unspecified() {
+            address.set_ip(Ipv4Addr::LOCALHOST.into());
+        }
         Ok((Hub::connect(&address.to_string(), 0).await?, Some(server)))
     }
 
@@ -117,7 +119,7 @@ impl Layout {
             }
             None => {
                 let addresses = find_free_addresses(2 * relays.len())?;
-                (Ipv4Addr::LOCALHOST.to_string(), addresses.iter().map(SocketAddr::port).collect())
+                (get_loopback_ip().to_string(), addresses.iter().map(SocketAddr::port).collect())
             }
         };
         let local =
@@ -133,7 +135,8 @@ impl Layout {
     fn get_listen_ip(&self) -> Ipv4Addr {
         let host = self.hosts.as_ref().map(|(_, host)| host.parse::<Ipv4Addr>());
         match host {
-            None | Some(Ok(Ipv4Addr::LOCALHOST)) => Ipv4Addr::LOCALHOST,
+            None => get_loopback_ip(),
+            Some(Ok(ip)) if ip.is_loopback() => ip,
             Some(_) => Ipv4Addr::UNSPECIFIED,
         }
     }

@@ -1,7 +1,6 @@
 //! Runs a node's relays, and their part of the timeline.
 
 use std::fs;
-use std::net::Ipv4Addr;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
@@ -14,7 +13,7 @@ use serde::{Deserialize, Serialize};
 use super::layout::ServerAddress;
 use super::{Node, Servers, UsageMeter};
 use crate::clock::{Micros, RunClock};
-use crate::relay::{ProxyPlan, Relay, RelayBundle};
+use crate::relay::{ProxyPlan, Relay, RelayBundle, get_loopback_ip};
 use crate::report::{Measurements, Promise, RelayUsage};
 use crate::scenario::{Action, Scenario};
 use crate::worker::{Role, WorkerOptions};
@@ -221,7 +220,7 @@ fn plan_proxy(
         (0..).zip(&files.relays).map(|(index, (_, key))| (key, scenario.get_region(index)));
     let credentials = files.networks.iter().map(|network| &network.credential.key).zip(0..);
     Ok(Some(ProxyPlan {
-        relay_address: (Ipv4Addr::LOCALHOST, address.second_port).into(),
+        relay_address: (get_loopback_ip(), address.second_port).into(),
         relay_index,
         identities: relays.chain(credentials).map(|(key, region)| (key.clone(), region)).collect(),
         timeline: serde_json::to_string(&scenario.timeline)?,

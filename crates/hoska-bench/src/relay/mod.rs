@@ -12,7 +12,6 @@ use anyhow::{Context, Result, bail, ensure};
 use hoska_relay::provision::{Operator, RelayFiles, RelaySpec};
 use hoska_relay::{Limits, RelayConfig, admin, files};
 use hoska_wire::{Network, RelayEntry, RelayId};
-use rand::RngExt;
 use serde::{Deserialize, Serialize};
 use tokio::net::UnixStream;
 
@@ -71,20 +70,19 @@ pub async fn run(
     Ok(hoska_relay::serve(config, shutdown).await?)
 }
 
-/// Returns a loopback address that is free now.
-pub fn find_free_address() -> Result<SocketAddr> {
-    let mut ports = (0..1000).map(|_| rand::rng().random_range(LOCAL_PORTS));
-    let listener = ports.find_map(|port| TcpListener::bind((Ipv4Addr::LOCALHOST, port)).ok());
-    Ok(listener.context("no loopback port is free")?.local_addr()?)
+/// Returns a loopback address of this process's own, so that concurrent runs cannot take each
+/// other's ports between choosing and binding them.
+pub fn get_loopback_ip() -> Ipv4Addr {
+    // Process IDs have at most 22 bits.
+    Ipv4Addr::from_bits(Ipv4Addr::new(127, 64, 0, 0).to_bits() | std::process::id())
 }
 
-/// Returns `count` distinct loopback addresses that are free now.
+/// Returns `count` addresses on [`get_loopback_ip`] that are free now.
 pub fn find_free_addresses(count: usize) -> Result<Vec<SocketAddr>> {
-    let mut addresses = std::collections::BTreeSet::new();
-    while addresses.len() < count {
-        addresses.insert(find_free_address()?);
-    }
-    Ok(addresses.into_iter().collect())
+    let addresses = LOCAL_PORTS.map(|port| SocketAddr::from((get_loopback_ip(), port)));
+    let free: Vec<_> = addresses.filter(|it| TcpListener::bind(it).is_ok()).take(count).collect();
+    ensure!(free.len() == count, "only {} of {count} loopback ports are free", free.len());
+    Ok(free)
 }
 
 /// Starts a network of `relay_count` relays on loopback, and waits until they are ready.
