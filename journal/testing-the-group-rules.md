@@ -16,8 +16,8 @@ No survivor changed who is a member, what is void or who gets a key.
 | Survivors | Change | Action |
 |---|---|---|
 | 7 | The limits on members and log entries | New tests |
-| 5 | The parent's key among more than 1,024 heads; a request from an outsider; the rotation threshold; `get_epoch` | New assertions |
-| 7 | The size of the view cache, shortcuts that only save work, and the order or cycle length of responders | None: any value is correct |
+| 6 | A live author's key behind a removed author's event; the parent's key among more than 1,024 heads; a request from an outsider; the rotation threshold; `get_epoch` | New assertions |
+| 6 | The size of the view cache, a shortcut that only saves work, and the order or cycle length of responders | None: any value is correct |
 | 5 | Boundaries of the audit size, the name length and the head count; auditing every key | None |
 
 The run was not repeated after those additions.

@@ -204,3 +204,15 @@ fn rotation_keeps_the_necessary_change_among_more_changes_than_a_header_holds() 
     assert_eq!(alice.find_send_key(), Some(key_id));
     assert!(!alice.group().get_key_view(key_id).unwrap().is_entitled(carol.user()));
 }
+
+#[test]
+fn key_of_a_live_author_stays_in_the_frontier_behind_an_event_of_a_removed_one() {
+    let [mut alice, mut bob, mut carol] = create_members(["alice", "bob", "carol"]);
+    alice.remove(&bob).unwrap();
+    let live_key = carol.rotate_key();
+    bob.pull(&carol);
+    let removed_key = bob.rotate_key();
+    alice.pull(&bob);
+    let key_id = alice.rotate_key();
+    assert!(alice.group().follows(key_id, live_key) && !alice.group().follows(key_id, removed_key));
+}
