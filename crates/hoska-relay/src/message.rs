@@ -166,6 +166,8 @@ pub(crate) enum ShardInput {
         released_cost: usize,
     },
     Topology(Arc<Topology>),
+    /// The new value of [`RelayFrame::Unreachable`].
+    Unreachable(Vec<RelayId>),
     /// Measures how long the shard's queue is.
     Probe,
 }

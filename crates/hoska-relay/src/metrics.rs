@@ -50,6 +50,10 @@ define_metrics! {
     device_writes: Counter = Counter::default(),
     /// Subscriptions that were told to compare again.
     resyncs: Counter = Counter::default(),
+    /// TLS handshakes begun for incoming connections.
+    handshakes: Counter = Counter::default(),
+    /// Connections that were closed because too many handshakes were in progress.
+    shed_connections: Counter = Counter::default(),
     /// Group commits, each with one fsync.
     commits: Counter = Counter::default(),
     /// Events copied from other relays by anti-entropy or as dependencies.

@@ -50,6 +50,8 @@ pub(crate) struct Router {
     state: HolderState,
     routes: Vec<Route>,
     are_routes_stale: bool,
+    /// What devices have been told.
+    unreachable_relays: Vec<RelayId>,
     deliveries: Deliveries,
     publishes: Publishes,
     queries: BTreeMap<PeerRequestId, PendingQuery>,
@@ -79,6 +81,7 @@ impl Router {
             state: HolderState { is_available: true, ..HolderState::default() },
             routes: routes::create_routes(),
             are_routes_stale: true,
+            unreachable_relays: Vec::new(),
             deliveries: Deliveries::default(),
             publishes: Publishes::default(),
             queries: BTreeMap::new(),

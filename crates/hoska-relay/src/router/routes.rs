@@ -11,7 +11,7 @@ use hoska_wire::placement::{Partition, SAVED_RECEIPT_COUNT, get_partition};
 
 use super::Router;
 use crate::endpoint::Time;
-use crate::message::Peer;
+use crate::message::{Peer, ShardInput};
 use crate::protocol::PeerFrame;
 use crate::topology::iter_partitions;
 
@@ -136,6 +136,7 @@ impl Router {
         self.advance_publishes(now);
         self.advance_queries(now);
         self.report_readiness();
+        self.report_unreachable_relays();
     }
 
     /// A holder that is catching up mostly obtains what the complete homes have pushed long ago,
@@ -167,6 +168,22 @@ impl Router {
             for topics in topics.chunks(MAX_TOPICS_PER_FRAME) {
                 self.send(peer, to_frame(topics.to_vec()));
             }
+        }
+    }
+
+    /// Names the relays without a link, if there are enough of them to save events that this edge
+    /// would never see. A device that reaches one of them can listen there too.
+    fn report_unreachable_relays(&mut self) {
+        let relays = self.topology.directory().relays.iter().map(|relay| relay.id);
+        let mut relays: Vec<_> = relays.filter(|id| self.find_peer(id).is_none()).collect();
+        if self.is_starting || relays.len() < SAVED_RECEIPT_COUNT {
+            relays.clear();
+        }
+        if relays != self.unreachable_relays {
+            for shard in 0..self.context.shard_count {
+                self.send_to_shard(shard, ShardInput::Unreachable(relays.clone()));
+            }
+            self.unreachable_relays = relays;
         }
     }
 

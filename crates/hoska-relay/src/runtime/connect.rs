@@ -1,5 +1,5 @@
-//! Accepts and dials connections. Handshakes run on tokio, so that a storm of them does not delay
-//! the threads that serve established connections.
+//! Accepts and dials connections. Handshakes have their own threads, so that a storm of them does
+//! not delay established connections.
 
 use std::collections::BTreeSet;
 use std::io::{self, ErrorKind};
@@ -10,7 +10,9 @@ use std::time::Duration;
 
 use hoska_wire::RelayId;
 use hoska_wire::tls::{self, DEVICE_PROTOCOL};
+use tokio::io::Interest;
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
+use tokio::runtime::{Handle, Runtime};
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
@@ -26,13 +28,41 @@ use crate::protocol::PEER_PROTOCOL;
 
 /// Long enough for a 2G link that loses packets.
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
-/// Further connections wait in the listen queue.
-const MAX_HANDSHAKES: usize = 8192;
+/// Further connections are closed at once. If they waited, devices would give up first, and the
+/// relay would spend all its time on handshakes that nobody completes.
+const MAX_HANDSHAKES_PER_THREAD: usize = 512;
 const LISTEN_QUEUE_LENGTH: u32 = 16_384;
 const DIAL_TIMEOUT: Duration = Duration::from_secs(2);
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 
-pub(super) fn listen(address: SocketAddr) -> Result<TcpListener, ServeError> {
+/// The threads that accept connections.
+pub(super) struct HandshakePool(Option<Runtime>);
+
+impl HandshakePool {
+    pub fn start(thread_count: usize) -> Result<(Self, Handle), ServeError> {
+        let mut builder = tokio::runtime::Builder::new_multi_thread();
+        builder.worker_threads(thread_count).thread_name("relay-handshake").enable_all();
+        // Deliveries go first on a busy machine. Only Linux has a priority for each thread.
+        #[cfg(target_os = "linux")]
+        builder.on_thread_start(|| _ = rustix::process::nice(5));
+        let runtime = builder.build().map_err(ServeError::Runtime)?;
+        let handle = runtime.handle().clone();
+        Ok((Self(Some(runtime)), handle))
+    }
+}
+
+impl Drop for HandshakePool {
+    /// Dropping a runtime blocks, which is not allowed within the caller's.
+    fn drop(&mut self) {
+        if let Some(runtime) = self.0.take() {
+            runtime.shutdown_background();
+        }
+    }
+}
+
+/// Binds a socket that belongs to the threads of `runtime`.
+pub(super) fn listen(runtime: &Handle, address: SocketAddr) -> Result<TcpListener, ServeError> {
+    let _context = runtime.enter();
     let bind = || {
         let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
         socket.set_reuseaddr(true)?;
@@ -54,14 +84,21 @@ impl Connector {
         let acceptor = TlsAcceptor::from(tls::build_server_config(&self.context.key, &protocols));
         let (mut handshakes, device_count) = (JoinSet::new(), Arc::new(AtomicUsize::new(0)));
         loop {
-            let connection_count = self.context.metrics.device_connections.get() as usize;
-            let max_handshakes =
-                socket_limit.saturating_sub(connection_count).clamp(1, MAX_HANDSHAKES);
             let accepted = tokio::select! {
+                biased;
                 Some(_) = handshakes.join_next() => continue,
-                accepted = listener.accept(), if handshakes.len() < max_handshakes => accepted,
+                accepted = listener.accept() => accepted,
             };
+            let connection_count = self.context.metrics.device_connections.get() as usize;
+            let max_handshakes = (socket_limit.saturating_sub(connection_count))
+                .clamp(1, MAX_HANDSHAKES_PER_THREAD * self.context.shard_count.max(2));
             match accepted {
+                Ok(_) if handshakes.len() >= max_handshakes => {
+                    let count = self.context.metrics.shed_connections.inc() + 1;
+                    if count.is_power_of_two() {
+                        tracing::warn!(count, "too many handshakes; closed a new connection");
+                    }
+                }
                 Ok((socket, _)) => {
                     let handshake =
                         self.clone().accept(acceptor.clone(), socket, device_count.clone());
@@ -85,6 +122,10 @@ impl Connector {
         socket: TcpStream,
         device_count: Arc<AtomicUsize>,
     ) -> io::Result<()> {
+        if socket.ready(Interest::READABLE).await?.is_read_closed() {
+            return Err(ErrorKind::UnexpectedEof.into());
+        }
+        self.context.metrics.handshakes.inc();
         let stream = acceptor.accept(socket).await?;
         let protocol = stream.get_ref().1.alpn_protocol();
         if protocol == Some(ADMIN_PROTOCOL) {

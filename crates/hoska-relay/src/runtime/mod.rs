@@ -15,10 +15,11 @@ use std::sync::Arc;
 
 use hoska_wire::RelayId;
 use rustix::process::{Resource, Rlimit};
+use tokio::runtime::Handle;
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 
-use self::connect::Connector;
+use self::connect::{Connector, HandshakePool};
 use self::threads::Threads;
 use crate::config::{Limits, RelayConfig};
 use crate::endpoint::Time;
@@ -68,7 +69,7 @@ pub enum ServeError {
 
 /// Runs a relay until `shutdown` completes, and then answers the requests that it has admitted.
 ///
-/// The relay starts its own threads, and uses the caller's tokio runtime only for handshakes and
+/// The relay starts its own threads, and uses the caller's tokio runtime only to dial relays and for
 /// the operator's requests. It raises the process's soft limit on open files to the hard limit.
 pub async fn serve(
     config: RelayConfig,
@@ -110,14 +111,18 @@ async fn run(
         Ok::<_, StorageError>((store.clone(), Holder::open(context, topology, store, Time::ZERO)?))
     });
     let storage = recovery.await.map_err(|_| ServeError::Panic)??;
-    let listener = connect::listen(config.listen_address)?;
-    let metrics_listener = config.metrics_address.map(connect::listen).transpose()?;
+    let (_pool, pool_handle) = HandshakePool::start(context.shard_count)?;
+    let listener = connect::listen(&pool_handle, config.listen_address)?;
+    let metrics_listener = config
+        .metrics_address
+        .map(|address| connect::listen(&Handle::current(), address))
+        .transpose()?;
 
     let (dial_sender, dial_receiver) = mpsc::channel(1024);
     let mut threads = Threads::start(&context, &topology, storage, dial_sender)?;
     let connector = Connector { context: context.clone(), mailboxes: threads.mailboxes.clone() };
     let mut tasks = JoinSet::new();
-    tasks.spawn(connector.clone().accept_connections(listener, socket_limit));
+    tasks.spawn_on(connector.clone().accept_connections(listener, socket_limit), &pool_handle);
     tasks.spawn(connector.clone().dial_relays(dial_receiver));
     tasks.spawn(connector.clone().reload_directory(config.directory_file));
     tasks.spawn(connector.save_directories(config.data_dir.join(SAVED_DIRECTORY_FILE)));

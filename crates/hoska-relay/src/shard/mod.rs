@@ -12,7 +12,7 @@ use std::time::Duration;
 use bytes::BytesMut;
 use hoska_wire::frame::{Handle, Refusal, RelayFrame};
 use hoska_wire::signature::PublicKey;
-use hoska_wire::{Topic, codec};
+use hoska_wire::{RelayId, Topic, codec};
 
 use self::fan_out::TopicState;
 use self::outbox::Outbox;
@@ -40,6 +40,7 @@ pub(crate) struct Shard {
     context: Arc<Context>,
     index: usize,
     topology: Arc<Topology>,
+    unreachable_relays: Vec<RelayId>,
     sessions: ConnectionTable<Session>,
     topics: HashMap<Topic, TopicState>,
     /// The topics with events that their auditors have not been told of.
@@ -97,6 +98,7 @@ impl Shard {
             context,
             index,
             topology,
+            unreachable_relays: Vec::new(),
             sessions: ConnectionTable::default(),
             topics: HashMap::new(),
             unannounced_topics: Vec::new(),
@@ -148,20 +150,27 @@ impl Shard {
         self.scheduler.write_now(connection, &mut session.write_state, now);
     }
 
-    fn adopt_topology(&mut self, topology: Arc<Topology>, now: Time) {
-        // Devices have no use for revocations, which can be long.
-        let has_new_relays = topology.directory().relays != self.topology.directory().relays;
-        let frame = RelayFrame::Directory(topology.signed().clone());
+    fn list_authorized(&mut self) -> Vec<(ConnectionKey, PublicKey)> {
         let authorized =
             self.sessions.iter_mut().filter(|entry| entry.1.phase == Phase::Authorized);
-        let client_keys: Vec<_> =
-            authorized.map(|(key, session)| (key, session.requests.client_key)).collect();
-        for (connection, client_key) in client_keys {
+        authorized.map(|(key, session)| (key, session.requests.client_key)).collect()
+    }
+
+    fn send_to_all(&mut self, frame: &RelayFrame, now: Time) {
+        for (connection, _) in self.list_authorized() {
+            self.respond(connection, frame, now);
+        }
+    }
+
+    fn adopt_topology(&mut self, topology: Arc<Topology>, now: Time) {
+        for (connection, client_key) in self.list_authorized() {
             if topology.is_revoked(&client_key) {
                 self.begin_close(connection, Refusal::Unauthorized, now);
-            } else if has_new_relays {
-                self.respond(connection, &frame, now);
             }
+        }
+        // Devices have no use for revocations, which can be long.
+        if topology.directory().relays != self.topology.directory().relays {
+            self.send_to_all(&RelayFrame::Directory(topology.signed().clone()), now);
         }
         self.topology = topology;
     }
@@ -247,6 +256,10 @@ impl Endpoint for Shard {
                 self.finish_query(connection, &frame, released_cost, now);
             }
             ShardInput::Topology(topology) => self.adopt_topology(topology, now),
+            ShardInput::Unreachable(relays) => {
+                self.send_to_all(&RelayFrame::Unreachable(relays.clone()), now);
+                self.unreachable_relays = relays;
+            }
             ShardInput::Probe => {
                 let write_lag = now.saturating_sub(self.scheduler.get_deadline());
                 self.send_to_router(RouterInput::ShardProbed { shard: self.index, write_lag });

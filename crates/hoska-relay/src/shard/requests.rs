@@ -54,6 +54,10 @@ impl Shard {
                     let frame = RelayFrame::Directory(self.topology.signed().clone());
                     self.respond(connection, &frame, now);
                 }
+                if !self.unreachable_relays.is_empty() {
+                    let frame = RelayFrame::Unreachable(self.unreachable_relays.clone());
+                    self.respond(connection, &frame, now);
+                }
             }
             (Phase::AwaitingHello, _) => return Err(Refusal::Unauthorized),
             (_, DeviceFrame::Hello { .. }) => {

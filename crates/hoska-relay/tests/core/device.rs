@@ -32,6 +32,7 @@ pub struct Device {
     pub known_ids: BTreeSet<EventId>,
     pub announced: Vec<ShortId>,
     pub broadcasts: Vec<Bytes>,
+    pub unreachable_relays: Vec<RelayId>,
     pub resync_count: usize,
     pub heartbeat_count: usize,
     pub directory_count: usize,
@@ -115,6 +116,7 @@ impl Device {
     fn handle_frame(&mut self, frame: RelayFrame) {
         match frame {
             RelayFrame::Welcome => {}
+            RelayFrame::Unreachable(relays) => self.unreachable_relays = relays,
             RelayFrame::Directory(_) => self.directory_count += 1,
             RelayFrame::Deliver { handle, envelope } => {
                 let (topic, previous) = &mut self.subscriptions[handle as usize];
@@ -152,7 +154,6 @@ impl Device {
             }
             RelayFrame::Broadcast { payload, .. } => self.broadcasts.push(payload),
             RelayFrame::Heartbeat => self.heartbeat_count += 1,
-            RelayFrame::Unreachable(_) => {}
             RelayFrame::Close(refusal) => self.close_reason = Some(refusal),
         }
     }

@@ -291,3 +291,25 @@ fn event_that_one_home_omits_and_only_one_other_has_is_delivered_and_replicated(
     wait_for_event(&mut cluster, subscriber, &message);
     assert!(cluster.read_stored_ids(missed, group.topic).contains(&message.id()));
 }
+
+#[test]
+fn edge_names_unreachable_relays_while_they_could_save_without_it() {
+    let mut cluster = Cluster::start(4);
+    let early = cluster.connect(0);
+    cluster.kill(3);
+    cluster.run_for(1);
+    assert_eq!(cluster.devices[early].unreachable_relays, []);
+    cluster.isolate(&[0, 1]);
+    cluster.run_for(3);
+    let late = cluster.connect(0);
+    cluster.run_steps(2);
+    for device in [early, late] {
+        assert_eq!(
+            cluster.devices[device].unreachable_relays,
+            [2, 3].map(|index| cluster.get_id(index))
+        );
+    }
+    cluster.cuts.clear();
+    cluster.run_for(1);
+    assert_eq!(cluster.devices[early].unreachable_relays, []);
+}
