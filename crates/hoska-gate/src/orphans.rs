@@ -133,6 +133,17 @@ impl Batch<'_> {
         Ok(())
     }
 
+    /// Ends the postponement of a topic's facets, because somebody can now answer for them.
+    pub fn resume_requests(&mut self, topic: Topic) -> Result<(), Error> {
+        let due_ms = self.compute_due_ms(FIRST_REQUEST_DELAY);
+        self.execute(
+            "UPDATE gate_conditions SET due_ms = ?1
+             WHERE topic = ?2 AND facet > 0 AND state = 0 AND +due_ms > ?1",
+            (due_ms, topic.0),
+        )?;
+        Ok(())
+    }
+
     /// Returns the number of the row for `condition`, which it creates or revives if necessary.
     pub(crate) fn register_condition(
         &mut self,

@@ -22,6 +22,7 @@ CREATE TABLE gate_conditions (
 ) STRICT;
 CREATE UNIQUE INDEX gate_conditions_by_id ON gate_conditions (id, facet) WHERE id IS NOT NULL;
 CREATE INDEX gate_conditions_by_due ON gate_conditions (state, due_ms);
+CREATE INDEX gate_facets_by_topic ON gate_conditions (topic, state) WHERE facet > 0;
 
 -- Held and expired events. Each waits for one condition at a time.
 CREATE TABLE gate_held (

@@ -108,6 +108,14 @@ impl Group {
         Evaluation::new(&self.ledger, &self.collect_changes(), &[]).merge_logs(user)
     }
 
+    /// Lists the logs that revoke a device. Former members are included, because they may still be
+    /// members of other groups.
+    pub fn list_revoking_logs(&self) -> Vec<UserLog> {
+        let changes = self.collect_changes();
+        let mut evaluation = Evaluation::new(&self.ledger, &changes, &[]);
+        self.ledger.iter_revoking_users().filter_map(|user| evaluation.merge_logs(user)).collect()
+    }
+
     /// Returns the epoch below which `user` is entitled to no key, or `None` if it has no grant.
     /// A grant that arrives later can lower it.
     pub fn find_first_epoch(&self, user: UserId) -> Option<Epoch> {

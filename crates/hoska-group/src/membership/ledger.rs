@@ -147,6 +147,15 @@ impl Ledger {
         .collect()
     }
 
+    /// Iterates over the users of whom some log shows a revoked device.
+    pub(crate) fn iter_revoking_users(&self) -> impl Iterator<Item = UserId> {
+        let has_revocation = |log: &UserLog| log.devices().iter().any(|device| device.is_revoked);
+        let users = self.users.iter();
+        users.filter_map(move |(user, record)| {
+            record.logs.iter().any(|(_, log)| has_revocation(log)).then_some(*user)
+        })
+    }
+
     pub(super) fn get_rank(&self, grant: &Grant) -> Rank {
         let change = &self.changes[grant.change];
         (change.epoch, change.id, grant.operation_index)

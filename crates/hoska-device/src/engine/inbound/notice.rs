@@ -86,6 +86,7 @@ impl Transaction<'_> {
             "DELETE FROM invitations WHERE rowid <= (SELECT max(rowid) FROM invitations) - ?",
             [MAX_OPEN_INVITATIONS],
         )?;
+        self.gate.resume_requests(topic)?;
         self.memory.changes.has_new_interests = true;
         Ok(())
     }

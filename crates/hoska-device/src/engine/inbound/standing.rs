@@ -68,19 +68,16 @@ impl Transaction<'_> {
 
     /// A revocation that one group shows must bind what this device seals in every other.
     fn record_revocations(&mut self, group: &Group) -> Result<(), Error> {
-        for member in &group.get_current_view().members {
-            if !member.log.devices().iter().any(|device| device.is_revoked) {
-                continue;
-            }
-            let log = match self.find_revoking_log(member.user)? {
-                None => member.log.clone(),
-                Some(mut known) => match known.merge(&member.log) {
+        for log in group.list_revoking_logs() {
+            let log = match self.find_revoking_log(log.user_id())? {
+                None => log,
+                Some(mut known) => match known.merge(&log) {
                     Ok(true) => known,
                     _ => continue,
                 },
             };
             let replace = "REPLACE INTO revoking_users VALUES (?, ?)";
-            self.gate.execute(replace, (member.user.0, codec::encode(&log)))?;
+            self.gate.execute(replace, (log.user_id().0, codec::encode(&log)))?;
             self.memory.groups_with_current_logs.clear();
         }
         Ok(())
@@ -102,6 +99,9 @@ impl Transaction<'_> {
         let standing = Standing { first_epoch, last_epoch };
         if stored != Some(standing) {
             self.store_standing(group, standing)?;
+            if is_live {
+                self.gate.resume_requests(topic)?;
+            }
         }
         if last_epoch.is_some() {
             self.fail_drafts(topic, "the user or this device was removed from the group")?;
