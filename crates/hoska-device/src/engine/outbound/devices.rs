@@ -60,10 +60,9 @@ impl Transaction<'_> {
             self.rotate_if_logs_are_missing(topic)?;
         }
         let notice = Notice::UserLog(log);
-        for sibling in previous.log.iter_live_devices() {
-            if sibling.id != self.memory.secrets.id() {
-                self.send_notice(&sibling.keys, &notice)?;
-            }
+        // This device's own copy keeps a restore from an older backup from undoing a revocation.
+        for device in previous.log.iter_live_devices() {
+            self.send_notice(&device.keys, &notice)?;
         }
         Ok(())
     }

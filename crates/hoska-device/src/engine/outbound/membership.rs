@@ -1,6 +1,8 @@
 //! Creating groups, and adding and removing members.
 
-use hoska_group::{AuthorError, Contact, GroupInfo, RecoveryKey, Rejection, Removal, create_group};
+use hoska_group::{
+    AuthorError, Contact, GroupInfo, Notice, RecoveryKey, Rejection, Removal, create_group,
+};
 
 use crate::Error;
 use crate::engine::transaction::Transaction;
@@ -21,8 +23,11 @@ impl Engine {
             let rng = &mut transaction.memory.environment.rng;
             let authored =
                 create_group(signer.as_local(), &signer.contact.name, info, &contacts, rng)?;
-            let group_id = authored.group;
+            let (group_id, key_id) = (authored.group, authored.secrets[0].0);
             transaction.submit(authored)?;
+            // Only its inbox can tell this device of the group after a restore from an older backup.
+            let invitation = Notice::Invitation { group: group_id, key_id };
+            transaction.send_notice(&signer.secrets.public_keys(), &invitation)?;
             Ok(group_id)
         })
     }
