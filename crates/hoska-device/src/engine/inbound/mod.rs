@@ -89,7 +89,9 @@ impl Transaction<'_> {
                 let candidates = self.gate.take_released(count_budget, byte_budget)?;
                 count_budget -= candidates.len().max(1);
                 for candidate in candidates {
-                    let Event { id, payload, .. } = candidate.event().clone();
+                    let Event { id, topic, payload, is_pinned } = candidate.event().clone();
+                    // Relays refused it while it lacked a dependency, and it may be the only copy.
+                    self.memory.changes.imported_topics.extend(is_pinned.then_some(topic));
                     byte_budget = byte_budget.saturating_sub(payload.len());
                     self.process(candidate, parse_envelope(id, payload)?)?;
                 }
