@@ -147,7 +147,7 @@ pub enum RelayFrame {
 pub enum SubscriptionMode {
     /// [`RelayFrame::Deliver`] for every new event that is not bulk, and broadcasts.
     Deliver,
-    /// [`RelayFrame::Announce`] for the same events, about every two seconds.
+    /// [`RelayFrame::Announce`] for the same events, about every two seconds, and broadcasts.
     Audit,
 }
 

@@ -185,5 +185,6 @@ fn bulk_events_arrive_only_on_request_and_broadcasts_reach_subscribers() {
         Request::Broadcast { topic, payload: "request".into() },
     ];
     world.wait_for_history(device, &history, PROMISE);
-    world.run_until(PROMISE, |world| world.devices[sender].replica.broadcasts == [b"request"]);
+    // One copy comes through the edge and one through the standby.
+    world.run_until(PROMISE, |world| world.devices[sender].replica.broadcasts == [b"request"; 2]);
 }

@@ -185,9 +185,12 @@ impl Shard {
         }
     }
 
+    /// Auditors get it too, or an edge that drops broadcasts could keep its devices from ever
+    /// answering a key request.
     pub(super) fn broadcast(&mut self, topic: &Topic, payload: Bytes, now: Time) {
         let frame = SharedFrame::broadcast(payload);
-        for subscriber in self.topics.get(topic).iter().flat_map(|state| &state.recipients) {
+        let Some(state) = self.topics.get(topic) else { return };
+        for subscriber in state.recipients.iter().chain(&state.auditors) {
             if let Some(session) = self.sessions.get_mut(subscriber.connection) {
                 session.outbox.push_live(subscriber.handle, &frame, now);
                 self.scheduler.write_soon(subscriber.connection, &mut session.write_state, now);
