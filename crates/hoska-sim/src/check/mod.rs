@@ -1,0 +1,82 @@
+//! One checker per promise. Each compares what devices have reported with the reference model.
+
+pub(crate) mod at_most_once;
+mod convergence;
+pub(crate) mod dependencies;
+pub(crate) mod held;
+mod reachability;
+pub(crate) mod refusal;
+pub(crate) mod removal;
+pub(crate) mod saved;
+pub(crate) mod ten_seconds;
+
+pub(crate) use removal::Seal;
+pub(crate) use ten_seconds::DELIVERY_TIMEOUT;
+
+use crate::Simulation;
+
+/// Returns a [`Violation`] of the promise unless the condition holds.
+macro_rules! ensure {
+    ($condition:expr, $promise:ident, $($message:tt)+) => {
+        if !$condition {
+            return Err($crate::Promise::$promise.report(format!($($message)+)));
+        }
+    };
+}
+pub(crate) use ensure;
+
+/// What the system guarantees.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Promise {
+    /// An event that is reported as saved is on two relays with its dependencies, and stays.
+    Saved,
+    /// No event is applied or shown before its dependencies, and only unreadable ones are opaque.
+    DependenciesFirst,
+    /// Every received event is in exactly one queryable state, also after a crash.
+    Held,
+    /// Each event is applied once and each message is shown once.
+    AtMostOnce,
+    /// Nobody can decrypt what was sealed after their removal, or a message from before their grant.
+    Removal,
+    /// A connected device applies an event within ten seconds of its becoming reachable.
+    TenSeconds,
+    /// An operation takes effect, or fails with an explicit error and has no effect.
+    Refusal,
+    /// The same events give the same members and messages.
+    Convergence,
+    /// Not a stated promise: no panic, no unexpected error, and only valid events are authored.
+    Soundness,
+}
+
+/// A broken promise.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("{promise:?}: {description}")]
+pub struct Violation {
+    /// The promise.
+    pub promise: Promise,
+    /// The evidence.
+    pub description: String,
+}
+
+impl Promise {
+    pub(crate) fn report(self, description: impl Into<String>) -> Violation {
+        Violation { promise: self, description: description.into() }
+    }
+}
+
+impl From<hoska_device::Error> for Violation {
+    fn from(error: hoska_device::Error) -> Self {
+        Promise::Soundness.report(format!("unexpected error: {error}"))
+    }
+}
+
+/// Makes the checks that cover a whole history.
+pub(crate) fn check_final_state(simulation: &mut Simulation) -> Result<(), Violation> {
+    removal::check_ciphertexts(simulation)?;
+    saved::check_survival(simulation)?;
+    for device in 0..simulation.records.len() {
+        held::check_states(simulation, device)?;
+    }
+    convergence::check_devices(simulation)?;
+    refusal::check_outboxes(simulation)
+}

@@ -1,0 +1,122 @@
+//! Runs, replays and shrinks simulations.
+
+use std::error::Error;
+use std::fs;
+use std::num::NonZeroU64;
+use std::process::{self, ExitCode, Stdio};
+use std::time::Instant;
+
+use clap::Parser;
+use hoska_sim::scenario::{Scenario, shrink_scenario};
+use hoska_sim::{Summary, Verbosity, run_scenario, run_seed};
+
+/// Checks Hoska's promises in seeded, deterministic simulations.
+#[derive(Parser)]
+enum Command {
+    /// Runs a range of seeds, and prints each one that fails.
+    Run {
+        /// The first seed.
+        #[arg(long, default_value_t = 0)]
+        first: u64,
+        /// The number of seeds.
+        #[arg(long, default_value_t = 1000)]
+        count: u64,
+        /// The number of worker processes.
+        #[arg(long, default_value = "1")]
+        jobs: NonZeroU64,
+    },
+    /// Runs one worker's share of the seeds, and prints the totals as JSON.
+    #[command(hide = true)]
+    Work { first: u64, count: u64, stride: u64 },
+    /// Runs one seed or scenario file, and prints what happens.
+    Replay {
+        /// A seed, or the path of a scenario.
+        source: String,
+        /// How much to print.
+        #[arg(long, value_enum, default_value_t = Verbosity::Events)]
+        verbosity: Verbosity,
+    },
+    /// Removes the steps that a failure does not need, and prints the scenario.
+    Shrink {
+        /// A seed, or the path of a scenario.
+        source: String,
+    },
+}
+
+fn main() -> ExitCode {
+    match run_command(Command::parse()) {
+        Ok(()) => ExitCode::SUCCESS,
+        Err(error) => {
+            eprintln!("error: {error}");
+            ExitCode::FAILURE
+        }
+    }
+}
+
+fn run_command(command: Command) -> Result<(), Box<dyn Error>> {
+    match command {
+        Command::Run { first, count, jobs } => run_seeds(first, count, jobs)?,
+        Command::Work { first, count, stride } => {
+            println!("{}", serde_json::to_string(&run_worker(first, count, stride))?);
+        }
+        Command::Replay { source, verbosity } => {
+            println!("{}", run_scenario(&load_scenario(&source)?, verbosity)?);
+        }
+        Command::Shrink { source } => {
+            let scenario = shrink_scenario(load_scenario(&source)?);
+            let violation = run_scenario(&scenario, Verbosity::Silent).err();
+            print!("# {}\n{scenario}", violation.ok_or("the scenario does not fail")?);
+        }
+    }
+    Ok(())
+}
+
+fn load_scenario(source: &str) -> Result<Scenario, Box<dyn Error>> {
+    if let Ok(seed) = source.parse() {
+        return Ok(run_seed(seed, Verbosity::Silent).0);
+    }
+    let text =
+        fs::read_to_string(source).map_err(|error| format!("cannot read {source}: {error}"))?;
+    Ok(text.parse()?)
+}
+
+/// Uses processes, because threads would contend for SQLite's global locks.
+fn run_seeds(first: u64, count: u64, jobs: NonZeroU64) -> Result<(), Box<dyn Error>> {
+    let start = Instant::now();
+    let spawn_worker = |index: u64| {
+        let count = count.saturating_sub(index).div_ceil(jobs.get());
+        let arguments = [first.wrapping_add(index), count, jobs.get()].map(|it| it.to_string());
+        let mut command = process::Command::new(std::env::current_exe()?);
+        command.arg("work").args(arguments).stdout(Stdio::piped()).spawn()
+    };
+    let (mut total, mut failure_count) = (Summary::default(), 0);
+    for worker in (0..jobs.get()).map(spawn_worker).collect::<Result<Vec<_>, _>>()? {
+        let output = worker.wait_with_output()?;
+        let (summary, count): (Summary, u64) = serde_json::from_slice(&output.stdout)
+            .map_err(|_| format!("a worker has ended without a result: {}", output.status))?;
+        total.add_counts(&summary);
+        failure_count += count;
+    }
+    println!("{count} seeds in {:.1?}; totals of those that passed:\n{total}", start.elapsed());
+    match failure_count {
+        0 => Ok(()),
+        _ => Err(format!("{failure_count} of {count} seeds failed").into()),
+    }
+}
+
+/// Returns the totals of the seeds that pass, and the number of those that fail.
+fn run_worker(first: u64, count: u64, stride: u64) -> (Summary, u64) {
+    let (mut total, mut failure_count) = (Summary::default(), 0);
+    for seed in (0..count).map(|index| first.wrapping_add(index * stride)) {
+        match run_seed(seed, Verbosity::Silent).1 {
+            Ok(summary) => total.add_counts(&summary),
+            Err(violation) => {
+                // A single write keeps the lines of different workers apart.
+                let line = format!("seed {seed}: {violation}\n");
+                eprint!("{line}");
+                failure_count += 1;
+            }
+        }
+    }
+    (total, failure_count)
+}

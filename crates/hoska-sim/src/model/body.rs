@@ -1,0 +1,106 @@
+//! The decrypted part of an event. Fields with a leading underscore only complete the encoding.
+
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+use super::crypto::Key;
+use super::envelope::take;
+use super::user_log::{Log, Signature};
+use super::{Author, Id};
+
+#[derive(Clone, Debug, Deserialize)]
+pub struct ControlBody {
+    pub author: Author,
+    pub operation: Operation,
+}
+
+/// `authority` is the event that holds the author's grant.
+#[derive(Clone, Debug, Deserialize)]
+pub enum Operation {
+    Create { _name: String, _is_direct: bool, _predecessor: Option<Id>, contacts: Vec<Contact> },
+    Rotate { held_keys: Vec<(Id, Key)>, logs: Vec<Log> },
+    Grant { authority: Id, grants: Vec<(Contact, Role)> },
+    Remove { authority: Id, removals: Vec<(Id, Vec<LastSeen>)> },
+    Leave { authority: Id, last_seen: Vec<LastSeen>, _recovery_signature: Option<Signature> },
+}
+
+#[derive(Clone, Debug, Deserialize)]
+pub struct Contact {
+    _name: String,
+    pub log: Log,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
+pub enum Role {
+    Member,
+    Admin,
+}
+
+/// A message that a removal or revocation vouches for.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct LastSeen {
+    pub device: Id,
+    _sequence: u64,
+    pub id: Id,
+}
+
+#[derive(Clone, Debug, Deserialize)]
+pub enum Notice {
+    Invitation { group: Id, key: Id },
+    Link { _token: [u8; 16], contact: Contact },
+    UserLog(Log),
+    KeyShare { _group: Id, keys: Vec<(Id, SharedKey)> },
+    Acknowledgment { _group: Id, _ids: Vec<Id> },
+}
+
+#[derive(Clone, Debug, Deserialize)]
+pub enum SharedKey {
+    Secret(Key),
+    Control(Key),
+}
+
+#[derive(Clone, Debug)]
+pub struct Message {
+    pub counter: u32,
+    pub previous: Option<Id>,
+    pub operation_id: Option<[u8; 16]>,
+    pub text: String,
+}
+
+impl ControlBody {
+    pub fn parse(body: &[u8]) -> Option<Self> {
+        decode(body)
+    }
+}
+
+impl Operation {
+    /// Lists the user logs that the operation carries.
+    pub fn list_logs(&self) -> Vec<&Log> {
+        match self {
+            Self::Create { contacts, .. } => contacts.iter().map(|contact| &contact.log).collect(),
+            Self::Rotate { logs, .. } => logs.iter().collect(),
+            Self::Grant { grants, .. } => grants.iter().map(|(contact, _)| &contact.log).collect(),
+            Self::Remove { .. } | Self::Leave { .. } => Vec::new(),
+        }
+    }
+}
+
+impl Notice {
+    pub fn parse(body: &[u8]) -> Option<Self> {
+        decode::<([Key; 2], Self)>(body).map(|(_sender, notice)| notice)
+    }
+}
+
+impl Message {
+    pub fn parse(body: &[u8]) -> Option<Self> {
+        let ((_author_index, counter, _sequence, _sent_at, flags), mut rest) =
+            postcard::take_from_bytes::<(u32, u32, u64, u64, u32)>(body).ok()?;
+        let previous = if flags & 1 == 0 { None } else { Some(Id(take(&mut rest)?)) };
+        let operation_id = if flags & 2 == 0 { None } else { Some(take(&mut rest)?) };
+        Some(Self { counter, previous, operation_id, text: str::from_utf8(rest).ok()?.to_owned() })
+    }
+}
+
+fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Option<T> {
+    postcard::from_bytes_exact(bytes).ok()
+}

@@ -1,0 +1,104 @@
+//! Key derivation and decryption. Signatures are not checked: the model knows who sealed what.
+
+use aws_lc_rs::aead::{AES_256_GCM, Aad, LessSafeKey, Nonce, UnboundKey};
+use aws_lc_rs::agreement::{self, PrivateKey, UnparsedPublicKey, X25519};
+use aws_lc_rs::signature::{Ed25519KeyPair, KeyPair};
+
+use super::Id;
+use super::envelope::{Envelope, Seal};
+
+const SIGNATURE_LENGTH: usize = 64;
+
+/// A key event's secret, or a control, content or inbox key.
+pub type Key = [u8; 32];
+
+/// Everything that derives from a device's seed.
+pub struct DeviceKey {
+    pub id: Id,
+    pub inbox: Id,
+    private_key: PrivateKey,
+    public_key: [u8; 32],
+}
+
+impl DeviceKey {
+    pub fn from_seed(seed: &[u8; 32]) -> Option<Self> {
+        let signing_seed = derive_hash("hoska v1 device signing key", &[seed]);
+        let signing_key = Ed25519KeyPair::from_seed_unchecked(&signing_seed).ok()?;
+        let agreement_seed = derive_hash("hoska v1 device agreement key", &[seed]);
+        let private_key = PrivateKey::from_private_key(&X25519, &agreement_seed).ok()?;
+        let public_key: [u8; 32] =
+            private_key.compute_public_key().ok()?.as_ref().try_into().ok()?;
+        let id = derive_device_id(signing_key.public_key().as_ref(), &public_key);
+        let inbox = Id(derive_hash("hoska v1 inbox topic", &[&id.0]));
+        Some(Self { id, inbox, private_key, public_key })
+    }
+
+    /// Tries every wrap of a key event, whatever its hint, and returns the secret that opens it.
+    pub fn unwrap_secret(&self, envelope: &Envelope) -> Option<Key> {
+        let Seal::Key { ephemeral_key } = envelope.seal else { return None };
+        let pad = self.derive_shared_key("hoska v1 wrap", &ephemeral_key)?;
+        let unwrap = |wrap: &Key| std::array::from_fn(|index| wrap[index] ^ pad[index]);
+        let mut secrets = envelope.wraps.iter().map(unwrap);
+        secrets.find(|secret| decrypt(envelope, &derive_control_key(secret)).is_some())
+    }
+
+    /// Decrypts an inbox event.
+    pub fn decrypt_notice(&self, envelope: &Envelope) -> Option<Vec<u8>> {
+        let Seal::Inbox { ephemeral_key } = envelope.seal else { return None };
+        decrypt(envelope, &self.derive_shared_key("hoska v1 inbox key", &ephemeral_key)?)
+    }
+
+    fn derive_shared_key(&self, context: &str, sender: &[u8; 32]) -> Option<Key> {
+        let derive = |shared: &[u8]| Ok(derive_hash(context, &[shared, sender, &self.public_key]));
+        agreement::agree(&self.private_key, UnparsedPublicKey::new(&X25519, sender), (), derive)
+            .ok()
+    }
+}
+
+pub fn derive_hash(context: &str, parts: &[&[u8]]) -> [u8; 32] {
+    blake3::derive_key(context, &parts.concat())
+}
+
+pub fn derive_device_id(signing_key: &[u8], agreement_key: &[u8]) -> Id {
+    Id(derive_hash("hoska v1 device id", &[signing_key, agreement_key]))
+}
+
+pub fn derive_control_key(secret: &Key) -> Key {
+    derive_hash("hoska v1 control key", &[secret])
+}
+
+pub fn derive_content_key(secret: &Key) -> Key {
+    derive_hash("hoska v1 content key", &[secret])
+}
+
+/// Returns the body of `envelope` if `key` decrypts it.
+pub fn decrypt(envelope: &Envelope, key: &Key) -> Option<Vec<u8>> {
+    let mut body = decrypt_with_signature(envelope, key)?;
+    body.truncate(body.len().checked_sub(SIGNATURE_LENGTH)?);
+    Some(body)
+}
+
+/// Encodes the body and signature of a message or membership event under another nonce, which
+/// anyone who has its key can do.
+pub fn reencrypt(envelope: &Envelope, key: &Key) -> Option<Vec<u8>> {
+    let (mut header, mut buffer) =
+        (envelope.header.clone(), decrypt_with_signature(envelope, key)?);
+    *header.last_mut()? ^= 1;
+    let (cipher, nonce) = derive_cipher(&header, key)?;
+    cipher.seal_in_place_append_tag(nonce, Aad::from(&header), &mut buffer).ok()?;
+    Some([header, buffer].concat())
+}
+
+fn decrypt_with_signature(envelope: &Envelope, key: &Key) -> Option<Vec<u8>> {
+    let ((cipher, nonce), mut buffer) =
+        (derive_cipher(&envelope.header, key)?, envelope.ciphertext.clone());
+    let length = cipher.open_in_place(nonce, Aad::from(&envelope.header), &mut buffer).ok()?.len();
+    buffer.truncate(length);
+    Some(buffer)
+}
+
+fn derive_cipher(header: &[u8], key: &Key) -> Option<(LessSafeKey, Nonce)> {
+    let event_key = blake3::keyed_hash(key, header.last_chunk::<24>()?);
+    let cipher = LessSafeKey::new(UnboundKey::new(&AES_256_GCM, event_key.as_bytes()).ok()?);
+    Some((cipher, Nonce::assume_unique_for_key([0; 12])))
+}

@@ -1,0 +1,188 @@
+//! Every event that any device has authored, decrypted.
+
+use std::cell::RefCell;
+use std::collections::{BTreeMap, BTreeSet};
+use std::rc::Rc;
+
+use super::body::{ControlBody, Message, Notice, Operation};
+use super::crypto::{DeviceKey, Key, decrypt, derive_content_key, derive_control_key, reencrypt};
+use super::envelope::{Envelope, Seal};
+use super::{Author, Id, Log, View};
+
+/// Control events of one group, with all their dependencies.
+pub type EventSet = BTreeSet<Id>;
+
+#[derive(Default)]
+pub struct History {
+    pub(super) devices: BTreeMap<Id, DeviceKey>,
+    events: BTreeMap<Id, Event>,
+    control_keys: BTreeMap<Id, Key>,
+    content_keys: BTreeMap<Id, Key>,
+    pub(super) view_cache: RefCell<BTreeMap<EventSet, Rc<View>>>,
+    pub(super) ending_cache: RefCell<BTreeMap<(Id, Id), bool>>,
+}
+
+pub struct Event {
+    pub(super) envelope: Envelope,
+    pub id: Id,
+    pub topic: Id,
+    pub epoch: u32,
+    /// The key of a message or membership event.
+    pub key: Option<Id>,
+    /// Everything that the header names, the key included.
+    pub dependencies: Vec<Id>,
+    /// The device that sealed it.
+    pub device: Id,
+    pub body: Body,
+}
+
+pub enum Body {
+    Control(Control),
+    Message { key: Id, parent: Option<Id>, message: Message },
+    Notice { recipient: Id, notice: Notice },
+}
+
+pub struct Control {
+    pub author: Author,
+    pub operation: Operation,
+    /// Includes the event itself.
+    pub past: EventSet,
+}
+
+impl History {
+    pub fn add_device(&mut self, key: DeviceKey) {
+        self.devices.insert(key.id, key);
+    }
+
+    /// Records new events of `device`, dependencies first, or says why one cannot be decoded.
+    pub fn add_events<'a>(
+        &mut self,
+        device: Id,
+        encodings: impl Iterator<Item = &'a [u8]>,
+    ) -> Result<(), String> {
+        let envelopes: Option<Vec<_>> = encodings.map(Envelope::parse).collect();
+        let envelopes = envelopes.ok_or("an envelope is malformed")?;
+        // The key of a create event is inside the key event that follows it.
+        envelopes.iter().for_each(|envelope| _ = self.learn_keys(device, envelope));
+        for envelope in envelopes {
+            let (id, topic, epoch) = (envelope.id, envelope.topic, envelope.epoch);
+            let key = if let Seal::Member { key } = envelope.seal { Some(key) } else { None };
+            let dependencies: Vec<_> = key.iter().chain(&envelope.dependencies).copied().collect();
+            let body = self.decrypt_body(&envelope, key, &dependencies).ok_or_else(|| {
+                format!("event {id:?} with dependencies {dependencies:?} cannot be decoded")
+            })?;
+            let event = Event { envelope, id, topic, epoch, key, dependencies, device, body };
+            self.events.insert(id, event);
+        }
+        Ok(())
+    }
+
+    pub fn find_event(&self, id: Id) -> Option<&Event> {
+        self.events.get(&id)
+    }
+
+    pub fn iter_events(&self) -> impl Iterator<Item = &Event> {
+        self.events.values()
+    }
+
+    /// Returns the create, key or membership event `id`, which must exist.
+    pub fn get_control(&self, id: Id) -> &Control {
+        self.find_control(id).expect("a causal past has only control events")
+    }
+
+    /// Returns the encoding of the message `id` under another nonce.
+    pub fn reencrypt_message(&self, id: Id) -> Option<Vec<u8>> {
+        let event = self.events.get(&id)?;
+        reencrypt(&event.envelope, self.content_keys.get(&event.key?)?)
+    }
+
+    fn find_control(&self, id: Id) -> Option<&Control> {
+        if let Body::Control(control) = &self.events.get(&id)?.body { Some(control) } else { None }
+    }
+
+    fn learn_keys(&mut self, device: Id, envelope: &Envelope) -> Option<()> {
+        let secret = self.devices[&device].unwrap_secret(envelope)?;
+        let control_key = derive_control_key(&secret);
+        self.control_keys.insert(envelope.id, control_key);
+        self.content_keys.insert(envelope.id, derive_content_key(&secret));
+        let body = ControlBody::parse(&decrypt(envelope, &control_key)?)?;
+        if let Operation::Rotate { held_keys, .. } = body.operation {
+            self.control_keys.extend(held_keys);
+        }
+        Some(())
+    }
+
+    fn decrypt_body(
+        &self,
+        envelope: &Envelope,
+        key: Option<Id>,
+        dependencies: &[Id],
+    ) -> Option<Body> {
+        if let Seal::Inbox { .. } = envelope.seal {
+            let recipient = self.devices.values().find(|device| device.inbox == envelope.topic)?;
+            let notice = Notice::parse(&recipient.decrypt_notice(envelope)?)?;
+            return Some(Body::Notice { recipient: recipient.id, notice });
+        }
+        if !envelope.is_control {
+            let message = Message::parse(&decrypt(envelope, self.content_keys.get(&key?)?)?)?;
+            return Some(Body::Message {
+                key: key?,
+                parent: dependencies.get(1).copied(),
+                message,
+            });
+        }
+        let control_key = self.control_keys.get(&key.unwrap_or(envelope.id))?;
+        let ControlBody { author, operation } =
+            ControlBody::parse(&decrypt(envelope, control_key)?)?;
+        let mut past = EventSet::from([envelope.id]);
+        for &dependency in dependencies {
+            past.extend(&self.find_control(dependency)?.past);
+        }
+        Some(Body::Control(Control { author, operation, past }))
+    }
+}
+
+impl Event {
+    /// Returns the ciphertext, which no other event contains.
+    pub fn ciphertext(&self) -> &[u8] {
+        &self.envelope.ciphertext
+    }
+
+    /// Returns the bytes with which the encoding starts.
+    pub fn header(&self) -> &[u8] {
+        &self.envelope.header
+    }
+
+    /// Returns the length of the encoding.
+    pub fn get_length(&self) -> usize {
+        self.envelope.length
+    }
+
+    /// Lists the user logs that the event carries.
+    pub fn list_logs(&self) -> Vec<&Log> {
+        match &self.body {
+            Body::Control(control) => control.operation.list_logs(),
+            Body::Notice { notice: Notice::Link { contact, .. }, .. } => vec![&contact.log],
+            Body::Notice { notice: Notice::UserLog(log), .. } => vec![log],
+            Body::Notice { .. } | Body::Message { .. } => Vec::new(),
+        }
+    }
+
+    /// Summarizes the event in one line.
+    pub fn describe(&self) -> String {
+        let body = match &self.body {
+            Body::Control(Control { operation: Operation::Rotate { logs, .. }, .. }) => {
+                format!("Rotate {logs:?}")
+            }
+            Body::Control(control) => format!("{:?}", control.operation),
+            Body::Message { message, .. } => format!("Message {:?}", message.text),
+            Body::Notice { recipient, notice: Notice::KeyShare { keys, .. } } => {
+                let ids: Vec<_> = keys.iter().map(|(id, _)| id).collect();
+                format!("KeyShare {ids:?} to {recipient:?}")
+            }
+            Body::Notice { recipient, notice } => format!("{notice:?} to {recipient:?}"),
+        };
+        let Self { id, topic, epoch, dependencies, device, .. } = self;
+        format!("{id:?} ({body} by {device:?} in {topic:?}, epoch {epoch}, after {dependencies:?})")
+    }
+}

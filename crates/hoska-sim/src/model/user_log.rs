@@ -1,0 +1,146 @@
+//! A user's links and revocations, and the devices that they give.
+
+use std::collections::BTreeMap;
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+
+use super::Id;
+use super::body::LastSeen;
+use super::crypto::{Key, derive_device_id, derive_hash};
+
+pub type Signature = [[u8; 32]; 2];
+
+/// A causally closed set of one user's log entries.
+#[derive(Clone, Deserialize)]
+#[serde(from = "(Key, Vec<(Entry, Signature)>)")]
+pub struct Log {
+    pub user: Id,
+    entries: BTreeMap<Id, Entry>,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+struct Entry {
+    parents: Vec<Id>,
+    /// `None` is the recovery key.
+    signer: Option<Id>,
+    action: Action,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+enum Action {
+    Link { signing_key: Key, agreement_key: Key },
+    Revoke { device: Id, cutoffs: Vec<Cutoff> },
+}
+
+/// What a revocation accepts from its target in one group.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Cutoff {
+    pub group: Id,
+    pub heads: Vec<Id>,
+    pub last_seen: Vec<LastSeen>,
+}
+
+impl Log {
+    pub fn new(user: Id) -> Self {
+        Self { user, entries: BTreeMap::new() }
+    }
+
+    /// Adds the entries of `other` if it belongs to the same user.
+    pub fn merge(&mut self, other: &Self) {
+        for (id, entry) in other.entries.iter().filter(|_| other.user == self.user) {
+            self.entries.entry(*id).or_insert_with(|| entry.clone());
+        }
+    }
+
+    /// Returns the log with only the entries on which the links of `device` depend.
+    pub fn select_links(&self, device: Id) -> Self {
+        let is_needed = |id: Id| self.iter_links(device).any(|link| self.precedes(id, link));
+        let entries = self.entries.iter().filter(|(id, _)| is_needed(**id));
+        Self { user: self.user, entries: entries.map(|(id, entry)| (*id, entry.clone())).collect() }
+    }
+
+    pub fn list_live_devices(&self) -> Vec<Id> {
+        let devices = self.entries.values().filter_map(Entry::get_linked_device);
+        devices.filter(|&device| self.is_live(device)).collect()
+    }
+
+    pub fn is_live(&self, device: Id) -> bool {
+        self.is_linked(device) && !self.is_revoked(device)
+    }
+
+    pub fn has_link(&self, device: Id) -> bool {
+        self.iter_links(device).next().is_some()
+    }
+
+    /// Returns whether `device` has a link that is not void.
+    pub fn is_linked(&self, device: Id) -> bool {
+        self.iter_links(device).any(|link| self.is_valid_link(link))
+    }
+
+    pub fn is_revoked(&self, device: Id) -> bool {
+        self.iter_revocations(device).next().is_some()
+    }
+
+    pub fn iter_revoked_devices(&self) -> impl Iterator<Item = Id> {
+        self.entries.values().filter_map(|entry| match entry.action {
+            Action::Revoke { device, .. } => Some(device),
+            Action::Link { .. } => None,
+        })
+    }
+
+    /// Iterates over the entries that revoke `target`, each with its cutoffs.
+    pub fn iter_revocations(&self, target: Id) -> impl Iterator<Item = (Id, &[Cutoff])> {
+        self.entries.iter().filter_map(move |(id, entry)| match &entry.action {
+            Action::Revoke { device, cutoffs } if *device == target => Some((*id, &cutoffs[..])),
+            _ => None,
+        })
+    }
+
+    /// A link by a revoked device outside the revocation's past is void, and so are the links by
+    /// the device that it links.
+    fn is_valid_link(&self, link: Id) -> bool {
+        self.entries[&link].signer.is_none_or(|signer| {
+            self.iter_links(signer).any(|own| self.precedes(own, link) && self.is_valid_link(own))
+                && self.iter_revocations(signer).all(|(entry, _)| self.precedes(link, entry))
+        })
+    }
+
+    fn iter_links(&self, device: Id) -> impl Iterator<Item = Id> {
+        let entries = self.entries.iter();
+        entries
+            .filter(move |(_, entry)| entry.get_linked_device() == Some(device))
+            .map(|(id, _)| *id)
+    }
+
+    fn precedes(&self, earlier: Id, later: Id) -> bool {
+        earlier == later
+            || self.entries[&later].parents.iter().any(|&parent| self.precedes(earlier, parent))
+    }
+}
+
+impl Entry {
+    fn get_linked_device(&self) -> Option<Id> {
+        let Action::Link { signing_key, agreement_key } = &self.action else { return None };
+        Some(derive_device_id(signing_key, agreement_key))
+    }
+}
+
+impl From<(Key, Vec<(Entry, Signature)>)> for Log {
+    fn from((recovery_key, entries): (Key, Vec<(Entry, Signature)>)) -> Self {
+        let user = Id(derive_hash("hoska v1 user id", &[&recovery_key]));
+        let identify = |(entry, _): (Entry, Signature)| {
+            let mut encoding = Vec::new();
+            postcard::to_extend(&entry, &mut encoding).expect("writing to a Vec cannot fail");
+            (Id(derive_hash("hoska v1 log entry id", &[&user.0, &encoding])), entry)
+        };
+        Self { user, entries: entries.into_iter().map(identify).collect() }
+    }
+}
+
+impl fmt::Debug for Log {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let (user, entry_count) = (self.user, self.entries.len());
+        write!(formatter, "Log({user:?}, {entry_count} entries, {:?})", self.list_live_devices())
+    }
+}

@@ -1,0 +1,145 @@
+//! Performs steps in the world, and runs the checkers on what devices report.
+
+mod devices;
+mod faults;
+mod observe;
+mod operations;
+mod queries;
+mod record;
+mod summary;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use hoska_device::Limits;
+use hoska_wire::EventId;
+pub(crate) use record::{Record, SendCall};
+pub use summary::Summary;
+
+use crate::check::{self, Seal};
+use crate::model::{History, Id};
+use crate::scenario::{Setup, Step};
+use crate::world::{Disk, World};
+use crate::{Verbosity, Violation};
+
+/// A world in which every promise is checked after every step and every commit of a device.
+pub struct Simulation {
+    pub(crate) world: World,
+    pub(crate) history: History,
+    /// What each device has reported.
+    pub(crate) records: Vec<Record>,
+    pub(crate) groups: Vec<Id>,
+    pub(crate) sends: Vec<SendCall>,
+    /// Each authored event, with what its author had applied.
+    pub(crate) seals: BTreeMap<Id, Seal>,
+    /// The events that a device has reported as saved.
+    pub(crate) saved_ids: BTreeSet<Id>,
+    /// The events whose last copy on an honest relay a fault has destroyed.
+    pub(crate) destroyed_ids: BTreeSet<Id>,
+    /// Imported envelopes that no device has sealed.
+    pub(crate) forged_ids: BTreeSet<EventId>,
+    /// The last step that may have made a dependency reachable or a device connected.
+    pub(crate) last_change_time: Duration,
+    pub(crate) summary: Summary,
+    pub(crate) limits: Limits,
+    backups: BTreeMap<usize, (Disk, Record)>,
+    recovery_keys: BTreeMap<Id, String>,
+    forks: BTreeSet<usize>,
+    destroyed_devices: BTreeSet<usize>,
+}
+
+impl Simulation {
+    /// Starts the relays.
+    pub fn new(setup: &Setup, verbosity: Verbosity) -> Self {
+        let mut limits = Limits::default();
+        limits.max_held_per_topic = setup.max_held_per_topic.unwrap_or(limits.max_held_per_topic);
+        limits.orphan_lifetime =
+            setup.orphan_lifetime_ms.map_or(limits.orphan_lifetime, Duration::from_millis);
+        Self {
+            world: World::new(setup, verbosity),
+            history: History::default(),
+            records: Vec::new(),
+            groups: Vec::new(),
+            sends: Vec::new(),
+            seals: BTreeMap::new(),
+            saved_ids: BTreeSet::new(),
+            destroyed_ids: BTreeSet::new(),
+            forged_ids: BTreeSet::new(),
+            last_change_time: Duration::ZERO,
+            summary: Summary::default(),
+            limits,
+            backups: BTreeMap::new(),
+            recovery_keys: BTreeMap::new(),
+            forks: BTreeSet::new(),
+            destroyed_devices: BTreeSet::new(),
+        }
+    }
+
+    /// Performs one step.
+    pub fn perform(&mut self, step: Step) -> Result<(), Violation> {
+        self.world.trace.print(self.get_time(), || format!("{step:?}"));
+        if !matches!(step, Step::Wait(_) | Step::Send { .. } | Step::Resend(_)) {
+            self.last_change_time = self.get_time();
+        }
+        match step {
+            Step::Wait(delay_ms) => self.wait(Duration::from_millis(delay_ms)),
+            Step::CreateUser => self.create_user(),
+            Step::LinkDevice(device) => self.link_device(device),
+            Step::RecoverUser(device) => self.recover_user(device),
+            Step::Revoke { device, target } => self.revoke_device(device, target),
+            Step::CreateGroup { device, targets, is_direct } => {
+                self.create_group(device, &targets, is_direct)
+            }
+            Step::Grant { device, group, target, is_admin } => {
+                self.grant(device, group, target, is_admin)
+            }
+            Step::Remove { device, group, target } => self.remove(device, group, target),
+            Step::Send { device, group, count, parent, is_urgent } => {
+                self.send_messages(device, group, count, parent, is_urgent)
+            }
+            Step::Resend(message) => self.resend_message(message),
+            Step::Transfer { from, to, percent, is_corrupted } => {
+                self.transfer_events(from, to, percent, is_corrupted)
+            }
+            fault => self.inject_fault(fault),
+        }
+    }
+
+    /// Repairs every fault but the untrusted relay, waits ten seconds and makes the final checks.
+    pub fn finish(&mut self) -> Result<Summary, Violation> {
+        loop {
+            for step in self.list_repairs() {
+                self.perform(step)?;
+            }
+            let repair_time = self.get_time();
+            self.perform(Step::Wait(check::DELIVERY_TIMEOUT.as_millis() as u64))?;
+            // A relay may only now have made the commit during which its power fails.
+            if self
+                .world
+                .relays
+                .iter()
+                .all(|relay| relay.failure_time.is_none_or(|time| time < repair_time))
+            {
+                break;
+            }
+        }
+        check::check_final_state(self)?;
+        self.summary.count("simulated seconds", self.get_time().as_secs());
+        self.summary.trace_hash = self.world.trace.get_hash();
+        Ok(self.summary.clone())
+    }
+
+    fn wait(&mut self, duration: Duration) -> Result<(), Violation> {
+        let end_time = self.get_time() + duration;
+        // The earliest deadline is checked on time, and not only at the end of the wait.
+        let deadline = Some(self.last_change_time + check::DELIVERY_TIMEOUT);
+        let deadline = deadline.filter(|time| (self.get_time()..end_time).contains(time));
+        for time in deadline.into_iter().chain([end_time]) {
+            while let Some((device, result)) = self.world.advance(time) {
+                self.observe_result(device, result)?;
+            }
+            check::ten_seconds::check_deadlines(self)?;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,218 @@
+//! What users do: manage groups, send messages, and carry events in files.
+
+use hoska_device::Error;
+use hoska_device::model::{DeviceId, NewGroup, NewMessage, OperationState, Role, UserId};
+use hoska_wire::{Envelope, Topic};
+use rand::RngExt;
+use rand::seq::{IndexedRandom, SliceRandom};
+
+use super::observe::Outcome;
+use super::{SendCall, Simulation};
+use crate::Violation;
+use crate::check::ensure;
+use crate::model::Id;
+use crate::world::corrupt_envelope;
+
+impl Simulation {
+    /// Seals a device's drafts and returns all its events, or nothing if the export fails.
+    pub fn export_events(&mut self, device: usize) -> Result<Vec<Envelope>, Violation> {
+        let outcome = self.call_engine(device, |engine| {
+            let (mut cursor, mut envelopes) = (engine.start_export(0)?, Vec::new());
+            loop {
+                match engine.read_export(&mut cursor)? {
+                    page if page.is_empty() => return Ok::<_, Error>(envelopes),
+                    page => envelopes.extend(page),
+                }
+            }
+        })?;
+        Ok(if let Outcome::Accepted(envelopes) = outcome { envelopes } else { Vec::new() })
+    }
+
+    /// Imports events in one call. Those that no device has sealed count as forged.
+    pub fn import_events(
+        &mut self,
+        device: usize,
+        envelopes: &[Envelope],
+    ) -> Result<(), Violation> {
+        self.last_change_time = self.get_time();
+        let ids = envelopes.iter().map(Envelope::id);
+        self.forged_ids
+            .extend(ids.clone().filter(|id| self.history.find_event(Id(id.0)).is_none()));
+        if let Outcome::Accepted(_) =
+            self.call_engine(device, |engine| engine.import(envelopes.to_vec()))?
+        {
+            self.records[device].received_ids.extend(ids.map(|id| Id(id.0)));
+        }
+        Ok(())
+    }
+
+    pub(super) fn transfer_events(
+        &mut self,
+        from: usize,
+        to: usize,
+        percent: u32,
+        is_corrupted: bool,
+    ) -> Result<(), Violation> {
+        let mut envelopes = self.export_events(from)?;
+        let rng = &mut self.world.network.rng;
+        envelopes.retain(|_| rng.random_range(0..100) < percent);
+        for copy in envelopes.sample(rng, 3).cloned().collect::<Vec<_>>() {
+            envelopes.extend(match is_corrupted {
+                true => {
+                    Envelope::parse(corrupt_envelope(copy.bytes(), rng, &mut self.forged_ids)).ok()
+                }
+                false => Some(copy),
+            });
+        }
+        envelopes.shuffle(rng);
+        let batch_length = envelopes.len().div_ceil(rng.random_range(1..=4)).max(1);
+        envelopes.chunks(batch_length).try_for_each(|batch| self.import_events(to, batch))
+    }
+
+    pub(super) fn create_group(
+        &mut self,
+        device: usize,
+        targets: &[usize],
+        direct: bool,
+    ) -> Result<(), Violation> {
+        let contacts: Result<Vec<_>, _> =
+            targets.iter().map(|&target| self.find_contact(target)).collect();
+        let contacts = contacts?.into_iter().flatten().collect();
+        let group = NewGroup { name: "group".into(), contacts, direct, predecessor: None };
+        self.call_engine(device, |engine| engine.create_group(&group))?;
+        // A call that a crash has interrupted may have created the group too.
+        for topic in self.records.get(device).iter().flat_map(|record| record.control_events.keys())
+        {
+            if !self.groups.contains(topic) {
+                self.groups.push(*topic);
+            }
+        }
+        Ok(())
+    }
+
+    pub(super) fn grant(
+        &mut self,
+        device: usize,
+        group: usize,
+        target: usize,
+        is_admin: bool,
+    ) -> Result<(), Violation> {
+        let (Some(contact), Some(&topic)) = (self.find_contact(target)?, self.groups.get(group))
+        else {
+            return Ok(());
+        };
+        let role = if is_admin { Role::Admin } else { Role::Member };
+        let outcome = self
+            .call_engine(device, |engine| engine.add_members(Topic(topic.0), &[contact], role))?;
+        let user = self.records[target].author.user;
+        if let (Outcome::Accepted(()), Some(view)) = (outcome, self.find_view(device, group)) {
+            let users = if is_admin { &view.admins } else { &view.members };
+            ensure!(
+                users.contains(&user),
+                Soundness,
+                "the grant of {user:?} by device {device} had no effect"
+            );
+        }
+        Ok(())
+    }
+
+    pub(super) fn remove(
+        &mut self,
+        device: usize,
+        group: usize,
+        target: usize,
+    ) -> Result<(), Violation> {
+        let (Some(record), Some(&topic)) = (self.records.get(target), self.groups.get(group))
+        else {
+            return Ok(());
+        };
+        let user = record.author.user;
+        let recovery_key = self.recovery_keys[&user].clone();
+        let outcome = self.call_engine(device, |engine| {
+            engine.remove_member(Topic(topic.0), UserId(user.0), Some(&recovery_key))
+        })?;
+        if let (Outcome::Accepted(()), Some(view)) = (outcome, self.find_view(device, group)) {
+            self.summary.count("removals", 1);
+            ensure!(
+                !view.members.contains(&user),
+                Removal,
+                "the removal of {user:?} by device {device} had no effect"
+            );
+        }
+        Ok(())
+    }
+
+    pub(super) fn revoke_device(&mut self, device: usize, target: usize) -> Result<(), Violation> {
+        let Some(target) = self.records.get(target).map(|record| record.author.device) else {
+            return Ok(());
+        };
+        if let Outcome::Accepted(()) =
+            self.call_engine(device, |engine| engine.revoke_device(DeviceId(target.0)))?
+        {
+            self.summary.count("revocations", 1);
+            self.records[device].revoked_devices.insert(target);
+        }
+        Ok(())
+    }
+
+    pub(super) fn send_messages(
+        &mut self,
+        device: usize,
+        group: usize,
+        count: usize,
+        parent: Option<usize>,
+        urgent: bool,
+    ) -> Result<(), Violation> {
+        let Some(&group) = self.groups.get(group).filter(|_| self.is_running(device)) else {
+            return Ok(());
+        };
+        let (parent, time) =
+            (parent.and_then(|parent| self.find_message_id(parent)), self.get_time());
+        let indexes = self.sends.len()..self.sends.len() + count;
+        self.sends.extend(indexes.clone().map(|index| {
+            let (text, idempotency_key) =
+                (index.to_string(), (index % 2 == 0).then(|| index.to_string()));
+            let message = NewMessage { text, parent, idempotency_key, urgent, location: None };
+            SendCall { device, group, message, time, is_refused: true, events: Vec::new() }
+        }));
+        self.submit_calls(device, group, indexes.collect())
+    }
+
+    pub(super) fn resend_message(&mut self, index: usize) -> Result<(), Violation> {
+        match self.sends.get(index) {
+            Some(call) if call.message.idempotency_key.is_some() => {
+                self.submit_calls(call.device, call.group, vec![index])
+            }
+            _ => Ok(()),
+        }
+    }
+
+    fn submit_calls(
+        &mut self,
+        device: usize,
+        group: Id,
+        indexes: Vec<usize>,
+    ) -> Result<(), Violation> {
+        let messages = indexes.iter().map(|&index| self.sends[index].message.clone()).collect();
+        let outcome =
+            self.call_engine(device, |engine| engine.send_messages(Topic(group.0), messages))?;
+        for &index in &indexes {
+            self.sends[index].is_refused &= matches!(outcome, Outcome::Refused);
+        }
+        let Outcome::Accepted(operation_ids) = outcome else { return Ok(()) };
+        for (index, id) in indexes.into_iter().zip(operation_ids) {
+            let (first_id, _) =
+                *self.records[device].operations.entry(index).or_insert_with(|| {
+                    self.sends[index].time = self.world.network.now;
+                    (id, OperationState::Queued)
+                });
+            ensure!(first_id == id, AtMostOnce, "a retry of message {index} has a new operation");
+        }
+        self.observe_operations(device)
+    }
+
+    fn find_contact(&mut self, device: usize) -> Result<Option<String>, Violation> {
+        let Some(node) = self.world.devices.get_mut(device) else { return Ok(None) };
+        Ok(node.engine().get_identity()?.contact)
+    }
+}

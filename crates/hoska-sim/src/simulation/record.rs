@@ -1,0 +1,104 @@
+//! What a device has told its application. It is kept outside the device's store.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use hoska_device::model::{Change, FeedEntry, NewMessage, OperationId, OperationState, Status};
+
+use crate::model::{Author, Body, Event, EventSet, Id, Log, Notice};
+
+/// A rollback of the device's store rolls this back too.
+#[derive(Clone)]
+pub struct Record {
+    pub author: Author,
+    /// False until a device that waits to be linked has applied its link notice.
+    pub has_user: bool,
+    pub feed: Vec<FeedEntry>,
+    /// The `Applied`, `Opaque` and `Rejected` entries of the feed.
+    pub outcomes: BTreeMap<Id, Change>,
+    /// The applied control events, by group.
+    pub control_events: BTreeMap<Id, EventSet>,
+    /// The number of applied messages, by key.
+    pub message_counts: BTreeMap<Id, u32>,
+    /// The entries of the user's log in all applied events.
+    pub own_log: Log,
+    /// The devices that the device has revoked, or that an applied event shows as revoked.
+    pub revoked_devices: BTreeSet<Id>,
+    /// The accepted sends, by message number, with their last reported states.
+    pub operations: BTreeMap<usize, (OperationId, OperationState)>,
+    /// The events that an import has confirmed, or that were seen in some state.
+    pub received_ids: BTreeSet<Id>,
+    pub status: Status,
+}
+
+/// One message that an application has tried to send.
+pub struct SendCall {
+    pub device: usize,
+    pub group: Id,
+    /// Its text is its index among the calls.
+    pub message: NewMessage,
+    pub time: Duration,
+    /// True if every attempt has returned an error, without a crash that leaves the result open.
+    pub is_refused: bool,
+    /// The events that carry it. A restored device can seal a draft again.
+    pub events: Vec<Id>,
+}
+
+impl Record {
+    pub fn new(author: Author, has_user: bool) -> Self {
+        Self {
+            author,
+            has_user,
+            feed: Vec::new(),
+            outcomes: BTreeMap::new(),
+            control_events: BTreeMap::new(),
+            message_counts: BTreeMap::new(),
+            own_log: Log::new(author.user),
+            revoked_devices: BTreeSet::new(),
+            operations: BTreeMap::new(),
+            received_ids: BTreeSet::new(),
+            status: Status::default(),
+        }
+    }
+
+    pub fn get_last_sequence(&self) -> u64 {
+        self.feed.last().map_or(0, |entry| entry.sequence)
+    }
+
+    /// Returns whether the device knows that it is revoked or that its link is void.
+    pub fn is_cut_off(&self) -> bool {
+        self.own_log.has_link(self.author.device) && !self.own_log.is_live(self.author.device)
+    }
+
+    pub fn is_applied(&self, id: Id) -> bool {
+        self.outcomes.get(&id) == Some(&Change::Applied)
+    }
+
+    /// Returns whether `id` satisfies its dependents.
+    pub fn is_settled(&self, id: Id) -> bool {
+        matches!(self.outcomes.get(&id), Some(Change::Applied | Change::Opaque))
+    }
+
+    /// Appends `entry`, which is about `event` unless the event is forged.
+    pub fn add_entry(&mut self, entry: FeedEntry, event: Option<&Event>) {
+        if let Change::Applied | Change::Opaque | Change::Rejected = entry.change {
+            self.outcomes.insert(Id(entry.event_id.0), entry.change);
+        }
+        if let (Change::Applied, Some(event)) = (entry.change, event) {
+            match &event.body {
+                Body::Control(_) => {
+                    _ = self.control_events.entry(event.topic).or_default().insert(event.id)
+                }
+                Body::Message { key, .. } => *self.message_counts.entry(*key).or_default() += 1,
+                Body::Notice { notice, .. } => {
+                    self.has_user |= matches!(notice, Notice::Link { .. })
+                }
+            }
+            for log in event.list_logs() {
+                self.own_log.merge(log);
+                self.revoked_devices.extend(log.iter_revoked_devices());
+            }
+        }
+        self.feed.push(entry);
+    }
+}

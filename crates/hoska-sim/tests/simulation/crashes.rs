@@ -1,0 +1,100 @@
+//! Power losses, full disks and a second process on one store.
+
+use hoska_device::{Engine, Environment, Error};
+use hoska_sim::scenario::Node::Device;
+use hoska_sim::scenario::{CrashKind, Setup, Step};
+use hoska_wire::Envelope;
+
+use crate::support::Run;
+
+const CASCADE_LENGTH: usize = 5000;
+
+/// Makes device 1 hold more messages than one commit releases, and returns what they wait for.
+fn prepare_cascade() -> (Run, Vec<Envelope>) {
+    let mut run = Run::start(2, 2);
+    run.set_offline(&[0, 1], true);
+    run.rotate(0);
+    run.send_many(0, CASCADE_LENGTH);
+    let mut events = run.export_missing(0, 1);
+    run.import(1, &events.split_off(1));
+    (run, events)
+}
+
+#[test]
+fn power_loss_at_every_write_of_a_rotation_and_its_publication_loses_nothing() {
+    for change_count in 0.. {
+        let mut run = Run::start_with(
+            &Setup { seed: change_count.into(), relay_count: 3, ..Setup::default() },
+            3,
+            3,
+        );
+        run.apply(Step::CrashAfter(Device(0), CrashKind::PowerLoss, change_count));
+        run.remove(0, 2);
+        run.wait(500);
+        if run.is_running(0) {
+            return assert!(change_count > 10);
+        }
+        run.apply(Step::Start(Device(0)));
+        let messages = [run.send(0), run.send(1)];
+        run.finish();
+        assert!(run.is_applied(1, messages[0]) && run.is_applied(0, messages[1]));
+    }
+}
+
+#[test]
+fn cascade_resumes_without_input_after_power_losses_and_kills_inside_its_commits() {
+    let (mut run, key) = prepare_cascade();
+    let mut crash_count = 0;
+    while run.get_status(1).held > 0 {
+        let kind = [CrashKind::PowerLoss, CrashKind::Kill][crash_count as usize % 2];
+        run.apply(Step::CrashAfter(Device(1), kind, 400 * crash_count));
+        if run.engine(1).get_event_state(key[0].id()).is_err() {
+            run.import(1, &key);
+        }
+        run.wait(100);
+        crash_count += u32::from(!run.is_running(1));
+        run.apply(Step::Start(Device(1)));
+    }
+    assert!(crash_count >= 3);
+    assert_eq!(run.list_shown(1), Vec::from_iter(0..CASCADE_LENGTH));
+}
+
+#[test]
+fn cascade_that_fills_the_disk_resumes_when_there_is_space() {
+    let (mut run, key) = prepare_cascade();
+    run.import(1, &key);
+    // A copy has no write-ahead log whose space the next commit could reuse.
+    run.apply(Step::BackUp(Device(1)));
+    run.apply(Step::RollBack(Device(1)));
+    run.apply(Step::SetFreeSpace(Device(1), Some(100_000)));
+    run.wait(3000);
+    let status = run.get_status(1);
+    assert!(status.pending > 0 && status.applied > 0, "{status:?}");
+
+    run.apply(Step::SetFreeSpace(Device(1), None));
+    run.wait(2000);
+    assert_eq!(run.list_shown(1), Vec::from_iter(0..CASCADE_LENGTH));
+}
+
+#[test]
+fn full_device_refuses_sends_and_downloads_everything_once_it_has_space() {
+    let mut run = Run::start(2, 2);
+    run.apply(Step::SetFreeSpace(Device(1), Some(0)));
+    let refused = run.send(1);
+    let messages = run.send_many(0, 20);
+    run.wait(5000);
+    assert!(run.find_operation(refused).is_none());
+    run.finish();
+    assert_eq!(run.list_shown(1), Vec::from_iter(messages));
+}
+
+#[test]
+fn second_engine_on_one_store_is_refused_and_disturbs_nothing() {
+    let mut run = Run::start(2, 2);
+    let second = Engine::open(run.get_store_directory(0), Environment::default());
+    assert!(matches!(second, Err(Error::StoreLocked(_))));
+    let message = run.send(0);
+    run.cycle_power(Device(0));
+    run.finish();
+    assert_eq!(run.list_shown(1), [message]);
+}

@@ -1,0 +1,14 @@
+//! Scenarios on the production engine, sync client and relay core. Every checker runs throughout
+//! each of them, so a test asserts only what is particular to it.
+#![allow(clippy::unwrap_used)]
+
+mod arrival;
+mod backups;
+mod crashes;
+mod keys;
+mod membership;
+mod orphans;
+mod relay_cases;
+mod relay_faults;
+mod seeds;
+mod support;

@@ -1,0 +1,188 @@
+//! Single events at the moment of a relay's fault.
+
+use std::time::Duration;
+
+use hoska_device::model::OperationState;
+use hoska_sim::scenario::Node::{Device, Relay};
+use hoska_sim::scenario::{CrashKind, Direction, Misbehavior, Setup, Step};
+
+use crate::support::Run;
+
+const RELAY_COUNT: usize = 4;
+
+/// Starts three members, with the relay that `select` returns as the untrusted one.
+fn start_with_untrusted(select: impl Fn(&Run) -> usize) -> Run {
+    let start =
+        |relay| Run::start_with(&Setup { untrusted_relay: Some(relay), ..Setup::default() }, 3, 3);
+    let mut runs = (0..RELAY_COUNT).map(|relay| (relay, start(relay)));
+    runs.find(|(relay, run)| select(run) == *relay).unwrap().1
+}
+
+#[test]
+fn relays_that_roll_back_behind_the_devices_hide_nothing_old_or_new() {
+    let mut run = Run::start(3, 3);
+    run.set_offline(&[2], true);
+    (0..RELAY_COUNT).for_each(|relay| run.apply(Step::BackUp(Relay(relay))));
+    run.send_many(0, 5);
+    run.wait(1000);
+    (0..RELAY_COUNT).for_each(|relay| run.apply(Step::RollBack(Relay(relay))));
+    // As many new events as lost ones, so that a counter would not tell them apart.
+    run.send_many(1, 5);
+    run.finish();
+    (0..3).for_each(|device| assert_eq!(run.list_shown(device).len(), 10));
+}
+
+#[test]
+fn event_that_is_pushed_before_its_predecessor_on_a_dropped_connection_hides_nothing() {
+    let mut run = start_with_untrusted(|run| run.find_edge(1).unwrap());
+    run.apply(Step::SetMisbehavior(Some(Misbehavior::Omit)));
+    let first = run.send(0);
+    run.wait(150);
+    run.apply(Step::SetMisbehavior(None));
+    let second = run.send(0);
+    run.wait_until(|run| run.is_applied(1, second));
+    assert!(!run.is_applied(1, first));
+    run.apply(Step::ResetConnections(Device(1)));
+    run.finish();
+    assert_eq!(run.list_shown(1), [first, second]);
+}
+
+#[test]
+fn sender_that_gets_no_receipt_retries_across_a_restart_and_the_message_shows_once() {
+    let mut run = Run::start(2, 2);
+    run.apply(Step::Partition([Device(0)].into(), Direction::Inbound));
+    let message = run.send(0);
+    run.wait_until(|run| run.is_applied(1, message));
+    assert_eq!(run.get_operation_state(message), OperationState::Sealed);
+    run.cycle_power(Device(0));
+    run.apply(Step::Resend(message));
+    run.finish();
+    assert_eq!(run.get_operation_state(message), OperationState::Saved);
+    assert_eq!(run.list_shown(1), [message]);
+}
+
+#[test]
+fn edge_that_answers_heartbeats_and_drops_publishes_is_bypassed() {
+    let mut run = start_with_untrusted(|run| run.find_edge(0).unwrap());
+    run.apply(Step::SetMisbehavior(Some(Misbehavior::DropPublishes)));
+    let message = run.send(0);
+    run.wait_until(|run| {
+        run.get_operation_state(message) == OperationState::Saved && run.is_applied(1, message)
+    });
+    run.finish();
+}
+
+#[test]
+fn publisher_that_alone_cannot_reach_the_homes_is_saved_and_delivered() {
+    let mut run = Run::start(2, 2);
+    let homes = run.rank_relays(0)[..3].iter().map(|&relay| Relay(relay)).collect();
+    run.apply(Step::CutLinks(Device(0), homes));
+    let message = run.send(0);
+    run.wait_until(|run| {
+        run.get_operation_state(message) == OperationState::Saved && run.is_applied(1, message)
+    });
+    run.finish();
+}
+
+#[test]
+fn event_that_one_home_omits_and_only_one_other_has_is_delivered() {
+    let mut run = start_with_untrusted(|run| run.rank_relays(0)[0]);
+    let homes = run.rank_relays(0);
+    run.set_offline(&[1], true);
+    run.apply(Step::SetMisbehavior(Some(Misbehavior::Discard)));
+    run.apply(Step::Crash(Relay(homes[1]), CrashKind::Kill));
+    run.apply(Step::Crash(Relay(homes[3]), CrashKind::Kill));
+    let message = run.send(0);
+    run.wait_until(|run| run.get_operation_state(message) == OperationState::Saved);
+    run.apply(Step::Destroy(0));
+    run.apply(Step::Destroy(2));
+    assert_eq!(homes.iter().filter(|&&relay| run.is_stored(message, relay)).count(), 1);
+
+    run.set_offline(&[1], false);
+    run.wait_until(|run| run.is_applied(1, message));
+    run.finish();
+}
+
+#[test]
+fn last_event_arrives_although_the_edge_omits_it() {
+    let mut run = start_with_untrusted(|run| run.find_edge(1).unwrap());
+    run.apply(Step::SetMisbehavior(Some(Misbehavior::Omit)));
+    let message = run.send(0);
+    run.wait_until(|run| run.is_applied(1, message));
+    run.finish();
+}
+
+#[test]
+fn silent_edge_is_replaced_within_two_seconds() {
+    let mut run = Run::start(2, 2);
+    run.apply(Step::Pause(Relay(run.find_edge(1).unwrap())));
+    let message = run.send(0);
+    let delay = run.wait_until(|run| run.is_applied(1, message));
+    assert!(delay < Duration::from_secs(2), "{delay:?}");
+    run.finish();
+}
+
+#[test]
+fn saved_message_outlives_its_sender_and_all_but_one_of_its_relays() {
+    for survivor_index in 0..2 {
+        let mut run = Run::start(2, 2);
+        run.set_offline(&[1], true);
+        run.rotate(0);
+        let message = run.send(0);
+        run.wait_until(|run| run.get_operation_state(message) == OperationState::Saved);
+        run.apply(Step::Destroy(0));
+        let survivor =
+            (0..RELAY_COUNT).filter(|&relay| run.is_stored(message, relay)).nth(survivor_index);
+        for relay in 0..RELAY_COUNT {
+            match survivor == Some(relay) {
+                true => run.cycle_power(Relay(relay)),
+                false => run.apply(Step::WipeRelay(relay)),
+            }
+        }
+        run.finish();
+        assert_eq!(run.list_shown(1), [message]);
+        assert!(run.rank_relays(0)[..3].iter().all(|&home| run.is_stored(message, home)));
+    }
+}
+
+#[test]
+fn devices_upload_again_what_every_relay_has_lost() {
+    let mut run = Run::start(3, 3);
+    run.set_offline(&[2], true);
+    run.rotate(0);
+    let messages = run.send_many(0, 10);
+    run.wait(1000);
+    run.apply(Step::Destroy(0));
+    (0..RELAY_COUNT).for_each(|relay| run.apply(Step::WipeRelay(relay)));
+    run.finish();
+    assert_eq!(run.list_shown(2), Vec::from_iter(messages));
+}
+
+#[test]
+fn full_relays_refuse_visibly_and_save_once_they_have_space() {
+    let mut run = Run::start(2, 2);
+    (0..RELAY_COUNT).for_each(|relay| run.apply(Step::SetFreeSpace(Relay(relay), Some(0))));
+    let message = run.send(0);
+    run.wait(5000);
+    let operation = run.find_operation(message).unwrap();
+    assert_eq!(operation.state, OperationState::Sealed);
+    assert!(operation.error.as_ref().is_some_and(|error| error.contains("full")), "{operation:?}");
+    run.finish();
+    assert_eq!(run.list_shown(1), [message]);
+}
+
+#[test]
+fn device_that_was_offline_through_the_replacement_of_all_but_one_relay_finds_its_way_back() {
+    let mut run = Run::start(2, 2);
+    run.set_offline(&[1], true);
+    for relay in 1..RELAY_COUNT {
+        run.send(0);
+        run.apply(Step::AddRelay);
+        run.apply(Step::DrainRelay(relay));
+        run.wait(10_000);
+        run.apply(Step::RemoveRelay(relay));
+    }
+    run.apply(Step::Destroy(0));
+    assert_eq!(run.finish().get_count("relays drained and removed"), 3);
+    assert_eq!(run.list_shown(1), [0, 1, 2]);
+}

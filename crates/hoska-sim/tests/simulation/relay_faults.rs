@@ -1,0 +1,157 @@
+//! Relay faults under load. Each lasts longer than the ten seconds after which delivery is checked.
+
+use hoska_device::model::OperationState;
+use hoska_sim::scenario::Node::{Device, Relay};
+use hoska_sim::scenario::{CrashKind, Direction, Misbehavior, Setup, Step};
+
+use crate::support::Run;
+
+const RELAY_COUNT: usize = 5;
+const MEMBER_COUNT: usize = 6;
+const SEND_INTERVAL_MS: u64 = 100;
+const FAULT_DURATION_MS: u64 = 14_000;
+
+/// Makes the members take turns at sending, with one rotation.
+fn apply_load(run: &mut Run, duration_ms: u64) {
+    for index in 0..(duration_ms / SEND_INTERVAL_MS) as usize {
+        run.send(index % MEMBER_COUNT);
+        if index == 5 {
+            run.rotate(0);
+        }
+        run.wait(SEND_INTERVAL_MS);
+    }
+}
+
+/// Runs `inject` between two periods of load, once for each relay as its argument. Every message
+/// must be shown everywhere in the end.
+fn test_each_relay(inject: impl Fn(&mut Run, usize)) {
+    for relay in 0..RELAY_COUNT {
+        let setup = Setup {
+            seed: relay as u64,
+            relay_count: RELAY_COUNT,
+            untrusted_relay: Some(relay),
+            ..Setup::default()
+        };
+        let mut run = Run::start_with(&setup, MEMBER_COUNT, MEMBER_COUNT);
+        run.apply(Step::BackUp(Relay(relay)));
+        apply_load(&mut run, 1000);
+        inject(&mut run, relay);
+        apply_load(&mut run, FAULT_DURATION_MS);
+        run.finish();
+        (0..MEMBER_COUNT)
+            .for_each(|device| assert_eq!(run.list_shown(device).len(), run.count_messages()));
+    }
+}
+
+/// Partitions off `relay_count` relays with devices 0 and 1, and returns a message of device 0
+/// that device 1 has applied.
+fn send_in_partition(
+    run: &mut Run,
+    first_relay: usize,
+    relay_count: usize,
+    direction: Direction,
+) -> usize {
+    let relays = (first_relay..first_relay + relay_count).map(|relay| Relay(relay % RELAY_COUNT));
+    run.apply(Step::Partition(relays.chain([Device(0), Device(1)]).collect(), direction));
+    run.wait(400);
+    let message = run.send(0);
+    run.wait_until(|run| run.is_applied(1, message));
+    message
+}
+
+#[test]
+fn paused_relay() {
+    test_each_relay(|run, relay| run.apply(Step::Pause(Relay(relay))));
+}
+
+#[test]
+fn relay_that_loses_power_during_a_commit() {
+    test_each_relay(|run, relay| {
+        run.apply(Step::CrashAfter(Relay(relay), CrashKind::PowerLoss, 100))
+    });
+}
+
+#[test]
+fn power_loss_of_all_relays_at_once() {
+    test_each_relay(|run, _| (0..RELAY_COUNT).for_each(|relay| run.cycle_power(Relay(relay))));
+}
+
+#[test]
+fn relay_that_returns_with_an_empty_disk() {
+    test_each_relay(|run, relay| run.apply(Step::WipeRelay(relay)));
+}
+
+#[test]
+fn relay_that_returns_with_an_old_disk() {
+    test_each_relay(|run, relay| run.apply(Step::RollBack(Relay(relay))));
+}
+
+#[test]
+fn relay_with_a_corrupt_log() {
+    test_each_relay(|run, relay| (0..5).for_each(|_| run.apply(Step::CorruptLog(relay))));
+}
+
+#[test]
+fn relay_with_a_full_disk() {
+    test_each_relay(|run, relay| run.apply(Step::SetFreeSpace(Relay(relay), Some(500))));
+}
+
+#[test]
+fn relay_that_reaches_devices_and_no_other_relay() {
+    test_each_relay(|run, relay| {
+        run.apply(Step::CutLinks(Relay(relay), (0..RELAY_COUNT).map(Relay).collect()))
+    });
+}
+
+#[test]
+fn partition_side_with_two_relays_saves_and_delivers() {
+    test_each_relay(|run, relay| {
+        let direction = [Direction::Both, Direction::Inbound, Direction::Outbound][relay % 3];
+        let message = send_in_partition(run, relay, 2, direction);
+        run.wait_until(|run| run.get_operation_state(message) == OperationState::Saved);
+    });
+}
+
+#[test]
+fn partition_side_with_one_relay_delivers_without_reporting_saved() {
+    test_each_relay(|run, relay| {
+        let message = send_in_partition(run, relay, 1, Direction::Both);
+        run.wait(5000);
+        assert_eq!(run.get_operation_state(message), OperationState::Sealed);
+    });
+}
+
+#[test]
+fn relay_that_is_drained_and_replaced() {
+    test_each_relay(|run, relay| {
+        run.apply(Step::AddRelay);
+        run.apply(Step::DrainRelay(relay));
+        apply_load(run, 11_000);
+        run.apply(Step::RemoveRelay(relay));
+    });
+}
+
+#[test]
+fn relay_that_omits() {
+    test_each_relay(|run, _| run.apply(Step::SetMisbehavior(Some(Misbehavior::Omit))));
+}
+
+#[test]
+fn relay_that_acknowledges_and_discards() {
+    test_each_relay(|run, _| run.apply(Step::SetMisbehavior(Some(Misbehavior::Discard))));
+}
+
+#[test]
+fn relay_that_drops_publishes() {
+    test_each_relay(|run, _| run.apply(Step::SetMisbehavior(Some(Misbehavior::DropPublishes))));
+}
+
+#[test]
+fn relay_that_replays_and_reorders() {
+    test_each_relay(|run, _| run.apply(Step::SetMisbehavior(Some(Misbehavior::Replay))));
+}
+
+#[test]
+fn relay_that_corrupts() {
+    test_each_relay(|run, _| run.apply(Step::SetMisbehavior(Some(Misbehavior::Corrupt))));
+}

@@ -1,0 +1,72 @@
+//! Random scenarios, and those that have failed before.
+
+use std::fs;
+use std::path::Path;
+
+use hoska_sim::scenario::Scenario;
+use hoska_sim::{Summary, Verbosity, run_scenario, run_seed};
+
+#[test]
+fn fixed_seeds_keep_every_promise_and_exercise_every_checker() {
+    let mut total = Summary::default();
+    for seed in 0..100 {
+        let (_, result) = run_seed(seed, Verbosity::Silent);
+        total.add_counts(&result.unwrap_or_else(|violation| panic!("seed {seed}: {violation}")));
+    }
+    for name in [
+        "calls refused by a full disk",
+        "decryptions that must fail",
+        "decryptions that must succeed",
+        "deliveries checked at their deadline",
+        "device crashes during a commit",
+        "device rollbacks",
+        "feed entries: expired",
+        "feed entries: opaque",
+        "feed entries: rejected",
+        "messages saved",
+        "messages shown as after removal",
+        "relays drained and removed",
+    ] {
+        assert!(total.get_count(name) > 0, "no seed has exercised `{name}`");
+    }
+}
+
+#[test]
+fn seed_and_its_scenario_text_reproduce_the_same_trace() {
+    let mut previous_hash = None;
+    for seed in 100..110 {
+        let (scenario, result) = run_seed(seed, Verbosity::Silent);
+        assert_eq!(run_seed(seed, Verbosity::Silent), (scenario.clone(), result.clone()));
+        let parsed: Scenario = scenario.to_string().parse().unwrap();
+        assert_eq!(run_scenario(&parsed, Verbosity::Silent), result, "seed {seed}");
+        let hash = Some(result.unwrap().trace_hash);
+        assert_ne!(std::mem::replace(&mut previous_hash, hash), hash);
+    }
+}
+
+#[test]
+fn scenarios_that_have_failed_before_keep_every_promise() {
+    let directory = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/simulation/regressions");
+    let mut failures = Vec::new();
+    for path in fs::read_dir(directory).unwrap().map(|entry| entry.unwrap().path()) {
+        let mut scenario: Scenario = fs::read_to_string(&path).unwrap().parse().unwrap();
+        // A change of the product shifts every random draw, so one seed could miss the old defect.
+        for _ in 0..4 {
+            if let Err(violation) = run_scenario(&scenario, Verbosity::Silent) {
+                failures.push(format!(
+                    "{}, seed {}: {violation}",
+                    path.display(),
+                    scenario.setup.seed
+                ));
+            }
+            scenario.setup.seed += 1;
+        }
+    }
+    assert!(failures.is_empty(), "{failures:#?}");
+}
+
+#[test]
+fn invalid_scenario_text_is_refused_with_its_line_number() {
+    let error = "{}\n# comment\n\"CreateUser\"\n{\"Wait\":-1}".parse::<Scenario>().unwrap_err();
+    assert!(error.to_string().starts_with("line 4 of the scenario is invalid"), "{error}");
+}
