@@ -70,13 +70,28 @@ fn relays_that_complete_the_handshake_and_then_hang_are_passed_over() {
         let (mut world, history) = (World::new(4), History::new(1, 1));
         world.add_sender(&history);
         for (index, relay) in world.relays.iter_mut().enumerate() {
-            relay.tamper = Box::new(move |frame| (index == working_index).then_some(frame));
+            relay.tamper =
+                Box::new(move |frame| Vec::from_iter((index == working_index).then_some(frame)));
         }
         let device = world.add_device(LinkProfile::REFERENCE, &[history.topic]);
         println!(
             "relay {working_index}: {:?}",
             world.wait_for_history(device, &history, PROMISE / 2)
         );
+    }
+}
+
+#[test]
+fn devices_that_reach_both_sides_of_a_relay_partition_receive_from_both() {
+    for seed in 0..4 {
+        let (mut world, mut history) = (World::new(5), History::new(seed, 10));
+        let sender = world.add_sender(&history);
+        let receivers: Vec<_> =
+            (0..8).map(|_| world.add_member(LinkProfile::REFERENCE, &history)).collect();
+        world.relays[..2].iter_mut().for_each(|relay| relay.side = 1);
+        let latency = world.measure_stream(sender, &receivers, &mut history);
+        println!("seed {seed}: {latency:?}");
+        assert!(latency < PROMISE);
     }
 }
 

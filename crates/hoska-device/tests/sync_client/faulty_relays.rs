@@ -37,7 +37,7 @@ fn tamper_with_answers(relay: &mut TestRelay, mut change: impl FnMut(&mut Answer
         if let RelayFrame::Answer { answer, .. } = &mut frame {
             change(answer);
         }
-        Some(frame)
+        vec![frame]
     });
 }
 
@@ -46,7 +46,7 @@ fn relay_omits_every_delivery_and_announcement() {
     check_fault(|relay| {
         let is_kept =
             |frame: &_| !matches!(frame, RelayFrame::Deliver { .. } | RelayFrame::Announce(_));
-        relay.tamper = Box::new(move |frame| Some(frame).filter(is_kept));
+        relay.tamper = Box::new(move |frame| [frame].into_iter().filter(is_kept).collect());
     });
 }
 
@@ -57,6 +57,19 @@ fn relay_claims_that_nothing_is_missing() {
             if let Answer::Compare(differences) = answer {
                 differences.fill(Difference::Equal);
             }
+        });
+    });
+}
+
+#[test]
+fn relay_keeps_the_device_comparing_and_claims_that_nothing_is_missing() {
+    check_fault(|relay| {
+        relay.tamper = Box::new(|mut frame| {
+            let RelayFrame::Answer { answer: Answer::Compare(differences), .. } = &mut frame else {
+                return vec![frame];
+            };
+            differences.fill(Difference::Equal);
+            vec![RelayFrame::Resync(vec![0]), frame]
         });
     });
 }
@@ -107,7 +120,7 @@ fn relay_corrupts_deliveries_and_pages() {
                 }
                 _ => {}
             }
-            Some(frame)
+            vec![frame]
         });
     });
 }
@@ -127,10 +140,10 @@ fn relay_refuses_every_request_as_overloaded() {
             let (request_id, relay) = match frame {
                 RelayFrame::Answer { request_id, holder, .. } => (request_id, holder),
                 RelayFrame::Receipt { request_id, receipt } => (request_id, receipt.relay),
-                _ => return Some(frame),
+                _ => return vec![frame],
             };
             let refusal = Refusal::Overloaded { retry_after_ms: u32::MAX };
-            Some(RelayFrame::Refused { request_id, relay, refusal })
+            vec![RelayFrame::Refused { request_id, relay, refusal }]
         });
     });
 }

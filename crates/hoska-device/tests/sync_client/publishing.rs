@@ -64,7 +64,7 @@ fn forged_foreign_and_repeated_receipts_do_not_save() {
                     _ => Receipt::sign(&first_relay, &[root_id]),
                 };
             }
-            Some(frame)
+            vec![frame]
         });
     }
     let device = world.add_device(LinkProfile::FAST, &[]);
@@ -72,7 +72,7 @@ fn forged_foreign_and_repeated_receipts_do_not_save() {
     world.run_for(3 * PROMISE);
     assert_eq!(world.devices[device].replica.unsaved.len(), 1);
 
-    world.relays.iter_mut().for_each(|node| node.tamper = Box::new(Some));
+    world.relays.iter_mut().for_each(|node| node.tamper = Box::new(|frame| vec![frame]));
     world.wait_until_saved(device, PROMISE);
 }
 

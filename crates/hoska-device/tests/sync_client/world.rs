@@ -58,8 +58,8 @@ pub struct TestRelay {
     pub is_silent: bool,
     /// Only relays on the same side reach each other.
     pub side: usize,
-    /// Changes or drops what the relay sends to devices.
-    pub tamper: Box<dyn FnMut(RelayFrame) -> Option<RelayFrame>>,
+    /// Replaces each frame that the relay sends to devices.
+    pub tamper: Box<dyn FnMut(RelayFrame) -> Vec<RelayFrame>>,
     /// Selects the frames from devices that the relay ignores.
     pub ignore: fn(&DeviceFrame) -> bool,
     pub storage: Arc<MemoryStorage>,
@@ -299,7 +299,7 @@ impl World {
         TestRelay {
             is_silent: false,
             side: 0,
-            tamper: Box::new(Some),
+            tamper: Box::new(|frame| vec![frame]),
             ignore: |_| false,
             relay: Relay::start(options, storage.clone(), self.now).unwrap(),
             storage,
@@ -439,7 +439,7 @@ impl World {
             Endpoint::Device(device, _) => {
                 input.extend_from_slice(&std::mem::take(&mut bytes));
                 while let Some(payload) = codec::split_frame(input).unwrap() {
-                    if let Some(frame) = (node.tamper)(codec::decode(&payload).unwrap()) {
+                    for frame in (node.tamper)(codec::decode(&payload).unwrap()) {
                         codec::write_frame(&frame, &mut bytes);
                     }
                 }

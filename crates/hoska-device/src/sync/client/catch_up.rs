@@ -52,7 +52,8 @@ impl Client {
                     replica.set_control_synced(topic, true);
                 }
                 if mode == SubscriptionMode::Deliver {
-                    self.schedule_audits(topic, &[class], now);
+                    // Even if another round has started, or an edge could prevent audits with `Resync`.
+                    self.start_audits(topic, &[class], now);
                 } else if !has_failed
                     && edge.reconciler.count_failures(topic, class) >= SUSPICIOUS_FAILURE_COUNT
                 {
@@ -83,20 +84,26 @@ impl Client {
 
     pub(super) fn schedule_all_audits(&mut self, now: Time) {
         for topic in self.subscriptions.iter_subscribed().collect::<Vec<_>>() {
-            self.schedule_audits(topic, &SYNCED_CLASSES, now);
+            self.schedule_audits(topic, now);
         }
+    }
+
+    /// Skips the classes that the edge is still downloading, which are audited when it finishes.
+    pub(super) fn schedule_audits(&mut self, topic: Topic, now: Time) {
+        let Some(edge) = &self.edge else { return };
+        let is_settled = |class: &Class| !edge.reconciler.is_comparing(topic, *class, now);
+        self.start_audits(
+            topic,
+            &SYNCED_CLASSES.into_iter().filter(is_settled).collect::<Vec<_>>(),
+            now,
+        );
     }
 
     /// Compares through the standby, at a home that is neither the edge nor the edge's holder. The
     /// edge cannot influence that choice by lying about which holder answered.
-    pub(super) fn schedule_audits(&mut self, topic: Topic, classes: &[Class], now: Time) {
+    fn start_audits(&mut self, topic: Topic, classes: &[Class], now: Time) {
         let (Some(edge), Some(standby)) = (&self.edge, &mut self.standby) else { return };
-        // A class that the edge is still downloading is audited when that round finishes.
-        let is_settled = |class: &Class| {
-            *class != Class::Bulk && !edge.reconciler.is_comparing(topic, *class, now)
-        };
-        let classes: Vec<Class> = classes.iter().copied().filter(is_settled).collect();
-        if classes.is_empty() || !self.subscriptions.is_subscribed(topic) {
+        if matches!(classes, [] | [Class::Bulk]) || !self.subscriptions.is_subscribed(topic) {
             return;
         }
         let get_relay = |connection| self.links.get(connection).map(|link| link.relay);
@@ -108,6 +115,6 @@ impl Client {
         homes.retain(|home| Some(*home) != edge_relay);
         homes.sort_by_key(|home| (Some(*home) == first_holder, Some(*home) != standby_relay));
         standby.reconciler.prefer_holders(topic, homes, first_holder);
-        standby.reconciler.schedule_rounds(topic, &classes, UploadPolicy::Confirm, now);
+        standby.reconciler.schedule_rounds(topic, classes, UploadPolicy::Confirm, now);
     }
 }

@@ -76,7 +76,7 @@ impl Client {
                     if let Some(topic) = self.subscriptions.find_topic(handle)
                         && !self.audit.add_announcement(topic, ids)
                     {
-                        self.schedule_audits(topic, &SYNCED_CLASSES, now);
+                        self.schedule_audits(topic, now);
                     }
                 }
             }
@@ -104,7 +104,7 @@ impl Client {
             (SubscriptionMode::Deliver, Some(edge)) => {
                 edge.reconciler.schedule_rounds(topic, &SYNCED_CLASSES, UploadPolicy::Confirm, now);
             }
-            _ => self.schedule_audits(topic, &SYNCED_CLASSES, now),
+            _ => self.schedule_audits(topic, now),
         }
     }
 }

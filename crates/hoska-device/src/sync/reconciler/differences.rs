@@ -20,9 +20,7 @@ impl Reconciler {
     ) -> Result<bool, Error> {
         let Some(state) = self.topics.get_mut(&task.topic) else { return Ok(false) };
         state.last_holder = Some(response.holder);
-        for class in &task.classes {
-            state.get_round(*class).findings.is_holder_incomplete |= !response.is_complete;
-        }
+
         let parent = task.derive(Work::Compare(Vec::new()));
         match (&mut task.work, response.answer) {
             (Work::Compare(ranges), Answer::Compare(differences)) => {

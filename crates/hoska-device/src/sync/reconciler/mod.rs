@@ -5,28 +5,29 @@
 //! invokes only after it has committed those pages.
 
 mod differences;
+mod dispatch;
 mod pages;
 mod round;
+mod schedule;
 mod task;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use hoska_wire::frame::{Holder, Refusal, RequestId};
-use hoska_wire::query::{Answer, MAX_PAGE_BYTES, Query};
-use hoska_wire::reconcile::{select_digests, sum_digests};
+use hoska_wire::query::{Answer, Query};
 use hoska_wire::{Class, Envelope, Epoch, EventId, RelayId, ShortId, Topic, WrapHint};
 use rand::rngs::StdRng;
 
+use self::round::TopicRounds;
 pub(super) use self::round::UploadPolicy;
-use self::round::{Findings, TopicRounds};
 pub(super) use self::task::Fetch;
-use self::task::{PageSize, Task, Work};
+use self::task::{Task, Work};
 use super::Time;
 use super::backoff::draw_retry_delay;
 use super::window::{Departure, Window};
 use crate::Error;
-use crate::replica::{Replica, TopicInterest, TopicMode};
+use crate::replica::{Replica, TopicInterest};
 
 /// About one second of a 2G link.
 const INITIAL_WINDOW: usize = 32 << 10;
@@ -34,13 +35,9 @@ const INITIAL_WINDOW: usize = 32 << 10;
 const MIN_WINDOW: usize = 12 << 10;
 /// Bounds the memory of a catch-up, and the size of its commits.
 const MAX_WINDOW: usize = 4 << 20;
-/// Several pages share the window, so that the link is busy while the next request travels.
-const PAGES_PER_WINDOW: usize = 4;
 const INITIAL_EVENT_LENGTH: usize = 400;
 /// Single fetches are dropped above this many queued tasks. The replica repeats its requests.
 const MAX_QUEUED_FETCHES: usize = 4096;
-/// How long a round that would upload waits for the device's own uploads, which it would repeat.
-const UPLOAD_POSTPONEMENT: Duration = Duration::from_millis(500);
 
 /// The classes that a device downloads without being asked.
 pub(super) const SYNCED_CLASSES: [Class; 3] = [Class::Control, Class::Urgent, Class::Message];
@@ -139,19 +136,6 @@ impl Reconciler {
         self.deferred.retain(|(task, _)| task.topic != topic);
     }
 
-    pub fn schedule_rounds(
-        &mut self,
-        topic: Topic,
-        classes: &[Class],
-        policy: UploadPolicy,
-        time: Time,
-    ) {
-        let Some(state) = self.topics.get_mut(&topic) else { return };
-        classes.iter().for_each(|class| state.get_round(*class).schedule(time, policy));
-        self.unsettled.extend(classes.iter().map(|class| (topic, *class)));
-        self.wake_at(time);
-    }
-
     /// Directs the comparisons of `topic` to `holders`, and then away from `first_holder`.
     pub fn prefer_holders(
         &mut self,
@@ -222,6 +206,15 @@ impl Reconciler {
         Ok(())
     }
 
+    /// Makes the rounds of `task` repeat later, at another holder if there is one.
+    fn record_incompleteness(&mut self, task: &Task) {
+        if let Some(state) = self.topics.get_mut(&task.topic) {
+            for class in &task.classes {
+                state.get_round(*class).findings.is_holder_incomplete = true;
+            }
+        }
+    }
+
     fn record_progress(&mut self, now: Time) {
         self.stall_start = self.stall_start.map(|_| now);
     }
@@ -242,6 +235,9 @@ impl Reconciler {
         let Some(InFlight { mut task, departure, .. }) = self.in_flight.remove(&request_id) else {
             return;
         };
+        if !response.is_complete {
+            self.record_incompleteness(&task);
+        }
         if let Answer::Compare(_) | Answer::List(_) = response.answer {
             task.holder = Holder::Exactly(response.holder);
             self.record_progress(now);
@@ -297,156 +293,5 @@ impl Reconciler {
             }
         }
         Ok(std::mem::take(&mut self.reports))
-    }
-
-    /// Sends the queries that fit into the window. `send` returns the request ID that it assigned.
-    pub fn dispatch_queries(
-        &mut self,
-        mut send: impl FnMut(OutgoingQuery) -> RequestId,
-        now: Time,
-    ) {
-        self.paused_until = self.paused_until.filter(|time| *time > now);
-        while self.paused_until.is_none()
-            && self.in_flight.len() < self.max_in_flight
-            && let Some(mut task) = self.take_next_task()
-        {
-            if let Some(rest) = task.split_off_rest(self.get_page_size(PAGES_PER_WINDOW)) {
-                self.enqueue_task(rest);
-            }
-            if task.rank == 0 || self.queue.is_empty() {
-                task.convert_to_list(self.get_page_size(1));
-            }
-            // The pages of one range are sequential, so fewer ranges get larger pages.
-            let range_count = 1 + self.in_flight.len() + self.queue.len();
-            let page = self.get_page_size(range_count.min(PAGES_PER_WINDOW));
-            let Task { topic, wrap_hint, holder, .. } = task;
-            let query = task.build_query(page);
-            let request_id = send(OutgoingQuery { topic, wrap_hint, holder, query });
-            let reserved_length = task.estimate_answer_length(page);
-            let departure = self.window.record_departure(now);
-            self.in_flight.insert(request_id, InFlight { task, reserved_length, departure });
-        }
-        let is_busy = !self.in_flight.is_empty() || !self.queue.is_empty();
-        self.stall_start = is_busy.then(|| self.stall_start.unwrap_or(now));
-    }
-
-    fn get_page_size(&self, pages_per_window: usize) -> PageSize {
-        let length = (self.window.size() / pages_per_window).min(MAX_PAGE_BYTES as usize);
-        PageSize { length, event_length: self.event_length }
-    }
-
-    fn take_next_task(&mut self) -> Option<Task> {
-        // Messages that arrive before their keys would take the gate's slow path.
-        let is_blocked = |task: &Task| {
-            let control = self.topics.get(&task.topic).map(|state| &state.rounds[0]);
-            task.get_priority() == Class::Message && control.is_some_and(|it| it.task_count > 0)
-        };
-        let (&key, task) = self.queue.iter().find(|(_, task)| !is_blocked(task))?;
-        // Requests of lower priority do not count, so they cannot delay this one.
-        let requests = self.in_flight.values();
-        let reserved_length: usize = requests
-            .filter(|request| request.task.get_priority() <= task.get_priority())
-            .map(|request| request.reserved_length)
-            .sum();
-        (reserved_length < self.window.size()).then(|| self.queue.remove(&key)).flatten()
-    }
-
-    fn start_rounds(
-        &mut self,
-        replica: &mut impl Replica,
-        topic: Topic,
-        is_publishing: bool,
-        now: Time,
-    ) -> Result<(), Error> {
-        let Some(state) = self.topics.get_mut(&topic) else { return Ok(()) };
-        let (mut ranges, mut classes, mut failure_count) = (Vec::new(), Vec::new(), 0);
-        for class in Class::ALL {
-            let (range, is_downloaded) = (state.get_range(class), state.is_downloaded(class));
-            let round = state.get_round(class);
-            let Some((time, policy)) = round.next.filter(|_| round.task_count == 0) else {
-                continue;
-            };
-            if time > now {
-                continue;
-            }
-            round.next = None;
-            let mut upload_policy = policy;
-            if is_publishing && policy > UploadPolicy::Confirm {
-                round.next = Some((now + UPLOAD_POSTPONEMENT, policy));
-                if !self.unsettled.contains(&(topic, class)) {
-                    continue;
-                }
-                upload_policy = UploadPolicy::Confirm;
-            }
-            round.findings = Findings { upload_policy, ..Findings::default() };
-            failure_count = failure_count.max(round.failure_count);
-            classes.push(class);
-            if let Some(range) = range {
-                let digest =
-                    sum_digests(select_digests(&replica.list_digests(topic, class)?, range));
-                if is_downloaded || digest.count > 0 {
-                    ranges.push((range, digest.to_fingerprint()));
-                }
-            }
-        }
-        let idle_rounds = state.rounds.iter().filter(|round| round.task_count == 0);
-        let next_time = idle_rounds.filter_map(|round| round.next).map(|(time, _)| time).min();
-        let (wrap_hint, holder) = (state.interest.wrap_hint, state.select_holder(failure_count));
-        let is_empty = ranges.is_empty();
-        let task = Task { topic, wrap_hint, holder, classes, rank: 0, work: Work::Compare(ranges) };
-        self.count_task(&task);
-        if is_empty {
-            self.finish_task(task, false, now);
-        } else {
-            self.insert_task(task);
-        }
-        next_time.into_iter().for_each(|time| self.wake_at(time));
-        Ok(())
-    }
-
-    fn enqueue_task(&mut self, task: Task) {
-        self.count_task(&task);
-        self.insert_task(task);
-    }
-
-    fn count_task(&mut self, task: &Task) {
-        if let Some(state) = self.topics.get_mut(&task.topic) {
-            task.classes.iter().for_each(|class| state.get_round(*class).task_count += 1);
-        }
-    }
-
-    fn insert_task(&mut self, task: Task) {
-        self.queue.insert((task.get_priority(), task.rank, self.next_sequence), task);
-        self.next_sequence += 1;
-    }
-
-    fn finish_task(&mut self, task: Task, has_failed: bool, now: Time) {
-        if let (true, Work::Fetch(fetch)) = (has_failed, &task.work) {
-            self.fetch_from_fallback(&task, fetch.ids.clone());
-        }
-        for &class in &task.classes {
-            let Some(state) = self.topics.get_mut(&task.topic) else { return };
-            let mode = state.interest.mode;
-            let round = state.get_round(class);
-            round.task_count -= 1;
-            round.findings.has_failed |= has_failed;
-            if round.task_count > 0 {
-                continue;
-            }
-            round.finish(mode, &mut self.rng, now);
-            let (topic, has_failed, next) = (task.topic, round.findings.has_failed, round.next);
-            if !has_failed && next.is_none_or(|(time, _)| time > now) {
-                self.unsettled.remove(&(topic, class));
-            }
-            self.reports.push(Report::Finished { topic, class, has_failed });
-            if mode == TopicMode::Carried && state.rounds.iter().all(|round| round.is_uploaded) {
-                self.reports.push(Report::Carried(topic));
-            }
-            next.into_iter().for_each(|(time, _)| self.wake_at(time));
-        }
-    }
-
-    fn wake_at(&mut self, time: Time) {
-        self.next_round_time = Some(self.next_round_time.map_or(time, |old| old.min(time)));
     }
 }

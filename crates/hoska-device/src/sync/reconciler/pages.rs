@@ -48,6 +48,9 @@ impl Reconciler {
                 // A corrupt copy has another ID, so it is dropped and its event stays missing.
                 let mut missing: BTreeSet<ShortId> = searched.iter().copied().collect();
                 envelopes.retain(|envelope| missing.remove(&envelope.id().to_short()));
+                if !missing.is_empty() {
+                    self.record_incompleteness(task);
+                }
                 self.fetch_from_fallback(task, missing.into_iter().collect());
                 if !rest.is_empty() {
                     let (ids, fallbacks) = (rest.to_vec(), fetch.fallbacks.clone());

@@ -1,0 +1,71 @@
+//! Chooses the next queries, and sizes their pages to the window.
+
+use hoska_wire::Class;
+use hoska_wire::frame::RequestId;
+use hoska_wire::query::MAX_PAGE_BYTES;
+
+use super::task::{PageSize, Task};
+use super::{InFlight, OutgoingQuery, Reconciler};
+use crate::sync::Time;
+
+/// Several pages share the window, so that the link is busy while the next request travels.
+const PAGES_PER_WINDOW: usize = 4;
+
+impl Reconciler {
+    /// Sends the queries that fit into the window. `send` returns the request ID that it assigned.
+    pub fn dispatch_queries(
+        &mut self,
+        mut send: impl FnMut(OutgoingQuery) -> RequestId,
+        now: Time,
+    ) {
+        self.paused_until = self.paused_until.filter(|time| *time > now);
+        while self.paused_until.is_none()
+            && self.in_flight.len() < self.max_in_flight
+            && let Some(mut task) = self.take_next_task()
+        {
+            if let Some(rest) = task.split_off_rest(self.get_page_size(PAGES_PER_WINDOW)) {
+                self.enqueue_task(rest);
+            }
+            if task.rank == 0 || self.queue.is_empty() {
+                task.convert_to_list(self.get_page_size(1));
+            }
+            // The pages of one range are sequential, so fewer ranges get larger pages.
+            let range_count = 1 + self.in_flight.len() + self.queue.len();
+            let page = self.get_page_size(range_count.min(PAGES_PER_WINDOW));
+            let Task { topic, wrap_hint, holder, .. } = task;
+            let query = task.build_query(page);
+            let request_id = send(OutgoingQuery { topic, wrap_hint, holder, query });
+            let reserved_length = task.estimate_answer_length(page);
+            let departure = self.window.record_departure(now);
+            self.in_flight.insert(request_id, InFlight { task, reserved_length, departure });
+        }
+        let is_busy = !self.in_flight.is_empty() || !self.queue.is_empty();
+        self.stall_start = is_busy.then(|| self.stall_start.unwrap_or(now));
+    }
+
+    fn get_page_size(&self, pages_per_window: usize) -> PageSize {
+        let length = (self.window.size() / pages_per_window).min(MAX_PAGE_BYTES as usize);
+        PageSize { length, event_length: self.event_length }
+    }
+
+    fn take_next_task(&mut self) -> Option<Task> {
+        // Messages that arrive before their keys would take the gate's slow path.
+        let is_blocked = |task: &Task| {
+            let control = self.topics.get(&task.topic).map(|state| &state.rounds[0]);
+            task.get_priority() == Class::Message && control.is_some_and(|it| it.task_count > 0)
+        };
+        let (&key, task) = self.queue.iter().find(|(_, task)| !is_blocked(task))?;
+        // Requests of lower priority do not count, so they cannot delay this one.
+        let requests = self.in_flight.values();
+        let reserved_length: usize = requests
+            .filter(|request| request.task.get_priority() <= task.get_priority())
+            .map(|request| request.reserved_length)
+            .sum();
+        (reserved_length < self.window.size()).then(|| self.queue.remove(&key)).flatten()
+    }
+
+    pub(super) fn insert_task(&mut self, task: Task) {
+        self.queue.insert((task.get_priority(), task.rank, self.next_sequence), task);
+        self.next_sequence += 1;
+    }
+}

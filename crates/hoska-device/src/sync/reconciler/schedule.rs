@@ -1,0 +1,125 @@
+//! Starts rounds, and ends each when its last task has finished.
+
+use std::time::Duration;
+
+use hoska_wire::reconcile::{select_digests, sum_digests};
+use hoska_wire::{Class, Topic};
+
+use super::round::{Findings, UploadPolicy};
+use super::task::{Task, Work};
+use super::{Reconciler, Report};
+use crate::Error;
+use crate::replica::{Replica, TopicMode};
+use crate::sync::Time;
+
+/// How long a round that would upload waits for the device's own uploads, which it would repeat.
+const UPLOAD_POSTPONEMENT: Duration = Duration::from_millis(500);
+
+impl Reconciler {
+    pub fn schedule_rounds(
+        &mut self,
+        topic: Topic,
+        classes: &[Class],
+        policy: UploadPolicy,
+        time: Time,
+    ) {
+        let Some(state) = self.topics.get_mut(&topic) else { return };
+        classes.iter().for_each(|class| state.get_round(*class).schedule(time, policy));
+        self.unsettled.extend(classes.iter().map(|class| (topic, *class)));
+        self.wake_at(time);
+    }
+
+    pub(super) fn start_rounds(
+        &mut self,
+        replica: &mut impl Replica,
+        topic: Topic,
+        is_publishing: bool,
+        now: Time,
+    ) -> Result<(), Error> {
+        let Some(state) = self.topics.get_mut(&topic) else { return Ok(()) };
+        let (mut ranges, mut classes, mut failure_count) = (Vec::new(), Vec::new(), 0);
+        for class in Class::ALL {
+            let (range, is_downloaded) = (state.get_range(class), state.is_downloaded(class));
+            let round = state.get_round(class);
+            let Some((time, policy)) = round.next.filter(|_| round.task_count == 0) else {
+                continue;
+            };
+            if time > now {
+                continue;
+            }
+            round.next = None;
+            let mut upload_policy = policy;
+            if is_publishing && policy > UploadPolicy::Confirm {
+                round.next = Some((now + UPLOAD_POSTPONEMENT, policy));
+                if !self.unsettled.contains(&(topic, class)) {
+                    continue;
+                }
+                upload_policy = UploadPolicy::Confirm;
+            }
+            round.findings = Findings { upload_policy, ..Findings::default() };
+            failure_count = failure_count.max(round.failure_count);
+            classes.push(class);
+            if let Some(range) = range {
+                let digest =
+                    sum_digests(select_digests(&replica.list_digests(topic, class)?, range));
+                if is_downloaded || digest.count > 0 {
+                    ranges.push((range, digest.to_fingerprint()));
+                }
+            }
+        }
+        let idle_rounds = state.rounds.iter().filter(|round| round.task_count == 0);
+        let next_time = idle_rounds.filter_map(|round| round.next).map(|(time, _)| time).min();
+        let (wrap_hint, holder) = (state.interest.wrap_hint, state.select_holder(failure_count));
+        let is_empty = ranges.is_empty();
+        let task = Task { topic, wrap_hint, holder, classes, rank: 0, work: Work::Compare(ranges) };
+        self.count_task(&task);
+        if is_empty {
+            self.finish_task(task, false, now);
+        } else {
+            self.insert_task(task);
+        }
+        next_time.into_iter().for_each(|time| self.wake_at(time));
+        Ok(())
+    }
+
+    pub(super) fn enqueue_task(&mut self, task: Task) {
+        self.count_task(&task);
+        self.insert_task(task);
+    }
+
+    fn count_task(&mut self, task: &Task) {
+        if let Some(state) = self.topics.get_mut(&task.topic) {
+            task.classes.iter().for_each(|class| state.get_round(*class).task_count += 1);
+        }
+    }
+
+    pub(super) fn finish_task(&mut self, task: Task, has_failed: bool, now: Time) {
+        if let (true, Work::Fetch(fetch)) = (has_failed, &task.work) {
+            self.fetch_from_fallback(&task, fetch.ids.clone());
+        }
+        for &class in &task.classes {
+            let Some(state) = self.topics.get_mut(&task.topic) else { return };
+            let mode = state.interest.mode;
+            let round = state.get_round(class);
+            round.task_count -= 1;
+            round.findings.has_failed |= has_failed;
+            if round.task_count > 0 {
+                continue;
+            }
+            round.finish(mode, &mut self.rng, now);
+            let (topic, has_failed, next) = (task.topic, round.findings.has_failed, round.next);
+            if !has_failed && next.is_none_or(|(time, _)| time > now) {
+                self.unsettled.remove(&(topic, class));
+            }
+            self.reports.push(Report::Finished { topic, class, has_failed });
+            if mode == TopicMode::Carried && state.rounds.iter().all(|round| round.is_uploaded) {
+                self.reports.push(Report::Carried(topic));
+            }
+            next.into_iter().for_each(|(time, _)| self.wake_at(time));
+        }
+    }
+
+    fn wake_at(&mut self, time: Time) {
+        self.next_round_time = Some(self.next_round_time.map_or(time, |old| old.min(time)));
+    }
+}
