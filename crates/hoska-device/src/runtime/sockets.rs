@@ -13,7 +13,7 @@ use tokio::io::{AsyncBufRead, AsyncRead, AsyncWrite, ReadBuf};
 use tokio_rustls::rustls::ClientConfig;
 use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
 
-use super::connector::{Connector, Stream};
+use super::connector::{ConnectFuture, Connector, Stream};
 use crate::sync::lan::LAN_PROTOCOL;
 use crate::sync::{ConnectionId, Transport};
 
@@ -113,6 +113,7 @@ impl OpenSocket {
 }
 
 enum Socket {
+    Dialing(ConnectFuture, TlsConnector),
     Connecting(Handshake),
     Open(Box<OpenSocket>),
     /// A write failed during a step of the client, which learns of it at the next poll.
@@ -122,7 +123,7 @@ enum Socket {
 /// What has happened on a connection.
 pub(super) enum SocketEvent<'a> {
     Connected(&'a SecureStream),
-    /// Empty if only part of a TLS record has arrived.
+    /// Empty if the connection was accepted, or only part of a TLS record has arrived.
     Bytes(&'a [u8]),
     Closed(io::Error),
 }
@@ -182,6 +183,14 @@ fn poll_socket(
     socket: &mut Socket,
     mut handle_event: impl FnMut(SocketEvent<'_>),
 ) -> io::Result<bool> {
+    if let Socket::Dialing(dial, connector) = socket
+        && let Poll::Ready(stream) = dial.as_mut().poll(context)?
+    {
+        let stream = ProgressStream { inner: stream, has_progress: false };
+        let handshake = connector.connect(tls::get_server_name(), stream);
+        *socket = Socket::Connecting(Box::pin(async { Ok(handshake.await?.into()) }));
+        handle_event(SocketEvent::Bytes(&[]));
+    }
     if let Socket::Connecting(handshake) = socket
         && let Poll::Ready(stream) = handshake.as_mut().poll(context)?
     {
@@ -189,7 +198,7 @@ fn poll_socket(
         *socket = Socket::Open(Box::new(OpenSocket { stream, output: BytesMut::new() }));
     }
     match socket {
-        Socket::Connecting(_) => Ok(false),
+        Socket::Dialing(..) | Socket::Connecting(_) => Ok(false),
         Socket::Failed(error) => Err(error.kind().into()),
         Socket::Open(open) => {
             let has_more_input =
@@ -231,12 +240,8 @@ impl Target for str {
 impl<T: Target + ?Sized> Transport<T> for Sockets {
     fn connect(&mut self, connection: ConnectionId, target: &T) {
         let connector = TlsConnector::from(target.build_config(&self.credential_key));
-        let stream = self.connector.connect(target.address());
-        let handshake = Box::pin(async move {
-            let stream = ProgressStream { inner: stream.await?, has_progress: false };
-            Ok(connector.connect(tls::get_server_name(), stream).await?.into())
-        });
-        self.insert_socket(connection, Socket::Connecting(handshake));
+        let dial = self.connector.connect(target.address());
+        self.insert_socket(connection, Socket::Dialing(dial, connector));
     }
 
     fn send(&mut self, connection: ConnectionId, bytes: &[u8]) {

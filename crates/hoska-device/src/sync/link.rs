@@ -23,6 +23,8 @@ const MAX_IDLE_CAPACITY: usize = 16 << 10;
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Phase {
     Connecting,
+    /// The relay has accepted the connection and not yet completed the handshake.
+    Accepted,
     /// The transport is established. `Hello` is sent at the next flush.
     Connected,
     AwaitingWelcome(Time),
@@ -113,11 +115,18 @@ impl Link {
         self.send(&DeviceFrame::Heartbeat { interval_ms: interval.as_millis() as u32 });
     }
 
+    pub fn record_lateness(&mut self, lateness: Duration, now: Time) {
+        if lateness >= self.peak_lateness.0 || now > self.peak_lateness.1 + LATENESS_MEMORY {
+            self.peak_lateness = (lateness, now);
+        }
+    }
+
     pub fn receive(&mut self, bytes: &[u8], now: Time) -> Result<Vec<RelayFrame>, DecodeError> {
         let silence = now.saturating_sub(self.last_progress);
         let lateness = silence.saturating_sub(self.heartbeat_interval.unwrap_or(Duration::MAX));
-        if lateness >= self.peak_lateness.0 || now > self.peak_lateness.1 + LATENESS_MEMORY {
-            self.peak_lateness = (lateness, now);
+        self.record_lateness(lateness, now);
+        if self.phase == Phase::Connecting {
+            self.phase = Phase::Accepted;
         }
         (self.last_progress, self.unanswered_since) = (now, None);
         let was_empty = self.input.is_empty();
@@ -152,9 +161,13 @@ impl Link {
         }
     }
 
+    pub fn is_established(&self) -> bool {
+        !matches!(self.phase, Phase::Connecting | Phase::Accepted)
+    }
+
     /// Returns whether a request sent now can be expected to be answered.
     pub fn is_responsive(&self, now: Time) -> bool {
-        self.phase != Phase::Connecting && now < self.get_silence_time()
+        self.is_established() && now < self.get_silence_time()
     }
 
     /// Returns when the link counts as silent if nothing arrives.

@@ -7,22 +7,20 @@ use hoska_wire::frame::{DeviceFrame, PROTOCOL_VERSION, Refusal};
 use hoska_wire::placement::{get_partition, rank_relays};
 use hoska_wire::signature::Signature;
 use hoska_wire::{Directory, Network, RelayEntry, RelayId, Topic, codec};
-use rand::RngExt;
+
 use rand::rngs::StdRng;
 
-use super::backoff::draw_retry_delay;
-use super::candidates::Candidates;
+use super::dialer::{Dialer, Need};
 use super::link::{Link, Phase};
 use super::{ConnectionId, Time, Transport};
 
 const EDGE_HEARTBEAT_INTERVAL: Duration = Duration::from_millis(800);
 const STANDBY_HEARTBEAT_INTERVAL: Duration = Duration::from_secs(4);
-/// An attempt that takes longer than this is joined by one to the next relay.
-const ATTEMPT_STAGGER: Duration = Duration::from_secs(1);
-/// Ends an attempt, and a silent connection that nothing has replaced.
+/// Ends an attempt that nothing has accepted, and a silent connection that nothing has replaced.
 const ABANDON_TIMEOUT: Duration = Duration::from_secs(6);
-/// Spreads the handshakes of the devices that have lost the same relay.
-const MAX_REPLACEMENT_DELAY: Duration = Duration::from_millis(2500);
+/// Ends a handshake that a relay has accepted. Abandoning it sooner would waste a busy relay's work,
+/// and the retries would keep it busy.
+const QUEUED_HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(40);
 /// After the standby has answered a probe, the edge has at least this long to answer as well.
 const MIN_PROBE_GRACE: Duration = Duration::from_millis(100);
 /// Failovers from an edge that still responds are this far apart, so that they cannot oscillate.
@@ -49,17 +47,15 @@ pub(super) struct Links {
     direct_expiries: BTreeMap<ConnectionId, Time>,
     probe: Option<Probe>,
     directory: Directory,
-    candidates: Candidates,
-    inbox: Topic,
+    dialer: Dialer,
     credential_signature: Signature,
-    next_attempt_time: Time,
+
     next_suspicion_time: Time,
     next_id: u64,
     opened: Vec<(ConnectionId, RelayEntry)>,
     closed: Vec<ConnectionId>,
     /// Like `closed`, for the client instead of the transport.
     failures: Vec<ConnectionId>,
-    rng: StdRng,
 }
 
 impl Links {
@@ -76,16 +72,14 @@ impl Links {
             direct_expiries: BTreeMap::new(),
             probe: None,
             directory: Directory { version: 0, relays: vec![], revoked_credentials: vec![] },
-            candidates: Candidates::default(),
-            inbox,
+            dialer: Dialer::new(inbox, rng),
             credential_signature: network.credential.signature,
-            next_attempt_time: Time::ZERO,
+
             next_suspicion_time: Time::ZERO,
             next_id: 0,
             opened: Vec::new(),
             closed: Vec::new(),
             failures: Vec::new(),
-            rng,
         };
         links.adopt_directory(network);
         links
@@ -130,7 +124,7 @@ impl Links {
     pub fn adopt_directory(&mut self, network: &Network) {
         match network.verify_directory() {
             Ok(directory) => {
-                self.candidates = Candidates::new(directory, self.inbox);
+                self.dialer.adopt_directory(directory);
                 self.directory = directory.clone();
             }
             Err(error) => self.last_error = Some(format!("relay directory is invalid: {error}")),
@@ -158,7 +152,7 @@ impl Links {
         if self.direct_expiries.contains_key(&connection) {
             return link.request_heartbeats(STANDBY_HEARTBEAT_INTERVAL, now);
         }
-        self.next_attempt_time = now;
+        self.dialer.record_handshake(link.round_trip, now);
         if self.edge.is_none() {
             link.request_heartbeats(EDGE_HEARTBEAT_INTERVAL, now);
             self.edge = Some(connection);
@@ -166,20 +160,21 @@ impl Links {
         }
         link.request_heartbeats(STANDBY_HEARTBEAT_INTERVAL, now);
         let relay = link.relay;
-        if !self.needs_connection(now)
+        if self.find_need(now).is_none()
             || (self.is_healthy(self.standby, now) && !self.is_on_other_side(&relay))
         {
             return self.remove_link(connection);
         }
         if let Some(replaced) = self.standby.replace(connection) {
-            self.fail_link(replaced, "standby was replaced", now);
+            self.dialer.exclude_relay(self.links[&replaced].relay, None, now);
+            self.remove_link(replaced);
         }
     }
 
     pub fn handle_welcome(&mut self, connection: ConnectionId, now: Time) {
         if let Some(link) = self.links.get_mut(&connection) {
             link.handle_welcome(now);
-            self.candidates.record_success(link.relay);
+            self.dialer.record_welcome(link.relay);
         }
     }
 
@@ -190,13 +185,12 @@ impl Links {
             | Refusal::Unavailable { retry_after_ms } => *retry_after_ms,
             _ => u32::MAX,
         };
-        let delay = draw_retry_delay(retry_after_ms, &mut self.rng);
-        self.fail_link_for(connection, &refusal.to_string(), delay, now);
+        self.fail_link_for(connection, &refusal.to_string(), Some(retry_after_ms), now);
     }
 
     /// Closes a connection that has failed. If it was the edge, the standby takes over.
     pub fn fail_link(&mut self, connection: ConnectionId, reason: &str, now: Time) {
-        self.fail_link_for(connection, reason, Duration::ZERO, now);
+        self.fail_link_for(connection, reason, None, now);
     }
 
     /// Replaces an edge that responds, but has failed at something that the standby then did.
@@ -205,13 +199,21 @@ impl Links {
         let is_partitioned = |role: Option<ConnectionId>| {
             role.is_some_and(|id| !self.links[&id].unreachable_relays.is_empty())
         };
-        if let Some(edge) = self.edge
-            && !(is_partitioned(self.edge) && is_partitioned(self.standby))
+        if !(is_partitioned(self.edge) && is_partitioned(self.standby))
             && now >= self.next_suspicion_time
             && self.is_healthy(self.standby, now)
         {
             self.next_suspicion_time = now + SUSPICION_INTERVAL;
-            self.fail_link(edge, reason, now);
+            self.swap_roles(reason, now);
+        }
+    }
+
+    /// Reacts to a relay that has stopped answering queries.
+    pub fn handle_stall(&mut self, connection: ConnectionId, now: Time) {
+        if self.edge == Some(connection) && self.is_healthy(self.standby, now) {
+            self.swap_roles("edge does not answer queries", now);
+        } else {
+            self.fail_link(connection, "query timed out", now);
         }
     }
 
@@ -228,7 +230,7 @@ impl Links {
             return self.close_all();
         }
         self.supervise_edge(now);
-        let expired: Vec<_> = self.iter_expiries().filter(|(_, time)| now >= *time).collect();
+        let expired: Vec<_> = self.iter_expiries(now).filter(|(_, time)| now >= *time).collect();
         for (connection, _) in expired {
             if self.direct_expiries.contains_key(&connection) {
                 self.remove_link(connection);
@@ -236,7 +238,7 @@ impl Links {
                 self.fail_link(connection, "timed out", now);
             }
         }
-        if !self.needs_connection(now) {
+        if self.find_need(now).is_none() {
             while let Some(connection) = self.find_attempt() {
                 self.remove_link(connection);
             }
@@ -244,7 +246,7 @@ impl Links {
             && time <= now
         {
             self.open_link(entry.clone(), now);
-            self.next_attempt_time = now + ATTEMPT_STAGGER;
+            self.dialer.record_attempt(now);
         }
     }
 
@@ -256,9 +258,9 @@ impl Links {
         let roles = self.edge.iter().chain(&self.standby);
         let silences = roles.map(|connection| self.links[connection].get_silence_time());
         let supervision = self.get_probe_time().into_iter().chain(self.get_failover_time());
-        let attempt = self.needs_connection(now).then(|| self.select_attempt(now)).flatten();
+        let attempt = self.select_attempt(now);
         (silences.chain(supervision).filter(|time| *time > now))
-            .chain(self.iter_expiries().map(|(_, time)| time))
+            .chain(self.iter_expiries(now).map(|(_, time)| time))
             .chain(attempt.map(|(_, time)| time))
             .min()
     }
@@ -281,7 +283,7 @@ impl Links {
                 transport.send(connection, &bytes);
                 link.phase = Phase::AwaitingWelcome(now);
             }
-            if link.phase != Phase::Connecting && !link.output.is_empty() {
+            if link.is_established() && !link.output.is_empty() {
                 self.sent_bytes += link.output.len() as u64;
                 transport.send(connection, &std::mem::take(&mut link.output));
             }
@@ -293,7 +295,7 @@ impl Links {
     fn supervise_edge(&mut self, now: Time) {
         let Some((edge, standby)) = self.edge.zip(self.standby) else { return };
         if !self.is_serving(edge) && self.is_healthy(self.standby, now) {
-            return self.fail_link(edge, "relay is draining", now);
+            return self.swap_roles("relay is draining", now);
         }
         let edge_progress = self.links[&edge].last_progress;
         self.probe = self.probe.filter(|probe| edge_progress < probe.sent_at);
@@ -310,7 +312,7 @@ impl Links {
             _ => {}
         }
         if self.get_failover_time().is_some_and(|time| now >= time) {
-            self.fail_link(edge, "edge is silent", now);
+            self.swap_roles("edge is silent", now);
         }
     }
 
@@ -325,9 +327,15 @@ impl Links {
         Some(edge.get_silence_time().max(self.probe?.answered_at? + grace))
     }
 
-    fn iter_expiries(&self) -> impl Iterator<Item = (ConnectionId, Time)> {
-        self.links.iter().map(|(connection, link)| {
-            let timeout = link.get_silence_time() + ABANDON_TIMEOUT;
+    /// A device that has been losing connections waits longer before it gives up another.
+    fn iter_expiries(&self, now: Time) -> impl Iterator<Item = (ConnectionId, Time)> {
+        let factor = 1 + self.dialer.count_losses(now).saturating_sub(1).min(4) / 2;
+        self.links.iter().map(move |(connection, link)| {
+            let timeout = match link.phase {
+                Phase::Connecting => link.started_at + ABANDON_TIMEOUT,
+                Phase::Accepted => link.started_at + QUEUED_HANDSHAKE_TIMEOUT,
+                _ => link.get_silence_time() + ABANDON_TIMEOUT * factor,
+            };
             (
                 *connection,
                 self.direct_expiries.get(connection).map_or(timeout, |it| timeout.min(*it)),
@@ -344,11 +352,17 @@ impl Links {
         connection.is_some_and(|id| self.is_serving(id) && now < self.links[&id].get_silence_time())
     }
 
-    /// A new connection becomes the standby unless there is no edge, so a silent edge is replaced
-    /// in two steps.
-    fn needs_connection(&self, now: Time) -> bool {
-        let is_wrong_side = |standby| !self.is_on_other_side(&self.links[&standby].relay);
-        !self.is_healthy(self.standby, now) || self.standby.is_some_and(is_wrong_side)
+    /// A new connection becomes the standby unless there is no edge, so a silent edge without a
+    /// standby is replaced in two steps.
+    fn find_need(&self, now: Time) -> Option<Need> {
+        let standby = self.standby.filter(|_| self.is_healthy(self.standby, now));
+        let is_partitioned =
+            self.edge.is_some_and(|edge| !self.links[&edge].unreachable_relays.is_empty());
+        match standby {
+            Some(standby) if self.is_on_other_side(&self.links[&standby].relay) => None,
+            _ if is_partitioned || !self.is_healthy(self.edge, now) => Some(Need::Urgent),
+            _ => Some(Need::Relaxed),
+        }
     }
 
     /// While the relays are partitioned, each side saves its own events, so the standby should be
@@ -360,7 +374,7 @@ impl Links {
 
     fn find_attempt(&self) -> Option<ConnectionId> {
         let mut links = self.links.iter().filter(|(id, _)| !self.direct_expiries.contains_key(id));
-        links.find(|(_, link)| link.phase == Phase::Connecting).map(|(id, _)| *id)
+        links.find(|(_, link)| !link.is_established()).map(|(id, _)| *id)
     }
 
     fn select_attempt(&self, now: Time) -> Option<(&RelayEntry, Time)> {
@@ -370,7 +384,8 @@ impl Links {
                 && (!entry.is_draining || self.edge.is_none())
                 && (self.is_on_other_side(&entry.id) || !self.is_healthy(self.standby, now))
         };
-        self.candidates.select_relay(is_usable, now.max(self.next_attempt_time))
+        let queued_count = self.links.values().filter(|link| link.phase == Phase::Accepted).count();
+        self.dialer.select_relay(self.find_need(now)?, queued_count, is_usable, now)
     }
 
     fn open_link(&mut self, entry: RelayEntry, now: Time) -> ConnectionId {
@@ -385,36 +400,54 @@ impl Links {
         &mut self,
         connection: ConnectionId,
         reason: &str,
-        delay: Duration,
+        retry_after_ms: Option<u32>,
         now: Time,
     ) {
-        let Some(&Link { relay, .. }) = self.links.get(&connection) else { return };
+        let Some(&Link { relay, phase, started_at, .. }) = self.links.get(&connection) else {
+            return;
+        };
         tracing::debug!(%relay, reason, "closing a relay connection");
         self.last_error = Some(format!("relay {relay}: {reason}"));
-        self.candidates.record_failure(relay, delay, &mut self.rng, now);
-        let had_standby = self.standby.is_some();
-        self.remove_link(connection);
-        if self.edge.is_none() {
-            self.promote_standby(now);
+        self.dialer.exclude_relay(relay, retry_after_ms, now);
+        match phase {
+            _ if self.direct_expiries.contains_key(&connection) => {}
+            Phase::Welcomed => self.dialer.record_loss(now),
+            _ => self.dialer.record_failure(started_at, now),
         }
-        if self.edge.is_none() {
-            self.next_attempt_time = now;
-        } else if had_standby && self.standby.is_none() {
-            let delay = self.rng.random_range(MAX_REPLACEMENT_DELAY / 5..MAX_REPLACEMENT_DELAY);
-            self.next_attempt_time = now + delay;
+        self.remove_link(connection);
+        if self.edge.is_none()
+            && let Some(standby) = self.standby.take()
+        {
+            if self.links[&standby].is_responsive(now) {
+                self.promote_link(standby, now);
+            } else {
+                self.remove_link(standby);
+            }
         }
     }
 
-    fn promote_standby(&mut self, now: Time) {
-        let Some(standby) = self.standby.take() else { return };
-        match self.links.get_mut(&standby).filter(|link| now < link.get_silence_time()) {
-            Some(link) => {
-                link.request_heartbeats(EDGE_HEARTBEAT_INTERVAL, now);
+    /// Keeps the old edge as the standby, so a failover from a relay that is only slow costs no
+    /// handshake. The new edge gets twice the tolerance, so overload cannot make the roles oscillate.
+    fn swap_roles(&mut self, reason: &str, now: Time) {
+        let Some((edge, standby)) = self.edge.zip(self.standby) else { return };
+        let Some(old_edge) = self.links.get_mut(&edge) else { return };
+        tracing::debug!(relay = %old_edge.relay, reason, "demoting the edge");
+        self.last_error = Some(format!("relay {}: {reason}", old_edge.relay));
+        let tolerance = old_edge.get_tolerance();
+        old_edge.request_heartbeats(STANDBY_HEARTBEAT_INTERVAL, now);
+        if let Some(new_edge) = self.links.get_mut(&standby) {
+            new_edge.record_lateness(tolerance, now);
+        }
+        (self.standby, self.probe) = (Some(edge), None);
+        self.promote_link(standby, now);
+        self.dialer.record_loss(now);
+    }
 
-                self.edge = Some(standby);
-                self.failover_count += 1;
-            }
-            None => self.remove_link(standby),
+    fn promote_link(&mut self, connection: ConnectionId, now: Time) {
+        if let Some(link) = self.links.get_mut(&connection) {
+            link.request_heartbeats(EDGE_HEARTBEAT_INTERVAL, now);
+            self.edge = Some(connection);
+            self.failover_count += 1;
         }
     }
 

@@ -6,9 +6,10 @@
 
 mod audit;
 mod backoff;
-mod candidates;
+
 mod client;
 mod connectivity;
+mod dialer;
 pub mod lan;
 mod link;
 mod links;

@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use hoska_wire::frame::RelayFrame;
+
 use crate::history::History;
 use crate::world::{LinkProfile, PROMISE, World};
 
@@ -18,7 +20,7 @@ fn measure_failover(profile: LinkProfile, delay: Duration) -> Duration {
     world.relays[edge].is_silent = true;
     world.get_replica(sender).queue_uploads(&history.add_messages(1));
     let latency = world.wait_for_history(device, &history, PROMISE);
-    world.run_for(PROMISE);
+    world.run_for(2 * PROMISE);
     let connectivity = world.get_connectivity(device);
     assert_eq!(connectivity.failover_count, 1);
     assert!(connectivity.standby.is_some() && connectivity.is_caught_up);
@@ -107,6 +109,45 @@ fn device_reconnects_after_a_long_outage_of_every_relay() {
         world.restart_relay(index, world.relays[index].storage.clone());
     }
     println!("saved after {:?}", world.wait_until_saved(device, PROMISE));
+}
+
+#[test]
+fn handshakes_that_queue_for_long_are_not_repeated() {
+    const DEVICE_COUNT: usize = 100;
+    let mut world = World::new(3);
+    world.relays[0].is_silent = true;
+    world.relays.iter_mut().for_each(|relay| relay.handshake_cost = Duration::from_millis(250));
+    let devices: Vec<_> =
+        (0..DEVICE_COUNT).map(|_| world.add_device(LinkProfile::REFERENCE, &[])).collect();
+    let elapsed = world.run_until(6 * PROMISE, |world| {
+        devices.iter().all(|device| world.get_connectivity(*device).standby.is_some())
+    });
+    let handshake_count: usize = world.relays.iter().map(|relay| relay.handshake_count).sum();
+    println!("{handshake_count} handshakes in {elapsed:?}");
+    assert_eq!(handshake_count, 2 * DEVICE_COUNT);
+}
+
+#[test]
+fn failover_from_a_relay_that_is_only_slow_needs_no_handshake() {
+    let (mut world, mut history) = (World::new(2), History::new(1, 1));
+    let sender = world.add_sender(&history);
+    let device = world.add_member(LinkProfile::REFERENCE, &history);
+    let count_handshakes =
+        |world: &World| world.relays[0].handshake_count + world.relays[1].handshake_count;
+    let handshake_count = count_handshakes(&world);
+    for _ in 0..10 {
+        let edge = world.find_edge(device);
+        let is_kept = |frame: &_| matches!(frame, RelayFrame::Receipt { .. });
+        world.relays[edge].tamper =
+            Box::new(move |frame| [frame].into_iter().filter(is_kept).collect());
+        world.get_replica(sender).queue_uploads(&history.add_messages(2));
+        world.run_for(Duration::from_secs(2));
+        world.relays[edge].tamper = Box::new(|frame| vec![frame]);
+        world.run_for(Duration::from_secs(4));
+    }
+    world.wait_for_history(device, &history, PROMISE);
+    assert_eq!(count_handshakes(&world), handshake_count);
+    assert!((1..10).contains(&world.get_connectivity(device).failover_count));
 }
 
 #[test]

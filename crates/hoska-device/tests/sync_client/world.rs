@@ -62,7 +62,11 @@ pub struct TestRelay {
     pub tamper: Box<dyn FnMut(RelayFrame) -> Vec<RelayFrame>>,
     /// Selects the frames from devices that the relay ignores.
     pub ignore: fn(&DeviceFrame) -> bool,
+    /// Handshakes are served one after another at this cost, even if their device has given up.
+    pub handshake_cost: Duration,
+    pub handshake_count: usize,
     pub storage: Arc<MemoryStorage>,
+    handshake_idle_time: Time,
     key: SigningKey,
     relay: Relay,
     pipes: BTreeMap<Connection, (Endpoint, BytesMut)>,
@@ -301,6 +305,9 @@ impl World {
             side: 0,
             tamper: Box::new(|frame| vec![frame]),
             ignore: |_| false,
+            handshake_cost: Duration::ZERO,
+            handshake_count: 0,
+            handshake_idle_time: Time::ZERO,
             relay: Relay::start(options, storage.clone(), self.now).unwrap(),
             storage,
             key,
@@ -337,6 +344,7 @@ impl World {
         match event {
             Event::Handshake { device, connection, relay } if !self.relays[relay].is_silent => {
                 let node = &mut self.relays[relay];
+                node.handshake_count += 1;
                 let accepted =
                     node.relay.open_device(self.network.credential.key.public_key(), now);
                 node.pipes
@@ -373,7 +381,16 @@ impl World {
         let handshake_time = self.now.max(device.idle_times[1]) + 2 * device.profile.round_trip;
         for (connection, relay) in calls.connects {
             let relay = self.find_relay(relay);
-            self.schedule(handshake_time, Event::Handshake { device: index, connection, relay });
+            let (node, mut time) = (&mut self.relays[relay], handshake_time);
+            if !node.is_silent && !node.handshake_cost.is_zero() {
+                time = time.max(node.handshake_idle_time) + node.handshake_cost;
+                node.handshake_idle_time = time;
+                self.schedule(
+                    handshake_time,
+                    Event::Bytes(Endpoint::Device(index, connection), Vec::new()),
+                );
+            }
+            self.schedule(time, Event::Handshake { device: index, connection, relay });
         }
         for (connection, bytes) in calls.sends {
             let Some(&(relay, accepted)) = self.routes.get(&(index, connection)) else { continue };

@@ -12,7 +12,7 @@ const MAX_PENDING_NOTICES: usize = 64;
 
 impl Client {
     /// Reports bytes from a connection. Empty `bytes` report progress that the transport cannot
-    /// deliver yet, such as part of a TLS record.
+    /// deliver yet, such as part of a TLS record, or an accepted connection before its handshake.
     ///
     /// Events accumulate until [`Client::step`], so the caller bounds what it reads between steps.
     pub fn handle_bytes(&mut self, connection: ConnectionId, bytes: &[u8], now: Time) {
@@ -62,13 +62,19 @@ impl Client {
                     (self.links.get_base_latency(connection), &mut self.arrivals);
                 session.reconciler.handle_answer(request_id, response, round_trip, arrivals, now);
             }
-            (RelayFrame::Deliver { handle, envelope }, Some(session)) => {
+            // What a demoted edge still delivers may continue a front coding that its session lacks.
+            (RelayFrame::Deliver { handle, envelope }, Some(session))
+                if session.mode == SubscriptionMode::Deliver =>
+            {
                 let topic = self.subscriptions.find_topic(handle);
                 let envelope = topic.and_then(|_| session.expand_delivery(handle, &envelope));
                 match envelope.filter(|envelope| Some(envelope.topic()) == topic) {
                     Some(envelope) if envelope.header().class == Class::Bulk => {}
                     Some(envelope) => self.arrivals.push(envelope),
-                    None => self.links.fail_link(connection, "delivered a corrupt event", now),
+                    // So may the first deliveries after a second promotion.
+                    None => topic.into_iter().for_each(|topic| {
+                        self.handle_resync(topic, SubscriptionMode::Deliver, now)
+                    }),
                 }
             }
             (RelayFrame::Announce(announcements), Some(_)) => {

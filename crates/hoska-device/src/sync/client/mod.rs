@@ -318,7 +318,7 @@ impl Client {
             let link = self.links.get(session.connection);
             if link.and_then(|link| session.get_query_timeout(link)).is_some_and(|time| now >= time)
             {
-                self.links.fail_link(session.connection, "query timed out", now);
+                self.links.handle_stall(session.connection, now);
             }
         }
     }

@@ -52,7 +52,9 @@ impl Reconciler {
         // Messages that arrive before their keys would take the gate's slow path.
         let is_blocked = |task: &Task| {
             let control = self.topics.get(&task.topic).map(|state| &state.rounds[0]);
-            task.get_priority() == Class::Message && control.is_some_and(|it| it.task_count > 0)
+            task.get_priority() == Class::Message
+                && control
+                    .is_some_and(|round| round.task_count > 0 && round.findings.has_differences)
         };
         let (&key, task) = self.queue.iter().find(|(_, task)| !is_blocked(task))?;
         // Requests of lower priority do not count, so they cannot delay this one.

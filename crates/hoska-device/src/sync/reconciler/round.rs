@@ -42,6 +42,8 @@ pub(super) struct Findings {
     pub has_failed: bool,
     pub is_holder_incomplete: bool,
     pub has_surplus: bool,
+    /// Whether the first comparison has led to further tasks.
+    pub has_differences: bool,
 }
 
 #[derive(Default)]
@@ -66,7 +68,7 @@ impl Round {
 
     /// Schedules the round that the findings call for, if any.
     pub fn finish(&mut self, mode: TopicMode, rng: &mut StdRng, now: Time) {
-        let Findings { upload_policy, has_failed, is_holder_incomplete, has_surplus } =
+        let Findings { upload_policy, has_failed, is_holder_incomplete, has_surplus, .. } =
             self.findings;
         if has_failed || is_holder_incomplete {
             let backoff = if has_failed { FAILURE_BACKOFF } else { INCOMPLETE_BACKOFF };

@@ -83,6 +83,9 @@ impl Reconciler {
     }
 
     pub(super) fn enqueue_task(&mut self, task: Task) {
+        if let (Some(state), [class]) = (self.topics.get_mut(&task.topic), &task.classes[..]) {
+            state.get_round(*class).findings.has_differences = true;
+        }
         self.count_task(&task);
         self.insert_task(task);
     }

@@ -1,0 +1,177 @@
+//! Decides which relay to dial and when.
+//!
+//! A handshake is the most expensive thing that a device asks of a relay, and an overloaded relay
+//! looks like a failed one. So every sign of trouble makes the device dial less, not more.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use hoska_wire::{Directory, RelayEntry, RelayId, Topic};
+use rand::RngExt;
+use rand::rngs::StdRng;
+
+use super::Time;
+use super::backoff::{Backoff, draw_retry_delay};
+
+const RANK_CONTEXT: &str = "hoska v1 edge rank";
+
+/// Excludes one relay after its failures.
+const RELAY_BACKOFF: Backoff =
+    Backoff { initial: Duration::from_millis(250), max: Duration::from_secs(4) };
+/// Separates failed attempts of a device without a working edge.
+const URGENT_BACKOFF: Backoff =
+    Backoff { initial: Duration::from_millis(25), max: Duration::from_secs(1) };
+/// Separates failed attempts of a device that lacks only a standby.
+const RELAXED_BACKOFF: Backoff =
+    Backoff { initial: Duration::from_millis(250), max: Duration::from_secs(30) };
+/// Applies once a device keeps losing connections that it had established.
+const CHURN_BACKOFF: Backoff =
+    Backoff { initial: Duration::from_millis(500), max: Duration::from_secs(5) };
+/// Losing the edge and the standby once is not churn.
+const TOLERATED_LOSS_COUNT: u32 = 2;
+/// Lost connections are forgotten after this long without another.
+const CALM_TIME: Duration = Duration::from_secs(30);
+/// Spreads the handshakes of the devices that have lost the same relay and still have an edge.
+const REPLACEMENT_DELAY: Range<Duration> = Duration::from_secs(2)..Duration::from_secs(15);
+/// The longest delay of the first standby, without which an edge's omissions go unnoticed.
+const MAX_FIRST_STANDBY_DELAY: Duration = Duration::from_secs(2);
+/// An attempt that takes longer than this is joined by one to the next relay.
+const ATTEMPT_STAGGER: Duration = Duration::from_secs(1);
+
+/// Why a device needs a connection.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Need {
+    /// Events are not arriving.
+    Urgent,
+    /// Only the standby is missing.
+    Relaxed,
+}
+
+struct Candidate {
+    entry: RelayEntry,
+    failure_count: u32,
+    retry_time: Time,
+}
+
+pub(super) struct Dialer {
+    inbox: Topic,
+    /// In this device's own order. Rendezvous hashing spreads a fleet evenly, also when one relay
+    /// fails and its devices move.
+    candidates: Vec<Candidate>,
+    /// The start of the latest attempt, while it is pending.
+    last_attempt_time: Option<Time>,
+    urgent_time: Time,
+    relaxed_time: Time,
+    /// Failed attempts since the last successful one.
+    failure_count: u32,
+    /// Connections lost or demoted recently, and when the last one was.
+    losses: (u32, Time),
+    rng: StdRng,
+}
+
+impl Dialer {
+    pub fn new(inbox: Topic, rng: StdRng) -> Self {
+        Self {
+            inbox,
+            candidates: Vec::new(),
+            last_attempt_time: None,
+            urgent_time: Time::ZERO,
+            relaxed_time: Time::ZERO,
+            failure_count: 0,
+            losses: (0, Time::ZERO),
+            rng,
+        }
+    }
+
+    pub fn adopt_directory(&mut self, directory: &Directory) {
+        let mut entries = directory.relays.clone();
+        entries.sort_by_cached_key(|entry| {
+            blake3::derive_key(RANK_CONTEXT, &[self.inbox.0, entry.id.0].concat())
+        });
+        let to_candidate = |entry| Candidate { entry, failure_count: 0, retry_time: Time::ZERO };
+        self.candidates = entries.into_iter().map(to_candidate).collect();
+    }
+
+    /// Returns the best usable relay and when to dial it, which is `now` or later. A draining
+    /// relay is a last resort, because it still serves newer directories.
+    ///
+    /// Each of `queued_count` handshakes that a relay has accepted and not answered doubles the
+    /// wait, because it will still cost that relay its time.
+    pub fn select_relay(
+        &self,
+        need: Need,
+        queued_count: usize,
+        is_usable: impl Fn(&RelayEntry) -> bool,
+        now: Time,
+    ) -> Option<(&RelayEntry, Time)> {
+        let (time, doubling_count) = match need {
+            Need::Urgent => (self.urgent_time, queued_count.saturating_sub(1)),
+            Need::Relaxed => (self.urgent_time.max(self.relaxed_time), 2 * queued_count),
+        };
+        let stagger = ATTEMPT_STAGGER * (1 << doubling_count.min(6));
+        let earliest =
+            now.max(time).max(self.last_attempt_time.map_or(now, |start| start + stagger));
+        let candidates = self.candidates.iter().filter(|candidate| is_usable(&candidate.entry));
+        let best = candidates.min_by_key(|candidate| {
+            (
+                candidate.retry_time.max(earliest),
+                candidate.entry.is_draining,
+                candidate.failure_count,
+            )
+        })?;
+        Some((&best.entry, best.retry_time.max(earliest)))
+    }
+
+    pub fn record_attempt(&mut self, now: Time) {
+        self.last_attempt_time = Some(now);
+    }
+
+    /// The next handshake waits in proportion to this one, which was slow if relays are busy.
+    pub fn record_handshake(&mut self, duration: Duration, now: Time) {
+        self.last_attempt_time = None;
+        let max_delay = duration.min(MAX_FIRST_STANDBY_DELAY);
+        self.relaxed_time = now + self.rng.random_range(Duration::ZERO..=max_delay);
+    }
+
+    pub fn record_welcome(&mut self, relay: RelayId) {
+        self.failure_count = 0;
+        if let Some(candidate) = self.candidates.iter_mut().find(|it| it.entry.id == relay) {
+            candidate.failure_count = 0;
+        }
+    }
+
+    /// Records an attempt that was never welcomed.
+    pub fn record_failure(&mut self, started_at: Time, now: Time) {
+        self.last_attempt_time.take_if(|time| *time == started_at);
+        self.urgent_time = self
+            .urgent_time
+            .max(now + URGENT_BACKOFF.draw_delay(self.failure_count, &mut self.rng));
+        self.relaxed_time = self
+            .relaxed_time
+            .max(now + RELAXED_BACKOFF.draw_delay(self.failure_count, &mut self.rng));
+        self.failure_count = self.failure_count.saturating_add(1);
+    }
+
+    /// Records that a connection which had worked was lost or demoted.
+    pub fn record_loss(&mut self, now: Time) {
+        self.losses = (self.count_losses(now).saturating_add(1), now);
+        self.relaxed_time = now + self.rng.random_range(REPLACEMENT_DELAY);
+        if let Some(excess_count) = self.losses.0.checked_sub(TOLERATED_LOSS_COUNT + 1) {
+            self.urgent_time = now + CHURN_BACKOFF.draw_delay(excess_count, &mut self.rng);
+        }
+    }
+
+    pub fn count_losses(&self, now: Time) -> u32 {
+        if now < self.losses.1 + CALM_TIME { self.losses.0 } else { 0 }
+    }
+
+    /// Excludes `relay` for its backoff, and for the delay that it has asked for.
+    pub fn exclude_relay(&mut self, relay: RelayId, retry_after_ms: Option<u32>, now: Time) {
+        if let Some(candidate) = self.candidates.iter_mut().find(|it| it.entry.id == relay) {
+            let backoff = RELAY_BACKOFF.draw_delay(candidate.failure_count, &mut self.rng);
+            let requested = retry_after_ms.map(|delay| draw_retry_delay(delay, &mut self.rng));
+            candidate.retry_time = now + backoff.max(requested.unwrap_or_default());
+            candidate.failure_count = candidate.failure_count.saturating_add(1);
+        }
+    }
+}
