@@ -44,3 +44,16 @@ timer to a later time leaves the old wake-up in place. It is now replaced instea
   its own events, and a device with both connections on one side waited for the partition to heal. To it, that looked like
   failed relays. An edge now reports the relays that it cannot reach, if there are at least two, and the standby moves there.
   One is not enough, because it cannot save, and because every relay failure would make the whole fleet dial it.
+  A steady stream across such a partition is now at most 3.7 s late.
+
+## A storm of handshakes
+
+With 9,308 devices on three relays, pausing one relay left the handshake threads of the other two at 100% for more than 60 s,
+and deliveries stopped. We had tuned every timer for a failed relay. Against an overloaded one, each of them added load: a
+failover closed a working connection, a handshake was abandoned after 6.5 s while it still waited in the relay's queue, another
+attempt started every second, and a `Welcome` reset the backoff.
+
+Now a failover swaps the roles, accepted handshakes are kept and slow further attempts, and a lost standby is replaced over
+15 s. In a test with 100 devices and two working relays that need 250 ms per handshake, every device has both connections after
+25 s and exactly 200 handshakes. The price is that a device can be without a standby for 15 s. Relays began to shed
+handshakes at the same time, so the fleet's figures do not separate the two changes.

@@ -155,7 +155,9 @@ impl Dialer {
     /// Records that a connection which had worked was lost or demoted.
     pub fn record_loss(&mut self, now: Time) {
         self.losses = (self.count_losses(now).saturating_add(1), now);
-        self.relaxed_time = now + self.rng.random_range(REPLACEMENT_DELAY);
+        if self.relaxed_time <= now {
+            self.relaxed_time = now + self.rng.random_range(REPLACEMENT_DELAY);
+        }
         if let Some(excess_count) = self.losses.0.checked_sub(TOLERATED_LOSS_COUNT + 1) {
             self.urgent_time = now + CHURN_BACKOFF.draw_delay(excess_count, &mut self.rng);
         }

@@ -20,6 +20,9 @@ const MAX_STANDBY_QUERIES: usize = 16;
 /// Longer than the time in which an edge gives up on its holders and says so.
 const QUERY_TIMEOUT: Duration = Duration::from_millis(4500);
 
+/// Replacing a standby costs a handshake, and nothing waits for it while the edge works.
+const STANDBY_QUERY_TIMEOUT: Duration = Duration::from_secs(15);
+
 pub(super) struct Session {
     pub connection: ConnectionId,
     pub mode: SubscriptionMode,
@@ -87,7 +90,12 @@ impl Session {
     /// Returns when the relay counts as stalling the catch-up.
     pub fn get_query_timeout(&self, link: &Link) -> Option<Time> {
         let start = self.reconciler.get_stall_start()?.max(link.last_long_frame_progress);
-        Some(start + QUERY_TIMEOUT + link.get_tolerance())
+        let timeout = if self.mode == SubscriptionMode::Deliver {
+            QUERY_TIMEOUT
+        } else {
+            STANDBY_QUERY_TIMEOUT
+        };
+        Some(start + timeout + link.get_tolerance())
     }
 }
 

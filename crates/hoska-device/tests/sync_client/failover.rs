@@ -1,8 +1,8 @@
 //! How a device chooses, keeps and replaces its connections.
 
+use std::cell::Cell;
+use std::rc::Rc;
 use std::time::Duration;
-
-use hoska_wire::frame::RelayFrame;
 
 use crate::history::History;
 use crate::world::{LinkProfile, PROMISE, World};
@@ -135,14 +135,23 @@ fn failover_from_a_relay_that_is_only_slow_needs_no_handshake() {
     let count_handshakes =
         |world: &World| world.relays[0].handshake_count + world.relays[1].handshake_count;
     let handshake_count = count_handshakes(&world);
+    let delaying_relay = Rc::new(Cell::new(None));
+    for (index, relay) in world.relays.iter_mut().enumerate() {
+        let (delaying_relay, mut frames) = (delaying_relay.clone(), Vec::new());
+        relay.tamper = Box::new(move |frame| {
+            frames.push(frame);
+            if delaying_relay.get() == Some(index) {
+                Vec::new()
+            } else {
+                std::mem::take(&mut frames)
+            }
+        });
+    }
     for _ in 0..10 {
-        let edge = world.find_edge(device);
-        let is_kept = |frame: &_| matches!(frame, RelayFrame::Receipt { .. });
-        world.relays[edge].tamper =
-            Box::new(move |frame| [frame].into_iter().filter(is_kept).collect());
+        delaying_relay.set(Some(world.find_edge(device)));
         world.get_replica(sender).queue_uploads(&history.add_messages(2));
         world.run_for(Duration::from_secs(2));
-        world.relays[edge].tamper = Box::new(|frame| vec![frame]);
+        delaying_relay.set(None);
         world.run_for(Duration::from_secs(4));
     }
     world.wait_for_history(device, &history, PROMISE);

@@ -34,7 +34,7 @@ impl Client {
         };
         if self.unreported_time >= delay.max(MIN_REQUEST_INTERVAL) {
             for request in replica.poll_requests(self.unreported_time)? {
-                self.send_request(request);
+                self.send_request(request, now);
             }
             self.unreported_time = Duration::ZERO;
         }
@@ -43,14 +43,16 @@ impl Client {
         Ok(())
     }
 
-    fn send_request(&mut self, request: Request) {
+    fn send_request(&mut self, request: Request, now: Time) {
+        let standby = self.links.standby().and_then(|connection| self.links.get(connection));
+        let has_standby = standby.is_some_and(|link| link.is_responsive(now));
         match request {
             Request::Fetch { topic, ids, attempt } => {
                 let ids = ids.iter().map(EventId::to_short).collect();
                 let fetch =
                     Fetch { ids, fallbacks: self.list_holders(topic, attempt), is_audit: false };
                 // Attempts alternate between the two edges, so neither can withhold an event.
-                let standby = self.standby.as_mut().filter(|_| attempt % 2 == 1);
+                let standby = self.standby.as_mut().filter(|_| has_standby && attempt % 2 == 1);
                 if let Some(session) = standby.or(self.edge.as_mut()) {
                     session.reconciler.fetch_events(
                         topic,
@@ -60,7 +62,7 @@ impl Client {
                 }
             }
             Request::Broadcast { topic, payload } => {
-                let standby = self.links.standby().filter(|_| self.rng.random());
+                let standby = self.links.standby().filter(|_| has_standby && self.rng.random());
                 if let Some(link) =
                     standby.or(self.links.edge()).and_then(|id| self.links.get_mut(id))
                 {
