@@ -1,7 +1,5 @@
 //! How a device chooses, keeps and replaces its connections.
 
-use std::cell::Cell;
-use std::rc::Rc;
 use std::time::Duration;
 
 use crate::history::History;
@@ -135,24 +133,11 @@ fn failover_from_a_relay_that_is_only_slow_needs_no_handshake() {
     let count_handshakes =
         |world: &World| world.relays[0].handshake_count + world.relays[1].handshake_count;
     let handshake_count = count_handshakes(&world);
-    let delaying_relay = Rc::new(Cell::new(None));
-    for (index, relay) in world.relays.iter_mut().enumerate() {
-        let (delaying_relay, mut frames) = (delaying_relay.clone(), Vec::new());
-        relay.tamper = Box::new(move |frame| {
-            frames.push(frame);
-            if delaying_relay.get() == Some(index) {
-                Vec::new()
-            } else {
-                std::mem::take(&mut frames)
-            }
-        });
-    }
     for _ in 0..10 {
-        delaying_relay.set(Some(world.find_edge(device)));
+        let edge = world.find_edge(device);
+        world.relays[edge].output_time = world.now + Duration::from_secs(2);
         world.get_replica(sender).queue_uploads(&history.add_messages(2));
-        world.run_for(Duration::from_secs(2));
-        delaying_relay.set(None);
-        world.run_for(Duration::from_secs(4));
+        world.run_for(Duration::from_secs(6));
     }
     world.wait_for_history(device, &history, PROMISE);
     assert_eq!(count_handshakes(&world), handshake_count);

@@ -65,6 +65,8 @@ pub struct TestRelay {
     /// Handshakes are served one after another at this cost, even if their device has given up.
     pub handshake_cost: Duration,
     pub handshake_count: usize,
+    /// What the relay sends to devices is delayed until this time.
+    pub output_time: Time,
     pub storage: Arc<MemoryStorage>,
     handshake_idle_time: Time,
     key: SigningKey,
@@ -307,6 +309,7 @@ impl World {
             ignore: |_| false,
             handshake_cost: Duration::ZERO,
             handshake_count: 0,
+            output_time: Time::ZERO,
             handshake_idle_time: Time::ZERO,
             relay: Relay::start(options, storage.clone(), self.now).unwrap(),
             storage,
@@ -401,7 +404,7 @@ impl World {
                     codec::write_frame(&frame, &mut output);
                 }
             }
-            self.transmit(index, Endpoint::Relay(relay, accepted), &output);
+            self.transmit(index, Endpoint::Relay(relay, accepted), &output, self.now);
         }
         for connection in calls.closes {
             if let Some((relay, accepted)) = self.routes.remove(&(index, connection)) {
@@ -460,7 +463,8 @@ impl World {
                         codec::write_frame(&frame, &mut bytes);
                     }
                 }
-                self.transmit(device, endpoint, &bytes)
+                let output_time = node.output_time;
+                self.transmit(device, endpoint, &bytes, output_time)
             }
             Endpoint::Relay(peer, _) => {
                 if self.can_reach([index, peer]) {
@@ -474,8 +478,15 @@ impl World {
         }
     }
 
-    /// Sends `bytes` over the link of `device` and returns when the last of them arrives.
-    fn transmit(&mut self, device: usize, destination: Endpoint, bytes: &[u8]) -> Time {
+    /// Sends `bytes` over the link of `device` and returns when the last of them arrives, which is
+    /// not before `min_time`.
+    fn transmit(
+        &mut self,
+        device: usize,
+        destination: Endpoint,
+        bytes: &[u8],
+        min_time: Time,
+    ) -> Time {
         let profile = self.devices[device].profile;
         let (direction, rate) = match destination {
             Endpoint::Device(..) => (0, profile.down_bytes_per_second),
@@ -485,12 +496,12 @@ impl World {
         for segment in bytes.chunks(SEGMENT_LENGTH.max(rate as usize / 1000)) {
             time += Duration::from_secs(segment.len() as u64) / rate;
             self.schedule(
-                time + profile.round_trip / 2,
+                min_time.max(time + profile.round_trip / 2),
                 Event::Bytes(destination, segment.to_vec()),
             );
         }
         self.devices[device].idle_times[direction] = time;
-        time + profile.round_trip / 2
+        min_time.max(time + profile.round_trip / 2)
     }
 
     fn schedule(&mut self, time: Time, event: Event) {
