@@ -93,7 +93,9 @@ impl<T: DeserializeOwned, S: Sync, const MAX_SIZE: usize> FromRequest<S> for Jso
 
     async fn from_request(request: Request, _: &S) -> Result<Self, Error> {
         let bytes = BodyReader::new(request.into_body()).read_to_end(MAX_SIZE).await?;
-        let json = axum::Json::from_bytes(if bytes.is_empty() { b"{}" } else { &bytes });
+        // RFC 8259 lets a parser ignore a byte order mark, which PowerShell writes.
+        let bytes = bytes.strip_prefix("\u{feff}".as_bytes()).unwrap_or(&bytes);
+        let json = axum::Json::from_bytes(if bytes.is_empty() { b"{}" } else { bytes });
         Ok(Self(json.map_err(|rejection| Error::invalid_argument(rejection.body_text()))?.0))
     }
 }

@@ -3,13 +3,13 @@
 use std::path::PathBuf;
 
 use clap::{ArgGroup, Args, Subcommand};
-use hoska::Error;
 use hoska::api::groups::{AffectedGroups, CreatedGroup, GroupList};
 use hoska::roster::{MAX_ROSTER_SIZE, parse_roster};
+use hoska::{Error, ErrorCode};
 use hoska_device::model::{GroupId, GroupSummary, NewGroup, Role, UserId};
 
 use super::connection::{Connection, DataDirectory};
-use super::input::{read_file, read_recovery_key};
+use super::input::{parse_name, read_file, read_recovery_key};
 use super::lookup::{find_group, find_member};
 use super::output::{Output, abbreviate_id, format_variant};
 
@@ -20,6 +20,7 @@ pub enum GroupCommand {
         #[command(flatten)]
         data_directory: DataDirectory,
         /// The group's name
+        #[arg(value_parser = parse_name)]
         name: String,
         #[command(flatten)]
         contacts: Contacts,
@@ -131,7 +132,12 @@ impl GroupCommand {
                 let (connection, group_id) = group.connect()?;
                 let user_id = connection.get_identity()?.user_id;
                 let user_id = user_id.ok_or(hoska_device::Error::NotLinked)?;
-                connection.remove_member(group_id, user_id, recovery_key)?;
+                let needs_hint = recovery_key.is_none();
+                connection.remove_member(group_id, user_id, recovery_key).inspect_err(|error| {
+                    if needs_hint && error.code == ErrorCode::NotPermitted {
+                        output.print_note("A group's creator leaves with --recovery-key.");
+                    }
+                })?;
                 connection.note_pending_upload(output);
                 print_group(&connection, group_id, output)
             }

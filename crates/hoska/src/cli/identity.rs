@@ -10,7 +10,7 @@ use hoska_device::{Engine, Environment};
 use serde::Serialize;
 
 use super::connection::DataDirectory;
-use super::input::{read_network_file, read_recovery_key};
+use super::input::{parse_name, read_network_file, read_recovery_key};
 use super::lookup::find_unique;
 use super::output::Output;
 
@@ -23,7 +23,7 @@ pub struct InitCommand {
     #[arg(long, value_name = "FILE")]
     network: PathBuf,
     /// Create a user with this display name
-    #[arg(long, group = "mode")]
+    #[arg(long, group = "mode", value_parser = parse_name)]
     name: Option<String>,
     /// Create a device that waits for `hoska devices link` on another device of the user
     #[arg(long, group = "mode")]

@@ -84,6 +84,9 @@ impl SendCommand {
     pub fn run(self, output: Output) -> Result<(), Error> {
         let text = self.text.unwrap_or_default();
         let text = if text == "-" { read_text_from_stdin()? } else { text };
+        if text.is_empty() && self.file.is_none() && self.location.is_none() {
+            return Err(Error::invalid_argument("TEXT is empty, and there is no file or location"));
+        }
         let (connection, group_id) = self.group.connect()?;
         if self.wait.is_some() {
             connection.require_running_device("--wait")?;

@@ -8,6 +8,7 @@ use hoska::{Error, ErrorCode};
 use hoska_relay::provision::{Operator, RelayFiles, RelaySpec};
 use hoska_relay::{admin, files};
 use hoska_wire::RelayId;
+use hoska_wire::placement::SAVED_RECEIPT_COUNT;
 use hoska_wire::signature::PublicKey;
 use serde_json::json;
 
@@ -73,6 +74,9 @@ impl NetworkCommand {
         match self {
             Self::Create(NewRelays { root, relays }) => {
                 let operator = Operator::create(&root.path, &relays)?;
+                if relays.len() < SAVED_RECEIPT_COUNT {
+                    output.print_note("Warning: one relay delivers messages but can never report them saved. Add a second.");
+                }
                 print_new_relays(&operator, &operator.list_relays(), output)
             }
             Self::IssueCredential { root, output: path } => {

@@ -121,6 +121,8 @@ fn malformed_requests_get_an_error_that_names_the_cause_and_change_nothing() {
         (&send, r#"{"text":"\ud800"}"#, 400, InvalidArgument, "text"),
         (&send, r#"{"text":"a","parent":"b"}"#, 400, InvalidArgument, "parent"),
         (&send, &"[".repeat(100_000), 400, InvalidArgument, "JSON"),
+        (&send, r#"{"text":"a","idempotency_key":""}"#, 400, InvalidArgument, "idempotency_key"),
+        (&send, "\u{feff}{}", 400, InvalidArgument, "missing field"),
         (&send, &long_text, 400, InvalidArgument, "text"),
         (&send, &" ".repeat(3 * MAX_BODY_SIZE), 413, BodyTooLarge, "limit"),
         (&send_batch, &long_batch, 400, InvalidArgument, "messages"),

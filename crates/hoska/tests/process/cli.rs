@@ -203,6 +203,10 @@ fn errors_name_their_cause_and_have_distinct_exit_codes() {
         .expect_failure(5, "already has");
     run_command(&alice, &["read", "nothing"]).expect_failure(3, "no group matches");
     run_command(&alice, &["import", format_path(&junk)]).expect_failure(2, "1 invalid lines");
+    run_command(&alice, &["group", "create", " "]).expect_failure(2, "blank");
+    run_json(&alice, &["group", "create", "Shelter"]);
+    run_command(&alice, &["send", "Shelter", ""]).expect_failure(2, "TEXT is empty");
+    run_command(&alice, &["group", "leave", "Shelter"]).expect_failure(4, "--recovery-key");
     run_command(&alice, &["follow"]).expect_failure(6, "hoska device");
 
     let outcome = run_command(&alice, &["--json", "read", "nothing"]);

@@ -215,6 +215,10 @@ impl Transaction<'_> {
         idempotency_key: &str,
     ) -> Result<OperationId, Error> {
         check_length("idempotency_key", idempotency_key.len(), MAX_IDEMPOTENCY_KEY_LENGTH)?;
+        // An unset variable would otherwise make every later message a repetition of the first.
+        if idempotency_key.trim().is_empty() {
+            return Err(Error::from_argument("idempotency_key", "it is blank; omit it instead"));
+        }
         // Recipients see the ID, so the device's secret keeps them from guessing the key.
         let input = [self.memory.secrets.seed(), &topic.0, idempotency_key.as_bytes()].concat();
         let hash = blake3::derive_key(OPERATION_ID_CONTEXT, &input);
