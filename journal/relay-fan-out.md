@@ -75,6 +75,17 @@ Saved events then stayed at 8,000 to 10,700/s (one run, shared machine at load 6
 earlier, so that is below the 90% of T9. Refusing 66,000 publishes/s is not free: each is still decrypted, parsed and
 answered.
 
+## Reconnect storms
+
+Handshakes first ran on one thread behind a listen queue of 16,384. On a cluster with 9,308 devices and three relays,
+that thread stayed at 100% for more than a minute after one relay was paused, while devices kept closing connections and
+dialing again. Devices now back off. On the relay, handshakes have as many threads as there are shards, at a lower
+priority, and a connection beyond 512 per thread is closed before any cryptography.
+
+I could not reproduce the collapse on loopback, so the relay's half of the fix is reasoned and not shown. With 15,000
+clients that give up after 1.5 s and a relay on one core of a busy machine, the old version connected all of them in 8
+and 12 s, and the new one in 10 and 12 s. A connection costs about 0.6 ms, with a flat profile.
+
 ## What remains
 
 At the reference rate per device, the kernel's share of the writes alone is about 11 µs per delivery. Three times the

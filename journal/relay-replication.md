@@ -37,6 +37,7 @@ Two corrections followed:
 | 4304, 5130, 6127 | A device missed an event | A stand-in delivered it unsaved, the device connected later, and the edge took the saved copy for a duplicate. See below. |
 
 The seeds stay in the test. Each fix changes the schedule, so they do not all exercise their original path any more.
+After the last fix, 8,800 further seeds passed.
 
 ## Deduplication hides events
 

@@ -47,3 +47,11 @@ zeros from data, for a fraction of a millisecond out of 150.
 
 Retention is not built. Devices upload whatever a holder lacks, so deleting needs a per-topic horizon in the sync
 protocol first.
+
+## In the relay
+
+`fan_out --devices 750 --groups 750 --skew 1 --rate 8000 --seconds 125` stored 1M single-event publishes on each of three
+relays (one run, machine at load 50 to 85). Resident memory levelled off at 116 MiB, the index tables took about 110 bytes
+per event, and the holder thread used 81 µs per publish. In its profile, index lookups and inserts are the largest part,
+then the kernel at 23% and the receipt's signature at 12%. That is about 12,000 publishes/s per relay, eight times the
+reference load, so I left it.

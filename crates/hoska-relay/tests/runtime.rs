@@ -5,6 +5,8 @@
 mod support;
 
 use std::fs;
+use std::io::ErrorKind;
+use std::num::NonZeroUsize;
 use std::os::unix::fs::PermissionsExt;
 
 use bytes::Bytes;
@@ -189,6 +191,24 @@ async fn http_endpoints_report_health_readiness_and_metrics() {
         get(address, "/metrics").await.contains("hoska_relay_acknowledgment_seconds_count 1\n")
     );
     cluster.stop().await;
+}
+
+#[tokio::test]
+async fn excess_handshakes_are_closed_at_once_and_the_relay_recovers() {
+    let root = tempfile::tempdir().unwrap();
+    let operator = create_network(root.path(), 1);
+    let config = RelayConfig { shard_count: NonZeroUsize::new(1), ..load_config(&operator, 0) };
+    let (address, relay) = (config.listen_address, RunningRelay::start(config));
+    wait_until_ready(&operator).await;
+    let mut sockets = Vec::new();
+    for _ in 0..1100 {
+        sockets.push(TcpStream::connect(address).await.unwrap());
+    }
+    assert_eq!(sockets[1099].read(&mut [0]).await.unwrap(), 0);
+    assert_eq!(sockets[1000].try_read(&mut [0]).unwrap_err().kind(), ErrorKind::WouldBlock);
+    drop(sockets);
+    wait_until_ready(&operator).await;
+    relay.stop().await.unwrap();
 }
 
 #[tokio::test]
