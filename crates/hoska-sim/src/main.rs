@@ -36,6 +36,11 @@ enum Command {
         #[arg(long, value_enum, default_value_t = Verbosity::Events)]
         verbosity: Verbosity,
     },
+    /// Prints the scenario of a seed.
+    Print {
+        /// The seed.
+        seed: u64,
+    },
     /// Removes the steps that a failure does not need, and prints the scenario.
     Shrink {
         /// A seed, or the path of a scenario.
@@ -62,6 +67,7 @@ fn run_command(command: Command) -> Result<(), Box<dyn Error>> {
         Command::Replay { source, verbosity } => {
             println!("{}", run_scenario(&load_scenario(&source)?, verbosity)?);
         }
+        Command::Print { seed } => print!("{}", run_seed(seed, Verbosity::Silent).0),
         Command::Shrink { source } => {
             let scenario = shrink_scenario(load_scenario(&source)?);
             let violation = run_scenario(&scenario, Verbosity::Silent).err();
