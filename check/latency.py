@@ -1,12 +1,13 @@
 """Measures how long each delivery waited while nothing excused it."""
 
-from collections import defaultdict
+from collections import defaultdict, deque
 from collections.abc import Iterator
 from dataclasses import dataclass
 from math import inf
 
 from check.history import History, Send
 from check.population import Device
+from check.record import Json
 
 Interval = tuple[float, float]
 
@@ -87,12 +88,28 @@ def list_link_excuses(
     return [(0, links[0].end_time), *joining, *revocations]
 
 
+def compute_apply_times(history: History) -> dict[tuple[str, str], float]:
+    """Return, by device and event ID, when the feed stream or the status first had the event."""
+    lines = history.lines["feed"] + history.lines["progress"] + history.lines["rollback"]
+    progress_lines: dict[str, deque[Json]] = defaultdict(deque)
+    apply_times: dict[tuple[str, str], float] = {}
+    for line in sorted(lines, key=lambda line: line["time"]):
+        ahead = progress_lines[line["device"]]
+        if line["type"] == "progress":
+            ahead.append(line)
+        elif line["type"] == "rollback":
+            ahead.clear()
+        elif line["entry"]["change"] == "applied":
+            while ahead and ahead[0]["sequence"] < line["entry"]["sequence"]:
+                ahead.popleft()
+            time = (ahead[0] if ahead else line)["time"]
+            apply_times.setdefault((line["device"], line["entry"]["event_id"]), time)
+    return apply_times
+
+
 def measure_deliveries(history: History) -> Iterator[Delivery]:
     reachability = Reachability(history)
-    apply_times: dict[tuple[str, str], float] = {}
-    for line in history.lines["feed"]:
-        if line["entry"]["change"] == "applied":
-            apply_times.setdefault((line["device"], line["entry"]["event_id"]), line["time"])
+    apply_times = compute_apply_times(history)
     end_time = max((line["time"] for lines in history.lines.values() for line in lines), default=0)
 
     for recipient in history.population.devices:

@@ -18,6 +18,7 @@ from check.record import Json, RecordWriter
 
 START_TIMEOUT_S = 60
 POLL_INTERVAL_S = 0.1
+PROGRESS_INTERVAL_S = 0.5
 MAX_POLLED_OPERATIONS = 30
 MESSAGE_FIELDS = ("event_id", "author_user_id", "text", "parent", "after_removal")
 
@@ -141,6 +142,7 @@ class DeviceRecorder:
     def start_recording(self) -> None:
         self.start_process()
         self.start_loop(self._record_feed, POLL_INTERVAL_S)
+        self.start_loop(self._record_progress, PROGRESS_INTERVAL_S)
         self.start_loop(self._record_messages, POLL_INTERVAL_S)
         self.start_loop(self._record_operations, POLL_INTERVAL_S)
 
@@ -155,6 +157,10 @@ class DeviceRecorder:
             self.sequence = entry["sequence"]
             if entry["kind"] == "message" and entry["change"] == "applied":
                 self._unread_entries.append(entry)
+
+    def _record_progress(self) -> None:
+        """Bound the times of applied entries that `_record_feed` has not reached yet."""
+        self.record("progress", sequence=self.client.get_json("/v1/status")["sequence"])
 
     def _record_messages(self) -> None:
         while self._unread_entries:

@@ -162,6 +162,13 @@ class RuleTest(unittest.TestCase):
         self.delay_first_message("linker", 160.1)
         self.assert_violation("ten-seconds", "linker waited 10.1 s")
 
+    def test_status_bounds_the_time_of_a_late_line(self) -> None:
+        self.delay_first_message("linker", 170)
+        self.append_line("progress", 155, device="linker", sequence=2)
+        self.assert_violation("ten-seconds", "linker waited 20.0 s")
+        self.append_line("progress", 161, device="linker", sequence=3)
+        self.assert_violation("ten-seconds", "linker waited 11.0 s")
+
     def test_missing_delivery(self) -> None:
         self.lines.remove(self.find_line("feed", device="linker", event_id="last"))
         self.assert_violation("ten-seconds", "linker waited 450.0 s")
