@@ -71,9 +71,19 @@ connections, each of which costs a phone heartbeats and a failover, and a hot gr
 The first version admitted 24 MB of publishes at each edge, counted almost by length. With three one-core relays and
 80,000 publishes/s offered (`scenarios/t9-overload.toml`), that was more than 3 s of work, so every publish was stored
 and then timed out: saved events fell from 5,900/s to 0. Counting 8 KiB for each publish bounds an edge at about 2,500.
-Saved events then stayed at 8,000 to 10,700/s (one run, shared machine at load 60). A closed loop had reached 13,700/s
-earlier, so that is below the 90% of T9. Refusing 66,000 publishes/s is not free: each is still decrypted, parsed and
-answered.
+Saved events then stayed at 8,000 to 10,700/s (one run, shared machine at load 60).
+
+On an idle machine at commit 3c274ca, three runs each, as the mean of seven seconds of the overload:
+
+| | Saved events/s |
+|---|---|
+| 80,000/s offered | 17.5k, 16.5k, 17.9k |
+| The same, with refusals coalesced like deliveries | 18.5k, 18.7k, 16.0k |
+| Closed loop, 6 in flight per sender, refusals coalesced | 19.6k, 17.6k, 19.4k; the best seconds reach 22-24k |
+
+So goodput is about 90% of the closed loop's mean and 75% of its best seconds. The closed loop was itself refused at
+times, so it is a weak measure of capacity. I expected the writes of 62,000 refusals/s to matter, but coalescing them
+gained nothing beyond the noise, and I did not keep it.
 
 ## Reconnect storms
 
