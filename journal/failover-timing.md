@@ -54,6 +54,14 @@ failover closed a working connection, a handshake was abandoned after 6.5 s whil
 attempt started every second, and a `Welcome` reset the backoff.
 
 Now a failover swaps the roles, accepted handshakes are kept and slow further attempts, and a lost standby is replaced over
-15 s. In a test with 100 devices and two working relays that need 250 ms per handshake, every device has both connections after
-25 s and exactly 200 handshakes. The price is that a device can be without a standby for 15 s. Relays began to shed
+6 s. In a test with 100 devices and two working relays that need 250 ms per handshake, every device has both connections after
+25 s and exactly 200 handshakes. Relays began to shed
 handshakes at the same time, so the fleet's figures do not separate the two changes.
+
+We first spread the replacement over 15 s and backed off up to 30 s after any failure. The simulator showed that this breaks
+the ten-second promise when one relay crashes and another omits. Refused attempts cost a relay nothing, so only attempts that
+were accepted and dropped now back off that far.
+
+This did not make the full fleet start. With 110,428 devices joining at once, the relays' network saturated, their links to
+each other timed out, and devices kept retrying and reconnecting. The query timeout now also grows with repeated losses, because
+each expiry discards pages in flight. That has not been measured on a fleet.

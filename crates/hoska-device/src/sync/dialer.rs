@@ -21,9 +21,9 @@ const RELAY_BACKOFF: Backoff =
 /// Separates failed attempts of a device without a working edge.
 const URGENT_BACKOFF: Backoff =
     Backoff { initial: Duration::from_millis(25), max: Duration::from_secs(1) };
-/// Separates failed attempts of a device that lacks only a standby.
-const RELAXED_BACKOFF: Backoff =
-    Backoff { initial: Duration::from_millis(250), max: Duration::from_secs(30) };
+/// Separates attempts for a standby that relays accept and then drop, as they do under overload.
+const SHED_BACKOFF: Backoff =
+    Backoff { initial: Duration::from_millis(500), max: Duration::from_secs(30) };
 /// Applies once a device keeps losing connections that it had established.
 const CHURN_BACKOFF: Backoff =
     Backoff { initial: Duration::from_millis(500), max: Duration::from_secs(5) };
@@ -31,8 +31,9 @@ const CHURN_BACKOFF: Backoff =
 const TOLERATED_LOSS_COUNT: u32 = 2;
 /// Lost connections are forgotten after this long without another.
 const CALM_TIME: Duration = Duration::from_secs(30);
-/// Spreads the handshakes of the devices that have lost the same relay and still have an edge.
-const REPLACEMENT_DELAY: Range<Duration> = Duration::from_secs(2)..Duration::from_secs(15);
+/// Spreads the handshakes of the devices that have lost the same relay and still have an edge. It
+/// leaves time to notice within ten seconds what that edge omits.
+const REPLACEMENT_DELAY: Range<Duration> = Duration::from_secs(1)..Duration::from_secs(6);
 /// The longest delay of the first standby, without which an edge's omissions go unnoticed.
 const MAX_FIRST_STANDBY_DELAY: Duration = Duration::from_secs(2);
 /// An attempt that takes longer than this is joined by one to the next relay.
@@ -64,6 +65,8 @@ pub(super) struct Dialer {
     relaxed_time: Time,
     /// Failed attempts since the last successful one.
     failure_count: u32,
+    /// Those of them that a relay had accepted.
+    shed_count: u32,
     /// Connections lost or demoted recently, and when the last one was.
     losses: (u32, Time),
     rng: StdRng,
@@ -78,6 +81,7 @@ impl Dialer {
             urgent_time: Time::ZERO,
             relaxed_time: Time::ZERO,
             failure_count: 0,
+            shed_count: 0,
             losses: (0, Time::ZERO),
             rng,
         }
@@ -134,21 +138,23 @@ impl Dialer {
     }
 
     pub fn record_welcome(&mut self, relay: RelayId) {
-        self.failure_count = 0;
+        (self.failure_count, self.shed_count) = (0, 0);
         if let Some(candidate) = self.candidates.iter_mut().find(|it| it.entry.id == relay) {
             candidate.failure_count = 0;
         }
     }
 
     /// Records an attempt that was never welcomed.
-    pub fn record_failure(&mut self, started_at: Time, now: Time) {
+    pub fn record_failure(&mut self, started_at: Time, was_accepted: bool, now: Time) {
         self.last_attempt_time.take_if(|time| *time == started_at);
         self.urgent_time = self
             .urgent_time
             .max(now + URGENT_BACKOFF.draw_delay(self.failure_count, &mut self.rng));
-        self.relaxed_time = self
-            .relaxed_time
-            .max(now + RELAXED_BACKOFF.draw_delay(self.failure_count, &mut self.rng));
+        if was_accepted {
+            let delay = SHED_BACKOFF.draw_delay(self.shed_count, &mut self.rng);
+            self.relaxed_time = self.relaxed_time.max(now + delay);
+            self.shed_count = self.shed_count.saturating_add(1);
+        }
         self.failure_count = self.failure_count.saturating_add(1);
     }
 
@@ -163,7 +169,13 @@ impl Dialer {
         }
     }
 
-    pub fn count_losses(&self, now: Time) -> u32 {
+    /// Returns by how much to multiply the timeouts that discard work: from 1, to 3 for a device
+    /// that keeps losing connections.
+    pub fn get_timeout_factor(&self, now: Time) -> u32 {
+        1 + self.count_losses(now).saturating_sub(1).min(4) / 2
+    }
+
+    fn count_losses(&self, now: Time) -> u32 {
         if now < self.losses.1 + CALM_TIME { self.losses.0 } else { 0 }
     }
 

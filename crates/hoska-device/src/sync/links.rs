@@ -112,6 +112,10 @@ impl Links {
             + self.links.get(&connection).map_or(Duration::ZERO, |link| link.round_trip)
     }
 
+    pub fn get_timeout_factor(&self, now: Time) -> u32 {
+        self.dialer.get_timeout_factor(now)
+    }
+
     pub fn is_listed(&self, relay: &RelayId) -> bool {
         self.directory.find_relay(relay).is_some()
     }
@@ -327,9 +331,8 @@ impl Links {
         Some(edge.get_silence_time().max(self.probe?.answered_at? + grace))
     }
 
-    /// A device that has been losing connections waits longer before it gives up another.
     fn iter_expiries(&self, now: Time) -> impl Iterator<Item = (ConnectionId, Time)> {
-        let factor = 1 + self.dialer.count_losses(now).saturating_sub(1).min(4) / 2;
+        let factor = self.get_timeout_factor(now);
         self.links.iter().map(move |(connection, link)| {
             let timeout = match link.phase {
                 Phase::Connecting => link.started_at + ABANDON_TIMEOUT,
@@ -412,7 +415,7 @@ impl Links {
         match phase {
             _ if self.direct_expiries.contains_key(&connection) => {}
             Phase::Welcomed => self.dialer.record_loss(now),
-            _ => self.dialer.record_failure(started_at, now),
+            _ => self.dialer.record_failure(started_at, phase != Phase::Connecting, now),
         }
         self.remove_link(connection);
         if self.edge.is_none()

@@ -8,6 +8,7 @@ use hoska_wire::{Class, Envelope};
 use rand::rngs::StdRng;
 
 use super::link::Link;
+use super::links::Links;
 use super::reconciler::{OutgoingQuery, Reconciler, SYNCED_CLASSES, UploadPolicy};
 use super::subscriptions::{InterestChange, Subscriptions};
 use super::{ConnectionId, Time};
@@ -88,10 +89,11 @@ impl Session {
     }
 
     /// Returns when the relay counts as stalling the catch-up.
-    pub fn get_query_timeout(&self, link: &Link) -> Option<Time> {
+    pub fn get_query_timeout(&self, links: &Links, now: Time) -> Option<Time> {
+        let link = links.get(self.connection)?;
         let start = self.reconciler.get_stall_start()?.max(link.last_long_frame_progress);
         let timeout = if self.mode == SubscriptionMode::Deliver {
-            QUERY_TIMEOUT
+            QUERY_TIMEOUT * links.get_timeout_factor(now)
         } else {
             STANDBY_QUERY_TIMEOUT
         };

@@ -141,11 +141,7 @@ impl Client {
         let Some(now) = self.last_step_time else { return Some(Time::ZERO) };
         let sessions = self.edge.iter().chain(&self.standby);
         let session_deadlines = sessions.flat_map(|session| {
-            let link = self.links.get(session.connection);
-            [
-                session.reconciler.get_deadline(),
-                link.and_then(|link| session.get_query_timeout(link)),
-            ]
+            [session.reconciler.get_deadline(), session.get_query_timeout(&self.links, now)]
         });
         // Nothing that reads the store runs before the retry time.
         let store_deadlines =
@@ -315,9 +311,7 @@ impl Client {
 
     fn expire_queries(&mut self, now: Time) {
         for session in self.edge.iter().chain(&self.standby) {
-            let link = self.links.get(session.connection);
-            if link.and_then(|link| session.get_query_timeout(link)).is_some_and(|time| now >= time)
-            {
+            if session.get_query_timeout(&self.links, now).is_some_and(|time| now >= time) {
                 self.links.handle_stall(session.connection, now);
             }
         }
