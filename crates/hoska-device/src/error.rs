@@ -133,6 +133,12 @@ impl Error {
         Self::Corrupt(cause.to_string())
     }
 
+    /// Returns whether the group's state forbids an event, which no retry can change: the device is
+    /// not live, or the event would exceed a limit of the format.
+    pub(crate) fn is_refused_by_rules(&self) -> bool {
+        matches!(self, Self::NotPermitted(_) | Self::InvalidArgument { .. })
+    }
+
     /// Classifies the error.
     pub fn category(&self) -> ErrorCategory {
         match self {

@@ -139,10 +139,11 @@ impl Engine {
     /// Commits one bounded batch of pending work.
     pub fn run_pending_work(&mut self) -> Result<(), Error> {
         self.tune_store(0)?;
-        self.transact(|transaction| {
-            transaction.run_cascade()?;
-            transaction.run_group_work()
-        })
+        // Separate transactions, so that a group that cannot seal never rolls back a cascade.
+        match self.gate.get_counts().pending {
+            0 => self.transact(|transaction| transaction.run_group_work()),
+            _ => self.transact(|transaction| transaction.run_cascade()),
+        }
     }
 
     /// Returns the sequence of the last durable feed entry. It does no I/O.

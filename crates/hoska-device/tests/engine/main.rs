@@ -2,6 +2,7 @@
 #![allow(clippy::unwrap_used)]
 
 mod devices;
+mod joining;
 mod late_messages;
 mod messages;
 mod outbox;

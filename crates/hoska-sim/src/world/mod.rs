@@ -76,7 +76,7 @@ impl World {
         world
     }
 
-    /// Starts relays with a new directory that lists them. 
+    /// Starts relays with a new directory that lists them.
     pub fn add_relays(&mut self, count: usize) {
         let keys: Vec<_> =
             (0..count).map(|_| SigningKey::generate(&mut self.network.rng)).collect();

@@ -201,8 +201,9 @@ impl Transaction<'_> {
             byte_count += draft.len();
             match self.seal_operation(&mut sealer, position, Some(OperationId(id)), decode(&draft)?)
             {
-                // The device has learned that it is revoked, although the group does not show it.
-                Err(Error::NotPermitted(cause)) => return self.fail_drafts(topic, &cause),
+                Err(error) if error.is_refused_by_rules() => {
+                    return self.fail_drafts(topic, &error.to_string());
+                }
                 result => result?,
             }
         }

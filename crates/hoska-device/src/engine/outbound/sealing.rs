@@ -116,8 +116,8 @@ impl Transaction<'_> {
             false => self.rotate_if_logs_are_missing(topic),
         };
         match result {
-            // A device that has learned of its own revocation has nothing left to do.
-            Err(Error::NotPermitted(_)) => Ok(()),
+            // The next send meets the same refusal and reports it.
+            Err(error) if error.is_refused_by_rules() => Ok(()),
             result => result,
         }
     }
