@@ -1,0 +1,106 @@
+//! Decides when the standby takes over from the edge.
+
+use std::time::Duration;
+
+use super::{EDGE_HEARTBEAT_INTERVAL, Links, STANDBY_HEARTBEAT_INTERVAL};
+use crate::sync::{ConnectionId, Time};
+
+/// After the standby has answered a probe, the edge has at least this long to answer as well.
+const MIN_PROBE_GRACE: Duration = Duration::from_millis(100);
+/// Failovers from an edge that still responds are this far apart, so that they cannot oscillate.
+const SUSPICION_INTERVAL: Duration = Duration::from_secs(10);
+
+/// A test of whether the edge is silent or the device's own link is.
+#[derive(Clone, Copy)]
+pub(super) struct Probe {
+    sent_at: Time,
+    answered_at: Option<Time>,
+}
+
+impl Links {
+    /// Replaces an edge that responds, but has failed at something that the standby then did.
+    /// If both report a partition, each lacks what the other has, and neither is better.
+    pub fn suspect_edge(&mut self, reason: &str, now: Time) {
+        let is_partitioned = |role: Option<ConnectionId>| {
+            role.is_some_and(|id| !self.links[&id].unreachable_relays.is_empty())
+        };
+        if !(is_partitioned(self.edge) && is_partitioned(self.standby))
+            && now >= self.next_suspicion_time
+            && self.is_healthy(self.standby, now)
+        {
+            self.next_suspicion_time = now + SUSPICION_INTERVAL;
+            self.swap_roles(reason, now);
+        }
+    }
+
+    /// Reacts to a relay that has stopped answering queries.
+    pub fn handle_stall(&mut self, connection: ConnectionId, now: Time) {
+        if self.edge == Some(connection) && self.is_healthy(self.standby, now) {
+            self.swap_roles("edge does not answer queries", now);
+        } else {
+            self.fail_link(connection, "query timed out", now);
+        }
+    }
+
+    /// Fails over only if the standby answers while the edge stays silent. When the device's own
+    /// link stalls, both are silent and both are kept.
+    pub(super) fn supervise_edge(&mut self, now: Time) {
+        let Some((edge, standby)) = self.edge.zip(self.standby) else { return };
+        if !self.is_serving(edge) && self.is_healthy(self.standby, now) {
+            return self.swap_roles("relay is draining", now);
+        }
+        let edge_progress = self.links[&edge].last_progress;
+        self.probe = self.probe.filter(|probe| edge_progress < probe.sent_at);
+        let is_probe_due = self.get_probe_time().is_some_and(|time| now >= time);
+        let Some(standby) = self.links.get_mut(&standby) else { return };
+        match &mut self.probe {
+            None if is_probe_due => {
+                standby.request_heartbeats(STANDBY_HEARTBEAT_INTERVAL, now);
+                self.probe = Some(Probe { sent_at: now, answered_at: None });
+            }
+            Some(probe) if standby.last_progress > probe.sent_at => {
+                probe.answered_at.get_or_insert(standby.last_progress);
+            }
+            _ => {}
+        }
+        if self.get_failover_time().is_some_and(|time| now >= time) {
+            self.swap_roles("edge is silent", now);
+        }
+    }
+
+    pub(super) fn get_probe_time(&self) -> Option<Time> {
+        let edge = &self.links[&self.edge?];
+        Some(edge.get_heartbeat_time() + edge.get_tolerance() / 2)
+    }
+
+    pub(super) fn get_failover_time(&self) -> Option<Time> {
+        let edge = &self.links[&self.edge?];
+        let grace = edge.round_trip.max(MIN_PROBE_GRACE);
+        Some(edge.get_silence_time().max(self.probe?.answered_at? + grace))
+    }
+
+    /// Keeps the old edge as the standby, so a failover from a relay that is only slow costs no
+    /// handshake. The new edge gets twice the tolerance, so overload cannot make the roles oscillate.
+    fn swap_roles(&mut self, reason: &str, now: Time) {
+        let Some((edge, standby)) = self.edge.zip(self.standby) else { return };
+        let Some(old_edge) = self.links.get_mut(&edge) else { return };
+        tracing::debug!(relay = %old_edge.relay, reason, "demoting the edge");
+        self.last_error = Some(format!("relay {}: {reason}", old_edge.relay));
+        let tolerance = old_edge.get_tolerance();
+        old_edge.request_heartbeats(STANDBY_HEARTBEAT_INTERVAL, now);
+        if let Some(new_edge) = self.links.get_mut(&standby) {
+            new_edge.record_lateness(tolerance, now);
+        }
+        (self.standby, self.probe) = (Some(edge), None);
+        self.promote_link(standby, now);
+        self.dialer.record_loss(now);
+    }
+
+    pub(super) fn promote_link(&mut self, connection: ConnectionId, now: Time) {
+        if let Some(link) = self.links.get_mut(&connection) {
+            link.request_heartbeats(EDGE_HEARTBEAT_INTERVAL, now);
+            self.edge = Some(connection);
+            self.failover_count += 1;
+        }
+    }
+}
