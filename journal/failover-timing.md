@@ -60,7 +60,8 @@ handshakes at the same time, so the fleet's figures do not separate the two chan
 
 We first spread the replacement over 15 s and backed off up to 30 s after any failure. The simulator showed that this breaks
 the ten-second promise when one relay crashes and another omits. Refused attempts cost a relay nothing, so only attempts that
-were accepted and dropped now back off that far.
+were accepted and dropped now back off that far. Doubling the wait from the first accepted handshake was wrong too: a paused
+relay accepts connections, and with three of four paused a device needed 10 s to find the last.
 
 This did not make the full fleet start. With 110,428 devices joining at once, the relays' network saturated, their links to
 each other timed out, and devices kept retrying and reconnecting. The query timeout now also grows with repeated losses, because

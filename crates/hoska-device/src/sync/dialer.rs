@@ -26,7 +26,7 @@ const SHED_BACKOFF: Backoff =
     Backoff { initial: Duration::from_millis(500), max: Duration::from_secs(30) };
 /// Applies once a device keeps losing connections that it had established.
 const CHURN_BACKOFF: Backoff =
-    Backoff { initial: Duration::from_millis(500), max: Duration::from_secs(5) };
+    Backoff { initial: Duration::from_millis(500), max: Duration::from_secs(3) };
 /// Losing the edge and the standby once is not churn.
 const TOLERATED_LOSS_COUNT: u32 = 2;
 /// Lost connections are forgotten after this long without another.
@@ -38,6 +38,10 @@ const REPLACEMENT_DELAY: Range<Duration> = Duration::from_secs(1)..Duration::fro
 const MAX_FIRST_STANDBY_DELAY: Duration = Duration::from_secs(2);
 /// An attempt that takes longer than this is joined by one to the next relay.
 const ATTEMPT_STAGGER: Duration = Duration::from_secs(1);
+
+/// A paused relay accepts connections too, so a device without an edge tries this many at the full
+/// rate before it concludes that they are busy.
+const URGENT_QUEUED_COUNT: usize = 4;
 
 /// Why a device needs a connection.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -109,7 +113,7 @@ impl Dialer {
         now: Time,
     ) -> Option<(&RelayEntry, Time)> {
         let (time, doubling_count) = match need {
-            Need::Urgent => (self.urgent_time, queued_count.saturating_sub(1)),
+            Need::Urgent => (self.urgent_time, queued_count.saturating_sub(URGENT_QUEUED_COUNT)),
             Need::Relaxed => (self.urgent_time.max(self.relaxed_time), 2 * queued_count),
         };
         let stagger = ATTEMPT_STAGGER * (1 << doubling_count.min(6));

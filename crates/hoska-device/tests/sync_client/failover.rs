@@ -110,6 +110,18 @@ fn device_reconnects_after_a_long_outage_of_every_relay() {
 }
 
 #[test]
+fn only_working_relay_is_found_among_paused_ones_that_accept_connections() {
+    for working_index in 0..5 {
+        let (mut world, history) = (World::new(5), History::new(1, 1));
+        world.add_sender(&history);
+        world.relays.iter_mut().for_each(|relay| relay.handshake_cost = 100 * PROMISE);
+        world.relays[working_index].handshake_cost = Duration::ZERO;
+        let device = world.add_device(LinkProfile::REFERENCE, &[history.topic]);
+        world.wait_for_history(device, &history, PROMISE / 2);
+    }
+}
+
+#[test]
 fn handshakes_that_queue_for_long_are_not_repeated() {
     const DEVICE_COUNT: usize = 100;
     let mut world = World::new(3);

@@ -157,7 +157,7 @@ impl Links {
         link.request_heartbeats(STANDBY_HEARTBEAT_INTERVAL, now);
         let relay = link.relay;
         if self.find_need(now).is_none()
-            || (self.is_healthy(self.standby, now) && !self.is_on_other_side(&relay))
+            || (self.has_working_standby(now) && !self.is_on_other_side(&relay))
         {
             return self.remove_link(connection);
         }
@@ -289,7 +289,7 @@ impl Links {
     /// A new connection becomes the standby unless there is no edge, so a silent edge without a
     /// standby is replaced in two steps.
     fn find_need(&self, now: Time) -> Option<Need> {
-        let standby = self.standby.filter(|_| self.is_healthy(self.standby, now));
+        let standby = self.standby.filter(|_| self.has_working_standby(now));
         let is_partitioned =
             self.edge.is_some_and(|edge| !self.links[&edge].unreachable_relays.is_empty());
         match standby {
@@ -316,7 +316,7 @@ impl Links {
             let mut links = self.links.iter().filter(|(_, link)| link.relay == entry.id);
             links.all(|(connection, _)| self.direct_expiries.contains_key(connection))
                 && (!entry.is_draining || self.edge.is_none())
-                && (self.is_on_other_side(&entry.id) || !self.is_healthy(self.standby, now))
+                && (self.is_on_other_side(&entry.id) || !self.has_working_standby(now))
         };
         let queued_count = self.links.values().filter(|link| link.phase == Phase::Accepted).count();
         self.dialer.select_relay(self.find_need(now)?, queued_count, is_usable, now)
