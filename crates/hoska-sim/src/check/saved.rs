@@ -1,4 +1,4 @@
-//! Promise 1. The relays' logs are searched for the ciphertext, so no relay is taken at its word.
+//! Promise 1. The relays' logs are searched for the event, so no relay is taken at its word.
 
 use std::collections::BTreeSet;
 use std::ops::Range;
@@ -14,7 +14,7 @@ use crate::{Promise, Simulation, Violation};
 const RECORD_HEADER_LENGTH: usize = 16;
 
 pub fn contains_event(log: &[u8], event: &Event) -> bool {
-    memmem::rfind(log, event.ciphertext()).is_some()
+    memmem::rfind(log, event.core_bytes()).is_some()
 }
 
 /// Checks an operation at the moment at which its device first reports it as saved.
@@ -97,6 +97,6 @@ pub fn list_required_events(simulation: &Simulation, id: Id) -> Vec<&Event> {
 
 /// Returns the bytes of `log` that a relay needs intact to serve `event`.
 fn find_record(log: &[u8], event: &Event) -> Option<Range<usize>> {
-    let start = memmem::rfind(log, event.header())?;
+    let start = memmem::rfind(log, event.core_bytes())?;
     Some(start.saturating_sub(RECORD_HEADER_LENGTH)..log.len().min(start + event.get_length()))
 }

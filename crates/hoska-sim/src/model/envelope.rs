@@ -16,6 +16,8 @@ pub enum Seal {
 pub struct Envelope {
     pub id: Id,
     pub length: usize,
+    /// The encoding without wraps, which the ID covers.
+    pub core: Vec<u8>,
     pub topic: Id,
     pub is_control: bool,
     pub epoch: u32,
@@ -51,13 +53,15 @@ impl Envelope {
             _ => input.len(),
         };
         let (ciphertext, wraps) = input.split_at_checked(ciphertext_length)?;
-        let mut id = Id(derive_hash("hoska v1 event id", &[&bytes[..bytes.len() - wraps.len()]]));
+        let core = bytes[..bytes.len() - wraps.len()].to_vec();
+        let mut id = Id(derive_hash("hoska v1 event id", &[&core]));
         if let Seal::Member { key } = seal {
             id.0[..4].copy_from_slice(&key.0[..4]);
         }
         Some(Self {
             id,
             length: bytes.len(),
+            core,
             topic: if let Seal::Root = seal { id } else { topic },
             is_control: class == 0,
             epoch,

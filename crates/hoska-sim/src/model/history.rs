@@ -143,14 +143,10 @@ impl History {
 }
 
 impl Event {
-    /// Returns the ciphertext, which no other event contains.
-    pub fn ciphertext(&self) -> &[u8] {
-        &self.envelope.ciphertext
-    }
-
-    /// Returns the bytes with which the encoding starts.
-    pub fn header(&self) -> &[u8] {
-        &self.envelope.header
+    /// Returns the encoding without wraps. A corrupted copy shares the header or the ciphertext,
+    /// but not both.
+    pub fn core_bytes(&self) -> &[u8] {
+        &self.envelope.core
     }
 
     /// Returns the length of the encoding.
