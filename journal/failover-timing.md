@@ -54,7 +54,7 @@ failover closed a working connection, a handshake was abandoned after 6.5 s whil
 attempt started every second, and a `Welcome` reset the backoff.
 
 Now a failover swaps the roles, accepted handshakes are kept and slow further attempts, and a lost standby is replaced over
-6 s. In a test with 100 devices and two working relays that need 250 ms per handshake, every device has both connections after
+4 s. In a test with 100 devices and two working relays that need 250 ms per handshake, every device has both connections after
 25 s and exactly 200 handshakes. Relays began to shed
 handshakes at the same time, so the fleet's figures do not separate the two changes.
 

@@ -33,7 +33,7 @@ const TOLERATED_LOSS_COUNT: u32 = 2;
 const CALM_TIME: Duration = Duration::from_secs(30);
 /// Spreads the handshakes of the devices that have lost the same relay and still have an edge. It
 /// leaves time to notice within ten seconds what that edge omits.
-const REPLACEMENT_DELAY: Range<Duration> = Duration::from_secs(1)..Duration::from_secs(6);
+const REPLACEMENT_DELAY: Range<Duration> = Duration::from_secs(1)..Duration::from_secs(4);
 /// The longest delay of the first standby, without which an edge's omissions go unnoticed.
 const MAX_FIRST_STANDBY_DELAY: Duration = Duration::from_secs(2);
 /// An attempt that takes longer than this is joined by one to the next relay.
