@@ -53,8 +53,13 @@ impl DeviceShard {
         let start = Instant::now();
         let plans = provision_devices(node, access, tracker).await?;
         eprintln!("provisioned {} devices in {:.1?}", plans.len(), start.elapsed());
+        let ramp = Duration::from_secs_f64(node.schedule.scenario.population.join_ramp_s);
+        let interval = ramp.div_f64(plans.len().max(1) as f64);
+        // A random phase keeps the nodes from starting their devices at the same instants.
+        let ramp_start = tokio::time::Instant::now() + interval.mul_f64(rand::random());
         let mut devices = Vec::new();
         for (slot, plan) in plans.into_iter().enumerate() {
+            tokio::time::sleep_until(ramp_start + interval * slot as u32).await;
             devices.push(DeviceProcess::spawn(plan, slot, tracker).await?);
         }
         let mut shard = Self { schedule: node.schedule.clone(), tracker: tracker.clone(), devices };

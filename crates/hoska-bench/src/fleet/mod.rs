@@ -33,6 +33,7 @@ const START_DELAY: Micros = 2 * SECOND;
 const START_DELAY_PER_NODE: Micros = SECOND / 50;
 /// Lets control events and standby connections settle after the last expected message.
 const SETTLE_TIME: Micros = 2 * SECOND;
+const IDLE_TIMEOUT: Micros = 15 * SECOND;
 const DRAIN_ROUND_TIMEOUT: Duration = Duration::from_secs(60);
 const PROGRESS_INTERVAL: Micros = 10 * SECOND;
 
@@ -171,8 +172,14 @@ async fn wait_for_end(node: &mut Node<'_>, clock: RunClock, tracker: &Tracker) -
     }
     let deadline = end + to_micros(scenario.drain_s);
     node.hub.round_timeout = DRAIN_ROUND_TIMEOUT;
+    let (mut message_count, mut last_arrival_time) = (0, 0);
     loop {
-        let is_done = tracker.is_complete() || clock.get_time() >= deadline;
+        if std::mem::replace(&mut message_count, tracker.count_messages()) != message_count {
+            last_arrival_time = clock.get_time();
+        }
+        // A closed loop has a long deadline, and its refused or skipped messages never arrive.
+        let is_idle = !is_open_loop && clock.get_time() > last_arrival_time + IDLE_TIMEOUT;
+        let is_done = is_idle || tracker.is_complete() || clock.get_time() >= deadline;
         if node.hub.gather(is_done).await?.into_iter().all(|is_done| is_done) {
             break;
         }

@@ -57,10 +57,13 @@ impl Tracker {
         })
     }
 
+    pub fn count_messages(&self) -> u64 {
+        (0..self.devices.len()).map(|slot| self.lock_progress(slot).message_count).sum()
+    }
+
     pub fn describe_deliveries(&self) -> String {
-        let counts = (0..self.devices.len()).map(|slot| self.lock_progress(slot).message_count);
         let expected_count: u64 = self.expected_counts.iter().map(|counts| counts.1).sum();
-        format!("{} of about {expected_count} messages applied on this node", counts.sum::<u64>())
+        format!("{} of about {expected_count} messages applied on this node", self.count_messages())
     }
 }
 

@@ -30,6 +30,7 @@ pub struct Report {
     pub latency_ms: Quantiles,
     #[serde(serialize_with = "serialize_figure")]
     pub worst_window_p99_ms: f64,
+    /// Scheduled in an open loop, and saved in a closed one.
     pub messages_per_second: f64,
     pub deliveries_per_second: f64,
     pub deliveries_per_relay_cpu_second: f64,
@@ -113,9 +114,15 @@ impl Report {
         }
         measurements.relays.sort_by_key(|relay| relay.index);
         let windows = summarize_windows(&scenario, &measurements);
-        let duration_s = match scenario.traffic.in_flight_per_sender {
-            Some(_) => to_seconds(measurements.last_delivery_time),
-            None => scenario.duration_s,
+        let (message_count, duration_s) = match scenario.traffic.in_flight_per_sender {
+            Some(_) => {
+                let saved_count = measurements.windows.values().map(|it| it.saved_count).sum();
+                (saved_count, to_seconds(measurements.last_delivery_time))
+            }
+            None => (
+                schedule.sends.iter().filter(|it| it.time >= 0).count() as u64,
+                scenario.duration_s,
+            ),
         };
         let delivery_count = measurements.totals.delivery_count as f64;
         let relay_cpu_seconds: f64 =
@@ -129,8 +136,7 @@ impl Report {
                 .iter()
                 .map(|it| it.latency_ms.p99)
                 .fold(f64::NAN, f64::max),
-            messages_per_second: schedule.sends.iter().filter(|it| it.time >= 0).count() as f64
-                / duration_s,
+            messages_per_second: message_count as f64 / duration_s,
             deliveries_per_second: delivery_count / duration_s,
             deliveries_per_relay_cpu_second: delivery_count / relay_cpu_seconds,
             refused_count: measurements.windows.values().map(|window| window.refused_count).sum(),

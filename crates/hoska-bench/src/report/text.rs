@@ -25,7 +25,7 @@ impl Report {
                 self.deliveries_per_second
             ),
         )];
-        if self.latency_ms.count > 0 {
+        if self.latency_ms.count > 0 && self.scenario.traffic.in_flight_per_sender.is_none() {
             let Quantiles { count, missing_count, .. } = self.latency_ms;
             let (latency, worst) = (self.latency_ms.format("ms"), self.worst_window_p99_ms);
             let details =

@@ -98,6 +98,7 @@ impl Scenario {
         check_range("population.regions", population.regions, 1..=population.users)?;
         check_range("population.locality", population.locality, 0.0..1.0)?;
         check_range("population.hub_share", population.hub_share, 0.0..=1.0)?;
+        check_range("population.join_ramp_s", population.join_ramp_s, 0.0..=1200.0)?;
         let shares: Vec<f64> = self.groups.iter().map(|class| class.traffic_share).collect();
         check_weights("groups.traffic_share", &shares)?;
         for (index, class) in self.groups.iter().enumerate() {

@@ -80,6 +80,9 @@ pub struct Population {
     /// The number of conversations that each of those users is added to.
     #[serde(default)]
     pub hub_group_count: u32,
+    /// Before the run, devices start and download their groups evenly over this time.
+    #[serde(default)]
+    pub join_ramp_s: f64,
 }
 
 /// Conversations of similar size. Those with two members are direct.
