@@ -63,6 +63,6 @@ the ten-second promise when one relay crashes and another omits. Refused attempt
 were accepted and dropped now back off that far. Doubling the wait from the first accepted handshake was wrong too: a paused
 relay accepts connections, and with three of four paused a device needed 10 s to find the last.
 
-This did not make the full fleet start. With 110,428 devices joining at once, the relays' network saturated, their links to
+The first version of these changes did not make the full fleet start. With 110,428 devices joining at once, the relays' network saturated, their links to
 each other timed out, and devices kept retrying and reconnecting. The query timeout now also grows with repeated losses, because
 each expiry discards pages in flight. That has not been measured on a fleet.
