@@ -30,7 +30,7 @@ pub struct Authored {
     pub events: Vec<Envelope>,
     /// The secrets of the key events among `events`.
     pub secrets: Vec<(EventId, Secret)>,
-    /// An invitation for each other device that the events make live.
+    /// An invitation for each other device that the events make live, or whose user they grant.
     pub invitations: Vec<Envelope>,
 }
 
@@ -96,11 +96,15 @@ impl Group {
         if member_count > MAX_MEMBERS {
             return Err(AuthorError::GroupFull(member_count));
         }
+        // A current member is invited too. It may have applied a concurrent removal that does not
+        // end this grant, and would then never sync the group again.
+        let mut roster = view.roster.to_vec();
+        roster.retain(|entry| contacts.iter().all(|it| it.log.user_id() != entry.author.user));
         let grants = contacts.into_iter().map(|contact| (contact, role)).collect();
         let mut transaction = Transaction::new(self.clone(), local, rng);
         transaction.append_membership(|_, authority| Operation::Grant { authority, grants })?;
         let key_id = transaction.append_key(&[], None)?;
-        transaction.finish(key_id, &view.roster)
+        transaction.finish(key_id, &roster)
     }
 
     /// Removes other users, and rotates.
