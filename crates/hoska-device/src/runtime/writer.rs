@@ -24,6 +24,9 @@ const COMMAND_QUEUE_LENGTH: usize = 256;
 /// Queued calls run together for at least this long before the sockets get their turn.
 const MIN_CALL_BUDGET: Duration = Duration::from_millis(20);
 
+/// Every kind of work is meant to be bounded far below this.
+const SLOW_ITERATION: Duration = Duration::from_secs(1);
+
 /// The delay before pending work is repeated after a store error, such as a full disk.
 const WORK_RETRY_DELAY: Duration = Duration::from_secs(1);
 
@@ -126,6 +129,7 @@ impl Writer {
         if self.clock.start_iteration() {
             self.client.handle_suspension(&mut self.engine);
         }
+        let start = Instant::now();
         let mut is_busy = match self.poll_commands(context) {
             Poll::Ready(Progress::Stopped) => return Poll::Ready(Progress::Stopped),
             Poll::Ready(Progress::Busy) => true,
@@ -141,9 +145,14 @@ impl Writer {
         is_busy |= self.lan.is_some() && self.engine.get_feed_sequence() != previous_sequence;
         self.publish_feed_sequence();
         self.publish_connectivity();
+        let sync_end = Instant::now();
         is_busy |= self.run_pending_work();
         self.call_budget = calls_end.elapsed();
         self.client.record_busy_time(self.call_budget);
+        if start.elapsed() >= SLOW_ITERATION {
+            let (calls, sync, work) = (calls_end - start, sync_end - calls_end, sync_end.elapsed());
+            tracing::warn!(?calls, ?sync, ?work, "the writer was blocked, which delays deliveries");
+        }
 
         let retry_time = self.engine.has_pending_work().then_some(self.work_retry_time);
         let deadlines =
