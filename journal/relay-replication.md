@@ -52,3 +52,15 @@ comparer now outlasts every event that arrived before it.
 Resyncing on every lost link would make most devices compare at the worst moment, when a relay has just failed. A
 complete home eventually pushes everything, so the edge resyncs a partition only if no complete home stayed linked
 throughout. In the test of a silent home, publishes and deliveries continue with no resync and no duplicate.
+
+## Links under congestion
+
+Links were first closed after 2 s of silence. In a run with 110,428 devices and 24 relays, all devices downloaded their
+groups at once, the machines' networks saturated and dropped 5% of packets, and links timed out constantly. Each closure
+discarded the answers in flight and resynced devices, and only about a fifth of the fleet had joined after 45 s. I had
+tested cuts and pauses, but never a link that is merely slow.
+
+Now a silent link is bypassed after 2 s but closed only after 10 s, so that TCP can recover it with nothing lost. A link
+queues at most 2 MiB or one second of answers, down from 16 MiB, which could take longer to send than the query timeout.
+A slow page is no longer requested from a second holder. Deterministic tests cover the first two changes; none of the
+three has been run on a saturated network.

@@ -17,8 +17,9 @@ use crate::protocol::PeerFrame;
 use crate::rate_limit::RateLimit;
 use crate::store::{FIRST_TOPIC, LAST_TOPIC, TopicCursor, to_cursor};
 
-/// A later copy of an event is delivered again, and the device discards it.
-const EVENT_MEMORY: Duration = Duration::from_secs(5);
+/// A later copy of an event is delivered again, and the device discards it. Longer than a link
+/// can be silent.
+const EVENT_MEMORY: Duration = Duration::from_secs(12);
 /// A comparer must outlast the memory of every event that arrived before it.
 const COMPARER_MEMORY: Duration = Duration::from_secs(2 * EVENT_MEMORY.as_secs() + 1);
 /// Equal broadcasts within this time are sent once.
@@ -249,7 +250,7 @@ impl Router {
         }
         if now >= self.deliveries.next_isolation_resync {
             self.deliveries.next_isolation_resync = now + ISOLATION_RESYNC_INTERVAL;
-            let is_isolated = |topic: &Topic| !self.get_route(topic).has_home();
+            let is_isolated = |topic: &Topic| !self.get_route(topic).reaches_home();
             self.resync_topics(
                 self.deliveries.iter_topics().filter(is_isolated).collect::<Vec<_>>(),
             );

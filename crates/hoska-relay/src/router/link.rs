@@ -19,13 +19,17 @@ const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(200);
 const PUSH_INTERVAL: Duration = Duration::from_millis(4);
 /// After this much silence, queries prefer another holder.
 const SUSPICION_TIMEOUT: Duration = Duration::from_millis(500);
-/// After this much silence, a link is closed. Neither publishes nor deliveries wait for that.
-const LINK_TIMEOUT: Duration = Duration::from_secs(2);
+/// After this much silence, requests no longer count on the relay. The link stays open, because a
+/// congested network causes such silences, and a new link makes devices compare and read again.
+const RESPONSE_TIMEOUT: Duration = Duration::from_secs(2);
+/// After this much silence, a link is closed.
+const LINK_TIMEOUT: Duration = Duration::from_secs(10);
 /// A link with more unsent output is closed, which both sides recover from.
 const MAX_OUTPUT_LENGTH: usize = 128 << 20;
-/// A link with more unsent answers gets no further reads.
-const MAX_BACKLOG_LENGTH: usize = 16 << 20;
-
+/// A link with more or older unsent answers takes no more. They would arrive after their queries
+/// have timed out, and waste the bandwidth that the retries need.
+const MAX_BACKLOG_LENGTH: usize = 2 << 20;
+const MAX_BACKLOG_AGE: Duration = Duration::from_secs(1);
 /// The most links of keys that are not in the directory, each of which may buffer one frame.
 const MAX_UNKNOWN_LINKS: usize = 16;
 
@@ -38,6 +42,9 @@ pub(super) struct Link {
     /// Answers and anti-entropy, which wait while there is live output.
     backlog: VecDeque<Vec<u8>>,
     backlog_length: usize,
+    /// The first tick since the backlog was last empty.
+    backlog_since: Option<Time>,
+    is_responsive: bool,
     is_write_due: bool,
     has_paced_push: bool,
     last_received: Time,
@@ -89,6 +96,7 @@ impl Link {
         }
         (self.last_sent, self.has_paced_push) = (now, false);
         self.is_write_due = !self.backlog.is_empty();
+        self.backlog_since = self.backlog_since.filter(|_| self.is_write_due);
         if self.is_write_due { OutputState::More } else { OutputState::Drained }
     }
 }
@@ -103,6 +111,8 @@ impl Router {
             live: Vec::new(),
             backlog: VecDeque::new(),
             backlog_length: 0,
+            backlog_since: None,
+            is_responsive: true,
             is_write_due: false,
             has_paced_push: false,
             last_received: now,
@@ -192,9 +202,10 @@ impl Router {
         Some((Peer { id: *id, link: Some(connection) }, &self.links.get(connection)?.state))
     }
 
-    /// Returns true if requests sent to `peer` can still be answered.
-    pub(super) fn is_linked(&self, peer: Peer) -> bool {
-        peer.link.is_none_or(|connection| self.peers.get(&peer.id) == Some(&connection))
+    /// Returns true if requests sent to `peer` can be expected to get an answer.
+    pub(super) fn is_responsive(&self, peer: Peer) -> bool {
+        let is_responsive = |link: &Link| link.phase == Phase::Admitted && link.is_responsive;
+        peer.link.is_none_or(|connection| self.links.get(connection).is_some_and(is_responsive))
     }
 
     pub(super) fn is_suspect(&self, peer: Peer, now: Time) -> bool {
@@ -202,9 +213,12 @@ impl Router {
         peer.link.is_some_and(|connection| self.links.get(connection).is_none_or(is_silent))
     }
 
-    pub(super) fn is_congested(&self, peer: Peer) -> bool {
+    pub(super) fn is_congested(&self, peer: Peer, now: Time) -> bool {
         let link = peer.link.and_then(|connection| self.links.get(connection));
-        link.is_some_and(|link| link.backlog_length > MAX_BACKLOG_LENGTH)
+        link.is_some_and(|link| {
+            link.backlog_length > MAX_BACKLOG_LENGTH
+                || link.backlog_since.is_some_and(|since| now > since + MAX_BACKLOG_AGE)
+        })
     }
 
     pub(super) fn send(&mut self, peer: Peer, frame: PeerFrame) {
@@ -221,7 +235,8 @@ impl Router {
 
     /// Queues `frame` for each peer, encoding it at most once.
     pub(super) fn send_to_all(&mut self, peers: impl IntoIterator<Item = Peer>, frame: PeerFrame) {
-        let is_backlog = matches!(frame, PeerFrame::Answer { .. } | PeerFrame::Replication(_));
+        let is_backlog =
+            matches!(frame, PeerFrame::Answer { result: Ok(_), .. } | PeerFrame::Replication(_));
         let is_paced = matches!(frame, PeerFrame::Push { .. });
         let (mut encoding, mut is_for_self) = (Vec::new(), false);
         for peer in peers {
@@ -273,7 +288,17 @@ impl Router {
         let (mut silent, mut idle, mut connected) = (Vec::new(), Vec::new(), Vec::new());
         for (connection, link) in self.links.iter_mut().filter(|(_, link)| !link.is_closing()) {
             connected.push(link.id);
-            if now > link.last_received + LINK_TIMEOUT {
+            if !link.backlog.is_empty() {
+                link.backlog_since.get_or_insert(now);
+            }
+            let is_responsive = now <= link.last_received + RESPONSE_TIMEOUT;
+            if std::mem::replace(&mut link.is_responsive, is_responsive) != is_responsive {
+                tracing::debug!(relay = %link.id, is_responsive, "link changed state");
+                self.are_routes_stale = true;
+            }
+            let timeout =
+                if link.phase == Phase::Admitted { LINK_TIMEOUT } else { RESPONSE_TIMEOUT };
+            if now > link.last_received + timeout {
                 silent.push(connection);
             } else if link.phase == Phase::Admitted
                 && !link.is_write_due

@@ -139,7 +139,7 @@ impl Router {
                 self.serve_publish(peer, request_id, topic, class, &envelopes);
             }
             PeerFrame::Query { request_id, topic, wrap_hint, query } => {
-                self.serve_query(peer, request_id, topic, wrap_hint, query);
+                self.serve_query(peer, request_id, topic, wrap_hint, query, now);
             }
             PeerFrame::Broadcast { topic, payload } => {
                 self.send_to_subscribers(&topic, PeerFrame::PushBroadcast { topic, payload });
@@ -156,7 +156,7 @@ impl Router {
                 self.fan_out_broadcast(topic, payload, now)
             }
             PeerFrame::Pull { request_id, topic, request } => {
-                self.serve_pull(peer, request_id, topic, request);
+                self.serve_pull(peer, request_id, topic, request, now);
             }
             PeerFrame::Replication(frame) => {
                 self.send_to_holder(HolderInput::Replication(peer, frame));
@@ -208,8 +208,7 @@ impl Endpoint for Router {
             }
             RouterInput::Send(peer, frame) => self.send(peer, frame),
             RouterInput::ReadDone { peer, frame, cost } => {
-                self.serving.release_read(cost);
-                self.send(peer, frame);
+                self.finish_read(peer, frame, cost, now);
             }
             RouterInput::Stored(envelopes) => self.push_events(&envelopes),
             RouterInput::Changed(topic) => {

@@ -153,9 +153,10 @@ impl Router {
         // events that full homes refuse.
         let is_responsive = |attempt: &&Attempt| {
             attempt.result.is_some()
-                || (self.is_linked(attempt.peer) && now < attempt.started_at + STAND_IN_TIMEOUT)
+                || (self.is_responsive(attempt.peer) && now < attempt.started_at + STAND_IN_TIMEOUT)
         };
-        let responsive_count = peers.len() + publish.attempts.iter().filter(is_responsive).count();
+        let responsive_count = peers.iter().filter(|peer| self.is_responsive(**peer)).count()
+            + publish.attempts.iter().filter(is_responsive).count();
         if responsive_count < SAVED_RECEIPT_COUNT {
             let is_new = |peer: &Peer| !publish.has_asked(*peer) && !peers.contains(peer);
             let stand_ins = self.iter_stand_ins(get_partition(&topic)).filter(is_new);
@@ -174,7 +175,7 @@ impl Router {
     /// Returns true if the holders that may still answer cannot make the publish saved.
     fn cannot_be_saved(&self, publish: &PendingPublish, now: Time) -> bool {
         let is_waiting =
-            |attempt: &&Attempt| attempt.result.is_none() && self.is_linked(attempt.peer);
+            |attempt: &&Attempt| attempt.result.is_none() && self.is_responsive(attempt.peer);
         let waiting_count = publish.attempts.iter().filter(is_waiting).count();
         if publish.iter_refusals().next().is_some() {
             let possible_count = publish.count_receipts() + waiting_count;

@@ -70,10 +70,13 @@ impl Router {
     }
 
     fn advance_query(&mut self, request_id: PeerRequestId, mut query: PendingQuery, now: Time) {
-        query.waiting.retain(|peer| self.is_linked(*peer));
+        query.waiting.retain(|peer| self.is_responsive(*peer));
         let is_expired = now >= query.started_at + QUERY_TIMEOUT;
-        let needs_holder = query.waiting.iter().all(|peer| self.is_suspect(*peer, now))
+        // A slow page suggests congestion, which a second copy would add to.
+        let is_page = matches!(query.request.query, Query::Read { .. } | Query::Fetch { .. });
+        let is_slow = query.waiting.iter().all(|peer| self.is_suspect(*peer, now))
             || now >= query.last_asked_at + RETRY_TIMEOUT;
+        let needs_holder = query.waiting.is_empty() || (is_slow && !is_page);
         if !is_expired
             && needs_holder
             && let Some(peer) = self.choose_holder(&query, now)
@@ -107,12 +110,14 @@ impl Router {
                 return self
                     .find_peer(&id)
                     .map(|(peer, _)| peer)
-                    .filter(|_| query.asked.is_empty());
+                    .filter(|peer| query.asked.is_empty() && self.is_responsive(*peer));
             }
         };
         let holders = self.get_route(&topic).holders();
         let is_candidate = |(_, holder): &(usize, &RouteHolder)| {
-            Some(holder.peer.id) != excluded && !query.asked.contains(&holder.peer)
+            Some(holder.peer.id) != excluded
+                && self.is_responsive(holder.peer)
+                && !query.asked.contains(&holder.peer)
         };
         // Reading locally saves a hop. Otherwise connections are spread over the homes.
         let to_preference = |(index, holder): &(usize, &RouteHolder)| {

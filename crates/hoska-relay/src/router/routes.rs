@@ -6,8 +6,8 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use hoska_wire::Topic;
 use hoska_wire::placement::{Partition, SAVED_RECEIPT_COUNT, get_partition};
+use hoska_wire::{RelayId, Topic};
 
 use super::Router;
 use crate::endpoint::Time;
@@ -22,7 +22,7 @@ const MAX_TOPICS_PER_FRAME: usize = 8192;
 
 #[derive(Debug, Default)]
 pub(super) struct Route {
-    /// The available homes, and as many stand-ins as it takes to save an event.
+    /// The available homes, even silent ones, and as many stand-ins as it takes to save an event.
     holders: Vec<RouteHolder>,
     resynced_at: Time,
 }
@@ -31,6 +31,7 @@ pub(super) struct Route {
 pub(super) struct RouteHolder {
     pub peer: Peer,
     pub role: Role,
+    is_responsive: bool,
     /// When the holder joined the route in this role.
     since: Time,
 }
@@ -47,13 +48,17 @@ pub(super) fn create_routes() -> Vec<Route> {
     iter_partitions().map(|_| Route::default()).collect()
 }
 
+fn count_responsive(holders: &[RouteHolder]) -> usize {
+    holders.iter().filter(|holder| holder.is_responsive).count()
+}
+
 impl Route {
     pub fn holders(&self) -> &[RouteHolder] {
         &self.holders
     }
 
-    pub fn has_home(&self) -> bool {
-        self.holders.iter().any(|holder| holder.role != Role::StandIn)
+    pub fn reaches_home(&self) -> bool {
+        self.holders.iter().any(|holder| holder.role != Role::StandIn && holder.is_responsive)
     }
 
     fn contains(&self, peer: Peer) -> bool {
@@ -64,6 +69,7 @@ impl Route {
     fn is_continuous(&self, now: Time) -> bool {
         self.holders.iter().any(|holder| {
             holder.role == Role::CompleteHome
+                && holder.is_responsive
                 && holder.since < now
                 && (holder.since <= self.resynced_at || holder.since + HANDOVER_TIME <= now)
         })
@@ -83,7 +89,20 @@ impl Router {
     pub(super) fn iter_stand_ins(&self, partition: Partition) -> impl Iterator<Item = Peer> {
         let stand_ins = if self.is_starting { &[] } else { self.topology.get_stand_ins(partition) };
         let peers = stand_ins.iter().filter_map(|id| self.find_peer(id));
-        peers.filter(|(_, state)| state.is_available).map(|(peer, _)| peer)
+        peers
+            .filter(|(peer, state)| state.is_available && self.is_responsive(*peer))
+            .map(|(peer, _)| peer)
+    }
+
+    fn is_reachable(&self, id: &RelayId) -> bool {
+        self.find_peer(id).is_some_and(|(peer, _)| self.is_responsive(peer))
+    }
+
+    /// Returns true if this relay has caught up on `partition` and hears from another home.
+    pub(super) fn is_complete(&self, partition: Partition) -> bool {
+        let homes = self.topology.get_homes(partition);
+        self.state.complete.contains(partition)
+            && homes.iter().filter(|id| self.is_reachable(id)).count() >= homes.len().min(2)
     }
 
     fn choose_holders(&self, partition: Partition, now: Time, holders: &mut Vec<RouteHolder>) {
@@ -91,7 +110,8 @@ impl Router {
         let previous = &self.routes[usize::from(partition)].holders;
         let keep_or_create = |peer, role| {
             let kept = previous.iter().find(|holder| (holder.peer, holder.role) == (peer, role));
-            kept.copied().unwrap_or(RouteHolder { peer, role, since: now })
+            let since = kept.map_or(now, |holder| holder.since);
+            RouteHolder { peer, role, is_responsive: self.is_responsive(peer), since }
         };
         holders.clear();
         holders.extend(homes.filter(|(_, state)| state.is_available).map(|(peer, state)| {
@@ -101,7 +121,7 @@ impl Router {
                 if is_complete { Role::CompleteHome } else { Role::IncompleteHome },
             )
         }));
-        let stand_in_count = SAVED_RECEIPT_COUNT.saturating_sub(holders.len());
+        let stand_in_count = SAVED_RECEIPT_COUNT.saturating_sub(count_responsive(holders));
         let stand_ins = self.iter_stand_ins(partition).take(stand_in_count);
         holders.extend(stand_ins.map(|peer| keep_or_create(peer, Role::StandIn)));
     }
@@ -125,7 +145,12 @@ impl Router {
                 continue;
             }
             // A home that stops being complete may have missed events for a moment before.
-            let is_lost = |holder: &&RouteHolder| !route.holders.contains(holder);
+            let is_lost = |holder: &&RouteHolder| {
+                !route
+                    .holders
+                    .iter()
+                    .any(|other| (other.peer, other.role) == (holder.peer, holder.role))
+            };
             for holder in old_route.holders.iter().filter(is_lost).collect::<Vec<_>>() {
                 self.resync_comparers(&topics, holder.peer);
             }
@@ -171,11 +196,11 @@ impl Router {
         }
     }
 
-    /// Names the relays without a link, if there are enough of them to save events that this edge
+    /// Names the relays that do not respond, if there are enough of them to save events that this edge
     /// would never see. A device that reaches one of them can listen there too.
     fn report_unreachable_relays(&mut self) {
         let relays = self.topology.directory().relays.iter().map(|relay| relay.id);
-        let mut relays: Vec<_> = relays.filter(|id| self.find_peer(id).is_none()).collect();
+        let mut relays: Vec<_> = relays.filter(|id| !self.is_reachable(id)).collect();
         if self.is_starting || relays.len() < SAVED_RECEIPT_COUNT {
             relays.clear();
         }
@@ -191,10 +216,10 @@ impl Router {
         let (id, metrics) = (&self.context.id, &self.context.metrics);
         let is_ready = |partition: Partition| {
             let route = &self.routes[usize::from(partition)];
-            route.has_home()
-                && route.holders.len() >= SAVED_RECEIPT_COUNT.min(self.topology.get_homes(0).len())
-                && (self.state.complete.contains(partition)
-                    || !self.topology.is_home(id, partition))
+            route.reaches_home()
+                && count_responsive(&route.holders)
+                    >= SAVED_RECEIPT_COUNT.min(self.topology.get_homes(0).len())
+                && (self.is_complete(partition) || !self.topology.is_home(id, partition))
         };
         let directory = self.topology.directory();
         metrics.ready.set((self.state.is_available && iter_partitions().all(is_ready)).into());

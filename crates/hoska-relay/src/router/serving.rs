@@ -12,6 +12,7 @@ use hoska_wire::{Class, Envelope, Topic, WrapHint};
 
 use super::Router;
 use super::admission::{Admission, HOLDER_CAPACITY};
+use crate::endpoint::Time;
 use crate::message::{
     HolderInput, Message, OVERLOADED, Peer, ReadJob, get_publish_cost, get_query_cost,
 };
@@ -54,10 +55,6 @@ impl Serving {
         self.admission.release(topic, cost);
     }
 
-    pub fn release_read(&mut self, cost: usize) {
-        self.read_cost -= cost;
-    }
-
     pub fn is_idle(&self) -> bool {
         self.admission.is_empty()
     }
@@ -98,9 +95,10 @@ impl Router {
         topic: Topic,
         wrap_hint: WrapHint,
         query: Query,
+        now: Time,
     ) {
-        if self.try_admit_read(peer, get_query_cost(&query)) {
-            let is_complete = self.state.complete.contains(get_partition(&topic));
+        if self.try_admit_read(peer, get_query_cost(&query), now) {
+            let is_complete = self.is_complete(get_partition(&topic));
             let job = ReadJob::Query { peer, request_id, topic, wrap_hint, query, is_complete };
             self.messages.push(Message::Reader(job));
         } else {
@@ -114,8 +112,9 @@ impl Router {
         request_id: PeerRequestId,
         topic: Topic,
         request: PullRequest,
+        now: Time,
     ) {
-        if self.try_admit_read(peer, request.get_cost()) {
+        if self.try_admit_read(peer, request.get_cost(), now) {
             self.messages.push(Message::Reader(ReadJob::Pull { peer, request_id, topic, request }));
         } else {
             let frame = ReplicationFrame::Pulled { request_id, result: Err(OVERLOADED) };
@@ -123,12 +122,23 @@ impl Router {
         }
     }
 
-    fn try_admit_read(&mut self, peer: Peer, cost: usize) -> bool {
-        let is_admitted = self.serving.read_cost < MAX_READ_COST && !self.is_congested(peer);
+    fn try_admit_read(&mut self, peer: Peer, cost: usize, now: Time) -> bool {
+        let is_admitted = self.serving.read_cost < MAX_READ_COST && !self.is_congested(peer, now);
         if is_admitted {
             self.serving.read_cost += cost;
         }
         is_admitted
+    }
+
+    /// Sends the result of a read. A burst of queries can fill the link after they were admitted.
+    pub(super) fn finish_read(&mut self, peer: Peer, mut frame: PeerFrame, cost: usize, now: Time) {
+        self.serving.read_cost -= cost;
+        if let PeerFrame::Answer { result, .. } = &mut frame
+            && self.is_congested(peer, now)
+        {
+            *result = Err(OVERLOADED);
+        }
+        self.send(peer, frame);
     }
 
     pub(super) fn send_to_subscribers(&mut self, topic: &Topic, frame: PeerFrame) {

@@ -160,3 +160,24 @@ fn many_pipelined_queries_wait_for_the_reader_and_are_all_answered() {
         cluster.devices[device].outcomes.iter().all(|outcome| outcome.answer.is_some())
     });
 }
+
+#[test]
+fn holder_refuses_pages_beyond_what_its_link_has_queued() {
+    let mut cluster = Cluster::start(3);
+    let group = cluster.create_group(1);
+    cluster.save(0, &group.create_messages(1000));
+    let (holder, devices) =
+        (Holder::Exactly(cluster.get_id(1)), [0; 20].map(|edge| cluster.connect(edge)));
+    let query = Query::Read { range: span_class(Class::Message), skip: 0, max_bytes: u32::MAX };
+    devices
+        .iter()
+        .for_each(|device| _ = cluster.devices[*device].query(group.topic, holder, query.clone()));
+    cluster.run_steps(5);
+    let outcomes = devices.iter().map(|device| &cluster.devices[*device].outcomes[0]);
+    let (answered, refused): (Vec<_>, Vec<_>) =
+        outcomes.partition(|outcome| outcome.answer.is_some());
+    assert_eq!(answered.len(), 7);
+    assert!(
+        refused.iter().all(|outcome| matches!(outcome.refusal, Some(Refusal::Overloaded { .. })))
+    );
+}

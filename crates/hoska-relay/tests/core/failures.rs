@@ -18,7 +18,7 @@ fn connect_follower(cluster: &mut Cluster, edge: usize, topic: Topic) -> DeviceI
     let device = cluster.connect(edge);
     cluster.devices[device].follow(topic);
     // Until the edge has forgotten which holder the device compared with.
-    cluster.run_for(12);
+    cluster.run_for(26);
     device
 }
 
@@ -268,9 +268,11 @@ fn edge_without_a_home_keeps_telling_its_devices_to_resync() {
     let device = cluster.connect_subscriber(edge, topic);
     cluster.isolate(&[edge]);
     cluster.run_for(4);
+    assert!(cluster.devices[device].resync_count > 0);
+    cluster.run_for(8);
     let resync_count = cluster.devices[device].resync_count;
     cluster.run_for(10);
-    assert!(resync_count > 0 && cluster.devices[device].resync_count == resync_count + 2);
+    assert_eq!(cluster.devices[device].resync_count, resync_count + 2);
 }
 
 #[test]
@@ -312,4 +314,22 @@ fn edge_names_unreachable_relays_while_they_could_save_without_it() {
     cluster.cuts.clear();
     cluster.run_for(1);
     assert_eq!(cluster.devices[early].unreachable_relays, []);
+}
+
+#[test]
+fn links_that_stall_for_seconds_stay_open_and_lose_nothing() {
+    let mut cluster = Cluster::start(3);
+    let group = cluster.create_group(1);
+    let device = connect_follower(&mut cluster, 0, group.topic);
+    cluster.isolate(&[0]);
+    let messages = group.create_messages(100);
+    cluster.save(1, &messages);
+    cluster.run_for(8);
+    assert_eq!(cluster.get_status(0).connected_relay_count, 2);
+    cluster.cuts.clear();
+    cluster.run_for(3);
+    assert_eq!(
+        (&cluster.devices[device].delivered, cluster.devices[device].resync_count),
+        (&messages, 0)
+    );
 }
