@@ -7,9 +7,8 @@ takes about 1 µs, and verifying its signature alone 45 to 70 µs.
 
 ## Options
 
-1. `ed25519_zebra::batch` (up to commit `b2515d6`, which replaces it). It merges the terms of one signer, but decompresses
-   each distinct key again in every batch.
-2. The same equation on `curve25519-dalek`, with each roster entry's point cached in the view.
+1. `ed25519_zebra::batch`. It merges the terms of one signer, but decompresses each distinct key again in every batch.
+2. The same equation on `curve25519-dalek`, with each roster entry's point cached in the view (commit `b2515d6`).
 
 `cargo bench -p hoska-group -- messages`, both builds alternately three times on one core of a shared 32-core AMD EPYC
 virtual machine that was compiling other code. Microseconds per message, decryption included: the three medians of five
@@ -25,11 +24,17 @@ runs, then the fastest single run.
 | 10 | 256 | 16.0, 13.6, 16.5; 11.1 | 16.4, 17.7, 18.0; 12.5 |
 | 10 | 1,024 | 14.2, 11.9, 14.8; 9.6 | 16.0, 14.5, 9.7; 9.6 |
 
-The noise is as large as the effect, and some medians favor zebra. The fastest runs differ by 4 to 5 µs where most
-authors in a batch are distinct, and not where they repeat. That is what saving one decompression per distinct author
-predicts, so we kept option 2: large groups and batches of a few hundred are the common case. It costs 160 bytes per active
-author per cached view, and our own copy of the batch equation, which tests compare with zebra on every flipped bit and on
-small-order and non-canonical points.
+The noise is as large as the effect: of the 21 pairs of medians, 10 favor cached points, 10 favor zebra and 1 is a tie. The
+fastest runs differ by 4 to 5 µs where most authors in a batch are distinct, and not where they repeat. That is what saving
+one decompression per distinct author predicts, so we first kept option 2.
+
+## Decision
+
+Option 1. The [independent review](independent-review.md) found no error in option 2, but it was our own implementation of
+Ed25519 verification, and this project implements no cryptographic primitive. A gain that the medians do not show does not
+justify an exception. The change probably costs up to 5 µs per message in batches of mostly distinct authors; it was not
+measured again. The tests that compare batch and single verdicts, on every flipped bit and on small-order and non-canonical
+points, now run against zebra's verifier.
 
 Batch size matters more than either option, so a batch may mix keys and groups.
 

@@ -1,133 +1,87 @@
-//! Batch verification of Ed25519 signatures with public keys that are decompressed only once.
-//!
-//! This is the cofactored batch equation of ZIP-215, which accepts exactly the signatures that
-//! single verification accepts. `ed25519_zebra::batch` has the same equation, but decompresses
-//! every public key again in every batch; `journal/message-verification.md` compares the two.
+//! Batch verification of Ed25519 signatures with `ed25519-zebra`, whose ZIP-215 rules make the
+//! verdict of a batch agree with those of its single signatures.
 
-use std::collections::BTreeMap;
-use std::sync::OnceLock;
-
-use aws_lc_rs::digest::{Context, SHA512};
-use curve25519_dalek::constants::ED25519_BASEPOINT_POINT;
-use curve25519_dalek::edwards::{CompressedEdwardsY, EdwardsPoint};
-use curve25519_dalek::scalar::Scalar;
-use curve25519_dalek::traits::{IsIdentity, VartimeMultiscalarMul};
-use hoska_wire::signature::{InvalidSignature, PublicKey, Signature};
+use ed25519_zebra::batch::{Item, Verifier};
+use hoska_wire::signature::{PublicKey, Signature};
+use rand::SeedableRng;
+use rand::rngs::StdRng;
 
 const COEFFICIENT_CONTEXT: &str = "hoska v1 batch coefficients";
 
-/// The curve point of one public key, once it has been needed. All values compare as equal.
-#[derive(Clone, Debug, Default)]
-pub(crate) struct CachedPoint(OnceLock<Option<Box<EdwardsPoint>>>);
+/// Signatures that are verified together.
+pub(crate) struct SignatureBatch {
+    items: Vec<Item>,
+    /// Seeds the verifier's coefficients. It covers every input, so no signer can choose errors
+    /// that cancel out, and verification needs no source of randomness.
+    transcript: blake3::Hasher,
+}
 
-impl PartialEq for CachedPoint {
-    fn eq(&self, _: &Self) -> bool {
-        true
+impl Default for SignatureBatch {
+    fn default() -> Self {
+        Self { items: Vec::new(), transcript: blake3::Hasher::new_derive_key(COEFFICIENT_CONTEXT) }
     }
 }
 
-impl Eq for CachedPoint {}
-
-/// A parsed signature. It is valid if `8 (R + k A - s B)` is the identity.
-pub(crate) struct Equation {
-    signer: PublicKey,
-    a: EdwardsPoint,
-    r: EdwardsPoint,
-    s: Scalar,
-    k: Scalar,
-}
-
-impl Equation {
-    /// Fails if a point is not on the curve or `s` is not canonical. `cache` belongs to `signer`.
-    pub(crate) fn parse(
-        signer: PublicKey,
-        cache: &CachedPoint,
-        message: &[u8],
-        signature: &Signature,
-    ) -> Result<Self, InvalidSignature> {
-        let a = cache.0.get_or_init(|| CompressedEdwardsY(signer.0).decompress().map(Box::new));
-        let [r_bytes, s_bytes] = [0, 1].map(|half| signature.0.as_chunks::<32>().0[half]);
-        let mut hasher = Context::new(&SHA512);
-        [&r_bytes, &signer.0, message].iter().for_each(|part| hasher.update(part));
-        let hash = hasher.finish().as_ref().try_into().expect("SHA-512 has 64 bytes");
-        Ok(Self {
-            signer,
-            a: *a.as_deref().ok_or(InvalidSignature)?,
-            r: CompressedEdwardsY(r_bytes).decompress().ok_or(InvalidSignature)?,
-            s: Scalar::from_canonical_bytes(s_bytes).into_option().ok_or(InvalidSignature)?,
-            k: Scalar::from_bytes_mod_order_wide(&hash),
-        })
+impl SignatureBatch {
+    /// Adds the `signature` of `signer` over `hash`.
+    pub(crate) fn push(&mut self, signer: PublicKey, hash: &[u8; 32], signature: &Signature) {
+        self.transcript.update(&signer.0).update(&signature.0).update(hash);
+        self.items.push(Item::from((signer.0.into(), signature.0.into(), hash)));
     }
 
-    fn is_valid(&self) -> bool {
-        let sum = EdwardsPoint::vartime_double_scalar_mul_basepoint(&self.k, &self.a, &-self.s);
-        (sum + self.r).mul_by_cofactor().is_identity()
+    /// Returns the indices of the invalid signatures, in the order of [`Self::push`].
+    pub(crate) fn find_invalid(&self) -> Vec<usize> {
+        if self.items.len() > 1 && self.are_all_valid() {
+            return Vec::new();
+        }
+        let is_invalid = |index: &usize| self.items[*index].clone().verify_single().is_err();
+        (0..self.items.len()).filter(is_invalid).collect()
     }
-}
 
-/// Returns the indices of the invalid `equations`.
-pub(crate) fn find_invalid(equations: &[Equation]) -> Vec<usize> {
-    if equations.len() > 1 && are_all_valid(equations) {
-        return Vec::new();
+    fn are_all_valid(&self) -> bool {
+        let mut verifier = Verifier::new();
+        self.items.iter().for_each(|item| verifier.queue(item.clone()));
+        verifier.verify(&mut StdRng::from_seed(self.transcript.finalize().into())).is_ok()
     }
-    (0..equations.len()).filter(|&index| !equations[index].is_valid()).collect()
-}
-
-/// Checks a linear combination with 128-bit coefficients, in which each signer is one term.
-///
-/// The coefficients are a hash of the whole batch (`k` covers `R`, `A` and the message). So no
-/// signer can choose errors that cancel out, and verification needs no source of randomness.
-fn are_all_valid(equations: &[Equation]) -> bool {
-    let mut transcript = blake3::Hasher::new_derive_key(COEFFICIENT_CONTEXT);
-    for equation in equations {
-        transcript.update(equation.k.as_bytes()).update(equation.s.as_bytes());
-    }
-    let mut stream = vec![0; size_of::<u128>() * equations.len()];
-    transcript.finalize_xof().fill(&mut stream);
-
-    let mut terms = Vec::with_capacity(2 * equations.len() + 1);
-    let mut signer_terms = BTreeMap::new();
-    let mut base_coefficient = Scalar::ZERO;
-    for (equation, bytes) in equations.iter().zip(stream.as_chunks().0) {
-        let z = Scalar::from(u128::from_le_bytes(*bytes));
-        terms.push((z, &equation.r));
-        signer_terms.entry(equation.signer).or_insert((Scalar::ZERO, &equation.a)).0 +=
-            z * equation.k;
-        base_coefficient -= z * equation.s;
-    }
-    terms.extend(signer_terms.into_values());
-    terms.push((base_coefficient, &ED25519_BASEPOINT_POINT));
-    let (scalars, points) = (terms.iter().map(|term| term.0), terms.iter().map(|term| term.1));
-    EdwardsPoint::vartime_multiscalar_mul(scalars, points).mul_by_cofactor().is_identity()
 }
 
 #[cfg(test)]
 mod tests {
-    use curve25519_dalek::constants::EIGHT_TORSION;
     use hoska_wire::signature::{SigningKey, hash_for_signing};
 
     use super::*;
 
-    /// Checks each case against `ed25519-zebra`, alone and among valid signatures.
+    /// The eight points of small order, then the non-canonical encodings y = p and y = p + 1.
+    const SMALL_ORDER_ENCODINGS: [&str; 10] = [
+        "0100000000000000000000000000000000000000000000000000000000000000",
+        "c7176a703d4dd84fba3c0b760d10670f2a2053fa2c39ccc64ec7fd7792ac037a",
+        "0000000000000000000000000000000000000000000000000000000000000080",
+        "26e8958fc2b227b045c3f489f2ef98f0d5dfac05d3c63339b13802886d53fc05",
+        "ecffffffffffffffffffffffffffffffffffffffffffffffffffffffffffff7f",
+        "26e8958fc2b227b045c3f489f2ef98f0d5dfac05d3c63339b13802886d53fc85",
+        "0000000000000000000000000000000000000000000000000000000000000000",
+        "c7176a703d4dd84fba3c0b760d10670f2a2053fa2c39ccc64ec7fd7792ac03fa",
+        "edffffffffffffffffffffffffffffffffffffffffffffffffffffffffffff7f",
+        "eeffffffffffffffffffffffffffffffffffffffffffffffffffffffffffff7f",
+    ];
+
+    fn build_batch(cases: &[(PublicKey, Signature)]) -> SignatureBatch {
+        let mut batch = SignatureBatch::default();
+        for (signer, signature) in cases {
+            batch.push(*signer, &hash_for_signing("test", &[]), signature);
+        }
+        batch
+    }
+
+    /// Checks each case against [`PublicKey::verify`], alone and after a valid signature.
     fn count_valid(cases: impl Iterator<Item = (PublicKey, Signature)>) -> usize {
-        let parse = |signer, signature: &Signature| {
-            Equation::parse(
-                signer,
-                &CachedPoint::default(),
-                &hash_for_signing("test", &[]),
-                signature,
-            )
-        };
         let key = SigningKey::from_seed(&[1; 32]);
-        let check = |(signer, signature): &(PublicKey, Signature)| {
-            let expected = signer.verify("test", &[], signature).is_ok();
-            let Ok(equation) = parse(*signer, signature) else {
-                assert!(!expected);
-                return false;
-            };
-            assert_eq!(equation.is_valid(), expected);
-            let valid = parse(key.public_key(), &key.sign("test", &[])).unwrap();
-            assert_eq!(are_all_valid(&[valid, equation]), expected);
+        let check = |case: &(PublicKey, Signature)| {
+            let expected = case.0.verify("test", &[], &case.1).is_ok();
+            assert_eq!(build_batch(&[*case]).find_invalid().is_empty(), expected);
+            let batch = build_batch(&[(key.public_key(), key.sign("test", &[])), *case]);
+            assert_eq!(batch.are_all_valid(), expected);
+            assert_eq!(batch.find_invalid(), Vec::from_iter((!expected).then_some(1)));
             expected
         };
         cases.filter(check).count()
@@ -148,13 +102,8 @@ mod tests {
 
     #[test]
     fn verdicts_agree_with_zip_215_for_small_order_and_non_canonical_points() {
-        let mut encodings = EIGHT_TORSION.map(|point| point.compress().0).to_vec();
-        // y = p and y = p + 1, which are not canonical.
-        for low_byte in [0xed, 0xee] {
-            let mut bytes = [0xff; 32];
-            (bytes[0], bytes[31]) = (low_byte, 0x7f);
-            encodings.push(bytes);
-        }
+        let encodings: [[u8; 32]; 10] =
+            SMALL_ORDER_ENCODINGS.map(|text| hex::decode(text).unwrap().try_into().unwrap());
         let cases = encodings.iter().flat_map(|a| {
             encodings.iter().map(|r| {
                 let signature = std::array::from_fn(|index| *r.get(index).unwrap_or(&0));
@@ -167,13 +116,12 @@ mod tests {
     #[test]
     fn errors_that_cancel_in_a_plain_sum_are_detected() {
         let key = SigningKey::from_seed(&[3; 32]);
-        let equations = [Scalar::ONE, -Scalar::ONE].map(|error| {
-            let (message, signature) = (hash_for_signing("test", &[]), key.sign("test", &[]));
-            let valid =
-                Equation::parse(key.public_key(), &CachedPoint::default(), &message, &signature)
-                    .unwrap();
-            Equation { s: valid.s + error, ..valid }
+        let cases = [1, -1].map(|error| {
+            let mut signature = key.sign("test", &[]);
+            // The lowest byte of the scalar s.
+            signature.0[32] = signature.0[32].checked_add_signed(error).unwrap();
+            (key.public_key(), signature)
         });
-        assert_eq!(find_invalid(&equations), [0, 1]);
+        assert_eq!(build_batch(&cases).find_invalid(), [0, 1]);
     }
 }

@@ -6,7 +6,6 @@ use hoska_wire::{Epoch, EventId, Topic};
 
 use super::Evaluation;
 use crate::control::Role;
-use crate::crypto::batch::CachedPoint;
 use crate::identity::{Author, DeviceKeys, UserId, UserLog};
 
 /// A user with at least one live grant.
@@ -44,8 +43,6 @@ pub struct View {
     pub roster: Vec<RosterEntry>,
     /// Covers the live grants, and the members' linked devices with their revocation flags.
     pub(crate) state_hash: [u8; 32],
-    /// The signing keys of `roster`, by the same index.
-    pub(crate) signing_points: Vec<CachedPoint>,
 }
 
 /// An applied key event. Clones are cheap and can go to other threads.
@@ -126,7 +123,6 @@ impl Evaluation<'_> {
         }
         members.shrink_to_fit();
         roster.shrink_to_fit();
-        let signing_points = vec![CachedPoint::default(); roster.len()];
-        View { members, roster, signing_points, state_hash: blake3::hash(&state).into() }
+        View { members, roster, state_hash: blake3::hash(&state).into() }
     }
 }

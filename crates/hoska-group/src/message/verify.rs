@@ -5,7 +5,7 @@ use hoska_wire::{Class, Envelope};
 
 use super::{Message, decode_body};
 use crate::crypto::ContentKey;
-use crate::crypto::batch::{Equation, find_invalid};
+use crate::crypto::batch::SignatureBatch;
 use crate::crypto::cipher::{self, SIGNATURE_CONTEXT};
 use crate::error::Rejection;
 use crate::membership::KeyView;
@@ -18,8 +18,8 @@ use crate::membership::KeyView;
 pub struct MessageBatch {
     verdicts: Vec<Result<Message, Rejection>>,
     /// The signatures of the messages that have passed every other check.
-    equations: Vec<Equation>,
-    /// The index into `verdicts` of each equation.
+    signatures: SignatureBatch,
+    /// The index into `verdicts` of each signature.
     verdict_indices: Vec<usize>,
 }
 
@@ -33,7 +33,7 @@ impl MessageBatch {
 
     /// Returns one verdict per message, in the order of [`Self::push`].
     pub fn verify(mut self) -> Vec<Result<Message, Rejection>> {
-        for index in find_invalid(&self.equations) {
+        for index in self.signatures.find_invalid() {
             self.verdicts[self.verdict_indices[index]] = Err(Rejection::InvalidSignature);
         }
         self.verdicts
@@ -51,8 +51,7 @@ impl MessageBatch {
         let signer =
             key.get_author(message.author_index).ok_or(Rejection::NotLive)?.keys.signing_key;
         let hash = hash_for_signing(SIGNATURE_CONTEXT, &[envelope.header_bytes(), &plaintext.body]);
-        let point = &key.view.signing_points[message.author_index as usize];
-        self.equations.push(Equation::parse(signer, point, &hash, &plaintext.signature)?);
+        self.signatures.push(signer, &hash, &plaintext.signature);
         self.verdict_indices.push(self.verdicts.len());
         Ok(message)
     }
