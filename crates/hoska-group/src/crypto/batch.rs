@@ -41,7 +41,7 @@ impl SignatureBatch {
     fn are_all_valid(&self) -> bool {
         let mut verifier = Verifier::new();
         self.items.iter().for_each(|item| verifier.queue(item.clone()));
-        verifier.verify(&mut StdRng::from_seed(self.transcript.finalize().into())).is_ok()
+        verifier.verify(StdRng::from_seed(self.transcript.finalize().into())).is_ok()
     }
 }
 
