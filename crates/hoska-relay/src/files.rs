@@ -66,17 +66,30 @@ pub fn write_json(path: &Path, value: &impl Serialize) -> Result<(), FileError> 
     write_atomically(path, format!("{json}\n").as_bytes())
 }
 
+/// Creates `directory` and its missing ancestors, and syncs the parent of each one it created.
+pub(crate) fn create_directory(directory: &Path) -> io::Result<()> {
+    let directory = std::path::absolute(directory)?;
+    let missing_count = directory.ancestors().take_while(|path| !path.exists()).count();
+    fs::create_dir_all(&directory)?;
+    directory.ancestors().skip(1).take(missing_count).try_for_each(sync_directory)
+}
+
+/// Makes the entries of `directory` durable.
+pub(crate) fn sync_directory(directory: &Path) -> io::Result<()> {
+    File::open(directory)?.sync_all()
+}
+
 /// Durably replaces `path`, creating its parent. The file has the mode 0600 of a temporary file.
 pub(crate) fn write_atomically(path: &Path, contents: &[u8]) -> Result<(), FileError> {
     let write = || {
         let path = std::path::absolute(path)?;
         let parent = path.parent().ok_or(io::ErrorKind::IsADirectory)?;
-        fs::create_dir_all(parent)?;
+        create_directory(parent)?;
         let mut file = tempfile::NamedTempFile::new_in(parent)?;
         file.write_all(contents)?;
         file.as_file().sync_all()?;
         file.persist(&path)?;
-        File::open(parent)?.sync_all()
+        sync_directory(parent)
     };
     write().map_err(FileError::io(path))
 }

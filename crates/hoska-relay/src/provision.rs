@@ -8,7 +8,6 @@
 //!     relay.toml, relay.key, directory.json, data/
 //! ```
 
-use std::fs;
 use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::path::{Path, PathBuf};
 
@@ -202,7 +201,7 @@ impl Operator {
         for (RelayFiles { config_file, data_dir, .. }, key, config) in &relays {
             files::write_key(&config_file.with_file_name(RELAY_KEY_FILE), key)?;
             config.save(config_file)?;
-            fs::create_dir_all(data_dir).map_err(FileError::io(data_dir))?;
+            files::create_directory(data_dir).map_err(FileError::io(data_dir))?;
         }
         self.commit(directory)?;
         Ok(relays.into_iter().map(|(files, ..)| files).collect())

@@ -3,7 +3,7 @@
 
 use std::collections::BTreeMap;
 use std::fs::{self, File, TryLockError};
-use std::io::ErrorKind;
+use std::io::{self, ErrorKind};
 use std::num::NonZeroU64;
 use std::ops::Bound::Included;
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
@@ -49,7 +49,7 @@ impl DiskStorage {
     /// Opens or creates the storage in `root`, and locks it against other processes.
     pub fn open(root: &Path) -> Result<Self, StorageError> {
         let to_error = || StorageError::io(format!("open the store in {}", root.display()));
-        fs::create_dir_all(root).map_err(to_error())?;
+        files::create_directory(root).map_err(to_error())?;
         let mut options = File::options();
         options.read(true).write(true).create(true).mode(0o600);
         let log = options.open(root.join(LOG_FILE)).map_err(to_error())?;
@@ -62,7 +62,7 @@ impl DiskStorage {
         // be indexed and acknowledged.
         log.sync_all().map_err(to_error())?;
         for directory in [root.to_owned(), root.join("..")] {
-            File::open(directory).and_then(|file| file.sync_all()).map_err(to_error())?;
+            files::sync_directory(&directory).map_err(to_error())?;
         }
         let (database, index) = open_or_replace_index(root)?;
         let log_length = log.metadata().map_err(to_error())?.len().into();
@@ -97,7 +97,7 @@ fn check_version(path: &Path) -> Result<(), StorageError> {
         }),
         Err(error) if error.kind() == ErrorKind::NotFound => {
             files::write_atomically(path, format!("{FORMAT_VERSION}\n").as_bytes())
-                .map_err(|error| StorageError::io("create the store")(std::io::Error::other(error)))
+                .map_err(|error| StorageError::io("create the store")(io::Error::other(error)))
         }
         Err(error) => Err(StorageError::io(format!("read {}", path.display()))(error)),
     }
@@ -111,15 +111,20 @@ fn open_or_replace_index(root: &Path) -> Result<(Database, Keyspace), StorageErr
             Err(error) => tracing::warn!(%error, "cannot open the index; rebuilding it"),
         }
     }
-    for result in [fs::remove_dir_all(&path), fs::remove_file(&rebuild_file)] {
-        match result {
-            Err(error) if error.kind() != ErrorKind::NotFound => {
-                return Err(StorageError::io("remove the damaged index")(error));
-            }
-            _ => {}
-        }
-    }
+    remove_index(root).map_err(StorageError::io("remove the damaged index"))?;
     open_index(&path).map_err(|error| StorageError::Index(error.to_string()))
+}
+
+/// [`REBUILD_FILE`] exists until the removal is durable, so that a partly removed index, which may
+/// lack acknowledged events, is never opened.
+fn remove_index(root: &Path) -> io::Result<()> {
+    File::create(root.join(REBUILD_FILE))?;
+    files::sync_directory(root)?;
+    match fs::remove_dir_all(root.join(INDEX_DIRECTORY)) {
+        Err(error) if error.kind() != ErrorKind::NotFound => return Err(error),
+        _ => files::sync_directory(root)?,
+    }
+    fs::remove_file(root.join(REBUILD_FILE))
 }
 
 fn open_index(path: &Path) -> fjall::Result<(Database, Keyspace)> {
@@ -229,5 +234,26 @@ impl Storage for DiskStorage {
         let statistics = rustix::fs::fstatvfs(&self.log)
             .map_err(|error| StorageError::io("read the free space")(error.into()))?;
         Ok(statistics.f_bavail.saturating_mul(statistics.f_frsize))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn rebuild_file_remains_until_the_index_is_removed() {
+        let directory = tempfile::tempdir().unwrap();
+        let [index, rebuild_file] =
+            [INDEX_DIRECTORY, REBUILD_FILE].map(|name| directory.path().join(name));
+        File::create(&rebuild_file).unwrap();
+        // `remove_dir_all` fails on a regular file.
+        File::create(&index).unwrap();
+        assert!(DiskStorage::open(directory.path()).is_err());
+        assert!(rebuild_file.exists());
+
+        fs::remove_file(&index).unwrap();
+        DiskStorage::open(directory.path()).unwrap();
+        assert!(!rebuild_file.exists());
     }
 }

@@ -22,6 +22,7 @@ struct State {
     undo_records: Vec<Vec<(Vec<u8>, Option<Bytes>)>>,
     capacity: Option<u64>,
     torn_length: Option<usize>,
+    unreadable_offset: Option<u64>,
 }
 
 impl MemoryStorage {
@@ -45,6 +46,11 @@ impl MemoryStorage {
                 None => state.index.remove(&key),
             };
         }
+    }
+
+    /// Makes every read of the log that includes `offset` fail, as a bad sector does.
+    pub fn fail_reads_at(&self, offset: u64) {
+        self.0.write().unreadable_offset = Some(offset);
     }
 
     /// Inverts the byte of the log at `offset`, if there is one.
@@ -80,7 +86,12 @@ impl Storage for MemoryStorage {
     }
 
     fn read_log(&self, offset: u64, length: usize) -> Option<Bytes> {
-        self.0.read().log.get(offset as usize..)?.get(..length).map(Bytes::copy_from_slice)
+        let state = self.0.read();
+        let range = offset..offset + length as u64;
+        if state.unreadable_offset.is_some_and(|unreadable| range.contains(&unreadable)) {
+            return None;
+        }
+        state.log.get(offset as usize..)?.get(..length).map(Bytes::copy_from_slice)
     }
 
     fn write_index(&self, rows: Vec<(Vec<u8>, Bytes)>) -> Result<(), StorageError> {

@@ -15,6 +15,7 @@ use crate::storage::Storage;
 
 const HEADER_LENGTH: usize = 16;
 const WINDOW_LENGTH: u64 = 4 << 20;
+const BLOCK_LENGTH: usize = 4096;
 
 /// The position of a record in the log.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -64,10 +65,7 @@ pub(super) fn read_records(storage: &dyn Storage, start: u64) -> (Vec<(Location,
     let remaining_length = storage.get_log_length() - start;
     let search_length = remaining_length.min(WINDOW_LENGTH) as usize;
     let window_length = search_length + HEADER_LENGTH + MAX_ENVELOPE_LENGTH;
-    let window = storage.read_log(start, remaining_length.min(window_length as u64) as usize);
-    let Some(window) = window else {
-        return (Vec::new(), start + search_length as u64);
-    };
+    let window = read_window(storage, start, remaining_length.min(window_length as u64) as usize);
     let (mut records, mut index) = (Vec::new(), 0);
     while index < search_length {
         match parse_record(&window, index, start) {
@@ -79,6 +77,25 @@ pub(super) fn read_records(storage: &dyn Storage, start: u64) -> (Vec<(Location,
         }
     }
     (records, start + index as u64)
+}
+
+/// Reads `length` bytes at `start`, with zeros in place of each unreadable block. One bad sector
+/// then loses only the records that overlap its block.
+fn read_window(storage: &dyn Storage, start: u64, length: usize) -> Bytes {
+    if let Some(window) = storage.read_log(start, length) {
+        return window;
+    }
+    let mut window = Vec::with_capacity(length);
+    while window.len() < length {
+        let offset = start + window.len() as u64;
+        let offset_in_block = (offset % BLOCK_LENGTH as u64) as usize;
+        let block_length = (BLOCK_LENGTH - offset_in_block).min(length - window.len());
+        match storage.read_log(offset, block_length) {
+            Some(block) => window.extend_from_slice(&block),
+            None => window.resize(window.len() + block_length, 0),
+        }
+    }
+    window.into()
 }
 
 fn parse_record(window: &Bytes, index: usize, window_offset: u64) -> Option<(Location, Bytes)> {

@@ -7,7 +7,7 @@ use std::path::Path;
 use hoska_wire::{Class, Envelope, Header, Seal};
 
 use super::*;
-use crate::storage::DiskStorage;
+use crate::storage::{DiskStorage, MemoryStorage};
 
 const TOPIC: Topic = Topic([7; 32]);
 
@@ -81,6 +81,24 @@ fn missing_or_damaged_index_is_rebuilt_around_a_corrupt_record() {
         damage(&root.path().join("index"));
         check_contents(&open_writer(root.path()), (0..3000).filter(|index| *index != 10));
     }
+}
+
+#[test]
+fn rebuild_loses_only_the_records_that_overlap_an_unreadable_block() {
+    let storage = Arc::new(MemoryStorage::default());
+    let mut writer = StoreWriter::open(Store::new(storage.clone())).unwrap();
+    (0..3000).for_each(|index| _ = writer.stage(&create_event(index)).unwrap());
+    writer.commit().unwrap();
+    let record_length = writer.log_length() as u32 / 3000;
+    storage.clear_index().unwrap();
+    // Earlier blocks end within the leading zeros of a record, which then survives.
+    storage.fail_reads_at(17_000);
+
+    let writer = StoreWriter::open(Store::new(storage)).unwrap();
+    let lost_indexes = 16_384 / record_length..=20_479 / record_length;
+    let is_stored = |index| writer.find_bucket(&TOPIC, create_event(index).id()).unwrap().is_some();
+    let missing_indexes: Vec<u32> = (0..3000).filter(|index| !is_stored(*index)).collect();
+    assert_eq!(missing_indexes, Vec::from_iter(lost_indexes));
 }
 
 #[test]
