@@ -3,9 +3,8 @@
 //! In WAL mode, only a checkpoint writes to the database file. After one checkpoint, and for as
 //! long as further ones are suspended, that file is therefore a consistent snapshot.
 
-use std::fs::{DirBuilder, File};
+use std::fs::File;
 use std::io::{self, Read, Seek, SeekFrom, Write};
-use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -92,7 +91,7 @@ pub(crate) fn write_backup(
         return Err(Error::StoreExists(directory.to_owned()));
     }
     let describe = |source| Error::Io { path: directory.to_owned(), source };
-    DirBuilder::new().recursive(true).mode(0o700).create(directory).map_err(describe)?;
+    database::create_directory(directory).map_err(describe)?;
     let mut file = NamedTempFile::new_in(directory).map_err(describe)?;
     let mut size = 0;
     loop {

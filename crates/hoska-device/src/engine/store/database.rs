@@ -1,9 +1,9 @@
 //! The SQLite file: creation, locking, durability settings and the format version.
 
-use std::fs::{DirBuilder, OpenOptions};
+use std::fs::{DirBuilder, File, OpenOptions};
 use std::io;
 use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
-use std::path::Path;
+use std::path::{self, Path};
 use std::time::Duration;
 
 use rusqlite::backup::Backup;
@@ -96,15 +96,22 @@ pub fn set_size_limit(connection: &Connection, max_bytes: Option<u64>) -> Result
     Ok(connection.pragma_update(None, "max_page_count", page_count)?)
 }
 
+/// Creates `directory` and its missing ancestors with the mode 0700, and syncs their entries.
+/// SQLite syncs only the directory that contains the WAL, not that directory's own entry.
+pub fn create_directory(directory: &Path) -> io::Result<()> {
+    let directory = path::absolute(directory)?;
+    let missing_count = directory.ancestors().take_while(|path| !path.exists()).count();
+    DirBuilder::new().recursive(true).mode(0o700).create(&directory)?;
+    let mut parents = directory.ancestors().skip(1).take(missing_count);
+    parents.try_for_each(|parent| File::open(parent)?.sync_all())
+}
+
 /// A file with version 0 is left over from an interrupted creation, and is reused.
 fn connect_to_empty(directory: &Path) -> Result<Connection, Error> {
     let path = directory.join(FILE_NAME);
     // SQLite gives its WAL the mode of the database file. An existing file is not opened here,
     // because closing any descriptor of a file releases this process's locks on it.
-    let created = DirBuilder::new()
-        .recursive(true)
-        .mode(0o700)
-        .create(directory)
+    let created = create_directory(directory)
         .and_then(|()| OpenOptions::new().write(true).create_new(true).mode(0o600).open(&path));
     match created {
         Ok(file) => drop(file),
@@ -120,7 +127,9 @@ fn connect_to_empty(directory: &Path) -> Result<Connection, Error> {
 
 /// Returns the locked connection and the store's format version.
 fn connect(directory: &Path) -> Result<(Connection, u32), Error> {
-    let connection = Connection::open(directory.join(FILE_NAME))?;
+    // SQLite parses a path that starts with `file:` as a URI. It would then open another file than
+    // the one that has the mode 0600 and that backups read.
+    let connection = Connection::open(Path::new(".").join(directory).join(FILE_NAME))?;
     connection.busy_timeout(Duration::ZERO)?;
     connection.set_prepared_statement_cache_capacity(STATEMENT_CACHE_CAPACITY);
     connection.execute_batch(SETTINGS).map_err(|error| match error.sqlite_error_code() {
@@ -132,4 +141,29 @@ fn connect(directory: &Path) -> Result<(Connection, u32), Error> {
     set_workload(&connection, Workload::Live)?;
     let version = connection.pragma_query_value(None, "user_version", |row| row.get(0))?;
     Ok((connection, version))
+}
+
+#[cfg(test)]
+mod tests {
+    use std::os::unix::fs::PermissionsExt;
+
+    use super::*;
+
+    #[test]
+    fn directory_with_the_prefix_file_is_not_parsed_as_a_uri() {
+        let root = tempfile::tempdir().unwrap();
+        assert!(connect(Path::new(&format!("file:{}", root.path().display()))).is_err());
+        assert!(!root.path().join(FILE_NAME).exists());
+    }
+
+    #[test]
+    fn missing_ancestors_are_created_for_the_owner_only() {
+        let root = tempfile::tempdir().unwrap();
+        let directory = root.path().join("parent/store");
+        create_directory(&directory).unwrap();
+        create_directory(&directory).unwrap();
+        for path in directory.ancestors().take(2) {
+            assert_eq!(path.metadata().unwrap().permissions().mode() & 0o777, 0o700);
+        }
+    }
 }
