@@ -16,6 +16,10 @@ The replacement keeps the requirement. It uses 20,000 messages behind 50 rotatio
 spreads kills over that duration from the start of the import, with a second kill during recovery. The time only aims a
 kill; the store says where it landed. One run had kills at 0, 4,075, 8,151, 12,227, 16,303 and 20,000 applied messages.
 
+The replacement had dropped three checks, which the [independent review](independent-review.md) restored: a count of applied
+events that the device reported survives the kill, no event is missing after the first kill, and a state counts as
+intermediate only with pending work.
+
 ## Making a relay test able to fail
 
 With three copies and devices that upload again, almost any fault heals by another route than the one under test. So a

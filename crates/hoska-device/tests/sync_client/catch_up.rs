@@ -50,6 +50,7 @@ fn control_and_urgent_events_precede_messages_and_new_messages_precede_old_ones(
     let first_message_time = *message_times.iter().min().unwrap();
     assert!(list_times(Class::Control).iter().all(|time| *time <= first_message_time));
     assert!(replica.get_arrival_time(&urgent) <= first_message_time);
+    assert!(message_times.last() < message_times.first());
     assert!(message_times[message_times.len() - 1] < first_message_time + Duration::from_secs(2));
 }
 

@@ -18,7 +18,7 @@ fn measure_failover(profile: LinkProfile, delay: Duration) -> Duration {
     world.relays[edge].is_silent = true;
     world.get_replica(sender).queue_uploads(&history.add_messages(1));
     let latency = world.wait_for_history(device, &history, PROMISE);
-    world.run_for(2 * PROMISE);
+    world.run_for(PROMISE);
     let connectivity = world.get_connectivity(device);
     assert_eq!(connectivity.failover_count, 1);
     assert!(connectivity.standby.is_some() && connectivity.is_caught_up);

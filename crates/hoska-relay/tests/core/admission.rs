@@ -33,6 +33,7 @@ fn revocation_closes_connections_at_every_relay_and_survives_a_restart() {
     cluster.run_for(1);
     assert_eq!(cluster.devices[revoked].close_reason, Some(Refusal::Unauthorized));
     assert!(cluster.is_connected(other));
+    assert_eq!(cluster.devices[other].directory_count, 0, "a revocation is not sent to devices");
     cluster.restart(2);
     let again = cluster.connect_with(2, &credential);
     cluster.run_steps(2);

@@ -151,6 +151,7 @@ fn sigkill_at_any_point_of_a_cascade_duplicates_and_skips_nothing() {
     let fixture = Fixture::start(2);
     let mut storm = Storm::prepare(&fixture);
     let initial = storm.receiver.get_status().unwrap();
+    let event_count = initial.applied + initial.held + 1;
     storm.receiver.process.stop().unwrap();
     let cascade_duration = {
         let (device, start) = (fixture.start_copy(&storm.receiver, "reference"), Instant::now());
@@ -164,29 +165,35 @@ fn sigkill_at_any_point_of_a_cascade_duplicates_and_skips_nothing() {
     for trial in 0..MAX_TRIAL_COUNT {
         let mut device = fixture.start_copy(&storm.receiver, "victim");
         let (client, key_line) = (Client::clone(&device), storm.key_line.clone());
-        let import = thread::spawn(move || client.import_events(key_line.as_bytes()));
+        let observer = thread::spawn(move || observe_cascade(&client, &key_line));
         let offset = f64::from(trial % MIN_TRIAL_COUNT) + rng.random::<f64>();
         thread::sleep(cascade_duration.mul_f64(offset / f64::from(MIN_TRIAL_COUNT)));
         device.process.kill().unwrap();
-        let is_import_confirmed = import.join().unwrap().is_ok();
+        let observed_count = observer.join().unwrap();
         let (first_status, first_count) = inspect_store(&device, storm.group_id);
+        assert!(first_status.applied >= observed_count.unwrap_or(0), "an applied event was lost");
 
         device.restart(OFFLINE).unwrap();
         if first_status == initial {
-            assert!(!is_import_confirmed, "a confirmed import was lost");
+            assert!(observed_count.is_none(), "a confirmed import was lost");
             device.import_events(storm.key_line.as_bytes()).unwrap();
+        } else {
+            assert_eq!(first_status.applied + first_status.held, event_count);
         }
         // The second kill interrupts the recovery from the first.
         thread::sleep(cascade_duration.mul_f64(rng.random_range(0.0..0.3)));
         device.process.kill().unwrap();
         let (status, second_count) = inspect_store(&device, storm.group_id);
         assert!(second_count >= first_count, "an applied message was lost");
-        assert_eq!(status.applied + status.held, initial.applied + initial.held + 1);
+        assert_eq!(status.applied + status.held, event_count);
 
         device.restart(OFFLINE).unwrap();
         storm.check_released(&device);
-        let counts = [first_count, second_count].into_iter();
-        interruption_points.extend(counts.filter(|count| (1..MESSAGE_COUNT).contains(count)));
+        for (status, count) in [(first_status, first_count), (status, second_count)] {
+            if status.pending > 0 && (1..MESSAGE_COUNT).contains(&count) {
+                interruption_points.insert(count);
+            }
+        }
         println!("trial {trial}: killed with {first_count} and {second_count} messages applied");
         if trial + 1 >= MIN_TRIAL_COUNT && interruption_points.len() >= MIN_INTERRUPTION_POINT_COUNT
         {
@@ -194,6 +201,20 @@ fn sigkill_at_any_point_of_a_cascade_duplicates_and_skips_nothing() {
         }
     }
     panic!("too few kills were mid-cascade: {interruption_points:?}");
+}
+
+/// Imports `key_line`, then polls the status until the cascade ends or the device is killed.
+/// Returns the last reported number of applied events, or `None` if the import was not confirmed.
+fn observe_cascade(client: &Client, key_line: &str) -> Option<u64> {
+    client.import_events(key_line.as_bytes()).ok()?;
+    let mut applied_count = 0;
+    while let Ok(status) = client.get_status() {
+        applied_count = status.applied;
+        if status.pending == 0 {
+            break;
+        }
+    }
+    Some(applied_count)
 }
 
 /// Opens the store of a killed device without resuming its cascade, and checks that the feed and

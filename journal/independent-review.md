@@ -1,0 +1,61 @@
+# Independent review
+
+A model that wrote none of the code read the parts below and compared them with the sources of the libraries that they use:
+ed25519-zebra 5.0.1, AWS-LC, rustls 0.23, rusqlite 0.44, SQLite 3.55.0 and fjall 3.1.14. It was one short reading. It is no
+substitute for a review by cryptographers. It found no way to read a message without its key.
+
+## Fixed
+
+| Finding | Change | Test |
+|---|---|---|
+| Batch verification was our own implementation of Ed25519 verification, with a gain within the noise. | It uses `ed25519_zebra::batch`; see [message-verification.md](message-verification.md). | `crypto::batch` |
+| When a relay indexed its log, one failed read skipped the whole window of 4 MiB. The acknowledged events in it stayed out of the index. | It reads such a window again in blocks of 4 KiB. | `rebuild_loses_only_the_records_that_overlap_an_unreadable_block` |
+| A relay deleted `rebuild-index` even if removing the damaged index had failed, and did not order the two on disk. The next start could open the remains. | The file exists until the removal is durable. | `rebuild_file_remains_until_the_index_is_removed` |
+| SQLite parses a path that starts with `file:` as a URI. With such a data directory the keys went to another file than the one created with mode 0600, and a running device's backup would read the empty one. | A relative path is opened with the prefix `./`. | `directory_with_the_prefix_file_is_not_parsed_as_a_uri` |
+| Nothing synced the entry of a new device or backup directory, nor those of a relay's new ancestor directories. SQLite syncs only the directory of its WAL. POSIX then allows a power loss to remove the whole store. | The parent of each created directory is synced. | Only creation and modes. No test cuts the power. |
+
+## Changed tests
+
+| Test | Verdict |
+|---|---|
+| `sigkill_at_any_point_of_a_cascade_duplicates_and_skips_nothing` | The first version is not in this history; the review read the author's unpublished commit. The replacement is stricter in its load, in kills during the import and in paging through the whole store. It still needs three intermediate states, but has up to 60 trials instead of 12. It had dropped three checks, now restored; see [process-tests.md](process-tests.md). Only the first kill is compared with a reported count; the second is compared with the store. |
+| `shuffled_reversed_and_duplicated_arrival_give_the_same_history` | Weaker than needed: to exclude the unread count, it stopped comparing every field of the group except the members. Unchanged. |
+| `control_and_urgent_events_precede_messages_and_new_messages_precede_old_ones` | `f512ed8` replaced "the newest arrives before the oldest" with a time bound. Both hold, and both are now asserted. |
+| `revocation_closes_connections_at_every_relay_and_survives_a_restart` | `8130af8` dropped the check that the other device receives the directory, because the same commit stops sending revocations to devices. The test now asserts that it receives none. |
+| `silent_edge_is_replaced_at_every_phase_of_its_heartbeat` | `d1c0cfe` doubled the time allowed for a new standby. The original 10 s holds again and is restored. |
+| Two process tests in `cf797b3` | They wait for each message instead of the last. The final assertions are the same. |
+| `connect_follower` in `e0eaaa5`, broadcasts in `47c21f4` | They follow intended changes of behavior. |
+
+## Checked, no mismatch
+
+- **Signatures.** The removed batch code matched zebra's rules: canonical `s`, any encoding of a curve point, `k` over the
+  received bytes, and the cofactored equation. A batch of valid signatures always passes. A failed batch is verified singly,
+  so the verdicts differ only if an invalid batch passes. The 128-bit coefficients come from a hash of every input, which
+  gives that a probability of about 2^-128 per attempt.
+- **Encryption.** Every sealing call draws a new 192-bit nonce, which derives a single-use AES-256-GCM key. The header is
+  both signed and associated data. AWS-LC refuses an all-zero X25519 result, so a low-order key gets no wrap. An unwrapped
+  secret is checked against both commitments and the ephemeral key.
+- **TLS.** Only version 1.3, without resumption. Both sides verify the handshake signature against the presented Ed25519 key.
+- **SQLite.** With `synchronous = FULL`, a commit becomes visible only after its WAL sync succeeds, and the next transaction
+  overwrites the frames of a failed one. A failed checkpoint is repeated from the WAL. `execute_batch` does run
+  `wal_checkpoint`, and automatic checkpoints are off before the first write after a snapshot.
+- **Relay.** A commit syncs the log before it writes the index. fjall checksums each batch and syncs a journal before starting
+  the next, so a crash leaves a prefix of the batches.
+
+## Open
+
+- A device continues after a failed fsync. The call returns an error, but if the process exits before the next commit, WAL
+  recovery can find that transaction. A retry without an idempotency key then sends a second message.
+- If a relay's fsync fails and the truncation after it also fails, a restart without a reboot can index pages that are only in
+  the cache, and acknowledge them.
+- SQLite ignores errors from its directory sync.
+- A process that is killed during a backup leaves a temporary file with the store's keys, mode 0600, that nothing removes.
+- Nonces and keys come from a `StdRng` that is seeded once per engine. Resuming one memory snapshot of a virtual machine twice
+  repeats a nonce under the same content key, which reveals the XOR of two plaintexts. Restoring a backup seeds it again.
+- ZIP-215 accepts forged signatures for a small-order public key. Only a device that registers such a key is affected.
+
+## Not checked
+
+Membership rules, who is given which key, user logs, LAN authentication after the handshake, side channels, erasure of keys in
+memory, and fjall's tables and compaction. No fsync error or power loss was injected: the findings about them come from the
+sources. Changes to tests were skimmed for the most recent commits only.
