@@ -66,3 +66,10 @@ relay accepts connections, and with three of four paused a device needed 10 s to
 The first version of these changes did not make the full fleet start. With 110,428 devices joining at once, the relays' network saturated, their links to
 each other timed out, and devices kept retrying and reconnecting. The query timeout now also grows with repeated losses, because
 each expiry discards pages in flight. That has not been measured on a fleet.
+
+## A handshake is not an answer
+
+With three of five relays hung after the TLS handshake (`scenarios/reconnect-with-hung-relays.toml`), a returning device
+needed 12.2 s. A new standby counted as having answered the probe because its connection was younger than the probe. So
+the device swapped a hung edge for a hung standby, and each swap doubled the tolerance and counted as churn. A standby now
+answers only once it has sent `Welcome`. Seeds 1 to 3 then had a clean check, with the slowest device back after 8.5 to 8.8 s.

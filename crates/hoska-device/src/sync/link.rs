@@ -165,6 +165,12 @@ impl Link {
         !matches!(self.phase, Phase::Connecting | Phase::Accepted)
     }
 
+    /// Returns whether the relay has sent something after `time`. A handshake does not count,
+    /// because a relay that is hung can still complete one.
+    pub fn has_answered_after(&self, time: Time) -> bool {
+        self.phase == Phase::Welcomed && self.last_progress > time
+    }
+
     /// Returns whether a request sent now can be expected to be answered.
     pub fn is_responsive(&self, now: Time) -> bool {
         self.is_established() && now < self.get_silence_time()

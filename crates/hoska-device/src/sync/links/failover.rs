@@ -58,7 +58,7 @@ impl Links {
                 standby.request_heartbeats(STANDBY_HEARTBEAT_INTERVAL, now);
                 self.probe = Some(Probe { sent_at: now, answered_at: None });
             }
-            Some(probe) if standby.last_progress > probe.sent_at => {
+            Some(probe) if standby.has_answered_after(probe.sent_at) => {
                 probe.answered_at.get_or_insert(standby.last_progress);
             }
             _ => {}
