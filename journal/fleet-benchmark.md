@@ -47,7 +47,8 @@ the second thread.
   TLS 1.3 reveals only after the client has finished. Devices took such relays as their edge and waited
   6 to 7.5 s for each, up to 15.7 s in all. A real partition does not behave so, and attempts are now
   blocked at the device. A hung relay does, so the old behavior is kept as `hang_relay`, with
-  `reconnect-with-hung-relays.toml`. It found a real defect in the device.
+  `reconnect-with-hung-relays.toml`. It shows a defect of the device that is still open at
+  `b2e1810`: on seeds 1, 2 and 3 the slowest returning device took 12.4, 12.6 and 26.7 s.
 - **Everyone joining at once.** The first two runs with 110,428 devices never started: the first
   download of all groups saturated the relay machines' network. `join_ramp_s` spreads the starts. That
   avoids the overload and does not show that the product survives it.
