@@ -130,6 +130,9 @@ fn device_survives_a_relay_that_sends_malformed_frames() {
         let _ = stream.read_to_end(&mut bytes);
     }
     drop(listener);
+    // A child that another test is spawning shares the listener until its `exec`.
+    let is_closed = || Ok(TcpStream::connect(config.listen_address).err());
+    wait_until("the listener is closed", TIMEOUT, is_closed).unwrap();
     fixture.restart_relays(&[0, 1]);
     alice.wait_until_saved(operation_id, TIMEOUT).unwrap();
 }
