@@ -47,8 +47,7 @@ the second thread.
   TLS 1.3 reveals only after the client has finished. Devices took such relays as their edge and waited
   6 to 7.5 s for each, up to 15.7 s in all. A real partition does not behave so, and attempts are now
   blocked at the device. A hung relay does, so the old behavior is kept as `hang_relay`, with
-  `reconnect-with-hung-relays.toml`. It shows a defect of the device that is still open at
-  `b2e1810`: on seeds 1, 2 and 3 the slowest returning device took 12.4, 12.6 and 26.7 s.
+  `reconnect-with-hung-relays.toml`. See below for what it found.
 - **Everyone joining at once.** The first two runs with 110,428 devices never started: the first
   download of all groups saturated the relay machines' network. `join_ramp_s` spreads the starts. That
   avoids the overload and does not show that the product survives it.
@@ -56,3 +55,16 @@ the second thread.
 One run of `faults.toml` failed with 7,026 late deliveries, the listed ones by 14 s, at a load average of 160
 with send calls themselves 5 s late. It used the faulty partition too, and its records were not kept,
 so the cause is unknown. With the corrected partition, seeds 1, 2 and 3 were clean.
+
+## Open: three of five relays hang
+
+`reconnect-with-hung-relays.toml` violated the ten-second promise on seeds 1, 2 and 3 at `b2e1810`: the
+slowest returning devices took 12.4, 12.6 and 26.7 s. `5abcedb` fixed one cause (`failover-timing.md`),
+and its three runs were clean. Of nine more runs at `64961fd`, five were clean, at about 8.7 s, and
+**four still failed**, with 18 to 64 deliveries up to 27 s late and none lost. A seed does not fix keys,
+and so not the edges or the homes.
+
+In the two failures that were read, the listed messages all belonged to one group. They were drafts of
+several senders, and arrived together near the end of the hang. The guess, not verified, is a group
+whose three homes all hang, so that a device that catches up does not find what the stand-ins hold.
+With six groups, about 47% of runs have such a group.
