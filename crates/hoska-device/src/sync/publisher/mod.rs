@@ -56,6 +56,10 @@ pub(super) struct Publisher {
     repairs: BTreeMap<(Class, Topic, Epoch), Option<Vec<EventId>>>,
     /// Refusals for missing dependencies, which need the replica.
     missing_dependencies: Vec<(BatchKey, Vec<EventId>)>,
+    /// The bytes of key events that this dispatch has loaded for repairs and dependencies.
+    loaded_key_length: usize,
+    /// When to continue with those, if this dispatch has loaded its share.
+    resume_time: Option<Time>,
     reports: Vec<UploadReport>,
     first_report_time: Option<Time>,
     window: Window,
@@ -72,6 +76,8 @@ impl Publisher {
             cursors: [QueueCursor { after: 0, has_more: true }; 4],
             repairs: BTreeMap::new(),
             missing_dependencies: Vec::new(),
+            loaded_key_length: 0,
+            resume_time: None,
             reports: Vec::new(),
             first_report_time: None,
             window: Window::new(MIN_WINDOW, MIN_WINDOW..=MAX_WINDOW),
@@ -119,6 +125,7 @@ impl Publisher {
                 .flatten()
                 .chain(batch_deadline)
                 .chain(self.first_report_time)
+                .chain(self.resume_time)
                 .min()
         })
     }
@@ -133,15 +140,20 @@ impl Publisher {
         let edge = links.edge().and_then(|edge| links.get(edge));
         let is_fast = edge.is_some_and(|link| link.round_trip < SLOW_ROUND_TRIP);
         self.window.set_min_size(if is_fast { MIN_FAST_WINDOW } else { MIN_WINDOW });
-        self.use_store(now, |publisher| {
+        self.loaded_key_length = 0;
+        let result = self.use_store(now, |publisher| {
             publisher.expire_batches(links, now);
-            while let Some((key, ids)) = publisher.missing_dependencies.pop() {
+            while publisher.may_load_keys()
+                && let Some((key, ids)) = publisher.missing_dependencies.pop()
+            {
                 publisher.supply_dependencies(replica, key, &ids)?;
             }
             Lane::ALL
                 .into_iter()
                 .try_for_each(|lane| publisher.fill_lane(replica, links, lane, now))
-        })
+        });
+        self.resume_time = (!self.may_load_keys()).then_some(now);
+        result
     }
 
     /// Records receipts and refusals in the replica. A device that `is_receiving` collects them for

@@ -11,8 +11,11 @@ use crate::replica::Replica;
 
 /// Chunks of attachments are large, so few are loaded at once.
 const MAX_BULK_COUNT: usize = 8;
-/// The most ancestors that one refusal makes the device load. A key event's wraps are recomputed.
+/// The most ancestors that one refusal makes the device load.
 const MAX_ANCESTOR_COUNT: usize = 64;
+/// Loading a key event recomputes its wraps, at about a microsecond per byte. This much per
+/// dispatch keeps a device in many large groups from blocking its deliveries for seconds.
+const MAX_LOADED_KEY_LENGTH: usize = 128 << 10;
 
 impl Publisher {
     /// Queues `ids` of an epoch for upload, or the whole epoch.
@@ -28,7 +31,10 @@ impl Publisher {
 
     /// Adds batches from the first queued epoch, and returns false if there is none.
     pub(super) fn load_repair(&mut self, replica: &mut impl Replica) -> Result<bool, Error> {
-        let Some(mut entry) = self.repairs.first_entry() else { return Ok(false) };
+        let may_load_keys = self.may_load_keys();
+        let Some(mut entry) = self.repairs.first_entry().filter(|_| may_load_keys) else {
+            return Ok(false);
+        };
         let (class, topic, epoch) = *entry.key();
         let ids = match entry.get_mut() {
             Some(ids) => ids,
@@ -41,6 +47,7 @@ impl Publisher {
         if ids.is_empty() {
             entry.remove();
         }
+        self.count_keys(&envelopes);
         envelopes.retain(|envelope| self.is_uploadable(envelope, topic));
         self.insert_batches(topic, Lane::Repair, 0, 0, envelopes);
         Ok(true)
@@ -58,6 +65,7 @@ impl Publisher {
         };
         let missing_ids = &missing_ids[..missing_ids.len().min(MAX_BATCH_COUNT)];
         let mut envelopes = replica.load_envelopes(missing_ids)?;
+        self.count_keys(&envelopes);
         envelopes.retain(|envelope| self.is_uploadable(envelope, topic));
         let mut seen: BTreeSet<EventId> = envelopes.iter().map(Envelope::id).collect();
         let is_unavailable = |id: &&EventId| !seen.contains(id) && !self.table.contains_event(id);
@@ -69,15 +77,30 @@ impl Publisher {
         let ancestor_count = (1 << key.depth.unsigned_abs().min(16)) - 1;
         let max_count = envelopes.len() + MAX_ANCESTOR_COUNT.min(ancestor_count);
         let mut index = 0;
-        while let Some(envelope) = envelopes.get(index).filter(|_| envelopes.len() < max_count) {
+        while envelopes.len() < max_count
+            && self.may_load_keys()
+            && let Some(envelope) = envelopes.get(index)
+        {
             let ids: Vec<_> =
                 envelope.header().iter_dependencies().filter(|id| seen.insert(*id)).collect();
-            let ancestors = replica.load_envelopes(&ids)?.into_iter();
-            envelopes.extend(ancestors.filter(|envelope| self.is_uploadable(envelope, topic)));
+            let ancestors = replica.load_envelopes(&ids)?;
+            self.count_keys(&ancestors);
+            envelopes.extend(
+                ancestors.into_iter().filter(|envelope| self.is_uploadable(envelope, topic)),
+            );
             index += 1;
         }
         self.insert_batches(topic, key.lane, key.depth - 1, attempt, envelopes);
         Ok(())
+    }
+
+    pub(super) fn may_load_keys(&self) -> bool {
+        self.loaded_key_length < MAX_LOADED_KEY_LENGTH
+    }
+
+    fn count_keys(&mut self, envelopes: &[Envelope]) {
+        let keys = envelopes.iter().filter(|envelope| envelope.key_seal().is_some());
+        self.loaded_key_length += keys.map(|envelope| envelope.bytes().len()).sum::<usize>();
     }
 
     /// Removes the events that can never be accepted from a repair, so that the others can.
