@@ -35,7 +35,12 @@ signatures, X25519, BLAKE3 and the relays' routes for 1,024 partitions are each 
 | 6 | With edge and standby silent together, a publish timed out on each unreachable home in turn, although a new edge was ready after 2.3 s. | A new edge restarts it. This was fixed independently at the same time. |
 | 6 | An imported orphan, which may be the only copy, was not uploaded when its dependency came later from a relay. | Releasing an imported event compares the topic again. |
 
-The last two came from named cases and the others from seeds.
+The last two came from named cases and the others from seeds. Later runs found two more:
+
+| Promise | Cause | Fix |
+|---|---|---|
+| 6 | A fix for reconnection storms replaced a lost standby only after 2 to 15 s, and a dishonest edge went unaudited meanwhile. 34 seeds failed within the first few thousand. | 1 to 4 s, with which 0 of 5,000 failed. |
+| 6 | A stale admin granted a current member, so it sent no invitation. That member had applied a concurrent removal, which the grant survived. It was live again and never synced the group. | A grant always invites its target's devices. |
 
 **Open:** a member does not upload an imported message from before its own grant, because it compares only the epochs that
 it may read. Such a message is not saved, so no promise is broken, but a stranger would have carried it. The deadline
@@ -55,9 +60,31 @@ Each of these changed a checker or the world, so the reasons are recorded.
 - **Two relays lost power inside the final wait**, at their first commit after the repairs. The repairs now repeat.
 - **An added relay** alone got the new directory. With the highest ID it dials nobody, so it stayed isolated, and together
   with a dishonest edge that made two faulty relays. It showed that a device keeps a standby that reaches no other relay.
+- **A corrupted copy with the same header** was taken for an event's record, so injected damage to the real record was not
+  excused and `saved` reported it. The search now uses the whole encoding, which is also stricter. The two scenarios that
+  were examined both had a corrupted import and a damaged log, and pass since. Two more such reports were not examined.
 
-One report was not explained: on an early commit, 1 of 6,000 seeds had a relay acknowledge a message without its group's
-create event in the log. The generator had changed before it was examined, and the scenario was not kept.
+## The large run
+
+The aim was 100,000 seeds on one commit. It was not reached: the shared machine ran about 80 seeds a second, and two
+earlier attempts were stopped to fix what they had found. The last run completed **64,500 seeds** (all below 64,000, and 500
+more) on the device, relay and simulator code of commit `2b1c1df`, in 13 minutes with 30 processes.
+
+The seeds that passed simulated 18 days with 2.1 million authored events, 628,885 saved messages, 68,882 removals, 19,657
+revocations, 32,491 crashes inside a commit and 53,480 restores. They checked 8.9 million deliveries at their deadline and
+1.6 million decryptions that must fail.
+
+**12 seeds failed**, and one more in an unfinished batch. None lost, leaked, duplicated or diverged up to its failure: in 12
+a delivery missed the ten seconds, and in one a send was still unsaved. 12 of the 13 involve the dishonest relay. The run
+stops at a violation, so it does not show how late they were. They are in `tests/simulation/known-failures`.
+
+| Seed | Cause |
+|---|---|
+| 12484 | The second opinion came from the same discarding holder as the first, because the preferred holder was incomplete and the next in the list was the first one. Nothing compares again. |
+| 13539 | The standby corrupted the answers to the audit's fetches, which were not repeated through the edge. |
+| 28991 | A full relay paused the publish for 5 s, and it then went twice to an edge that drops publishes. |
+| 22116 | A partition, while the device's edge on its side was draining. The device kept swapping its connections' roles. Not traced further. |
+| 20938, 30359, 31109, 32692, 45677, 56058, 63896, 65323, 67822 | Not diagnosed. |
 
 ## The checkers can fail
 
