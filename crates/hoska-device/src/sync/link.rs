@@ -45,8 +45,8 @@ pub(super) struct Link {
     /// Frames that have not been passed to the transport.
     pub output: Vec<u8>,
     heartbeat_interval: Option<Duration>,
-    /// When a heartbeat was asked for, if nothing has arrived since.
-    unanswered_since: Option<Time>,
+    /// When a heartbeat that was asked for is due, if nothing has arrived since.
+    response_time: Option<Time>,
     /// The most by which a silence has recently exceeded the heartbeat interval, and when.
     peak_lateness: (Duration, Time),
     input: BytesMut,
@@ -68,7 +68,7 @@ impl Link {
             unreachable_relays: Vec::new(),
             output: Vec::new(),
             heartbeat_interval: None,
-            unanswered_since: None,
+            response_time: None,
             peak_lateness: (Duration::ZERO, now),
             input: BytesMut::new(),
             next_request_id: 0,
@@ -110,8 +110,10 @@ impl Link {
 
     /// Asks for a heartbeat now and after every silence of `interval`.
     pub fn request_heartbeats(&mut self, interval: Duration, now: Time) {
+        // Asking again must not make a silent relay look alive.
+        let previous_time = self.heartbeat_interval.map(|_| self.get_heartbeat_time());
+        self.response_time = Some(previous_time.unwrap_or(Time::MAX).min(now + self.round_trip));
         self.heartbeat_interval = Some(interval);
-        (self.last_progress, self.unanswered_since) = (now, Some(now));
         self.send(&DeviceFrame::Heartbeat { interval_ms: interval.as_millis() as u32 });
     }
 
@@ -122,13 +124,13 @@ impl Link {
     }
 
     pub fn receive(&mut self, bytes: &[u8], now: Time) -> Result<Vec<RelayFrame>, DecodeError> {
-        let silence = now.saturating_sub(self.last_progress);
-        let lateness = silence.saturating_sub(self.heartbeat_interval.unwrap_or(Duration::MAX));
-        self.record_lateness(lateness, now);
+        if self.heartbeat_interval.is_some() {
+            self.record_lateness(now.saturating_sub(self.get_heartbeat_time()), now);
+        }
         if self.phase == Phase::Connecting {
             self.phase = Phase::Accepted;
         }
-        (self.last_progress, self.unanswered_since) = (now, None);
+        (self.last_progress, self.response_time) = (now, None);
         let was_empty = self.input.is_empty();
         self.input.extend_from_slice(bytes);
         let mut frames = Vec::new();
@@ -155,10 +157,8 @@ impl Link {
 
     /// Returns when the next heartbeat is due if nothing else arrives.
     pub fn get_heartbeat_time(&self) -> Time {
-        match self.unanswered_since {
-            Some(time) => time + self.round_trip,
-            None => self.last_progress + self.heartbeat_interval.unwrap_or_default(),
-        }
+        self.response_time
+            .unwrap_or(self.last_progress + self.heartbeat_interval.unwrap_or_default())
     }
 
     pub fn is_established(&self) -> bool {

@@ -21,8 +21,9 @@ const MAX_STANDBY_QUERIES: usize = 16;
 /// Longer than the time in which an edge gives up on its holders and says so.
 const QUERY_TIMEOUT: Duration = Duration::from_millis(4500);
 
-/// Replacing a standby costs a handshake, and nothing waits for it while the edge works.
-const STANDBY_QUERY_TIMEOUT: Duration = Duration::from_secs(15);
+/// For the standby, and for an edge that no standby can replace. Closing either costs a handshake,
+/// and closing the edge stops deliveries and sends that still work.
+const CLOSING_QUERY_TIMEOUT: Duration = Duration::from_secs(15);
 
 pub(super) struct Session {
     pub connection: ConnectionId,
@@ -92,10 +93,10 @@ impl Session {
     pub fn get_query_timeout(&self, links: &Links, now: Time) -> Option<Time> {
         let link = links.get(self.connection)?;
         let start = self.reconciler.get_stall_start()?.max(link.last_long_frame_progress);
-        let timeout = if self.mode == SubscriptionMode::Deliver {
+        let timeout = if self.mode == SubscriptionMode::Deliver && links.has_working_standby(now) {
             QUERY_TIMEOUT * links.get_timeout_factor(now)
         } else {
-            STANDBY_QUERY_TIMEOUT
+            CLOSING_QUERY_TIMEOUT
         };
         Some(start + timeout + link.get_tolerance())
     }

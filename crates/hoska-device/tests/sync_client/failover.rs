@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use hoska_wire::frame::DeviceFrame;
+
 use crate::history::History;
 use crate::world::{LinkProfile, PROMISE, World};
 
@@ -154,6 +156,26 @@ fn failover_from_a_relay_that_is_only_slow_needs_no_handshake() {
     world.wait_for_history(device, &history, PROMISE);
     assert_eq!(count_handshakes(&world), handshake_count);
     assert!((1..10).contains(&world.get_connectivity(device).failover_count));
+}
+
+#[test]
+fn sends_continue_while_the_new_edge_is_slow_and_the_old_one_is_paused() {
+    let (mut world, mut history) = (World::new(6), History::new(1, 1));
+    let sender = world.add_sender(&history);
+    let connectivity = world.get_connectivity(sender);
+    let [edge, standby] =
+        [connectivity.edge, connectivity.standby].map(|id| world.find_relay(id.unwrap()));
+    let mut receiver = sender;
+    while [edge, standby].contains(&world.find_edge(receiver)) {
+        receiver = world.add_member(LinkProfile::REFERENCE, &history);
+    }
+    // The failovers of a whole fleet make queries and handshakes slow everywhere.
+    world.relays.iter_mut().for_each(|relay| relay.handshake_cost = PROMISE);
+    world.relays[standby].ignore = |frame| matches!(frame, DeviceFrame::Query { .. });
+    world.relays[edge].is_silent = true;
+    let latency = world.measure_stream(sender, &[receiver], &mut history);
+    println!("{latency:?}");
+    assert!(latency < PROMISE / 2);
 }
 
 #[test]

@@ -69,7 +69,7 @@ impl Links {
     }
 
     /// Once the edge is silent, a standby that has not answered its probe gets no further time.
-    pub(super) fn has_working_standby(&self, now: Time) -> bool {
+    pub fn has_working_standby(&self, now: Time) -> bool {
         let is_probe_unanswered = self.probe.is_some_and(|probe| probe.answered_at.is_none());
         self.is_healthy(self.standby, now)
             && (!is_probe_unanswered || self.is_healthy(self.edge, now))
