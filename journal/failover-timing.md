@@ -73,3 +73,10 @@ With three of five relays hung after the TLS handshake (`scenarios/reconnect-wit
 needed 12.2 s. A new standby counted as having answered the probe because its connection was younger than the probe. So
 the device swapped a hung edge for a hung standby, and each swap doubled the tolerance and counted as churn. A standby now
 answers only once it has sent `Welcome`. Seeds 1 to 3 then had a clean check, with the slowest device back after 8.5 to 8.8 s.
+
+## Closing the only edge
+
+In a run with 27,746 devices and one paused relay, the sends of a device in 120 groups were up to 17 s late. We had no log from
+that device, so the cause is inferred. Two defects fit. A query timeout closed a working edge although its standby was the
+paused relay, which left the device waiting for a handshake at the worst time. And a probe restarted the standby's silence, so
+the paused relay looked alive and the attempt to replace it was cancelled. A test of that situation went from 6.7 s to 1.2 s.
