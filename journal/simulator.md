@@ -78,6 +78,9 @@ revocations, 32,491 crashes inside a commit and 53,480 restores. They checked 8.
 a delivery missed the ten seconds, and in one a send was still unsaved. 12 of the 13 involve the dishonest relay. The run
 stops at a violation, so it does not show how late they were. They are in `tests/simulation/known-failures`.
 
+On commit `3cf879d`, seeds 0 to 1,999 pass, and 10 of the 13 kept scenarios still fail. A pass there is no evidence of a fix,
+because the draws have shifted.
+
 | Seed | Cause |
 |---|---|
 | 12484 | The second opinion came from the same discarding holder as the first, because the preferred holder was incomplete and the next in the list was the first one. Nothing compares again. |
