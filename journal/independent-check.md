@@ -1,0 +1,106 @@
+# An independent check of the promises
+
+## Problem
+
+The project's tests share their authors' assumptions. [`check/`](../check/README.md) was written by a model that read the
+requirements and the documentation, and no implementation or test. It drives real processes through the command line and
+the HTTP API, and keeps its record outside every store.
+
+## Promises
+
+| Promise | Source | Rules |
+|---|---|---|
+| Saved means two distinct relays after fsync; a saved event and what is needed to read it are never lost | Requirements, README | `receipts`, `no-loss` |
+| A write returns once it is durable on the device | api.md | `no-loss`, `append-only` |
+| Dependencies apply first; an unreadable parent is opaque | Requirements, api.md | `dependencies-first`, `removal` |
+| Held events survive restarts, and every event has a state | Requirements | `event-states` |
+| At most once, also with a repeated idempotency key or a restored store | Requirements, api.md, protocol.md | `at-most-once` |
+| Removed members and revoked devices read nothing later; joiners nothing earlier | Requirements, threat-model.md | `removal`, `revocation` |
+| Delivery within 10 s once dependencies are reachable | Requirements | `ten-seconds` |
+| A side with one relay delivers and does not save; a side with two saves | relays.md, sync.md | `ten-seconds`, `receipts` (saving is timed only by the end of the run) |
+| The same members and messages in the same order | Requirements, README | `convergence` |
+| The feed is append-only and resumable; messages are not altered | api.md | `append-only`, `integrity` |
+| A relay loses nothing in a power loss, and catches up from an old or empty disk | operations.md | `no-loss` |
+| An overloaded or full relay refuses; lying relays and members gain nothing; clocks do not matter | Requirements, threat-model.md | **Not checked here** |
+
+## Design
+
+- **Entitlement comes from the dependency graph.** Wall-clock times leave every message near a membership change
+  ambiguous, and those are the interesting ones. One admin per group makes one request at a time, so each membership event
+  maps to a request, and the members under a key follow from the key's past.
+- **A witness tests durability.** Devices upload again what relays lose, which would hide a missing fsync. The load ends
+  with a power loss everywhere. All relays but one return, and a member that has never connected must read every saved
+  message before any other device starts.
+
+## Separate machines
+
+Five relay machines with 2 cores and two device machines with 4 cores, all virtual, with a round trip of about 2 ms; their
+speed varies between runs. 22 devices, four groups, 318 s of load. Waits exclude the time in which delivery was impossible.
+
+| | Commit 9e6f376 | Commit 2b1c1df |
+|---|---|---|
+| Saved messages; key events; membership events | 19,088; 464; 408 | 19,066; 464; 406 |
+| Links, revocations | 9, 6 | 9, 6 |
+| Feed entries | 306,841 | 305,102 |
+| Timed deliveries | 235,724 | 221,087 |
+| Violations of `ten-seconds` | **953**, and 8,034 caused by the recorder | 0 |
+| Violations of any other rule | 0 | 0 |
+
+| Fault, and the longest wait during or after it | 9e6f376 | 2b1c1df |
+|---|---|---|
+| One relay paused, 14 s | 1.2 s | 1.2 s |
+| Two relays paused, 15 s | 1.4 s | 1.9 s |
+| Partition with two and three relays, 18 s | 4.9 s | 2.8 s |
+| One relay cannot send, then another cannot receive, 15 s each | 1.4 s | 2.0 s |
+| Partition with one and four relays, 18 s | **21.1 s** | 2.8 s |
+| Power loss of all relays | 2.8 s | 1.0 s |
+| Power loss of one device machine | 0.3 s | 0.2 s |
+| Relays partitioned from each other while devices reach all, 18 s | **19.3 s** | 3.8 s |
+| One device machine cannot receive from the relays, 15 s | 5.9 s | 0.9 s |
+| A relay destroyed and replaced after 50 s: with its old key, then with a new key and directory | 17.8 s (recorder) | 1.8 s |
+| One device machine paused, 8 s | 1.2 s | 0.4 s |
+| A relay killed and wiped | Not run | 0.1 s |
+| Power loss of every machine, then the witness with four relays | 1.0 s | 1.1 s |
+
+The second run also had three zones. The relays ran without systemd, so the unit file is not tested here.
+
+## One machine
+
+The machine was shared and heavily loaded. A round is eight faults: pausing one relay, pausing all but one, killing all,
+wiping one and rolling one back; and pausing, killing and rolling back devices. The partitions among relays were routing
+rules in a network namespace. Only `ten-seconds` ever failed.
+
+| Commit | Run | Saved | Deliveries | Longest wait | Violations |
+|---|---|---|---|---|---|
+| 9e6f376 | One round, with three relays killed for 3 s instead of paused | 3,140 | 35,971 | 7.7 s | 0 |
+| 9e6f376 | One round | 4,446 | 56,034 | 10.9 s | 24 (finding 1) |
+| bc7f512 | One round; another with a debug build on two cores | 5,009 | 62,822 | 6.4 s | 0 |
+| b00f167 | Three rounds with each of seeds 1 and 3 | 22,717 | 254,851 | 11.7 s | 64 (finding 3) |
+| b00f167 | Five partitions among relays | 7,532 | 89,473 | 11.2 s | 622 (recorder) |
+| 2b1c1df | Three rounds with each of seeds 1 and 3 | 22,718 | 258,884 | 4.7 s | 0 |
+| 2b1c1df | Five partitions among relays | 7,429 | 90,121 | 5.9 s | 0 |
+
+## Findings
+
+The first three are absent from the runs at 2b1c1df.
+
+1. **A side with one relay stopped delivering.** From about 7 s after the partition, some senders' messages reached nobody
+   on their own side until it healed: 120 deliveries took 10 to 21 s.
+2. **Relays that were partitioned from each other split the devices.** Messages were saved in 0.1 s, but 833 deliveries took
+   10 to 19 s, although every device could reach every relay.
+3. **The fix for reconnection storms slowed failover.** With three of four relays paused, one device received nothing for
+   10 s in two of six injections.
+4. **An empty `idempotency_key` dropped messages.** Every later text got status 200 and the first operation. It is now
+   refused. This came from about 90 ordinary mistakes tried on the command line and the API. The other results were
+   minor: blank names, a silent one-relay network, a byte order mark in JSON, and gaps in the operator's guide.
+
+## Where the check was wrong
+
+The recorder twice reported its own lag. A newly linked device catches up on thousands of messages, and the thread that
+timed the feed also requested each message. After that moved to another thread, it still read only 450 entries/s on the
+loaded machine, while the same store streamed 6,776 entries in 0.18 s to an idle reader. In both cases the device's own
+message was recorded as saved 10 s or more before it was recorded in its own feed.
+
+The limit, workload and seeds did not change. An event's time is now the earlier of its streamed entry and the first
+status whose sequence includes it; both are upper bounds on when it was applied. The cost is that a slow event stream
+alone no longer fails the rule. Nobody else has reviewed this change.
