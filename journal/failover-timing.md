@@ -74,6 +74,11 @@ needed 12.2 s. A new standby counted as having answered the probe because its co
 the device swapped a hung edge for a hung standby, and each swap doubled the tolerance and counted as churn. A standby now
 answers only once it has sent `Welcome`. Seeds 1 to 3 then had a clean check, with the slowest device back after 8.5 to 8.8 s.
 
+That was luck in part, because keys and so homes are random in each run: 7 of 15 further runs failed, with deliveries up
+to 27 s late and none lost. In each failure that was read, the late messages were drafts in one group, and came when the
+hang ended. That fits a group whose three homes all hang, which 47% of runs have: stand-ins deliver live, but a device
+that subscribes a moment later does not get those events by comparing. This is not confirmed and not fixed.
+
 ## Closing the only edge
 
 In a run with 27,746 devices and one paused relay, the sends of a device in 120 groups were up to 17 s late. We had no log from

@@ -88,8 +88,8 @@ gained nothing beyond the noise, and I did not keep it.
 ## Reconnect storms
 
 Handshakes first ran on one thread behind a listen queue of 16,384. On a cluster with 9,308 devices and three relays,
-that thread stayed at 100% for more than a minute after one relay was paused, while devices kept closing connections and
-dialing again. Devices now back off. On the relay, handshakes have as many threads as there are shards, at a lower
+deliveries stopped after one relay was paused, and that thread seemed to be at 100%. The reading was wrong
+(`fleet-runs.md`), but devices did keep closing connections and dialing again. Devices now back off. On the relay, handshakes have as many threads as there are shards, at a lower
 priority, and a connection beyond 512 per thread is closed before any cryptography.
 
 I could not reproduce the collapse on loopback, so the relay's half of the fix is reasoned and not shown. With 15,000
