@@ -79,6 +79,10 @@ rules in a network namespace. Only `ten-seconds` ever failed.
 | b00f167 | Five partitions among relays | 7,532 | 89,473 | 11.2 s | 622 (recorder) |
 | 2b1c1df | Three rounds with each of seeds 1 and 3 | 22,718 | 258,884 | 4.7 s | 0 |
 | 2b1c1df | Five partitions among relays | 7,429 | 90,121 | 5.9 s | 0 |
+| d6ea7a6 | One round with a debug build, as in CI | 950 | 12,106 | 3.7 s | 0 |
+
+Relay links, failover and signature verification changed after 2b1c1df. Only the last row covers those changes; they were
+not checked on separate machines.
 
 ## Findings
 
