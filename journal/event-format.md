@@ -16,7 +16,7 @@ exactly one dependency of kind `key`. User logs travel inside grants and key eve
 topic, and a relay can check closure with one topic's data.
 
 The header also has the key's depth (`epoch`). Relays could compute it, so it reveals nothing new. It lets a device
-file a held event under the right digest before it has the key (see `sync-by-digest.md`).
+file a held event under the right digest before it has the key (see `digests-or-cursors.md`).
 
 ## IDs
 

@@ -13,6 +13,7 @@ carried about 35 MB/s from one machine before dropping packets. Each row is one 
 | `bb244ae` | The same, each relay on its own machine | Clean. p50 89 ms; p99 119–123 ms outside the failure and 1.3 s in it; max 2.0 s. |
 | `bb244ae`, `3c274ca` | 110,428 / 24 / 1,856 | Never started. A fifth of one machine's devices had joined after 10 s, and hardly any more by 35 to 45 s. |
 | `3c274ca` | 27,746 / 12 / 480, 300 s | Void. None of 109M deliveries missing, p50 98 ms, p99 176 ms, but 5,788 took over 10 s, at most 17 s. |
+| `8cff6fb` | The same | Void. None missing, p50 94 ms, p99 147 ms, worst window 1.0 s, but 5,960 took over 10 s, at most 20 s. |
 
 ## What they found
 
@@ -38,3 +39,15 @@ answer queues, `join_ramp_s`) have not been tried at full size.
 
 **Twelve relays need more descriptors than these machines allow.** With a standby each, 110,000 devices hold 220,000
 connections, or 20,000 per relay once one of twelve has failed. The hard limit was 20,000, and could not be raised.
+
+**Users in 120 groups are late after a failover, and this is not fixed.** In both runs with 27,746 devices, every listed
+late delivery was sent by such a device in the 25 s after the relay was paused. Three guesses were wrong or insufficient:
+
+- A link or revocation in all its groups: the schedule has none at that time.
+- A writer blocked by recomputing wraps, suggested by a send that was 13.8 s late. That figure was the same to within 4 ms
+  in both runs, so it probably belongs to the schedule. The bound on recomputation and a log line for a blocked writer stay.
+- Slow replacement of the standby, and a query timeout that closed the only edge. Both were real and were fixed between the
+  two runs, with no effect on this.
+
+The next suspect is that a failover makes the device compare all 120 topics, with a backlog of over 1,000 deliveries a
+second, before it seals in any of them. The runs with 9,308 devices have such users too and were clean.

@@ -107,4 +107,4 @@ message was recorded as saved 10 s or more before it was recorded in its own fee
 
 The limit, workload and seeds did not change. An event's time is now the earlier of its streamed entry and the first
 status whose sequence includes it; both are upper bounds on when it was applied. The cost is that a slow event stream
-alone no longer fails the rule. Nobody else has reviewed this change.
+alone no longer fails the rule. `independent-review.md` has a review of this change.

@@ -59,3 +59,28 @@ substitute for a review by cryptographers. It found no way to read a message wit
 Membership rules, who is given which key, user logs, LAN authentication after the handshake, side channels, erasure of keys in
 memory, and fjall's tables and compaction. No fsync error or power loss was injected: the findings about them come from the
 sources. Changes to tests were skimmed for the most recent commits only.
+
+## Fault checks that were changed after a failure
+
+A model that wrote none of these changes reviewed them by reading commit `a090414`. It ran nothing. Seven changes are
+sound. Five are weaker than promise 6 (ten seconds), and one is valid but leaves a product defect untested. None weakens
+the checks for removal, dependency order or duplicates.
+
+| Check | Change | Verdict |
+|---|---|---|
+| Simulator: one-way partition | The open direction stalls after 300 ms. | **Sound.** TCP stalls without acknowledgments. An edge that ignores publishes remains a separate fault. |
+| Simulator: members of a side | Devices that know of their own removal are no longer sources. | **Sound.** A removed device need not supply events. |
+| Simulator: final wait | Repairs repeat if a relay loses power during the wait. | **Sound.** That is a new fault, and the same 10 s limit follows its repair. |
+| Simulator: `saved` | Records are found by the encoding without wraps, not by header or ciphertext. | **Sound, and stricter.** Wraps are still not compared. Two of the four reports of loss were never examined. |
+| Simulator: added relay | The new directory goes to the first running relay, normally an old one. | **Valid setup, but it avoids a defect.** A new relay that alone has the directory can stay isolated, and a device keeps it as its standby. `network publish` succeeds if any one relay has the version, and `docs/operations.md` says that one is enough. |
+| Simulator: history on a side without homes | With two or more relays unreachable, only published events are due. | **Too weak.** It exempts a real limit, and is wider than that limit: with two of three homes unreachable, one remains. The code also skips all invitations and links, and saved events that no connected member has applied, which `docs/testing.md` says are due. It should apply per topic, only when no home is reachable. |
+| Simulator: unreliable relay and a second faulty relay | The side has no deadline while both faults last. | **Weaker than the promise,** which has no such exception. Delivery is checked after the repair, where the known failures remain. `docs/sync.md` states the limit. |
+| Simulator: lost invitation | A member without its invitation need not find the group. | **Right in principle, too wide in code.** Any unapplied invitation exempts a member that does not know the group, and an invitation is due only while a device that has it is connected. A relay's failure to deliver a stored invitation from an offline sender would pass. |
+| Simulator: imported message from before the importer's grant | The importer need not upload it. | **Exempts a known, documented defect.** The message is not saved, so promise 1 holds. But it may be the only copy, and connected members that may read it do not get it. The product should be fixed and the exemption removed. |
+| Benchmark: draft upload | A sender's outage is extended by 1.25 times the upload time of its drafts. | **Sound.** Promise 6 allows link time for a backlog, and the allowance comes from the schedule, not from observed times. The extra 25% is the catch-up factor, not part of the promise. Only examples of the 578 late deliveries were read. |
+| Benchmark: partition | Connection attempts are blocked at the device. | **Sound.** A partition completes no handshake, and the old behavior remains as `hang_relay`. One earlier failure with 7,026 late deliveries is unexplained. |
+| Benchmark: hung relays | The old behavior moved to `reconnect-with-hung-relays.toml`, with the same limit. | **As strict, but it fails and CI does not run it,** so the enforced checks are weaker than the promise. Four of nine runs were up to 27 s late, with nothing lost. `docs/relays.md` states the limit; its cause is unverified. |
+| Black-box check: `ten-seconds` | The apply time is the earlier of the streamed entry and the first status that includes it. | **Sound.** Both are timestamped after the response, so both are upper bounds. A rollback discards earlier statuses, and the entry must still appear in the feed. The stream's own latency no longer has a limit. |
+
+Promise 6 is therefore not met in general. The README names the exceptions: all homes of a topic
+unreachable, a dishonest relay with a second fault, and imports from before a grant.

@@ -89,6 +89,20 @@ because the draws have shifted.
 | 22116 | A partition, while the device's edge on its side was draining. The device kept swapping its connections' roles. Not traced further. |
 | 20938, 30359, 31109, 32692, 45677, 56058, 63896, 65323, 67822 | Not diagnosed. |
 
+### 100,008 seeds
+
+Seeds 0 to 100,007 then ran at commit `8cff6fb` on 576 cores, in half a minute: 3.3 million authored events, 13.8 million
+deliveries checked at their deadline and 2.5 million decryptions that must fail. **17 failed**: 14 late deliveries, 2 late
+saves, and one of the removal check. Nine are new and were added to `known-failures`: 41538, 52582, 56045, 65942, 72352,
+74073, 74389, 81874 and 86094. Only 74389 was diagnosed.
+
+In 74389, a user revokes a device and is removed. A copy of the admin's device that has seen no revocation grants the user
+again from an old contact, and so wraps a key for the revoked device. Like any joiner, that device then opens every
+earlier control key, and with one of them a leave that the original admin device sealed after it had applied the
+revocation. It gets no earlier content key. The checker already excuses this for a regranted user, but not for a revoked
+device, and was left as it is. A fix needs joiners to validate history without the control keys of keys that exclude them,
+or grants that cannot admit a device from an old contact.
+
 ## The checkers can fail
 
 Each defect was put into the product alone, and seeds 0 to 99 were run.
