@@ -3,9 +3,10 @@
 //! In WAL mode, only a checkpoint writes to the database file. After one checkpoint, and for as
 //! long as further ones are suspended, that file is therefore a consistent snapshot.
 
-use std::fs::File;
+use std::fs::{self, File};
 use std::io::{self, Read, Seek, SeekFrom, Write};
-use std::path::{Path, PathBuf};
+use std::os::unix::fs::symlink;
+use std::path::{self, Path, PathBuf};
 use std::sync::Arc;
 
 use tempfile::NamedTempFile;
@@ -17,6 +18,10 @@ use crate::Error;
 const CHUNK_SIZE: u64 = 1 << 20;
 /// Syncing this often keeps the store's own commits from waiting behind gigabytes of dirty pages.
 const SYNC_INTERVAL: u64 = 16 * CHUNK_SIZE;
+/// A symbolic link beside the store. It points to the temporary file of a backup in progress, which
+/// has the store's keys and outlives a killed process.
+const PARTIAL_LINK_NAME: &str = "partial-backup";
+const PARTIAL_EXTENSION: &str = "partial-backup";
 
 /// The engine's side of backups.
 pub(super) struct BackupSource {
@@ -32,10 +37,13 @@ pub(super) struct BackupSource {
 #[derive(Clone)]
 pub(crate) struct Snapshot {
     _lease: Arc<()>,
+    partial_link: PathBuf,
 }
 
 impl BackupSource {
+    /// The store in `directory` must be locked.
     pub fn new(directory: &Path) -> Self {
+        remove_partial_backup(&directory.join(PARTIAL_LINK_NAME));
         Self { path: directory.join(FILE_NAME), file: None, lease: Arc::default() }
     }
 
@@ -68,7 +76,10 @@ impl Engine {
         }
         // The connection is the only one, so no reader can keep this from copying every frame.
         self.connection.execute_batch("PRAGMA wal_checkpoint")?;
-        let snapshot = Snapshot { _lease: Arc::clone(&self.backup_source.lease) };
+        let snapshot = Snapshot {
+            _lease: Arc::clone(&self.backup_source.lease),
+            partial_link: self.backup_source.path.with_file_name(PARTIAL_LINK_NAME),
+        };
         self.tune_store(0)?;
         Ok(snapshot)
     }
@@ -83,6 +94,17 @@ impl Engine {
 /// Writes the chunks of a snapshot into `directory`. The store appears there only once it is
 /// complete and durable, with the mode 0600 of a temporary file.
 pub(crate) fn write_backup(
+    snapshot: &Snapshot,
+    directory: &Path,
+    read_chunk: impl FnMut(u64) -> Result<Vec<u8>, Error>,
+) -> Result<(), Error> {
+    let result = copy_chunks(&snapshot.partial_link, directory, read_chunk);
+    remove_partial_backup(&snapshot.partial_link);
+    result
+}
+
+fn copy_chunks(
+    partial_link: &Path,
     directory: &Path,
     mut read_chunk: impl FnMut(u64) -> Result<Vec<u8>, Error>,
 ) -> Result<(), Error> {
@@ -92,7 +114,7 @@ pub(crate) fn write_backup(
     }
     let describe = |source| Error::Io { path: directory.to_owned(), source };
     database::create_directory(directory).map_err(describe)?;
-    let mut file = NamedTempFile::new_in(directory).map_err(describe)?;
+    let mut file = create_partial_backup(partial_link, directory).map_err(describe)?;
     let mut size = 0;
     loop {
         let chunk = read_chunk(size)?;
@@ -105,5 +127,43 @@ pub(crate) fn write_backup(
             file.persist_noclobber(directory.join(FILE_NAME)).map_err(|it| describe(it.error))?;
             return File::open(directory).and_then(|it| it.sync_all()).map_err(describe);
         }
+    }
+}
+
+/// Creates an empty file in `directory`, and makes `link` point to it durably.
+fn create_partial_backup(link: &Path, directory: &Path) -> io::Result<NamedTempFile> {
+    let file = NamedTempFile::with_suffix_in(format!(".{PARTIAL_EXTENSION}"), directory)?;
+    symlink(path::absolute(file.path())?, link)?;
+    File::open(link.with_file_name("."))?.sync_all()?;
+    Ok(file)
+}
+
+/// Removes `link` and its target, if they exist. A failure must not keep the device from starting.
+fn remove_partial_backup(link: &Path) {
+    let Ok(target) = fs::read_link(link) else { return };
+    let is_partial = target.extension().is_some_and(|extension| extension == PARTIAL_EXTENSION);
+    for path in is_partial.then_some(&*target).into_iter().chain([link]) {
+        if let Err(error) = fs::remove_file(path)
+            && error.kind() != io::ErrorKind::NotFound
+        {
+            tracing::warn!(path = %path.display(), %error, "cannot remove an interrupted backup");
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn temporary_file_of_a_killed_backup_is_removed_at_the_next_start() {
+        let [store, destination] = [(); 2].map(|()| tempfile::tempdir().unwrap());
+        let count_files = || [&store, &destination].map(|it| it.path().read_dir().unwrap().count());
+        let link = store.path().join(PARTIAL_LINK_NAME);
+        // A killed process runs no destructor.
+        std::mem::forget(create_partial_backup(&link, destination.path()).unwrap());
+        assert_eq!(count_files(), [1, 1]);
+        BackupSource::new(store.path());
+        assert_eq!(count_files(), [0, 0]);
     }
 }

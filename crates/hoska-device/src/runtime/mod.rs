@@ -95,11 +95,12 @@ impl Device {
     pub async fn create_backup(&self, directory: PathBuf) -> Result<(), Error> {
         let snapshot = self.call(Engine::take_snapshot).await?;
         let (device, runtime) = (self.clone(), tokio::runtime::Handle::current());
-        let read_chunk = move |offset| {
-            let snapshot = snapshot.clone();
-            runtime.block_on(device.call(move |engine| engine.read_snapshot(&snapshot, offset)))
-        };
-        let task = tokio::task::spawn_blocking(move || write_backup(&directory, read_chunk));
+        let task = tokio::task::spawn_blocking(move || {
+            write_backup(&snapshot, &directory, |offset| {
+                let snapshot = snapshot.clone();
+                runtime.block_on(device.call(move |engine| engine.read_snapshot(&snapshot, offset)))
+            })
+        });
         task.await.map_err(|_| Error::Stopped)?
     }
 
