@@ -33,3 +33,10 @@ receives the messages before its admission, would never mark a forgery with sequ
 
 What remains: a member who leaves can list a tip that never arrives, and its later messages under old keys then stay
 unmarked. A removal by an admin is not affected, because every cutoff must cover a message.
+
+## Unread counts
+
+A message counted as unread if its author was live when it arrived, so the count depended on whether the removal came first.
+It was wrong both ways: a returning device applies the removal first, and counted none of the member's honest messages. Every
+message of another user is now counted, and the count is corrected when a mark changes or a duplicate is hidden. Counting
+the marks in each query would scan up to 20,000 rows per author whenever groups are listed.

@@ -83,7 +83,8 @@ pub struct GroupSummary {
     pub direct: bool,
     /// False once the user has left or was removed, or this device was revoked.
     pub is_member: bool,
-    /// The messages of other users that were applied since the group was marked as read.
+    /// The messages of other users that were applied since the group was marked as read, without
+    /// those that are marked `after_removal`.
     pub unread_count: u64,
     /// The `last_sequence` when the group was marked as read. Messages above it are unread.
     pub read_sequence: Sequence,

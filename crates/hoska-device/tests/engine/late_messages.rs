@@ -3,7 +3,11 @@ use rand::SeedableRng;
 use rand::rngs::StdRng;
 use rand::seq::SliceRandom;
 
-use crate::support::{Peer, withhold};
+use crate::support::{Peer, build_message, withhold};
+
+fn get_unread_count(peer: &mut Peer) -> u64 {
+    peer.list_groups().unwrap()[0].unread_count
+}
 
 #[test]
 fn unseen_and_forked_messages_are_marked_in_every_order() {
@@ -23,6 +27,7 @@ fn unseen_and_forked_messages_are_marked_in_every_order() {
         envelopes.shuffle(&mut StdRng::seed_from_u64(seed));
         envelopes.iter().for_each(|envelope| receiver.deliver(vec![envelope.clone()]));
         assert_eq!(receiver.get_late_texts(group), ["fork", "unseen"], "seed {seed}");
+        assert_eq!(get_unread_count(&mut receiver), 3, "seed {seed}");
     }
 }
 
@@ -61,10 +66,39 @@ fn readmission_clears_the_marks() {
     bob.send_text(group, "late");
     alice.pull(&mut bob);
     assert_eq!(alice.get_late_texts(group), ["late"]);
-    assert_eq!(alice.list_groups().unwrap()[0].unread_count, 0);
+    assert_eq!(get_unread_count(&mut alice), 0);
     alice.add_members(group, &[bob.get_contact()], Role::Member).unwrap();
     assert!(alice.get_late_texts(group).is_empty());
     assert_eq!(alice.count_feed_entries(|entry| entry.change == Change::Flagged), 2);
+    assert_eq!(get_unread_count(&mut alice), 1);
+}
+
+#[test]
+fn unread_count_equals_the_unmarked_messages_above_the_read_marker_after_every_arrival() {
+    let [mut alice, mut bob, mut carol] = ["alice", "bob", "carol"].map(Peer::create_user);
+    let group = alice.create_group_with(&mut [&mut bob, &mut carol]);
+    for text in ["1", "2", "3", "4"] {
+        bob.queue_draft(group, build_message(text));
+    }
+    // The removal covers one copy of each draft.
+    let mut restored_bob = bob.restore_backup("restored");
+    alice.pull(&mut bob);
+    alice.remove(group, &mut bob);
+    let mut envelopes = [alice.export(), restored_bob.export()].concat();
+    for seed in 0..30 {
+        let mut receiver = carol.restore_backup("receiver");
+        envelopes.shuffle(&mut StdRng::seed_from_u64(seed));
+        for (index, envelope) in (0..).zip(&envelopes) {
+            receiver.deliver(vec![envelope.clone()]);
+            if index == seed / 2 {
+                receiver.mark_read(group).unwrap();
+            }
+            let read_sequence = receiver.list_groups().unwrap()[0].read_sequence;
+            let messages = receiver.get_messages(group).into_iter();
+            let unread = messages.filter(|it| !it.after_removal && it.sequence > read_sequence);
+            assert_eq!(get_unread_count(&mut receiver), unread.count() as u64, "seed {seed}");
+        }
+    }
 }
 
 #[test]

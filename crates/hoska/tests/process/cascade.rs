@@ -95,7 +95,9 @@ fn shuffled_reversed_and_duplicated_arrival_give_the_same_history() {
         alice.import_from(&bob);
         bob.import_from(&alice);
     }
-    let expected = (alice.get_history(group_id), alice.get_group(group_id).unwrap().members);
+    // Only `last_sequence` may differ: it is a position in the device's own feed.
+    let mut expected = (alice.get_history(group_id), alice.get_group(group_id).unwrap());
+    expected.1.summary.unread_count = 6 * 2 * 120;
     assert_eq!(expected.0.len(), 6 * 2 * 120);
 
     let lines = alice.export_lines(0).unwrap();
@@ -120,9 +122,11 @@ fn shuffled_reversed_and_duplicated_arrival_give_the_same_history() {
             reports.fold((0, 0), |sum, it| (sum.0 + it.accepted, sum.1 + it.duplicate));
         assert_eq!((accepted, duplicate), (lines.len() as u64, (order.len() - lines.len()) as u64));
         device.wait_for_cascade();
-        let actual = (device.get_history(group_id), device.get_group(group_id).unwrap().members);
-        assert!(actual == expected, "order {name} gives another history");
+        let actual = (device.get_history(group_id), device.get_group(group_id).unwrap());
         let feed = device.read_checked_feed();
+        let last_entry = feed.iter().rfind(|entry| entry.group_id == Some(group_id));
+        expected.1.summary.last_sequence = last_entry.unwrap().sequence;
+        assert!(actual == expected, "order {name} gives another history or group");
         applied_sets.insert(feed.iter().map(|entry| entry.event_id).collect::<BTreeSet<_>>());
     }
     assert_eq!(applied_sets.len(), 1);

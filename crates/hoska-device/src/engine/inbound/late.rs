@@ -66,10 +66,18 @@ impl Transaction<'_> {
                     let insert = "INSERT INTO late_messages VALUES (?, ?, ?, ?)";
                     self.gate.execute(insert, (id.0, key.0, key.1, key.2))?;
                 }
+                if !self.is_hidden_duplicate(id)? {
+                    self.adjust_unread_count(topic, id, if marked.contains(&id) { 1 } else { -1 })?;
+                }
                 self.gate.record_flag(id)?;
             }
         }
         Ok(())
+    }
+
+    pub fn is_marked_late(&self, id: EventId) -> Result<bool, Error> {
+        let query = "SELECT 1 FROM late_messages WHERE id = ?";
+        Ok(self.gate.query_optional(query, [id.0], |_| Ok(()))?.is_some())
     }
 
     /// Returns the author's number of marks.

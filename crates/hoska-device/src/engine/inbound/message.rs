@@ -89,9 +89,11 @@ impl Transaction<'_> {
             let condition = Condition { id: EventId(group.id().0), facet: Facet::MEMBERSHIP };
             return Ok(self.gate.hold(ready, condition)?);
         }
-        let is_incoming =
-            is_live && self.get_author().is_some_and(|own| own.user != author.author.user);
-        if is_incoming && (envelope.header().class == Class::Urgent || group.info().is_direct) {
+        let is_incoming = self.get_author().is_some_and(|own| own.user != author.author.user);
+        if is_live
+            && is_incoming
+            && (envelope.header().class == Class::Urgent || group.info().is_direct)
+        {
             self.queue_acknowledgment(group.id(), author, envelope.id());
         }
         self.record_message(
@@ -116,18 +118,15 @@ impl Transaction<'_> {
         let counter = message.counter;
         self.gate.settle(ready, &codec::encode(&Annotation::Message { counter, grant }))?;
         self.extend_chain(group.id(), author, envelope.id(), message)?;
-        let is_first_copy = match message.operation_id {
-            Some(operation_id) => {
-                self.deduplicate_draft(envelope, author, operation_id, counter)?
-            }
-            None => true,
-        };
         let sequence = self.gate.get_counts().last_sequence;
         let bucket = self.edit_bucket(envelope)?;
         bucket.next_counter = bucket.next_counter.max(counter.saturating_add(1));
-        bucket.incoming_count += u64::from(is_incoming && is_first_copy);
+        bucket.incoming_count += u64::from(is_incoming);
         bucket.last_sequence = sequence;
         self.active_groups.insert(group.id());
+        if let Some(operation_id) = message.operation_id {
+            self.deduplicate_draft(envelope, author, operation_id, counter)?;
+        }
         Ok(())
     }
 }

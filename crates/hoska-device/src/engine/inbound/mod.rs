@@ -5,6 +5,7 @@ mod late;
 mod message;
 mod notice;
 mod standing;
+mod unread;
 mod verifier;
 
 use hoska_gate::{Candidate, Event};

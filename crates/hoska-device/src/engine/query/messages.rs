@@ -214,7 +214,6 @@ impl Transaction<'_> {
             }
             None => false,
         };
-        let late_query = "SELECT 1 FROM late_messages WHERE id = ?";
         let acknowledgment_query = "SELECT user FROM acknowledgments WHERE id = ?";
         Ok(Message {
             event_id: id,
@@ -224,7 +223,7 @@ impl Transaction<'_> {
             author_device_id: author.author.device,
             text,
             parent: envelope.header().dependencies.first().copied(),
-            after_removal: self.gate.query_optional(late_query, [id.0], |_| Ok(()))?.is_some(),
+            after_removal: self.is_marked_late(id)?,
             follows_gap,
             sent_at_ms: body.sent_at_seconds.saturating_mul(1000),
             urgent: envelope.header().class == Class::Urgent,

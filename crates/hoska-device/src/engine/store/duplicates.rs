@@ -35,14 +35,14 @@ impl BlockKey {
 }
 
 impl Transaction<'_> {
-    /// Records a copy of a draft. Returns false if another copy was applied before.
+    /// Records an applied copy of a draft, and hides it or the copy that was shown before.
     pub fn deduplicate_draft(
         &mut self,
         envelope: &Envelope,
         author: Author,
         mut operation_id: OperationId,
         counter: u32,
-    ) -> Result<bool, Error> {
+    ) -> Result<(), Error> {
         let [.., lowest_byte] = &mut operation_id.0;
         let index = *lowest_byte & INDEX_MASK;
         *lowest_byte -= index;
@@ -50,12 +50,15 @@ impl Transaction<'_> {
         let position = Position { epoch: envelope.header().epoch, counter, id: envelope.id() };
         let shown = self.edit_draft_block(key)?.entry(index).or_insert(position);
         if *shown == position {
-            return Ok(true);
+            return Ok(());
         }
         let hidden = position.max(*shown);
         *shown = position.min(*shown);
         self.gate.execute("INSERT INTO hidden_duplicates VALUES (?)", [hidden.id.0])?;
-        Ok(false)
+        if !self.is_marked_late(hidden.id)? {
+            self.adjust_unread_count(key.topic, hidden.id, -1)?;
+        }
+        Ok(())
     }
 
     pub fn is_hidden_duplicate(&self, id: EventId) -> Result<bool, Error> {

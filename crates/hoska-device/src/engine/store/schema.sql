@@ -24,7 +24,7 @@ CREATE TABLE buckets (
     event_count    INTEGER NOT NULL,  -- with id_sum, the digest of the events in every state
     id_sum         BLOB NOT NULL,
     next_counter   INTEGER NOT NULL,
-    incoming_count INTEGER NOT NULL,  -- applied messages of other, live users
+    incoming_count INTEGER NOT NULL,  -- other users' messages; see inbound/unread.rs
     last_sequence  INTEGER NOT NULL,
     PRIMARY KEY (topic, class, epoch, prefix)
 ) STRICT, WITHOUT ROWID;
