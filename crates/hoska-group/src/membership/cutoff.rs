@@ -34,7 +34,8 @@ impl Evaluation<'_> {
     }
 
     /// A removal counts if it ends a grant that is not void, and no such grant follows it. So a
-    /// user whose grants are all void gains nothing by leaving.
+    /// user whose grants are all void gains nothing by leaving. If concurrent branches end each
+    /// other's regrants, a grant follows every removal, and the last removals count instead.
     fn list_removal_cutoffs(&mut self, author: Author) -> Vec<Cutoff> {
         if !self.list_live_grants(author.user).is_empty() {
             return Vec::new();
@@ -43,11 +44,16 @@ impl Evaluation<'_> {
         let grants = self.iter_grants(author.user).map(|grant| grant.change);
         let grants: Vec<_> = grants.filter(|&grant| !self.is_void(grant)).collect();
         let removals = ledger.users.get(&author.user).into_iter().flat_map(|user| &user.removals);
+        let removals = removals
+            .filter(|(removal, _)| grants.iter().any(|&grant| ledger.ends_grant(*removal, grant)));
+        let is_followed = |removal: ChangeIndex, changes: &[ChangeIndex]| {
+            changes.iter().any(|&later| later != removal && ledger.precedes(removal, later))
+        };
+        let indices: Vec<_> = removals.clone().map(|(removal, _)| *removal).collect();
+        let are_all_followed = indices.iter().all(|&removal| is_followed(removal, &grants));
+        let superseding = if are_all_followed { &indices } else { &grants };
         let cutoffs: Vec<_> = removals
-            .filter(|(removal, _)| {
-                grants.iter().any(|&grant| ledger.ends_grant(*removal, grant))
-                    && !grants.iter().any(|&grant| ledger.precedes(*removal, grant))
-            })
+            .filter(|(removal, _)| !is_followed(*removal, superseding))
             .map(|(removal, last_seen)| {
                 let last_seen = select_device(last_seen.iter(), author.device);
                 let remover = ledger.changes[*removal].author.user;

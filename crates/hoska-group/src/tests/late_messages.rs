@@ -85,3 +85,17 @@ fn revocation_covers_its_target_and_no_device_that_it_voids() {
     assert_eq!(laptop.group().find_cutoffs(accomplice.author()), [Cutoff::default()]);
     assert_eq!(laptop.group().list_former_authors().len(), 2);
 }
+
+#[test]
+fn removals_that_end_each_others_regrants_still_cover_the_history() {
+    let [mut alice, mut bob, mut carol] = create_members(["alice", "bob", "carol"]);
+    promote(&mut alice, &mut bob);
+    carol.send("seen by both admins");
+    for admin in [&mut alice, &mut bob] {
+        admin.remove(&carol).unwrap();
+        admin.grant(&carol, Role::Member).unwrap();
+    }
+    alice.pull(&bob);
+    let expected = Cutoff { last_seen: Vec::from_iter(carol.last_message), exempt_below_epoch: 0 };
+    assert_eq!(alice.group().find_cutoffs(carol.author()), [expected.clone(), expected]);
+}
