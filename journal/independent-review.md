@@ -13,6 +13,9 @@ substitute for a review by cryptographers. It found no way to read a message wit
 | A relay deleted `rebuild-index` even if removing the damaged index had failed, and did not order the two on disk. The next start could open the remains. | The file exists until the removal is durable. | `rebuild_file_remains_until_the_index_is_removed` |
 | SQLite parses a path that starts with `file:` as a URI. With such a data directory the keys went to another file than the one created with mode 0600, and a running device's backup would read the empty one. | A relative path is opened with the prefix `./`. | `directory_with_the_prefix_file_is_not_parsed_as_a_uri` |
 | Nothing synced the entry of a new device or backup directory, nor those of a relay's new ancestor directories. SQLite syncs only the directory of its WAL. POSIX then allows a power loss to remove the whole store. | The parent of each created directory is synced. | Only creation and modes. No test cuts the power. |
+| Nonces and keys came from a `StdRng` that is seeded once. Resuming one snapshot of a virtual machine twice repeated a nonce under one content key. Fixing it showed two worse effects: one secret wrapped for two different rosters, and two drafts with one operation ID, of which recipients hide one. | Each value is a hash of random bytes and the event's content. Drawing from the operating system would help only if the hypervisor tells the kernel of the copy. | `copies_of_a_device_with_the_same_random_numbers_…`, in two crates |
+| ZIP-215 accepts forged signatures for a small-order public key. | A log with such a key is neither created nor accepted. | `device_with_a_signing_key_of_small_order_is_neither_linked_nor_admitted` |
+| A process that was killed during a backup left a temporary file with the store's keys. | A link beside the store names the file, and the next start removes it if the drive is attached. `O_TMPFILE` would need a fallback for FAT drives and macOS. | `temporary_file_of_a_killed_backup_is_removed_at_the_next_start` |
 
 ## Changed tests
 
@@ -49,10 +52,6 @@ substitute for a review by cryptographers. It found no way to read a message wit
 - If a relay's fsync fails and the truncation after it also fails, a restart without a reboot can index pages that are only in
   the cache, and acknowledge them.
 - SQLite ignores errors from its directory sync.
-- A process that is killed during a backup leaves a temporary file with the store's keys, mode 0600, that nothing removes.
-- Nonces and keys come from a `StdRng` that is seeded once per engine. Resuming one memory snapshot of a virtual machine twice
-  repeats a nonce under the same content key, which reveals the XOR of two plaintexts. Restoring a backup seeds it again.
-- ZIP-215 accepts forged signatures for a small-order public key. Only a device that registers such a key is affected.
 
 ## Not checked
 

@@ -100,8 +100,7 @@ In 74389, a user revokes a device and is removed. A copy of the admin's device t
 again from an old contact, and so wraps a key for the revoked device. Like any joiner, that device then opens every
 earlier control key, and with one of them a leave that the original admin device sealed after it had applied the
 revocation. It gets no earlier content key. The checker already excuses this for a regranted user, but not for a revoked
-device, and was left as it is. A fix needs joiners to validate history without the control keys of keys that exclude them,
-or grants that cannot admit a device from an old contact.
+device, and was left as it is. [outdated-contacts.md](outdated-contacts.md) has the fix.
 
 ## The checkers can fail
 

@@ -61,10 +61,12 @@ pub(crate) enum Operation {
         info: GroupInfo,
         contacts: Vec<Contact>,
     },
-    /// `held_keys` is sorted by ID.
+    /// `held_keys` is sorted by ID. `logs` count in the key's view. `former_logs` count in no view:
+    /// they only tell every holder of the key which devices of former members are revoked.
     Rotate {
         held_keys: Vec<(EventId, ControlKey)>,
         logs: Vec<UserLog>,
+        former_logs: Vec<UserLog>,
     },
     Grant {
         authority: EventId,

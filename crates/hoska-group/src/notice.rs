@@ -86,19 +86,21 @@ pub fn seal_notice(
     notice: &Notice,
     rng: &mut (impl CryptoRng + ?Sized),
 ) -> Result<Envelope, AuthorError> {
-    let ephemeral_pair = AgreementPair::from_seed(&Zeroizing::new(generate_bytes(rng)));
+    let topic = recipient.derive_id().derive_inbox_topic();
+    let body = Zeroizing::new(codec::encode(&(sender.public_keys(), notice)));
+    let seed = Zeroizing::new(sender.generate_hedged(&topic.0, &body, rng));
+    let ephemeral_pair = AgreementPair::from_seed(&seed);
     let key = ephemeral_pair
         .derive_as_sender(INBOX_CONTEXT, &recipient.agreement_key.0)
         .ok_or(AuthorError::InvalidRecipient)?;
     let header = Header {
-        topic: recipient.derive_id().derive_inbox_topic(),
+        topic,
         class: Class::Control,
         epoch: 0,
         seal: Seal::Inbox { ephemeral_key: ephemeral_pair.public_key },
         dependencies: Vec::new(),
         nonce: generate_bytes(rng),
     };
-    let body = Zeroizing::new(codec::encode(&(sender.public_keys(), notice)));
     Ok(cipher::seal(&header, &key, sender.signing_key(), &body)?)
 }
 

@@ -108,3 +108,15 @@ fn batch_with_one_invalid_message_sends_nothing() {
     let mut alice = alice.restart("restarted");
     assert_eq!(alice.get_texts(group), ["only"]);
 }
+
+#[test]
+fn copies_of_a_device_with_the_same_random_numbers_do_not_hide_each_others_drafts() {
+    let [mut alice, mut bob] = ["alice", "bob"].map(Peer::create_user);
+    let group = alice.create_group_with(&mut [&mut bob]);
+    for text in ["first copy", "other copy"] {
+        let mut copy = alice.restore_backup("same seed");
+        copy.send_text(group, text);
+        bob.pull(&mut copy);
+    }
+    assert_eq!(bob.get_texts(group).len(), 2);
+}

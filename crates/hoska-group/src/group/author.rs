@@ -45,7 +45,8 @@ pub fn create_group(
 ) -> Result<Authored, AuthorError> {
     let creator = Contact { name: creator_name.to_owned(), log: local.log.clone() };
     let contacts = merge_contacts([&creator].into_iter().chain(contacts));
-    let control_key = ControlKey::from_bytes(generate_bytes(rng));
+    let body = encode_body(local, Operation::Create { info, contacts });
+    let control_key = ControlKey::from_bytes(local.secrets.generate_hedged(&[], &body, rng));
     let mut header = Header {
         topic: Topic([0; 32]),
         class: Class::Control,
@@ -55,8 +56,7 @@ pub fn create_group(
         nonce: generate_bytes(rng),
     };
     header.seal = Seal::Root { control_commitment: control_key.commit_to(&header) };
-    let envelope =
-        seal_control(&header, &control_key, local, Operation::Create { info, contacts })?;
+    let envelope = seal_control(&header, &control_key, local, &body)?;
     let group = Group::from_create(&ControlEvent::open(&envelope, &control_key)?)?;
     let mut transaction = Transaction::new(group, local, rng);
     transaction.authored.events.push(envelope);
@@ -66,7 +66,8 @@ pub fn create_group(
 
 impl Group {
     /// Authors a key event that follows `parent_key`, if any. It carries the device's own log and
-    /// those of `other_logs` for which [`Self::lacks_log_entries`] is true.
+    /// those of `other_logs` for which [`Self::lacks_log_entries`] or
+    /// [`Self::lacks_former_revocation`] is true. Members' logs that do not fit go into further keys.
     pub fn rotate_key(
         &self,
         local: LocalDevice,
@@ -75,8 +76,12 @@ impl Group {
         rng: &mut (impl CryptoRng + ?Sized),
     ) -> Result<Authored, AuthorError> {
         let mut transaction = Transaction::new(self.clone(), local, rng);
-        let key_id = transaction.append_key(other_logs, parent_key)?;
-        transaction.finish(key_id, &self.get_current_view().roster)
+        loop {
+            let key_id = transaction.append_key(other_logs, parent_key)?;
+            if !other_logs.iter().any(|log| transaction.group.lacks_log_entries(log)) {
+                return transaction.finish(key_id, &self.get_current_view().roster);
+            }
+        }
     }
 
     /// Grants `role` to `contacts`, and rotates. For a current member, this promotes the user or
@@ -166,8 +171,7 @@ impl<'a, R: CryptoRng + ?Sized> Transaction<'a, R> {
         let find_key = |id| group.dag.find_key(id).ok_or(Rejection::InvalidDependency(id));
         let heads = group.select_dependencies(parent_key.map(find_key).transpose()?);
         let changes = group.dag.merge_changes(&heads);
-        let logs = [self.local.log].into_iter().chain(other_logs);
-        let logs: Vec<_> = logs.filter(|log| group.lacks_log_entries(log)).cloned().collect();
+        let [logs, former_logs] = group.select_logs(self.local.log, other_logs, &changes);
         let view = if logs.is_empty() {
             group.evaluate_view(&changes)
         } else {
@@ -175,9 +179,8 @@ impl<'a, R: CryptoRng + ?Sized> Transaction<'a, R> {
         };
         view.find_index(self.local.to_author()).ok_or(Rejection::NotLive)?;
 
-        let secret = Secret::from_bytes(generate_bytes(self.rng));
-        let control_key = secret.derive_control_key();
-        let wraps = compute_wraps(group.id, &view.roster, &secret);
+        let held_keys = group.dag.list_held_keys(&heads);
+        let body = encode_body(self.local, Operation::Rotate { held_keys, logs, former_logs });
         let mut header = Header {
             topic: group.id,
             class: Class::Control,
@@ -187,15 +190,20 @@ impl<'a, R: CryptoRng + ?Sized> Transaction<'a, R> {
             dependencies: group.dag.to_sorted_ids(heads.iter().copied()),
             nonce: generate_bytes(self.rng),
         };
+        let secret = Secret::from_bytes(self.local.secrets.generate_hedged(
+            &header.encode(),
+            &body,
+            self.rng,
+        ));
+        let control_key = secret.derive_control_key();
+        let wraps = compute_wraps(group.id, &view.roster, &secret);
         header.seal = Seal::Key(Box::new(KeySeal {
             ephemeral_key: secret.derive_ephemeral_pair().public_key,
             control_commitment: control_key.commit_to(&header),
             content_commitment: secret.derive_content_key().commit_to(&header),
             wraps_hash: hash_wraps(&wraps),
         }));
-        let operation = Operation::Rotate { held_keys: group.dag.list_held_keys(&heads), logs };
-        let envelope =
-            seal_control(&header, &control_key, self.local, operation)?.with_wraps(wraps)?;
+        let envelope = seal_control(&header, &control_key, self.local, &body)?.with_wraps(wraps)?;
         let id = self.append_event(envelope, &control_key)?;
         self.authored.secrets.push((id, secret));
         Ok(id)
@@ -214,16 +222,17 @@ impl<'a, R: CryptoRng + ?Sized> Transaction<'a, R> {
         let (key, control_key) = key.ok_or(Rejection::InvalidDependency(key_id))?;
         let authority =
             key.view.find_entry(self.local.to_author()).ok_or(Rejection::NotLive)?.grant;
-        let header = Header {
+        let mut header = Header {
             topic: key.group,
             class: Class::Control,
             epoch: key.epoch,
             seal: Seal::Member { key_id },
             dependencies: Vec::new(),
-            nonce: generate_bytes(self.rng),
+            nonce: [0; 24],
         };
-        let operation = build_operation(key_id, authority);
-        self.append_event(seal_control(&header, &control_key, self.local, operation)?, &control_key)
+        let body = encode_body(self.local, build_operation(key_id, authority));
+        header.nonce = self.local.secrets.generate_hedged(&header.encode(), &body, self.rng);
+        self.append_event(seal_control(&header, &control_key, self.local, &body)?, &control_key)
     }
 
     /// Returns a key that follows every change of the frontier. The same state is not enough: a
@@ -272,14 +281,17 @@ impl<'a, R: CryptoRng + ?Sized> Transaction<'a, R> {
     }
 }
 
+fn encode_body(local: LocalDevice, operation: Operation) -> Zeroizing<Vec<u8>> {
+    Zeroizing::new(codec::encode(&ControlBody { author: local.to_author(), operation }))
+}
+
 fn seal_control(
     header: &Header,
     control_key: &ControlKey,
     local: LocalDevice,
-    operation: Operation,
+    body: &[u8],
 ) -> Result<Envelope, AuthorError> {
-    let body = Zeroizing::new(codec::encode(&ControlBody { author: local.to_author(), operation }));
-    Ok(cipher::seal(header, control_key.as_bytes(), local.secrets.signing_key(), &body)?)
+    Ok(cipher::seal(header, control_key.as_bytes(), local.secrets.signing_key(), body)?)
 }
 
 /// Returns one contact per user, with the first name and the union of the logs.

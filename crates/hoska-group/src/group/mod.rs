@@ -4,6 +4,7 @@ mod apply;
 mod author;
 mod dag;
 mod frontier;
+mod logs;
 mod send;
 mod sharing;
 
@@ -19,7 +20,7 @@ use self::frontier::Frontier;
 use crate::control::GroupInfo;
 use crate::crypto::ControlKey;
 use crate::error::Rejection;
-use crate::identity::{Author, GroupCutoff, LastSeen, UserId, UserLog};
+use crate::identity::{Author, GroupCutoff, LastSeen, UserId};
 use crate::index_set::IndexSet;
 use crate::membership::{Cutoff, Evaluation, KeyView, Ledger, View};
 
@@ -101,19 +102,6 @@ impl Group {
     /// Returns the view of an applied key event, or `None` if `key_id` is anything else.
     pub fn get_key_view(&self, key_id: EventId) -> Option<KeyView> {
         self.dag.find_key(key_id).map(|index| self.build_key_view(index))
-    }
-
-    /// Returns the log of a current or former member, as far as the group knows it.
-    pub fn get_user_log(&self, user: UserId) -> Option<UserLog> {
-        Evaluation::new(&self.ledger, &self.collect_changes(), &[]).merge_logs(user)
-    }
-
-    /// Lists the logs that revoke a device. Former members are included, because they may still be
-    /// members of other groups.
-    pub fn list_revoking_logs(&self) -> Vec<UserLog> {
-        let changes = self.collect_changes();
-        let mut evaluation = Evaluation::new(&self.ledger, &changes, &[]);
-        self.ledger.iter_revoking_users().filter_map(|user| evaluation.merge_logs(user)).collect()
     }
 
     /// Returns the epoch below which `user` is entitled to no key, or `None` if it has no grant.

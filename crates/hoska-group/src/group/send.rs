@@ -9,7 +9,7 @@ use super::frontier::CandidateKey;
 use crate::crypto::wraps::compute_wraps;
 use crate::crypto::{Secret, derive_prefix};
 use crate::error::{AuthorError, Rejection};
-use crate::identity::{DeviceId, LocalDevice, UserLog};
+use crate::identity::{DeviceId, LocalDevice};
 use crate::membership::{Evaluation, KeyView};
 
 /// A device never seals under a key once it has seen this many messages under it.
@@ -95,12 +95,6 @@ impl Group {
         self.get_frontier().keys.first().map(|key| &self.dag[key.index]).is_some_and(|node| {
             *node.author == local.to_author() && count_messages(node.id) >= AUTHOR_ROTATION_COUNT
         })
-    }
-
-    /// Returns true if `log` is a member's and changes the devices that the group knows for it.
-    pub fn lacks_log_entries(&self, log: &UserLog) -> bool {
-        let member = self.get_current_view().find_member(log.user_id());
-        member.is_some_and(|member| member.log.to_union(log).devices() != member.log.devices())
     }
 
     fn compute_rotation_count(&self, key: &CandidateKey, local: LocalDevice) -> u32 {

@@ -116,6 +116,19 @@ impl DeviceSecrets {
         LinkRequest { keys: self.public_keys(), token }
     }
 
+    /// Returns a nonce or secret for the event that `context` and `body` determine. If `rng`
+    /// repeats, as in two copies of a virtual machine, different events still get different values.
+    pub(crate) fn generate_hedged<const N: usize>(
+        &self,
+        context: &[u8],
+        body: &[u8],
+        rng: &mut (impl CryptoRng + ?Sized),
+    ) -> [u8; N] {
+        let random = Zeroizing::new(generate_bytes::<32>(rng));
+        let length = (context.len() as u64).to_le_bytes();
+        derive_prefix("hoska v1 hedged random", &[self.seed(), &*random, &length, context, body])
+    }
+
     pub(crate) fn agreement_pair(&self) -> &AgreementPair {
         &self.0.agreement_pair
     }

@@ -3,6 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
+use curve25519_dalek::edwards::CompressedEdwardsY;
+use hoska_wire::codec;
 use hoska_wire::signature::{InvalidSignature, PublicKey};
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 
@@ -11,6 +13,8 @@ use super::{DeviceId, DeviceKeys, DeviceSecrets, GroupCutoff, LinkedDevice, Reco
 
 /// The most links and revocations in one serialized log.
 pub const MAX_LOG_ENTRIES: usize = 256;
+/// The most bytes in one serialized log, and in all logs that a device puts in one key event.
+pub const MAX_LOG_SIZE: usize = 512 << 10;
 /// The most live devices of one user. The wraps of a full group then fit in one envelope.
 pub const MAX_LIVE_DEVICES: usize = 24;
 
@@ -60,6 +64,12 @@ pub enum LogError {
     /// The log would exceed [`MAX_LOG_ENTRIES`].
     #[error("user log of {0} entries exceeds the limit of {MAX_LOG_ENTRIES}")]
     TooLong(usize),
+    /// The log would exceed [`MAX_LOG_SIZE`].
+    #[error("user log of {0} bytes exceeds the limit of {MAX_LOG_SIZE}")]
+    TooLarge(usize),
+    /// Either anyone or nobody could sign as the device.
+    #[error("signing key of device {0} has small order or is not a curve point")]
+    WeakKey(DeviceId),
     /// The user has [`MAX_LIVE_DEVICES`] already.
     #[error("user has {MAX_LIVE_DEVICES} live devices already; revoke one first")]
     TooManyDevices,
@@ -69,7 +79,7 @@ pub enum LogError {
 }
 
 impl UserLog {
-    /// Creates a user whose only device is `device`.
+    /// Creates a user whose only device is `device`. Only [`Self::verify`] checks its keys.
     pub fn create(recovery_key: &RecoveryKey, device: DeviceKeys) -> Self {
         let mut log = Self(Arc::new(EvaluatedLog {
             recovery_key: recovery_key.0.public_key(),
@@ -77,7 +87,7 @@ impl UserLog {
             entries: Vec::new(),
             devices: Vec::new(),
         }));
-        log.link_device(LogSigner::Recovery(recovery_key), device)
+        log.append_entry(LogSigner::Recovery(recovery_key), Action::Link(device))
             .expect("the recovery key may link any device to an empty log");
         log
     }
@@ -115,6 +125,9 @@ impl UserLog {
         if self.iter_live_devices().count() == MAX_LIVE_DEVICES {
             return Err(LogError::TooManyDevices);
         }
+        if is_weak_key(&device.signing_key) {
+            return Err(LogError::WeakKey(device.derive_id()));
+        }
         self.append_entry(signer, Action::Link(device))
     }
 
@@ -141,11 +154,12 @@ impl UserLog {
             return Ok(false);
         }
         check_length(union.0.entries.len())?;
+        union.check_size()?;
         *self = union;
         Ok(true)
     }
 
-    /// Checks the signature of every entry.
+    /// Checks the signature of every entry, and that only its owner can sign with each key.
     pub fn verify(&self) -> Result<(), InvalidSignature> {
         let mut signing_keys = BTreeMap::from([(None, self.0.recovery_key)]);
         for (id, Entry { statement, signature }) in &self.0.entries {
@@ -155,7 +169,20 @@ impl UserLog {
                 signing_keys.insert(Some(keys.derive_id()), keys.signing_key);
             }
         }
-        Ok(())
+        if signing_keys.values().any(is_weak_key) { Err(InvalidSignature) } else { Ok(()) }
+    }
+
+    /// Returns the length of the encoding.
+    pub(crate) fn compute_size(&self) -> usize {
+        codec::encode(self).len()
+    }
+
+    /// Returns true if the log has a revocation that `other` lacks.
+    pub(crate) fn has_revocation_outside(&self, other: Option<&Self>) -> bool {
+        let other_ids = other.map(Self::collect_ids).unwrap_or_default();
+        self.0.entries.iter().any(|(id, entry)| {
+            matches!(entry.statement.action, Action::Revoke { .. }) && !other_ids.contains(id)
+        })
     }
 
     pub(crate) fn recovery_key(&self) -> &PublicKey {
@@ -221,8 +248,20 @@ impl UserLog {
         let graph = EntryGraph::new(&entries)?;
         graph.validate()?;
         let devices = graph.list_devices();
-        Ok(Self(Arc::new(EvaluatedLog { recovery_key, user_id, entries, devices })))
+        let log = Self(Arc::new(EvaluatedLog { recovery_key, user_id, entries, devices }));
+        log.check_size()?;
+        Ok(log)
     }
+
+    fn check_size(&self) -> Result<(), LogError> {
+        let size = self.compute_size();
+        if size > MAX_LOG_SIZE { Err(LogError::TooLarge(size)) } else { Ok(()) }
+    }
+}
+
+/// ZIP-215 accepts a signature that anyone can make for a key of small order.
+fn is_weak_key(key: &PublicKey) -> bool {
+    CompressedEdwardsY(key.0).decompress().is_none_or(|point| point.is_small_order())
 }
 
 fn check_length(entry_count: usize) -> Result<(), LogError> {

@@ -24,6 +24,8 @@ pub(crate) struct Ledger {
     pub(super) changes: Vec<Change>,
     pub(super) change_indices: BTreeMap<EventId, ChangeIndex>,
     pub(super) users: BTreeMap<UserId, UserRecord>,
+    /// The logs that count in no view. A revocation in them voids no grant.
+    former_logs: BTreeMap<UserId, Vec<(ChangeIndex, UserLog)>>,
     /// The pairs of a removal and a concurrent grant that it does not end.
     spared_grants: BTreeSet<(ChangeIndex, ChangeIndex)>,
 }
@@ -63,6 +65,7 @@ impl Ledger {
             changes: Vec::new(),
             change_indices: BTreeMap::new(),
             users: BTreeMap::new(),
+            former_logs: BTreeMap::new(),
             spared_grants: BTreeSet::new(),
         }
     }
@@ -81,7 +84,11 @@ impl Ledger {
     pub(crate) fn record(&mut self, event: &ControlEvent, past: Arc<IndexSet>) -> Arc<IndexSet> {
         let (author, operation) = (event.author(), &event.body.operation);
         let authority = match operation {
-            Operation::Rotate { logs, .. } if logs.is_empty() => return past,
+            Operation::Rotate { logs, former_logs, .. }
+                if logs.is_empty() && former_logs.is_empty() =>
+            {
+                return past;
+            }
             Operation::Create { .. } | Operation::Rotate { .. } => None,
             Operation::Grant { authority, .. }
             | Operation::Remove { authority, .. }
@@ -103,8 +110,11 @@ impl Ledger {
                 let roles = [Role::Admin].into_iter().chain(std::iter::repeat(Role::Member));
                 self.record_grants(index, contacts.iter().zip(roles));
             }
-            Operation::Rotate { logs, .. } => {
-                logs.iter().for_each(|log| self.record_log(index, log))
+            Operation::Rotate { logs, former_logs, .. } => {
+                logs.iter().for_each(|log| self.record_log(index, log));
+                for log in former_logs {
+                    self.former_logs.entry(log.user_id()).or_default().push((index, log.clone()));
+                }
             }
             Operation::Grant { grants, .. } => {
                 self.record_grants(index, grants.iter().map(|(contact, role)| (contact, *role)));
@@ -147,13 +157,27 @@ impl Ledger {
         .collect()
     }
 
-    /// Iterates over the users of whom some log shows a revoked device.
-    pub(crate) fn iter_revoking_users(&self) -> impl Iterator<Item = UserId> {
-        let has_revocation = |log: &UserLog| log.devices().iter().any(|device| device.is_revoked);
-        let users = self.users.iter();
-        users.filter_map(move |(user, record)| {
-            record.logs.iter().any(|(_, log)| has_revocation(log)).then_some(*user)
-        })
+    /// Iterates over the users who have or had a grant.
+    pub(crate) fn iter_granted_users(&self) -> impl Iterator<Item = UserId> {
+        self.users.keys().copied()
+    }
+
+    /// Returns the users of whom some log shows a revoked device.
+    pub(crate) fn collect_revoking_users(&self) -> BTreeSet<UserId> {
+        let logs = self.users.values().map(|record| &record.logs).chain(self.former_logs.values());
+        logs.flatten()
+            .filter(|(_, log)| log.devices().iter().any(|device| device.is_revoked))
+            .map(|(_, log)| log.user_id())
+            .collect()
+    }
+
+    /// Returns the union of the logs of `user` in `past`, including those that count in no view.
+    pub(crate) fn merge_known_logs(&self, user: UserId, past: &IndexSet) -> Option<UserLog> {
+        let counted = self.users.get(&user).map(|record| &record.logs);
+        let logs = counted.into_iter().chain(self.former_logs.get(&user)).flatten();
+        logs.filter(|(change, _)| past.contains(*change))
+            .map(|(_, log)| log.clone())
+            .reduce(|merged, log| merged.to_union(&log))
     }
 
     pub(super) fn get_rank(&self, grant: &Grant) -> Rank {

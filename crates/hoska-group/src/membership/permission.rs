@@ -11,7 +11,7 @@ use crate::control::{
     CREATOR_LEAVE_CONTEXT, ControlEvent, GroupInfo, MAX_MEMBERS, MAX_NAME_LENGTH, Operation, Role,
 };
 use crate::error::Rejection;
-use crate::identity::{Author, Contact, DeviceKeys, UserId};
+use crate::identity::{Author, Contact, DeviceKeys, UserId, UserLog};
 
 /// The create event is the first change of every ledger.
 const CREATE_INDEX: usize = 0;
@@ -33,12 +33,12 @@ impl<'a> Evaluation<'a> {
         event.verify_signature(&keys.ok_or(Rejection::NotLive)?.signing_key)?;
         match operation {
             Operation::Create { info, contacts } => check_creation(info, contacts),
-            Operation::Rotate { logs, .. } => logs.iter().try_for_each(|log| {
-                self.iter_grants(log.user_id())
-                    .next()
-                    .ok_or(Rejection::NotMember(log.user_id()))?;
-                Ok(log.verify()?)
-            }),
+            Operation::Rotate { logs, former_logs, .. } => {
+                for user in logs.iter().map(UserLog::user_id) {
+                    self.iter_grants(user).next().ok_or(Rejection::NotMember(user))?;
+                }
+                Ok(logs.iter().chain(former_logs).try_for_each(UserLog::verify)?)
+            }
             Operation::Grant { authority, grants } => {
                 self.find_admin_rank(author.user, *authority)?;
                 let is_new =

@@ -9,7 +9,7 @@ use rand::CryptoRng;
 use serde::{Deserialize, Serialize};
 pub use verify::{MessageBatch, verify_messages};
 
-use crate::crypto::{ContentKey, cipher, generate_bytes};
+use crate::crypto::{ContentKey, cipher};
 use crate::error::{AuthorError, Rejection};
 use crate::identity::LocalDevice;
 use crate::membership::KeyView;
@@ -98,14 +98,15 @@ pub fn seal_message(
     body.extend(draft.previous.iter().flat_map(|id| id.0));
     body.extend(draft.operation_id.iter().flat_map(|id| id.0));
     draft.content.encode_into(&mut body);
-    let header = Header {
+    let mut header = Header {
         topic: key.group,
         class: draft.class,
         epoch: key.epoch,
         seal: Seal::Member { key_id: key.id },
         dependencies: draft.parent.into_iter().collect(),
-        nonce: generate_bytes(rng),
+        nonce: [0; 24],
     };
+    header.nonce = local.secrets.generate_hedged(&header.encode(), &body, rng);
     Ok(cipher::seal(&header, content_key.as_bytes(), local.secrets.signing_key(), &body)?)
 }
 

@@ -167,3 +167,23 @@ fn readmitted_member_decrypts_no_message_from_its_absence() {
     bob.request_keys(&alice);
     assert_boundary(&[&bob], &alice, &[before, after], &[first, second]);
 }
+
+#[test]
+fn copies_of_a_device_with_the_same_random_numbers_share_no_nonce_and_no_secret() {
+    let [mut alice, bob, carol] = create_members(["alice", "bob", "carol"]);
+    let mut copy = alice.clone();
+    let messages = [alice.send("first copy"), copy.send("other copy")];
+    assert_ne!(messages[0].header().nonce, messages[1].header().nonce);
+
+    let removals = [alice.remove(&bob).unwrap(), copy.remove(&carol).unwrap()];
+    assert_ne!(removals[0].events[0].header().nonce, removals[1].events[0].header().nonce);
+    let (protected, readable) = (alice.send("without bob"), copy.send("with bob"));
+    let readable = [&removals[1].events[..], &[readable]].concat();
+    assert_boundary(&[&bob], &alice, &readable, &[protected]);
+
+    let notices = [(&mut alice, &bob), (&mut copy, &carol)].map(|(sender, subject)| {
+        let notice = Notice::UserLog(subject.log.clone());
+        seal_notice(&sender.secrets, &bob.secrets.public_keys(), &notice, &mut sender.rng).unwrap()
+    });
+    assert_ne!(notices[0].header().seal, notices[1].header().seal);
+}

@@ -51,7 +51,11 @@ fn invalid_key_events_are_rejected() {
     };
     let set_contents = |held_keys: Vec<(EventId, ControlKey)>, logs: Vec<UserLog>| {
         move |_: &mut Header, body: &mut ControlBody| {
-            body.operation = Operation::Rotate { held_keys: held_keys.clone(), logs: logs.clone() };
+            body.operation = Operation::Rotate {
+                held_keys: held_keys.clone(),
+                logs: logs.clone(),
+                former_logs: Vec::new(),
+            };
         }
     };
     let (previous_id, unknown_id) = (alice.find_send_key().unwrap(), EventId([0xff; 32]));

@@ -1,8 +1,9 @@
 //! The user log on its own, and the text forms of identities.
 
-use hoska_wire::codec;
+use hoska_wire::signature::{InvalidSignature, PublicKey, Signature};
+use hoska_wire::{EventId, codec};
 
-use super::Device;
+use super::{Device, assert_refused, create_members};
 use crate::*;
 
 fn revoke(signer: &mut Device, target: &Device) -> Result<(), LogError> {
@@ -125,4 +126,44 @@ fn log_holds_a_bounded_number_of_entries() {
     let expected = LogError::TooLong(MAX_LOG_ENTRIES + 1);
     assert_eq!(revoke(&mut laptop, &phone), Err(expected));
     assert_eq!(laptop.log.merge(&concurrent.log), Err(expected));
+}
+
+#[test]
+fn device_with_a_signing_key_of_small_order_is_neither_linked_nor_admitted() {
+    let [mut alice] = create_members(["alice"]);
+    let mut mallory = Device::new("mallory");
+    // The neutral element in both its encodings, and a point of order 4.
+    let mut keys = [[0; 32], [0xff; 32], [0; 32]];
+    (keys[0][0], keys[1][0], keys[1][31]) = (1, 0xee, 0x7f);
+    for signing_key in keys.map(PublicKey) {
+        assert_eq!(signing_key.verify("any", &[b"message"], &Signature([0; 64])), Ok(()));
+        let keys = DeviceKeys { signing_key, ..mallory.secrets.public_keys() };
+        let result = alice.log.link_device(LogSigner::Device(&alice.secrets), keys);
+        assert_eq!(result, Err(LogError::WeakKey(keys.derive_id())));
+
+        mallory.log = UserLog::create(&mallory.recovery_key, keys);
+        let parsed = mallory.to_contact().to_string().parse::<Contact>();
+        assert_eq!(parsed, Err(ParseTextError::InvalidSignature));
+        assert_refused(alice.grant(&mallory, Role::Member), InvalidSignature.into());
+    }
+}
+
+/// Adds a revocation of 320 KB.
+fn inflate_log(device: &mut Device) -> Result<(), LogError> {
+    let (target, heads) = (device.link_sibling().secrets.id(), vec![EventId([0; 32]); 10_000]);
+    let cutoff = GroupCutoff { group: device.group().id(), heads, last_seen: Vec::new() };
+    device.log.revoke_device(LogSigner::Device(&device.secrets), target, vec![cutoff])
+}
+
+#[test]
+fn inflated_logs_of_members_and_former_members_block_no_rotation() {
+    let [mut alice, mut others @ ..] =
+        create_members(["a", "b", "c", "d", "e", "f", "g", "h", "i"]);
+    others[4..].iter().for_each(|other| drop(alice.remove(other).unwrap()));
+    others.iter_mut().for_each(|other| inflate_log(other).unwrap());
+    let logs = others.each_ref().map(|other| other.log.clone());
+    alice.commit(|group, local, rng| group.rotate_key(local, &logs, None, rng)).unwrap();
+    assert!(!logs.iter().any(|log| alice.group().lacks_log_entries(log)));
+    assert!(alice.find_send_key().is_some());
+    assert!(matches!(inflate_log(&mut others[0]), Err(LogError::TooLarge(_))));
 }

@@ -18,7 +18,7 @@ pub struct ControlBody {
 #[derive(Clone, Debug, Deserialize)]
 pub enum Operation {
     Create { _name: String, _is_direct: bool, _predecessor: Option<Id>, contacts: Vec<Contact> },
-    Rotate { held_keys: Vec<(Id, Key)>, logs: Vec<Log> },
+    Rotate { held_keys: Vec<(Id, Key)>, logs: Vec<Log>, former_logs: Vec<Log> },
     Grant { authority: Id, grants: Vec<(Contact, Role)> },
     Remove { authority: Id, removals: Vec<(Id, Vec<LastSeen>)> },
     Leave { authority: Id, last_seen: Vec<LastSeen>, _recovery_signature: Option<Signature> },
@@ -74,7 +74,7 @@ impl ControlBody {
 }
 
 impl Operation {
-    /// Lists the user logs that the operation carries.
+    /// Lists the user logs that the operation adds to views.
     pub fn list_logs(&self) -> Vec<&Log> {
         match self {
             Self::Create { contacts, .. } => contacts.iter().map(|contact| &contact.log).collect(),

@@ -157,6 +157,10 @@ impl Event {
     /// Lists the user logs that the event carries.
     pub fn list_logs(&self) -> Vec<&Log> {
         match &self.body {
+            Body::Control(Control {
+                operation: Operation::Rotate { logs, former_logs, .. },
+                ..
+            }) => logs.iter().chain(former_logs).collect(),
             Body::Control(control) => control.operation.list_logs(),
             Body::Notice { notice: Notice::Link { contact, .. }, .. } => vec![&contact.log],
             Body::Notice { notice: Notice::UserLog(log), .. } => vec![log],
@@ -167,8 +171,11 @@ impl Event {
     /// Summarizes the event in one line.
     pub fn describe(&self) -> String {
         let body = match &self.body {
-            Body::Control(Control { operation: Operation::Rotate { logs, .. }, .. }) => {
-                format!("Rotate {logs:?}")
+            Body::Control(Control {
+                operation: Operation::Rotate { logs, former_logs, .. },
+                ..
+            }) => {
+                format!("Rotate {logs:?} {former_logs:?}")
             }
             Body::Control(control) => format!("{:?}", control.operation),
             Body::Message { message, .. } => format!("Message {:?}", message.text),

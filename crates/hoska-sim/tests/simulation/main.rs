@@ -8,6 +8,7 @@ mod crashes;
 mod keys;
 mod membership;
 mod orphans;
+mod outdated_contacts;
 mod relay_cases;
 mod relay_faults;
 mod seeds;

@@ -7,6 +7,7 @@ use std::time::Duration;
 use hoska_gate::Condition;
 use hoska_group::{Contact, Group, UserId, UserLog};
 use hoska_wire::{EventId, Topic, codec};
+use rand::RngExt;
 
 use crate::Error;
 use crate::engine::store::decode;
@@ -16,6 +17,9 @@ use crate::engine::transaction::{Facet, Transaction};
 /// The sibling that changed the log has usually rotated in every group. Its key events get this
 /// long to arrive before this device rotates too.
 const ROTATION_DELAY: Duration = Duration::from_secs(2);
+/// Other users' devices wait longer, by a random part of this much per device in the group. Few of
+/// those that know a revocation then rotate concurrently.
+const ROTATION_JITTER_PER_DEVICE: Duration = Duration::from_millis(100);
 
 impl Transaction<'_> {
     pub fn update_changed_groups(&mut self) -> Result<(), Error> {
@@ -54,7 +58,7 @@ impl Transaction<'_> {
             }
             self.store_own_log(merged)?;
             self.gate.execute("UPDATE groups SET needs_rotation = last_epoch IS NULL", [])?;
-            self.memory.rotation_delay.get_or_insert(ROTATION_DELAY);
+            self.limit_rotation_delay(ROTATION_DELAY);
         }
         Ok(())
     }
@@ -103,12 +107,33 @@ impl Transaction<'_> {
                 self.gate.resume_requests(topic)?;
             }
         }
-        if last_epoch.is_some() {
-            self.fail_drafts(topic, "the user or this device was removed from the group")?;
-        } else if group.lacks_log_entries(&self.get_signer()?.contact.log) {
-            self.gate.execute("UPDATE groups SET needs_rotation = 1 WHERE topic = ?", [topic.0])?;
-            self.memory.rotation_delay.get_or_insert(ROTATION_DELAY);
+        if is_live {
+            self.schedule_log_delivery(group)
+        } else {
+            self.fail_drafts(topic, "the user or this device was removed from the group")
         }
+    }
+
+    /// After a grant of an outdated contact, members that know no better seal for the revoked device.
+    /// A device that does know therefore rotates without waiting for a message of its own.
+    fn schedule_log_delivery(&mut self, group: &Group) -> Result<(), Error> {
+        let delay = if group.lacks_log_entries(&self.get_signer()?.contact.log) {
+            ROTATION_DELAY
+        } else if self.lacks_member_revocation(group)? {
+            let device_count = group.get_current_view().roster.len() as u32;
+            let rank = self.memory.environment.rng.random_range(0..=device_count);
+            ROTATION_DELAY + ROTATION_JITTER_PER_DEVICE * rank
+        } else {
+            return Ok(());
+        };
+        self.gate
+            .execute("UPDATE groups SET needs_rotation = 1 WHERE topic = ?", [group.id().0])?;
+        self.limit_rotation_delay(delay);
         Ok(())
+    }
+
+    fn limit_rotation_delay(&mut self, max_delay: Duration) {
+        let delay = self.memory.rotation_delay.get_or_insert(max_delay);
+        *delay = max_delay.min(*delay);
     }
 }

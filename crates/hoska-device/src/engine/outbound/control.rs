@@ -1,7 +1,8 @@
 //! Submits the control events and notices that this device authors.
 
 use hoska_group::{
-    Author, AuthorError, Authored, ControlEvent, DeviceKeys, Group, Notice, UserLog, seal_notice,
+    Author, AuthorError, Authored, ControlEvent, DeviceKeys, Group, Notice, UserId, UserLog,
+    seal_notice,
 };
 use hoska_wire::{Envelope, EventId, Topic, codec};
 
@@ -45,7 +46,7 @@ impl Transaction<'_> {
     /// Authors a key event that follows `parent_key` and has every log entry that this device knows.
     pub fn rotate_key(&mut self, topic: Topic, parent_key: Option<EventId>) -> Result<(), Error> {
         let (signer, group) = (self.get_signer()?, self.get_joined_group(topic)?);
-        let logs = self.list_missing_logs(&group)?;
+        let logs = self.list_revoking_logs(group.iter_granted_users())?;
         let rng = &mut self.memory.environment.rng;
         let authored = group.rotate_key(signer.as_local(), &logs, parent_key, rng)?;
         drop(group);
@@ -57,9 +58,20 @@ impl Transaction<'_> {
     pub fn rotate_if_logs_are_missing(&mut self, topic: Topic) -> Result<(), Error> {
         self.update_changed_groups()?;
         let (signer, group) = (self.get_signer()?, self.get_joined_group(topic)?);
-        if group.lacks_log_entries(&signer.contact.log)
-            || !self.list_missing_logs(&group)?.is_empty()
-        {
+        if group.lacks_log_entries(&signer.contact.log) || self.lacks_member_revocation(&group)? {
+            drop(group);
+            self.rotate_key(topic, None)?;
+        }
+        Ok(())
+    }
+
+    /// Like [`Self::rotate_if_logs_are_missing`], also for the revocations of former members. An
+    /// admin could otherwise get the event's key and pass it on with a grant of an outdated contact.
+    pub fn rotate_before_membership_event(&mut self, topic: Topic) -> Result<(), Error> {
+        self.rotate_if_logs_are_missing(topic)?;
+        let group = self.get_joined_group(topic)?;
+        let logs = self.list_revoking_logs(group.iter_granted_users())?;
+        if logs.iter().any(|log| group.lacks_former_revocation(log)) {
             drop(group);
             self.rotate_key(topic, None)?;
         }
@@ -82,9 +94,7 @@ impl Transaction<'_> {
             own if own.log.user_id() == recipient.user => Some(own.log.clone()),
             _ => self.find_revoking_log(recipient.user)?,
         };
-        if known_log.is_some_and(|log| {
-            log.find_device(recipient.device).is_some_and(|device| device.is_revoked)
-        }) {
+        if known_log.is_some_and(|log| !group.is_live_with_log(recipient, &log)) {
             return Ok(());
         }
         let shares =
@@ -113,23 +123,26 @@ impl Transaction<'_> {
         Ok(())
     }
 
-    /// Lists the logs of other members that revoke a device that is still live in `group`.
-    fn list_missing_logs(&mut self, group: &Group) -> Result<Vec<UserLog>, Error> {
-        let mut logs = Vec::new();
+    /// Returns true if another member's log revokes a device, and has entries that `group` lacks.
+    pub fn lacks_member_revocation(&mut self, group: &Group) -> Result<bool, Error> {
         if self.memory.groups_with_current_logs.contains(&group.id()) {
-            return Ok(logs);
+            return Ok(false);
         }
+        let members = group.get_current_view().members.iter().map(|member| member.user);
+        if self.list_revoking_logs(members)?.iter().any(|log| group.lacks_log_entries(log)) {
+            return Ok(true);
+        }
+        self.memory.groups_with_current_logs.insert(group.id());
+        Ok(false)
+    }
+
+    /// Lists the logs of `users` that revoke a device, except the own user's.
+    fn list_revoking_logs(
+        &self,
+        users: impl Iterator<Item = UserId>,
+    ) -> Result<Vec<UserLog>, Error> {
         let own_user = self.get_signer()?.contact.log.user_id();
-        for member in
-            group.get_current_view().members.iter().filter(|member| member.user != own_user)
-        {
-            logs.extend(
-                self.find_revoking_log(member.user)?.filter(|log| group.lacks_log_entries(log)),
-            );
-        }
-        if logs.is_empty() {
-            self.memory.groups_with_current_logs.insert(group.id());
-        }
-        Ok(logs)
+        let others = users.filter(|&user| user != own_user);
+        others.filter_map(|user| self.find_revoking_log(user).transpose()).collect()
     }
 }

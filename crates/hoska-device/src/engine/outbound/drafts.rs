@@ -19,7 +19,8 @@ use crate::model::{
     OperationId, OperationState,
 };
 
-const OPERATION_ID_CONTEXT: &str = "hoska v1 operation id";
+const KEYED_ID_CONTEXT: &str = "hoska v1 operation id";
+const RANDOM_ID_CONTEXT: &str = "hoska v1 random operation id";
 const MAX_IDEMPOTENCY_KEY_LENGTH: usize = 1024;
 /// The drafts that one transaction of pending work seals.
 const MAX_SEALED_COUNT: usize = 2048;
@@ -47,6 +48,11 @@ pub fn decode_state(state: u8) -> OperationState {
     }
 }
 
+fn hash_operation_id(context: &str, input: &[u8]) -> OperationId {
+    let hash = blake3::derive_key(context, input);
+    OperationId(std::array::from_fn(|index| hash[index]))
+}
+
 impl Engine {
     /// Stores messages durably, in order, and returns an operation for each. A synced device
     /// seals them in the same transaction.
@@ -57,7 +63,7 @@ impl Engine {
     ) -> Result<Vec<OperationId>, Error> {
         check_length("messages", messages.len(), MAX_PAGE_LENGTH)?;
         self.tune_store(messages.len())?;
-        let sends = messages.into_iter().map(|message| (message, None));
+        let sends = messages.into_iter().map(|message| (message, None)).collect();
         self.transact(|transaction| transaction.send(group_id, sends))
     }
 
@@ -77,7 +83,7 @@ impl Engine {
         message: NewMessage,
         file: NewFile,
     ) -> Result<OperationId, Error> {
-        let sends = [(message, Some(file))];
+        let sends = vec![(message, Some(file))];
         Ok(self.transact(|transaction| transaction.send(group_id, sends))?[0])
     }
 }
@@ -86,7 +92,7 @@ impl Transaction<'_> {
     fn send(
         &mut self,
         topic: Topic,
-        sends: impl IntoIterator<Item = (NewMessage, Option<NewFile>)>,
+        sends: Vec<(NewMessage, Option<NewFile>)>,
     ) -> Result<Vec<OperationId>, Error> {
         self.get_signer()?;
         let standing =
@@ -94,7 +100,10 @@ impl Transaction<'_> {
         let can_seal = self.is_ready_to_seal(topic) && !self.has_drafts(topic)?;
         let mut sealer = Sealer::new(topic);
         // Consecutive IDs keep the index inserts of a batch adjacent, here and on every recipient.
-        let first_number: u128 = self.memory.environment.rng.random();
+        // The content is hashed too, because recipients hide one of two drafts with the same ID, and
+        // two copies of a virtual machine draw the same numbers.
+        let input = codec::encode(&(self.memory.environment.rng.random::<u128>(), &sends));
+        let first_number = u128::from_be_bytes(hash_operation_id(RANDOM_ID_CONTEXT, &input).0);
         let mut operation_ids = Vec::new();
         for (index, (message, file)) in (0..).zip(sends) {
             let keyed_id = message
@@ -222,8 +231,7 @@ impl Transaction<'_> {
         }
         // Recipients see the ID, so the device's secret keeps them from guessing the key.
         let input = [self.memory.secrets.seed(), &topic.0, idempotency_key.as_bytes()].concat();
-        let hash = blake3::derive_key(OPERATION_ID_CONTEXT, &input);
-        Ok(OperationId(std::array::from_fn(|index| hash[index])))
+        Ok(hash_operation_id(KEYED_ID_CONTEXT, &input))
     }
 
     fn build_draft(

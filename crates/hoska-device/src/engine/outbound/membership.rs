@@ -45,7 +45,7 @@ impl Engine {
         };
         self.transact(|transaction| {
             let contacts = transaction.parse_contacts(contacts)?;
-            transaction.rotate_if_logs_are_missing(group_id)?;
+            transaction.rotate_before_membership_event(group_id)?;
             let (signer, group) =
                 (transaction.get_signer()?, transaction.get_joined_group(group_id)?);
             let authored = group.grant(
@@ -108,7 +108,7 @@ impl Transaction<'_> {
         user: UserId,
         recovery_key: Option<&RecoveryKey>,
     ) -> Result<(), Error> {
-        self.rotate_if_logs_are_missing(topic)?;
+        self.rotate_before_membership_event(topic)?;
         let signer = self.get_signer()?;
         let is_leave = user == signer.contact.log.user_id();
         if is_leave {

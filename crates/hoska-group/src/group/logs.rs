@@ -1,0 +1,80 @@
+//! The user logs that a group knows, and those that a new key event carries.
+//!
+//! Whoever is admitted later gets every control key. A control event is therefore safe from a
+//! revoked device only if each holder of its key knows the revocation, even if the device's user is
+//! no longer a member. See `journal/outdated-contacts.md`.
+
+use super::Group;
+use crate::identity::{Author, MAX_LOG_SIZE, UserId, UserLog};
+use crate::index_set::IndexSet;
+
+impl Group {
+    /// Returns the log of a current or former member, as far as the group knows it.
+    pub fn get_user_log(&self, user: UserId) -> Option<UserLog> {
+        self.ledger.merge_known_logs(user, &self.collect_changes())
+    }
+
+    /// Lists the logs of current and former members that revoke a device.
+    pub fn list_revoking_logs(&self) -> Vec<UserLog> {
+        let users = self.ledger.collect_revoking_users();
+        users.into_iter().filter_map(|user| self.get_user_log(user)).collect()
+    }
+
+    /// Iterates over the current and former members.
+    pub fn iter_granted_users(&self) -> impl Iterator<Item = UserId> {
+        self.ledger.iter_granted_users()
+    }
+
+    /// Returns true if `log` is a member's and changes the devices that the group knows for it.
+    pub fn lacks_log_entries(&self, log: &UserLog) -> bool {
+        let member = self.get_current_view().find_member(log.user_id());
+        member.is_some_and(|member| member.log.to_union(log).devices() != member.log.devices())
+    }
+
+    /// Returns true if `log` is a former member's, with a revocation that a key event must carry
+    /// before this device seals a membership event.
+    pub fn lacks_former_revocation(&self, log: &UserLog) -> bool {
+        self.lacks_former_revocation_in(log, &self.dag.merge_changes(&self.get_frontier().heads))
+    }
+
+    /// Returns true if `author` is live even with the entries of `log`, which must be its user's.
+    pub fn is_live_with_log(&self, author: Author, log: &UserLog) -> bool {
+        let member = self.get_current_view().find_member(author.user);
+        member.is_some_and(|member| member.log.to_union(log).is_live(author.device))
+    }
+
+    /// Selects the members' and the former members' logs for a key event that follows `past`.
+    /// Together they take at most [`MAX_LOG_SIZE`] bytes, so inflated logs cannot block a rotation.
+    pub(super) fn select_logs(
+        &self,
+        own_log: &UserLog,
+        other_logs: &[UserLog],
+        past: &IndexSet,
+    ) -> [Vec<UserLog>; 2] {
+        let select = |is_missing: &dyn Fn(&UserLog) -> bool| {
+            let mut logs: Vec<_> =
+                other_logs.iter().filter(|log| is_missing(log)).cloned().collect();
+            logs.sort_by_cached_key(UserLog::compute_size);
+            logs
+        };
+        let mut logs = select(&|log| self.lacks_log_entries(log));
+        if self.lacks_log_entries(own_log) {
+            logs.insert(0, own_log.clone());
+        }
+        let mut lists = [logs, select(&|log| self.lacks_former_revocation_in(log, past))];
+        let mut total_size = 0;
+        for logs in &mut lists {
+            logs.retain(|log| {
+                total_size += log.compute_size();
+                total_size <= MAX_LOG_SIZE
+            });
+        }
+        lists
+    }
+
+    fn lacks_former_revocation_in(&self, log: &UserLog, past: &IndexSet) -> bool {
+        let user = log.user_id();
+        self.get_current_view().find_member(user).is_none()
+            && log.has_revocation_outside(self.ledger.merge_known_logs(user, past).as_ref())
+    }
+}

@@ -1,0 +1,152 @@
+//! Grants with a contact from before a revocation. The removal check decides what can be decrypted.
+
+use hoska_sim::scenario::{Node, Setup, Step};
+use rand::rngs::StdRng;
+use rand::seq::IndexedRandom;
+use rand::{RngExt, SeedableRng};
+
+use crate::support::Run;
+
+const CREATOR: usize = 0;
+/// An admin of group 0 and no member of group 1.
+const ADMIN: usize = 1;
+const LAPTOP: usize = 2;
+/// The laptop's sibling. It stays offline, so its contact never has its revocation.
+const PHONE: usize = 3;
+
+/// Puts the creator and the user of the laptop and the phone in two groups.
+fn start_run(seed: u64) -> Run {
+    let mut run = Run::start_with(&Setup { seed, ..Setup::default() }, 3, 3);
+    run.promote(ADMIN);
+    run.apply(Step::LinkDevice(LAPTOP));
+    run.apply(Step::CreateGroup { device: CREATOR, targets: vec![LAPTOP], is_direct: false });
+    run.wait(3000);
+    run.set_offline(&[PHONE], true);
+    run
+}
+
+fn revoke_phone(run: &mut Run) {
+    run.apply(Step::Revoke { device: LAPTOP, target: PHONE });
+}
+
+/// The creator seals every kind of event, and the admin builds on those to readmit the phone.
+fn seal_and_readmit(run: &mut Run) {
+    run.rotate(CREATOR);
+    run.send(CREATOR);
+    run.wait(1000);
+    run.grant(ADMIN, PHONE);
+    let message = run.send(ADMIN);
+    run.finish();
+    assert_eq!(run.list_shown(LAPTOP), [message]);
+    assert!(!run.is_applied(PHONE, message));
+}
+
+#[test]
+fn revocation_concurrent_with_a_removal_reaches_the_admin_who_readmits() {
+    let mut run = start_run(0);
+    run.set_offline(&[LAPTOP], true);
+    revoke_phone(&mut run);
+    run.remove(CREATOR, LAPTOP);
+    run.wait(1000);
+    run.set_offline(&[CREATOR, ADMIN], true);
+    let revocation = run.export_missing(LAPTOP, CREATOR);
+    run.import(CREATOR, &revocation);
+    run.rotate(CREATOR);
+    let mut events = run.export_missing(CREATOR, ADMIN);
+    events.retain(|event| revocation.iter().all(|withheld| withheld.id() != event.id()));
+    run.import(ADMIN, &events);
+    seal_and_readmit(&mut run);
+}
+
+#[test]
+fn revocation_known_from_another_group_reaches_the_admin_who_readmits() {
+    let mut run = start_run(0);
+    run.remove(CREATOR, LAPTOP);
+    run.wait(1000);
+    revoke_phone(&mut run);
+    // The outdated contact now also has a device whose link is void.
+    run.apply(Step::LinkDevice(PHONE));
+    run.wait(1000);
+    seal_and_readmit(&mut run);
+}
+
+#[test]
+fn leave_after_a_revocation_is_under_no_key_that_an_unaware_admin_has() {
+    let mut run = start_run(0);
+    run.remove(CREATOR, LAPTOP);
+    run.wait(1000);
+    run.set_offline(&[ADMIN], true);
+    revoke_phone(&mut run);
+    run.wait(1000);
+    run.remove(CREATOR, CREATOR);
+    run.grant(ADMIN, PHONE);
+    run.finish();
+}
+
+#[test]
+fn member_that_knows_the_revocation_excludes_a_readmitted_device_without_sending() {
+    let mut run = start_run(0);
+    run.remove(CREATOR, LAPTOP);
+    run.wait(1000);
+    revoke_phone(&mut run);
+    run.wait(1000);
+    run.apply(Step::Destroy(LAPTOP));
+    run.grant(ADMIN, PHONE);
+    let exposed = run.send(ADMIN);
+    run.wait(4000);
+    let protected = run.send(ADMIN);
+    let events = run.export_missing(ADMIN, PHONE);
+    run.import(PHONE, &events);
+    assert!(run.is_applied(PHONE, exposed) && !run.is_applied(PHONE, protected));
+    run.finish();
+}
+
+#[test]
+fn revocation_after_a_leave_voids_no_grant_and_marks_no_message() {
+    let mut run = Run::start(3, 2);
+    run.promote(1);
+    run.grant(1, 2);
+    run.send(1);
+    run.apply(Step::CreateGroup { device: 0, targets: vec![1], is_direct: true });
+    run.remove(1, 1);
+    run.wait(1000);
+    // The new device never sees group 0, so its revocation has no cutoff for it.
+    run.apply(Step::LinkDevice(1));
+    run.wait(3000);
+    run.apply(Step::Revoke { device: 3, target: 1 });
+    run.wait(1000);
+    run.rotate(0);
+    assert_eq!(run.finish().get_count("revocations"), 1);
+    assert_eq!(run.filter_members(0, 0..3), [0, 2]);
+    assert!(!run.list_messages(0)[0].after_removal);
+}
+
+#[test]
+fn random_orders_of_revocation_removal_and_outdated_grant_keep_the_removal_promise() {
+    (0..30).for_each(run_random_steps);
+}
+
+fn run_random_steps(seed: u64) {
+    let (mut run, rng) = (start_run(seed), &mut StdRng::seed_from_u64(seed));
+    let revocation_index = rng.random_range(2..12);
+    for index in 0..24 {
+        let admin = *[CREATOR, ADMIN].choose(rng).unwrap();
+        let [device, other] = [(); 2].map(|()| rng.random_range(CREATOR..=LAPTOP));
+        match rng.random_range(1..14) {
+            _ if index == revocation_index => revoke_phone(&mut run),
+            1..=3 => run.remove(*[admin, LAPTOP].choose(rng).unwrap(), LAPTOP),
+            4 | 5 => run.grant(ADMIN, PHONE),
+            6..=8 => run.rotate(admin),
+            9 => _ = run.send(device),
+            10 => run.set_offline(&[device], rng.random()),
+            11 => run.apply(Step::BackUp(Node::Device(admin))),
+            12 => run.apply(Step::RollBack(Node::Device(admin))),
+            _ => {
+                let (from, to) = (device, other);
+                run.apply(Step::Transfer { from, to, percent: 70, is_corrupted: false });
+            }
+        }
+        run.wait(*[0, 500].choose(rng).unwrap());
+    }
+    run.finish();
+}
