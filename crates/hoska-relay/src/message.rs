@@ -14,7 +14,7 @@ use crate::endpoint::{ConnectionKey, Time};
 use crate::metrics::Metrics;
 use crate::protocol::{PeerFrame, PeerRequestId, PullRequest, ReplicationFrame};
 use crate::store::EventCursor;
-use crate::topology::{PartitionSet, Topology};
+use crate::topology::{PartitionSet, Substitutes, Topology};
 
 /// Selects events that a relay acknowledges but neither stores nor delivers, so that tests and
 /// benchmarks can check that devices tolerate a dishonest relay. No configuration file sets it.
@@ -189,6 +189,7 @@ pub(crate) enum HolderInput {
     Replication(Peer, ReplicationFrame),
     LinkUp(Peer),
     LinkDown(RelayId),
+    Substitutes(Substitutes),
     Topology(Arc<Topology>),
     /// A reader found records that fail their checksums.
     Damaged(Vec<(Topic, EventId)>),
@@ -236,12 +237,10 @@ pub(crate) fn get_query_cost(query: &Query) -> usize {
     }
 }
 
-/// Parses the events of a publish, which must be complete and belong to one topic.
+/// Parses the events of a publish, which must belong to one topic.
 pub(crate) fn parse_publish(envelopes: &[Bytes]) -> Result<(Topic, Vec<Envelope>), Refusal> {
-    let parse = |bytes: &Bytes| match Envelope::parse(bytes.clone()) {
-        Ok(envelope) if envelope.is_complete() => Ok(envelope),
-        Ok(envelope) => Err(Refusal::Invalid(format!("key event {} lacks wraps", envelope.id()))),
-        Err(error) => Err(Refusal::Invalid(error.to_string())),
+    let parse = |bytes: &Bytes| {
+        Envelope::parse(bytes.clone()).map_err(|error| Refusal::Invalid(error.to_string()))
     };
     let envelopes: Vec<Envelope> = envelopes.iter().map(parse).collect::<Result<_, _>>()?;
     match envelopes.first().map(Envelope::topic) {

@@ -1,6 +1,6 @@
 //! A verified directory with its placement computed.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use hoska_wire::placement::{self, HOME_COUNT, PARTITION_COUNT, Partition};
 use hoska_wire::signature::{InvalidSignature, PublicKey, Signature};
@@ -74,6 +74,9 @@ impl Topology {
 pub(crate) fn iter_partitions() -> impl Iterator<Item = Partition> {
     0..PARTITION_COUNT
 }
+
+/// For each stand-in, the partitions in which it answers queries because no home is reachable.
+pub(crate) type Substitutes = BTreeMap<RelayId, PartitionSet>;
 
 /// A set of partitions, one bit each.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

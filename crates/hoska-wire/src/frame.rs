@@ -4,6 +4,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::directory::{RelayId, SignedDirectory};
+use crate::envelope::Envelope;
 use crate::id::{EventId, ShortId, Topic, WrapHint};
 use crate::query::{Answer, Query};
 use crate::signature::{InvalidSignature, Signature, SigningKey};
@@ -51,7 +52,7 @@ pub enum DeviceFrame {
     Publish {
         /// Identifies the responses.
         request_id: RequestId,
-        /// The events. Key events carry all their wraps.
+        /// The events. Key events carry all their wraps, unless the device cannot recompute them.
         envelopes: EnvelopeBatch,
     },
     /// Queries one holder of a topic.
@@ -215,6 +216,11 @@ pub struct Receipt {
 }
 
 impl Receipt {
+    /// Lists the events of a publish that its receipts cover: all but key events that lack wraps.
+    pub fn list_covered_ids(envelopes: &[Envelope]) -> Vec<EventId> {
+        envelopes.iter().filter(|envelope| envelope.is_complete()).map(Envelope::id).collect()
+    }
+
     /// Signs a receipt. Call it only after the events have been synced to disk.
     pub fn sign(relay_key: &SigningKey, ids: &[EventId]) -> Self {
         let signature = relay_key.sign(RECEIPT_CONTEXT, &[&concatenate_ids(ids)]);

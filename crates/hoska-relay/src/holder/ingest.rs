@@ -1,5 +1,10 @@
 //! Stages events whose dependencies are stored. A publish that lacks one is parked for a short
 //! time, because the dependency is usually on its way from another edge.
+//!
+//! A member cannot recompute the wraps of key events that precede its grant, and a stand-in may have
+//! no other source. So a key event is stored even without all its wraps, which suffices for the
+//! control events that depend on it. No receipt covers such a copy and no message is stored under
+//! it, or an edge could strip the wraps and have unreadable events reported as saved.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
@@ -39,6 +44,7 @@ struct Publish {
     peer: Peer,
     request_id: PeerRequestId,
     topic: Topic,
+    /// What the receipt covers.
     ids: Vec<EventId>,
     unstaged: VecDeque<Envelope>,
     cost: usize,
@@ -68,8 +74,7 @@ impl Holder {
         self.send_to_router(RouterInput::Ingested { topic, cost });
         match parse_publish(encodings) {
             Ok((topic, envelopes)) => {
-                let (ids, unstaged) =
-                    (envelopes.iter().map(Envelope::id).collect(), envelopes.into());
+                let (ids, unstaged) = (Receipt::list_covered_ids(&envelopes), envelopes.into());
                 let expires_at = now + PARK_TIMEOUT;
                 let publish = Publish { peer, request_id, topic, ids, unstaged, cost, expires_at };
                 self.ingest.ready.push_back(publish);
@@ -101,9 +106,14 @@ impl Holder {
     /// Adds an event to the next commit. With `is_live`, subscribers receive it after that.
     pub(super) fn stage_event(&mut self, envelope: &Envelope, is_live: bool) -> Result<Staging> {
         let (topic, id) = (envelope.topic(), envelope.id());
-        let is_intact =
-            self.writer.find_bucket(&topic, id)?.is_some() && !self.repairs.is_damaged(topic, id);
-        if is_intact || self.context.is_omitted(envelope) {
+        let is_complete = envelope.is_complete();
+        let is_redundant = self.writer.find_entry(&topic, id)?.is_some_and(|stored| {
+            match stored.is_complete == is_complete {
+                true => !self.repairs.is_damaged(topic, id),
+                false => stored.is_complete,
+            }
+        });
+        if is_redundant || self.context.is_omitted(envelope) {
             return Ok(Staging::Known);
         }
         if let Some(obstacle) = self.find_obstacle(envelope)? {
@@ -112,7 +122,9 @@ impl Holder {
         let position = self.writer.stage(envelope)?;
         record_change(&mut self.staged_changes, (topic, Some(Bucket::of(envelope))), position);
         self.repairs.note_replaced(topic, id);
-        if is_live && envelope.header().class != Class::Bulk {
+        if !is_complete {
+            self.repairs.note_missing_wraps(topic, id);
+        } else if is_live && envelope.header().class != Class::Bulk {
             self.staged_pushes.push(envelope.clone());
         }
         for (_, publish) in self.ingest.parked.extract_if((id, 0)..=(id, u64::MAX), |_, _| true) {
@@ -128,10 +140,10 @@ impl Holder {
         if self.is_full() {
             return Ok(Some(Staging::Refused(FULL)));
         }
-        let (topic, header) = (envelope.topic(), envelope.header());
+        let header = envelope.header();
         let mut epochs = Vec::new();
         for id in header.iter_dependencies() {
-            match self.writer.find_bucket(&topic, id)? {
+            match self.find_dependency(envelope, id)? {
                 Some(bucket) => epochs.push(u64::from(bucket.epoch)),
                 None => return Ok(Some(Staging::MissingDependency(id))),
             }
@@ -146,6 +158,13 @@ impl Holder {
             let reason = format!("event {id} has epoch {epoch}; expected {expected_epoch}");
             Staging::Refused(Refusal::Invalid(reason))
         }))
+    }
+
+    /// Returns the bucket of the event `id`, if the stored copy satisfies `dependent`.
+    fn find_dependency(&self, dependent: &Envelope, id: EventId) -> Result<Option<Bucket>> {
+        let needs_wraps = dependent.header().class != Class::Control;
+        let entry = self.writer.find_entry(&dependent.topic(), id)?;
+        Ok(entry.filter(|entry| entry.is_complete || !needs_wraps).map(|entry| entry.bucket))
     }
 
     fn park_publish(&mut self, publish: Publish, dependency: EventId, now: Time) -> Result<()> {
@@ -175,7 +194,7 @@ impl Holder {
         let (mut seen, mut missing) = (BTreeSet::new(), Vec::new());
         for envelope in &publish.unstaged {
             for id in envelope.header().iter_dependencies().filter(|id| seen.insert(*id)) {
-                if self.writer.find_bucket(&publish.topic, id)?.is_none() {
+                if self.find_dependency(envelope, id)?.is_none() {
                     missing.push(id);
                 }
                 if missing.len() == MAX_REPORTED_DEPENDENCIES {

@@ -29,7 +29,7 @@ use crate::message::{Context, HolderInput, Message, Peer, RouterInput};
 use crate::protocol::{PeerFrame, ReplicationFrame};
 use crate::storage::StorageError;
 use crate::store::{Store, StoreWriter};
-use crate::topology::Topology;
+use crate::topology::{Substitutes, Topology};
 
 type Result<T> = std::result::Result<T, StorageError>;
 
@@ -43,6 +43,7 @@ pub(crate) struct Holder {
     writer: StoreWriter,
     /// The other relays that have a link.
     peers: BTreeMap<RelayId, Offers>,
+    substitutes: Substitutes,
     ingest: Ingest,
     accepted: AcceptedOffers,
     pulls: Pulls,
@@ -75,6 +76,7 @@ impl Holder {
             progress: Progress::load(writer.store(), now)?,
             writer,
             peers: BTreeMap::new(),
+            substitutes: Substitutes::new(),
             ingest: Ingest::default(),
             accepted: AcceptedOffers::default(),
             pulls: Pulls::default(),
@@ -121,6 +123,7 @@ impl Holder {
                 self.interrupt_pulls_from(id, now)?;
                 self.update_progress(now);
             }
+            HolderInput::Substitutes(substitutes) => self.set_substitutes(substitutes)?,
             HolderInput::Topology(topology) => {
                 self.topology = topology;
                 self.progress.restart(now);

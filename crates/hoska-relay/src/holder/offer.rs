@@ -2,7 +2,8 @@
 //!
 //! A new link or directory starts a scan of all topics, since the peer may have lost its disk.
 //! After that only changed buckets are offered, so idle topics cost nothing. Stand-ins and former
-//! homes offer like any other relay, which is all that handover takes.
+//! homes offer like any other relay, which is all that handover takes. While no home of a partition
+//! is reachable, its stand-ins get offers too, so that each has what any relay of their side stores.
 
 use std::collections::BTreeMap;
 
@@ -13,6 +14,7 @@ use super::{Holder, Result};
 use crate::message::Peer;
 use crate::protocol::{Lane, OfferItem, PeerFrame, ReplicationFrame, ScanProgress};
 use crate::store::{Bucket, FIRST_TOPIC, TopicCursor};
+use crate::topology::{Substitutes, iter_partitions};
 
 pub(super) const MAX_OFFER_ITEMS: usize = 1024;
 /// A peer that falls further behind gets a new scan, which needs no memory.
@@ -85,11 +87,35 @@ impl Offers {
 
 impl Holder {
     pub(super) fn note_change(&mut self, change: Change, position: u64) {
-        for id in self.topology.get_homes(get_partition(&change.0)) {
+        let partition = get_partition(&change.0);
+        let substitutes = self.substitutes.iter().filter(|entry| entry.1.contains(partition));
+        for id in self.topology.get_homes(partition).iter().chain(substitutes.map(|entry| entry.0))
+        {
             if let Some(offers) = self.peers.get_mut(id) {
                 record_change(&mut offers.changes, change, position);
             }
         }
+    }
+
+    /// Offers each stand-in the topics of the partitions that it has gained. A new scan would also
+    /// cover every topic that it is home to.
+    pub(super) fn set_substitutes(&mut self, substitutes: Substitutes) -> Result<()> {
+        for (id, partitions) in &substitutes {
+            let Some(offers) = self.peers.get_mut(id) else { continue };
+            let previous = self.substitutes.get(id).copied().unwrap_or_default();
+            let is_gained = |&partition: &Partition| {
+                partitions.contains(partition)
+                    && !previous.contains(partition)
+                    && self.progress.has_events(partition)
+            };
+            for partition in iter_partitions().filter(is_gained) {
+                let limit = (MAX_CHANGES + 1).saturating_sub(offers.changes.len());
+                let topics = self.writer.store().list_topics((partition, FIRST_TOPIC), limit)?;
+                offers.changes.extend(topics.into_iter().map(|(topic, _)| ((topic, None), 0)));
+            }
+        }
+        self.substitutes = substitutes;
+        self.offer_changes()
     }
 
     pub(super) fn offer_changes(&mut self) -> Result<()> {
@@ -133,11 +159,12 @@ impl Holder {
         let offers = self.peers.get_mut(&id).filter(|offers| !offers.is_scan_offer_outstanding);
         let Some(offers) = offers else { return Ok(()) };
         let Some(mut cursor) = offers.scan_cursor else { return Ok(()) };
+        let substituted = self.substitutes.get(&id).copied().unwrap_or_default();
         let mut items = Vec::new();
         while cursor.0 < PARTITION_COUNT && items.len() < MAX_OFFER_ITEMS {
             let room = MAX_OFFER_ITEMS - items.len();
-            let is_offered =
-                self.progress.has_events(cursor.0) && self.topology.is_home(&id, cursor.0);
+            let is_offered = self.progress.has_events(cursor.0)
+                && (self.topology.is_home(&id, cursor.0) || substituted.contains(cursor.0));
             let topics = if is_offered {
                 self.writer.store().list_topics(cursor, room + 1)?
             } else {

@@ -250,7 +250,7 @@ impl Holder {
                 let (known, _) = list_page(self.writer.store(), pull.topic, listing)?;
                 let known: HashSet<EventId> = known.into_iter().collect();
                 for id in ids.into_iter().filter(|id| !known.contains(id)) {
-                    if self.writer.find_bucket(&pull.topic, id)?.is_none() {
+                    if self.writer.find_entry(&pull.topic, id)?.is_none() {
                         pull.work.ids.push_back(id);
                     }
                 }
@@ -269,6 +269,9 @@ impl Holder {
     }
 
     fn stage_page(&mut self, pull: &mut Pull, mut queue: VecDeque<Envelope>) -> Result<()> {
+        // Requesting one of these again would return the same copy.
+        let trimmed_ids: HashSet<EventId> =
+            queue.iter().filter(|envelope| !envelope.is_complete()).map(Envelope::id).collect();
         while let Some(envelope) = queue.pop_front() {
             match self.stage_event(&envelope, pull.push_quota > 0)? {
                 Staging::New => {
@@ -278,8 +281,10 @@ impl Holder {
                     pull.release_deferred(envelope.id(), &mut queue);
                 }
                 Staging::Known => pull.release_deferred(envelope.id(), &mut queue),
-                Staging::MissingDependency(id) => pull.defer(envelope, id),
-                Staging::Refused(Refusal::Invalid(_)) => {
+                Staging::MissingDependency(id) if !trimmed_ids.contains(&id) => {
+                    pull.defer(envelope, id)
+                }
+                Staging::MissingDependency(_) | Staging::Refused(Refusal::Invalid(_)) => {
                     pull.outcome = pull.outcome.max(Outcome::Partial)
                 }
                 Staging::Refused(_) => {

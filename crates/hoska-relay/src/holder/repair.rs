@@ -1,4 +1,4 @@
-//! Finds records that fail their checksums, and replaces them with copies from other homes.
+//! Replaces records that fail their checksums or lack wraps with copies from other homes.
 
 use std::collections::BTreeSet;
 
@@ -14,13 +14,20 @@ const MAX_DAMAGED_EVENTS: usize = 16_384;
 
 pub(super) struct Repairs {
     damaged: BTreeSet<(Topic, EventId)>,
+    /// Key events to request once. Complete copies may not exist, and the first message under such
+    /// a key requests it again.
+    missing_wraps: BTreeSet<(Topic, EventId)>,
     /// Where the next scrub starts, or `None` while one is running.
     scrub_cursor: Option<EventCursor>,
 }
 
 impl Default for Repairs {
     fn default() -> Self {
-        Self { damaged: BTreeSet::new(), scrub_cursor: Some(EventCursor::FIRST) }
+        Self {
+            damaged: BTreeSet::new(),
+            missing_wraps: BTreeSet::new(),
+            scrub_cursor: Some(EventCursor::FIRST),
+        }
     }
 }
 
@@ -31,6 +38,10 @@ impl Repairs {
 
     pub fn note_replaced(&mut self, topic: Topic, id: EventId) {
         self.damaged.remove(&(topic, id));
+    }
+
+    pub fn note_missing_wraps(&mut self, topic: Topic, id: EventId) {
+        self.missing_wraps.insert((topic, id));
     }
 
     pub fn finish_scrub(&mut self, cursor: EventCursor) {
@@ -51,8 +62,9 @@ impl Holder {
 
     pub(super) fn repair_and_scrub(&mut self, now: Time) -> Result<()> {
         self.context.metrics.damaged_events.set(self.repairs.damaged.len() as i64);
-        let damaged: Vec<(Topic, EventId)> = self.repairs.damaged.iter().copied().collect();
-        for events in damaged.chunk_by(|left, right| left.0 == right.0) {
+        let missing_wraps = std::mem::take(&mut self.repairs.missing_wraps);
+        let defective: Vec<_> = self.repairs.damaged.union(&missing_wraps).copied().collect();
+        for events in defective.chunk_by(|left, right| left.0 == right.0) {
             let (topic, ids): (_, Vec<_>) =
                 (events[0].0, events.iter().map(|event| event.1).collect());
             self.pull_events(topic, &ids, now)?;

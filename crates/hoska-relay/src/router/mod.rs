@@ -30,7 +30,7 @@ use self::serving::Serving;
 use crate::endpoint::{ConnectionKey, ConnectionTable, Endpoint, OutputState, TICK_INTERVAL, Time};
 use crate::message::{Context, HolderInput, Message, Peer, RouterInput, ShardInput};
 use crate::protocol::{HolderState, PeerFrame, PeerRequestId};
-use crate::topology::Topology;
+use crate::topology::{Substitutes, Topology};
 
 /// For this long after a start, a missing link is more likely late than failed.
 const STARTUP_GRACE: Duration = Duration::from_millis(1500);
@@ -52,6 +52,8 @@ pub(crate) struct Router {
     are_routes_stale: bool,
     /// What devices have been told.
     unreachable_relays: Vec<RelayId>,
+    /// What the holder has been told.
+    substitutes: Substitutes,
     deliveries: Deliveries,
     publishes: Publishes,
     queries: BTreeMap<PeerRequestId, PendingQuery>,
@@ -82,6 +84,7 @@ impl Router {
             routes: routes::create_routes(),
             are_routes_stale: true,
             unreachable_relays: Vec::new(),
+            substitutes: Substitutes::new(),
             deliveries: Deliveries::default(),
             publishes: Publishes::default(),
             queries: BTreeMap::new(),

@@ -11,9 +11,9 @@ use hoska_wire::{RelayId, Topic};
 
 use super::Router;
 use crate::endpoint::Time;
-use crate::message::{Peer, ShardInput};
+use crate::message::{HolderInput, Peer, ShardInput};
 use crate::protocol::PeerFrame;
-use crate::topology::iter_partitions;
+use crate::topology::{Substitutes, iter_partitions};
 
 /// After this long, the earlier sources have obtained and pushed whatever a new source had when it
 /// was subscribed to, so it can take over from them. Several rounds of anti-entropy.
@@ -162,6 +162,7 @@ impl Router {
         self.advance_queries(now);
         self.report_readiness();
         self.report_unreachable_relays();
+        self.report_substitutes();
     }
 
     /// A holder that is catching up mostly obtains what the complete homes have pushed long ago,
@@ -209,6 +210,21 @@ impl Router {
                 self.send_to_shard(shard, ShardInput::Unreachable(relays.clone()));
             }
             self.unreachable_relays = relays;
+        }
+    }
+
+    fn report_substitutes(&mut self) {
+        let mut substitutes = Substitutes::new();
+        for (partition, route) in iter_partitions().zip(&self.routes) {
+            if !route.reaches_home() {
+                for holder in route.holders.iter().filter(|holder| holder.role == Role::StandIn) {
+                    substitutes.entry(holder.peer.id).or_default().insert(partition);
+                }
+            }
+        }
+        if substitutes != self.substitutes {
+            self.send_to_holder(HolderInput::Substitutes(substitutes.clone()));
+            self.substitutes = substitutes;
         }
     }
 

@@ -52,6 +52,8 @@ pub(crate) struct IdEntry {
     pub bucket: Bucket,
     /// The number of events that arrived in the bucket earlier.
     pub position: u64,
+    /// False for a key event that is stored without all its wraps.
+    pub is_complete: bool,
 }
 
 /// A position in the order of all topics, which is by partition first.

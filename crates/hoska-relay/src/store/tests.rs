@@ -96,7 +96,7 @@ fn rebuild_loses_only_the_records_that_overlap_an_unreadable_block() {
 
     let writer = StoreWriter::open(Store::new(storage)).unwrap();
     let lost_indexes = 16_384 / record_length..=20_479 / record_length;
-    let is_stored = |index| writer.find_bucket(&TOPIC, create_event(index).id()).unwrap().is_some();
+    let is_stored = |index| writer.find_entry(&TOPIC, create_event(index).id()).unwrap().is_some();
     let missing_indexes: Vec<u32> = (0..3000).filter(|index| !is_stored(*index)).collect();
     assert_eq!(missing_indexes, Vec::from_iter(lost_indexes));
 }

@@ -69,10 +69,10 @@ impl StoreWriter {
         self.store.storage.get_free_bytes()
     }
 
-    /// Returns the bucket of an event that is stored or staged.
-    pub fn find_bucket(&self, topic: &Topic, id: EventId) -> Result<Option<Bucket>> {
+    /// Returns the entry of an event that is stored or staged.
+    pub fn find_entry(&self, topic: &Topic, id: EventId) -> Result<Option<IdEntry>> {
         let entries: Vec<IdEntry> = self.get_row(&schema::encode_id_key(topic, id.to_short()))?;
-        Ok(entries.iter().find(|entry| entry.id == id).map(|entry| entry.bucket))
+        Ok(entries.into_iter().find(|entry| entry.id == id))
     }
 
     /// Adds an event to the next commit, and returns its position in its bucket. If it is stored
@@ -102,16 +102,16 @@ impl StoreWriter {
         let (topic, id, bucket) = (envelope.topic(), envelope.id(), Bucket::of(envelope));
         let id_key = schema::encode_id_key(&topic, id.to_short());
         let mut entries: Vec<IdEntry> = self.get_row(&id_key)?;
-        let position = if let Some(entry) = entries.iter().find(|entry| entry.id == id) {
-            entry.position
+        let position = if let Some(index) = entries.iter().position(|entry| entry.id == id) {
+            entries.remove(index).position
         } else {
             self.add_to_digest(schema::encode_topic_key(schema::to_cursor(topic)), id)?;
             let position = self.add_to_digest(schema::encode_digest_key(&topic, bucket), id)?;
-            entries.push(IdEntry { id, bucket, position });
-            self.put_row(id_key, &entries);
             self.staged_event_count += 1;
             position
         };
+        entries.push(IdEntry { id, bucket, position, is_complete: envelope.is_complete() });
+        self.put_row(id_key, &entries);
         let event_key = schema::encode_event_key(&topic, bucket, position);
         self.put_row(event_key, &EventRow { id, location });
         Ok(position)

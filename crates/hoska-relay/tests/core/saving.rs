@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use hoska_wire::frame::{Holder, Refusal};
 use hoska_wire::query::{Answer, Difference, Query};
-use hoska_wire::{Class, Digest, Envelope, Header, ShortId};
+use hoska_wire::{Class, Digest, Envelope, Header, ShortId, WrapHint};
 
 use crate::cluster::Cluster;
 use crate::device::span_class;
@@ -52,13 +52,36 @@ fn event_that_arrives_just_before_its_key_is_acknowledged_without_a_retry() {
 }
 
 #[test]
+fn key_without_all_wraps_gets_no_receipt_and_admits_no_message_until_it_is_completed() {
+    let mut cluster = Cluster::start(3);
+    let mut group = cluster.create_group(1);
+    let (key, message) = ([group.rotate_key()], [group.create_message()]);
+    let device = cluster.connect(0);
+    // The device verifies these receipts against an empty list of IDs.
+    let request = cluster.devices[device].publish_bytes([key[0].trim_wraps(WrapHint([9; 4]))]);
+    assert_eq!(cluster.wait_for_outcome(device, request).receipts.len(), 3);
+    cluster.save(0, &[group.rotate_key()]);
+    let outcome = cluster.publish(0, &message);
+    let expected = Some(Refusal::MissingDependencies(list_ids(&key)));
+    assert_eq!((outcome.receipts.len(), &outcome.refusal), (0, &expected));
+
+    cluster.kill(2);
+    cluster.save(0, &[key, message].concat());
+    cluster.restart(2);
+    cluster.wait_until("the relay is ready", |cluster| cluster.get_status(2).is_ready);
+    for index in 0..3 {
+        let stored = cluster.read_stored(index, group.topic, u32::MAX);
+        assert_eq!((stored.len(), stored.iter().flat_map(Envelope::iter_wraps).count()), (5, 3));
+    }
+}
+
+#[test]
 fn invalid_publishes_are_refused_with_their_cause_and_store_nothing() {
     let mut cluster = Cluster::start(3);
-    let (mut group, other_group) = (cluster.create_group(1), Group::new(2));
+    let (group, other_group) = (cluster.create_group(1), Group::new(2));
     let header = Header { epoch: 7, ..group.build_header(Class::Message, Vec::new()) };
     let cases = [
         (vec![assemble(&header, b"text").bytes().clone()], "epoch 7; expected 1"),
-        (vec![group.rotate_key().trim_wraps(WRAP_HINT)], "lacks wraps"),
         (vec![group.create_message().bytes().slice(..50)], "truncated"),
         (
             [&group, &other_group].map(|group| group.create_message().bytes().clone()).into(),

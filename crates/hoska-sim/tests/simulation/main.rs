@@ -12,4 +12,5 @@ mod outdated_contacts;
 mod relay_cases;
 mod relay_faults;
 mod seeds;
+mod stand_ins;
 mod support;

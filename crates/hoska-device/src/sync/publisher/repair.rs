@@ -48,7 +48,7 @@ impl Publisher {
             entry.remove();
         }
         self.count_keys(&envelopes);
-        envelopes.retain(|envelope| self.is_uploadable(envelope, topic));
+        envelopes.retain(|envelope| self.is_uploadable(envelope, topic, Lane::Repair));
         self.insert_batches(topic, Lane::Repair, 0, 0, envelopes);
         Ok(true)
     }
@@ -66,7 +66,7 @@ impl Publisher {
         let missing_ids = &missing_ids[..missing_ids.len().min(MAX_BATCH_COUNT)];
         let mut envelopes = replica.load_envelopes(missing_ids)?;
         self.count_keys(&envelopes);
-        envelopes.retain(|envelope| self.is_uploadable(envelope, topic));
+        envelopes.retain(|envelope| self.is_uploadable(envelope, topic, key.lane));
         let mut seen: BTreeSet<EventId> = envelopes.iter().map(Envelope::id).collect();
         let is_unavailable = |id: &&EventId| !seen.contains(id) && !self.table.contains_event(id);
         let unavailable = missing_ids.iter().filter(is_unavailable).copied().collect();
@@ -86,7 +86,9 @@ impl Publisher {
             let ancestors = replica.load_envelopes(&ids)?;
             self.count_keys(&ancestors);
             envelopes.extend(
-                ancestors.into_iter().filter(|envelope| self.is_uploadable(envelope, topic)),
+                ancestors
+                    .into_iter()
+                    .filter(|envelope| self.is_uploadable(envelope, topic, key.lane)),
             );
             index += 1;
         }
@@ -123,9 +125,11 @@ impl Publisher {
         }
     }
 
-    fn is_uploadable(&self, envelope: &Envelope, topic: Topic) -> bool {
+    /// A key event without all its wraps is uploaded only where a queued upload depends on it.
+    /// Otherwise it would hide the gap from the members that have a complete copy.
+    fn is_uploadable(&self, envelope: &Envelope, topic: Topic, lane: Lane) -> bool {
         envelope.topic() == topic
-            && envelope.is_complete()
+            && (lane != Lane::Repair || envelope.is_complete())
             && !self.table.contains_event(&envelope.id())
     }
 
@@ -137,7 +141,10 @@ impl Publisher {
         attempt: u32,
         envelopes: Vec<Envelope>,
     ) {
-        for envelopes in split_envelopes(sort_topologically(envelopes), self.get_batch_length()) {
+        // A holder stops at the first event that it cannot store, and no control event needs a message.
+        let mut envelopes = sort_topologically(envelopes);
+        envelopes.sort_by_key(|envelope| envelope.header().class != Class::Control);
+        for envelopes in split_envelopes(envelopes, self.get_batch_length()) {
             self.table.insert(
                 lane,
                 depth,

@@ -32,7 +32,9 @@ impl Publisher {
         now: Time,
     ) {
         let Some((key, batch)) = self.table.find_request(request) else { return };
-        if !links.is_listed(&receipt.relay) || receipt.verify(&batch.list_ids()).is_err() {
+        if !links.is_listed(&receipt.relay)
+            || receipt.verify(&Receipt::list_covered_ids(&batch.envelopes)).is_err()
+        {
             return;
         }
         batch.receipts.insert(receipt.relay);
