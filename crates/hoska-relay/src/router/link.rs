@@ -1,5 +1,6 @@
 //! The life of a link: dialing, admission by the directory, heartbeats, and its output queues.
 
+use std::cmp::Ordering;
 use std::collections::VecDeque;
 use std::time::Duration;
 
@@ -13,6 +14,8 @@ use crate::message::{HolderInput, Message, Peer};
 use crate::protocol::{HolderState, MAX_PEER_FRAME_LENGTH, PeerFrame};
 
 const DIAL_INTERVAL: Duration = Duration::from_millis(250);
+/// The interval at which a relay dials the ones that should dial it, but may not know of it.
+pub(super) const INTRODUCTION_INTERVAL: Duration = Duration::from_secs(1);
 const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(200);
 /// Pushes share one write to each link per interval. An edge uses the first of three copies, so a
 /// busy relay delays events by about a quarter of this, and an idle one not at all.
@@ -165,6 +168,7 @@ impl Router {
         }
         tracing::info!(relay = %peer.id, "link is up");
         self.peers.insert(peer.id, connection);
+        self.informed_relays.insert(peer.id);
         self.context.metrics.connected_relays.set(self.peers.len() as i64);
         self.send_to_holder(HolderInput::LinkUp(peer));
     }
@@ -311,9 +315,19 @@ impl Router {
         self.send_to_all(idle, PeerFrame::Heartbeat);
         if now >= self.next_dial && !self.is_shutting_down {
             self.next_dial = now + DIAL_INTERVAL;
-            // The lower ID dials, so that a pair never races to create two links.
+            let is_introducing = now >= self.next_introduction;
+            if is_introducing {
+                self.next_introduction = now + INTRODUCTION_INTERVAL;
+            }
+            // The lower ID dials, so that a pair does not race to create two links. But it cannot
+            // while its directory lacks the other.
+            let is_dialed = |id: &RelayId| match id.cmp(&self.context.id) {
+                Ordering::Less => is_introducing && !self.informed_relays.contains(id),
+                Ordering::Equal => false,
+                Ordering::Greater => true,
+            };
             let relays = self.topology.directory().relays.iter().map(|relay| relay.id);
-            let missing = relays.filter(|id| *id > self.context.id && !connected.contains(id));
+            let missing = relays.filter(|id| is_dialed(id) && !connected.contains(id));
             self.messages.extend(missing.map(Message::Dial));
         }
     }

@@ -13,7 +13,7 @@ mod query;
 mod routes;
 mod serving;
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -41,6 +41,8 @@ pub(crate) struct Router {
     links: ConnectionTable<Link>,
     /// The admitted link of each relay.
     peers: BTreeMap<RelayId, ConnectionKey>,
+    /// The relays that have had a link since this one adopted its directory.
+    informed_relays: BTreeSet<RelayId>,
     writable_links: VecDeque<ConnectionKey>,
     has_paced_pushes: bool,
     next_push: Time,
@@ -64,6 +66,7 @@ pub(crate) struct Router {
     is_starting: bool,
     next_tick: Time,
     next_dial: Time,
+    next_introduction: Time,
     is_shutting_down: bool,
     messages: Vec<Message>,
 }
@@ -76,6 +79,7 @@ impl Router {
             topology,
             links: ConnectionTable::default(),
             peers: BTreeMap::new(),
+            informed_relays: BTreeSet::new(),
             writable_links: VecDeque::new(),
             has_paced_pushes: false,
             next_push: now,
@@ -94,6 +98,7 @@ impl Router {
             is_starting: true,
             next_tick: now,
             next_dial: now,
+            next_introduction: now + link::INTRODUCTION_INTERVAL,
             is_shutting_down: false,
             messages: Vec::new(),
         };
@@ -173,6 +178,7 @@ impl Router {
         tracing::info!(version = topology.directory().version, "adopting a directory");
         self.topology = topology.clone();
         self.send_to_links(PeerFrame::Directory(topology.signed().clone()));
+        self.informed_relays = self.peers.keys().copied().collect();
         for (id, connection) in self.peers.clone() {
             if topology.directory().find_relay(&id).is_none() {
                 self.begin_close(connection, "the relay has left the directory");

@@ -63,6 +63,25 @@ fn added_relays_copy_their_partitions() {
 }
 
 #[test]
+fn added_relay_that_alone_has_the_directory_introduces_itself() {
+    let mut cluster = Cluster::start(2);
+    // The relay with the highest ID is the one that every other normally dials.
+    let has_highest_id = |cluster: &Cluster, added| {
+        (0..added).all(|index| cluster.get_id(index) < cluster.get_id(added))
+    };
+    for added in 2.. {
+        cluster.add_relays(1, Limits::default());
+        cluster.wait_until("every relay is linked and ready", |cluster| {
+            let mut statuses = (0..=added).map(|index| cluster.get_status(index));
+            statuses.all(|status| status.is_ready && status.connected_relay_count == added as u64)
+        });
+        if has_highest_id(&cluster, added) {
+            break;
+        }
+    }
+}
+
+#[test]
 fn drained_relays_can_be_removed_once_they_report_no_unconfirmed_partition() {
     let mut cluster = Cluster::start(6);
     let mut load = Load::start(&mut cluster);

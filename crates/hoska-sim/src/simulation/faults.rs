@@ -76,8 +76,8 @@ impl Simulation {
             Step::CutLinks(node, peers) => self.world.network.cut = Some((node, peers)),
             Step::Heal => (self.world.network.partition, self.world.network.cut) = (None, None),
             Step::AddRelay => {
+                // Only the new relay has the directory that lists it.
                 self.world.add_relays(1);
-                self.publish_directory();
             }
             Step::SetMisbehavior(misbehavior) => {
                 let untrusted = self.world.relays.iter_mut().filter(|relay| relay.is_untrusted);

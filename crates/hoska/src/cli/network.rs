@@ -41,7 +41,7 @@ pub enum NetworkCommand {
     DrainRelay(ExistingRelay),
     /// Remove a drained or destroyed relay from the directory
     RemoveRelay(ExistingRelay),
-    /// Send the directory to the relays, which pass it on to each other and to devices
+    /// Send the directory to the relays; exit with 6 unless all confirm it
     Publish(OperatorDirectory),
 }
 
@@ -132,16 +132,24 @@ impl ExistingRelay {
     }
 }
 
-/// One relay suffices, because relays pass a newer directory on.
+/// Fails unless every relay confirms the version, because any other may still admit a revoked device.
 fn publish_directory(operator: &Operator, output: Output) -> Result<(), Error> {
     let reports = request_from_relays(&operator.get_network(), admin::publish_directory)?;
     print_reports(&reports, output)?;
     let version = operator.directory().version;
-    let mut statuses = reports.iter().filter_map(|report| report.status.as_ref());
-    if statuses.any(|status| status.directory_version == version) {
+    let statuses = reports.iter().filter_map(|report| report.status.as_ref());
+    let confirmed_count = statuses.filter(|status| status.directory_version == version).count();
+    if confirmed_count == reports.len() {
         return Ok(());
     }
-    Err(Error::new(ErrorCode::Unavailable, format!("no relay uses directory version {version}")))
+    let mut message = format!(
+        "{confirmed_count} of {} relays confirm directory version {version}",
+        reports.len()
+    );
+    if confirmed_count > 0 {
+        message.push_str("; the others adopt it when they connect to one of those");
+    }
+    Err(Error::new(ErrorCode::Unavailable, message))
 }
 
 fn print_new_relays(

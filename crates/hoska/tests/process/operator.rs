@@ -100,3 +100,15 @@ fn revoked_credential_is_refused_while_other_devices_continue() {
         "{operation:?}"
     );
 }
+
+#[test]
+fn publish_fails_until_every_relay_confirms_the_directory() {
+    let mut fixture = Fixture::start(3);
+    let root = fixture.get_path("network");
+    let publish = ["network", "publish", "--data-dir", format_path(&root)];
+    fixture.kill_relays(&[0]);
+    run_command(&root, &publish).expect_failure(6, "2 of 3 relays confirm directory version 1");
+    fixture.restart_relays(&[0]);
+    fixture.cluster.wait_until_ready(0).unwrap();
+    run_command(&root, &publish).expect_success();
+}
