@@ -11,6 +11,7 @@ substitute for a review by cryptographers. It found no way to read a message wit
 | Batch verification was our own implementation of Ed25519 verification, with a gain within the noise. | It uses `ed25519_zebra::batch`; see [message-verification.md](message-verification.md). | `crypto::batch` |
 | When a relay indexed its log, one failed read skipped the whole window of 4 MiB. The acknowledged events in it stayed out of the index. | It reads such a window again in blocks of 4 KiB. | `rebuild_loses_only_the_records_that_overlap_an_unreadable_block` |
 | A relay deleted `rebuild-index` even if removing the damaged index had failed, and did not order the two on disk. The next start could open the remains. | The file exists until the removal is durable. | `rebuild_file_remains_until_the_index_is_removed` |
+| If a relay's fsync failed and the truncation after it failed too, a restart without a reboot could index and acknowledge pages that were only in the cache. | One fsync covers at most 4 MiB, and each start writes and syncs that much again. Evicting the pages with `posix_fadvise` was rejected, because it is only advice. | `bytes_that_a_failed_sync_left_in_the_cache_are_durable_after_recovery`, on a model of the page cache |
 | SQLite parses a path that starts with `file:` as a URI. With such a data directory the keys went to another file than the one created with mode 0600, and a running device's backup would read the empty one. | A relative path is opened with the prefix `./`. | `directory_with_the_prefix_file_is_not_parsed_as_a_uri` |
 | Nothing synced the entry of a new device or backup directory, nor those of a relay's new ancestor directories. SQLite syncs only the directory of its WAL. POSIX then allows a power loss to remove the whole store. | The parent of each created directory is synced. | Only creation and modes. No test cuts the power. |
 | Nonces and keys came from a `StdRng` that is seeded once. Resuming one snapshot of a virtual machine twice repeated a nonce under one content key. Fixing it showed two worse effects: one secret wrapped for two different rosters, and two drafts with one operation ID, of which recipients hide one. | Each value is a hash of random bytes and the event's content. Drawing from the operating system would help only if the hypervisor tells the kernel of the copy. | `copies_of_a_device_with_the_same_random_numbers_…`, in two crates |
@@ -49,8 +50,6 @@ substitute for a review by cryptographers. It found no way to read a message wit
 
 - A device continues after a failed fsync. The call returns an error, but if the process exits before the next commit, WAL
   recovery can find that transaction. A retry without an idempotency key then sends a second message.
-- If a relay's fsync fails and the truncation after it also fails, a restart without a reboot can index pages that are only in
-  the cache, and acknowledge them.
 - SQLite ignores errors from its directory sync.
 
 ## Not checked

@@ -15,7 +15,7 @@ use fjall::config::{CompressionPolicy, PartitioningPolicy};
 use fjall::{Database, Keyspace, KeyspaceCreateOptions, PersistMode};
 use parking_lot::RwLock;
 
-use super::{Storage, StorageError, Visitor};
+use super::{Storage, StorageError, Visitor, durability};
 use crate::files;
 
 const FORMAT_VERSION: u32 = 1;
@@ -58,15 +58,13 @@ impl DiskStorage {
             TryLockError::Error(error) => to_error()(error),
         })?;
         check_version(&root.join(VERSION_FILE))?;
-        // A killed process may have left records that it had not synced, and that are about to
-        // be indexed and acknowledged.
-        log.sync_all().map_err(to_error())?;
+        let log_length = log.metadata().map_err(to_error())?.len();
+        durability::rewrite_tail(&log, log_length).map_err(StorageError::io("sync the log"))?;
         for directory in [root.to_owned(), root.join("..")] {
             files::sync_directory(&directory).map_err(to_error())?;
         }
         let (database, index) = open_or_replace_index(root)?;
-        let log_length = log.metadata().map_err(to_error())?.len().into();
-        let buffered_rows = RwLock::default();
+        let (log_length, buffered_rows) = (log_length.into(), RwLock::default());
         Ok(Self { root: root.to_owned(), database, index, buffered_rows, log_length, log })
     }
 
@@ -150,18 +148,7 @@ impl Storage for DiskStorage {
 
     fn append_log(&self, bytes: &[u8]) -> Result<(), StorageError> {
         let offset = self.get_log_length();
-        if let Err(error) = self.log.write_all_at(bytes, offset) {
-            self.log.set_len(offset).map_err(StorageError::io("undo a failed append"))?;
-            return Err(match error.kind() {
-                ErrorKind::StorageFull | ErrorKind::QuotaExceeded => StorageError::Full,
-                _ => StorageError::io("append to the log")(error),
-            });
-        }
-        if let Err(error) = self.log.sync_data() {
-            // The pages may stay readable without being durable. Recovery must not find them.
-            let _ = self.log.set_len(offset);
-            return Err(StorageError::io("sync the log")(error));
-        }
+        durability::append_bytes(&self.log, offset, bytes)?;
         self.log_length.store(offset + bytes.len() as u64, Ordering::Release);
         Ok(())
     }

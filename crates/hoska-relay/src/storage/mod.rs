@@ -2,6 +2,7 @@
 //! which the store can rebuild from the log.
 
 mod disk;
+mod durability;
 mod memory;
 
 use std::io;
