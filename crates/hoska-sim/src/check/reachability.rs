@@ -3,8 +3,11 @@
 use std::collections::BTreeSet;
 
 use hoska_device::replica::Replica;
+use hoska_wire::Topic;
+use hoska_wire::placement::{HOME_COUNT, get_partition, rank_relays};
 
 use crate::Simulation;
+use crate::model::Id;
 use crate::scenario::Node;
 use crate::world::ProcessState;
 
@@ -12,15 +15,23 @@ use crate::world::ProcessState;
 pub struct Side {
     /// The running, online devices that have space, and know and reach one of `relays`.
     pub devices: Vec<usize>,
-    /// The running, honest relays that are in service and have space.
+    /// The working relays: running, in service and not unreliable.
     pub relays: Vec<usize>,
-    /// Whether at most one relay of the directory is faulty or on the other side.
-    pub has_homes: bool,
+    /// The running relays that are dishonest, full, or cut off from some nodes and not from others.
+    pub unreliable_relays: Vec<usize>,
 }
 
-/// Lists the sides on which delivery is promised: those with a working relay and no unreliable
-/// one, and those on which an unreliable relay is the only one that does not work. A relay is
-/// unreliable if it is dishonest, full, or cut off from some nodes and not from others.
+impl Side {
+    /// Returns whether a home of `topic` is among the working relays.
+    pub fn has_home(&self, simulation: &Simulation, topic: Id) -> bool {
+        let world = &simulation.world;
+        let mut homes = rank_relays(&world.operator.directory, get_partition(&Topic(topic.0)));
+        homes.truncate(HOME_COUNT);
+        self.relays.iter().any(|&relay| homes.contains(&world.relays[relay].id))
+    }
+}
+
+/// Lists the sides on which delivery is promised: those with a working relay.
 pub fn list_sides(simulation: &mut Simulation) -> Vec<Side> {
     let world = &mut simulation.world;
     let listed =
@@ -33,14 +44,13 @@ pub fn list_sides(simulation: &mut Simulation) -> Vec<Side> {
     let mut sides = Vec::new();
     for is_listed in [false, true] {
         let is_present = |node| listed.contains(&node) == is_listed;
-        let (unreliable, mut relays): (Vec<_>, Vec<_>) = (0..world.relays.len())
+        let (unreliable_relays, mut relays): (Vec<_>, Vec<_>) = (0..world.relays.len())
             .filter(|&index| {
                 is_present(Node::Relay(index)) && world.relays[index].state == ProcessState::Running
             })
             .partition(|&index| is_unreliable(index));
-        let has_homes = relays.len() + 1 >= world.operator.directory.relays.len();
         relays.retain(|&index| world.operator.is_in_service(world.relays[index].id));
-        if relays.is_empty() || !(unreliable.is_empty() || has_homes) {
+        if relays.is_empty() {
             continue;
         }
         let mut devices = Vec::new();
@@ -58,7 +68,7 @@ pub fn list_sides(simulation: &mut Simulation) -> Vec<Side> {
                 (is_present(Node::Device(index)) && is_working && knows_relay).then_some(index),
             );
         }
-        sides.push(Side { devices, relays, has_homes });
+        sides.push(Side { devices, relays, unreliable_relays });
     }
     sides
 }

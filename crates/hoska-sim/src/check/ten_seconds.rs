@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use hoska_device::Limits;
 use hoska_device::model::{EventId, EventState, OperationState};
+use hoska_wire::placement::SAVED_RECEIPT_COUNT;
 
 use super::dependencies::is_entitled;
 use super::ensure;
@@ -76,7 +77,36 @@ fn check_delivery(simulation: &mut Simulation, device: usize, id: Id) -> Result<
         .report(format!("device {device} has state {state:?} for {event}, and misses {missing:?}")))
 }
 
-/// Lists the notices that connected senders have for connected recipients, with those recipients.
+/// Returns whether one working relay of `side` has intact copies of all `events`.
+fn is_stored(simulation: &Simulation, side: &Side, events: &[&Event]) -> bool {
+    side.relays.iter().map(|&relay| &simulation.world.relays[relay]).any(|relay| {
+        let log = relay.read_log();
+        events
+            .iter()
+            .all(|event| !relay.damaged_ids.contains(&event.id) && contains_event(&log, event))
+    })
+}
+
+/// Returns whether a publish of `topic` must reach a working relay. An unreliable relay can keep
+/// it from a stand-in by refusing or acknowledging it, but not from a home.
+fn can_publish(simulation: &Simulation, side: &Side, topic: Id) -> bool {
+    side.unreliable_relays.is_empty() || side.has_home(simulation, topic)
+}
+
+/// Returns whether a connected sender must still publish the notice `event`, because fewer than
+/// two relays can have acknowledged it.
+fn is_unacknowledged(simulation: &Simulation, side: &Side, event: &Event) -> bool {
+    let acknowledgers = simulation.world.relays.iter().filter(|relay| {
+        relay.has_discarded
+            || relay.damaged_ids.contains(&event.id)
+            || contains_event(&relay.read_log(), event)
+    });
+    side.devices.iter().any(|&sender| simulation.records[sender].is_applied(event.id))
+        && can_publish(simulation, side, event.topic)
+        && acknowledgers.count() < SAVED_RECEIPT_COUNT
+}
+
+/// Lists the notices that relays or senders have for connected recipients, with those recipients.
 fn list_due_notices(simulation: &Simulation, side: &Side, cutoff: Duration) -> Vec<(usize, Id)> {
     let mut due = Vec::new();
     for event in
@@ -84,10 +114,7 @@ fn list_due_notices(simulation: &Simulation, side: &Side, cutoff: Duration) -> V
     {
         let Body::Notice { recipient, notice } = &event.body else { continue };
         // Once a notice is saved, only relays have it for the recipient.
-        if !side.has_homes
-            || simulation.destroyed_ids.contains(&event.id)
-            || !side.devices.iter().any(|&sender| simulation.records[sender].is_applied(event.id))
-        {
+        if !is_stored(simulation, side, &[event]) && !is_unacknowledged(simulation, side, event) {
             continue;
         }
         let recipients = side.devices.iter().filter(|&&device| {
@@ -128,15 +155,17 @@ impl<'a> Sources<'a> {
                     || history.iter_events().any(is_open_invitation))
         };
 
-        // Only an invitation that is lost or in transit excuses a live device from knowing it.
+        // Only the lack of an invitation to an unknown key excuses a live device from knowing it.
+        // `list_due_notices` decides whether that invitation is late.
         let has_all_invitations = |&device: &usize| {
             let record = &records[device];
-            let mut invitations = history
-                .iter_events()
-                .filter(|event| get_invited_key(event, record.author.device, topic).is_some());
+            let is_missing_invitation = |event: &Event| {
+                get_invited_key(event, record.author.device, topic)
+                    .is_some_and(|key| !record.is_applied(key) && !record.is_applied(event.id))
+            };
             record.has_user
                 && !record.is_cut_off()
-                && invitations.all(|event| record.is_applied(event.id))
+                && !history.iter_events().any(is_missing_invitation)
         };
         let mut members = side.devices.clone();
         members.retain(|device| is_aware(device) || has_all_invitations(device));
@@ -161,7 +190,8 @@ impl<'a> Sources<'a> {
             .history
             .iter_events()
             .filter(|event| event.topic == topic && is_old(event.id));
-        let events = events.filter(|event| self.side.has_homes || self.is_published(event));
+        let has_home = self.side.has_home(simulation, topic);
+        let events = events.filter(|event| has_home || self.is_published(event));
         let pairs = events.flat_map(|event| members.iter().map(move |&device| (device, event)));
         let pairs = pairs.filter(|&(device, event)| {
             is_entitled(simulation, device, event) && self.is_reachable(device, event)
@@ -179,15 +209,15 @@ impl<'a> Sources<'a> {
             return false;
         }
         while !records[device].is_settled(event.id) {
-            let is_stored =
+            let is_available =
                 is_saved || members.iter().any(|&member| records[member].is_settled(event.id));
-            let Body::Message { key, parent, .. } = event.body else { return is_stored };
+            let Body::Message { key, parent, .. } = event.body else { return is_available };
             let has_secret = |member: usize| {
                 history.get_view(key).roster.contains(&records[member].author)
                     || records[member].message_counts.contains_key(&key)
             };
-            if !is_stored || !is_entitled(simulation, device, event) {
-                return is_stored;
+            if !is_available || !is_entitled(simulation, device, event) {
+                return is_available;
             }
             if !members.iter().any(|&member| has_secret(member)) {
                 return false;
@@ -200,7 +230,7 @@ impl<'a> Sources<'a> {
         true
     }
 
-    /// Devices upload a group's history only to its homes. Where those may be out of reach, members
+    /// Devices upload a group's history only to its homes. Where those are out of reach, members
     /// learn only of the events that a relay of the side has, or that a member still publishes.
     fn is_published(&self, event: &Event) -> bool {
         let Self { simulation, side, members } = self;
@@ -211,25 +241,14 @@ impl<'a> Sources<'a> {
                     && simulation.sends[index].events.last() == Some(&event.id)
             })
         };
-        let mut relays = side.relays.iter().map(|&relay| &simulation.world.relays[relay]);
-        members.iter().any(is_unsaved)
-            || relays.any(|relay| {
-                !relay.damaged_ids.contains(&event.id) && contains_event(&relay.read_log(), event)
-            })
+        (members.iter().any(is_unsaved) && can_publish(simulation, side, event.topic))
+            || is_stored(simulation, side, &[event])
     }
 
     /// Returns whether `event` is saved, and a relay of the side has it with all its dependencies.
     fn is_saved(&self, event: &Event) -> bool {
         let Self { simulation, side, .. } = self;
-        if !side.has_homes || !simulation.saved_ids.contains(&event.id) {
-            return false;
-        }
-        let required = list_required_events(simulation, event.id);
-        side.relays.iter().map(|&relay| &simulation.world.relays[relay]).any(|relay| {
-            let log = relay.read_log();
-            required
-                .iter()
-                .all(|event| !relay.damaged_ids.contains(&event.id) && contains_event(&log, event))
-        })
+        simulation.saved_ids.contains(&event.id)
+            && is_stored(simulation, side, &list_required_events(simulation, event.id))
     }
 }
