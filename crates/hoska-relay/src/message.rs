@@ -256,4 +256,4 @@ pub(crate) const OVERLOADED: Refusal = Refusal::Overloaded { retry_after_ms: 250
 /// The refusal when too few holders are reachable.
 pub(crate) const UNAVAILABLE: Refusal = Refusal::Unavailable { retry_after_ms: 1000 };
 /// The refusal when there is no space.
-pub(crate) const FULL: Refusal = Refusal::Full { retry_after_ms: 5000 };
+pub(crate) const FULL: Refusal = Refusal::Full { retry_after_ms: 2000 };

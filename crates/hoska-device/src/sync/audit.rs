@@ -15,13 +15,19 @@ const MAX_PENDING_IDS: usize = 64 << 10;
 /// The most committed IDs that are remembered until their announcement.
 const MAX_RECENT_IDS: usize = 1024;
 
+/// An announced event is fetched through the standby, and then through the edge.
+const FETCH_ATTEMPT_COUNT: u32 = 2;
+
+/// Announced events that the device lacks, and the number of earlier attempts to fetch them.
+type Omission = (Topic, Vec<ShortId>, u32);
+
 #[derive(Default)]
 pub(super) struct Audit {
     /// Spares the store a lookup for each live event. The store decides about all other IDs.
     recent_ids: BTreeSet<ShortId>,
     unchecked: Vec<(Topic, Vec<ShortId>)>,
     /// IDs that were unknown when they were announced, each list with the end of its grace period.
-    suspected: VecDeque<(Time, Topic, Vec<ShortId>)>,
+    suspected: VecDeque<(Time, Omission)>,
     id_count: usize,
 }
 
@@ -61,21 +67,31 @@ impl Audit {
         replica: &mut impl Replica,
         grace_period: Duration,
         now: Time,
-    ) -> Result<Vec<(Topic, Vec<ShortId>)>, Error> {
+    ) -> Result<Vec<Omission>, Error> {
         let mut omissions = Vec::new();
-        while let Some((_, topic, ids)) = self.suspected.pop_front_if(|(time, ..)| *time <= now) {
+        while let Some((_, (topic, ids, attempt))) =
+            self.suspected.pop_front_if(|(time, _)| *time <= now)
+        {
             self.id_count -= ids.len();
-            omissions.push((topic, replica.filter_unknown(ids)?));
+            omissions.push((topic, replica.filter_unknown(ids)?, attempt));
+        }
+        omissions.retain(|(_, ids, _)| !ids.is_empty());
+        for (topic, ids, attempt) in &omissions {
+            if attempt + 1 < FETCH_ATTEMPT_COUNT {
+                self.schedule_check(now + grace_period, (*topic, ids.clone(), attempt + 1));
+            }
         }
         while let Some((topic, ids)) = self.unchecked.pop() {
             self.id_count -= ids.len();
-            let ids = replica.filter_unknown(ids)?;
-            if !ids.is_empty() {
-                self.id_count += ids.len();
-                self.suspected.push_back((now + grace_period, topic, ids));
-            }
+            self.schedule_check(now + grace_period, (topic, replica.filter_unknown(ids)?, 0));
         }
-        omissions.retain(|(_, ids)| !ids.is_empty());
         Ok(omissions)
+    }
+
+    fn schedule_check(&mut self, time: Time, omission: Omission) {
+        if !omission.1.is_empty() {
+            self.id_count += omission.1.len();
+            self.suspected.push_back((time, omission));
+        }
     }
 }

@@ -1,14 +1,13 @@
 //! Acts on the outcomes of rounds, and follows each round of the edge with a second opinion.
 
-use hoska_wire::frame::SubscriptionMode;
-use hoska_wire::placement::HOME_COUNT;
+use hoska_wire::frame::{Holder, SubscriptionMode};
 use hoska_wire::{Class, Topic};
 
 use super::Client;
 use crate::Error;
 use crate::replica::Replica;
 use crate::sync::Time;
-use crate::sync::reconciler::{Report, SYNCED_CLASSES, UploadPolicy};
+use crate::sync::reconciler::{Fetch, HolderPreference, Report, SYNCED_CLASSES, UploadPolicy};
 
 /// One failed round is normal when a holder fails, so the edge is not blamed for it.
 const SUSPICIOUS_FAILURE_COUNT: u32 = 2;
@@ -53,7 +52,7 @@ impl Client {
                 }
                 if mode == SubscriptionMode::Deliver {
                     // Even if another round has started, or an edge could prevent audits with `Resync`.
-                    self.start_audits(topic, &[class], now);
+                    self.start_audit(topic, class, now);
                 } else if !has_failed
                     && edge.reconciler.count_failures(topic, class) >= SUSPICIOUS_FAILURE_COUNT
                 {
@@ -61,7 +60,9 @@ impl Client {
                         .suspect_edge("edge cannot compare a topic that the standby can", now);
                 }
             }
-            Report::Surplus { topic, class, epoch, ids } => {
+            Report::Surplus { topic, required_home: Some(holder), .. }
+                if !self.links.list_homes(topic).contains(&holder) => {}
+            Report::Surplus { topic, class, epoch, ids, .. } => {
                 if class == Class::Message {
                     // Attachments are compared only when there is evidence of a loss.
                     edge.reconciler.schedule_rounds(
@@ -72,6 +73,22 @@ impl Client {
                     );
                 }
                 self.publisher.queue_repair(topic, class, epoch, ids);
+            }
+            Report::Unfetched { topic, fetch } => {
+                let fetch =
+                    Fetch { fallbacks: vec![Holder::Any], has_second_route: false, ..fetch };
+                let other = if mode == SubscriptionMode::Deliver {
+                    self.standby.as_mut()
+                } else {
+                    Some(edge)
+                };
+                if let Some(other) = other {
+                    other.reconciler.fetch_events(
+                        topic,
+                        self.subscriptions.get_wrap_hint(topic),
+                        fetch,
+                    );
+                }
             }
             Report::Carried(topic) => replica.finish_carrying(topic)?,
             Report::Recovered if edge.reconciler.is_caught_up() => {
@@ -90,31 +107,38 @@ impl Client {
 
     /// Skips the classes that the edge is still downloading, which are audited when it finishes.
     pub(super) fn schedule_audits(&mut self, topic: Topic, now: Time) {
-        let Some(edge) = &self.edge else { return };
-        let is_settled = |class: &Class| !edge.reconciler.is_comparing(topic, *class, now);
-        self.start_audits(
-            topic,
-            &SYNCED_CLASSES.into_iter().filter(is_settled).collect::<Vec<_>>(),
-            now,
-        );
+        for class in SYNCED_CLASSES {
+            if self.edge.as_ref().is_some_and(|it| !it.reconciler.is_comparing(topic, class, now)) {
+                self.start_audit(topic, class, now);
+            }
+        }
     }
 
-    /// Compares through the standby, at a home that is neither the edge nor the edge's holder. The
-    /// edge cannot influence that choice by lying about which holder answered.
-    fn start_audits(&mut self, topic: Topic, classes: &[Class], now: Time) {
-        let (Some(edge), Some(standby)) = (&self.edge, &mut self.standby) else { return };
-        if matches!(classes, [] | [Class::Bulk]) || !self.subscriptions.is_subscribed(topic) {
+    /// Compares through the standby so that no relay takes part in both comparisons, as forwarder
+    /// or as holder. An edge that lies about which holder answered only changes the order.
+    fn start_audit(&mut self, topic: Topic, class: Class, now: Time) {
+        let (Some(edge), Some(standby)) = (&mut self.edge, &mut self.standby) else { return };
+        let get_relay = |connection| self.links.get(connection).map(|link| link.relay);
+        let relays = get_relay(edge.connection).zip(get_relay(standby.connection));
+        let Some((edge_relay, standby_relay)) = relays else { return };
+        if class == Class::Bulk || !self.subscriptions.is_subscribed(topic) {
             return;
         }
-        let get_relay = |connection| self.links.get(connection).map(|link| link.relay);
-        let (edge_relay, standby_relay) =
-            (get_relay(edge.connection), get_relay(standby.connection));
-        let first_holder = edge.reconciler.get_last_holder(topic);
-        let mut homes = self.links.rank_holders(topic);
-        homes.truncate(HOME_COUNT);
-        homes.retain(|home| Some(*home) != edge_relay);
-        homes.sort_by_key(|home| (Some(*home) == first_holder, Some(*home) != standby_relay));
-        standby.reconciler.prefer_holders(topic, homes, first_holder);
-        standby.reconciler.schedule_rounds(topic, classes, UploadPolicy::Confirm, now);
+        let first_holder = edge.reconciler.get_last_holder(topic, class);
+        if first_holder == Some(standby_relay) {
+            let preferred = vec![Holder::Except(standby_relay)];
+            let holders = HolderPreference { preferred, avoided: vec![standby_relay] };
+            if edge.reconciler.prefer_holders(topic, class, holders) {
+                edge.reconciler.schedule_rounds(topic, &[class], UploadPolicy::Confirm, now);
+            }
+        }
+        let mut homes = self.links.list_homes(topic);
+        homes.retain(|home| *home != edge_relay);
+        homes.sort_by_key(|home| (Some(*home) == first_holder, *home != standby_relay));
+        let preferred = homes.into_iter().map(Holder::Exactly).collect();
+        let avoided = first_holder.into_iter().chain([edge_relay]).collect();
+        let holders = HolderPreference { preferred, avoided };
+        standby.reconciler.prefer_holders(topic, class, holders);
+        standby.reconciler.schedule_rounds(topic, &[class], UploadPolicy::Confirm, now);
     }
 }

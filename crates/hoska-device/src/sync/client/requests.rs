@@ -24,8 +24,8 @@ impl Client {
     ) -> Result<(), Error> {
         let edge = self.links.edge().and_then(|connection| self.links.get(connection));
         let grace_period = edge.map(|link| link.get_tolerance() * 3 / 2).unwrap_or_default();
-        for (topic, ids) in self.audit.find_omissions(replica, grace_period, now)? {
-            self.fetch_omitted(topic, ids);
+        for (topic, ids, attempt) in self.audit.find_omissions(replica, grace_period, now)? {
+            self.fetch_events(topic, ids, attempt, true, now);
         }
 
         let Some(delay) = replica.get_request_delay().filter(|_| self.edge.is_some()) else {
@@ -44,24 +44,13 @@ impl Client {
     }
 
     fn send_request(&mut self, request: Request, now: Time) {
-        let standby = self.links.standby().and_then(|connection| self.links.get(connection));
-        let has_standby = standby.is_some_and(|link| link.is_responsive(now));
         match request {
             Request::Fetch { topic, ids, attempt } => {
                 let ids = ids.iter().map(EventId::to_short).collect();
-                let fetch =
-                    Fetch { ids, fallbacks: self.list_holders(topic, attempt), is_audit: false };
-                // Attempts alternate between the two edges, so neither can withhold an event.
-                let standby = self.standby.as_mut().filter(|_| has_standby && attempt % 2 == 1);
-                if let Some(session) = standby.or(self.edge.as_mut()) {
-                    session.reconciler.fetch_events(
-                        topic,
-                        self.subscriptions.get_wrap_hint(topic),
-                        fetch,
-                    );
-                }
+                self.fetch_events(topic, ids, attempt, false, now);
             }
             Request::Broadcast { topic, payload } => {
+                let has_standby = self.has_responsive_standby(now);
                 let standby = self.links.standby().filter(|_| has_standby && self.rng.random());
                 if let Some(link) =
                     standby.or(self.links.edge()).and_then(|id| self.links.get_mut(id))
@@ -72,11 +61,29 @@ impl Client {
         }
     }
 
-    fn fetch_omitted(&mut self, topic: Topic, ids: Vec<ShortId>) {
-        let fetch = Fetch { ids, fallbacks: self.list_holders(topic, 0), is_audit: true };
-        if let Some(session) = self.standby.as_mut().or(self.edge.as_mut()) {
+    /// Attempts alternate between the two connections, so neither can withhold an event. An audit
+    /// starts at the standby.
+    fn fetch_events(
+        &mut self,
+        topic: Topic,
+        ids: Vec<ShortId>,
+        attempt: u32,
+        is_audit: bool,
+        now: Time,
+    ) {
+        let has_second_route = self.has_responsive_standby(now);
+        let fallbacks = self.list_holders(topic, attempt);
+        let fetch = Fetch { ids, fallbacks, is_audit, has_second_route };
+        let uses_standby = has_second_route && attempt.is_multiple_of(2) == is_audit;
+        if let Some(session) = self.standby.as_mut().filter(|_| uses_standby).or(self.edge.as_mut())
+        {
             session.reconciler.fetch_events(topic, self.subscriptions.get_wrap_hint(topic), fetch);
         }
+    }
+
+    fn has_responsive_standby(&self, now: Time) -> bool {
+        let standby = self.links.standby().and_then(|connection| self.links.get(connection));
+        standby.is_some_and(|link| link.is_responsive(now))
     }
 
     /// Lists the holders to ask, last first: the edge's choice, which may be a stand-in, then each

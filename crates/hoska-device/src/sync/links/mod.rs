@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use hoska_wire::frame::{DeviceFrame, PROTOCOL_VERSION, Refusal};
-use hoska_wire::placement::{get_partition, rank_relays};
+use hoska_wire::placement::{HOME_COUNT, get_partition, rank_relays};
 use hoska_wire::signature::Signature;
 use hoska_wire::{Directory, Network, RelayEntry, RelayId, Topic, codec};
 
@@ -117,6 +117,10 @@ impl Links {
         rank_relays(&self.directory, get_partition(&topic))
     }
 
+    pub fn list_homes(&self, topic: Topic) -> Vec<RelayId> {
+        self.rank_holders(topic).iter().take(HOME_COUNT).copied().collect()
+    }
+
     pub fn adopt_directory(&mut self, network: &Network) {
         match network.verify_directory() {
             Ok(directory) => {
@@ -127,12 +131,11 @@ impl Links {
         }
     }
 
-    /// Returns a connection to `relay` for one request. Frames can be queued while it connects.
+    /// Returns a connection to `relay` for one request, unless it is the edge or the standby.
     pub fn connect_directly(&mut self, relay: RelayId, now: Time) -> Option<ConnectionId> {
         let is_usable = |connection: &&ConnectionId| self.links[connection].relay == relay;
-        let mut connections = self.edge.iter().chain(&self.standby);
-        if let Some(connection) = connections.find(is_usable) {
-            return Some(*connection);
+        if self.edge.iter().chain(&self.standby).any(|connection| is_usable(&connection)) {
+            return None;
         }
         let connection = match self.direct_expiries.keys().find(is_usable) {
             Some(connection) => *connection,

@@ -4,7 +4,7 @@ use hoska_wire::query::{Answer, Difference, MAX_LISTED_IDS, Range};
 use hoska_wire::reconcile::{MAX_SUBRANGES, select_digests, sum_digests};
 use hoska_wire::{Class, Epoch, EventId, Fingerprint, ShortId, Topic};
 
-use super::round::UploadPolicy;
+use super::round::{Round, UploadPolicy};
 use super::task::{Fetch, Listing, Task, Work};
 use super::{Reconciler, Report, Response};
 use crate::Error;
@@ -19,7 +19,9 @@ impl Reconciler {
         response: Response,
     ) -> Result<bool, Error> {
         let Some(state) = self.topics.get_mut(&task.topic) else { return Ok(false) };
-        state.last_holder = Some(response.holder);
+        for class in &task.classes {
+            state.get_round(*class).last_holder = Some(response.holder);
+        }
 
         let parent = task.derive(Work::Compare(Vec::new()));
         match (&mut task.work, response.answer) {
@@ -151,16 +153,17 @@ impl Reconciler {
         ids: Option<Vec<EventId>>,
     ) {
         let Some(state) = self.topics.get_mut(&topic) else { return };
-        let findings = &mut state.get_round(class).findings;
+        let Round { findings, last_holder, .. } = state.get_round(class);
         findings.has_surplus = true;
-        let is_uploaded = match findings.upload_policy {
-            UploadPolicy::Never | UploadPolicy::Confirm => false,
-            UploadPolicy::IfComplete => !findings.is_holder_incomplete,
-            UploadPolicy::Always => true,
+        let required_home = match (findings.upload_policy, findings.is_holder_incomplete) {
+            (UploadPolicy::Never | UploadPolicy::Confirm, _) | (UploadPolicy::IfComplete, true) => {
+                return;
+            }
+            (UploadPolicy::IfHome, true) if !findings.is_best_holder => return,
+            (UploadPolicy::IfHome, true) => *last_holder,
+            _ => None,
         };
-        if is_uploaded {
-            self.reports.push(Report::Surplus { topic, class, epoch, ids });
-        }
+        self.reports.push(Report::Surplus { topic, class, epoch, ids, required_home });
     }
 }
 

@@ -20,7 +20,7 @@ use hoska_wire::{Class, Envelope, Epoch, EventId, RelayId, ShortId, Topic, WrapH
 use rand::rngs::StdRng;
 
 use self::round::TopicRounds;
-pub(super) use self::round::UploadPolicy;
+pub(super) use self::round::{HolderPreference, UploadPolicy};
 pub(super) use self::task::Fetch;
 use self::task::{Task, Work};
 use super::Time;
@@ -46,8 +46,17 @@ pub(super) const SYNCED_CLASSES: [Class; 3] = [Class::Control, Class::Urgent, Cl
 pub(super) enum Report {
     /// A round has ended, and what it downloaded is committed.
     Finished { topic: Topic, class: Class, has_failed: bool },
-    /// The holder lacks these events of an epoch, or all of them.
-    Surplus { topic: Topic, class: Class, epoch: Epoch, ids: Option<Vec<EventId>> },
+    /// The holder lacks these events of an epoch, or all of them. They are to be uploaded unless
+    /// `required_home` is a stand-in, to which every member would upload the whole history.
+    Surplus {
+        topic: Topic,
+        class: Class,
+        epoch: Epoch,
+        ids: Option<Vec<EventId>>,
+        required_home: Option<RelayId>,
+    },
+    /// No holder has supplied these events through this connection.
+    Unfetched { topic: Topic, fetch: Fetch },
     /// A complete holder has every event of a carried topic.
     Carried(Topic),
     /// An audit has fetched events that the edge did not deliver.
@@ -136,16 +145,17 @@ impl Reconciler {
         self.deferred.retain(|(task, _)| task.topic != topic);
     }
 
-    /// Directs the comparisons of `topic` to `holders`, and then away from `first_holder`.
+    /// Directs the next rounds of a class, and returns whether `holders` is a change.
     pub fn prefer_holders(
         &mut self,
         topic: Topic,
-        holders: Vec<RelayId>,
-        first_holder: Option<RelayId>,
-    ) {
-        if let Some(state) = self.topics.get_mut(&topic) {
-            (state.preferred_holders, state.last_holder) = (holders, first_holder);
-        }
+        class: Class,
+        holders: HolderPreference,
+    ) -> bool {
+        self.topics.get_mut(&topic).is_some_and(|state| {
+            let current = &mut state.get_round(class).holders;
+            std::mem::replace(current, holders) != *current
+        })
     }
 
     /// Fetches events outside any round, starting at the last of `fetch.fallbacks`.
@@ -164,8 +174,8 @@ impl Reconciler {
         })
     }
 
-    pub fn get_last_holder(&self, topic: Topic) -> Option<RelayId> {
-        self.topics.get(&topic)?.last_holder
+    pub fn get_last_holder(&self, topic: Topic, class: Class) -> Option<RelayId> {
+        self.topics.get(&topic)?.rounds[class as usize].last_holder
     }
 
     pub fn count_failures(&self, topic: Topic, class: Class) -> u32 {

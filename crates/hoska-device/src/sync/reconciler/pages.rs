@@ -67,11 +67,12 @@ impl Reconciler {
 
     /// Asks the next holder of a fetch, if it has one, for `ids`.
     pub(super) fn fetch_from_fallback(&mut self, task: &Task, ids: Vec<ShortId>) {
-        if let Work::Fetch(fetch) = &task.work
-            && !fetch.fallbacks.is_empty()
-        {
-            let fetch = Fetch { ids, fallbacks: fetch.fallbacks.clone(), ..*fetch };
-            self.fetch_events(task.topic, task.wrap_hint, fetch);
+        let (topic, Work::Fetch(fetch)) = (task.topic, &task.work) else { return };
+        let fetch = Fetch { ids, fallbacks: fetch.fallbacks.clone(), ..*fetch };
+        if !fetch.fallbacks.is_empty() {
+            self.fetch_events(topic, task.wrap_hint, fetch);
+        } else if fetch.has_second_route && !fetch.ids.is_empty() {
+            self.reports.push(Report::Unfetched { topic, fetch });
         }
     }
 }

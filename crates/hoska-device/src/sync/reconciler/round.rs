@@ -15,7 +15,7 @@ const FAILURE_BACKOFF: Backoff =
     Backoff { initial: Duration::from_millis(100), max: Duration::from_secs(4) };
 /// The edge asks for a comparison when a complete holder returns, so this is only a safeguard.
 const INCOMPLETE_BACKOFF: Backoff =
-    Backoff { initial: Duration::from_secs(2), max: Duration::from_secs(30) };
+    Backoff { initial: Duration::from_secs(1), max: Duration::from_secs(30) };
 /// A holder may lack an event only because it is in flight, and every member sees the same gap.
 /// After this delay, most find that it has been filled.
 const UPLOAD_BACKOFF: Backoff =
@@ -31,6 +31,8 @@ pub enum UploadPolicy {
     Confirm,
     /// Upload them if the holder claims to be complete.
     IfComplete,
+    /// Also upload them to an incomplete home, because the relay reaches no complete one.
+    IfHome,
     /// Upload them: they came from a file or another device.
     Always,
 }
@@ -39,11 +41,22 @@ pub enum UploadPolicy {
 #[derive(Clone, Copy, Default)]
 pub(super) struct Findings {
     pub upload_policy: UploadPolicy,
+    /// Whether the relay was free to choose its best holder.
+    pub is_best_holder: bool,
     pub has_failed: bool,
     pub is_holder_incomplete: bool,
     pub has_surplus: bool,
     /// Whether the first comparison has led to further tasks.
     pub has_differences: bool,
+}
+
+/// Keeps the comparisons of two connections independent.
+#[derive(Clone, Default, PartialEq, Eq)]
+pub struct HolderPreference {
+    /// The holders to ask, in order, before the relay may choose.
+    pub preferred: Vec<Holder>,
+    /// The other comparison depends on these relays, so a round at one is repeated elsewhere.
+    pub avoided: Vec<RelayId>,
 }
 
 #[derive(Default)]
@@ -55,12 +68,40 @@ pub(super) struct Round {
     pub findings: Findings,
     /// Whether the latest round ended with the holder having all of the device's events.
     pub is_uploaded: bool,
+    /// Consecutive rounds that must be repeated. It selects the next holder.
     pub failure_count: u32,
+    /// The holder that answered last.
+    pub last_holder: Option<RelayId>,
+    pub holders: HolderPreference,
+    /// Like `failure_count`, since a round was last asked for. It selects the backoff.
+    retry_count: u32,
     upload_count: u32,
 }
 
 impl Round {
-    pub fn schedule(&mut self, time: Time, policy: UploadPolicy) {
+    /// Schedules a round for a new reason, which ends the backoff.
+    pub fn request(&mut self, time: Time, policy: UploadPolicy) {
+        self.retry_count = 0;
+        self.schedule(time, policy);
+    }
+
+    /// Every retry asks another holder: the preferred ones, the relay's choice, its second choice,
+    /// and then all again.
+    pub fn select_holder(&self) -> Holder {
+        let preferred = &self.holders.preferred;
+        let index = (self.failure_count % self.count_holders()) as usize;
+        match (preferred.get(index), self.last_holder) {
+            (Some(holder), _) => *holder,
+            (None, Some(holder)) if index > preferred.len() => Holder::Except(holder),
+            _ => Holder::Any,
+        }
+    }
+
+    fn count_holders(&self) -> u32 {
+        self.holders.preferred.len() as u32 + 2
+    }
+
+    fn schedule(&mut self, time: Time, policy: UploadPolicy) {
         let (old_time, old_policy) = self.next.unwrap_or((time, policy));
         self.next = Some((time.min(old_time), policy.max(old_policy)));
         self.is_uploaded = false;
@@ -70,13 +111,24 @@ impl Round {
     pub fn finish(&mut self, mode: TopicMode, rng: &mut StdRng, now: Time) {
         let Findings { upload_policy, has_failed, is_holder_incomplete, has_surplus, .. } =
             self.findings;
-        if has_failed || is_holder_incomplete {
+        let is_avoided = self.last_holder.is_some_and(|it| self.holders.avoided.contains(&it));
+        if has_failed || is_holder_incomplete || is_avoided {
             let backoff = if has_failed { FAILURE_BACKOFF } else { INCOMPLETE_BACKOFF };
-            self.schedule(now + backoff.draw_delay(self.failure_count, rng), upload_policy);
+            // The delay grows only once every holder has been asked.
+            let exponent = self.retry_count.saturating_add(2).saturating_sub(self.count_holders());
+            let needs_upload =
+                has_surplus && self.findings.is_best_holder && upload_policy != UploadPolicy::Never;
+            let min_policy = match (needs_upload, is_holder_incomplete) {
+                (false, _) => UploadPolicy::Never,
+                (true, false) => UploadPolicy::IfComplete,
+                (true, true) => UploadPolicy::IfHome,
+            };
+            self.schedule(now + backoff.draw_delay(exponent, rng), upload_policy.max(min_policy));
             self.failure_count = self.failure_count.saturating_add(1);
+            self.retry_count = self.retry_count.saturating_add(1);
             return;
         }
-        self.failure_count = 0;
+        (self.failure_count, self.retry_count) = (0, 0);
         if !has_surplus || upload_policy == UploadPolicy::Never {
             self.upload_count = 0;
             self.is_uploaded = self.next.is_none();
@@ -94,15 +146,11 @@ pub(super) struct TopicRounds {
     pub interest: TopicInterest,
     /// Indexed by class.
     pub rounds: [Round; 4],
-    /// The holders to compare with, in order, before the edge may choose.
-    pub preferred_holders: Vec<RelayId>,
-    pub last_holder: Option<RelayId>,
 }
 
 impl TopicRounds {
     pub fn new(interest: TopicInterest) -> Self {
-        let rounds = Default::default();
-        Self { interest, rounds, preferred_holders: Vec::new(), last_holder: None }
+        Self { interest, rounds: Default::default() }
     }
 
     pub fn get_round(&mut self, class: Class) -> &mut Round {
@@ -119,13 +167,5 @@ impl TopicRounds {
 
     pub fn is_downloaded(&self, class: Class) -> bool {
         class != Class::Bulk && self.interest.mode != TopicMode::Carried
-    }
-
-    pub fn select_holder(&self, failure_count: u32) -> Holder {
-        match (self.preferred_holders.get(failure_count as usize), self.last_holder) {
-            (Some(holder), _) => Holder::Exactly(*holder),
-            (None, Some(holder)) if failure_count % 2 == 1 => Holder::Except(holder),
-            _ => Holder::Any,
-        }
     }
 }

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use hoska_wire::frame::Holder;
 use hoska_wire::reconcile::{select_digests, sum_digests};
 use hoska_wire::{Class, Topic};
 
@@ -24,7 +25,7 @@ impl Reconciler {
         time: Time,
     ) {
         let Some(state) = self.topics.get_mut(&topic) else { return };
-        classes.iter().for_each(|class| state.get_round(*class).schedule(time, policy));
+        classes.iter().for_each(|class| state.get_round(*class).request(time, policy));
         self.unsettled.extend(classes.iter().map(|class| (topic, *class)));
         self.wake_at(time);
     }
@@ -37,7 +38,8 @@ impl Reconciler {
         now: Time,
     ) -> Result<(), Error> {
         let Some(state) = self.topics.get_mut(&topic) else { return Ok(()) };
-        let (mut ranges, mut classes, mut failure_count) = (Vec::new(), Vec::new(), 0);
+        // The classes that ask the same holder share a query.
+        let mut starts = Vec::new();
         for class in Class::ALL {
             let (range, is_downloaded) = (state.get_range(class), state.is_downloaded(class));
             let round = state.get_round(class);
@@ -56,27 +58,35 @@ impl Reconciler {
                 }
                 upload_policy = UploadPolicy::Confirm;
             }
-            round.findings = Findings { upload_policy, ..Findings::default() };
-            failure_count = failure_count.max(round.failure_count);
-            classes.push(class);
+            let holder = round.select_holder();
+            let is_best_holder = holder == Holder::Any;
+            round.findings = Findings { upload_policy, is_best_holder, ..Findings::default() };
+            let mut comparison = None;
             if let Some(range) = range {
                 let digest =
                     sum_digests(select_digests(&replica.list_digests(topic, class)?, range));
-                if is_downloaded || digest.count > 0 {
-                    ranges.push((range, digest.to_fingerprint()));
-                }
+                comparison =
+                    (is_downloaded || digest.count > 0).then(|| (range, digest.to_fingerprint()));
             }
+            if comparison.is_none() {
+                round.last_holder = None;
+            }
+            starts.push((holder, class, comparison));
         }
         let idle_rounds = state.rounds.iter().filter(|round| round.task_count == 0);
         let next_time = idle_rounds.filter_map(|round| round.next).map(|(time, _)| time).min();
-        let (wrap_hint, holder) = (state.interest.wrap_hint, state.select_holder(failure_count));
-        let is_empty = ranges.is_empty();
-        let task = Task { topic, wrap_hint, holder, classes, rank: 0, work: Work::Compare(ranges) };
-        self.count_task(&task);
-        if is_empty {
-            self.finish_task(task, false, now);
-        } else {
-            self.insert_task(task);
+        let wrap_hint = state.interest.wrap_hint;
+        for starts in starts.chunk_by(|left, right| left.0 == right.0) {
+            let (holder, classes) = (starts[0].0, starts.iter().map(|start| start.1).collect());
+            let ranges: Vec<_> = starts.iter().flat_map(|start| &start.2).copied().collect();
+            let (is_empty, work) = (ranges.is_empty(), Work::Compare(ranges));
+            let task = Task { topic, wrap_hint, holder, classes, rank: 0, work };
+            self.count_task(&task);
+            if is_empty {
+                self.finish_task(task, false, now);
+            } else {
+                self.insert_task(task);
+            }
         }
         next_time.into_iter().for_each(|time| self.wake_at(time));
         Ok(())

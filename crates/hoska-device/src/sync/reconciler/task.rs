@@ -59,6 +59,8 @@ pub struct Fetch {
     pub fallbacks: Vec<Holder>,
     /// Whether the edge should have delivered these events.
     pub is_audit: bool,
+    /// Whether to try the other connection for what no holder supplies through this one.
+    pub has_second_route: bool,
 }
 
 impl Task {
