@@ -19,7 +19,7 @@ type Drawer = fn(&mut Generator, &Simulation) -> Option<Step>;
 
 /// The kinds of step with their weights. Each seed disables about half of them and boosts some, so
 /// that runs differ in character: a mix of everything rarely repeats any fault often enough.
-const DRAWERS: [(Drawer, u32); 17] = [
+const DRAWERS: [(Drawer, u32); 11] = [
     (Generator::draw_grant, 10),
     (Generator::draw_removal, 8),
     (Generator::draw_group, 1),
@@ -31,6 +31,10 @@ const DRAWERS: [(Drawer, u32); 17] = [
     (Generator::draw_device_rollback, 4),
     (Generator::draw_full_disk, 3),
     (Generator::draw_device_fault, 3),
+];
+
+/// Like [`DRAWERS`], for the faults that threaten delivery deadlines.
+const RELAY_DRAWERS: [(Drawer, u32); 6] = [
     (Generator::draw_relay_outage, 4),
     (Generator::draw_relay_data_loss, 3),
     (Generator::draw_partition, 4),
@@ -38,6 +42,9 @@ const DRAWERS: [(Drawer, u32); 17] = [
     (Generator::draw_directory_change, 2),
     (Generator::draw_long_wait, 2),
 ];
+
+/// Seeds from this one on enable all of [`RELAY_DRAWERS`], so that relay faults overlap.
+pub const FIRST_RELAY_FAULT_SEED: u64 = 1_000_000_000;
 
 pub struct Generator {
     pub setup: Setup,
@@ -63,11 +70,14 @@ impl Generator {
             max_held_per_topic: rng.random_ratio(1, 10).then(|| rng.random_range(4..16)),
             orphan_lifetime_ms: None,
         };
-        let mut drawers = Vec::from(DRAWERS);
+        let mut drawers = [&DRAWERS[..], &RELAY_DRAWERS].concat();
         drawers
             .iter_mut()
             .for_each(|(_, weight)| *weight *= [0, 0, 0, 1, 1, 3][rng.random_range(0..6)]);
         drawers.push((Self::draw_send, 20));
+        if seed >= FIRST_RELAY_FAULT_SEED {
+            drawers.extend(RELAY_DRAWERS.map(|(draw, _)| (draw, 8)));
+        }
 
         let user_count = rng.random_range(3..=5);
         let mut queue = VecDeque::from(vec![Step::CreateUser; user_count]);

@@ -7,6 +7,7 @@ use std::collections::BTreeSet;
 use std::fmt;
 use std::str::FromStr;
 
+pub use generate::FIRST_RELAY_FAULT_SEED;
 pub(crate) use generate::Generator;
 use serde::{Deserialize, Serialize};
 pub use shrink::shrink_scenario;

@@ -3,13 +3,13 @@
 use std::fs;
 use std::path::Path;
 
-use hoska_sim::scenario::Scenario;
+use hoska_sim::scenario::{FIRST_RELAY_FAULT_SEED, Scenario};
 use hoska_sim::{Summary, Verbosity, run_scenario, run_seed};
 
 #[test]
 fn fixed_seeds_keep_every_promise_and_exercise_every_checker() {
     let mut total = Summary::default();
-    for seed in 0..100 {
+    for seed in (0..100).chain((FIRST_RELAY_FAULT_SEED..).take(20)) {
         let (_, result) = run_seed(seed, Verbosity::Silent);
         total.add_counts(&result.unwrap_or_else(|violation| panic!("seed {seed}: {violation}")));
     }
