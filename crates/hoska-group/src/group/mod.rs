@@ -22,7 +22,7 @@ use crate::crypto::ControlKey;
 use crate::error::Rejection;
 use crate::identity::{Author, GroupCutoff, LastSeen, UserId};
 use crate::index_set::IndexSet;
-use crate::membership::{Cutoff, Evaluation, KeyView, Ledger, View};
+use crate::membership::{Cutoff, Evaluation, KeyView, Ledger, RosterEntry, View};
 
 /// A view of 690 devices takes about 145 KB, and traffic is under the last few keys.
 const CACHED_VIEW_COUNT: usize = 4;
@@ -102,6 +102,14 @@ impl Group {
     /// Returns the view of an applied key event, or `None` if `key_id` is anything else.
     pub fn get_key_view(&self, key_id: EventId) -> Option<KeyView> {
         self.dag.find_key(key_id).map(|index| self.build_key_view(index))
+    }
+
+    /// Lists the live devices that a grant has not invited because their link is concurrent with it,
+    /// each with that grant. The event `id` is whichever of the two was applied last.
+    pub fn list_uninvited_devices(&self, id: EventId) -> Vec<(RosterEntry, EventId)> {
+        let find_entry =
+            |(author, grant)| Some((*self.get_current_view().find_entry(author)?, grant));
+        self.ledger.list_uninvited_devices(id).into_iter().filter_map(find_entry).collect()
     }
 
     /// Returns the epoch below which `user` is entitled to no key, or `None` if it has no grant.

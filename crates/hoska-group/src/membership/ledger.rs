@@ -135,6 +135,35 @@ impl Ledger {
         grants.map(|grant| self.changes[grant.change].epoch + 1).min()
     }
 
+    /// Lists the devices that a grant did not know because it is concurrent with their link, each
+    /// with that grant, where the event `id` is the later applied of the two.
+    pub(crate) fn list_uninvited_devices(&self, id: EventId) -> BTreeSet<(Author, EventId)> {
+        let mut uninvited = BTreeSet::new();
+        let Some(&index) = self.change_indices.get(&id) else { return uninvited };
+        let is_concurrent = |other| other < index && !self.changes[index].past.contains(other);
+        for (&user, UserRecord { logs, grants, .. }) in &self.users {
+            if logs.last().is_none_or(|(change, _)| *change < index) {
+                continue;
+            }
+            for grant in grants.iter().filter(|it| it.change == index || is_concurrent(it.change)) {
+                let Change { id, past, .. } = &self.changes[grant.change];
+                let is_unknown = |device: &DeviceId| {
+                    !logs
+                        .iter()
+                        .any(|(at, log)| past.contains(*at) && log.find_device(*device).is_some())
+                };
+                let links = logs.iter().filter(|(link, _)| {
+                    if grant.change == index { is_concurrent(*link) } else { *link == index }
+                });
+                let devices = links.flat_map(|(_, log)| log.iter_live_devices()).map(|it| it.id);
+                uninvited.extend(
+                    devices.filter(is_unknown).map(|device| (Author { user, device }, *id)),
+                );
+            }
+        }
+        uninvited
+    }
+
     /// Returns the grant events of `author` that no other grant event of `author` follows.
     pub(crate) fn list_last_grants(&self, author: Author) -> Vec<EventId> {
         let mut last_grants = Vec::<&Change>::new();

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use hoska_gate::{Candidate, Condition, Ready};
-use hoska_group::{Author, ControlEvent, ControlKey, Group, Rejection, SharedKey};
+use hoska_group::{Author, ControlEvent, ControlKey, Group, Notice, Rejection, SharedKey};
 use hoska_wire::{Envelope, EventId, Topic, codec};
 
 use crate::Error;
@@ -82,6 +82,7 @@ impl Transaction<'_> {
         self.edit_bucket(envelope)?.last_sequence = sequence;
         self.delete_control_candidates(id)?;
         self.close_invitations(id)?;
+        self.invite_concurrent_devices(topic, id)?;
         self.share_concurrent_key(topic, id, &live_siblings)
     }
 
@@ -112,6 +113,18 @@ impl Transaction<'_> {
     fn reject_control(&mut self, candidate: Candidate, rejection: Rejection) -> Result<(), Error> {
         self.close_invitations(candidate.event().id)?;
         Ok(self.gate.reject(candidate, &rejection.to_string())?)
+    }
+
+    /// A device whose link is concurrent with a grant of its user may have applied a removal and
+    /// stopped syncing. Neither author knew both events, so the members that do invite it.
+    fn invite_concurrent_devices(&mut self, topic: Topic, id: EventId) -> Result<(), Error> {
+        let uninvited = self.find_group(topic)?.map(|group| group.list_uninvited_devices(id));
+        for (entry, key_id) in uninvited.into_iter().flatten() {
+            if Some(entry.author) != self.get_author() && self.is_live_in(topic)? {
+                self.send_notice(&entry.keys, &Notice::Invitation { group: topic, key_id })?;
+            }
+        }
+        Ok(())
     }
 
     /// Lists the user's other devices that are live in a group that this device has joined.
