@@ -21,7 +21,7 @@ pub enum TopicMode {
     Subscribed,
     /// A group that it is no longer in: download and upload once per connection.
     Archived,
-    /// Imported for others: only upload what a holder lacks, then [`Replica::finish_carrying`].
+    /// Imported for others: only upload what a holder lacks.
     Carried,
 }
 
@@ -32,6 +32,9 @@ pub struct TopicInterest {
     pub topic: Topic,
     /// What to do with it.
     pub mode: TopicMode,
+    /// Whether this device may have the only copy of an imported event. All epochs and classes are
+    /// then compared for upload, until [`Replica::finish_carrying`].
+    pub has_imports: bool,
     /// Selects this device's wraps.
     pub wrap_hint: WrapHint,
     /// The epochs of [`Class::Control`] to compare.
@@ -113,7 +116,7 @@ pub trait Replica {
     /// Lists the topics to synchronize.
     fn list_topics(&mut self) -> Result<Vec<TopicInterest>, Error>;
 
-    /// Records that relays have every event of a [`TopicMode::Carried`] topic.
+    /// Records that relays have every event of a topic with [`TopicInterest::has_imports`].
     fn finish_carrying(&mut self, topic: Topic) -> Result<(), Error>;
 
     /// Records whether the topic's control events are up to date and live. Drafts are sealed only

@@ -170,21 +170,20 @@ impl PeerReplica for Engine {
 
 impl Transaction<'_> {
     fn list_topics(&self) -> Result<Vec<TopicInterest>, Error> {
+        let read_topics = |query| self.gate.query_all(query, [], |row| row.get(0).map(Topic));
+        let carried_topics = BTreeSet::from_iter(read_topics("SELECT topic FROM carried_topics")?);
         let build_interest = |topic, mode, last_epoch, message_epochs| TopicInterest {
             topic,
             mode,
+            has_imports: carried_topics.contains(&topic),
             wrap_hint: self.memory.secrets.id().derive_wrap_hint(topic),
             control_epochs: 0..=last_epoch,
             message_epochs,
         };
-        let read_topics = |query| self.gate.query_all(query, [], |row| row.get(0).map(Topic));
         // A later source overrides an earlier one for the same topic.
         let mut interests = BTreeMap::new();
-        for topic in read_topics("SELECT topic FROM carried_topics")? {
-            interests.insert(
-                topic,
-                build_interest(topic, TopicMode::Carried, Epoch::MAX, Some(0..=Epoch::MAX)),
-            );
+        for &topic in &carried_topics {
+            interests.insert(topic, build_interest(topic, TopicMode::Carried, Epoch::MAX, None));
         }
         let mut open_topics = read_topics("SELECT topic FROM invitations")?;
         open_topics.push(self.memory.get_inbox());

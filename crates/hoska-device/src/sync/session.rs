@@ -12,7 +12,6 @@ use super::links::Links;
 use super::reconciler::{OutgoingQuery, Reconciler, SYNCED_CLASSES, UploadPolicy};
 use super::subscriptions::{InterestChange, Subscriptions};
 use super::{ConnectionId, Time};
-use crate::replica::TopicMode;
 
 /// Lets a device compare this many topics in one round trip.
 const MAX_EDGE_QUERIES: usize = 128;
@@ -57,10 +56,10 @@ impl Session {
                 (old.mode, old.wrap_hint, &old.control_epochs)
                     == (new.mode, new.wrap_hint, &new.control_epochs)
             });
-            let (classes, policy) = match new.mode {
-                TopicMode::Carried => (&Class::ALL[..], UploadPolicy::Always),
-                _ if has_same_control => (&SYNCED_CLASSES[1..], UploadPolicy::Confirm),
-                _ => (&SYNCED_CLASSES[..], UploadPolicy::Confirm),
+            let (classes, policy) = match (new.has_imports, has_same_control) {
+                (true, _) => (&Class::ALL[..], UploadPolicy::Always),
+                (false, true) => (&SYNCED_CLASSES[1..], UploadPolicy::Confirm),
+                (false, false) => (&SYNCED_CLASSES[..], UploadPolicy::Confirm),
             };
             if self.mode == SubscriptionMode::Deliver {
                 self.reconciler.schedule_rounds(new.topic, classes, policy, start_time);

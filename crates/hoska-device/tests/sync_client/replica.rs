@@ -128,6 +128,7 @@ impl Replica for MemoryReplica {
         let to_interest = |(&topic, &mode)| TopicInterest {
             topic,
             mode,
+            has_imports: mode == TopicMode::Carried,
             wrap_hint: WrapHint([0; 4]),
             control_epochs: 0..=Epoch::MAX,
             message_epochs: Some(1..=Epoch::MAX),

@@ -13,6 +13,7 @@ use super::ensure;
 use super::reachability::{Side, list_sides};
 use super::saved::{contains_event, list_required_events};
 use crate::model::{Body, Event, EventSet, Id, Notice};
+use crate::world::RelayNode;
 use crate::{Promise, Simulation, Violation};
 
 pub const DELIVERY_TIMEOUT: Duration = Duration::from_secs(10);
@@ -77,6 +78,11 @@ fn check_delivery(simulation: &mut Simulation, device: usize, id: Id) -> Result<
         .report(format!("device {device} has state {state:?} for {event}, and misses {missing:?}")))
 }
 
+/// Returns whether `relay` has `event`, or had it before a fault.
+fn has_stored(relay: &RelayNode, event: &Event) -> bool {
+    relay.damaged_ids.contains(&event.id) || contains_event(&relay.read_log(), event)
+}
+
 /// Returns whether one working relay of `side` has intact copies of all `events`.
 fn is_stored(simulation: &Simulation, side: &Side, events: &[&Event]) -> bool {
     side.relays.iter().map(|&relay| &simulation.world.relays[relay]).any(|relay| {
@@ -96,11 +102,11 @@ fn can_publish(simulation: &Simulation, side: &Side, topic: Id) -> bool {
 /// Returns whether a connected sender must still publish the notice `event`, because fewer than
 /// two relays can have acknowledged it.
 fn is_unacknowledged(simulation: &Simulation, side: &Side, event: &Event) -> bool {
-    let acknowledgers = simulation.world.relays.iter().filter(|relay| {
-        relay.has_discarded
-            || relay.damaged_ids.contains(&event.id)
-            || contains_event(&relay.read_log(), event)
-    });
+    let acknowledgers = simulation
+        .world
+        .relays
+        .iter()
+        .filter(|relay| relay.has_discarded || has_stored(relay, event));
     side.devices.iter().any(|&sender| simulation.records[sender].is_applied(event.id))
         && can_publish(simulation, side, event.topic)
         && acknowledgers.count() < SAVED_RECEIPT_COUNT
@@ -204,8 +210,14 @@ impl<'a> Sources<'a> {
         let Self { simulation, members, .. } = self;
         let (records, history) = (&simulation.records, &simulation.history);
         let is_saved = !records[device].is_settled(event.id) && self.is_saved(event);
-        // A member supplies a message that it cannot read only as the missing parent of a reply.
-        if !is_saved && !members.iter().any(|&member| records[member].is_applied(event.id)) {
+        // A member supplies a message that it cannot read only until relays have it, and from then on
+        // as the missing parent of a reply.
+        let is_supplied = |&member: &usize| {
+            records[member].is_applied(event.id)
+                || (records[member].is_settled(event.id)
+                    && !simulation.world.relays.iter().any(|relay| has_stored(relay, event)))
+        };
+        if !is_saved && !members.iter().any(is_supplied) {
             return false;
         }
         while !records[device].is_settled(event.id) {

@@ -91,14 +91,9 @@ impl Engine {
             let accepted = transaction.admit_all(envelopes, Source::Local)?;
             transaction.update_changed_groups()?;
             for topic in topics.into_iter().filter(|_| accepted > 0) {
-                if topic != transaction.memory.get_inbox()
-                    && transaction.find_standing(topic)?.is_none()
-                {
-                    transaction
-                        .gate
-                        .execute("INSERT OR IGNORE INTO carried_topics VALUES (?)", [topic.0])?;
-                    transaction.memory.changes.has_new_interests = true;
-                }
+                let insert = "INSERT OR IGNORE INTO carried_topics VALUES (?)";
+                transaction.memory.changes.has_new_interests |=
+                    transaction.gate.execute(insert, [topic.0])? > 0;
                 transaction.memory.changes.imported_topics.insert(topic);
             }
             Ok(ImportCounts { accepted, duplicate: total_count - accepted, invalid: 0 })

@@ -55,7 +55,7 @@ CREATE TABLE invitations (
     UNIQUE (key_id, topic)
 ) STRICT;
 
--- Other devices' topics with imported events that relays may lack.
+-- Topics with imported events that relays may lack.
 CREATE TABLE carried_topics (topic BLOB PRIMARY KEY) STRICT, WITHOUT ROWID;
 
 -- The logs of users who have revoked a device, merged across groups.

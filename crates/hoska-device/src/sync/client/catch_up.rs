@@ -7,7 +7,8 @@ use super::Client;
 use crate::Error;
 use crate::replica::Replica;
 use crate::sync::Time;
-use crate::sync::reconciler::{Fetch, HolderPreference, Report, SYNCED_CLASSES, UploadPolicy};
+use crate::sync::reconciler::{Fetch, HolderPreference, Report, UploadPolicy};
+use crate::sync::session::Session;
 
 /// One failed round is normal when a holder fails, so the edge is not blamed for it.
 const SUSPICIOUS_FAILURE_COUNT: u32 = 2;
@@ -59,6 +60,16 @@ impl Client {
                     self.links
                         .suspect_edge("edge cannot compare a topic that the standby can", now);
                 }
+                // One relay's word is not enough to stop offering what may be the only copy.
+                let is_uploaded = |session: &Option<Session>| {
+                    session.as_ref().is_some_and(|it| it.reconciler.is_uploaded(topic))
+                };
+                if self.subscriptions.has_imports(topic)
+                    && is_uploaded(&self.edge)
+                    && is_uploaded(&self.standby)
+                {
+                    replica.finish_carrying(topic)?;
+                }
             }
             Report::Surplus { topic, required_home: Some(holder), .. }
                 if !self.links.list_homes(topic).contains(&holder) => {}
@@ -90,7 +101,6 @@ impl Client {
                     );
                 }
             }
-            Report::Carried(topic) => replica.finish_carrying(topic)?,
             Report::Recovered if edge.reconciler.is_caught_up() => {
                 self.links.suspect_edge("edge did not deliver an announced event", now);
             }
@@ -100,14 +110,14 @@ impl Client {
     }
 
     pub(super) fn schedule_all_audits(&mut self, now: Time) {
-        for topic in self.subscriptions.iter_subscribed().collect::<Vec<_>>() {
+        for topic in self.subscriptions.list_topics() {
             self.schedule_audits(topic, now);
         }
     }
 
     /// Skips the classes that the edge is still downloading, which are audited when it finishes.
     pub(super) fn schedule_audits(&mut self, topic: Topic, now: Time) {
-        for class in SYNCED_CLASSES {
+        for class in Class::ALL {
             if self.edge.as_ref().is_some_and(|it| !it.reconciler.is_comparing(topic, class, now)) {
                 self.start_audit(topic, class, now);
             }
@@ -121,15 +131,19 @@ impl Client {
         let get_relay = |connection| self.links.get(connection).map(|link| link.relay);
         let relays = get_relay(edge.connection).zip(get_relay(standby.connection));
         let Some((edge_relay, standby_relay)) = relays else { return };
-        if class == Class::Bulk || !self.subscriptions.is_subscribed(topic) {
+        let policy = if self.subscriptions.has_imports(topic) {
+            UploadPolicy::Always
+        } else if class != Class::Bulk && self.subscriptions.is_subscribed(topic) {
+            UploadPolicy::Confirm
+        } else {
             return;
-        }
+        };
         let first_holder = edge.reconciler.get_last_holder(topic, class);
         if first_holder == Some(standby_relay) {
             let preferred = vec![Holder::Except(standby_relay)];
             let holders = HolderPreference { preferred, avoided: vec![standby_relay] };
             if edge.reconciler.prefer_holders(topic, class, holders) {
-                edge.reconciler.schedule_rounds(topic, &[class], UploadPolicy::Confirm, now);
+                edge.reconciler.schedule_rounds(topic, &[class], policy, now);
             }
         }
         let mut homes = self.links.list_homes(topic);
@@ -139,6 +153,6 @@ impl Client {
         let avoided = first_holder.into_iter().chain([edge_relay]).collect();
         let holders = HolderPreference { preferred, avoided };
         standby.reconciler.prefer_holders(topic, class, holders);
-        standby.reconciler.schedule_rounds(topic, &[class], UploadPolicy::Confirm, now);
+        standby.reconciler.schedule_rounds(topic, &[class], policy, now);
     }
 }

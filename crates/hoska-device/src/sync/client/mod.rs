@@ -4,7 +4,6 @@ mod catch_up;
 mod frames;
 mod requests;
 
-use std::collections::BTreeSet;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -42,8 +41,6 @@ pub struct Client {
     broadcasts: Vec<(Topic, Bytes)>,
     directories: Vec<SignedDirectory>,
     has_new_interests: bool,
-    /// Topics with events that only this device may have. Each new edge gets them without delay.
-    imported_topics: BTreeSet<Topic>,
     /// Connected time that the replica has not been told of.
     unreported_time: Duration,
     request_time: Option<Time>,
@@ -73,7 +70,6 @@ impl Client {
             broadcasts: Vec::new(),
             directories: Vec::new(),
             has_new_interests: true,
-            imported_topics: BTreeSet::new(),
             unreported_time: Duration::ZERO,
             request_time: None,
             store_retry_time: None,
@@ -231,7 +227,6 @@ impl Client {
         if changes.has_new_uploads {
             self.publisher.notice_new_uploads();
         }
-        self.imported_topics.extend(&changes.imported_topics);
         if let Some(edge) = &mut self.edge {
             for topic in changes.imported_topics {
                 edge.reconciler.schedule_rounds(topic, &Class::ALL, UploadPolicy::Always, now);
@@ -297,9 +292,6 @@ impl Client {
         let mut session = Session::new(connection, mode, StdRng::from_rng(&mut self.rng));
         let changes = self.subscriptions.list_as_changes();
         session.update_topics(&changes, now);
-        for topic in self.imported_topics.iter().filter(|_| mode == SubscriptionMode::Deliver) {
-            session.reconciler.schedule_rounds(*topic, &Class::ALL, UploadPolicy::Always, now);
-        }
         if let Some(link) = self.links.get_mut(connection) {
             self.subscriptions
                 .build_frames(&changes, mode)

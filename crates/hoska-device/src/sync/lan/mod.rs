@@ -220,6 +220,7 @@ impl Peers {
         let Ok(mut interests) = replica.list_topics() else { return false };
         // A group that the user has left is included, so that the others learn of the leave.
         interests.retain(|interest| interest.mode != TopicMode::Carried);
+        interests.iter_mut().for_each(|interest| interest.has_imports = false);
         for peer in self.connections.values_mut().filter_map(|connection| connection.peer.as_mut())
         {
             peer.has_new_events = true;

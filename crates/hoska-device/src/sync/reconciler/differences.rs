@@ -120,7 +120,7 @@ impl Reconciler {
         let skip = listing.skip + ids.len() as u64;
         let has_more = ids.len() == MAX_LISTED_IDS && skip <= listing.expected_count;
         ids.retain(|id| listing.unlisted.remove(id).is_none());
-        if self.is_downloaded(parent.topic, class) {
+        if self.is_downloaded(parent.topic, class, epoch) {
             let ids = replica.filter_unknown(ids)?;
             if !ids.is_empty() {
                 self.enqueue_task(parent.derive(Work::Fetch(Fetch { ids, ..Fetch::default() })));
@@ -136,13 +136,14 @@ impl Reconciler {
     }
 
     fn read_range(&mut self, parent: &Task, range: Range, skip: u64, expected_count: u64) {
-        if self.is_downloaded(parent.topic, range.class) {
+        if self.is_downloaded(parent.topic, range.class, range.first) {
             self.enqueue_task(parent.derive(Work::Read { range, skip, expected_count }));
         }
     }
 
-    fn is_downloaded(&self, topic: Topic, class: Class) -> bool {
-        self.topics.get(&topic).is_some_and(|state| state.is_downloaded(class))
+    fn is_downloaded(&self, topic: Topic, class: Class, epoch: Epoch) -> bool {
+        let range = self.topics.get(&topic).and_then(|state| state.get_download_range(class));
+        range.is_some_and(|range| (range.first..=range.last).contains(&epoch))
     }
 
     fn record_surplus(

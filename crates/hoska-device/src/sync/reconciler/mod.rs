@@ -57,8 +57,6 @@ pub(super) enum Report {
     },
     /// No holder has supplied these events through this connection.
     Unfetched { topic: Topic, fetch: Fetch },
-    /// A complete holder has every event of a carried topic.
-    Carried(Topic),
     /// An audit has fetched events that the edge did not deliver.
     Recovered,
 }
@@ -172,6 +170,11 @@ impl Reconciler {
         self.topics.get(&topic).map(|state| &state.rounds[class as usize]).is_some_and(|round| {
             round.task_count > 0 || round.next.is_some_and(|(time, _)| time <= now)
         })
+    }
+
+    /// Returns whether the latest rounds found all of the device's events at complete holders.
+    pub fn is_uploaded(&self, topic: Topic) -> bool {
+        self.topics.get(&topic).is_some_and(|state| state.rounds.iter().all(|it| it.is_uploaded))
     }
 
     pub fn get_last_holder(&self, topic: Topic, class: Class) -> Option<RelayId> {

@@ -1,10 +1,11 @@
 //! A round brings one class of one topic into agreement with one holder.
 
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use hoska_wire::frame::Holder;
 use hoska_wire::query::Range;
-use hoska_wire::{Class, RelayId};
+use hoska_wire::{Class, Epoch, RelayId};
 use rand::rngs::StdRng;
 
 use crate::replica::{TopicInterest, TopicMode};
@@ -108,7 +109,7 @@ impl Round {
     }
 
     /// Schedules the round that the findings call for, if any.
-    pub fn finish(&mut self, mode: TopicMode, rng: &mut StdRng, now: Time) {
+    pub fn finish(&mut self, interest: &TopicInterest, rng: &mut StdRng, now: Time) {
         let Findings { upload_policy, has_failed, is_holder_incomplete, has_surplus, .. } =
             self.findings;
         let is_avoided = self.last_holder.is_some_and(|it| self.holders.avoided.contains(&it));
@@ -132,7 +133,10 @@ impl Round {
         if !has_surplus || upload_policy == UploadPolicy::Never {
             self.upload_count = 0;
             self.is_uploaded = self.next.is_none();
-        } else if upload_policy == UploadPolicy::Confirm || mode == TopicMode::Carried {
+        } else if upload_policy == UploadPolicy::Confirm
+            || interest.mode == TopicMode::Carried
+            || (interest.has_imports && self.upload_count == 0)
+        {
             // The backoff grows while events remain that no relay accepts, such as orphans.
             let delay = UPLOAD_BACKOFF.draw_delay(self.upload_count, rng);
             self.schedule(now + delay, upload_policy.max(UploadPolicy::IfComplete));
@@ -157,15 +161,32 @@ impl TopicRounds {
         &mut self.rounds[class as usize]
     }
 
-    pub fn get_range(&self, class: Class) -> Option<Range> {
+    /// Returns the epochs that the device downloads.
+    pub fn get_download_range(&self, class: Class) -> Option<Range> {
         let epochs = match class {
             Class::Control => &self.interest.control_epochs,
             _ => self.interest.message_epochs.as_ref()?,
         };
-        (!epochs.is_empty()).then_some(Range { class, first: *epochs.start(), last: *epochs.end() })
+        let is_downloaded = class != Class::Bulk && self.interest.mode != TopicMode::Carried;
+        (is_downloaded && !epochs.is_empty()).then(|| to_range(class, epochs))
     }
 
-    pub fn is_downloaded(&self, class: Class) -> bool {
-        class != Class::Bulk && self.interest.mode != TopicMode::Carried
+    /// Lists the other epochs, which are compared only if the device has events in them.
+    pub fn list_upload_ranges(&self, class: Class) -> Vec<Range> {
+        let epochs = match (self.interest.has_imports, self.get_download_range(class)) {
+            (true, Some(Range { first, last, .. })) => [
+                first.checked_sub(1).map(|last| 0..=last),
+                last.checked_add(1).map(|first| first..=Epoch::MAX),
+            ],
+            (true, None) => [Some(0..=Epoch::MAX), None],
+            (false, _) => {
+                [self.interest.message_epochs.clone().filter(|_| class == Class::Bulk), None]
+            }
+        };
+        epochs.iter().flatten().map(|epochs| to_range(class, epochs)).collect()
     }
+}
+
+fn to_range(class: Class, epochs: &RangeInclusive<Epoch>) -> Range {
+    Range { class, first: *epochs.start(), last: *epochs.end() }
 }

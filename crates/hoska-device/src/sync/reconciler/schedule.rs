@@ -3,14 +3,15 @@
 use std::time::Duration;
 
 use hoska_wire::frame::Holder;
+use hoska_wire::query::Range;
 use hoska_wire::reconcile::{select_digests, sum_digests};
-use hoska_wire::{Class, Topic};
+use hoska_wire::{Class, Fingerprint, Topic};
 
-use super::round::{Findings, UploadPolicy};
+use super::round::{Findings, TopicRounds, UploadPolicy};
 use super::task::{Task, Work};
 use super::{Reconciler, Report};
 use crate::Error;
-use crate::replica::{Replica, TopicMode};
+use crate::replica::Replica;
 use crate::sync::Time;
 
 /// How long a round that would upload waits for the device's own uploads, which it would repeat.
@@ -41,7 +42,6 @@ impl Reconciler {
         // The classes that ask the same holder share a query.
         let mut starts = Vec::new();
         for class in Class::ALL {
-            let (range, is_downloaded) = (state.get_range(class), state.is_downloaded(class));
             let round = state.get_round(class);
             let Some((time, policy)) = round.next.filter(|_| round.task_count == 0) else {
                 continue;
@@ -61,17 +61,11 @@ impl Reconciler {
             let holder = round.select_holder();
             let is_best_holder = holder == Holder::Any;
             round.findings = Findings { upload_policy, is_best_holder, ..Findings::default() };
-            let mut comparison = None;
-            if let Some(range) = range {
-                let digest =
-                    sum_digests(select_digests(&replica.list_digests(topic, class)?, range));
-                comparison =
-                    (is_downloaded || digest.count > 0).then(|| (range, digest.to_fingerprint()));
+            let comparisons = list_comparisons(replica, state, class)?;
+            if comparisons.is_empty() {
+                state.get_round(class).last_holder = None;
             }
-            if comparison.is_none() {
-                round.last_holder = None;
-            }
-            starts.push((holder, class, comparison));
+            starts.push((holder, class, comparisons));
         }
         let idle_rounds = state.rounds.iter().filter(|round| round.task_count == 0);
         let next_time = idle_rounds.filter_map(|round| round.next).map(|(time, _)| time).min();
@@ -112,22 +106,18 @@ impl Reconciler {
         }
         for &class in &task.classes {
             let Some(state) = self.topics.get_mut(&task.topic) else { return };
-            let mode = state.interest.mode;
-            let round = state.get_round(class);
+            let round = &mut state.rounds[class as usize];
             round.task_count -= 1;
             round.findings.has_failed |= has_failed;
             if round.task_count > 0 {
                 continue;
             }
-            round.finish(mode, &mut self.rng, now);
+            round.finish(&state.interest, &mut self.rng, now);
             let (topic, has_failed, next) = (task.topic, round.findings.has_failed, round.next);
             if !has_failed && next.is_none_or(|(time, _)| time > now) {
                 self.unsettled.remove(&(topic, class));
             }
             self.reports.push(Report::Finished { topic, class, has_failed });
-            if mode == TopicMode::Carried && state.rounds.iter().all(|round| round.is_uploaded) {
-                self.reports.push(Report::Carried(topic));
-            }
             next.into_iter().for_each(|(time, _)| self.wake_at(time));
         }
     }
@@ -135,4 +125,19 @@ impl Reconciler {
     fn wake_at(&mut self, time: Time) {
         self.next_round_time = Some(self.next_round_time.map_or(time, |old| old.min(time)));
     }
+}
+
+fn list_comparisons(
+    replica: &mut impl Replica,
+    state: &TopicRounds,
+    class: Class,
+) -> Result<Vec<(Range, Fingerprint)>, Error> {
+    let (downloaded, uploaded) = (state.get_download_range(class), state.list_upload_ranges(class));
+    if downloaded.is_none() && uploaded.is_empty() {
+        return Ok(Vec::new());
+    }
+    let digests = replica.list_digests(state.interest.topic, class)?;
+    let compare = |range| (range, sum_digests(select_digests(&digests, range)).to_fingerprint());
+    let uploads = uploaded.into_iter().map(compare).filter(|(_, ours)| ours.count > 0);
+    Ok(downloaded.map(compare).into_iter().chain(uploads).collect())
 }
