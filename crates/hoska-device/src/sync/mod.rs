@@ -10,6 +10,7 @@ mod backoff;
 mod client;
 mod connectivity;
 mod dialer;
+mod history;
 pub mod lan;
 mod link;
 mod links;

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use hoska_wire::frame::{DeviceFrame, Handle, Subscription, SubscriptionMode};
-use hoska_wire::{Topic, WrapHint};
+use hoska_wire::{Epoch, Topic, WrapHint};
 
 use crate::replica::{TopicInterest, TopicMode};
 
@@ -47,6 +47,12 @@ impl Subscriptions {
     pub fn iter_subscribed(&self) -> impl Iterator<Item = Topic> {
         let interests = self.interests.values();
         interests.filter(|it| it.mode == TopicMode::Subscribed).map(|it| it.topic)
+    }
+
+    /// Iterates over the groups that the device is in, with the first epoch of its messages.
+    pub fn iter_groups(&self) -> impl Iterator<Item = (Topic, Epoch)> {
+        let interests = self.interests.values().filter(|it| it.mode == TopicMode::Subscribed);
+        interests.filter_map(|it| Some((it.topic, *it.message_epochs.as_ref()?.start())))
     }
 
     pub fn is_subscribed(&self, topic: Topic) -> bool {

@@ -196,8 +196,9 @@ impl<'a> Sources<'a> {
             .history
             .iter_events()
             .filter(|event| event.topic == topic && is_old(event.id));
-        let has_home = self.side.has_home(simulation, topic);
-        let events = events.filter(|event| has_home || self.is_published(event));
+        let can_publish = can_publish(simulation, self.side, topic);
+        let events =
+            events.filter(|event| can_publish || is_stored(simulation, self.side, &[event]));
         let pairs = events.flat_map(|event| members.iter().map(move |&device| (device, event)));
         let pairs = pairs.filter(|&(device, event)| {
             is_entitled(simulation, device, event) && self.is_reachable(device, event)
@@ -240,21 +241,6 @@ impl<'a> Sources<'a> {
             }
         }
         true
-    }
-
-    /// Devices upload a group's history only to its homes. Where those are out of reach, members
-    /// learn only of the events that a relay of the side has, or that a member still publishes.
-    fn is_published(&self, event: &Event) -> bool {
-        let Self { simulation, side, members } = self;
-        let is_unsaved = |&member: &usize| {
-            let mut operations = simulation.records[member].operations.iter();
-            operations.any(|(&index, (_, state))| {
-                *state == OperationState::Sealed
-                    && simulation.sends[index].events.last() == Some(&event.id)
-            })
-        };
-        (members.iter().any(is_unsaved) && can_publish(simulation, side, event.topic))
-            || is_stored(simulation, side, &[event])
     }
 
     /// Returns whether `event` is saved, and a relay of the side has it with all its dependencies.

@@ -42,6 +42,38 @@ fn returning_device_catches_up_from_the_stand_ins() {
 }
 
 #[test]
+fn returning_device_gets_what_only_the_homes_and_another_member_have() {
+    test_each_seed(5, |run, homes, stand_ins| {
+        let old = run.send(0);
+        let send_in_new_epoch = |run: &mut Run| {
+            run.rotate(0);
+            let message = run.send(0);
+            run.wait(500);
+            message
+        };
+        (0..3).for_each(|_| _ = send_in_new_epoch(run));
+        run.set_offline(&[1], true);
+        let missed: Vec<usize> = (0..10).map(|_| send_in_new_epoch(run)).collect();
+        run.apply(Step::Destroy(0));
+        pause_relays(run, homes);
+        run.set_offline(&[1], false);
+        run.wait_until(|run| missed.iter().all(|&message| run.is_applied(1, message)));
+        assert!(!stand_ins.iter().any(|&relay| run.is_stored(old, relay)));
+    });
+}
+
+#[test]
+fn members_that_lack_nothing_upload_nothing() {
+    test_each_seed(5, |run, homes, stand_ins| {
+        let message = save_message(run, 0);
+        run.wait(1000);
+        pause_relays(run, homes);
+        run.wait(15_000);
+        assert!(!stand_ins.iter().any(|&relay| run.is_stored(message, relay)));
+    });
+}
+
+#[test]
 fn member_that_lacks_the_early_wraps_saves_at_the_stand_ins() {
     test_each_seed(5, |run, homes, _| {
         run.set_offline(&[1, 2], true);

@@ -1,7 +1,7 @@
 //! Relay processes fail while devices keep sending.
 
-use hoska::process::Signal;
-use hoska_device::model::OperationState;
+use hoska::process::{DeviceProcess, Signal};
+use hoska_device::model::{GroupId, OperationState, Role};
 use hoska_wire::placement::{HOME_COUNT, get_partition, rank_relays};
 
 use crate::support::load::Load;
@@ -27,6 +27,12 @@ fn check_first_relay_has_everything(fixture: &mut Fixture, mut load: Load) {
     load.stop_senders();
     fixture.wipe_relays(&[1, 2]);
     load.check_relays_have(&histories);
+}
+
+/// Returns the homes of a group, and then its stand-ins.
+fn rank_relay_indexes(fixture: &Fixture, group_id: GroupId) -> Vec<usize> {
+    let ranking = rank_relays(fixture.cluster.operator.directory(), get_partition(&group_id));
+    ranking.into_iter().map(|id| fixture.find_relay_index(id)).collect()
 }
 
 #[test]
@@ -104,9 +110,7 @@ fn devices_upload_again_what_all_relays_lost() {
 fn stand_ins_save_while_all_homes_are_down_and_then_hand_over() {
     let mut fixture = Fixture::start(5);
     let mut load = Load::start(&fixture);
-    let ranking =
-        rank_relays(fixture.cluster.operator.directory(), get_partition(&load.group_ids[0]));
-    let indexes: Vec<_> = ranking.into_iter().map(|id| fixture.find_relay_index(id)).collect();
+    let indexes = rank_relay_indexes(&fixture, load.group_ids[0]);
     let (homes, stand_ins) = indexes.split_at(HOME_COUNT);
 
     fixture.kill_relays(homes);
@@ -119,6 +123,36 @@ fn stand_ins_save_while_all_homes_are_down_and_then_hand_over() {
     wait_for_replication(&fixture, &indexes);
     stand_ins.iter().for_each(|&index| fixture.cluster.relays[index].erase_data().unwrap());
     load.check_relays_have(&histories);
+}
+
+#[test]
+fn members_catch_up_save_and_invite_while_all_homes_are_paused() {
+    let mut fixture = Fixture::start(5);
+    let [mut alice, mut bob, carol, dave] =
+        ["alice", "bob", "carol", "dave"].map(|name| fixture.start_user(name, ONLINE));
+    let list_contact =
+        |device: &DeviceProcess| vec![device.get_identity().unwrap().contact.unwrap()];
+    let group_id = alice.create_group_with("Shelter", &[&bob]);
+    bob.wait_for_membership(group_id, true, TIMEOUT).unwrap();
+    bob.process.stop().unwrap();
+    // Carol cannot recompute the wraps of the first key.
+    alice.add_members(group_id, list_contact(&carol), Role::Admin).unwrap();
+    alice.wait_until_saved(alice.send_text(group_id, "before"), TIMEOUT).unwrap();
+    carol.wait_for_membership(group_id, true, TIMEOUT).unwrap();
+    carol.wait_for_text(group_id, "before");
+    alice.process.stop().unwrap();
+    for &home in &rank_relay_indexes(&fixture, group_id)[..HOME_COUNT] {
+        fixture.cluster.relays[home].process.send_signal(Signal::STOP).unwrap();
+    }
+
+    carol.wait_until_saved(carol.send_text(group_id, "during"), TIMEOUT).unwrap();
+    let bob = fixture.start_device("bob", ONLINE);
+    bob.wait_for_text(group_id, "before");
+    bob.wait_for_text(group_id, "during");
+    carol.add_members(group_id, list_contact(&dave), Role::Member).unwrap();
+    dave.wait_for_membership(group_id, true, TIMEOUT).unwrap();
+    dave.wait_until_saved(dave.send_text(group_id, "invited"), TIMEOUT).unwrap();
+    bob.wait_for_text(group_id, "invited");
 }
 
 #[test]

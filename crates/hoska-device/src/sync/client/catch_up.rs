@@ -20,6 +20,16 @@ impl Client {
         replica: &mut impl Replica,
         now: Time,
     ) -> Result<(), Error> {
+        if let Some(edge) = &mut self.edge {
+            let is_repairing = self.publisher.is_repairing();
+            self.history.advance(
+                replica,
+                &mut self.links,
+                &mut edge.reconciler,
+                is_repairing,
+                now,
+            )?;
+        }
         let is_publishing = self.publisher.is_active();
         for mode in [SubscriptionMode::Deliver, SubscriptionMode::Audit] {
             let session =
@@ -54,6 +64,15 @@ impl Client {
                 if mode == SubscriptionMode::Deliver {
                     // Even if another round has started, or an edge could prevent audits with `Resync`.
                     self.start_audit(topic, class, now);
+                    if !has_failed {
+                        self.history.finish_round(
+                            replica,
+                            &mut self.publisher,
+                            topic,
+                            class,
+                            now,
+                        )?;
+                    }
                 } else if !has_failed
                     && edge.reconciler.count_failures(topic, class) >= SUSPICIOUS_FAILURE_COUNT
                 {
@@ -85,6 +104,10 @@ impl Client {
                 }
                 self.publisher.queue_repair(topic, class, epoch, ids);
             }
+            Report::Gap { topic, class, epoch, ids } if mode == SubscriptionMode::Deliver => {
+                self.history.record_gap(topic, class, epoch, ids);
+            }
+            Report::Gap { .. } => {}
             Report::Unfetched { topic, fetch } => {
                 let fetch =
                     Fetch { fallbacks: vec![Holder::Any], has_second_route: false, ..fetch };

@@ -13,6 +13,7 @@ use rand::SeedableRng;
 use rand::rngs::StdRng;
 
 use super::audit::Audit;
+use super::history::History;
 use super::links::Links;
 use super::publisher::Publisher;
 use super::reconciler::UploadPolicy;
@@ -36,6 +37,7 @@ pub struct Client {
     standby: Option<Session>,
     publisher: Publisher,
     audit: Audit,
+    history: History,
     /// Input that waits for the next step.
     arrivals: Vec<Envelope>,
     broadcasts: Vec<(Topic, Bytes)>,
@@ -66,6 +68,7 @@ impl Client {
             standby: None,
             publisher: Publisher::new(StdRng::from_rng(&mut rng)),
             audit: Audit::default(),
+            history: History::new(StdRng::seed_from_u64(!seed)),
             arrivals: Vec::new(),
             broadcasts: Vec::new(),
             directories: Vec::new(),
@@ -143,9 +146,13 @@ impl Client {
         let session_deadlines = sessions.flat_map(|session| {
             [session.reconciler.get_deadline(), session.get_query_timeout(&self.links, now)]
         });
+        let history_deadline = self.edge.as_ref().and(self.history.get_deadline());
         // Nothing that reads the store runs before the retry time.
-        let store_deadlines =
-            session_deadlines.chain([self.audit.get_deadline(), self.request_time]);
+        let store_deadlines = session_deadlines.chain([
+            self.audit.get_deadline(),
+            self.request_time,
+            history_deadline,
+        ]);
         let store_deadline = self.store_retry_time.or_else(|| store_deadlines.flatten().min());
         [self.links.get_deadline(now), self.publisher.get_deadline(), store_deadline]
             .into_iter()
@@ -174,6 +181,13 @@ impl Client {
     }
 
     fn commit_input(&mut self, replica: &mut impl Replica, now: Time) -> Result<(), Error> {
+        self.history.update_outages(
+            replica,
+            &self.links,
+            &self.subscriptions,
+            self.is_caught_up,
+            now,
+        )?;
         if !self.arrivals.is_empty() {
             let arrivals = std::mem::take(&mut self.arrivals);
             for session in self.edge.iter_mut().chain(&mut self.standby) {
@@ -193,7 +207,9 @@ impl Client {
             self.directories.pop();
         }
         for (topic, payload) in std::mem::take(&mut self.broadcasts) {
-            replica.handle_broadcast(topic, &payload)?;
+            if !self.history.handle_broadcast(replica, topic, &payload, now)? {
+                replica.handle_broadcast(topic, &payload)?;
+            }
         }
         self.follow_changes(replica, now)?;
         self.advance_catch_up(replica, now)?;
@@ -243,6 +259,7 @@ impl Client {
         }
         let changes = self.subscriptions.replace_interests(replica.list_topics()?);
         self.has_new_interests = false;
+        self.history.notice_new_interests();
         for old in changes.iter().filter_map(|(old, _)| old.as_ref()) {
             if !self.subscriptions.is_subscribed(old.topic) {
                 replica.set_control_synced(old.topic, false);

@@ -29,6 +29,11 @@ impl Publisher {
         self.repairs.insert((class, topic, epoch), ids);
     }
 
+    /// Returns whether repairs are queued that have not been loaded.
+    pub fn is_repairing(&self) -> bool {
+        !self.repairs.is_empty()
+    }
+
     /// Adds batches from the first queued epoch, and returns false if there is none.
     pub(super) fn load_repair(&mut self, replica: &mut impl Replica) -> Result<bool, Error> {
         let may_load_keys = self.may_load_keys();
@@ -48,7 +53,9 @@ impl Publisher {
             entry.remove();
         }
         self.count_keys(&envelopes);
-        envelopes.retain(|envelope| self.is_uploadable(envelope, topic, Lane::Repair));
+        // A key event that lacks wraps would hide the gap from the members that have them all, so it
+        // is uploaded only as a dependency.
+        envelopes.retain(|envelope| envelope.is_complete() && self.is_uploadable(envelope, topic));
         self.insert_batches(topic, Lane::Repair, 0, 0, envelopes);
         Ok(true)
     }
@@ -66,7 +73,7 @@ impl Publisher {
         let missing_ids = &missing_ids[..missing_ids.len().min(MAX_BATCH_COUNT)];
         let mut envelopes = replica.load_envelopes(missing_ids)?;
         self.count_keys(&envelopes);
-        envelopes.retain(|envelope| self.is_uploadable(envelope, topic, key.lane));
+        envelopes.retain(|envelope| self.is_uploadable(envelope, topic));
         let mut seen: BTreeSet<EventId> = envelopes.iter().map(Envelope::id).collect();
         let is_unavailable = |id: &&EventId| !seen.contains(id) && !self.table.contains_event(id);
         let unavailable = missing_ids.iter().filter(is_unavailable).copied().collect();
@@ -86,9 +93,7 @@ impl Publisher {
             let ancestors = replica.load_envelopes(&ids)?;
             self.count_keys(&ancestors);
             envelopes.extend(
-                ancestors
-                    .into_iter()
-                    .filter(|envelope| self.is_uploadable(envelope, topic, key.lane)),
+                ancestors.into_iter().filter(|envelope| self.is_uploadable(envelope, topic)),
             );
             index += 1;
         }
@@ -125,12 +130,8 @@ impl Publisher {
         }
     }
 
-    /// A key event without all its wraps is uploaded only where a queued upload depends on it.
-    /// Otherwise it would hide the gap from the members that have a complete copy.
-    fn is_uploadable(&self, envelope: &Envelope, topic: Topic, lane: Lane) -> bool {
-        envelope.topic() == topic
-            && (lane != Lane::Repair || envelope.is_complete())
-            && !self.table.contains_event(&envelope.id())
+    fn is_uploadable(&self, envelope: &Envelope, topic: Topic) -> bool {
+        envelope.topic() == topic && !self.table.contains_event(&envelope.id())
     }
 
     fn insert_batches(
@@ -141,9 +142,12 @@ impl Publisher {
         attempt: u32,
         envelopes: Vec<Envelope>,
     ) {
-        // A holder stops at the first event that it cannot store, and no control event needs a message.
+        // A holder stops at the first event that it cannot store, which is most likely a reply.
         let mut envelopes = sort_topologically(envelopes);
-        envelopes.sort_by_key(|envelope| envelope.header().class != Class::Control);
+        envelopes.sort_by_key(|envelope| {
+            let header = envelope.header();
+            (header.class != Class::Control).then_some(header.dependencies.len())
+        });
         for envelopes in split_envelopes(envelopes, self.get_batch_length()) {
             self.table.insert(
                 lane,

@@ -156,6 +156,9 @@ impl Reconciler {
         let Some(state) = self.topics.get_mut(&topic) else { return };
         let Round { findings, last_holder, .. } = state.get_round(class);
         findings.has_surplus = true;
+        if findings.is_holder_incomplete {
+            self.reports.push(Report::Gap { topic, class, epoch, ids: ids.clone() });
+        }
         let required_home = match (findings.upload_policy, findings.is_holder_incomplete) {
             (UploadPolicy::Never | UploadPolicy::Confirm, _) | (UploadPolicy::IfComplete, true) => {
                 return;

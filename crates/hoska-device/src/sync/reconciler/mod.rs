@@ -57,6 +57,8 @@ pub(super) enum Report {
     },
     /// No holder has supplied these events through this connection.
     Unfetched { topic: Topic, fetch: Fetch },
+    /// An incomplete holder lacks these events of an epoch, or all of them, whatever the policy.
+    Gap { topic: Topic, class: Class, epoch: Epoch, ids: Option<Vec<EventId>> },
     /// An audit has fetched events that the edge did not deliver.
     Recovered,
 }

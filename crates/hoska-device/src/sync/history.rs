@@ -1,0 +1,288 @@
+//! Catch-up from other members while the edge reaches no home of a group.
+//!
+//! Stand-ins start empty, and uploading a whole history to them would be too slow. So each member
+//! broadcasts fingerprints of what it has, and a member that has more uploads those epochs.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use bytes::Bytes;
+use hoska_wire::frame::DeviceFrame;
+use hoska_wire::{Class, Digest, Epoch, EventId, Fingerprint, RelayId, Topic, codec};
+use rand::RngExt;
+use rand::rngs::StdRng;
+use rand::seq::SliceRandom;
+
+use super::Time;
+use super::link::Phase;
+use super::links::Links;
+use super::publisher::Publisher;
+use super::reconciler::{Reconciler, SYNCED_CLASSES, UploadPolicy};
+use super::subscriptions::Subscriptions;
+use crate::Error;
+use crate::replica::Replica;
+
+/// Starts the payload of a history request, and that of no other broadcast.
+const REQUEST_TAG: &[u8] = b"history";
+const REQUEST_INTERVAL: Duration = Duration::from_secs(3);
+/// Each request of another member delays the next own one, which bounds the rate of a whole group.
+const REQUEST_DEFERRAL: Duration = Duration::from_millis(100);
+/// Keeps a device within a relay's default quota of broadcasts.
+const MIN_REQUEST_GAP: Duration = Duration::from_millis(60);
+const MAX_RANGE_COUNT: usize = 16;
+const MAX_OFFER_DELAY: Duration = Duration::from_millis(1500);
+/// The number of members that have started an offer doubles this often within the delay. The first
+/// one has usually filled the gap before most others compare.
+const OFFER_DOUBLING_COUNT: f64 = 10.0;
+/// An offer uploads random epochs with about this many messages and then compares again, so members
+/// that answer together share a long backlog.
+const MAX_OFFERED_COUNT: u64 = 2000;
+
+/// The first epoch and the fingerprint of consecutive ranges, newest first. The first range has no
+/// end. A fingerprint covers all of [`SYNCED_CLASSES`].
+type Request = Vec<(Epoch, Fingerprint)>;
+
+pub(super) struct History {
+    outages: BTreeMap<Topic, Outage>,
+    /// The edge's report from which `outages` was derived, unless the topics have changed since.
+    unreachable_relays: Option<Vec<RelayId>>,
+    next_request_time: Time,
+    rng: StdRng,
+}
+
+/// A group without a reachable home.
+struct Outage {
+    /// The first epoch that the user is entitled to.
+    first_epoch: Epoch,
+    /// From this epoch on, the device may have been behind when the outage began.
+    recent_epoch: Epoch,
+    request_time: Time,
+    offer: Option<Offer>,
+}
+
+/// The answer to the requests of other members.
+struct Offer {
+    first_epoch: Epoch,
+    /// `None` once the rounds have been scheduled.
+    start_time: Option<Time>,
+    /// The classes whose rounds have not finished.
+    open_classes: BTreeSet<Class>,
+    /// What the stand-in lacks: these events of an epoch, or all of them.
+    gaps: BTreeMap<(Class, Epoch), Option<Vec<EventId>>>,
+}
+
+impl History {
+    pub fn new(rng: StdRng) -> Self {
+        Self {
+            outages: BTreeMap::new(),
+            unreachable_relays: None,
+            next_request_time: Time::ZERO,
+            rng,
+        }
+    }
+
+    pub fn notice_new_interests(&mut self) {
+        self.unreachable_relays = None;
+    }
+
+    /// Call it before committing arrivals, which would hide how far the device is behind.
+    pub fn update_outages(
+        &mut self,
+        replica: &mut impl Replica,
+        links: &Links,
+        subscriptions: &Subscriptions,
+        is_caught_up: bool,
+        now: Time,
+    ) -> Result<(), Error> {
+        let edge = links.edge().and_then(|edge| links.get(edge));
+        let Some(edge) = edge.filter(|edge| edge.phase == Phase::Welcomed) else { return Ok(()) };
+        let unreachable = &edge.unreachable_relays;
+        if self.unreachable_relays.as_ref() == Some(unreachable) {
+            return Ok(());
+        }
+        let mut first_epochs = BTreeMap::new();
+        for (topic, first_epoch) in subscriptions.iter_groups().filter(|_| !unreachable.is_empty())
+        {
+            if links.list_homes(topic).iter().all(|home| unreachable.contains(home)) {
+                first_epochs.insert(topic, first_epoch);
+            }
+        }
+        self.outages.retain(|topic, _| first_epochs.contains_key(topic));
+        first_epochs.retain(|topic, _| !self.outages.contains_key(topic));
+        for (topic, first_epoch) in first_epochs {
+            // Messages under the previous key can be concurrent with a rotation.
+            let digests = replica.list_digests(topic, Class::Message)?;
+            let recent_epoch = digests.iter().nth_back(1).map_or(0, |it| it.0).max(first_epoch);
+            // The members that were connected all get here at once, and lack little.
+            let max_delay = if is_caught_up { REQUEST_INTERVAL } else { Duration::ZERO };
+            let request_time = now + self.rng.random_range(Duration::ZERO..=max_delay);
+            self.outages
+                .insert(topic, Outage { first_epoch, recent_epoch, request_time, offer: None });
+        }
+        self.unreachable_relays = Some(unreachable.clone());
+        Ok(())
+    }
+
+    /// Schedules an offer if `payload` shows that a member lacks events. Returns false if it is not
+    /// a history request.
+    pub fn handle_broadcast(
+        &mut self,
+        replica: &mut impl Replica,
+        topic: Topic,
+        payload: &[u8],
+        now: Time,
+    ) -> Result<bool, Error> {
+        let Some(encoding) = payload.strip_prefix(REQUEST_TAG) else { return Ok(false) };
+        if let Some(outage) = self.outages.get_mut(&topic)
+            && let Ok(request) = codec::decode::<Request>(encoding)
+        {
+            outage.request_time += REQUEST_DEFERRAL;
+            let mut digests = sum_classes(replica, topic)?;
+            for (index, (epoch, theirs)) in request.into_iter().enumerate().take(MAX_RANGE_COUNT) {
+                let ours = split_fingerprint(&mut digests, epoch);
+                if ours != theirs && ours.count >= if index == 0 { 1 } else { theirs.count } {
+                    self.schedule_offer(topic, epoch, now);
+                }
+            }
+        }
+        Ok(true)
+    }
+
+    /// Sends a request and starts the offers that are due.
+    pub fn advance(
+        &mut self,
+        replica: &mut impl Replica,
+        links: &mut Links,
+        reconciler: &mut Reconciler,
+        is_repairing: bool,
+        now: Time,
+    ) -> Result<(), Error> {
+        let next = self.outages.iter_mut().min_by_key(|(_, outage)| outage.request_time);
+        if let Some((&topic, outage)) = next
+            && now >= outage.request_time.max(self.next_request_time)
+        {
+            let first_epoch = outage.first_epoch;
+            let payload =
+                build_request(sum_classes(replica, topic)?, first_epoch, outage.recent_epoch);
+            (outage.request_time, self.next_request_time) =
+                (now + REQUEST_INTERVAL, now + MIN_REQUEST_GAP);
+            if let Some(edge) = links.edge().and_then(|edge| links.get_mut(edge)) {
+                edge.send(&DeviceFrame::Broadcast { topic, payload });
+            }
+        }
+        for (&topic, outage) in &mut self.outages {
+            let Some(offer) = &mut outage.offer else { continue };
+            if offer.start_time.take_if(|time| *time <= now).is_none() {
+                continue;
+            }
+            if is_repairing {
+                offer.start_time = Some(now + MAX_OFFER_DELAY / 4);
+            } else {
+                reconciler.schedule_rounds(topic, &SYNCED_CLASSES, UploadPolicy::Confirm, now);
+            }
+        }
+        Ok(())
+    }
+
+    pub fn get_deadline(&self) -> Option<Time> {
+        let deadlines = self.outages.values().flat_map(|outage| {
+            let offer_time = outage.offer.as_ref().and_then(|offer| offer.start_time);
+            offer_time.into_iter().chain([outage.request_time.max(self.next_request_time)])
+        });
+        deadlines.min()
+    }
+
+    /// Records that the edge's holder lacks `ids` of an epoch, or all of it.
+    pub fn record_gap(
+        &mut self,
+        topic: Topic,
+        class: Class,
+        epoch: Epoch,
+        ids: Option<Vec<EventId>>,
+    ) {
+        let offer = self.outages.get_mut(&topic).and_then(|outage| outage.offer.as_mut());
+        if let Some(offer) = offer.filter(|it| it.start_time.is_none() && epoch >= it.first_epoch) {
+            offer.gaps.insert((class, epoch), ids);
+        }
+    }
+
+    /// Queues the uploads of an offer once a round of each class has succeeded at the edge.
+    pub fn finish_round(
+        &mut self,
+        replica: &mut impl Replica,
+        publisher: &mut Publisher,
+        topic: Topic,
+        class: Class,
+        now: Time,
+    ) -> Result<(), Error> {
+        let is_finished = |offer: &mut Offer| {
+            offer.start_time.is_none()
+                && offer.open_classes.remove(&class)
+                && offer.open_classes.is_empty()
+        };
+        let offer = self.outages.get_mut(&topic).and_then(|it| it.offer.take_if(is_finished));
+        let Some(Offer { first_epoch, gaps, .. }) = offer else { return Ok(()) };
+        let (digests, mut gaps) = (sum_classes(replica, topic)?, Vec::from_iter(gaps));
+        gaps.shuffle(&mut self.rng);
+        let mut offered_count = 0;
+        for ((class, epoch), ids) in gaps {
+            if offered_count >= MAX_OFFERED_COUNT {
+                self.schedule_offer(topic, first_epoch, now);
+                break;
+            }
+            let epoch_count = digests.get(&epoch).map_or(0, |digest| digest.count);
+            offered_count += match &ids {
+                _ if class == Class::Control => 0,
+                Some(ids) => ids.len() as u64,
+                None => epoch_count,
+            };
+            publisher.queue_repair(topic, class, epoch, ids);
+        }
+        Ok(())
+    }
+
+    fn schedule_offer(&mut self, topic: Topic, first_epoch: Epoch, now: Time) {
+        let Some(outage) = self.outages.get_mut(&topic) else { return };
+        let offer = outage.offer.get_or_insert_with(|| {
+            let fraction = 1.0 + self.rng.random::<f64>().log2() / OFFER_DOUBLING_COUNT;
+            let start_time = Some(now + MAX_OFFER_DELAY.mul_f64(fraction.max(0.0)));
+            Offer {
+                first_epoch,
+                start_time,
+                open_classes: SYNCED_CLASSES.into(),
+                gaps: BTreeMap::new(),
+            }
+        });
+        offer.first_epoch = offer.first_epoch.min(first_epoch);
+    }
+}
+
+/// Describes the epochs from `recent_epoch` on, and earlier ones in ranges that double in length.
+fn build_request(
+    mut digests: BTreeMap<Epoch, Digest>,
+    first_epoch: Epoch,
+    recent_epoch: Epoch,
+) -> Bytes {
+    let get_start =
+        |index: usize| recent_epoch.saturating_sub((1u32 << index) - 1).max(first_epoch);
+    let mut starts: Vec<Epoch> = (0..MAX_RANGE_COUNT).map(get_start).collect();
+    starts.dedup();
+    let request: Request =
+        starts.into_iter().map(|epoch| (epoch, split_fingerprint(&mut digests, epoch))).collect();
+    [REQUEST_TAG, &codec::encode(&request)].concat().into()
+}
+
+fn sum_classes(replica: &mut impl Replica, topic: Topic) -> Result<BTreeMap<Epoch, Digest>, Error> {
+    let mut sums = BTreeMap::<Epoch, Digest>::new();
+    for class in SYNCED_CLASSES {
+        for (epoch, digest) in replica.list_digests(topic, class)? {
+            *sums.entry(epoch).or_default() += digest;
+        }
+    }
+    Ok(sums)
+}
+
+/// Removes the epochs from `epoch` on, and returns their fingerprint.
+fn split_fingerprint(digests: &mut BTreeMap<Epoch, Digest>, epoch: Epoch) -> Fingerprint {
+    digests.split_off(&epoch).into_values().sum::<Digest>().to_fingerprint()
+}
