@@ -4,7 +4,7 @@ use std::fs;
 use std::path::Path;
 
 fn main() -> std::io::Result<()> {
-    for target in hoska_fuzz::targets::TARGETS {
+    for target in hoska_fuzz::iter_targets() {
         let directory = Path::new(env!("CARGO_MANIFEST_DIR")).join("corpus").join(target.name);
         fs::create_dir_all(&directory)?;
         for (index, seed) in (target.list_seeds)().iter().enumerate() {

@@ -1,5 +1,7 @@
 //! The parsers of `hoska-wire`.
 
+use std::sync::LazyLock;
+
 use bytes::{Bytes, BytesMut};
 use hoska_wire::frame::{DeviceFrame, EnvelopeBatch, FrontCoded, Holder, Refusal, RelayFrame};
 use hoska_wire::network::NETWORK_FORMAT_VERSION;
@@ -25,14 +27,26 @@ pub(super) fn parse_envelope(input: &[u8]) -> Option<()> {
     Some(())
 }
 
+/// A network of two relays.
+pub(super) static NETWORK: LazyLock<Network> = LazyLock::new(build_network);
+
+pub(super) fn get_relay_key(index: u8) -> SigningKey {
+    SigningKey::from_seed(&[index; 32])
+}
+
 fn build_network() -> Network {
-    let [operator, relay, client] = [1, 2, 3].map(|seed| SigningKey::from_seed(&[seed; 32]));
-    let (id, address) = (relay.public_key(), "127.0.0.1:4000".into());
-    let relays = vec![RelayEntry { id, address, zone: "north".into(), is_draining: false }];
+    let [operator, client, revoked] = [2, 3, 4].map(|seed| SigningKey::from_seed(&[seed; 32]));
+    let relays = Vec::from([0, 1].map(|index| RelayEntry {
+        id: get_relay_key(index).public_key(),
+        address: format!("127.0.0.1:400{index}"),
+        zone: "north".into(),
+        is_draining: false,
+    }));
+    let revoked_credentials = vec![revoked.public_key()];
     Network {
         format_version: NETWORK_FORMAT_VERSION,
         operator_key: operator.public_key(),
-        directory: Directory { version: 1, relays, revoked_credentials: vec![id] }.sign(&operator),
+        directory: Directory { version: 1, relays, revoked_credentials }.sign(&operator),
         credential: Credential::issue(&operator, client),
     }
 }

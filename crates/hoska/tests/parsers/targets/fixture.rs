@@ -32,7 +32,8 @@ pub(super) fn decode_hex(value: &Value) -> Vec<u8> {
 
 impl Fixture {
     fn load() -> Self {
-        let json: Value = serde_json::from_str(include_str!("../../../vectors.json")).unwrap();
+        let json: Value =
+            serde_json::from_str(include_str!("../../../../hoska-group/vectors.json")).unwrap();
         let iter_items = |field: &str| json[field].as_array().unwrap().iter();
         let devices: Vec<DeviceSecrets> = iter_items("devices")
             .map(|device| serde_json::from_value(device["seed"].clone()).unwrap())
