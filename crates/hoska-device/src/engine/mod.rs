@@ -92,7 +92,7 @@ impl Engine {
     }
 
     /// Creates a store with a new device of the user that owns `recovery_key`. The device enters
-    /// a group when an admin adds its contact again.
+    /// a group when a member adds its contact again.
     ///
     /// The new link follows the log in `previous_contact`, so a stolen device that is revoked there
     /// cannot revoke the new one by backdating.

@@ -92,3 +92,19 @@ fn recovered_user_reads_its_history_after_an_admin_adds_it_again() {
     run.finish();
     assert_eq!(run.list_shown(2), [message]);
 }
+
+#[test]
+fn recovered_admin_returns_with_the_help_of_a_member_that_cannot_grant() {
+    let mut run = Run::start(3, 2);
+    let message = run.send(0);
+    run.wait(1000);
+    run.apply(Step::Destroy(0));
+    run.apply(Step::RecoverUser(0));
+    run.grant(1, 2);
+    run.grant(1, 3);
+    run.wait_until(|run| run.is_applied(3, message));
+    assert_eq!(run.filter_members(3, 0..3), [0, 1]);
+    run.grant(3, 2);
+    run.finish();
+    assert_eq!(run.filter_members(1, 0..3), [0, 1, 2]);
+}

@@ -33,6 +33,9 @@ impl Engine {
     }
 
     /// Adds members in one event. For a current member, this promotes it or updates its devices.
+    ///
+    /// Any member may update the devices of current members, because their logs are signed. A group's
+    /// only admin can therefore return with the recovery key.
     pub fn add_members(
         &mut self,
         group_id: GroupId,
@@ -48,12 +51,18 @@ impl Engine {
             transaction.rotate_before_membership_event(group_id)?;
             let (signer, group) =
                 (transaction.get_signer()?, transaction.get_joined_group(group_id)?);
-            let authored = group.grant(
-                signer.as_local(),
-                &contacts,
-                role,
-                &mut transaction.memory.environment.rng,
-            )?;
+            let (local, rng) = (signer.as_local(), &mut transaction.memory.environment.rng);
+            let authored = match group.grant(local, &contacts, role, rng) {
+                Err(AuthorError::Invalid(Rejection::NotAdmin))
+                    if role == hoska_group::Role::Member
+                        && !contacts.is_empty()
+                        && contacts.iter().all(|contact| group.lacks_log_entries(&contact.log)) =>
+                {
+                    let logs: Vec<_> = contacts.into_iter().map(|contact| contact.log).collect();
+                    group.rotate_key(local, &logs, None, rng)?
+                }
+                result => result?,
+            };
             drop(group);
             transaction.submit(authored)
         })
