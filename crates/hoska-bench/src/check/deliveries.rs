@@ -70,9 +70,7 @@ impl DeviceCheck<'_> {
                 None => window.latency.record_infinite(),
             }
         }
-        let (sender, group, sent_at) = (send.device, send.group, to_seconds(send.time));
-        let origin =
-            format_args!("send {index} (device {sender}, group {group}, at {sent_at:.3} s)");
+        let origin = self.schedule.describe_send(index);
         match apply_time {
             None if self.outcomes.is_saved(index) => {
                 self.add_violation(Promise::Saved, format_args!("never applied {origin}"));

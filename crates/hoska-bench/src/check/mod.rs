@@ -6,6 +6,7 @@
 mod deliveries;
 mod feed;
 mod outcomes;
+mod outliers;
 mod state;
 #[cfg(test)]
 mod tests;
@@ -45,6 +46,7 @@ impl Checker<'_> {
         let feed = check.join_feeds();
         let apply_times = check.check_feed(&feed);
         check.check_deliveries(&apply_times);
+        check.record_outliers(&apply_times);
         check.check_final_state(&feed);
         check.measurements
     }

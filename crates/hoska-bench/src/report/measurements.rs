@@ -1,5 +1,6 @@
 //! What a device, a node or a whole run measured. Merging is all that checking across shards needs.
 
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
@@ -8,6 +9,7 @@ use super::Histogram;
 use crate::schedule::GroupIndex;
 
 const MAX_EXAMPLE_COUNT: usize = 5;
+const MAX_OUTLIER_COUNT: usize = 20;
 const MAX_CATCH_UP_SAMPLE_COUNT: usize = 400;
 
 /// What the checker verifies. `docs/benchmarks.md` states each rule.
@@ -37,6 +39,12 @@ pub struct Measurements {
     pub failures: Findings,
     /// The time from a send's scheduled time until the load generator made the call.
     pub send_lag: Histogram,
+    /// The time from a send's scheduled time until its sender committed the sealed message.
+    pub seal_delay: Histogram,
+    /// Of each device that was never disconnected, the send that took longest to be saved.
+    pub slowest_sends: Outliers,
+    /// Of each device, the message with the highest send-to-apply latency.
+    pub slowest_deliveries: Outliers,
     /// The time at which the last message was applied.
     pub last_delivery_time: i64,
     /// By the index of the link class.
@@ -79,6 +87,10 @@ pub struct Findings {
     pub count: u64,
     pub examples: Vec<String>,
 }
+
+/// The descriptions of the few longest durations, longest first.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Outliers(Vec<(i64, String)>);
 
 /// The returns of devices with a backlog.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -154,6 +166,9 @@ impl Measurements {
         }
         self.failures.merge(other.failures);
         self.send_lag.merge(&other.send_lag);
+        self.seal_delay.merge(&other.seal_delay);
+        self.slowest_sends.extend(other.slowest_sends.0);
+        self.slowest_deliveries.extend(other.slowest_deliveries.0);
         self.last_delivery_time = self.last_delivery_time.max(other.last_delivery_time);
         for (link_class, catch_ups) in other.catch_ups {
             self.catch_ups.entry(link_class).or_default().merge(catch_ups);
@@ -196,6 +211,18 @@ impl Findings {
         self.count += other.count;
         self.examples.extend(other.examples);
         self.examples.truncate(MAX_EXAMPLE_COUNT);
+    }
+}
+
+impl Outliers {
+    pub fn extend(&mut self, candidates: impl IntoIterator<Item = (i64, String)>) {
+        self.0.extend(candidates);
+        self.0.sort_by_key(|&(duration, _)| Reverse(duration));
+        self.0.truncate(MAX_OUTLIER_COUNT);
+    }
+
+    pub fn list_descriptions(&self) -> Vec<String> {
+        self.0.iter().map(|(_, description)| description.clone()).collect()
     }
 }
 

@@ -6,13 +6,14 @@ mod outages;
 mod population;
 mod traffic;
 
+use std::fmt;
 use std::ops::Range;
 
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 use serde::{Deserialize, Serialize};
 
-use crate::clock::{Micros, SECOND};
+use crate::clock::{Micros, SECOND, to_seconds};
 use crate::scenario::Scenario;
 
 pub type UserIndex = u32;
@@ -162,6 +163,14 @@ impl Schedule {
         &self.sends[send as usize]
     }
 
+    pub fn describe_send(&self, index: SendIndex) -> impl fmt::Display + use<> {
+        let Send { device, group, time, .. } = *self.get_send(index);
+        let seconds = to_seconds(time);
+        fmt::from_fn(move |formatter| {
+            write!(formatter, "send {index} (device {device}, group {group}, at {seconds:.3} s)")
+        })
+    }
+
     pub fn get_change(&self, change: ChangeIndex) -> &Change {
         &self.changes[change as usize]
     }
@@ -177,7 +186,7 @@ impl Schedule {
 
     /// Returns the window of the report's time series that contains `time`.
     pub fn get_window(&self, time: Micros) -> usize {
-        let window = (crate::clock::to_seconds(time) / self.scenario.window_s) as usize;
+        let window = (to_seconds(time) / self.scenario.window_s) as usize;
         window.min(self.scenario.get_window_count() - 1)
     }
 
