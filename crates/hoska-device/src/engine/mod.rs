@@ -9,8 +9,10 @@
 //! | `repair` | Requests for missing events and keys, and answers to them |
 //! | `replica` | What the sync protocol calls |
 //! | `backup` | Copies of the store |
+//! | `group_commit` | One fsync for several transactions |
 
 pub(crate) mod backup;
+pub(crate) mod group_commit;
 mod inbound;
 mod outbound;
 mod query;
@@ -19,7 +21,7 @@ mod replica;
 mod store;
 mod transaction;
 
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::time::SystemTime;
 
 use hoska_gate::Gate;
@@ -57,6 +59,7 @@ impl Default for Environment {
 
 /// A device without its network. Every method that writes is atomic and durable.
 pub struct Engine {
+    directory: PathBuf,
     connection: Connection,
     /// Must be dropped after `connection`.
     backup_source: BackupSource,
@@ -178,6 +181,7 @@ impl Engine {
             connection.query_row("SELECT * FROM profile", [], |row| row.try_into())?;
         let mut engine = Self {
             gate: Gate::open(&connection, environment.limits)?,
+            directory: directory.to_owned(),
             connection,
             backup_source: BackupSource::new(directory),
             network: decode(&network)?,

@@ -16,7 +16,7 @@ use tokio::sync::{mpsc, oneshot, watch};
 
 pub use self::connector::{ConnectFuture, Connector, Stream, TcpConnector};
 pub use self::lan::LanOptions;
-use self::writer::{Command, Writer};
+use self::writer::{Command, Reply, Writer};
 use crate::engine::backup::write_backup;
 use crate::model::Sequence;
 use crate::sync::Connectivity;
@@ -46,6 +46,9 @@ pub enum StartError {
     /// The operating system refused a thread or an event queue.
     #[error("cannot start the device's writer thread: {0}")]
     Thread(#[source] io::Error),
+    /// A file of the store cannot be opened.
+    #[error(transparent)]
+    Store(#[from] Error),
     /// [`LanOptions::listen_address`] is in use or is not an address of this machine.
     #[error("cannot listen on {address}: {source}")]
     Listen {
@@ -77,14 +80,18 @@ impl Device {
     }
 
     /// Runs `operation` on the writer thread. Once queued, it runs even if the future is dropped.
+    ///
+    /// Concurrent calls share one fsync. What `operation` reads and writes is durable when this
+    /// returns, and not before, so `operation` itself must not show or send it.
     pub async fn call<T: Send + 'static>(
         &self,
         operation: impl FnOnce(&mut Engine) -> Result<T, Error> + Send + 'static,
     ) -> Result<T, Error> {
         let (sender, receiver) = oneshot::channel();
-        let call = Box::new(move |engine: &mut Engine| {
+        let call = Box::new(move |engine: &mut Engine| -> Reply {
+            let result = operation(engine);
             // A caller that has gone needs no result.
-            let _ = sender.send(operation(engine));
+            Box::new(move || drop(sender.send(result)))
         });
         self.commands.send(Command::Call(call)).await.map_err(|_| Error::Stopped)?;
         receiver.await.map_err(|_| Error::Stopped)?

@@ -13,16 +13,17 @@ use super::clock::Clock;
 use super::lan::Lan;
 use super::sockets::{SocketEvent, Sockets};
 use super::{Device, DeviceOptions, StartError};
-use crate::Engine;
+use crate::engine::group_commit::GroupCommitter;
 use crate::model::Sequence;
 use crate::replica::Replica;
 use crate::sync::{Client, Connectivity, Time};
+use crate::{Engine, Error};
 
 /// The number of calls that may wait for the writer before further callers are suspended.
 const COMMAND_QUEUE_LENGTH: usize = 256;
 
-/// Queued calls run together for at least this long before the sockets get their turn.
-const MIN_CALL_BUDGET: Duration = Duration::from_millis(20);
+/// Queued calls, and then pending work, may run this long before the sockets get their turn.
+const MIN_BUDGET: Duration = Duration::from_millis(20);
 
 /// Every kind of work is meant to be bounded far below this.
 const SLOW_ITERATION: Duration = Duration::from_secs(1);
@@ -30,8 +31,11 @@ const SLOW_ITERATION: Duration = Duration::from_secs(1);
 /// The delay before pending work is repeated after a store error, such as a full disk.
 const WORK_RETRY_DELAY: Duration = Duration::from_secs(1);
 
+/// Passes the result of a call to its caller.
+pub(super) type Reply = Box<dyn FnOnce()>;
+
 pub(super) enum Command {
-    Call(Box<dyn FnOnce(&mut Engine) + Send>),
+    Call(Box<dyn FnOnce(&mut Engine) -> Reply + Send>),
     Stop,
 }
 
@@ -44,6 +48,7 @@ enum Progress {
 
 pub(super) struct Writer {
     engine: Engine,
+    committer: GroupCommitter,
     client: Client,
     sockets: Sockets,
     lan: Option<Lan>,
@@ -90,6 +95,7 @@ impl Writer {
         let mut client = Client::new(&engine, rand::random());
         client.set_offline(offline);
         let writer = Self {
+            committer: GroupCommitter::open(&engine)?,
             client,
             sockets: Sockets::new(connector.clone(), key.clone()),
             lan: Lan::start(lan, connector, key.clone())?,
@@ -130,12 +136,15 @@ impl Writer {
             self.client.handle_suspension(&mut self.engine);
         }
         let start = Instant::now();
-        let mut is_busy = match self.poll_commands(context) {
-            Poll::Ready(Progress::Stopped) => return Poll::Ready(Progress::Stopped),
-            Poll::Ready(Progress::Busy) => true,
-            Poll::Pending => false,
+        let (mut is_busy, call_time) = match self.commit_local_work(context) {
+            Ok((Poll::Ready(Progress::Stopped), _)) => return Poll::Ready(Progress::Stopped),
+            Ok((progress, call_time)) => (progress.is_ready(), call_time),
+            Err(error) => {
+                tracing::error!(%error, "the device stops, because its last commits may not be durable");
+                return Poll::Ready(Progress::Stopped);
+            }
         };
-        let calls_end = Instant::now();
+        let local_time = start.elapsed();
         if let Some(lan) = &mut self.lan {
             is_busy |= lan.poll_step(context, &mut self.engine, self.clock.get_time());
         }
@@ -145,13 +154,15 @@ impl Writer {
         is_busy |= self.lan.is_some() && self.engine.get_feed_sequence() != previous_sequence;
         self.publish_feed_sequence();
         self.publish_connectivity();
-        let sync_end = Instant::now();
-        is_busy |= self.run_pending_work();
-        self.call_budget = calls_end.elapsed();
+        let total_time = start.elapsed();
+        self.call_budget = total_time.saturating_sub(call_time);
         self.client.record_busy_time(self.call_budget);
-        if start.elapsed() >= SLOW_ITERATION {
-            let (calls, sync, work) = (calls_end - start, sync_end - calls_end, sync_end.elapsed());
-            tracing::warn!(?calls, ?sync, ?work, "the writer was blocked, which delays deliveries");
+        if total_time >= SLOW_ITERATION {
+            tracing::warn!(
+                ?total_time,
+                ?local_time,
+                "the writer was blocked, which delays deliveries"
+            );
         }
 
         let retry_time = self.engine.has_pending_work().then_some(self.work_retry_time);
@@ -168,16 +179,41 @@ impl Writer {
         if is_busy { Poll::Ready(Progress::Busy) } else { Poll::Pending }
     }
 
-    fn poll_commands(&mut self, context: &mut Context<'_>) -> Poll<Progress> {
-        let start = Instant::now();
-        while let Some(Command::Call(call)) = std::task::ready!(self.commands.poll_recv(context)) {
-            call(&mut self.engine);
-            self.publish_feed_sequence();
-            if start.elapsed() >= self.call_budget.max(MIN_CALL_BUDGET) {
-                return Poll::Ready(Progress::Busy);
-            }
+    /// Runs the queued calls and the pending work under one fsync, so that the cost of a slow disk
+    /// does not grow with their number. Also returns the time that the calls took.
+    fn commit_local_work(
+        &mut self,
+        context: &mut Context<'_>,
+    ) -> Result<(Poll<Progress>, Duration), Error> {
+        let mut command = self.commands.poll_recv(context);
+        let now = self.clock.get_time();
+        let may_work = now >= self.work_retry_time;
+        if command.is_pending() && !(may_work && self.engine.has_pending_work()) {
+            return Ok((Poll::Pending, Duration::ZERO));
         }
-        Poll::Ready(Progress::Stopped)
+        let (start, mut replies) = (Instant::now(), Vec::new());
+        let outcome = self.committer.commit_together(&mut self.engine, |engine| {
+            let progress = loop {
+                match command {
+                    Poll::Ready(Some(Command::Call(call))) => replies.push(call(engine)),
+                    Poll::Ready(_) => return (Poll::Ready(Progress::Stopped), start.elapsed()),
+                    Poll::Pending => break Poll::Pending,
+                }
+                if start.elapsed() >= self.call_budget.max(MIN_BUDGET) {
+                    break Poll::Ready(Progress::Busy);
+                }
+                command = self.commands.poll_recv(context);
+            };
+            let call_time = start.elapsed();
+            if may_work && let Err(error) = run_pending_work(engine) {
+                tracing::warn!(%error, "pending work failed and will be retried");
+                self.work_retry_time = now + WORK_RETRY_DELAY;
+            }
+            (progress, call_time)
+        })?;
+        self.publish_feed_sequence();
+        replies.into_iter().for_each(|reply| reply());
+        Ok(outcome)
     }
 
     /// Steps the client, and returns whether more input is available.
@@ -190,20 +226,6 @@ impl Writer {
         });
         client.step(&mut self.engine, &mut self.sockets, self.clock.get_time());
         has_more_input
-    }
-
-    /// Commits one batch of pending work, and returns whether it did.
-    fn run_pending_work(&mut self) -> bool {
-        if !self.engine.has_pending_work() || self.clock.get_time() < self.work_retry_time {
-            return false;
-        }
-        if let Err(error) = self.engine.run_pending_work() {
-            tracing::warn!(%error, "pending work failed and will be retried");
-            self.work_retry_time = self.clock.get_time() + WORK_RETRY_DELAY;
-            return false;
-        }
-        self.publish_feed_sequence();
-        true
     }
 
     fn publish_connectivity(&self) {
@@ -219,4 +241,13 @@ impl Writer {
         let sequence = self.engine.get_feed_sequence();
         self.feed_sequence.send_if_modified(|old| std::mem::replace(old, sequence) != sequence);
     }
+}
+
+/// Runs batches of pending work until none is left or [`MIN_BUDGET`] is spent.
+fn run_pending_work(engine: &mut Engine) -> Result<(), Error> {
+    let start = Instant::now();
+    while engine.has_pending_work() && start.elapsed() < MIN_BUDGET {
+        engine.run_pending_work()?;
+    }
+    Ok(())
 }
