@@ -37,3 +37,27 @@ then takes several slow commits, and four things assumed that it was short:
 We found these by reading, and did not measure them one by one. With all four, 780 devices and three relays on four cores still
 had sends 13 s late, because the load generator issued one device's sends one after another. Once it batched them, sends were
 0.4 s late at the 99th percentile and the slowest delivery took 5.0 s. The machine's other load differed between those runs.
+
+## A slow disk
+
+Large fleet runs still had deliveries 20 s late. Once the report listed the slowest sends by stage, they turned out to be on
+machines whose fsync had risen to 250 ms at the 99th percentile. A library that delays every fsync by 200 ms reproduced it with 55
+devices, 100 messages/s and one paused relay. Each row is one run and includes the rows above it.
+
+| Change | Until sealed, max | Send-to-apply p99 | Worst window p99 | Max |
+|---|---|---|---|---|
+| None | 14.2 s | 14.9 s | 21.5 s | 29.4 s |
+| Queued calls and pending work share one fsync | 4.3 s | 6.0 s | 15.3 s | 19.6 s |
+| The query window allows for a whole iteration up to 2 s and grows with lists, and calls count on the clock | 4.0 s | 4.1 s | 5.3 s | 11.1 s |
+
+Each send had paid its own fsync, and drafts were sealed for one group per iteration, lowest ID first. After a failover the device
+also took its own slowness for a full link, and shrank its window to two lists per iteration.
+
+| How to share the fsync | Verdict |
+|---|---|
+| One SQLite transaction with a savepoint per call | Not built. A full disk would fail every call of the batch, reads included, and backups cannot run inside it. |
+| Commit without syncing, then one synced commit of a dummy row | Not built. That commit can itself fail on a full disk, after the others have succeeded. |
+| **Commit without syncing, then sync the WAL file** | Chosen. Errors stay with their calls. Replies, the feed and the network wait for the sync, and its failure stops the device. |
+
+Reading the loop for this showed another flaw: tokio updates a socket's readiness only when the task yields, so what arrived
+during the calls was not read until the iteration after. The writer now yields between the two.

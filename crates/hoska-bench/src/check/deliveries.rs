@@ -32,10 +32,20 @@ impl DeviceCheck<'_> {
         let schedule = self.schedule;
         let memberships = schedule.list_memberships(self.device);
         let outages = self.check_catch_ups(apply_times);
+        let mut slowest = None;
         for membership in memberships {
             for &send in &schedule.get_group(membership.group).sends {
-                self.check_delivery(membership, send, apply_times.get(&send).copied(), &outages);
+                let latency = self.check_delivery(
+                    membership,
+                    send,
+                    apply_times.get(&send).copied(),
+                    &outages,
+                );
+                slowest = slowest.max(latency.map(|latency| (latency, send)));
             }
+        }
+        if let Some((latency, send)) = slowest {
+            self.record_slowest_delivery(latency, send);
         }
         let user = schedule.get_device(self.device).user;
         for &send in apply_times.keys() {
@@ -46,24 +56,27 @@ impl DeviceCheck<'_> {
         }
     }
 
+    /// Returns the send-to-apply latency, if it is finite and counts.
     fn check_delivery(
         &mut self,
         membership: &Membership,
         index: SendIndex,
         apply_time: Option<Micros>,
         outages: &[Range<Micros>],
-    ) {
+    ) -> Option<Micros> {
         let send = self.schedule.get_send(index);
         let (reachable_time, is_connected) = self.find_reachable_time(send, outages);
         match (self.get_expectation(membership, index, reachable_time), apply_time) {
             (Expectation::Required, _) => {}
             (Expectation::Forbidden, Some(_)) => {
                 let description = format_args!("read send {index}, which is not sealed for it");
-                return self.add_violation(Promise::Removal, description);
+                self.add_violation(Promise::Removal, description);
+                return None;
             }
-            _ => return,
+            _ => return None,
         }
-        if is_connected && send.device != self.device {
+        let is_measured = is_connected && send.device != self.device;
+        if is_measured {
             let window = self.measurements.get_window(self.schedule.get_window(send.time));
             match apply_time {
                 Some(time) => window.latency.record(time - send.time),
@@ -84,6 +97,7 @@ impl DeviceCheck<'_> {
             }
             _ => {}
         }
+        apply_time.filter(|_| is_measured).map(|time| time - send.time)
     }
 
     fn get_expectation(

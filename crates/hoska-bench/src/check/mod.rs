@@ -46,7 +46,7 @@ impl Checker<'_> {
         let feed = check.join_feeds();
         let apply_times = check.check_feed(&feed);
         check.check_deliveries(&apply_times);
-        check.record_outliers(&apply_times);
+        check.record_send_delays(&apply_times);
         check.check_final_state(&feed);
         check.measurements
     }

@@ -39,10 +39,13 @@ pub(super) enum Command {
     Stop,
 }
 
-/// Why an iteration is not followed by a wait.
-enum Progress {
-    /// Work remains. The sockets are polled first, so that it cannot starve them.
-    Busy,
+/// The state of the command queue after the writer has served it.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum QueueState {
+    /// The next command wakes the writer.
+    Drained,
+    /// The time for calls has run out.
+    Interrupted,
     Stopped,
 }
 
@@ -78,7 +81,10 @@ impl Writer {
                 Ok((runtime, writer, device)) => {
                     drop(result_sender.send(Ok(device)));
                     // The budgets of this module replace tokio's, which would truncate batches.
-                    runtime.block_on(tokio::task::coop::unconstrained(writer.run()));
+                    let run = tokio::task::coop::unconstrained(writer.run());
+                    if let Err(error) = runtime.block_on(run) {
+                        tracing::error!(%error, "the device has stopped, because a commit failed");
+                    }
                 }
                 Err(error) => drop(result_sender.send(Err(error))),
             }
@@ -116,35 +122,88 @@ impl Writer {
         Ok((writer, device))
     }
 
-    async fn run(mut self) {
+    /// Each iteration does a bounded amount of each kind of work. Everything that arrives meanwhile
+    /// stays in the queue or the sockets until the next one, which commits it together.
+    async fn run(mut self) -> Result<(), Error> {
         let mut timer = pin!(tokio::time::sleep(Duration::ZERO));
-        while let Progress::Busy =
-            poll_fn(|context| self.poll_iteration(context, timer.as_mut())).await
-        {
-            tokio::task::yield_now().await;
+        let waker = poll_fn(|context| Poll::Ready(context.waker().clone())).await;
+        let context = &mut Context::from_waker(&waker);
+        loop {
+            if self.clock.has_been_suspended() {
+                self.client.handle_suspension(&mut self.engine);
+            }
+            let start = Instant::now();
+            let (mut queue_state, mut call_time) = (QueueState::Drained, Duration::ZERO);
+            let command = self.commands.poll_recv(context);
+            if command.is_ready()
+                || self.get_work_time().is_some_and(|time| time <= self.clock.get_time())
+            {
+                (queue_state, call_time) = self.commit_local_work(context, command)?;
+                if queue_state == QueueState::Stopped {
+                    return Ok(());
+                }
+                // Lets the runtime notice what has arrived, before any timeout is checked.
+                tokio::task::yield_now().await;
+            }
+            let is_busy = self.step_network(context, timer.as_mut());
+
+            let total_time = start.elapsed();
+            self.call_budget = total_time.saturating_sub(call_time);
+            self.client.record_busy_time(total_time);
+            if total_time >= SLOW_ITERATION {
+                tracing::warn!(
+                    ?total_time,
+                    ?call_time,
+                    "the writer was blocked, which delays deliveries"
+                );
+            }
+            let has_commands = !self.commands.is_empty() || self.commands.is_closed();
+            if is_busy || has_commands || queue_state == QueueState::Interrupted {
+                tokio::task::yield_now().await;
+            } else {
+                wait_for_wake_up().await;
+            }
         }
     }
 
-    /// Does one bounded amount of each kind of work. Everything that arrives during a commit stays
-    /// in the sockets until the next iteration, which commits it together.
-    fn poll_iteration(
+    /// Runs the queued calls and the pending work under one fsync, so that the cost of a slow disk
+    /// does not grow with their number. Also returns the time that the calls took.
+    fn commit_local_work(
         &mut self,
         context: &mut Context<'_>,
-        mut timer: Pin<&mut Sleep>,
-    ) -> Poll<Progress> {
-        if self.clock.start_iteration() {
-            self.client.handle_suspension(&mut self.engine);
-        }
-        let start = Instant::now();
-        let (mut is_busy, call_time) = match self.commit_local_work(context) {
-            Ok((Poll::Ready(Progress::Stopped), _)) => return Poll::Ready(Progress::Stopped),
-            Ok((progress, call_time)) => (progress.is_ready(), call_time),
-            Err(error) => {
-                tracing::error!(%error, "the device stops, because its last commits may not be durable");
-                return Poll::Ready(Progress::Stopped);
+        mut command: Poll<Option<Command>>,
+    ) -> Result<(QueueState, Duration), Error> {
+        let (start, now, mut replies) = (Instant::now(), self.clock.get_time(), Vec::new());
+        let outcome = self.committer.commit_together(&mut self.engine, |engine| {
+            let queue_state = loop {
+                match command {
+                    Poll::Ready(Some(Command::Call(call))) => replies.push(call(engine)),
+                    Poll::Ready(_) => return (QueueState::Stopped, start.elapsed()),
+                    Poll::Pending => break QueueState::Drained,
+                }
+                if start.elapsed() >= self.call_budget.max(MIN_BUDGET) {
+                    break QueueState::Interrupted;
+                }
+                command = self.commands.poll_recv(context);
+            };
+            let call_time = start.elapsed();
+            if now >= self.work_retry_time
+                && let Err(error) = run_pending_work(engine)
+            {
+                tracing::warn!(%error, "pending work failed and will be retried");
+                self.work_retry_time = now + WORK_RETRY_DELAY;
             }
-        };
-        let local_time = start.elapsed();
+            (queue_state, call_time)
+        })?;
+        self.publish_feed_sequence();
+        replies.into_iter().for_each(|reply| reply());
+        Ok(outcome)
+    }
+
+    /// Serves the peers and the relays, and sets `timer`. Returns whether more work is due at once.
+    fn step_network(&mut self, context: &mut Context<'_>, mut timer: Pin<&mut Sleep>) -> bool {
+        self.clock.start_step();
+        let mut is_busy = false;
         if let Some(lan) = &mut self.lan {
             is_busy |= lan.poll_step(context, &mut self.engine, self.clock.get_time());
         }
@@ -154,66 +213,23 @@ impl Writer {
         is_busy |= self.lan.is_some() && self.engine.get_feed_sequence() != previous_sequence;
         self.publish_feed_sequence();
         self.publish_connectivity();
-        let total_time = start.elapsed();
-        self.call_budget = total_time.saturating_sub(call_time);
-        self.client.record_busy_time(self.call_budget);
-        if total_time >= SLOW_ITERATION {
-            tracing::warn!(
-                ?total_time,
-                ?local_time,
-                "the writer was blocked, which delays deliveries"
-            );
-        }
 
-        let retry_time = self.engine.has_pending_work().then_some(self.work_retry_time);
-        let deadlines =
-            [self.client.get_deadline(), self.lan.as_ref().and_then(Lan::get_deadline), retry_time];
+        let lan_deadline = self.lan.as_ref().and_then(Lan::get_deadline);
+        let deadlines = [self.client.get_deadline(), lan_deadline, self.get_work_time()];
         let deadline = deadlines.into_iter().flatten().min();
         // The timer rounds up to the next millisecond.
         is_busy |= deadline.is_some_and(|deadline| deadline <= self.clock.get_time());
-        if let Some(deadline) = self.clock.finish_iteration(deadline) {
+        if let Some(deadline) = self.clock.finish_step(deadline) {
             // `reset` to a later time would leave the old wake-up in place, one per heartbeat.
             timer.set(tokio::time::sleep_until(deadline.into()));
             is_busy |= timer.poll(context).is_ready();
         }
-        if is_busy { Poll::Ready(Progress::Busy) } else { Poll::Pending }
+        is_busy
     }
 
-    /// Runs the queued calls and the pending work under one fsync, so that the cost of a slow disk
-    /// does not grow with their number. Also returns the time that the calls took.
-    fn commit_local_work(
-        &mut self,
-        context: &mut Context<'_>,
-    ) -> Result<(Poll<Progress>, Duration), Error> {
-        let mut command = self.commands.poll_recv(context);
-        let now = self.clock.get_time();
-        let may_work = now >= self.work_retry_time;
-        if command.is_pending() && !(may_work && self.engine.has_pending_work()) {
-            return Ok((Poll::Pending, Duration::ZERO));
-        }
-        let (start, mut replies) = (Instant::now(), Vec::new());
-        let outcome = self.committer.commit_together(&mut self.engine, |engine| {
-            let progress = loop {
-                match command {
-                    Poll::Ready(Some(Command::Call(call))) => replies.push(call(engine)),
-                    Poll::Ready(_) => return (Poll::Ready(Progress::Stopped), start.elapsed()),
-                    Poll::Pending => break Poll::Pending,
-                }
-                if start.elapsed() >= self.call_budget.max(MIN_BUDGET) {
-                    break Poll::Ready(Progress::Busy);
-                }
-                command = self.commands.poll_recv(context);
-            };
-            let call_time = start.elapsed();
-            if may_work && let Err(error) = run_pending_work(engine) {
-                tracing::warn!(%error, "pending work failed and will be retried");
-                self.work_retry_time = now + WORK_RETRY_DELAY;
-            }
-            (progress, call_time)
-        })?;
-        self.publish_feed_sequence();
-        replies.into_iter().for_each(|reply| reply());
-        Ok(outcome)
+    /// Returns the time from which pending work may run, if there is any.
+    fn get_work_time(&self) -> Option<Time> {
+        self.engine.has_pending_work().then_some(self.work_retry_time)
     }
 
     /// Steps the client, and returns whether more input is available.
@@ -250,4 +266,13 @@ fn run_pending_work(engine: &mut Engine) -> Result<(), Error> {
         engine.run_pending_work()?;
     }
     Ok(())
+}
+
+/// Suspends the task until anything that holds its waker uses it.
+async fn wait_for_wake_up() {
+    let mut has_waited = false;
+    poll_fn(
+        |_| if std::mem::replace(&mut has_waited, true) { Poll::Ready(()) } else { Poll::Pending },
+    )
+    .await
 }

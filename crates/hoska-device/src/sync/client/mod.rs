@@ -27,7 +27,7 @@ use crate::replica::Replica;
 const STORE_RETRY_DELAY: Duration = Duration::from_secs(1);
 
 /// Bounds what a slow disk adds to the windows, and so to the latency of live events.
-const MAX_LOCAL_DELAY: Duration = Duration::from_millis(400);
+const MAX_LOCAL_DELAY: Duration = Duration::from_secs(2);
 
 /// Keeps a [`Replica`] synchronized with the relays of its network.
 pub struct Client {

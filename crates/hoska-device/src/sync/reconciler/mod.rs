@@ -253,6 +253,10 @@ impl Reconciler {
         if !response.is_complete {
             self.record_incompleteness(&task);
         }
+        // After a failover, lists are most of what a device in many busy groups downloads.
+        if let Answer::List(ids) = &response.answer {
+            self.window.record_completion(departure, size_of_val(&ids[..]), round_trip, now);
+        }
         if let Answer::Compare(_) | Answer::List(_) = response.answer {
             task.holder = Holder::Exactly(response.holder);
             self.record_progress(now);

@@ -1,0 +1,32 @@
+//! Concurrent calls, which share one fsync.
+
+use hoska_device::model::{GroupId, NewMessage};
+use hoska_device::{Device, DeviceOptions, Engine, Environment, Error};
+use tokio::task::JoinSet;
+
+use crate::fixture::*;
+
+#[tokio::test]
+async fn failed_call_rolls_back_alone_among_concurrent_ones() {
+    let fixture = Fixture::new();
+    let options = DeviceOptions { offline: true, ..DeviceOptions::default() };
+    let device = fixture.start_device("ana", options);
+    let group = create_group(&device, &[]).await;
+    let unsaved_count = device.call(Engine::get_status).await.unwrap().unsaved;
+
+    let calls = (0..200).map(|index| send_pair(device.clone(), group, index % 4 == 0));
+    let results = calls.collect::<JoinSet<_>>().join_all().await;
+    assert_eq!(results.iter().filter(|result| result.is_ok()).count(), 150);
+
+    device.shutdown().await;
+    let mut engine =
+        Engine::open(&fixture.get_store_directory("ana"), Environment::default()).unwrap();
+    assert_eq!(engine.get_status().unwrap().unsaved, unsaved_count + 300);
+}
+
+/// Sends two messages in one call. If `is_invalid`, the second fails after the first is written.
+async fn send_pair(device: Device, group: GroupId, is_invalid: bool) -> Result<(), Error> {
+    let first = NewMessage { text: "Bridge is closed".to_owned(), ..NewMessage::default() };
+    let second = NewMessage { idempotency_key: is_invalid.then(String::new), ..first.clone() };
+    device.call(move |engine| engine.send_messages(group, vec![first, second]).map(drop)).await
+}
