@@ -49,6 +49,7 @@ devices, 100 messages/s and one paused relay. Each row is one run and includes t
 | None | 14.2 s | 14.9 s | 21.5 s | 29.4 s |
 | Queued calls and pending work share one fsync | 4.3 s | 6.0 s | 15.3 s | 19.6 s |
 | The query window allows for a whole iteration up to 2 s and grows with lists, and calls count on the clock | 4.0 s | 4.1 s | 5.3 s | 11.1 s |
+| The writer yields between calls and sockets | 4.2 s | 4.2 s | 4.5 s | 10.4 s |
 
 Each send had paid its own fsync, and drafts were sealed for one group per iteration, lowest ID first. After a failover the device
 also took its own slowness for a full link, and shrank its window to two lists per iteration.
