@@ -53,13 +53,18 @@ impl<'a> Batch<'a> {
         }
     }
 
+    /// Returns whether `id` is a candidate of this batch that has no state yet.
+    pub fn is_unresolved(&self, id: EventId) -> bool {
+        self.unresolved.contains(&id)
+    }
+
     /// Admits an event, or returns `None` if it is a duplicate. An expired event is admitted again.
     pub fn offer(&mut self, event: Event) -> Result<Option<Candidate>, Error> {
         let may_be_stored = self.may_contain(Index::Events, event.id)?;
         let origin = match if may_be_stored { self.get_state(event.id)? } else { None } {
             None => Origin::New,
             Some(State::Expired) => {
-                self.execute("DELETE FROM gate_held WHERE id = ?", [event.id.0])?;
+                self.delete_waiter(event.id)?;
                 self.counters.expired -= 1;
                 Origin::Expired
             }
@@ -137,9 +142,15 @@ impl<'a> Batch<'a> {
         change: Change,
         annotation: &[u8],
     ) -> Result<(), Error> {
-        let Event { id, payload, .. } = candidate.event;
+        let id = candidate.event.id;
         self.unresolved.remove(&id);
-        self.append_entry(change, id, annotation, &payload)?;
+        self.append_entry(
+            change,
+            id,
+            annotation,
+            candidate.get_position(),
+            &candidate.event.payload,
+        )?;
         self.satisfy(Condition { id, facet: Condition::SETTLED })
     }
 
@@ -161,6 +172,11 @@ impl<'a> Batch<'a> {
         read_row: impl FnOnce(&Row<'_>) -> rusqlite::Result<T>,
     ) -> Result<Option<T>, Error> {
         Ok(self.connection.prepare_cached(sql)?.query_row(parameters, read_row).optional()?)
+    }
+
+    /// Runs a cached query in this transaction and returns whether it has a result.
+    pub fn has_row(&self, sql: &str, parameters: impl Params) -> Result<bool, Error> {
+        Ok(self.connection.prepare_cached(sql)?.exists(parameters)?)
     }
 
     /// Runs a cached query in this transaction and reads all its rows.

@@ -5,7 +5,7 @@ use hoska_wire::EventId;
 use rusqlite::Row;
 use rusqlite::types::{FromSql, FromSqlError, FromSqlResult, ValueRef};
 
-use crate::{Batch, Error, Outcome};
+use crate::{Batch, Error, Outcome, PAYLOAD_HEAD_LENGTH};
 
 /// What a feed entry records. The values are stored, and those below 3 are outcomes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -33,7 +33,7 @@ pub struct Entry {
     pub id: EventId,
     /// The processor's data for an applied event, or the reason for a rejection.
     pub annotation: Vec<u8>,
-    /// The payload of an outcome, at most the first 64 bytes of an expired one, or else empty.
+    /// The payload of an outcome, at most [`PAYLOAD_HEAD_LENGTH`] bytes of an expired one, or else empty.
     pub payload: Bytes,
 }
 
@@ -66,7 +66,7 @@ impl Batch<'_> {
     /// Appends a [`Change::Flagged`] entry.
     pub fn record_flag(&mut self, id: EventId) -> Result<(), Error> {
         self.counters.notes += 1;
-        self.append_entry(Change::Flagged, id, &[], &[])
+        self.append_entry(Change::Flagged, id, &[], None, &[])
     }
 
     /// Reads entries with a sequence above `after`, up to `max_count` and about `max_bytes`.
@@ -78,7 +78,7 @@ impl Batch<'_> {
     ) -> Result<Vec<Entry>, Error> {
         let mut statement = self
             .connection
-            .prepare_cached("SELECT * FROM gate_log WHERE sequence > ? ORDER BY sequence")?;
+            .prepare_cached("SELECT * FROM gate_entries WHERE sequence > ? ORDER BY sequence")?;
         let rows = statement.query_map([after.min(self.counters.last_sequence)], Entry::read)?;
         let (mut entries, mut byte_count) = (Vec::new(), 0);
         for entry in rows.take(max_count) {
@@ -94,13 +94,17 @@ impl Batch<'_> {
 
     /// Returns the entry with `sequence`.
     pub fn get_entry(&self, sequence: u64) -> Result<Option<Entry>, Error> {
-        self.query_optional("SELECT * FROM gate_log WHERE sequence = ?", [sequence], Entry::read)
+        self.query_optional(
+            "SELECT * FROM gate_entries WHERE sequence = ?",
+            [sequence],
+            Entry::read,
+        )
     }
 
     /// Returns the entry that records the outcome of an event.
     pub fn find_entry(&self, id: EventId) -> Result<Option<Entry>, Error> {
         self.query_optional(
-            "SELECT * FROM gate_log WHERE id = ? AND change < 3",
+            "SELECT * FROM gate_entries WHERE id = ? AND change < 3",
             [id.0],
             Entry::read,
         )
@@ -125,30 +129,36 @@ impl Batch<'_> {
         Ok(())
     }
 
-    /// Lists the ID and the first 64 payload bytes of each event, in any state, whose ID starts
-    /// with `prefix`.
+    /// Lists the ID and the first [`PAYLOAD_HEAD_LENGTH`] payload bytes of each event, in any
+    /// state, whose ID starts with `prefix`.
     pub fn list_by_prefix(&self, prefix: &[u8]) -> Result<Vec<(EventId, Vec<u8>)>, Error> {
         let (first, last) = EventId::bound_prefix(prefix);
-        let query = "SELECT id, substr(payload, 1, 64) FROM gate_log
+        let query = "SELECT id, substr(payload, 1, ?3) FROM gate_entries
                      WHERE id BETWEEN ?1 AND ?2 AND change < 3
                      UNION ALL
-                     SELECT id, substr(payload, 1, 64) FROM gate_held WHERE id BETWEEN ?1 AND ?2";
-        self.query_all(query, [first.0, last.0], |row| Ok((EventId(row.get(0)?), row.get(1)?)))
+                     SELECT id, substr(payload, 1, ?3) FROM gate_waiters WHERE id BETWEEN ?1 AND ?2";
+        let parameters = (first.0, last.0, PAYLOAD_HEAD_LENGTH);
+        self.query_all(query, parameters, |row| Ok((EventId(row.get(0)?), row.get(1)?)))
     }
 
     /// Returns the payload of a settled or held event.
     pub fn find_payload(&self, id: EventId) -> Result<Option<Bytes>, Error> {
-        let query = "SELECT payload FROM gate_log WHERE id = ?1 AND change < 3
-                     UNION ALL SELECT payload FROM gate_held WHERE id = ?1 AND NOT is_expired";
+        let query = "SELECT payload FROM gate_entries WHERE id = ?1 AND change < 3
+                     UNION ALL SELECT payload FROM gate_waiters WHERE id = ?1 AND NOT is_expired";
         self.query_optional(query, [id.0], |row| row.get::<_, Vec<u8>>(0).map(Bytes::from))
     }
 
     /// Replaces the payload of a settled or held event with a more complete copy.
     pub fn replace_payload(&mut self, id: EventId, payload: &[u8]) -> Result<(), Error> {
         let parameters = (payload, id.0);
-        self.execute("UPDATE gate_log SET payload = ? WHERE id = ? AND change < 3", parameters)?;
         self.execute(
-            "UPDATE gate_held SET payload = ? WHERE id = ? AND NOT is_expired",
+            "UPDATE gate_log SET payload = ? WHERE id = ? AND change < 3 AND position IS NULL",
+            parameters,
+        )?;
+        self.execute(
+            "UPDATE gate_payloads SET payload = ?1 WHERE position =
+             (SELECT position FROM gate_log WHERE id = ?2 AND change < 3
+              UNION ALL SELECT position FROM gate_held WHERE id = ?2 AND NOT is_expired)",
             parameters,
         )?;
         Ok(())
@@ -163,18 +173,20 @@ impl Batch<'_> {
         }))
     }
 
+    /// Appends an entry that contains `payload`, unless that is stored at `position` already.
     pub(crate) fn append_entry(
         &mut self,
         change: Change,
         id: EventId,
         annotation: &[u8],
+        position: Option<i64>,
         payload: &[u8],
     ) -> Result<(), Error> {
         self.counters.last_sequence += 1;
         // OR ROLLBACK spares SQLite the statement journal that undoing one insert would need.
         self.execute(
-            "INSERT OR ROLLBACK INTO gate_log VALUES (NULL, ?, ?, ?, ?)",
-            (change as u8, id.0, annotation, payload),
+            "INSERT OR ROLLBACK INTO gate_log VALUES (NULL, ?, ?, ?, ?, ?)",
+            (change as u8, id.0, annotation, position, position.is_none().then_some(payload)),
         )?;
         Ok(())
     }

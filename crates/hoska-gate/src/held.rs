@@ -6,10 +6,7 @@ use rusqlite::{Row, params};
 
 use crate::feed::Change;
 use crate::filter::Index;
-use crate::{Batch, Candidate, Condition, Error, Event, Origin, State};
-
-/// How much of its payload an expired event keeps: enough for the caller to classify it.
-const EXPIRED_PAYLOAD_LENGTH: usize = 64;
+use crate::{Batch, Candidate, Condition, Error, Event, Origin, PAYLOAD_HEAD_LENGTH, State};
 
 impl Batch<'_> {
     /// Holds the event until `condition` is satisfied.
@@ -18,11 +15,13 @@ impl Batch<'_> {
         candidate: impl Into<Candidate>,
         condition: Condition,
     ) -> Result<(), Error> {
-        let Candidate { event, origin } = candidate.into();
+        let candidate = candidate.into();
+        let position = candidate.get_position();
+        let Candidate { event, origin } = candidate;
         self.unresolved.remove(&event.id);
         let limits = self.gate.limits;
         // A released event already had its share of the quotas, and a cascade must never fail.
-        let is_arrival = origin != Origin::Released;
+        let is_arrival = position.is_none();
         if is_arrival && self.counters.held >= limits.max_held {
             return Err(Error::Full(limits.max_held));
         }
@@ -34,9 +33,10 @@ impl Batch<'_> {
             if origin == Origin::New {
                 self.record_expiry(&event)?;
             }
-            return self.insert_expired(event, number);
+            return self.insert_expired(&event, number);
         }
-        self.insert_row(&event, number, false)?;
+        let position = position.map_or_else(|| self.insert_payload(&event.payload), Ok)?;
+        self.insert_row(&event, position, number, false)?;
         self.counters.held += 1;
         *self.get_held_count(event.topic)? += 1;
         if self.may_contain(Index::Conditions, event.id)? {
@@ -74,24 +74,24 @@ impl Batch<'_> {
         };
         let (waiters, is_exhausted) = self.read_waiters(number, max_count, max_bytes)?;
         let mut candidates = Vec::with_capacity(waiters.len());
-        if is_exhausted {
-            self.execute("DELETE FROM gate_held WHERE condition = ?", [number])?;
+        if let Some(last) = waiters.last() {
+            self.execute(
+                "DELETE FROM gate_held
+                 WHERE condition = ? AND (is_expired, is_pinned, position) <= (?, ?, ?)",
+                (number, last.is_expired, last.event.is_pinned, last.position),
+            )?;
         }
-        for waiter in waiters {
-            if !is_exhausted {
-                self.delete_row(&waiter)?;
-            }
-            self.count_removal(&waiter)?;
-            let Waiter { event, is_expired, .. } = waiter;
+        for Waiter { event, is_expired, position } in waiters {
             if is_expired {
                 // The event can be applied now, so it becomes a root and is fetched again.
                 let itself = Condition { id: event.id, facet: Condition::SETTLED };
                 let own_number = self.register_condition(itself, event.topic)?;
-                self.insert_expired(event, own_number)?;
+                self.insert_row(&event, position, own_number, true)?;
             } else {
+                self.count_removal(event.topic)?;
                 self.unresolved.insert(event.id);
                 self.filter.insert(Index::Events, event.id);
-                candidates.push(Candidate { event, origin: Origin::Released });
+                candidates.push(Candidate { event, origin: Origin::Released { position } });
             }
         }
         if is_exhausted {
@@ -105,7 +105,7 @@ impl Batch<'_> {
     /// Lists held events by ascending ID above `after`, up to `max_count`.
     pub fn list_held(&self, after: Option<EventId>, max_count: usize) -> Result<Vec<Event>, Error> {
         self.query_all(
-            "SELECT * FROM gate_held WHERE id > ifnull(?, x'') AND NOT is_expired
+            "SELECT * FROM gate_waiters WHERE id > ifnull(?, x'') AND NOT is_expired
              ORDER BY id LIMIT ?",
             (after.map(|id| id.0), max_count),
             |row| Ok(Waiter::read(row)?.event),
@@ -115,22 +115,22 @@ impl Batch<'_> {
     /// Expires up to `max_count` unpinned events that wait for a condition; returns how many.
     pub(crate) fn expire_waiters(&mut self, number: i64, max_count: usize) -> Result<usize, Error> {
         let waiters = self.query_all(
-            "SELECT position, id, condition, is_expired, is_pinned, topic, substr(payload, 1, 64)
-             FROM gate_held WHERE condition = ? AND is_expired = 0 AND is_pinned = 0 LIMIT ?",
-            (number, max_count),
+            "SELECT condition, is_expired, is_pinned, position, id, topic, substr(payload, 1, ?)
+             FROM gate_waiters WHERE condition = ? AND is_expired = 0 AND is_pinned = 0 LIMIT ?",
+            (PAYLOAD_HEAD_LENGTH, number, max_count),
             Waiter::read,
         )?;
         let expired_count = waiters.len();
         for waiter in waiters {
-            self.delete_row(&waiter)?;
-            self.count_removal(&waiter)?;
+            self.delete_waiter(waiter.event.id)?;
+            self.count_removal(waiter.event.topic)?;
             self.record_expiry(&waiter.event)?;
             // Whatever waited for this event is an orphan of its own now.
             self.execute(
                 "UPDATE gate_conditions SET state = 0, due_ms = ? WHERE id = ? AND facet = 0",
                 (self.counters.connected_ms + 1, waiter.event.id.0),
             )?;
-            self.insert_expired(waiter.event, number)?;
+            self.insert_expired(&waiter.event, number)?;
         }
         Ok(expired_count)
     }
@@ -144,7 +144,7 @@ impl Batch<'_> {
         })
     }
 
-    /// Returns some waiters of a condition, and whether they are all of them.
+    /// Returns the first waiters of a condition, and whether they are all of them.
     fn read_waiters(
         &self,
         number: i64,
@@ -152,7 +152,7 @@ impl Batch<'_> {
         max_bytes: usize,
     ) -> Result<(Vec<Waiter>, bool), Error> {
         let mut statement =
-            self.connection.prepare_cached("SELECT * FROM gate_held WHERE condition = ?")?;
+            self.connection.prepare_cached("SELECT * FROM gate_waiters WHERE condition = ? ORDER BY is_expired, is_pinned, position")?;
         let (mut waiters, mut byte_count) = (Vec::new(), 0);
         for waiter in statement.query_map([number], Waiter::read)? {
             if waiters.len() >= max_count || byte_count >= max_bytes {
@@ -167,36 +167,44 @@ impl Batch<'_> {
 
     fn record_expiry(&mut self, event: &Event) -> Result<(), Error> {
         self.counters.notes += 1;
-        let length = event.payload.len().min(EXPIRED_PAYLOAD_LENGTH);
-        self.append_entry(Change::Expired, event.id, &[], &event.payload[..length])
+        self.append_entry(Change::Expired, event.id, &[], None, get_head(&event.payload))
     }
 
-    fn insert_expired(&mut self, mut event: Event, number: i64) -> Result<(), Error> {
-        event.payload.truncate(EXPIRED_PAYLOAD_LENGTH);
+    fn insert_expired(&mut self, event: &Event, number: i64) -> Result<(), Error> {
         self.counters.expired += 1;
-        self.insert_row(&event, number, true)
+        self.insert_row(event, self.insert_payload(get_head(&event.payload))?, number, true)
     }
 
-    fn insert_row(&self, event: &Event, number: i64, is_expired: bool) -> Result<(), Error> {
-        let Event { id, topic, payload, is_pinned } = event;
+    fn insert_payload(&self, payload: &[u8]) -> Result<i64, Error> {
+        self.insert("INSERT OR ROLLBACK INTO gate_payloads VALUES (NULL, ?)", [payload])
+    }
+
+    fn insert_row(
+        &self,
+        event: &Event,
+        position: i64,
+        number: i64,
+        is_expired: bool,
+    ) -> Result<(), Error> {
         self.execute(
-            "INSERT OR ROLLBACK INTO gate_held VALUES (NULL, ?, ?, ?, ?, ?, ?)",
-            params![id.0, number, is_expired, is_pinned, topic.0, &payload[..]],
+            "INSERT OR ROLLBACK INTO gate_held VALUES (?, ?, ?, ?, ?, ?)",
+            params![number, is_expired, event.is_pinned, position, event.id.0, event.topic.0],
         )?;
         Ok(())
     }
 
-    fn delete_row(&self, waiter: &Waiter) -> Result<(), Error> {
-        self.execute("DELETE FROM gate_held WHERE position = ?", [waiter.position]).map(drop)
+    /// Deletes a held or expired event with its payload.
+    pub(crate) fn delete_waiter(&self, id: EventId) -> Result<(), Error> {
+        self.execute(
+            "DELETE FROM gate_payloads WHERE position = (SELECT position FROM gate_held WHERE id = ?)",
+            [id.0],
+        )?;
+        self.execute("DELETE FROM gate_held WHERE id = ?", [id.0]).map(drop)
     }
 
-    fn count_removal(&mut self, waiter: &Waiter) -> Result<(), Error> {
-        if waiter.is_expired {
-            self.counters.expired -= 1;
-        } else {
-            self.counters.held -= 1;
-            *self.get_held_count(waiter.event.topic)? -= 1;
-        }
+    fn count_removal(&mut self, topic: Topic) -> Result<(), Error> {
+        self.counters.held -= 1;
+        *self.get_held_count(topic)? -= 1;
         Ok(())
     }
 
@@ -210,7 +218,11 @@ impl Batch<'_> {
     }
 }
 
-/// A row of `gate_held`.
+fn get_head(payload: &[u8]) -> &[u8] {
+    &payload[..payload.len().min(PAYLOAD_HEAD_LENGTH)]
+}
+
+/// A row of `gate_waiters`.
 struct Waiter {
     position: i64,
     is_expired: bool,
@@ -220,11 +232,11 @@ struct Waiter {
 impl Waiter {
     fn read(row: &Row<'_>) -> rusqlite::Result<Self> {
         let event = Event {
-            id: EventId(row.get(1)?),
-            is_pinned: row.get(4)?,
+            id: EventId(row.get(4)?),
+            is_pinned: row.get(2)?,
             topic: Topic(row.get(5)?),
             payload: Bytes::from(row.get::<_, Vec<u8>>(6)?),
         };
-        Ok(Self { position: row.get(0)?, is_expired: row.get(3)?, event })
+        Ok(Self { position: row.get(3)?, is_expired: row.get(1)?, event })
     }
 }

@@ -30,6 +30,9 @@ pub use orphans::Root;
 /// Creates the gate's tables.
 pub const SCHEMA: &str = include_str!("schema.sql");
 
+/// How much of its payload an expired event keeps: enough for the caller to classify it.
+pub const PAYLOAD_HEAD_LENGTH: usize = 64;
+
 /// A failure of the gate. The batch must be dropped, which rolls it back.
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
@@ -127,7 +130,10 @@ pub struct Candidate {
 enum Origin {
     New,
     Expired,
-    Released,
+    /// The payload is still stored at `position`.
+    Released {
+        position: i64,
+    },
 }
 
 /// A candidate whose dependencies are all applied or opaque. Only [`Batch::check`] constructs it.
@@ -144,6 +150,13 @@ impl Candidate {
     /// Returns true if the gate has never seen this ID before.
     pub fn is_new(&self) -> bool {
         self.origin == Origin::New
+    }
+
+    fn get_position(&self) -> Option<i64> {
+        match self.origin {
+            Origin::Released { position } => Some(position),
+            Origin::New | Origin::Expired => None,
+        }
     }
 }
 

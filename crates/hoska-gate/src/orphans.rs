@@ -61,9 +61,7 @@ impl Root {
 impl Batch<'_> {
     /// Requests an event that nothing waits for after `delay`, unless the gate has it by then.
     pub fn request(&mut self, id: EventId, topic: Topic, delay: Duration) -> Result<(), Error> {
-        if !self.unresolved.contains(&id)
-            && matches!(self.get_state(id)?, None | Some(State::Expired))
-        {
+        if !self.is_unresolved(id) && matches!(self.get_state(id)?, None | Some(State::Expired)) {
             self.schedule_condition(Condition { id, facet: Condition::SETTLED }, topic, delay)?;
         }
         Ok(())

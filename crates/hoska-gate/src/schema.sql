@@ -5,9 +5,21 @@ CREATE TABLE gate_log (
     change     INTEGER NOT NULL,  -- Change
     id         BLOB NOT NULL,
     annotation BLOB NOT NULL,
-    payload    BLOB NOT NULL
+    position   INTEGER,           -- in gate_payloads, if the event was held
+    payload    BLOB               -- if it was not
 ) STRICT;
 CREATE UNIQUE INDEX gate_log_by_id ON gate_log (id) WHERE change < 3;
+
+-- The payloads of events that are or were held. A release does not write to this table.
+CREATE TABLE gate_payloads (
+    position INTEGER PRIMARY KEY,
+    payload  BLOB NOT NULL  -- only its head once the event has expired
+) STRICT;
+
+CREATE VIEW gate_entries AS
+SELECT sequence, change, id, annotation,
+       ifnull(payload, (SELECT payload FROM gate_payloads WHERE position = gate_log.position)) AS payload
+FROM gate_log;
 
 -- Something that events wait for.
 CREATE TABLE gate_conditions (
@@ -26,15 +38,16 @@ CREATE INDEX gate_facets_by_topic ON gate_conditions (topic, state) WHERE facet 
 
 -- Held and expired events. Each waits for one condition at a time.
 CREATE TABLE gate_held (
-    position   INTEGER PRIMARY KEY,
-    id         BLOB NOT NULL UNIQUE,
     condition  INTEGER NOT NULL,
     is_expired INTEGER NOT NULL,
     is_pinned  INTEGER NOT NULL,
+    position   INTEGER NOT NULL,  -- in gate_payloads
+    id         BLOB NOT NULL UNIQUE,
     topic      BLOB NOT NULL,
-    payload    BLOB NOT NULL  -- only the first 64 bytes once expired
-) STRICT;
-CREATE INDEX gate_held_by_condition ON gate_held (condition, is_expired, is_pinned);
+    PRIMARY KEY (condition, is_expired, is_pinned, position)
+) STRICT, WITHOUT ROWID;
+
+CREATE VIEW gate_waiters AS SELECT * FROM gate_held CROSS JOIN gate_payloads USING (position);
 
 CREATE TABLE gate_topics (
     topic      BLOB PRIMARY KEY,

@@ -5,7 +5,8 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use hoska_gate::{
-    Batch, Candidate, Change, Condition, Error, Event, Gate, Limits, Outcome, SCHEMA, State,
+    Batch, Candidate, Change, Condition, Error, Event, Gate, Limits, Outcome, PAYLOAD_HEAD_LENGTH,
+    SCHEMA, State,
 };
 use hoska_wire::{EventId, Topic};
 use proptest::prelude::*;
@@ -217,6 +218,45 @@ fn event_held_again_for_a_satisfied_facet_waits_for_the_next_signal() {
     assert_eq!(batch.get_counts().pending, 0);
     batch.satisfy(secret).unwrap();
     assert_eq!(batch.get_counts().pending, 1);
+}
+
+#[test]
+fn payload_is_replaced_whether_or_not_its_event_was_held() {
+    let mut store = Store::new(Limits::default());
+    let events = [(1, &[0][..]), (2, &[9]), (0, &[])];
+    store.offer(events.map(|(number, parents)| build_event(number, true, parents))).unwrap();
+    store.drain();
+    let mut batch = store.begin();
+    for number in 0..3 {
+        batch.replace_payload(build_id(number.into()), &[number; 100]).unwrap();
+    }
+    for number in 0..3 {
+        assert_eq!(
+            batch.find_payload(build_id(number.into())).unwrap().unwrap(),
+            [number; 100][..]
+        );
+    }
+    let heads =
+        [0, 1, 2].map(|number| (build_id(number.into()), vec![number; PAYLOAD_HEAD_LENGTH]));
+    assert_eq!(batch.list_by_prefix(&[]).unwrap(), heads);
+}
+
+#[test]
+fn partial_releases_take_pinned_unpinned_and_expired_waiters_once_each() {
+    let mut store = Store::new(Limits { max_held_per_topic: 4, ..Limits::default() });
+    let build_waiter =
+        |number| Event { is_pinned: number % 2 == 1, ..build_event(number, true, &[0]) };
+    store.offer((1..=8).map(build_waiter).chain([build_event(0, true, &[])])).unwrap();
+    while store.gate.get_counts().pending > 0 {
+        store.release(3).commit().unwrap();
+    }
+    let counts = store.gate.get_counts();
+    assert_eq!((counts.applied, counts.held, counts.expired), (7, 0, 2));
+
+    store.offer([6, 8].map(build_waiter)).unwrap();
+    assert_eq!(store.gate.get_counts().applied, 9);
+    let query = "SELECT 1 FROM gate_payloads LEFT JOIN gate_log USING (position) WHERE id IS NULL";
+    assert!(!store.begin().has_row(query, []).unwrap(), "a payload has no event");
 }
 
 #[test]
