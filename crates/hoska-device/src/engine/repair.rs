@@ -132,7 +132,6 @@ impl Transaction<'_> {
 
     fn is_subscribed(&self, topic: Topic) -> Result<bool, Error> {
         let query = "SELECT 1 FROM invitations WHERE topic = ?";
-        Ok(self.is_live_in(topic)?
-            || self.gate.query_optional(query, [topic.0], |_| Ok(()))?.is_some())
+        Ok(self.is_live_in(topic)? || self.gate.has_row(query, [topic.0])?)
     }
 }

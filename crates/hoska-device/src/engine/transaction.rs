@@ -14,10 +14,11 @@ use lru::LruCache;
 use super::Environment;
 use super::inbound::{AcknowledgmentQueue, Verifier};
 use super::repair::AnswerLog;
-use super::store::buckets::{Bucket, BucketKey};
+use super::store::buckets::Bucket;
 use super::store::chains::ChainEnds;
-use super::store::duplicates::{Block, BlockKey};
+use super::store::duplicates::Block;
 use super::store::keyring::KeyAccess;
+use super::store::row_cache::RowCache;
 use crate::Error;
 use crate::replica::Changes;
 
@@ -113,9 +114,9 @@ pub struct Transaction<'a> {
     pub gate: Batch<'a>,
     pub memory: &'a mut Memory,
     pub key_accesses: HashMap<(Topic, EventId), KeyAccess>,
-    pub buckets: BTreeMap<BucketKey, Bucket>,
-    pub chains: BTreeMap<(Topic, Author), ChainEnds>,
-    pub draft_blocks: BTreeMap<BlockKey, Block>,
+    pub buckets: RowCache<Bucket>,
+    pub chains: RowCache<ChainEnds>,
+    pub draft_blocks: RowCache<Block>,
     pub verifier: Verifier,
     pub acknowledgments: AcknowledgmentQueue,
     /// Groups whose members or devices have changed, and whose derived rows are not updated yet.
@@ -132,9 +133,9 @@ impl<'a> Transaction<'a> {
             gate,
             memory,
             key_accesses: HashMap::default(),
-            buckets: BTreeMap::new(),
-            chains: BTreeMap::new(),
-            draft_blocks: BTreeMap::new(),
+            buckets: RowCache::default(),
+            chains: RowCache::default(),
+            draft_blocks: RowCache::default(),
             verifier: Verifier::default(),
             acknowledgments: AcknowledgmentQueue::new(),
             changed_groups: BTreeSet::new(),
@@ -149,9 +150,9 @@ impl<'a> Transaction<'a> {
         self.update_late_marks()?;
         self.send_acknowledgments()?;
         self.schedule_due_rotations()?;
-        self.flush_buckets()?;
-        self.flush_chains()?;
-        self.flush_draft_blocks()?;
+        self.buckets.flush(&self.gate)?;
+        self.chains.flush(&self.gate)?;
+        self.draft_blocks.flush(&self.gate)?;
         let request_delay = self.gate.get_request_delay()?;
         self.gate.commit()?;
         self.memory.request_delay = request_delay;

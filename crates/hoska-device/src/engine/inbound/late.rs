@@ -77,7 +77,7 @@ impl Transaction<'_> {
 
     pub fn is_marked_late(&self, id: EventId) -> Result<bool, Error> {
         let query = "SELECT 1 FROM late_messages WHERE id = ?";
-        Ok(self.gate.query_optional(query, [id.0], |_| Ok(()))?.is_some())
+        Ok(self.gate.has_row(query, [id.0])?)
     }
 
     /// Returns the author's number of marks.

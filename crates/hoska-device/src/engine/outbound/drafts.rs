@@ -115,8 +115,7 @@ impl Transaction<'_> {
                 keyed_id.unwrap_or(OperationId(first_number.wrapping_add(index).to_be_bytes()));
             operation_ids.push(id);
             let query = "SELECT 1 FROM operations WHERE id = ?";
-            if keyed_id.is_some() && self.gate.query_optional(query, [id.0], |_| Ok(()))?.is_some()
-            {
+            if keyed_id.is_some() && self.gate.has_row(query, [id.0])? {
                 continue;
             }
             if standing.last_epoch.is_some() {
@@ -193,7 +192,7 @@ impl Transaction<'_> {
 
     fn has_drafts(&self, topic: Topic) -> Result<bool, Error> {
         let query = "SELECT 1 FROM operations WHERE topic = ? AND state < 3 AND state = 0";
-        Ok(self.gate.query_optional(query, [topic.0], |_| Ok(()))?.is_some())
+        Ok(self.gate.has_row(query, [topic.0])?)
     }
 
     fn seal_drafts(&mut self, topic: Topic) -> Result<(), Error> {

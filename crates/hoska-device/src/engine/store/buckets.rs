@@ -1,18 +1,18 @@
 //! Running totals per key and class. A transaction updates them in memory and writes each once.
 
-use std::collections::btree_map::Entry;
-
+use hoska_gate::Batch;
 use hoska_wire::envelope::Preamble;
-use hoska_wire::{Class, Digest, Envelope, Epoch, EventId, KeyPrefix, Topic};
+use hoska_wire::{Class, Digest, Envelope, Epoch, EventId, Header, KeyPrefix, Topic};
 use rusqlite::{Row, params};
 
+use super::row_cache::CachedRow;
 use crate::Error;
 use crate::engine::transaction::Transaction;
 
 /// The classes of the events that users see as messages.
 pub const MESSAGE_CLASSES: [Class; 2] = [Class::Urgent, Class::Message];
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct BucketKey {
     topic: Topic,
     class: Class,
@@ -40,47 +40,42 @@ impl Bucket {
     }
 }
 
+impl CachedRow for Bucket {
+    type Key = BucketKey;
+
+    fn load(batch: &Batch<'_>, key: BucketKey) -> Result<Option<Self>, Error> {
+        Ok(batch.query_optional(
+            "SELECT * FROM buckets WHERE topic = ? AND class = ? AND epoch = ? AND prefix = ?",
+            (key.topic.0, key.class as u8, key.epoch, key.prefix.0),
+            Self::read,
+        )?)
+    }
+
+    fn store(&self, batch: &Batch<'_>, key: BucketKey) -> Result<(), Error> {
+        batch.execute(
+            "REPLACE INTO buckets VALUES (?, ?, ?, ?, ?, ?, ?, ?, ?)",
+            params![
+                key.topic.0,
+                key.class as u8,
+                key.epoch,
+                key.prefix.0,
+                self.digest.count,
+                self.digest.sum,
+                self.next_counter,
+                self.incoming_count,
+                self.last_sequence,
+            ],
+        )?;
+        Ok(())
+    }
+}
+
 impl Transaction<'_> {
     /// Returns the bucket of `envelope`, which the commit writes back.
     pub fn edit_bucket(&mut self, envelope: &Envelope) -> Result<&mut Bucket, Error> {
-        let header = envelope.header();
+        let &Header { class, epoch, .. } = envelope.header();
         let (topic, prefix) = (envelope.topic(), envelope.id().key_prefix());
-        match self.buckets.entry(BucketKey {
-            topic,
-            class: header.class,
-            epoch: header.epoch,
-            prefix,
-        }) {
-            Entry::Occupied(entry) => Ok(entry.into_mut()),
-            Entry::Vacant(entry) => {
-                let stored = self.gate.query_optional(
-                    "SELECT * FROM buckets WHERE topic = ? AND class = ? AND epoch = ? AND prefix = ?",
-                    (topic.0, header.class as u8, header.epoch, prefix.0),
-                    Bucket::read,
-                )?;
-                Ok(entry.insert(stored.unwrap_or_default()))
-            }
-        }
-    }
-
-    pub fn flush_buckets(&mut self) -> Result<(), Error> {
-        for (key, bucket) in std::mem::take(&mut self.buckets) {
-            self.gate.execute(
-                "REPLACE INTO buckets VALUES (?, ?, ?, ?, ?, ?, ?, ?, ?)",
-                params![
-                    key.topic.0,
-                    key.class as u8,
-                    key.epoch,
-                    key.prefix.0,
-                    bucket.digest.count,
-                    bucket.digest.sum,
-                    bucket.next_counter,
-                    bucket.incoming_count,
-                    bucket.last_sequence,
-                ],
-            )?;
-        }
-        Ok(())
+        self.buckets.edit_row(&self.gate, BucketKey { topic, class, epoch, prefix })
     }
 
     /// Lists the buckets of one epoch with the key prefix of each.
@@ -90,7 +85,7 @@ impl Transaction<'_> {
         classes: &[Class],
         epoch: Epoch,
     ) -> Result<Vec<(KeyPrefix, Bucket)>, Error> {
-        self.flush_buckets()?;
+        self.buckets.flush(&self.gate)?;
         let mut buckets = Vec::new();
         for &class in classes {
             buckets.extend(self.gate.query_all(

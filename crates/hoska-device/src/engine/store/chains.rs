@@ -3,15 +3,16 @@
 //! A chain that arrives in order has one tip and no gap, so tracking it takes constant space.
 
 use std::collections::BTreeSet;
-use std::collections::btree_map::Entry;
 use std::time::Duration;
 
+use hoska_gate::Batch;
 use hoska_group::{Author, DeviceId, LastSeen, Message, UserId};
 use hoska_wire::{EventId, Topic, codec};
 use serde::{Deserialize, Serialize};
 
-use super::decode;
+use super::query_decoded;
 use super::records::StoredMessage;
+use super::row_cache::CachedRow;
 use crate::Error;
 use crate::engine::transaction::Transaction;
 
@@ -36,30 +37,25 @@ pub fn get_previous_link(message: &Message) -> Option<Link> {
     message.sequence.checked_sub(1).zip(message.previous)
 }
 
+impl CachedRow for ChainEnds {
+    type Key = (Topic, Author);
+
+    fn load(batch: &Batch<'_>, (topic, author): Self::Key) -> Result<Option<Self>, Error> {
+        let query = "SELECT ends FROM chains WHERE topic = ? AND user = ? AND device = ?";
+        query_decoded(batch, query, (topic.0, author.user.0, author.device.0))
+    }
+
+    fn store(&self, batch: &Batch<'_>, (topic, author): Self::Key) -> Result<(), Error> {
+        let row = (topic.0, author.user.0, author.device.0, codec::encode(self));
+        batch.execute("REPLACE INTO chains VALUES (?, ?, ?, ?)", row)?;
+        Ok(())
+    }
+}
+
 impl Transaction<'_> {
     /// Returns the ends of a chain, which the commit writes back.
     pub fn edit_chain(&mut self, topic: Topic, author: Author) -> Result<&mut ChainEnds, Error> {
-        match self.chains.entry((topic, author)) {
-            Entry::Occupied(entry) => Ok(entry.into_mut()),
-            Entry::Vacant(entry) => {
-                let stored: Option<Vec<u8>> = self.gate.query_optional(
-                    "SELECT ends FROM chains WHERE topic = ? AND user = ? AND device = ?",
-                    (topic.0, author.user.0, author.device.0),
-                    |row| row.get(0),
-                )?;
-                Ok(entry.insert(stored.as_deref().map(decode).transpose()?.unwrap_or_default()))
-            }
-        }
-    }
-
-    pub fn flush_chains(&mut self) -> Result<(), Error> {
-        for ((topic, author), ends) in std::mem::take(&mut self.chains) {
-            self.gate.execute(
-                "REPLACE INTO chains VALUES (?, ?, ?, ?)",
-                (topic.0, author.user.0, author.device.0, codec::encode(&ends)),
-            )?;
-        }
-        Ok(())
+        self.chains.edit_row(&self.gate, (topic, author))
     }
 
     /// Adds the applied message `id` to its author's chain.
@@ -75,12 +71,17 @@ impl Transaction<'_> {
             ends.tips.insert((message.sequence, id));
         }
         let Some(previous) = get_previous_link(message) else { return Ok(()) };
-        if ends.tips.remove(&previous) || self.find_link(topic, author, previous)?.is_some() {
+        if ends.tips.remove(&previous) {
+            return Ok(());
+        }
+        // A predecessor that is later in this batch needs neither a lookup nor a request.
+        let is_in_batch = self.gate.is_unresolved(previous.1);
+        if !is_in_batch && self.find_link(topic, author, previous)?.is_some() {
             return Ok(());
         }
         self.edit_chain(topic, author)?.gaps.insert(previous);
         // A joiner's first message of each author links to one that it may not read.
-        if self.has_secret_for(previous.1)? {
+        if !is_in_batch && self.has_secret_for(previous.1)? {
             self.gate.request(previous.1, topic, GAP_REQUEST_DELAY)?;
         }
         Ok(())
@@ -99,7 +100,7 @@ impl Transaction<'_> {
 
     /// Lists the devices that have an applied message in the group.
     pub fn list_authors(&mut self, topic: Topic) -> Result<Vec<Author>, Error> {
-        self.flush_chains()?;
+        self.chains.flush(&self.gate)?;
         let query = "SELECT user, device FROM chains WHERE topic = ?";
         Ok(self.gate.query_all(query, [topic.0], |row| {
             Ok(Author { user: UserId(row.get(0)?), device: DeviceId(row.get(1)?) })

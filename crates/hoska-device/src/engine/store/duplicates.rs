@@ -2,13 +2,14 @@
 //! events and shows the one that comes first in display order.
 
 use std::collections::BTreeMap;
-use std::collections::btree_map::Entry;
 
+use hoska_gate::Batch;
 use hoska_group::{Author, OperationId};
 use hoska_wire::{Envelope, EventId, Topic, codec};
 
-use super::decode;
+use super::query_decoded;
 use super::records::Position;
+use super::row_cache::CachedRow;
 use crate::Error;
 use crate::engine::transaction::Transaction;
 
@@ -16,7 +17,7 @@ use crate::engine::transaction::Transaction;
 const INDEX_MASK: u8 = 0x0f;
 
 /// An author's operation IDs that are equal outside [`INDEX_MASK`].
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct BlockKey {
     first_id: OperationId,
     topic: Topic,
@@ -34,6 +35,22 @@ impl BlockKey {
     }
 }
 
+impl CachedRow for Block {
+    type Key = BlockKey;
+
+    fn load(batch: &Batch<'_>, key: BlockKey) -> Result<Option<Self>, Error> {
+        query_decoded(batch, "SELECT copies FROM shown_drafts WHERE block = ?", [key.encode()])
+    }
+
+    fn store(&self, batch: &Batch<'_>, key: BlockKey) -> Result<(), Error> {
+        batch.execute(
+            "REPLACE INTO shown_drafts VALUES (?, ?)",
+            (key.encode(), codec::encode(self)),
+        )?;
+        Ok(())
+    }
+}
+
 impl Transaction<'_> {
     /// Records an applied copy of a draft, and hides it or the copy that was shown before.
     pub fn deduplicate_draft(
@@ -48,7 +65,7 @@ impl Transaction<'_> {
         *lowest_byte -= index;
         let key = BlockKey { first_id: operation_id, topic: envelope.topic(), author };
         let position = Position { epoch: envelope.header().epoch, counter, id: envelope.id() };
-        let shown = self.edit_draft_block(key)?.entry(index).or_insert(position);
+        let shown = self.draft_blocks.edit_row(&self.gate, key)?.entry(index).or_insert(position);
         if *shown == position {
             return Ok(());
         }
@@ -62,27 +79,6 @@ impl Transaction<'_> {
     }
 
     pub fn is_hidden_duplicate(&self, id: EventId) -> Result<bool, Error> {
-        let query = "SELECT 1 FROM hidden_duplicates WHERE id = ?";
-        Ok(self.gate.query_optional(query, [id.0], |_| Ok(()))?.is_some())
-    }
-
-    pub fn flush_draft_blocks(&mut self) -> Result<(), Error> {
-        for (key, block) in std::mem::take(&mut self.draft_blocks) {
-            let row = (key.encode(), codec::encode(&block));
-            self.gate.execute("REPLACE INTO shown_drafts VALUES (?, ?)", row)?;
-        }
-        Ok(())
-    }
-
-    fn edit_draft_block(&mut self, key: BlockKey) -> Result<&mut Block, Error> {
-        match self.draft_blocks.entry(key) {
-            Entry::Occupied(entry) => Ok(entry.into_mut()),
-            Entry::Vacant(entry) => {
-                let query = "SELECT copies FROM shown_drafts WHERE block = ?";
-                let stored: Option<Vec<u8>> =
-                    self.gate.query_optional(query, [key.encode()], |row| row.get(0))?;
-                Ok(entry.insert(stored.as_deref().map(decode).transpose()?.unwrap_or_default()))
-            }
-        }
+        Ok(self.gate.has_row("SELECT 1 FROM hidden_duplicates WHERE id = ?", [id.0])?)
     }
 }

@@ -81,7 +81,7 @@ impl Transaction<'_> {
     pub fn has_secret_for(&self, id: EventId) -> Result<bool, Error> {
         let (first, last) = EventId::bound_prefix(&id.key_prefix().0);
         let query = "SELECT 1 FROM keyring WHERE key_id BETWEEN ? AND ? AND kind > 0";
-        Ok(self.gate.query_optional(query, [first.0, last.0], |_| Ok(()))?.is_some())
+        Ok(self.gate.has_row(query, [first.0, last.0])?)
     }
 
     /// Returns the candidate that decrypts a create or key event.

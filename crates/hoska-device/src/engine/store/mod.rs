@@ -7,8 +7,11 @@ pub(super) mod duplicates;
 pub(super) mod groups;
 pub(super) mod keyring;
 pub(super) mod records;
+pub(super) mod row_cache;
 
+use hoska_gate::Batch;
 use hoska_wire::codec;
+use rusqlite::Params;
 use serde::de::DeserializeOwned;
 
 use crate::Error;
@@ -16,4 +19,15 @@ use crate::Error;
 /// Decodes a value that this device stored.
 pub(super) fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, Error> {
     codec::decode(bytes).map_err(Error::from_corruption)
+}
+
+/// Runs a query and decodes the first column of its first row.
+pub(super) fn query_decoded<T: DeserializeOwned>(
+    batch: &Batch<'_>,
+    query: &str,
+    parameters: impl Params,
+) -> Result<Option<T>, Error> {
+    batch
+        .query_optional(query, parameters, |row| Ok(decode(row.get_ref(0)?.as_blob()?)))?
+        .transpose()
 }
