@@ -23,12 +23,13 @@ pub struct Batch<'a> {
     /// Caches the outcomes of dependencies: hundreds of events name the same one.
     outcomes: HashMap<EventId, Outcome>,
     pub(crate) filter: AbsenceFilter,
+    is_committed: bool,
 }
 
 impl<'a> Batch<'a> {
     pub(crate) fn begin(gate: &'a mut Gate, connection: &'a Connection) -> Result<Self, Error> {
-        // Unlike `Connection::transaction`, this compiles no SQL, which would cost as much as a read.
-        connection.prepare_cached("BEGIN")?.execute([])?;
+        // Unlike `Connection::savepoint`, this compiles no SQL, which would cost as much as a read.
+        connection.prepare_cached("SAVEPOINT gate")?.execute([])?;
         Ok(Self {
             connection,
             counters: gate.counters,
@@ -37,6 +38,7 @@ impl<'a> Batch<'a> {
             unresolved: HashSet::default(),
             outcomes: HashMap::default(),
             filter: AbsenceFilter::default(),
+            is_committed: false,
         })
     }
 
@@ -122,8 +124,8 @@ impl<'a> Batch<'a> {
         self.record_outcome(candidate.into(), Change::Rejected, reason.as_bytes())
     }
 
-    /// Makes the batch durable, as far as the connection's `synchronous` setting does.
-    pub fn commit(self) -> Result<(), Error> {
+    /// Commits the batch, or merges it into the transaction that encloses it.
+    pub fn commit(mut self) -> Result<(), Error> {
         if !self.unresolved.is_empty() {
             return Err(Error::Unresolved(self.unresolved.len()));
         }
@@ -131,7 +133,8 @@ impl<'a> Batch<'a> {
             self.execute("REPLACE INTO gate_topics VALUES (?, ?)", (topic.0, held_count))?;
         }
         self.counters.store(&self.gate.counters, self.connection)?;
-        self.execute("COMMIT", [])?;
+        self.execute("RELEASE gate", [])?;
+        self.is_committed = true;
         self.gate.counters = self.counters;
         Ok(())
     }
@@ -193,9 +196,11 @@ impl<'a> Batch<'a> {
 
 impl Drop for Batch<'_> {
     fn drop(&mut self) {
-        // Some errors end the transaction by themselves. If the rollback fails, so does the next begin.
-        if !self.connection.is_autocommit() {
-            let _ = self.execute("ROLLBACK", []);
+        // Some errors end the transaction by themselves.
+        if !self.is_committed && !self.connection.is_autocommit() {
+            let result =
+                self.execute("ROLLBACK TO gate", []).and_then(|_| self.execute("RELEASE gate", []));
+            let _ = result.or_else(|_| self.execute("ROLLBACK", []));
         }
     }
 }

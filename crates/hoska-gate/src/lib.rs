@@ -174,7 +174,7 @@ impl From<Ready> for Candidate {
 }
 
 /// The committed state of a gate, of which only counters are in memory.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub struct Gate {
     limits: Limits,
     counters: Counters,
@@ -186,7 +186,8 @@ impl Gate {
         Ok(Self { limits, counters: Counters::load(connection)? })
     }
 
-    /// Starts a transaction. The caller's own writes through [`Batch::execute`] join it.
+    /// Starts a transaction, which is nested if `connection` is in one. The caller's own writes
+    /// through [`Batch::execute`] join it.
     pub fn begin<'a>(&'a mut self, connection: &'a Connection) -> Result<Batch<'a>, Error> {
         Batch::begin(self, connection)
     }

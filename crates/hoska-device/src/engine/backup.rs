@@ -67,6 +67,7 @@ impl Engine {
     /// Copies the store into `directory`, where [`Engine::open`] restores it. For a running device,
     /// [`crate::Device::create_backup`] does the same without stopping deliveries.
     pub fn create_backup(&mut self, directory: &Path) -> Result<(), Error> {
+        self.commit_deferred()?;
         database::copy(&self.connection, directory)
     }
 
@@ -74,8 +75,8 @@ impl Engine {
         if self.backup_source.is_in_use() {
             return Err(Error::BackupInProgress);
         }
-        // The connection is the only one, so no reader can keep this from copying every frame.
-        self.connection.execute_batch("PRAGMA wal_checkpoint")?;
+        self.commit_deferred()?;
+        database::checkpoint(&self.connection)?;
         let snapshot = Snapshot {
             _lease: Arc::clone(&self.backup_source.lease),
             partial_link: self.backup_source.path.with_file_name(PARTIAL_LINK_NAME),

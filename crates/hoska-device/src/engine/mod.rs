@@ -5,6 +5,7 @@
 //! | `store` | Tables and the code that reads and writes them |
 //! | `inbound` | From an envelope, through the gate and the processors, to an outcome |
 //! | `outbound` | From a call to signed events in the upload queue |
+//! | `commit` | How an operation becomes durable |
 //! | `query` | What applications read |
 //! | `repair` | Requests for missing events and keys, and answers to them |
 //! | `replica` | What the sync protocol calls |
@@ -12,6 +13,7 @@
 //! | `group_commit` | One fsync for several transactions |
 
 pub(crate) mod backup;
+mod commit;
 pub(crate) mod group_commit;
 mod inbound;
 mod outbound;
@@ -35,9 +37,10 @@ use rusqlite::Connection;
 use self::backup::BackupSource;
 use self::store::database::{self, Workload};
 use self::store::decode;
-use self::transaction::{Memory, Transaction};
-use crate::Error;
+use self::store::redo_log::RedoLog;
+use self::transaction::Memory;
 use crate::model::Sequence;
+use crate::{Error, ErrorCategory};
 
 const MIN_BULK_EVENT_COUNT: u64 = 256;
 
@@ -60,7 +63,9 @@ impl Default for Environment {
 /// A device without its network. Every method that writes is atomic and durable.
 pub struct Engine {
     directory: PathBuf,
+    /// May have an open transaction, so a write that bypasses [`Self::transact`] is not durable.
     connection: Connection,
+    redo_log: RedoLog,
     /// Must be dropped after `connection`.
     backup_source: BackupSource,
     gate: Gate,
@@ -95,7 +100,7 @@ impl Engine {
     }
 
     /// Creates a store with a new device of the user that owns `recovery_key`. The device enters
-    /// a group when a member adds its contact again.
+    /// a group when an admin adds its contact again.
     ///
     /// The new link follows the log in `previous_contact`, so a stolen device that is revoked there
     /// cannot revoke the new one by backdating.
@@ -179,20 +184,26 @@ impl Engine {
     ) -> Result<Self, Error> {
         let (secrets, contact, network): (Vec<u8>, Vec<u8>, Vec<u8>) =
             connection.query_row("SELECT * FROM profile", [], |row| row.try_into())?;
+        let (gate, secrets) =
+            (Gate::open(&connection, environment.limits)?, decode::<DeviceSecrets>(&secrets)?);
         let mut engine = Self {
-            gate: Gate::open(&connection, environment.limits)?,
+            redo_log: RedoLog::open(directory, secrets.id(), gate.get_counts().last_sequence)?,
+            gate,
             directory: directory.to_owned(),
             connection,
             backup_source: BackupSource::new(directory),
             network: decode(&network)?,
             workload: Workload::Live,
-            memory: Memory::new(environment, decode(&secrets)?, decode(&contact)?),
+            memory: Memory::new(environment, secrets, decode(&contact)?),
         };
         engine.transact(|transaction| {
             transaction.load_upload_number()?;
             transaction.load_group_work()
         })?;
-        Ok(engine)
+        match engine.commit_deferred() {
+            Err(error) if error.category() != ErrorCategory::StorageFull => Err(error),
+            _ => Ok(engine),
+        }
     }
 
     /// Prepares the store for a transaction with `event_count` new events and any pending cascade.
@@ -212,35 +223,6 @@ impl Engine {
             self.workload = workload;
         }
         Ok(())
-    }
-
-    /// Runs `operation` in one transaction. After a failure, memory agrees with the store again.
-    fn transact<T>(
-        &mut self,
-        operation: impl FnOnce(&mut Transaction<'_>) -> Result<T, Error>,
-    ) -> Result<T, Error> {
-        let contact = self.memory.contact.clone();
-        let groups_with_work = self.memory.groups_with_work.clone();
-        let change_count = self.connection.total_changes();
-        let mut transaction =
-            Transaction::new(self.gate.begin(&self.connection)?, &mut self.memory);
-        let result = match operation(&mut transaction) {
-            Ok(value) => transaction.commit().map(|()| value),
-            Err(error) => {
-                drop(transaction);
-                Err(error)
-            }
-        };
-        // A refused argument has written nothing, and must not cost a replay of every group.
-        let has_written = self.connection.total_changes() != change_count;
-        if result.as_ref().is_err_and(|error| has_written || matches!(error, Error::Store(_))) {
-            self.memory.contact = contact;
-            self.memory.groups_with_work = groups_with_work;
-            self.memory.groups.clear();
-            self.memory.groups_with_current_logs.clear();
-            self.memory.answer_log.clear();
-        }
-        result
     }
 }
 

@@ -9,7 +9,6 @@ use hoska_wire::{
 };
 
 use super::Engine;
-use super::inbound::Source;
 use super::repair::MIN_POLL_INTERVAL;
 use super::store::groups::Standing;
 use super::transaction::Transaction;
@@ -35,7 +34,11 @@ impl Replica for Engine {
         if get_version(&network) <= get_version(&self.network) {
             return Ok(false);
         }
-        self.connection.execute("UPDATE profile SET network = ?", [codec::encode(&network)])?;
+        self.transact(|transaction| {
+            Ok(transaction
+                .gate
+                .execute("UPDATE profile SET network = ?", [codec::encode(&network)])?)
+        })?;
         self.network = network;
         Ok(true)
     }
@@ -49,7 +52,9 @@ impl Replica for Engine {
     }
 
     fn finish_carrying(&mut self, topic: Topic) -> Result<(), Error> {
-        self.connection.execute("DELETE FROM carried_topics WHERE topic = ?", [topic.0])?;
+        self.transact(|transaction| {
+            Ok(transaction.gate.execute("DELETE FROM carried_topics WHERE topic = ?", [topic.0])?)
+        })?;
         self.memory.changes.has_new_interests = true;
         Ok(())
     }
@@ -102,8 +107,7 @@ impl Replica for Engine {
     }
 
     fn receive(&mut self, envelopes: Vec<Envelope>) -> Result<(), Error> {
-        self.tune_store(envelopes.len())?;
-        self.transact(|transaction| transaction.admit_all(envelopes, Source::Relay).map(drop))
+        self.commit_arrivals(envelopes)
     }
 
     fn list_uploads(

@@ -84,6 +84,13 @@ impl Memory {
         }
     }
 
+    /// Forgets what a transaction that was rolled back may have changed.
+    pub fn clear_caches(&mut self) {
+        self.groups.clear();
+        self.groups_with_current_logs.clear();
+        self.answer_log.clear();
+    }
+
     pub fn get_inbox(&self) -> Topic {
         self.secrets.id().derive_inbox_topic()
     }

@@ -4,6 +4,7 @@
 mod devices;
 mod joining;
 mod late_messages;
+mod live_commits;
 mod messages;
 mod outbox;
 mod repair;

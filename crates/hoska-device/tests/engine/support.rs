@@ -74,9 +74,24 @@ impl Peer {
         Self { engine: Engine::open(directory.path(), build_environment(seed)).unwrap(), directory }
     }
 
+    /// Opens a copy of the files as a killed process would leave them.
+    pub fn open_crash_image(&self) -> Self {
+        let directory = TempDir::new().unwrap();
+        for entry in self.directory.path().read_dir().unwrap().map(Result::unwrap) {
+            std::fs::copy(entry.path(), directory.path().join(entry.file_name())).unwrap();
+        }
+        Self {
+            engine: Engine::open(directory.path(), build_environment("image")).unwrap(),
+            directory,
+        }
+    }
+
+    pub fn close(self) -> TempDir {
+        self.directory
+    }
+
     pub fn restart(self, seed: &str) -> Self {
-        let Self { engine, directory } = self;
-        drop(engine);
+        let directory = self.close();
         Self { engine: Engine::open(directory.path(), build_environment(seed)).unwrap(), directory }
     }
 

@@ -72,7 +72,9 @@ impl Engine {
         if self.get_operation(operation_id)?.state != OperationState::Failed {
             return Err(Error::NotPermitted("only a failed operation can be discarded".into()));
         }
-        self.connection.execute("DELETE FROM operations WHERE id = ?", [operation_id.0])?;
+        self.transact(|transaction| {
+            Ok(transaction.gate.execute("DELETE FROM operations WHERE id = ?", [operation_id.0])?)
+        })?;
         Ok(())
     }
 

@@ -14,20 +14,19 @@ use crate::Error;
 
 pub const FILE_NAME: &str = "device.db";
 pub const WAL_FILE_NAME: &str = "device.db-wal";
+const PAGE_SIZE: usize = 4096;
 const FORMAT_VERSION: u32 = 1;
 /// Above the number of distinct statements, so that none is ever compiled twice.
 const STATEMENT_CACHE_CAPACITY: usize = 128;
 
 /// Exclusive locking refuses a second process and needs no shared memory. In WAL mode, only
-/// `synchronous = FULL` syncs every commit, and on Apple systems only with `fullfsync`. The
-/// checkpoint syncs commits that a killed process wrote, before anything is shown from them.
+/// `synchronous = FULL` syncs every commit, and on Apple systems only with `fullfsync`.
 const SETTINGS: &str = "
     PRAGMA locking_mode = EXCLUSIVE;
     PRAGMA journal_mode = WAL;
     PRAGMA synchronous = FULL;
     PRAGMA fullfsync = ON;
-    PRAGMA temp_store = MEMORY;
-    PRAGMA wal_checkpoint;";
+    PRAGMA temp_store = MEMORY;";
 
 /// The size of the transactions that the store is tuned for. See `journal/store-tuning.md`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -106,18 +105,41 @@ pub fn create_directory(directory: &Path) -> io::Result<()> {
     parents.try_for_each(|parent| File::open(parent)?.sync_all())
 }
 
+/// Copies the whole WAL into the database file, since no other connection can be reading it. This
+/// also syncs commits that a killed process wrote, which must precede showing anything from them.
+pub fn checkpoint(connection: &Connection) -> Result<(), Error> {
+    Ok(connection.execute_batch("PRAGMA wal_checkpoint")?)
+}
+
+/// Creates an empty file with the mode 0600, which SQLite also gives to its WAL, unless one exists.
+pub fn create_file(path: &Path) -> Result<(), Error> {
+    // An existing file is not opened, because closing any descriptor releases this process's locks.
+    match OpenOptions::new().write(true).create_new(true).mode(0o600).open(path) {
+        Ok(_) => Ok(()),
+        Err(error) if error.kind() == io::ErrorKind::AlreadyExists && path.exists() => Ok(()),
+        Err(source) => Err(Error::Io { path: path.to_owned(), source }),
+    }
+}
+
+/// Opens and locks one database of a store. `page_size` applies if it is empty.
+pub fn open_file(directory: &Path, name: &str, page_size: usize) -> Result<Connection, Error> {
+    // SQLite parses a path that starts with `file:` as a URI. It would then open another file than
+    // the one that has the mode 0600 and that backups read.
+    let connection = Connection::open(Path::new(".").join(directory).join(name))?;
+    connection.busy_timeout(Duration::ZERO)?;
+    let settings = format!("PRAGMA page_size = {page_size}; {SETTINGS}");
+    connection.execute_batch(&settings).map_err(|error| match error.sqlite_error_code() {
+        Some(ErrorCode::DatabaseBusy) => Error::StoreLocked(directory.to_owned()),
+        _ => error.into(),
+    })?;
+    Ok(connection)
+}
+
 /// A file with version 0 is left over from an interrupted creation, and is reused.
 fn connect_to_empty(directory: &Path) -> Result<Connection, Error> {
-    let path = directory.join(FILE_NAME);
-    // SQLite gives its WAL the mode of the database file. An existing file is not opened here,
-    // because closing any descriptor of a file releases this process's locks on it.
-    let created = create_directory(directory)
-        .and_then(|()| OpenOptions::new().write(true).create_new(true).mode(0o600).open(&path));
-    match created {
-        Ok(file) => drop(file),
-        Err(error) if error.kind() == io::ErrorKind::AlreadyExists && path.exists() => {}
-        Err(source) => return Err(Error::Io { path, source }),
-    }
+    create_directory(directory)
+        .map_err(|source| Error::Io { path: directory.to_owned(), source })?;
+    create_file(&directory.join(FILE_NAME))?;
     match connect(directory) {
         Ok((connection, 0)) => Ok(connection),
         Ok(_) | Err(Error::StoreLocked(_)) => Err(Error::StoreExists(directory.to_owned())),
@@ -127,15 +149,9 @@ fn connect_to_empty(directory: &Path) -> Result<Connection, Error> {
 
 /// Returns the locked connection and the store's format version.
 fn connect(directory: &Path) -> Result<(Connection, u32), Error> {
-    // SQLite parses a path that starts with `file:` as a URI. It would then open another file than
-    // the one that has the mode 0600 and that backups read.
-    let connection = Connection::open(Path::new(".").join(directory).join(FILE_NAME))?;
-    connection.busy_timeout(Duration::ZERO)?;
+    let connection = open_file(directory, FILE_NAME, PAGE_SIZE)?;
+    checkpoint(&connection)?;
     connection.set_prepared_statement_cache_capacity(STATEMENT_CACHE_CAPACITY);
-    connection.execute_batch(SETTINGS).map_err(|error| match error.sqlite_error_code() {
-        Some(ErrorCode::DatabaseBusy) => Error::StoreLocked(directory.to_owned()),
-        _ => error.into(),
-    })?;
     // Otherwise SQLite compiles some cached statements again whenever a parameter changes.
     connection.set_db_config(DbConfig::SQLITE_DBCONFIG_ENABLE_QPSG, true)?;
     set_workload(&connection, Workload::Live)?;

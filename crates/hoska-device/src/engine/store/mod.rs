@@ -7,6 +7,7 @@ pub(super) mod duplicates;
 pub(super) mod groups;
 pub(super) mod keyring;
 pub(super) mod records;
+pub(super) mod redo_log;
 pub(super) mod row_cache;
 
 use hoska_gate::Batch;

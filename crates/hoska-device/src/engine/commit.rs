@@ -1,0 +1,155 @@
+//! How an operation becomes durable. See `journal/live-commits.md`.
+//!
+//! An operation is a savepoint in a SQLite transaction, which normally commits right after it. One
+//! live message dirties about six pages, and the next dirties mostly the same ones. So after live
+//! messages the transaction stays open, and only their envelopes are synced, to the redo log. If
+//! that transaction is lost, admitting the envelopes again reproduces it.
+
+use hoska_gate::Gate;
+use hoska_wire::{Class, Envelope};
+
+use super::Engine;
+use super::inbound::Source;
+use super::store::redo_log::Record;
+use super::transaction::Transaction;
+use crate::Error;
+
+impl Engine {
+    /// Runs `operation` atomically and durably. After a failure, memory agrees with the store again.
+    pub(super) fn transact<T>(
+        &mut self,
+        operation: impl FnOnce(&mut Transaction<'_>) -> Result<T, Error>,
+    ) -> Result<T, Error> {
+        self.transact_with_record(None, operation)
+    }
+
+    /// Admits envelopes from a relay.
+    pub(super) fn commit_arrivals(&mut self, envelopes: Vec<Envelope>) -> Result<(), Error> {
+        self.tune_store(envelopes.len())?;
+        let is_message = |envelope: &Envelope| envelope.header().class != Class::Control;
+        let is_replayable = self.gate.get_counts().pending == 0 && envelopes.iter().all(is_message);
+        let record = is_replayable.then(|| self.redo_log.build_record(&envelopes)).flatten();
+        self.transact_with_record(record, |transaction| {
+            transaction.admit_all(envelopes, Source::Relay).map(drop)
+        })
+    }
+
+    /// Commits what only the redo log has, so that the main database is complete by itself.
+    pub(super) fn commit_deferred(&mut self) -> Result<(), Error> {
+        if self.redo_log.is_empty() {
+            return Ok(());
+        }
+        self.begin_transaction()?;
+        self.commit_transaction()
+    }
+
+    /// A `record` must have the envelopes that `operation` admits.
+    fn transact_with_record<T>(
+        &mut self,
+        record: Option<Record>,
+        operation: impl FnOnce(&mut Transaction<'_>) -> Result<T, Error>,
+    ) -> Result<T, Error> {
+        self.begin_transaction()?;
+        let (gate, contact) = (self.gate.clone(), self.memory.contact.clone());
+        let groups_with_work = self.memory.groups_with_work.clone();
+        let (change_count, upload_number) =
+            (self.connection.total_changes(), self.memory.last_upload_number);
+        let mut result = self.run_in_savepoint(operation);
+        let has_written = self.connection.total_changes() != change_count;
+        if has_written {
+            // A replay selects records by sequence, and cannot seal the same acknowledgment again.
+            let is_replayable = self.get_feed_sequence() > gate.get_counts().last_sequence
+                && self.memory.last_upload_number == upload_number;
+            let record = record.filter(|_| is_replayable);
+            result = result.and_then(|value| self.make_durable(record).map(|()| value));
+        }
+        if self.redo_log.is_empty() {
+            self.end_transaction();
+        }
+        // A refused argument has written nothing, and must not cost a replay of every group.
+        if result.as_ref().is_err_and(|error| has_written || matches!(error, Error::Store(_))) {
+            self.gate = gate;
+            self.memory.contact = contact;
+            self.memory.groups_with_work = groups_with_work;
+            self.memory.clear_caches();
+        }
+        result
+    }
+
+    fn run_in_savepoint<T>(
+        &mut self,
+        operation: impl FnOnce(&mut Transaction<'_>) -> Result<T, Error>,
+    ) -> Result<T, Error> {
+        let mut transaction =
+            Transaction::new(self.gate.begin(&self.connection)?, &mut self.memory);
+        let value = operation(&mut transaction)?;
+        transaction.commit()?;
+        Ok(value)
+    }
+
+    fn make_durable(&mut self, record: Option<Record>) -> Result<(), Error> {
+        let sequence = self.get_feed_sequence();
+        if record.is_some_and(|record| self.redo_log.append(&record, sequence)) {
+            return Ok(());
+        }
+        self.commit_transaction()
+    }
+
+    /// Opens a transaction unless one is open, and replays into it what a crash or an error undid.
+    fn begin_transaction(&mut self) -> Result<(), Error> {
+        if !self.connection.is_autocommit() {
+            return Ok(());
+        }
+        self.execute_cached("BEGIN")?;
+        if self.redo_log.is_empty() {
+            return Ok(());
+        }
+        let gate = self.gate.clone();
+        self.replay_records().inspect_err(|_| {
+            self.end_transaction();
+            self.gate = gate;
+            self.memory.clear_caches();
+        })
+    }
+
+    fn replay_records(&mut self) -> Result<(), Error> {
+        self.gate = Gate::open(&self.connection, self.memory.environment.limits)?;
+        for envelopes in self.redo_log.list_records(self.get_feed_sequence())? {
+            self.run_in_savepoint(|transaction| transaction.admit_all(envelopes, Source::Relay))?;
+        }
+        Ok(())
+    }
+
+    fn commit_transaction(&mut self) -> Result<(), Error> {
+        if let Err(error) = self.execute_cached("COMMIT") {
+            // The commit may be on the disk until another overwrites it, and would hide new records.
+            self.redo_log.suspend();
+            self.end_transaction();
+            return Err(error);
+        }
+        self.redo_log.reset();
+        Ok(())
+    }
+
+    /// Discards the open transaction. Some errors have ended it already.
+    fn end_transaction(&self) {
+        if !self.connection.is_autocommit() {
+            // ROLLBACK leaves the transaction even when it reports an I/O error.
+            let _ = self.execute_cached("ROLLBACK");
+        }
+    }
+
+    fn execute_cached(&self, sql: &str) -> Result<(), Error> {
+        self.connection.prepare_cached(sql)?.execute([])?;
+        Ok(())
+    }
+}
+
+impl Drop for Engine {
+    fn drop(&mut self) {
+        // After a failure, the next open replays the records.
+        if !std::thread::panicking() {
+            let _ = self.commit_deferred();
+        }
+    }
+}

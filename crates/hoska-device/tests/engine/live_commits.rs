@@ -1,0 +1,94 @@
+//! Live messages are durable through the redo log until the store commits them.
+
+use hoska_device::model::*;
+use hoska_device::replica::Replica;
+use hoska_device::{Engine, ErrorCategory};
+use hoska_wire::{Class, Envelope};
+
+use crate::support::{Peer, build_environment, build_message, build_network};
+
+/// Returns a member, its group, and the envelopes of `messages`, which it has not received.
+fn prepare_messages(messages: Vec<NewMessage>) -> (Peer, GroupId, Vec<Envelope>) {
+    let [mut alice, mut bob] = ["alice", "bob"].map(Peer::create_user);
+    let group = alice.create_group_with(&mut [&mut bob]);
+    alice.send_messages(group, messages).unwrap();
+    let mut envelopes = alice.export();
+    envelopes.retain(|envelope| envelope.header().class != Class::Control);
+    (bob, group, envelopes)
+}
+
+fn build_messages(count: usize) -> Vec<NewMessage> {
+    (0..count).map(|number| build_message(&number.to_string())).collect()
+}
+
+fn assert_crash_preserves_state(peer: &mut Peer, group: GroupId) {
+    let mut image = peer.open_crash_image();
+    assert_eq!(
+        image.read_feed(0, MAX_PAGE_LENGTH).unwrap(),
+        peer.read_feed(0, MAX_PAGE_LENGTH).unwrap()
+    );
+    assert_eq!(image.get_status().unwrap(), peer.get_status().unwrap());
+    assert_eq!(image.list_groups().unwrap(), peer.list_groups().unwrap());
+    assert_eq!(image.get_messages(group), peer.get_messages(group));
+}
+
+#[test]
+fn live_messages_do_not_write_the_main_database_until_the_log_is_full() {
+    let (mut bob, group, envelopes) = prepare_messages(build_messages(300));
+    let wal_path = bob.directory.path().join("device.db-wal");
+    let mut commit_indices = Vec::new();
+    for (index, envelope) in envelopes.into_iter().rev().enumerate() {
+        let wal = std::fs::read(&wal_path).unwrap();
+        bob.receive(vec![envelope]).unwrap();
+        if std::fs::read(&wal_path).unwrap() != wal {
+            commit_indices.push(index);
+        }
+        if [0, 255, 256, 257, 299].contains(&index) {
+            assert_crash_preserves_state(&mut bob, group);
+        }
+    }
+    assert_eq!(commit_indices, [256]);
+}
+
+#[test]
+fn acknowledgment_keeps_its_id_after_a_crash() {
+    let mut messages = build_messages(3);
+    messages[1].urgent = true;
+    let (mut bob, group, envelopes) = prepare_messages(messages);
+    for envelope in envelopes {
+        bob.receive(vec![envelope]).unwrap();
+        assert_crash_preserves_state(&mut bob, group);
+    }
+    assert_eq!(bob.get_status().unwrap().unsaved, 1);
+}
+
+#[test]
+fn failed_operation_does_not_undo_earlier_live_messages() {
+    let (mut bob, group, mut envelopes) = prepare_messages(build_messages(3));
+    let last = envelopes.split_off(2);
+    bob.receive(envelopes).unwrap();
+    bob.set_storage_limit(Some(0)).unwrap();
+    let refusal = bob.send_messages(group, vec![build_message(&"x".repeat(MAX_TEXT_LENGTH))]);
+    assert_eq!(refusal.unwrap_err().category(), ErrorCategory::StorageFull);
+    assert_eq!(bob.get_texts(group), ["0", "1"]);
+
+    bob.set_storage_limit(None).unwrap();
+    bob.receive(last).unwrap();
+    assert_crash_preserves_state(&mut bob, group);
+    assert_eq!(bob.restore_backup("backup").get_texts(group), ["0", "1", "2"]);
+}
+
+#[test]
+fn closed_store_does_not_need_its_log_and_a_new_store_ignores_it() {
+    let (mut bob, group, envelopes) = prepare_messages(build_messages(1));
+    bob.receive(envelopes).unwrap();
+    let (directory, new_directory) = (bob.close(), tempfile::tempdir().unwrap());
+    std::fs::rename(directory.path().join("redo.db"), new_directory.path().join("redo.db"))
+        .unwrap();
+
+    let mut reopened = Engine::open(directory.path(), build_environment("")).unwrap();
+    assert_eq!(reopened.get_group(group).unwrap().summary.unread_count, 1);
+    let created =
+        Engine::create_unlinked(new_directory.path(), build_network(), build_environment(""));
+    assert_eq!(created.unwrap().get_status().unwrap().held, 0);
+}
