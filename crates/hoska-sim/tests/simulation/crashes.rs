@@ -47,7 +47,7 @@ fn cascade_resumes_without_input_after_power_losses_and_kills_inside_its_commits
     let mut crash_count = 0;
     while run.get_status(1).held > 0 {
         let kind = [CrashKind::PowerLoss, CrashKind::Kill][crash_count as usize % 2];
-        run.apply(Step::CrashAfter(Device(1), kind, 400 * crash_count));
+        run.apply(Step::CrashAfter(Device(1), kind, 40 * crash_count));
         if run.engine(1).get_event_state(key[0].id()).is_err() {
             run.import(1, &key);
         }
@@ -55,8 +55,48 @@ fn cascade_resumes_without_input_after_power_losses_and_kills_inside_its_commits
         crash_count += u32::from(!run.is_running(1));
         run.apply(Step::Start(Device(1)));
     }
-    assert!(crash_count >= 3);
+    assert!(crash_count >= 10);
     assert_eq!(run.list_shown(1), Vec::from_iter(0..CASCADE_LENGTH));
+}
+
+#[test]
+fn live_messages_survive_a_crash_at_every_write_of_the_redo_log_and_of_its_commit() {
+    for kind in [CrashKind::PowerLoss, CrashKind::Kill] {
+        for change_count in 0.. {
+            let setup = Setup { seed: change_count.into(), relay_count: 3, ..Setup::default() };
+            let mut run = Run::start_with(&setup, 2, 2);
+            run.apply(Step::CrashAfter(Device(1), kind, change_count));
+            for index in 0..5 {
+                // The key event makes the recipient commit, and later messages reuse the slots.
+                if index == 3 {
+                    run.rotate(0);
+                }
+                run.send(0);
+                run.wait(300);
+            }
+            if run.is_running(1) {
+                assert!(change_count > 20);
+                break;
+            }
+            run.apply(Step::Start(Device(1)));
+            run.finish();
+            assert_eq!(run.list_shown(1), Vec::from_iter(0..5));
+        }
+    }
+}
+
+#[test]
+fn live_messages_stay_visible_when_a_full_disk_fails_their_commit() {
+    let mut run = Run::start(2, 2);
+    let message = run.send(0);
+    run.wait(1000);
+    run.set_offline(&[1], true);
+    run.apply(Step::SetFreeSpace(Device(1), Some(0)));
+    let refused = run.send(1);
+    assert!(run.find_operation(refused).is_none());
+    assert_eq!(run.list_shown(1), [message]);
+    run.cycle_power(Device(1));
+    assert_eq!(run.list_shown(1), [message]);
 }
 
 #[test]
