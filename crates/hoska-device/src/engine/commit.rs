@@ -27,7 +27,10 @@ impl Engine {
     pub(super) fn commit_arrivals(&mut self, envelopes: Vec<Envelope>) -> Result<(), Error> {
         self.tune_store(envelopes.len())?;
         let is_message = |envelope: &Envelope| envelope.header().class != Class::Control;
-        let is_replayable = self.gate.get_counts().pending == 0 && envelopes.iter().all(is_message);
+        // Within a group, a record could overwrite one whose commit has not been synced.
+        let is_replayable = !self.sync_state.is_grouping
+            && self.gate.get_counts().pending == 0
+            && envelopes.iter().all(is_message);
         let record = is_replayable.then(|| self.redo_log.build_record(&envelopes)).flatten();
         self.transact_with_record(record, |transaction| {
             transaction.admit_all(envelopes, Source::Relay).map(drop)
@@ -100,6 +103,7 @@ impl Engine {
         if !self.connection.is_autocommit() {
             return Ok(());
         }
+        self.sync_state.configure_transaction(&self.connection)?;
         self.execute_cached("BEGIN")?;
         if self.redo_log.is_empty() {
             return Ok(());
@@ -127,6 +131,7 @@ impl Engine {
             self.end_transaction();
             return Err(error);
         }
+        self.sync_state.record_commit();
         self.redo_log.reset();
         Ok(())
     }

@@ -3,9 +3,37 @@
 use std::fs::File;
 use std::path::PathBuf;
 
+use rusqlite::Connection;
+
 use super::Engine;
 use super::store::database::WAL_FILE_NAME;
 use crate::Error;
+
+/// Tracks whether SQLite or a [`GroupCommitter`] syncs the commits of an engine.
+#[derive(Default)]
+pub(super) struct SyncState {
+    pub is_grouping: bool,
+    /// Follows `is_grouping`, but cannot change while a transaction is open.
+    is_sync_disabled: bool,
+    has_unsynced_commit: bool,
+}
+
+impl SyncState {
+    /// Must precede each `BEGIN`.
+    pub fn configure_transaction(&mut self, connection: &Connection) -> Result<(), Error> {
+        if self.is_sync_disabled != self.is_grouping {
+            // Checkpoints still sync, so a power loss can only remove the last transactions.
+            let level = if self.is_grouping { "NORMAL" } else { "FULL" };
+            connection.pragma_update(None, "synchronous", level)?;
+            self.is_sync_disabled = self.is_grouping;
+        }
+        Ok(())
+    }
+
+    pub fn record_commit(&mut self) {
+        self.has_unsynced_commit = self.is_sync_disabled;
+    }
+}
 
 /// Syncs the WAL of one engine in place of SQLite, which has no call that does only that.
 pub(crate) struct GroupCommitter {
@@ -32,12 +60,10 @@ impl GroupCommitter {
         engine: &mut Engine,
         operations: impl FnOnce(&mut Engine) -> T,
     ) -> Result<T, Error> {
-        let change_count = engine.connection.total_changes();
-        // Checkpoints still sync, so a power loss can only remove the last transactions.
-        engine.connection.execute_batch("PRAGMA synchronous = NORMAL")?;
+        engine.sync_state.is_grouping = true;
         let value = operations(engine);
-        engine.connection.execute_batch("PRAGMA synchronous = FULL")?;
-        if engine.connection.total_changes() != change_count {
+        engine.sync_state.is_grouping = false;
+        if std::mem::take(&mut engine.sync_state.has_unsynced_commit) {
             self.wal
                 .sync_data()
                 .map_err(|source| Error::Io { path: self.wal_path.clone(), source })?;

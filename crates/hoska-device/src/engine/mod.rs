@@ -35,6 +35,7 @@ use rand::rngs::StdRng;
 use rusqlite::Connection;
 
 use self::backup::BackupSource;
+use self::group_commit::SyncState;
 use self::store::database::{self, Workload};
 use self::store::decode;
 use self::store::redo_log::RedoLog;
@@ -66,6 +67,7 @@ pub struct Engine {
     /// May have an open transaction, so a write that bypasses [`Self::transact`] is not durable.
     connection: Connection,
     redo_log: RedoLog,
+    sync_state: SyncState,
     /// Must be dropped after `connection`.
     backup_source: BackupSource,
     gate: Gate,
@@ -189,6 +191,7 @@ impl Engine {
         let mut engine = Self {
             redo_log: RedoLog::open(directory, secrets.id(), gate.get_counts().last_sequence)?,
             gate,
+            sync_state: SyncState::default(),
             directory: directory.to_owned(),
             connection,
             backup_source: BackupSource::new(directory),

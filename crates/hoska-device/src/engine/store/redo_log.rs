@@ -54,7 +54,8 @@ impl RedoLog {
             Err(error) => return Err(error),
         };
         database::checkpoint(&connection)?;
-        let query = "SELECT ifnull(max(slot) + 1, 0) FROM records WHERE device = ? AND sequence > ?";
+        let query =
+            "SELECT ifnull(max(slot) + 1, 0) FROM records WHERE device = ? AND sequence > ?";
         log.next_slot = connection.query_row(query, (device.0, sequence), |row| row.get(0))?;
         log.connection = Some(connection);
         Ok(log)
@@ -79,7 +80,8 @@ impl RedoLog {
         let envelopes = codec::encode(payloads);
         let padding_length = MIN_RECORD_LENGTH.saturating_sub(envelopes.len());
         let row = (self.next_slot, self.device.0, sequence, envelopes, padding_length);
-        let statement = connection.prepare_cached("REPLACE INTO records VALUES (?, ?, ?, ?, zeroblob(?))");
+        let statement =
+            connection.prepare_cached("REPLACE INTO records VALUES (?, ?, ?, ?, zeroblob(?))");
         if let Err(error) = statement.and_then(|mut statement| statement.execute(row)) {
             tracing::debug!(%error, "cannot append to the redo log");
             return false;
