@@ -50,6 +50,8 @@ pub fn list_sides(simulation: &mut Simulation) -> Vec<Side> {
             })
             .partition(|&index| is_unreliable(index));
         relays.retain(|&index| world.operator.is_in_service(world.relays[index].id));
+        // A relay that has discarded events still claims to be complete without them.
+        relays.retain(|&index| !world.relays[index].has_discarded);
         if relays.is_empty() {
             continue;
         }
