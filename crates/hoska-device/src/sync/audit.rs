@@ -1,11 +1,11 @@
-//! Checks the standby's announcements against what the edge has delivered.
+//! Checks the auditors' announcements against what the edge has delivered.
 
 use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
 use hoska_wire::{Envelope, ShortId, Topic};
 
-use super::Time;
+use super::{ConnectionId, Time};
 use crate::Error;
 use crate::replica::Replica;
 
@@ -15,17 +15,24 @@ const MAX_PENDING_IDS: usize = 64 << 10;
 /// The most committed IDs that are remembered until their announcement.
 const MAX_RECENT_IDS: usize = 1024;
 
-/// An announced event is fetched through the standby, and then through the edge.
+/// An announced event is fetched through its announcer, and then through the edge.
 const FETCH_ATTEMPT_COUNT: u32 = 2;
 
-/// Announced events that the device lacks, and the number of earlier attempts to fetch them.
-type Omission = (Topic, Vec<ShortId>, u32);
+/// Announced events that the device may lack.
+#[derive(Clone)]
+pub(super) struct Omission {
+    pub announcer: ConnectionId,
+    pub topic: Topic,
+    pub ids: Vec<ShortId>,
+    /// The number of earlier attempts to fetch them.
+    pub attempt: u32,
+}
 
 #[derive(Default)]
 pub(super) struct Audit {
     /// Spares the store a lookup for each live event. The store decides about all other IDs.
     recent_ids: BTreeSet<ShortId>,
-    unchecked: Vec<(Topic, Vec<ShortId>)>,
+    unchecked: Vec<Omission>,
     /// IDs that were unknown when they were announced, each list with the end of its grace period.
     suspected: VecDeque<(Time, Omission)>,
     id_count: usize,
@@ -46,12 +53,17 @@ impl Audit {
     }
 
     /// Returns false if there is no room for `ids`.
-    pub fn add_announcement(&mut self, topic: Topic, mut ids: Vec<ShortId>) -> bool {
+    pub fn add_announcement(
+        &mut self,
+        announcer: ConnectionId,
+        topic: Topic,
+        mut ids: Vec<ShortId>,
+    ) -> bool {
         ids.retain(|id| !self.recent_ids.remove(id));
         let has_room = self.id_count + ids.len() <= MAX_PENDING_IDS;
         if has_room && !ids.is_empty() {
             self.id_count += ids.len();
-            self.unchecked.push((topic, ids));
+            self.unchecked.push(Omission { announcer, topic, ids, attempt: 0 });
         }
         has_room
     }
@@ -69,29 +81,33 @@ impl Audit {
         now: Time,
     ) -> Result<Vec<Omission>, Error> {
         let mut omissions = Vec::new();
-        while let Some((_, (topic, ids, attempt))) =
-            self.suspected.pop_front_if(|(time, _)| *time <= now)
-        {
-            self.id_count -= ids.len();
-            omissions.push((topic, replica.filter_unknown(ids)?, attempt));
+        while let Some((_, omission)) = self.suspected.pop_front_if(|(time, _)| *time <= now) {
+            omissions.extend(self.remove_known(replica, omission)?);
         }
-        omissions.retain(|(_, ids, _)| !ids.is_empty());
-        for (topic, ids, attempt) in &omissions {
-            if attempt + 1 < FETCH_ATTEMPT_COUNT {
-                self.schedule_check(now + grace_period, (*topic, ids.clone(), attempt + 1));
+        for omission in omissions.iter().filter(|it| it.attempt + 1 < FETCH_ATTEMPT_COUNT) {
+            let retry = Omission { attempt: omission.attempt + 1, ..omission.clone() };
+            self.schedule_check(now + grace_period, retry);
+        }
+        while let Some(omission) = self.unchecked.pop() {
+            if let Some(omission) = self.remove_known(replica, omission)? {
+                self.schedule_check(now + grace_period, omission);
             }
-        }
-        while let Some((topic, ids)) = self.unchecked.pop() {
-            self.id_count -= ids.len();
-            self.schedule_check(now + grace_period, (topic, replica.filter_unknown(ids)?, 0));
         }
         Ok(omissions)
     }
 
+    fn remove_known(
+        &mut self,
+        replica: &mut impl Replica,
+        omission: Omission,
+    ) -> Result<Option<Omission>, Error> {
+        self.id_count -= omission.ids.len();
+        let ids = replica.filter_unknown(omission.ids)?;
+        Ok((!ids.is_empty()).then_some(Omission { ids, ..omission }))
+    }
+
     fn schedule_check(&mut self, time: Time, omission: Omission) {
-        if !omission.1.is_empty() {
-            self.id_count += omission.1.len();
-            self.suspected.push_back((time, omission));
-        }
+        self.id_count += omission.ids.len();
+        self.suspected.push_back((time, omission));
     }
 }

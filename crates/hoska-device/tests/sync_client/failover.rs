@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use hoska_wire::frame::DeviceFrame;
 
+use crate::faulty_relays::omit_live_events;
 use crate::history::History;
 use crate::world::{LinkProfile, PROMISE, World};
 
@@ -91,6 +92,28 @@ fn devices_that_reach_both_sides_of_a_relay_partition_receive_from_both() {
         let receivers: Vec<_> =
             (0..8).map(|_| world.add_member(LinkProfile::REFERENCE, &history)).collect();
         world.relays[..2].iter_mut().for_each(|relay| relay.side = 1);
+        let latency = world.measure_stream(sender, &receivers, &mut history);
+        println!("seed {seed}: {latency:?}");
+        assert!(latency < PROMISE);
+    }
+}
+
+#[test]
+fn devices_receive_from_three_sides_of_a_relay_partition_although_one_relay_omits() {
+    for seed in 0..6 {
+        let (mut world, mut history) = (World::new(6), History::new(seed, 10));
+        let sender = world.add_sender(&history);
+        let receivers: Vec<_> =
+            (0..4).map(|_| world.add_member(LinkProfile::REFERENCE, &history)).collect();
+        for (index, relay) in world.relays.iter_mut().enumerate() {
+            relay.side = index / 2;
+        }
+        // Receivers would otherwise carry the messages to the other sides.
+        let sender_side = world.relays[world.find_edge(sender)].side;
+        for relay in world.relays.iter_mut().filter(|relay| relay.side != sender_side) {
+            relay.ignore = |frame| matches!(frame, DeviceFrame::Publish { .. });
+        }
+        omit_live_events(&mut world.relays[seed as usize]);
         let latency = world.measure_stream(sender, &receivers, &mut history);
         println!("seed {seed}: {latency:?}");
         assert!(latency < PROMISE);

@@ -1,6 +1,7 @@
 //! One relay misbehaves toward devices, in each role, and nothing is delayed past the promise.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use hoska_wire::frame::{DeviceFrame, Refusal, RelayFrame};
 use hoska_wire::query::{Answer, Difference};
@@ -41,13 +42,15 @@ fn tamper_with_answers(relay: &mut TestRelay, mut change: impl FnMut(&mut Answer
     });
 }
 
+pub fn omit_live_events(relay: &mut TestRelay) {
+    let is_kept =
+        |frame: &_| !matches!(frame, RelayFrame::Deliver { .. } | RelayFrame::Announce(_));
+    relay.tamper = Box::new(move |frame| [frame].into_iter().filter(is_kept).collect());
+}
+
 #[test]
 fn relay_omits_every_delivery_and_announcement() {
-    check_fault(|relay| {
-        let is_kept =
-            |frame: &_| !matches!(frame, RelayFrame::Deliver { .. } | RelayFrame::Announce(_));
-        relay.tamper = Box::new(move |frame| [frame].into_iter().filter(is_kept).collect());
-    });
+    check_fault(omit_live_events);
 }
 
 #[test]
@@ -151,4 +154,15 @@ fn relay_refuses_every_request_as_overloaded() {
 #[test]
 fn relay_is_cut_off_from_the_other_relays() {
     check_fault(|relay| relay.side = 1);
+}
+
+#[test]
+fn event_that_no_relay_delivers_or_announces_is_found_by_the_periodic_comparison() {
+    let (mut world, mut history) = (World::new(3), History::new(1, 10));
+    let sender = world.add_sender(&history);
+    let receiver = world.add_member(LinkProfile::REFERENCE, &history);
+    world.run_for(PROMISE);
+    world.relays.iter_mut().for_each(omit_live_events);
+    world.get_replica(sender).queue_uploads(&history.add_messages(1));
+    assert!(world.wait_for_history(receiver, &history, Duration::from_mins(31)) > PROMISE);
 }

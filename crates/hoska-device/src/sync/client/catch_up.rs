@@ -1,14 +1,13 @@
 //! Acts on the outcomes of rounds, and follows each round of the edge with a second opinion.
 
-use hoska_wire::frame::{Holder, SubscriptionMode};
+use hoska_wire::frame::Holder;
 use hoska_wire::{Class, Topic};
 
 use super::Client;
 use crate::Error;
 use crate::replica::Replica;
-use crate::sync::Time;
 use crate::sync::reconciler::{Fetch, HolderPreference, Report, UploadPolicy};
-use crate::sync::session::Session;
+use crate::sync::{ConnectionId, Time};
 
 /// One failed round is normal when a holder fails, so the edge is not blamed for it.
 const SUSPICIOUS_FAILURE_COUNT: u32 = 2;
@@ -31,12 +30,10 @@ impl Client {
             )?;
         }
         let is_publishing = self.publisher.is_active();
-        for mode in [SubscriptionMode::Deliver, SubscriptionMode::Audit] {
-            let session =
-                if mode == SubscriptionMode::Deliver { &mut self.edge } else { &mut self.standby };
-            let Some(session) = session else { continue };
+        for connection in self.links.edge().into_iter().chain(self.list_auditors()) {
+            let Some(session) = self.find_session(connection) else { continue };
             for report in session.reconciler.advance(replica, is_publishing, now)? {
-                self.handle_report(replica, mode, report, now)?;
+                self.handle_report(replica, connection, report, now)?;
             }
         }
         let is_caught_up = self.edge.as_ref().is_some_and(|edge| edge.reconciler.is_caught_up());
@@ -50,43 +47,36 @@ impl Client {
     fn handle_report(
         &mut self,
         replica: &mut impl Replica,
-        mode: SubscriptionMode,
+        connection: ConnectionId,
         report: Report,
         now: Time,
     ) -> Result<(), Error> {
         let Some(edge) = &mut self.edge else { return Ok(()) };
+        let is_edge = connection == edge.connection;
+        let is_standby = Some(connection) == self.links.standby();
         match report {
             Report::Finished { topic, class, has_failed } => {
                 if class == Class::Control && !has_failed && self.subscriptions.is_subscribed(topic)
                 {
                     replica.set_control_synced(topic, true);
                 }
-                if mode == SubscriptionMode::Deliver {
+                if is_edge {
                     // Even if another round has started, or an edge could prevent audits with `Resync`.
-                    self.start_audit(topic, class, now);
-                    if !has_failed {
-                        self.history.finish_round(
-                            replica,
-                            &mut self.publisher,
-                            topic,
-                            class,
-                            now,
-                        )?;
+                    for auditor in self.list_auditors() {
+                        self.start_audit(auditor, topic, class, now);
                     }
-                } else if !has_failed
+                    if !has_failed {
+                        let publisher = &mut self.publisher;
+                        self.history.finish_round(replica, publisher, topic, class, now)?;
+                    }
+                } else if is_standby
+                    && !has_failed
                     && edge.reconciler.count_failures(topic, class) >= SUSPICIOUS_FAILURE_COUNT
                 {
                     self.links
                         .suspect_edge("edge cannot compare a topic that the standby can", now);
                 }
-                // One relay's word is not enough to stop offering what may be the only copy.
-                let is_uploaded = |session: &Option<Session>| {
-                    session.as_ref().is_some_and(|it| it.reconciler.is_uploaded(topic))
-                };
-                if self.subscriptions.has_imports(topic)
-                    && is_uploaded(&self.edge)
-                    && is_uploaded(&self.standby)
-                {
+                if self.subscriptions.has_imports(topic) && self.is_uploaded(topic) {
                     replica.finish_carrying(topic)?;
                 }
             }
@@ -104,27 +94,17 @@ impl Client {
                 }
                 self.publisher.queue_repair(topic, class, epoch, ids);
             }
-            Report::Gap { topic, class, epoch, ids } if mode == SubscriptionMode::Deliver => {
+            Report::Gap { topic, class, epoch, ids } if is_edge => {
                 self.history.record_gap(topic, class, epoch, ids);
             }
             Report::Gap { .. } => {}
             Report::Unfetched { topic, fetch } => {
                 let fetch =
                     Fetch { fallbacks: vec![Holder::Any], has_second_route: false, ..fetch };
-                let other = if mode == SubscriptionMode::Deliver {
-                    self.standby.as_mut()
-                } else {
-                    Some(edge)
-                };
-                if let Some(other) = other {
-                    other.reconciler.fetch_events(
-                        topic,
-                        self.subscriptions.get_wrap_hint(topic),
-                        fetch,
-                    );
-                }
+                let other = if is_edge { self.links.standby() } else { Some(edge.connection) };
+                other.into_iter().for_each(|other| self.start_fetch(other, topic, fetch.clone()));
             }
-            Report::Recovered if edge.reconciler.is_caught_up() => {
+            Report::Recovered if is_standby && edge.reconciler.is_caught_up() => {
                 self.links.suspect_edge("edge did not deliver an announced event", now);
             }
             Report::Recovered => {}
@@ -132,28 +112,33 @@ impl Client {
         Ok(())
     }
 
-    pub(super) fn schedule_all_audits(&mut self, now: Time) {
-        for topic in self.subscriptions.list_topics() {
-            self.schedule_audits(topic, now);
-        }
+    pub(super) fn list_auditors(&self) -> Vec<ConnectionId> {
+        self.links.iter_auditors().collect()
+    }
+
+    /// One relay's word is not enough to stop offering what may be the only copy.
+    fn is_uploaded(&self, topic: Topic) -> bool {
+        let mut sessions = self.edge.iter().chain(&self.auditors);
+        !self.auditors.is_empty() && sessions.all(|session| session.reconciler.is_uploaded(topic))
     }
 
     /// Skips the classes that the edge is still downloading, which are audited when it finishes.
-    pub(super) fn schedule_audits(&mut self, topic: Topic, now: Time) {
+    pub(super) fn schedule_audits(&mut self, auditor: ConnectionId, topic: Topic, now: Time) {
         for class in Class::ALL {
             if self.edge.as_ref().is_some_and(|it| !it.reconciler.is_comparing(topic, class, now)) {
-                self.start_audit(topic, class, now);
+                self.start_audit(auditor, topic, class, now);
             }
         }
     }
 
-    /// Compares through the standby so that no relay takes part in both comparisons, as forwarder
+    /// Compares through `auditor` so that no relay takes part in both comparisons, as forwarder
     /// or as holder. An edge that lies about which holder answered only changes the order.
-    fn start_audit(&mut self, topic: Topic, class: Class, now: Time) {
-        let (Some(edge), Some(standby)) = (&mut self.edge, &mut self.standby) else { return };
+    fn start_audit(&mut self, auditor: ConnectionId, topic: Topic, class: Class, now: Time) {
+        let auditor = self.auditors.iter_mut().find(|session| session.connection == auditor);
+        let (Some(edge), Some(auditor)) = (&mut self.edge, auditor) else { return };
         let get_relay = |connection| self.links.get(connection).map(|link| link.relay);
-        let relays = get_relay(edge.connection).zip(get_relay(standby.connection));
-        let Some((edge_relay, standby_relay)) = relays else { return };
+        let relays = get_relay(edge.connection).zip(get_relay(auditor.connection));
+        let Some((edge_relay, auditor_relay)) = relays else { return };
         let policy = if self.subscriptions.has_imports(topic) {
             UploadPolicy::Always
         } else if class != Class::Bulk && self.subscriptions.is_subscribed(topic) {
@@ -162,20 +147,20 @@ impl Client {
             return;
         };
         let first_holder = edge.reconciler.get_last_holder(topic, class);
-        if first_holder == Some(standby_relay) {
-            let preferred = vec![Holder::Except(standby_relay)];
-            let holders = HolderPreference { preferred, avoided: vec![standby_relay] };
+        if first_holder == Some(auditor_relay) && self.links.standby() == Some(auditor.connection) {
+            let preferred = vec![Holder::Except(auditor_relay)];
+            let holders = HolderPreference { preferred, avoided: vec![auditor_relay] };
             if edge.reconciler.prefer_holders(topic, class, holders) {
                 edge.reconciler.schedule_rounds(topic, &[class], policy, now);
             }
         }
         let mut homes = self.links.list_homes(topic);
         homes.retain(|home| *home != edge_relay);
-        homes.sort_by_key(|home| (Some(*home) == first_holder, *home != standby_relay));
+        homes.sort_by_key(|home| (Some(*home) == first_holder, *home != auditor_relay));
         let preferred = homes.into_iter().map(Holder::Exactly).collect();
         let avoided = first_holder.into_iter().chain([edge_relay]).collect();
         let holders = HolderPreference { preferred, avoided };
-        standby.reconciler.prefer_holders(topic, class, holders);
-        standby.reconciler.schedule_rounds(topic, &[class], policy, now);
+        auditor.reconciler.prefer_holders(topic, class, holders);
+        auditor.reconciler.schedule_rounds(topic, &[class], policy, now);
     }
 }

@@ -25,7 +25,7 @@ impl Client {
     }
 
     fn handle_frame(&mut self, connection: ConnectionId, frame: RelayFrame, now: Time) {
-        let mut sessions = self.edge.iter_mut().chain(&mut self.standby);
+        let mut sessions = self.edge.iter_mut().chain(&mut self.auditors);
         let session = sessions.find(|session| session.connection == connection);
         match (frame, session) {
             (RelayFrame::Welcome, _) => self.links.handle_welcome(connection, now),
@@ -72,25 +72,24 @@ impl Client {
                     Some(envelope) if envelope.header().class == Class::Bulk => {}
                     Some(envelope) => self.arrivals.push(envelope),
                     // So may the first deliveries after a second promotion.
-                    None => topic.into_iter().for_each(|topic| {
-                        self.handle_resync(topic, SubscriptionMode::Deliver, now)
-                    }),
+                    None => {
+                        topic.into_iter().for_each(|it| self.handle_resync(connection, it, now))
+                    }
                 }
             }
             (RelayFrame::Announce(announcements), Some(_)) => {
                 for (handle, ids) in announcements {
                     if let Some(topic) = self.subscriptions.find_topic(handle)
-                        && !self.audit.add_announcement(topic, ids)
+                        && !self.audit.add_announcement(connection, topic, ids)
                     {
-                        self.schedule_audits(topic, now);
+                        self.schedule_audits(connection, topic, now);
                     }
                 }
             }
-            (RelayFrame::Resync(handles), Some(session)) => {
-                let mode = session.mode;
+            (RelayFrame::Resync(handles), Some(_)) => {
                 for handle in handles {
                     if let Some(topic) = self.subscriptions.find_topic(handle) {
-                        self.handle_resync(topic, mode, now);
+                        self.handle_resync(connection, topic, now);
                     }
                 }
             }
@@ -105,12 +104,12 @@ impl Client {
         }
     }
 
-    fn handle_resync(&mut self, topic: Topic, mode: SubscriptionMode, now: Time) {
-        match (mode, &mut self.edge) {
-            (SubscriptionMode::Deliver, Some(edge)) => {
+    fn handle_resync(&mut self, connection: ConnectionId, topic: Topic, now: Time) {
+        match &mut self.edge {
+            Some(edge) if edge.connection == connection => {
                 edge.reconciler.schedule_rounds(topic, &SYNCED_CLASSES, UploadPolicy::Confirm, now);
             }
-            _ => self.schedule_audits(topic, now),
+            _ => self.schedule_audits(connection, topic, now),
         }
     }
 }

@@ -1,7 +1,8 @@
-//! The sync client: connects the links, the two sessions, the publisher and the replica.
+//! The sync client: connects the links, the sessions, the publisher and the replica.
 
 mod catch_up;
 mod frames;
+mod recheck;
 mod requests;
 
 use std::time::Duration;
@@ -12,6 +13,7 @@ use hoska_wire::{Class, Envelope, SignedDirectory, Topic};
 use rand::SeedableRng;
 use rand::rngs::StdRng;
 
+use self::recheck::Recheck;
 use super::audit::Audit;
 use super::history::History;
 use super::links::Links;
@@ -34,7 +36,9 @@ pub struct Client {
     links: Links,
     subscriptions: Subscriptions,
     edge: Option<Session>,
-    standby: Option<Session>,
+    /// The sessions of the standby and of the listeners.
+    auditors: Vec<Session>,
+    recheck: Recheck,
     publisher: Publisher,
     audit: Audit,
     history: History,
@@ -65,7 +69,8 @@ impl Client {
             ),
             subscriptions: Subscriptions::default(),
             edge: None,
-            standby: None,
+            auditors: Vec::new(),
+            recheck: Recheck::default(),
             publisher: Publisher::new(StdRng::from_rng(&mut rng)),
             audit: Audit::default(),
             history: History::new(StdRng::seed_from_u64(!seed)),
@@ -142,7 +147,7 @@ impl Client {
     /// Returns the latest time for the next [`Client::step`], or `None` if only input needs one.
     pub fn get_deadline(&self) -> Option<Time> {
         let Some(now) = self.last_step_time else { return Some(Time::ZERO) };
-        let sessions = self.edge.iter().chain(&self.standby);
+        let sessions = self.edge.iter().chain(&self.auditors);
         let session_deadlines = sessions.flat_map(|session| {
             [session.reconciler.get_deadline(), session.get_query_timeout(&self.links, now)]
         });
@@ -190,7 +195,7 @@ impl Client {
         )?;
         if !self.arrivals.is_empty() {
             let arrivals = std::mem::take(&mut self.arrivals);
-            for session in self.edge.iter_mut().chain(&mut self.standby) {
+            for session in self.edge.iter_mut().chain(&mut self.auditors) {
                 session.reconciler.check_page_progress(replica, now)?;
             }
             let ids = self.audit.select_ids(&arrivals);
@@ -212,6 +217,7 @@ impl Client {
             }
         }
         self.follow_changes(replica, now)?;
+        self.schedule_rechecks(now);
         self.advance_catch_up(replica, now)?;
         self.request_missing(replica, now)?;
         // Finishing a carried topic or expiring orphans may have changed the topics again.
@@ -229,7 +235,7 @@ impl Client {
         if let Err(error) = self.publisher.dispatch(replica, &mut self.links, now) {
             self.record_store_error(&error);
         }
-        for session in self.edge.iter_mut().chain(&mut self.standby) {
+        for session in self.edge.iter_mut().chain(&mut self.auditors) {
             if let Some(link) = self.links.get_mut(session.connection) {
                 session.dispatch_queries(link, now);
             }
@@ -265,7 +271,7 @@ impl Client {
                 replica.set_control_synced(old.topic, false);
             }
         }
-        for session in self.edge.iter_mut().chain(&mut self.standby) {
+        for session in self.edge.iter_mut().chain(&mut self.auditors) {
             session.update_topics(&changes, now);
             if let Some(link) = self.links.get_mut(session.connection) {
                 self.subscriptions
@@ -282,22 +288,32 @@ impl Client {
         for connection in self.links.take_failures() {
             self.publisher.handle_closed(connection, now);
         }
-        let get_connection = |session: &Option<Session>| session.as_ref().map(|it| it.connection);
-        if get_connection(&self.edge) != self.links.edge() {
-            // A standby has been subscribed all along, so its promotion leaves the device synced.
-            if self.links.edge().is_none() || self.links.edge() != get_connection(&self.standby) {
+        if self.edge.as_ref().map(|session| session.connection) != self.links.edge() {
+            // An auditor has been subscribed all along, so its promotion leaves the device synced.
+            if self.auditors.iter().all(|session| Some(session.connection) != self.links.edge()) {
                 self.mark_unsynced(replica);
             }
             self.is_caught_up = false;
             self.edge =
                 self.links.edge().map(|id| self.start_session(id, SubscriptionMode::Deliver, now));
             self.publisher.handle_new_edge(&self.links);
+            self.recheck.last_audit_time = now;
         }
-        if get_connection(&self.standby) != self.links.standby() {
-            let standby = self.links.standby();
-            self.standby = standby.map(|id| self.start_session(id, SubscriptionMode::Audit, now));
-            self.schedule_all_audits(now);
+        self.auditors
+            .retain(|session| self.links.iter_auditors().any(|id| id == session.connection));
+        let is_new =
+            |id: &ConnectionId| self.auditors.iter().all(|session| session.connection != *id);
+        for connection in self.links.iter_auditors().filter(is_new).collect::<Vec<_>>() {
+            let session = self.start_session(connection, SubscriptionMode::Audit, now);
+            self.auditors.push(session);
+            for topic in self.subscriptions.list_topics() {
+                self.schedule_audits(connection, topic, now);
+            }
         }
+    }
+
+    fn find_session(&mut self, connection: ConnectionId) -> Option<&mut Session> {
+        self.edge.iter_mut().chain(&mut self.auditors).find(|it| it.connection == connection)
     }
 
     fn start_session(
@@ -326,7 +342,7 @@ impl Client {
     }
 
     fn expire_queries(&mut self, now: Time) {
-        for session in self.edge.iter().chain(&self.standby) {
+        for session in self.edge.iter().chain(&self.auditors) {
             if session.get_query_timeout(&self.links, now).is_some_and(|time| now >= time) {
                 self.links.handle_stall(session.connection, now);
             }
@@ -337,7 +353,7 @@ impl Client {
         self.record_store_error(error);
         self.mark_unsynced(replica);
         let start_time = *self.store_retry_time.get_or_insert(now + STORE_RETRY_DELAY);
-        for session in self.edge.iter_mut().chain(&mut self.standby) {
+        for session in self.edge.iter_mut().chain(&mut self.auditors) {
             session.restart_rounds(
                 &self.subscriptions,
                 StdRng::from_rng(&mut self.rng),

@@ -4,14 +4,15 @@ use std::time::Duration;
 
 use hoska_wire::frame::{DeviceFrame, Holder};
 use hoska_wire::placement::HOME_COUNT;
-use hoska_wire::{EventId, ShortId, Topic};
+use hoska_wire::{EventId, Topic};
 use rand::RngExt;
 
 use super::Client;
 use crate::Error;
 use crate::replica::{Replica, Request};
-use crate::sync::Time;
+use crate::sync::audit::Omission;
 use crate::sync::reconciler::Fetch;
+use crate::sync::{ConnectionId, Time};
 
 /// Bounds the polling rate if the replica has more due requests than it returns at once.
 const MIN_REQUEST_INTERVAL: Duration = Duration::from_millis(50);
@@ -24,8 +25,8 @@ impl Client {
     ) -> Result<(), Error> {
         let edge = self.links.edge().and_then(|connection| self.links.get(connection));
         let grace_period = edge.map(|link| link.get_tolerance() * 3 / 2).unwrap_or_default();
-        for (topic, ids, attempt) in self.audit.find_omissions(replica, grace_period, now)? {
-            self.fetch_events(topic, ids, attempt, true, now);
+        for omission in self.audit.find_omissions(replica, grace_period, now)? {
+            self.fetch_omitted(omission, now);
         }
 
         let Some(delay) = replica.get_request_delay().filter(|_| self.edge.is_some()) else {
@@ -43,47 +44,61 @@ impl Client {
         Ok(())
     }
 
+    /// Attempts alternate between the edge and the standby, so neither can withhold an event.
+    /// Listeners hear other relays, so each is asked every time.
     fn send_request(&mut self, request: Request, now: Time) {
-        match request {
-            Request::Fetch { topic, ids, attempt } => {
-                let ids = ids.iter().map(EventId::to_short).collect();
-                self.fetch_events(topic, ids, attempt, false, now);
-            }
-            Request::Broadcast { topic, payload } => {
-                let has_standby = self.has_responsive_standby(now);
-                let standby = self.links.standby().filter(|_| has_standby && self.rng.random());
-                if let Some(link) =
-                    standby.or(self.links.edge()).and_then(|id| self.links.get_mut(id))
-                {
-                    link.send(&DeviceFrame::Broadcast { topic, payload });
+        let standby = self.links.standby().filter(|id| self.is_responsive(*id, now));
+        let uses_standby = match request {
+            Request::Fetch { attempt, .. } => attempt % 2 == 1,
+            Request::Broadcast { .. } => self.rng.random(),
+        };
+        let first_route = standby.filter(|_| uses_standby).or(self.links.edge());
+        let mut routes = self.list_auditors();
+        routes.retain(|connection| Some(*connection) != self.links.standby());
+        for connection in first_route.into_iter().chain(routes) {
+            match request.clone() {
+                Request::Fetch { topic, ids, attempt } => {
+                    let fetch = Fetch {
+                        ids: ids.iter().map(EventId::to_short).collect(),
+                        fallbacks: self.list_holders(topic, attempt),
+                        is_audit: false,
+                        has_second_route: Some(connection) == first_route && standby.is_some(),
+                    };
+                    self.start_fetch(connection, topic, fetch);
+                }
+                Request::Broadcast { topic, payload } => {
+                    if let Some(link) = self.links.get_mut(connection) {
+                        link.send(&DeviceFrame::Broadcast { topic, payload });
+                    }
                 }
             }
         }
     }
 
-    /// Attempts alternate between the two connections, so neither can withhold an event. An audit
-    /// starts at the standby.
-    fn fetch_events(
-        &mut self,
-        topic: Topic,
-        ids: Vec<ShortId>,
-        attempt: u32,
-        is_audit: bool,
-        now: Time,
-    ) {
-        let has_second_route = self.has_responsive_standby(now);
-        let fallbacks = self.list_holders(topic, attempt);
-        let fetch = Fetch { ids, fallbacks, is_audit, has_second_route };
-        let uses_standby = has_second_route && attempt.is_multiple_of(2) == is_audit;
-        if let Some(session) = self.standby.as_mut().filter(|_| uses_standby).or(self.edge.as_mut())
-        {
-            session.reconciler.fetch_events(topic, self.subscriptions.get_wrap_hint(topic), fetch);
+    /// Asks the relay that announced the events, and the edge if that one has not supplied them.
+    fn fetch_omitted(&mut self, omission: Omission, now: Time) {
+        let Omission { announcer, topic, ids, attempt } = omission;
+        let announcer = Some(announcer).filter(|id| attempt == 0 && self.is_responsive(*id, now));
+        let (fallbacks, has_second_route) =
+            (self.list_holders(topic, attempt), announcer.is_some());
+        if let Some(connection) = announcer.or(self.links.edge()) {
+            self.start_fetch(
+                connection,
+                topic,
+                Fetch { ids, fallbacks, is_audit: true, has_second_route },
+            );
         }
     }
 
-    fn has_responsive_standby(&self, now: Time) -> bool {
-        let standby = self.links.standby().and_then(|connection| self.links.get(connection));
-        standby.is_some_and(|link| link.is_responsive(now))
+    pub(super) fn start_fetch(&mut self, connection: ConnectionId, topic: Topic, fetch: Fetch) {
+        let wrap_hint = self.subscriptions.get_wrap_hint(topic);
+        if let Some(session) = self.find_session(connection) {
+            session.reconciler.fetch_events(topic, wrap_hint, fetch);
+        }
+    }
+
+    fn is_responsive(&self, connection: ConnectionId, now: Time) -> bool {
+        self.links.get(connection).is_some_and(|link| link.is_responsive(now))
     }
 
     /// Lists the holders to ask, last first: the edge's choice, which may be a stand-in, then each

@@ -21,10 +21,7 @@ impl Links {
     /// Replaces an edge that responds, but has failed at something that the standby then did.
     /// If both report a partition, each lacks what the other has, and neither is better.
     pub fn suspect_edge(&mut self, reason: &str, now: Time) {
-        let is_partitioned = |role: Option<ConnectionId>| {
-            role.is_some_and(|id| !self.links[&id].unreachable_relays.is_empty())
-        };
-        if !(is_partitioned(self.edge) && is_partitioned(self.standby))
+        if !(self.is_partitioned(self.edge) && self.is_partitioned(self.standby))
             && now >= self.next_suspicion_time
             && self.is_healthy(self.standby, now)
         {

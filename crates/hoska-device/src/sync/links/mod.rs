@@ -1,6 +1,7 @@
 //! Keeps an edge and a standby connected.
 
 mod failover;
+mod listeners;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -35,6 +36,8 @@ pub(super) struct Links {
     links: BTreeMap<ConnectionId, Link>,
     edge: Option<ConnectionId>,
     standby: Option<ConnectionId>,
+    /// Further audit connections during a partition, each with the time at which it is closed.
+    listener_expiries: BTreeMap<ConnectionId, Time>,
     /// Connections to a topic's homes for publishing, each with the time at which it is closed.
     direct_expiries: BTreeMap<ConnectionId, Time>,
     probe: Option<Probe>,
@@ -61,6 +64,7 @@ impl Links {
             links: BTreeMap::new(),
             edge: None,
             standby: None,
+            listener_expiries: BTreeMap::new(),
             direct_expiries: BTreeMap::new(),
             probe: None,
             directory: Directory { version: 0, relays: vec![], revoked_credentials: vec![] },
@@ -158,12 +162,15 @@ impl Links {
             return;
         }
         link.request_heartbeats(STANDBY_HEARTBEAT_INTERVAL, now);
-        let relay = link.relay;
-        if self.find_need(now).is_none()
-            || (self.has_working_standby(now) && !self.is_on_other_side(&relay))
-        {
-            return self.remove_link(connection);
+        if self.has_working_standby(now) {
+            self.add_listener(connection, now);
+        } else {
+            self.replace_standby(connection, now);
         }
+    }
+
+    fn replace_standby(&mut self, connection: ConnectionId, now: Time) {
+        self.probe = None;
         if let Some(replaced) = self.standby.replace(connection) {
             self.dialer.exclude_relay(self.links[&replaced].relay, None, now);
             self.remove_link(replaced);
@@ -204,6 +211,7 @@ impl Links {
         if self.is_offline {
             return self.close_all();
         }
+        self.supervise_listeners(now);
         self.supervise_edge(now);
         let expired: Vec<_> = self.iter_expiries(now).filter(|(_, time)| now >= *time).collect();
         for (connection, _) in expired {
@@ -292,21 +300,22 @@ impl Links {
     /// A new connection becomes the standby unless there is no edge, so a silent edge without a
     /// standby is replaced in two steps.
     fn find_need(&self, now: Time) -> Option<Need> {
-        let standby = self.standby.filter(|_| self.has_working_standby(now));
-        let is_partitioned =
-            self.edge.is_some_and(|edge| !self.links[&edge].unreachable_relays.is_empty());
-        match standby {
-            Some(standby) if self.is_on_other_side(&self.links[&standby].relay) => None,
-            _ if is_partitioned || !self.is_healthy(self.edge, now) => Some(Need::Urgent),
-            _ => Some(Need::Relaxed),
+        if self.has_working_standby(now) {
+            self.needs_listener(now).then_some(Need::Urgent)
+        } else if self.is_healthy(self.edge, now) && !self.is_partitioned(self.edge) {
+            Some(Need::Relaxed)
+        } else {
+            Some(Need::Urgent)
         }
     }
 
-    /// While the relays are partitioned, each side saves its own events, so the standby should be
-    /// on the side that the edge cannot reach. Without a partition, any relay qualifies.
-    fn is_on_other_side(&self, relay: &RelayId) -> bool {
-        let unreachable = self.edge.map(|edge| &self.links[&edge].unreachable_relays);
-        unreachable.is_none_or(|relays| relays.is_empty() || relays.contains(relay))
+    fn is_partitioned(&self, connection: Option<ConnectionId>) -> bool {
+        connection.is_some_and(|id| !self.links[&id].unreachable_relays.is_empty())
+    }
+
+    /// Counts the handshakes that relays have accepted and not finished, which suggest overload.
+    pub fn count_queued_handshakes(&self) -> usize {
+        self.links.values().filter(|link| link.phase == Phase::Accepted).count()
     }
 
     fn find_attempt(&self) -> Option<ConnectionId> {
@@ -319,9 +328,9 @@ impl Links {
             let mut links = self.links.iter().filter(|(_, link)| link.relay == entry.id);
             links.all(|(connection, _)| self.direct_expiries.contains_key(connection))
                 && (!entry.is_draining || self.edge.is_none())
-                && (self.is_on_other_side(&entry.id) || !self.has_working_standby(now))
+                && (self.lacks_two_routes(&entry.id, None, now) || !self.has_working_standby(now))
         };
-        let queued_count = self.links.values().filter(|link| link.phase == Phase::Accepted).count();
+        let queued_count = self.count_queued_handshakes();
         self.dialer.select_relay(self.find_need(now)?, queued_count, is_usable, now)
     }
 
@@ -348,6 +357,7 @@ impl Links {
         self.dialer.exclude_relay(relay, retry_after_ms, now);
         match phase {
             _ if self.direct_expiries.contains_key(&connection) => {}
+            Phase::Welcomed if self.listener_expiries.contains_key(&connection) => {}
             Phase::Welcomed => self.dialer.record_loss(now),
             _ => self.dialer.record_failure(started_at, phase != Phase::Connecting, now),
         }
@@ -366,6 +376,7 @@ impl Links {
     fn remove_link(&mut self, connection: ConnectionId) {
         self.links.remove(&connection);
         self.direct_expiries.remove(&connection);
+        self.listener_expiries.remove(&connection);
         self.closed.push(connection);
         self.failures.push(connection);
         for role in [&mut self.edge, &mut self.standby] {

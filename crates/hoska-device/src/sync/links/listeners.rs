@@ -1,0 +1,81 @@
+//! Keeps further audit connections while the relays are partitioned.
+//!
+//! Each side saves its own events, and one relay may be dishonest. So every relay should be reached
+//! by two of the device's connections. Without a partition, the edge and the standby are those two.
+
+use std::time::Duration;
+
+use hoska_wire::RelayId;
+
+use super::Links;
+use crate::sync::link::Phase;
+use crate::sync::{ConnectionId, Time};
+
+/// With the edge and the standby, two connections for each of four sides.
+const MAX_LISTENER_COUNT: usize = 6;
+/// A listener outlasts its use by this much, so that a flapping link between relays costs one handshake.
+const LISTENER_LINGER: Duration = Duration::from_secs(30);
+
+impl Links {
+    /// Iterates over the standby and then the listeners.
+    pub fn iter_auditors(&self) -> impl Iterator<Item = ConnectionId> {
+        self.standby.into_iter().chain(self.listener_expiries.keys().copied())
+    }
+
+    pub(super) fn needs_listener(&self, now: Time) -> bool {
+        let is_connected = |relay: &RelayId| {
+            self.edge
+                .into_iter()
+                .chain(self.iter_auditors())
+                .any(|id| self.links[&id].relay == *relay)
+        };
+        let mut relays = self.directory.relays.iter().map(|entry| &entry.id);
+        (self.is_partitioned(self.edge) || self.is_partitioned(self.standby))
+            && self.listener_expiries.len() < MAX_LISTENER_COUNT
+            && relays.any(|relay| !is_connected(relay) && self.lacks_two_routes(relay, None, now))
+    }
+
+    /// Makes a new connection a listener, or closes it if that is no longer needed.
+    pub(super) fn add_listener(&mut self, connection: ConnectionId, now: Time) {
+        if self.needs_listener(now)
+            && self.lacks_two_routes(&self.links[&connection].relay, None, now)
+        {
+            self.listener_expiries.insert(connection, now + LISTENER_LINGER);
+        } else {
+            self.remove_link(connection);
+        }
+    }
+
+    /// Closes the listeners that are redundant, and lets one replace a failed standby.
+    pub(super) fn supervise_listeners(&mut self, now: Time) {
+        for (connection, expiry) in self.listener_expiries.clone() {
+            let link = &self.links[&connection];
+            let is_working =
+                link.phase == Phase::Welcomed && self.is_healthy(Some(connection), now);
+            if is_working && self.edge.is_none() {
+                self.listener_expiries.remove(&connection);
+                self.promote_link(connection, now);
+            } else if is_working && !self.has_working_standby(now) {
+                self.listener_expiries.remove(&connection);
+                self.replace_standby(connection, now);
+            } else if self.lacks_two_routes(&link.relay, Some(connection), now) {
+                self.listener_expiries.insert(connection, now + LISTENER_LINGER);
+            } else if now >= expiry {
+                self.remove_link(connection);
+            }
+        }
+    }
+
+    /// Returns whether fewer than two responsive connections other than `excluded` reach `relay`.
+    pub(super) fn lacks_two_routes(
+        &self,
+        relay: &RelayId,
+        excluded: Option<ConnectionId>,
+        now: Time,
+    ) -> bool {
+        let connections = self.edge.into_iter().chain(self.iter_auditors());
+        let links = connections.filter(|id| Some(*id) != excluded).map(|id| &self.links[&id]);
+        links.filter(|it| it.is_responsive(now) && !it.unreachable_relays.contains(relay)).count()
+            < 2
+    }
+}
