@@ -117,6 +117,16 @@ impl Link {
         self.send(&DeviceFrame::Heartbeat { interval_ms: interval.as_millis() as u32 });
     }
 
+    /// Sends one frame per silence. A relay that has restarted after a power loss answers it with a
+    /// reset, and can then be dialed again.
+    pub fn probe_if_silent(&mut self, now: Time) {
+        if let (Some(interval), None) = (self.heartbeat_interval, self.response_time)
+            && !self.is_responsive(now)
+        {
+            self.request_heartbeats(interval, now);
+        }
+    }
+
     pub fn record_lateness(&mut self, lateness: Duration, now: Time) {
         if lateness >= self.peak_lateness.0 || now > self.peak_lateness.1 + LATENESS_MEMORY {
             self.peak_lateness = (lateness, now);

@@ -213,6 +213,7 @@ impl Links {
         }
         self.supervise_listeners(now);
         self.supervise_edge(now);
+        self.links.values_mut().for_each(|link| link.probe_if_silent(now));
         let expired: Vec<_> = self.iter_expiries(now).filter(|(_, time)| now >= *time).collect();
         for (connection, _) in expired {
             if self.direct_expiries.contains_key(&connection) {
