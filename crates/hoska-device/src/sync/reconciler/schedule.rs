@@ -39,14 +39,19 @@ impl Reconciler {
         now: Time,
     ) -> Result<(), Error> {
         let Some(state) = self.topics.get_mut(&topic) else { return Ok(()) };
-        // The classes that ask the same holder share a query.
+        // The classes that ask the same holder share a query, so they also retry together.
         let mut starts = Vec::new();
+        let is_retry_due = state.rounds.iter().any(|round| {
+            round.failure_count > 0
+                && round.task_count == 0
+                && round.next.is_some_and(|(time, _)| time <= now)
+        });
         for class in Class::ALL {
             let round = state.get_round(class);
             let Some((time, policy)) = round.next.filter(|_| round.task_count == 0) else {
                 continue;
             };
-            if time > now {
+            if time > now && !(is_retry_due && round.failure_count > 0) {
                 continue;
             }
             round.next = None;
