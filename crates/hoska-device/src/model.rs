@@ -101,6 +101,9 @@ pub struct GroupDetails {
     pub summary: GroupSummary,
     /// The group that this one replaces.
     pub predecessor: Option<GroupId>,
+    /// The messages that relays deleted after their retention period before this device had them.
+    /// It decreases when a file or another device supplies them.
+    pub missed_count: u64,
     /// The live members, by ascending ID.
     pub members: Vec<Member>,
 }

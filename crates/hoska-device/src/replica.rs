@@ -119,6 +119,13 @@ pub trait Replica {
     /// Records that relays have every event of a topic with [`TopicInterest::has_imports`].
     fn finish_carrying(&mut self, topic: Topic) -> Result<(), Error>;
 
+    /// Returns the epoch from which a topic with [`TopicInterest::has_imports`] may have imported
+    /// messages.
+    fn get_first_imported_epoch(&mut self, topic: Topic) -> Result<Epoch, Error>;
+
+    /// Records how many messages each epoch had when a relay deleted them.
+    fn record_expired(&mut self, topic: Topic, counts: &[(Epoch, u32)]) -> Result<(), Error>;
+
     /// Records whether the topic's control events are up to date and live. Drafts are sealed only
     /// while that holds for their group and for the inbox. It is false when the engine opens.
     fn set_control_synced(&mut self, topic: Topic, is_synced: bool);

@@ -84,6 +84,7 @@ struct GroupSummary {
 struct GroupDetails {
     summary: GroupSummary,
     predecessor: Option<GroupId>,
+    missed_count: u64,
     members: Vec<Member>,
 }
 

@@ -233,7 +233,7 @@ pub(crate) fn get_query_cost(query: &Query) -> usize {
         Query::Read { max_bytes, .. } | Query::Fetch { max_bytes, .. } => {
             BASE_COST + *max_bytes.min(&hoska_wire::query::MAX_PAGE_BYTES) as usize
         }
-        Query::Compare(_) | Query::List { .. } => BASE_COST,
+        Query::Compare(_) | Query::List { .. } | Query::ListExpired { .. } => BASE_COST,
     }
 }
 

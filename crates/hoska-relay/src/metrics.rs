@@ -58,6 +58,8 @@ define_metrics! {
     commits: Counter = Counter::default(),
     /// Events copied from other relays by anti-entropy or as dependencies.
     repaired_events: Counter = Counter::default(),
+    /// Events that were deleted at the end of the retention period.
+    expired_events: Counter = Counter::default(),
     /// Stored events that fail their checksum and have not been replaced yet.
     damaged_events: Gauge = Gauge::default(),
     /// Stored events.

@@ -4,10 +4,10 @@ use bytes::Bytes;
 use hoska_wire::frame::{EnvelopeBatch, Receipt, Refusal};
 use hoska_wire::placement::Partition;
 use hoska_wire::query::{Answer, Query};
-use hoska_wire::{Class, EventId, Fingerprint, SignedDirectory, Topic, WrapHint};
+use hoska_wire::{Class, Epoch, EventId, Fingerprint, SignedDirectory, Topic, WrapHint};
 use serde::{Deserialize, Serialize};
 
-use crate::store::Bucket;
+use crate::store::{Bucket, StoreTime};
 use crate::topology::PartitionSet;
 
 /// The ALPN name of these frames. It changes when they change incompatibly.
@@ -90,6 +90,7 @@ pub(crate) struct HolderState {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct HolderAnswer {
     pub is_complete: bool,
+    pub horizon: Epoch,
     pub answer: Answer,
 }
 
@@ -137,6 +138,8 @@ pub(crate) struct OfferItem {
     /// The number of the bucket's events that the receiver has confirmed already.
     pub skip: u64,
     pub fingerprint: Fingerprint,
+    /// In a scan, the epoch below which the topic's messages have expired. Otherwise 0.
+    pub horizon: Epoch,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -144,7 +147,7 @@ pub(crate) enum PullRequest {
     /// The fingerprints of the buckets in an inclusive range.
     Buckets([Bucket; 2]),
     /// The IDs in each bucket's arrival order, which puts dependencies first.
-    Ids(Listing),
+    Ids(Listing, ExpiryFilter),
     /// Envelopes with all their wraps.
     Events(Vec<EventId>),
 }
@@ -155,6 +158,13 @@ pub(crate) struct Listing {
     pub first: Bucket,
     pub skip: u64,
     pub last: Bucket,
+}
+
+/// Leaves out the messages and chunks below `horizon` that have been stored for over `max_age`.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct ExpiryFilter {
+    pub horizon: Epoch,
+    pub max_age: StoreTime,
 }
 
 /// One page of the response to the [`PullRequest`] of the same name.
@@ -173,7 +183,7 @@ impl PullRequest {
     pub fn get_cost(&self) -> usize {
         match self {
             Self::Events(_) => PULL_PAGE_BYTES as usize,
-            Self::Buckets(_) | Self::Ids(_) => 16 << 10,
+            Self::Buckets(_) | Self::Ids(..) => 16 << 10,
         }
     }
 }

@@ -9,6 +9,7 @@
 //! ```
 
 use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
+use std::ops::RangeInclusive;
 use std::path::{Path, PathBuf};
 
 use hoska_wire::network::NETWORK_FORMAT_VERSION;
@@ -25,6 +26,10 @@ const NETWORK_FILE: &str = "network.json";
 const RELAY_CONFIG_FILE: &str = "relay.toml";
 const RELAY_KEY_FILE: &str = "relay.key";
 const DATA_DIRECTORY: &str = "data";
+
+/// The retention periods that an operator may set.
+const RETENTION_DAYS: RangeInclusive<u32> = 30..=36_500;
+const SECONDS_PER_DAY: u32 = 24 * 60 * 60;
 
 /// A change to a network that was not made.
 #[derive(Debug, thiserror::Error)]
@@ -47,6 +52,9 @@ pub enum ProvisionError {
     /// Events could no longer be saved.
     #[error("the change would leave fewer than {SAVED_RECEIPT_COUNT} relays that store events")]
     TooFewRelays,
+    /// The retention period is too short or too long.
+    #[error("retention of {0} days is outside the range {RETENTION_DAYS:?}")]
+    InvalidRetention(u32),
 }
 
 /// The description of a new relay.
@@ -112,7 +120,7 @@ impl Operator {
         }
         let key = generate_key();
         let credential = Credential::issue(&key, generate_key());
-        let directory = Directory { version: 0, relays: vec![], revoked_credentials: vec![] };
+        let directory = Directory::default();
         let mut operator = Self { root, key, directory, credential };
         operator.add_relays(relays)?;
         // The key marks the network as created, so a failure before this can be retried.
@@ -173,6 +181,15 @@ impl Operator {
             self.credential = Credential::issue(&self.key, generate_key());
         }
         self.commit(directory)
+    }
+
+    /// Makes relays delete messages after `days`, or with `None` keep them.
+    pub fn set_retention(&mut self, days: Option<u32>) -> Result<(), ProvisionError> {
+        if let Some(days) = days.filter(|days| !RETENTION_DAYS.contains(days)) {
+            return Err(ProvisionError::InvalidRetention(days));
+        }
+        let retention_seconds = days.map(|days| days * SECONDS_PER_DAY);
+        self.commit(Directory { retention_seconds, ..self.directory.clone() })
     }
 
     /// Generates keys and configurations for new relays and adds them to the directory.

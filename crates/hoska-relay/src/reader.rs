@@ -9,7 +9,8 @@ use hoska_wire::{
 
 use crate::message::{HolderInput, Message, ReadJob, RouterInput, get_query_cost};
 use crate::protocol::{
-    HolderAnswer, Listing, PULL_PAGE_BYTES, PeerFrame, PullRequest, PullResponse, ReplicationFrame,
+    ExpiryFilter, HolderAnswer, Listing, PULL_PAGE_BYTES, PeerFrame, PullRequest, PullResponse,
+    ReplicationFrame,
 };
 use crate::storage::StorageError;
 use crate::store::{Bucket, EventCursor, EventRow, Store};
@@ -29,7 +30,9 @@ pub(crate) fn run_job(store: &Store, job: ReadJob, messages: &mut Vec<Message>) 
         ReadJob::Query { peer, request_id, topic, wrap_hint, query, is_complete } => {
             let answer = reader.answer_query(topic, wrap_hint, &query)?;
             let is_complete = is_complete && reader.damaged.is_empty();
-            let result = Ok(HolderAnswer { is_complete, answer });
+            // Read after the answer, so that it covers whatever was deleted before that.
+            let horizon = store.get_horizon(&topic)?;
+            let result = Ok(HolderAnswer { is_complete, horizon, answer });
             let (frame, cost) = (PeerFrame::Answer { request_id, result }, get_query_cost(&query));
             messages.push(Message::Router(RouterInput::ReadDone { peer, frame, cost }));
         }
@@ -54,6 +57,7 @@ pub(crate) fn list_page(
     store: &Store,
     topic: Topic,
     listing: Listing,
+    filter: ExpiryFilter,
 ) -> Result<(Vec<EventId>, Option<Listing>)> {
     let Listing { first, skip, last } = listing;
     let bounds =
@@ -64,7 +68,11 @@ pub(crate) fn list_page(
         skip: cursor.position,
         last,
     });
-    Ok((rows.iter().take(MAX_LISTED_IDS).map(|(_, row)| row.id).collect(), next))
+    let cutoff = store.get_time()?.saturating_sub(filter.max_age);
+    let is_listed = |(EventCursor { bucket, .. }, row): &&(EventCursor, EventRow)| {
+        bucket.class == Class::Control || bucket.epoch >= filter.horizon || row.stored_at >= cutoff
+    };
+    Ok((rows.iter().take(MAX_LISTED_IDS).filter(is_listed).map(|(_, row)| row.id).collect(), next))
 }
 
 struct Reader<'a> {
@@ -137,6 +145,9 @@ impl Reader<'_> {
                     self.store.list_ids(topic, Bucket { class, epoch }, skip, MAX_LISTED_IDS)?;
                 Answer::List(ids.iter().map(EventId::to_short).collect())
             }
+            Query::ListExpired { first } => {
+                Answer::ListExpired(self.store.list_expired(&topic, first, MAX_LISTED_IDS)?)
+            }
             Query::Fetch { ref ids, max_bytes } => {
                 let mut page = Page::new(topic, Some(wrap_hint), max_bytes);
                 let searched_count = self.fetch(&mut page, ids)?;
@@ -158,8 +169,8 @@ impl Reader<'_> {
                     next,
                 }
             }
-            PullRequest::Ids(listing) => {
-                let (ids, next) = list_page(self.store, topic, listing)?;
+            PullRequest::Ids(listing, filter) => {
+                let (ids, next) = list_page(self.store, topic, listing, filter)?;
                 PullResponse::Ids { ids, next }
             }
             PullRequest::Events(ref ids) => {

@@ -1,7 +1,7 @@
 //! Incremental, order-independent summaries of a set of events.
 
 use std::iter::Sum;
-use std::ops::AddAssign;
+use std::ops::{AddAssign, SubAssign};
 
 use serde::{Deserialize, Serialize};
 
@@ -56,6 +56,20 @@ impl<T: Into<Digest>> AddAssign<T> for Digest {
     }
 }
 
+impl SubAssign<EventId> for Digest {
+    /// Removes an event of this set.
+    fn sub_assign(&mut self, id: EventId) {
+        self.count = self.count.wrapping_sub(1);
+        let mut borrow = false;
+        for (limb, subtrahend) in self.sum.as_chunks_mut().0.iter_mut().zip(id.0.as_chunks().0) {
+            let difference;
+            (difference, borrow) =
+                u64::from_le_bytes(*limb).borrowing_sub(u64::from_le_bytes(*subtrahend), borrow);
+            *limb = difference.to_le_bytes();
+        }
+    }
+}
+
 impl<T: Into<Digest>> Sum<T> for Digest {
     fn sum<I: Iterator<Item = T>>(items: I) -> Self {
         let mut total = Self::default();
@@ -69,10 +83,12 @@ mod tests {
     use super::*;
 
     #[test]
-    fn carry_propagates_through_every_limb() {
+    fn carry_and_borrow_propagate_through_every_limb() {
         let one = EventId(std::array::from_fn(|index| u8::from(index == 0)));
-        let digest: Digest = [EventId([0xff; 32]), one].into_iter().sum();
+        let mut digest: Digest = [EventId([0xff; 32]), one].into_iter().sum();
         assert_eq!(digest, Digest { count: 2, sum: [0; 32] });
+        digest -= one;
+        assert_eq!(digest, EventId([0xff; 32]).into());
     }
 
     #[test]

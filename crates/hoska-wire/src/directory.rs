@@ -23,8 +23,8 @@ pub struct RelayEntry {
     pub is_draining: bool,
 }
 
-/// The relays of a network and the credentials that they refuse.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+/// The relays of a network, the credentials that they refuse, and how long they keep messages.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Directory {
     /// A directory replaces any with a lower version.
     pub version: u64,
@@ -32,6 +32,8 @@ pub struct Directory {
     pub relays: Vec<RelayEntry>,
     /// The public keys of revoked credentials.
     pub revoked_credentials: Vec<PublicKey>,
+    /// How long relays keep messages and attachments. With `None` they delete nothing.
+    pub retention_seconds: Option<u32>,
 }
 
 /// A [`Directory`] that has not been verified yet.

@@ -4,7 +4,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::directory::{RelayId, SignedDirectory};
-use crate::envelope::Envelope;
+use crate::envelope::{Envelope, Epoch};
 use crate::id::{EventId, ShortId, Topic, WrapHint};
 use crate::query::{Answer, Query};
 use crate::signature::{InvalidSignature, Signature, SigningKey};
@@ -115,6 +115,8 @@ pub enum RelayFrame {
         holder: RelayId,
         /// False if the holder is a stand-in or is catching up, so that it may lack saved events.
         is_complete: bool,
+        /// Messages and chunks of lower epochs have expired, so the holder does not need them again.
+        horizon: Epoch,
         /// The result.
         answer: Answer,
     },

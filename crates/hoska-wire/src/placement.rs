@@ -56,7 +56,7 @@ mod tests {
             is_draining: false,
         };
         let relays = (0..relay_count).map(build_entry).collect();
-        Directory { version: 1, relays, revoked_credentials: Vec::new() }
+        Directory { version: 1, relays, ..Directory::default() }
     }
 
     #[test]

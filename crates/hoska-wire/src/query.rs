@@ -55,6 +55,11 @@ pub enum Query {
         /// The size of the page.
         max_bytes: u32,
     },
+    /// Lists the epochs whose messages have expired.
+    ListExpired {
+        /// The lowest epoch to list.
+        first: Epoch,
+    },
 }
 
 /// How a holder's events in one range differ from the requester's.
@@ -100,4 +105,6 @@ pub enum Answer {
         /// The number of IDs that were looked up before the page was full.
         searched_count: u32,
     },
+    /// Up to [`MAX_LISTED_IDS`] ascending epochs, each with the number of messages that it had.
+    ListExpired(Vec<(Epoch, u32)>),
 }

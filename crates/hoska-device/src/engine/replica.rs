@@ -59,6 +59,21 @@ impl Replica for Engine {
         Ok(())
     }
 
+    fn get_first_imported_epoch(&mut self, topic: Topic) -> Result<Epoch, Error> {
+        self.transact(|transaction| {
+            let query = "SELECT first_epoch FROM carried_topics WHERE topic = ?";
+            let first_epoch =
+                transaction.gate.query_optional(query, [topic.0], |row| row.get(0))?;
+            Ok(first_epoch.unwrap_or(Epoch::MAX))
+        })
+    }
+
+    fn record_expired(&mut self, topic: Topic, counts: &[(Epoch, u32)]) -> Result<(), Error> {
+        // Without the operator's word, a relay could invent missed messages.
+        let counts = if self.has_retention() { counts } else { &[] };
+        self.transact(|transaction| transaction.record_expired(topic, counts))
+    }
+
     fn set_control_synced(&mut self, topic: Topic, is_synced: bool) {
         if is_synced {
             self.memory.synced_topics.insert(topic);

@@ -161,7 +161,9 @@ impl History {
         if let Some((&topic, outage)) = next
             && now >= outage.request_time.max(self.next_request_time)
         {
-            let first_epoch = outage.first_epoch;
+            // Where messages expire, older epochs differ between members permanently.
+            let has_retention = links.directory().retention_seconds.is_some();
+            let first_epoch = if has_retention { outage.recent_epoch } else { outage.first_epoch };
             let payload =
                 build_request(sum_classes(replica, topic)?, first_epoch, outage.recent_epoch);
             (outage.request_time, self.next_request_time) =

@@ -25,7 +25,7 @@ pub fn build_environment(seed: &str) -> Environment {
 
 pub fn build_network() -> Network {
     let operator_key = SigningKey::from_seed(&[1; 32]);
-    let directory = Directory { version: 1, relays: Vec::new(), revoked_credentials: Vec::new() };
+    let directory = Directory { version: 1, ..Directory::default() };
     Network {
         format_version: NETWORK_FORMAT_VERSION,
         operator_key: operator_key.public_key(),

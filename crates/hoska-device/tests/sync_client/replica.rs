@@ -142,6 +142,14 @@ impl Replica for MemoryReplica {
         Ok(())
     }
 
+    fn get_first_imported_epoch(&mut self, _topic: Topic) -> Result<Epoch, Error> {
+        Ok(0)
+    }
+
+    fn record_expired(&mut self, _topic: Topic, _counts: &[(Epoch, u32)]) -> Result<(), Error> {
+        Ok(())
+    }
+
     fn set_control_synced(&mut self, topic: Topic, is_synced: bool) {
         self.synced_topics.remove(&topic);
         self.synced_topics.extend(is_synced.then_some(topic));

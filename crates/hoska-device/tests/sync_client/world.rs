@@ -133,7 +133,7 @@ impl World {
             is_draining: false,
         };
         let relays = keys.iter().map(to_entry).collect();
-        let directory = Directory { version: 1, relays, revoked_credentials: Vec::new() };
+        let directory = Directory { version: 1, relays, ..Directory::default() };
         let network = Network {
             format_version: NETWORK_FORMAT_VERSION,
             operator_key: operator_key.public_key(),

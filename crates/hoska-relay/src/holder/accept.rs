@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
+use hoska_wire::placement::get_partition;
 use hoska_wire::{RelayId, Topic};
 
 use super::offer::MAX_OFFER_ITEMS;
@@ -50,6 +51,9 @@ impl Holder {
         }
         let mut offer = AcceptedOffer::default();
         for item in items.into_iter().take(MAX_OFFER_ITEMS) {
+            if item.horizon > 0 && self.topology.is_home(&peer.id, get_partition(&item.topic)) {
+                self.writer.add_horizon_claim(&item.topic, peer.id, item.horizon)?;
+            }
             let digest = self.writer.store().get_digest(item.topic, item.bucket)?;
             if digest.to_fingerprint() != item.fingerprint {
                 offer.queued.push_back(item);

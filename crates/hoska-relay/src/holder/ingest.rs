@@ -144,6 +144,17 @@ impl Holder {
         let mut epochs = Vec::new();
         for id in header.iter_dependencies() {
             match self.find_dependency(envelope, id)? {
+                // Retention keeps a message only for the replies to it.
+                Some(bucket)
+                    if bucket.class != Class::Control
+                        && (header.class == Class::Control || header.key_id() == Some(id)) =>
+                {
+                    let reason = format!(
+                        "dependency {id} of event {} is not a control event",
+                        envelope.id()
+                    );
+                    return Ok(Some(Staging::Refused(Refusal::Invalid(reason))));
+                }
                 Some(bucket) => epochs.push(u64::from(bucket.epoch)),
                 None => return Ok(Some(Staging::MissingDependency(id))),
             }

@@ -10,6 +10,7 @@ mod offer;
 mod progress;
 mod pull;
 mod repair;
+mod retention;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -24,6 +25,7 @@ use self::offer::{Changes, Offers};
 use self::progress::Progress;
 use self::pull::Pulls;
 use self::repair::Repairs;
+use self::retention::Retention;
 use crate::endpoint::{TICK_INTERVAL, Time};
 use crate::message::{Context, HolderInput, Message, Peer, RouterInput};
 use crate::protocol::{PeerFrame, ReplicationFrame};
@@ -49,6 +51,7 @@ pub(crate) struct Holder {
     pulls: Pulls,
     repairs: Repairs,
     progress: Progress,
+    retention: Retention,
     staged_changes: Changes,
     /// The staged events that subscribers are waiting for.
     staged_pushes: Vec<Envelope>,
@@ -74,6 +77,7 @@ impl Holder {
             context,
             topology,
             progress: Progress::load(writer.store(), now)?,
+            retention: Retention::new(writer.time(), now),
             writer,
             peers: BTreeMap::new(),
             substitutes: Substitutes::new(),
@@ -95,6 +99,7 @@ impl Holder {
     }
 
     pub fn handle_input(&mut self, input: HolderInput, now: Time) -> Result<()> {
+        self.writer.set_time(self.retention.get_store_time(now));
         match input {
             HolderInput::Publish { peer, request_id, topic, envelopes } => {
                 self.ingest_publish(peer, request_id, topic, &envelopes, now);
@@ -167,8 +172,8 @@ impl Holder {
         }
         if has_events {
             self.context.metrics.commits.inc();
-            self.report_size();
         }
+        self.report_size();
         self.acknowledge_publishes();
         self.continue_committed_pulls(now)?;
         let changes = self.changed_topics.drain(..).map(RouterInput::Changed);
@@ -193,11 +198,12 @@ impl Holder {
         if is_maintenance_due || self.progress.is_stale() {
             self.update_progress(now);
         }
-        Ok(())
+        self.writer.set_time(self.retention.get_store_time(now));
+        self.advance_sweep(now)
     }
 
     pub fn get_deadline(&self) -> Time {
-        if self.progress.is_stale() {
+        if self.progress.is_stale() || self.retention.is_sweeping() {
             self.next_tick
         } else {
             self.next_tick.max(self.next_maintenance)
@@ -212,16 +218,18 @@ impl Holder {
         let limits = &self.context.limits;
         let usable_bytes = self.writer.get_free_bytes()?.saturating_sub(limits.min_free_bytes);
         let max_log_length = self.writer.log_length().saturating_add(usable_bytes);
-        self.max_log_length = max_log_length.min(limits.max_stored_bytes.unwrap_or(u64::MAX));
+        let max_stored_bytes = limits.max_stored_bytes.unwrap_or(u64::MAX);
+        self.max_log_length =
+            max_log_length.min(max_stored_bytes.saturating_add(self.writer.log_start()));
         if self.context.metrics.full.set(self.is_full().into()) == 0 && self.is_full() {
-            tracing::error!(stored_bytes = self.writer.log_length(), "storage is full");
+            tracing::error!(stored_bytes = self.writer.get_stored_length(), "storage is full");
         }
         Ok(())
     }
 
     fn report_size(&self) {
         self.context.metrics.stored_events.set(self.writer.event_count() as i64);
-        self.context.metrics.stored_bytes.set(self.writer.log_length() as i64);
+        self.context.metrics.stored_bytes.set(self.writer.get_stored_length() as i64);
     }
 
     /// Returns the other homes of `topic` that have a link.

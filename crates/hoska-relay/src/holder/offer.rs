@@ -137,7 +137,7 @@ impl Holder {
         let store = self.writer.store();
         let to_item = |&((topic, bucket), skip): &(Change, u64)| {
             let fingerprint = store.get_digest(topic, bucket)?.to_fingerprint();
-            Ok(OfferItem { topic, bucket, skip, fingerprint })
+            Ok(OfferItem { topic, bucket, skip, fingerprint, horizon: 0 })
         };
         let items = offers.outstanding_changes.iter().map(to_item).collect::<Result<_>>()?;
         let peer = offers.peer;
@@ -176,6 +176,7 @@ impl Holder {
                 topic,
                 bucket: None,
                 skip: 0,
+                horizon: 0,
                 fingerprint: digest.to_fingerprint(),
             }));
         }
@@ -184,6 +185,9 @@ impl Holder {
         let directory_version = self.topology.directory().version;
         let lane = Lane::Scan(ScanProgress { directory_version, next_partition: cursor.0 });
         let peer = offers.peer;
+        for item in &mut items {
+            item.horizon = self.get_expiry_filter(&id, &item.topic)?.horizon;
+        }
         self.send(peer, PeerFrame::Replication(ReplicationFrame::Offer { lane, items }));
         Ok(())
     }

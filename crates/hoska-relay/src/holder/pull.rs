@@ -14,7 +14,9 @@ use super::ingest::Staging;
 use super::{Holder, Result};
 use crate::endpoint::Time;
 use crate::message::{Peer, parse_publish};
-use crate::protocol::{Lane, Listing, OfferItem, PeerFrame, PullRequest, PullResponse};
+use crate::protocol::{
+    ExpiryFilter, Lane, Listing, OfferItem, PeerFrame, PullRequest, PullResponse,
+};
 use crate::reader::list_page;
 use crate::store::Bucket;
 
@@ -91,6 +93,7 @@ struct Pull {
     topic: Topic,
     purpose: Purpose,
     work: Work,
+    expiry_filter: ExpiryFilter,
     /// Events by a dependency that is in another bucket. They do not hold up the other events.
     deferred: BTreeMap<EventId, BTreeMap<EventId, Envelope>>,
     deferred_length: usize,
@@ -134,7 +137,8 @@ impl Pull {
         let envelopes =
             parsed.filter(|page| page.0 == self.topic).into_iter().flat_map(|page| page.1);
         let envelopes = envelopes.filter(|envelope| requested.remove(&envelope.id())).collect();
-        if !requested.is_empty() {
+        // The events that wait for a dependency decide the outcome at the end.
+        if requested.iter().any(|id| !self.deferred.contains_key(id)) {
             self.outcome = self.outcome.max(Outcome::Partial);
         }
         envelopes
@@ -185,6 +189,7 @@ impl Holder {
             topic,
             purpose,
             work,
+            expiry_filter: self.get_expiry_filter(&peer.id, &topic)?,
             deferred: BTreeMap::new(),
             deferred_length: 0,
             deadline: None,
@@ -213,12 +218,15 @@ impl Holder {
         let request = if !work.ids.is_empty() {
             PullRequest::Events(work.ids.iter().take(MAX_REQUESTED_IDS).copied().collect())
         } else if let Some(listing) = work.listing {
-            PullRequest::Ids(listing)
+            PullRequest::Ids(listing, pull.expiry_filter)
         } else if let Some(range) = work.bucket_range {
             PullRequest::Buckets(range)
         } else {
-            let outcome =
-                if pull.deferred.is_empty() { Outcome::Complete } else { Outcome::Partial };
+            // A peer that has rebuilt its index lists expired replies whose parents no relay has.
+            let mut deferred = pull.deferred.values().flat_map(BTreeMap::values);
+            let is_partial =
+                deferred.any(|event| event.header().epoch >= pull.expiry_filter.horizon);
+            let outcome = if is_partial { Outcome::Partial } else { Outcome::Complete };
             return self.finish_pull(&pull, outcome, now);
         };
         pull.deadline = Some(now + PULL_TIMEOUT);
@@ -247,7 +255,8 @@ impl Holder {
             (Ok(PullResponse::Ids { ids, next }), Some(listing), _) => {
                 pull.work.listing = next.filter(|next| *next > listing);
                 // Most of the peer's page is in the same page here, and a scan beats lookups.
-                let (known, _) = list_page(self.writer.store(), pull.topic, listing)?;
+                let (known, _) =
+                    list_page(self.writer.store(), pull.topic, listing, ExpiryFilter::default())?;
                 let known: HashSet<EventId> = known.into_iter().collect();
                 for id in ids.into_iter().filter(|id| !known.contains(id)) {
                     if self.writer.find_entry(&pull.topic, id)?.is_none() {

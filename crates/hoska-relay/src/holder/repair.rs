@@ -61,6 +61,12 @@ impl Holder {
     }
 
     pub(super) fn repair_and_scrub(&mut self, now: Time) -> Result<()> {
+        for (topic, id) in self.repairs.damaged.clone() {
+            let has_expired = self.writer.find_entry(&topic, id)?.is_none();
+            if has_expired {
+                self.repairs.damaged.remove(&(topic, id));
+            }
+        }
         self.context.metrics.damaged_events.set(self.repairs.damaged.len() as i64);
         let missing_wraps = std::mem::take(&mut self.repairs.missing_wraps);
         let defective: Vec<_> = self.repairs.damaged.union(&missing_wraps).copied().collect();

@@ -50,9 +50,15 @@ impl Router {
         let Some(mut query) = self.queries.remove(&request_id) else { return };
         match result {
             _ if !query.waiting.contains(&peer) => {}
-            Ok(HolderAnswer { is_complete, answer }) => {
+            Ok(HolderAnswer { is_complete, horizon, answer }) => {
                 let request_id = query.request.request_id;
-                let frame = RelayFrame::Answer { request_id, holder: peer.id, is_complete, answer };
+                let frame = RelayFrame::Answer {
+                    request_id,
+                    holder: peer.id,
+                    is_complete,
+                    horizon,
+                    answer,
+                };
                 return self.respond_to_query(&query.request, frame);
             }
             Err(refusal) => {

@@ -169,7 +169,8 @@ impl Shard {
             }
         }
         // Devices have no use for revocations, which can be long.
-        if topology.directory().relays != self.topology.directory().relays {
+        let (new, old) = (topology.directory(), self.topology.directory());
+        if new.relays != old.relays || new.retention_seconds != old.retention_seconds {
             self.send_to_all(&RelayFrame::Directory(topology.signed().clone()), now);
         }
         self.topology = topology;

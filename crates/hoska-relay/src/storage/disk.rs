@@ -1,26 +1,24 @@
-//! Storage in a directory: the log is one file and the index is a fjall database.
+//! Storage in a directory: the log is a series of files and the index is a fjall database.
 //! `journal/relay-storage.md` compares this with other engines.
 
 use std::collections::BTreeMap;
-use std::fs::{self, File, TryLockError};
+use std::fs::{self, File};
 use std::io::{self, ErrorKind};
-use std::num::NonZeroU64;
 use std::ops::Bound::Included;
-use std::os::unix::fs::{FileExt, OpenOptionsExt};
+use std::ops::ControlFlow;
 use std::path::{Path, PathBuf};
-use std::sync::atomic::{AtomicU64, Ordering};
 
 use bytes::Bytes;
 use fjall::config::{CompressionPolicy, PartitioningPolicy};
 use fjall::{Database, Keyspace, KeyspaceCreateOptions, PersistMode};
 use parking_lot::RwLock;
 
-use super::{Storage, StorageError, Visitor, durability};
+use super::segments::SegmentedLog;
+use super::{Storage, StorageError, Visitor};
 use crate::files;
 
 const FORMAT_VERSION: u32 = 1;
 const VERSION_FILE: &str = "format-version";
-const LOG_FILE: &str = "events.log";
 const INDEX_DIRECTORY: &str = "index";
 /// Exists from an index failure until the next start.
 const REBUILD_FILE: &str = "rebuild-index";
@@ -39,39 +37,27 @@ pub struct DiskStorage {
     index: Keyspace,
     /// The newest rows. Digest rows change with every commit, and a scan in an LSM tree would step
     /// over each of their versions; here they are overwritten in place.
-    buffered_rows: RwLock<BTreeMap<Vec<u8>, Bytes>>,
-    log_length: AtomicU64,
+    buffered_rows: RwLock<BTreeMap<Vec<u8>, Option<Bytes>>>,
     /// Holds the lock on the store, so it is the last field to be dropped.
-    log: File,
+    log: SegmentedLog,
 }
 
 impl DiskStorage {
     /// Opens or creates the storage in `root`, and locks it against other processes.
     pub fn open(root: &Path) -> Result<Self, StorageError> {
-        let to_error = || StorageError::io(format!("open the store in {}", root.display()));
-        files::create_directory(root).map_err(to_error())?;
-        let mut options = File::options();
-        options.read(true).write(true).create(true).mode(0o600);
-        let log = options.open(root.join(LOG_FILE)).map_err(to_error())?;
-        log.try_lock().map_err(|error| match error {
-            TryLockError::WouldBlock => StorageError::Locked(root.to_owned()),
-            TryLockError::Error(error) => to_error()(error),
-        })?;
+        let log = SegmentedLog::open(root)?;
         check_version(&root.join(VERSION_FILE))?;
-        let log_length = log.metadata().map_err(to_error())?.len();
-        durability::rewrite_tail(&log, log_length).map_err(StorageError::io("sync the log"))?;
-        for directory in [root.to_owned(), root.join("..")] {
-            files::sync_directory(&directory).map_err(to_error())?;
-        }
         let (database, index) = open_or_replace_index(root)?;
-        let (log_length, buffered_rows) = (log_length.into(), RwLock::default());
-        Ok(Self { root: root.to_owned(), database, index, buffered_rows, log_length, log })
+        Ok(Self { root: root.to_owned(), database, index, buffered_rows: RwLock::default(), log })
     }
 
     fn flush_buffered_rows(&self) -> Result<(), StorageError> {
         let mut batch = self.database.batch().durability(Some(PersistMode::Buffer));
         for (key, value) in self.buffered_rows.read().iter() {
-            batch.insert(&self.index, &key[..], &value[..]);
+            match value {
+                Some(value) => batch.insert(&self.index, &key[..], &value[..]),
+                None => batch.remove(&self.index, &key[..]),
+            }
         }
         batch.commit().map_err(|error| self.invalidate_index(error))?;
         self.buffered_rows.write().clear();
@@ -142,32 +128,34 @@ fn open_index(path: &Path) -> fjall::Result<(Database, Keyspace)> {
 }
 
 impl Storage for DiskStorage {
+    fn get_log_start(&self) -> u64 {
+        self.log.get_start()
+    }
+
     fn get_log_length(&self) -> u64 {
-        self.log_length.load(Ordering::Acquire)
+        self.log.get_length()
     }
 
     fn append_log(&self, bytes: &[u8]) -> Result<(), StorageError> {
-        let offset = self.get_log_length();
-        durability::append_bytes(&self.log, offset, bytes)?;
-        self.log_length.store(offset + bytes.len() as u64, Ordering::Release);
-        Ok(())
+        self.log.append(bytes)
     }
 
     fn read_log(&self, offset: u64, length: usize) -> Option<Bytes> {
-        let mut bytes = vec![0; length];
-        let result = self.log.read_exact_at(&mut bytes, offset);
-        result.inspect_err(|error| tracing::warn!(%error, offset, "cannot read the log")).ok()?;
-        Some(bytes.into())
+        let result = self.log.read(offset, length).map(Bytes::from);
+        result.inspect_err(|error| tracing::warn!(%error, offset, "cannot read the log")).ok()
     }
 
     #[cfg(target_os = "linux")]
     fn prefetch_log(&self, offset: u64, length: usize) {
-        let length = NonZeroU64::new(length as u64);
         // Only a hint: the read reports any error.
-        let _ = rustix::fs::fadvise(&self.log, offset, length, rustix::fs::Advice::WillNeed);
+        let _ = self.log.prefetch(offset, length);
     }
 
-    fn write_index(&self, rows: Vec<(Vec<u8>, Bytes)>) -> Result<(), StorageError> {
+    fn discard_log(&self, offset: u64) -> Result<(), StorageError> {
+        self.log.discard(offset).map_err(StorageError::io("delete a file of the log"))
+    }
+
+    fn write_index(&self, rows: Vec<(Vec<u8>, Option<Bytes>)>) -> Result<(), StorageError> {
         let row_count = {
             let mut buffered_rows = self.buffered_rows.write();
             buffered_rows.extend(rows);
@@ -176,9 +164,14 @@ impl Storage for DiskStorage {
         if row_count >= MAX_BUFFERED_ROWS { self.flush_buffered_rows() } else { Ok(()) }
     }
 
+    fn sync_index(&self) -> Result<(), StorageError> {
+        self.flush_buffered_rows()?;
+        self.database.persist(PersistMode::SyncAll).map_err(|error| self.invalidate_index(error))
+    }
+
     fn get_index(&self, key: &[u8]) -> Result<Option<Bytes>, StorageError> {
         if let Some(value) = self.buffered_rows.read().get(key) {
-            return Ok(Some(value.clone()));
+            return Ok(value.clone());
         }
         let value = self.index.get(key).map_err(|error| self.invalidate_index(error))?;
         Ok(value.map(|value| Bytes::copy_from_slice(&value)))
@@ -193,32 +186,35 @@ impl Storage for DiskStorage {
             (buffered, self.index.range(first..=last))
         };
         let mut buffered = buffered.into_iter().peekable();
+        let mut visit = |key: &[u8], value: Option<&[u8]>| {
+            value.map_or(ControlFlow::Continue(()), |value| visit(key, value))
+        };
         for row in stored {
             let (key, value) = row.into_inner().map_err(|error| self.invalidate_index(error))?;
             let mut is_replaced = false;
             while let Some((new_key, new_value)) = buffered.next_if(|row| row.0[..] <= key[..]) {
                 is_replaced = new_key[..] == key[..];
-                if visit(&new_key, &new_value).is_break() {
+                if visit(&new_key, new_value.as_deref()).is_break() {
                     return Ok(());
                 }
             }
-            if !is_replaced && visit(&key, &value).is_break() {
+            if !is_replaced && visit(&key, Some(&value)).is_break() {
                 return Ok(());
             }
         }
-        let _ = buffered.try_for_each(|(key, value)| visit(&key, &value));
+        let _ = buffered.try_for_each(|(key, value)| visit(&key, value.as_deref()));
         Ok(())
     }
 
     fn clear_index(&self) -> Result<(), StorageError> {
         self.buffered_rows.write().clear();
+        self.index.clear().map_err(|error| self.invalidate_index(error))?;
         // The old rows must not return after a crash, when the log may have grown past them.
-        let result = self.index.clear().and_then(|()| self.database.persist(PersistMode::SyncAll));
-        result.map_err(|error| self.invalidate_index(error))
+        self.sync_index()
     }
 
     fn get_free_bytes(&self) -> Result<u64, StorageError> {
-        let statistics = rustix::fs::fstatvfs(&self.log)
+        let statistics = rustix::fs::statvfs(&self.root)
             .map_err(|error| StorageError::io("read the free space")(error.into()))?;
         Ok(statistics.f_bavail.saturating_mul(statistics.f_frsize))
     }

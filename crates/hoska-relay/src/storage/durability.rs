@@ -1,4 +1,4 @@
-//! Appends to the log file, and recovery from a failed fsync.
+//! Appends to a file of the log, and recovery from a failed fsync.
 //!
 //! After a failed fsync, Linux keeps the pages readable and marks them clean, so a later fsync
 //! succeeds without writing them. A relay that restarts without a reboot would index and acknowledge
@@ -18,16 +18,11 @@ const BLOCK_LENGTH: usize = 4096;
 /// The operations that tests make fail.
 pub(super) trait LogFile: FileExt {
     fn sync(&self) -> io::Result<()>;
-    fn truncate(&self, length: u64) -> io::Result<()>;
 }
 
 impl LogFile for File {
     fn sync(&self) -> io::Result<()> {
         self.sync_data()
-    }
-
-    fn truncate(&self, length: u64) -> io::Result<()> {
-        self.set_len(length)
     }
 }
 
@@ -39,20 +34,17 @@ pub(super) fn append_bytes(
 ) -> Result<(), StorageError> {
     let offsets = (log_length..).step_by(MAX_UNSYNCED_LENGTH);
     for (offset, chunk) in offsets.zip(bytes.chunks(MAX_UNSYNCED_LENGTH)) {
-        if let Err(error) = file.write_all_at(chunk, offset) {
-            file.truncate(log_length).map_err(StorageError::io("undo a failed append"))?;
-            return Err(match error.kind() {
-                ErrorKind::StorageFull | ErrorKind::QuotaExceeded => StorageError::Full,
-                _ => StorageError::io("append to the log")(error),
-            });
-        }
-        if let Err(error) = file.sync() {
-            // This only spares the next start from writing to the same sectors.
-            let _ = file.truncate(log_length);
-            return Err(StorageError::io("sync the log")(error));
-        }
+        file.write_all_at(chunk, offset).map_err(to_append_error)?;
+        file.sync().map_err(StorageError::io("sync the log"))?;
     }
     Ok(())
+}
+
+pub(super) fn to_append_error(error: io::Error) -> StorageError {
+    match error.kind() {
+        ErrorKind::StorageFull | ErrorKind::QuotaExceeded => StorageError::Full,
+        _ => StorageError::io("append to the log")(error),
+    }
 }
 
 /// Makes every readable byte of `file` durable, however the previous process ended.
@@ -75,7 +67,7 @@ mod tests {
 
     use super::*;
 
-    /// A file behind a page cache, which cannot be truncated.
+    /// A file behind a page cache.
     #[derive(Default)]
     struct CachedFile {
         cache: RefCell<Vec<u8>>,
@@ -109,10 +101,6 @@ mod tests {
             disk.resize(cache.len(), 0);
             ranges.into_iter().for_each(|range| disk[range.clone()].copy_from_slice(&cache[range]));
             Ok(())
-        }
-
-        fn truncate(&self, _length: u64) -> io::Result<()> {
-            Err(io::Error::other("injected failure"))
         }
     }
 

@@ -17,12 +17,24 @@ pub struct MemoryStorage(RwLock<State>);
 #[derive(Clone, Debug, Default)]
 struct State {
     log: Vec<u8>,
+    /// The earlier bytes of `log` are zero.
+    log_start: usize,
     index: BTreeMap<Vec<u8>, Bytes>,
     /// For each index write since the last power loss, the values that it replaced.
     undo_records: Vec<Vec<(Vec<u8>, Option<Bytes>)>>,
     capacity: Option<u64>,
     torn_length: Option<usize>,
     unreadable_offset: Option<u64>,
+}
+
+impl State {
+    /// Returns the previous value.
+    fn replace_row(&mut self, key: Vec<u8>, value: Option<Bytes>) -> Option<Bytes> {
+        match value {
+            Some(value) => self.index.insert(key, value),
+            None => self.index.remove(&key),
+        }
+    }
 }
 
 impl MemoryStorage {
@@ -40,11 +52,9 @@ impl MemoryStorage {
     /// Loses the last `write_count` index writes, as a crash may. No relay may be running.
     pub fn lose_unsynced_writes(&self, write_count: usize) {
         let state = &mut *self.0.write();
-        for (key, value) in state.undo_records.drain(..).rev().take(write_count).flatten() {
-            match value {
-                Some(value) => state.index.insert(key, value),
-                None => state.index.remove(&key),
-            };
+        let undo_records = std::mem::take(&mut state.undo_records).into_iter().rev();
+        for (key, value) in undo_records.take(write_count).flatten() {
+            state.replace_row(key, value);
         }
     }
 
@@ -68,6 +78,10 @@ impl Clone for MemoryStorage {
 }
 
 impl Storage for MemoryStorage {
+    fn get_log_start(&self) -> u64 {
+        self.0.read().log_start as u64
+    }
+
     fn get_log_length(&self) -> u64 {
         self.0.read().log.len() as u64
     }
@@ -94,10 +108,23 @@ impl Storage for MemoryStorage {
         state.log.get(offset as usize..)?.get(..length).map(Bytes::copy_from_slice)
     }
 
-    fn write_index(&self, rows: Vec<(Vec<u8>, Bytes)>) -> Result<(), StorageError> {
+    fn discard_log(&self, offset: u64) -> Result<(), StorageError> {
         let state = &mut *self.0.write();
-        let replace = |(key, value): (Vec<u8>, _)| (key.clone(), state.index.insert(key, value));
-        state.undo_records.push(rows.into_iter().map(replace).collect());
+        state.log[state.log_start..offset as usize].fill(0);
+        state.log_start = offset as usize;
+        Ok(())
+    }
+
+    fn write_index(&self, rows: Vec<(Vec<u8>, Option<Bytes>)>) -> Result<(), StorageError> {
+        let state = &mut *self.0.write();
+        let replace = |(key, value): (Vec<u8>, _)| (key.clone(), state.replace_row(key, value));
+        let undo_record = rows.into_iter().map(replace).collect();
+        state.undo_records.push(undo_record);
+        Ok(())
+    }
+
+    fn sync_index(&self) -> Result<(), StorageError> {
+        self.0.write().undo_records.clear();
         Ok(())
     }
 
@@ -121,6 +148,9 @@ impl Storage for MemoryStorage {
 
     fn get_free_bytes(&self) -> Result<u64, StorageError> {
         let state = self.0.read();
-        Ok(state.capacity.unwrap_or(u64::MAX).saturating_sub(state.log.len() as u64))
+        Ok(state
+            .capacity
+            .unwrap_or(u64::MAX)
+            .saturating_sub((state.log.len() - state.log_start) as u64))
     }
 }

@@ -4,6 +4,7 @@
 mod disk;
 mod durability;
 mod memory;
+mod segments;
 
 use std::io;
 use std::ops::ControlFlow;
@@ -56,7 +57,10 @@ pub type Visitor<'a> = &'a mut dyn FnMut(&[u8], &[u8]) -> ControlFlow<()>;
 
 /// A log and an index. One thread writes while others read.
 pub trait Storage: Send + Sync {
-    /// Returns the length of the log.
+    /// Returns the offset of the first byte of the log that has not been discarded.
+    fn get_log_start(&self) -> u64;
+
+    /// Returns the length of the log, including what has been discarded.
     fn get_log_length(&self) -> u64;
 
     /// Appends `bytes` to the log, and returns once they are durable.
@@ -68,8 +72,15 @@ pub trait Storage: Send + Sync {
     /// Announces a read, so that several can proceed in parallel.
     fn prefetch_log(&self, _offset: u64, _length: usize) {}
 
-    /// Writes `rows` atomically. A crash may lose any number of the latest writes.
-    fn write_index(&self, rows: Vec<(Vec<u8>, Bytes)>) -> Result<(), StorageError>;
+    /// Frees the space of some or all of the log before `offset`.
+    fn discard_log(&self, offset: u64) -> Result<(), StorageError>;
+
+    /// Writes `rows` atomically, and removes those without a value. A crash may lose any number of
+    /// the latest writes.
+    fn write_index(&self, rows: Vec<(Vec<u8>, Option<Bytes>)>) -> Result<(), StorageError>;
+
+    /// Makes the writes to the index durable.
+    fn sync_index(&self) -> Result<(), StorageError>;
 
     /// Returns the value of `key`.
     fn get_index(&self, key: &[u8]) -> Result<Option<Bytes>, StorageError>;

@@ -1,5 +1,6 @@
 //! The events of a relay, by topic. Everything that a [`Store`] returns is durable.
 
+mod deletion;
 mod record;
 mod schema;
 #[cfg(test)]
@@ -11,14 +12,16 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use hoska_wire::placement::Partition;
-use hoska_wire::{Digest, EventId, ShortId, Topic, codec};
+use hoska_wire::{Digest, Epoch, EventId, ShortId, Topic, codec};
 use serde::de::DeserializeOwned;
 
-pub(crate) use schema::{Bucket, EventRow, FIRST_TOPIC, LAST_TOPIC, TopicCursor, to_cursor};
+pub(crate) use schema::{
+    Bucket, EventRow, FIRST_TOPIC, LAST_TOPIC, StoreTime, TopicCursor, to_cursor,
+};
 pub(crate) use writer::StoreWriter;
 
 use self::record::Location;
-use self::schema::IdEntry;
+use self::schema::{CHECKPOINT_KEY, Checkpoint, Horizon, IdEntry};
 use crate::storage::{Storage, StorageError};
 
 type Result<T> = std::result::Result<T, StorageError>;
@@ -121,11 +124,36 @@ impl Store {
     /// Returns the events whose IDs start with `id`. There is rarely more than one.
     pub fn find_events(&self, topic: &Topic, id: ShortId) -> Result<Vec<EventRow>> {
         let entries: Vec<IdEntry> = self.get_row(&schema::encode_id_key(topic, id))?;
-        let load_row = |entry: &IdEntry| {
+        let mut rows = Vec::new();
+        for entry in entries {
             let key = schema::encode_event_key(topic, entry.bucket, entry.position);
-            decode_row(&self.storage.get_index(&key)?.unwrap_or_default())
-        };
-        entries.iter().map(load_row).collect()
+            // The writer may have deleted or moved the row since the entry was read.
+            rows.extend(self.find_row(&key)?.filter(|row: &EventRow| row.id == entry.id));
+        }
+        Ok(rows)
+    }
+
+    /// Returns the time of the last commit.
+    pub fn get_time(&self) -> Result<StoreTime> {
+        Ok(self.get_row::<Checkpoint>(CHECKPOINT_KEY)?.time)
+    }
+
+    /// Returns the epoch below which messages of `topic` have expired, here or at two other homes.
+    pub fn get_horizon(&self, topic: &Topic) -> Result<Epoch> {
+        let Horizon { own, claims } = self.get_row(&schema::encode_horizon_key(topic))?;
+        Ok(claims.get(1).map_or(own, |(claim, _)| own.max(*claim)))
+    }
+
+    /// Lists up to `limit` expired epochs from `first` on, with the number of messages that each had.
+    pub fn list_expired(
+        &self,
+        topic: &Topic,
+        first: Epoch,
+        limit: usize,
+    ) -> Result<Vec<(Epoch, u32)>> {
+        let [first, last] =
+            [first, Epoch::MAX].map(|epoch| schema::encode_expired_key(topic, epoch));
+        self.collect_rows(&first, &last, schema::decode_expired_key, |count, _| count < limit)
     }
 
     /// Reads the envelope of each row, or `None` where the record is damaged.
@@ -146,7 +174,11 @@ impl Store {
     }
 
     fn get_row<T: DeserializeOwned + Default>(&self, key: &[u8]) -> Result<T> {
-        self.storage.get_index(key)?.map_or_else(|| Ok(T::default()), |value| decode_row(&value))
+        Ok(self.find_row(key)?.unwrap_or_default())
+    }
+
+    fn find_row<T: DeserializeOwned>(&self, key: &[u8]) -> Result<Option<T>> {
+        self.storage.get_index(key)?.as_deref().map(decode_row).transpose()
     }
 
     fn collect_rows<K, V: DeserializeOwned>(

@@ -5,7 +5,7 @@
 //! ```
 //!
 //! The marker depends on the record's offset and length, so recovery finds the next record after
-//! a torn or corrupt one without hashing at every offset. The log is never truncated.
+//! a torn or corrupt one without hashing at every offset. Offsets are never reused.
 
 use bytes::Bytes;
 use hoska_wire::envelope::MAX_ENVELOPE_LENGTH;
@@ -14,7 +14,6 @@ use serde::{Deserialize, Serialize};
 use crate::storage::Storage;
 
 const HEADER_LENGTH: usize = 16;
-const WINDOW_LENGTH: u64 = 4 << 20;
 const BLOCK_LENGTH: usize = 4096;
 
 /// The position of a record in the log.
@@ -59,11 +58,15 @@ pub(super) fn append_record(buffer: &mut Vec<u8>, buffer_offset: u64, envelope: 
     location
 }
 
-/// Reads the intact records in a few MiB of the log from `start`. Also returns the offset at which
-/// to continue.
-pub(super) fn read_records(storage: &dyn Storage, start: u64) -> (Vec<(Location, Bytes)>, u64) {
+/// Reads the intact records that begin within `max_length` bytes of `start`. Also returns the offset
+/// at which to continue.
+pub(super) fn read_records(
+    storage: &dyn Storage,
+    start: u64,
+    max_length: u64,
+) -> (Vec<(Location, Bytes)>, u64) {
     let remaining_length = storage.get_log_length() - start;
-    let search_length = remaining_length.min(WINDOW_LENGTH) as usize;
+    let search_length = remaining_length.min(max_length) as usize;
     let window_length = search_length + HEADER_LENGTH + MAX_ENVELOPE_LENGTH;
     let window = read_window(storage, start, remaining_length.min(window_length as u64) as usize);
     let (mut records, mut index) = (Vec::new(), 0);

@@ -7,9 +7,12 @@
 //! | `d`, topic, class, epoch | the digest of the epoch |
 //! | `e`, topic, class, epoch, position | [`EventRow`] |
 //! | `i`, topic, short ID | the [`IdEntry`] of each event with that short ID |
+//! | `r`, topic, short ID | the number of stored replies to that message |
+//! | `h`, topic | [`Horizon`] |
+//! | `x`, topic, epoch | the number of messages that the epoch had when it expired |
 
 use hoska_wire::placement::{Partition, get_partition};
-use hoska_wire::{Class, Envelope, Epoch, EventId, ShortId, Topic};
+use hoska_wire::{Class, Envelope, Epoch, EventId, RelayId, ShortId, Topic};
 use serde::{Deserialize, Serialize};
 
 use super::record::Location;
@@ -33,17 +36,37 @@ impl Bucket {
     }
 }
 
+/// The seconds for which relays have run on a store. Unlike the wall clock, it is never ahead.
+pub(crate) type StoreTime = u32;
+
 /// How much of the log the index covers.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub(super) struct Checkpoint {
+    /// No row refers to an earlier record.
+    pub log_start: u64,
     pub log_length: u64,
+    /// The length of the records that rows refer to.
+    pub live_length: u64,
     pub event_count: u64,
+    pub time: StoreTime,
+}
+
+/// The epoch below which a topic's messages have expired.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(super) struct Horizon {
+    pub own: Epoch,
+    /// The two highest horizons of other homes, descending. A new disk learns its horizon from
+    /// them, and needs both because either relay may lie.
+    pub claims: Vec<(Epoch, RelayId)>,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) struct EventRow {
     pub id: EventId,
     pub location: Location,
+    pub stored_at: StoreTime,
+    /// The message that the event replies to.
+    pub parent: Option<ShortId>,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -94,4 +117,20 @@ pub(super) fn decode_bucket_key(key: &[u8]) -> Option<(Topic, Bucket, &[u8])> {
 
 pub(super) fn encode_id_key(topic: &Topic, id: ShortId) -> Vec<u8> {
     [b"i", &topic.0[..], &id.0].concat()
+}
+
+pub(super) fn encode_reply_count_key(topic: &Topic, id: ShortId) -> Vec<u8> {
+    [b"r", &topic.0[..], &id.0].concat()
+}
+
+pub(super) fn encode_horizon_key(topic: &Topic) -> Vec<u8> {
+    [b"h", &topic.0[..]].concat()
+}
+
+pub(super) fn encode_expired_key(topic: &Topic, epoch: Epoch) -> Vec<u8> {
+    [b"x", &topic.0[..], &epoch.to_be_bytes()].concat()
+}
+
+pub(super) fn decode_expired_key(key: &[u8]) -> Option<Epoch> {
+    key.last_chunk().copied().map(Epoch::from_be_bytes)
 }

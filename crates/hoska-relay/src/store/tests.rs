@@ -9,6 +9,7 @@ use hoska_wire::{Class, Envelope, Header, Seal};
 use super::*;
 use crate::storage::{DiskStorage, MemoryStorage};
 
+const FIRST_SEGMENT: &str = "log/0000000000";
 const TOPIC: Topic = Topic([7; 32]);
 
 fn create_event(index: u32) -> Envelope {
@@ -55,7 +56,7 @@ fn check_contents(writer: &StoreWriter, indexes: impl Iterator<Item = u32>) {
 }
 
 fn open_log(root: &Path) -> File {
-    File::options().write(true).open(root.join("events.log")).unwrap()
+    File::options().write(true).open(root.join(FIRST_SEGMENT)).unwrap()
 }
 
 #[test]
@@ -114,6 +115,32 @@ fn index_that_is_ahead_of_the_log_is_rebuilt() {
 }
 
 #[test]
+fn deletion_and_compaction_survive_reopening_and_a_rebuild_keeps_the_rest() {
+    let root = tempfile::tempdir().unwrap();
+    let mut writer = populate(root.path());
+    let all = [EventCursor::FIRST, EventCursor::LAST];
+    for (cursor, row) in writer.store().list_events(all, |_, _| true).unwrap().iter().rev() {
+        if cursor.bucket.epoch != 1 {
+            writer.delete_event(*cursor, row).unwrap();
+            writer.commit().unwrap();
+        }
+    }
+    let kept_indexes = || (0..3000).step_by(7);
+    check_contents(&writer, kept_indexes());
+    while writer.get_garbage_length() > 0 {
+        writer.compact_log().unwrap();
+        writer.commit().unwrap();
+    }
+    writer.free_compacted_log().unwrap();
+    // As if the compacted part were a whole segment.
+    open_log(root.path()).write_all_at(&vec![0; writer.log_start() as usize], 0).unwrap();
+    drop(writer);
+    check_contents(&open_writer(root.path()), kept_indexes());
+    fs::remove_dir_all(root.path().join("index")).unwrap();
+    check_contents(&open_writer(root.path()), kept_indexes());
+}
+
+#[test]
 fn open_store_and_unknown_format_are_refused() {
     let root = tempfile::tempdir().unwrap();
     let writer = open_writer(root.path());
@@ -135,7 +162,8 @@ fn record_format_is_stable() {
 fn store_of_format_version_1_opens() {
     let root = tempfile::tempdir().unwrap();
     let fixture = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/fixtures/store-v1");
-    for name in ["format-version", "events.log"] {
+    fs::create_dir(root.path().join("log")).unwrap();
+    for name in ["format-version", FIRST_SEGMENT] {
         fs::copy(fixture.join(name), root.path().join(name)).unwrap();
     }
     check_contents(&open_writer(root.path()), 0..20);

@@ -3,21 +3,26 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use hoska_wire::{Digest, Envelope, EventId, Topic, codec};
+use hoska_wire::{Class, Digest, Envelope, EventId, Topic, codec};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use super::record::{self, Location};
-use super::schema::{self, Bucket, CHECKPOINT_KEY, Checkpoint, EventRow, IdEntry};
-use super::{Result, Store, decode_row};
+use super::schema::{self, Bucket, CHECKPOINT_KEY, Checkpoint, EventRow, IdEntry, StoreTime};
+use super::{EventCursor, Result, Store, decode_row};
+
+/// The bytes of the log that recovery indexes at once.
+const RECOVERY_WINDOW_LENGTH: u64 = 4 << 20;
 
 /// Collects events into one commit. Its lookups include the events that are not committed yet.
 pub(crate) struct StoreWriter {
-    store: Store,
-    checkpoint: Checkpoint,
+    pub(super) store: Store,
+    pub(super) checkpoint: Checkpoint,
+    /// The next checkpoint, except for its `log_length`.
+    pub(super) staged_checkpoint: Checkpoint,
     staged_records: Vec<u8>,
-    staged_rows: BTreeMap<Vec<u8>, Bytes>,
-    staged_event_count: u64,
+    /// `None` removes a row.
+    staged_rows: BTreeMap<Vec<u8>, Option<Bytes>>,
 }
 
 impl StoreWriter {
@@ -30,15 +35,14 @@ impl StoreWriter {
             storage.clear_index()?;
             checkpoint = Checkpoint::default();
         }
-        let mut writer = Self {
-            store,
-            checkpoint,
-            staged_records: Vec::new(),
-            staged_rows: BTreeMap::new(),
-            staged_event_count: 0,
-        };
-        while writer.checkpoint.log_length < storage.get_log_length() {
-            let (records, end) = record::read_records(&*storage, writer.checkpoint.log_length);
+        checkpoint.log_start = checkpoint.log_start.max(storage.get_log_start());
+        checkpoint.log_length = checkpoint.log_length.max(checkpoint.log_start);
+        let (staged_records, staged_rows) = Default::default();
+        let mut writer =
+            Self { store, checkpoint, staged_checkpoint: checkpoint, staged_records, staged_rows };
+        while writer.log_length() < storage.get_log_length() {
+            let (records, end) =
+                record::read_records(&*storage, writer.log_length(), RECOVERY_WINDOW_LENGTH);
             for (location, bytes) in records {
                 if let Ok(envelope) = Envelope::parse(bytes) {
                     writer.stage_rows(&envelope, location)?;
@@ -57,12 +61,29 @@ impl StoreWriter {
         self.checkpoint.event_count
     }
 
+    pub fn log_start(&self) -> u64 {
+        self.checkpoint.log_start
+    }
+
     pub fn log_length(&self) -> u64 {
         self.checkpoint.log_length
     }
 
+    /// Returns the length of the log without the part that has been compacted.
+    pub fn get_stored_length(&self) -> u64 {
+        self.log_length() - self.log_start()
+    }
+
     pub fn staged_length(&self) -> usize {
         self.staged_records.len()
+    }
+
+    pub fn time(&self) -> StoreTime {
+        self.staged_checkpoint.time
+    }
+
+    pub fn set_time(&mut self, time: StoreTime) {
+        self.staged_checkpoint.time = time;
     }
 
     pub fn get_free_bytes(&self) -> Result<u64> {
@@ -75,6 +96,10 @@ impl StoreWriter {
         Ok(entries.into_iter().find(|entry| entry.id == id))
     }
 
+    pub fn find_event(&self, cursor: EventCursor) -> Result<Option<EventRow>> {
+        self.find_row(&cursor.encode())
+    }
+
     /// Adds an event to the next commit, and returns its position in its bucket. If it is stored
     /// already, this copy replaces the old one.
     pub fn stage(&mut self, envelope: &Envelope) -> Result<u64> {
@@ -84,61 +109,104 @@ impl StoreWriter {
         self.stage_rows(envelope, location)
     }
 
-    /// Makes the staged events durable, and then visible. On an error they are discarded.
+    /// Makes the staged events durable, and then all staged changes visible. On an error they are
+    /// discarded.
     pub fn commit(&mut self) -> Result<()> {
         let records = std::mem::take(&mut self.staged_records);
-        if records.is_empty() {
+        if self.staged_rows.is_empty() {
             return Ok(());
         }
-        if let Err(error) = self.store.storage.append_log(&records) {
+        if !records.is_empty()
+            && let Err(error) = self.store.storage.append_log(&records)
+        {
             self.staged_rows.clear();
-            self.staged_event_count = 0;
+            self.staged_checkpoint = Checkpoint { time: self.time(), ..self.checkpoint };
             return Err(error);
         }
         self.write_rows(self.checkpoint.log_length + records.len() as u64)
     }
 
+    /// Makes the next commit write the checkpoint, even if nothing else has changed.
+    pub fn stage_checkpoint(&mut self) {
+        self.put_row(CHECKPOINT_KEY.to_vec(), &{ self.staged_checkpoint });
+    }
+
     fn stage_rows(&mut self, envelope: &Envelope, location: Location) -> Result<u64> {
         let (topic, id, bucket) = (envelope.topic(), envelope.id(), Bucket::of(envelope));
+        let parent = envelope.header().dependencies.first().map(EventId::to_short);
+        let parent = parent.filter(|_| bucket.class != Class::Control);
+        let mut row = EventRow { id, location, stored_at: self.time(), parent };
         let id_key = schema::encode_id_key(&topic, id.to_short());
         let mut entries: Vec<IdEntry> = self.get_row(&id_key)?;
         let position = if let Some(index) = entries.iter().position(|entry| entry.id == id) {
-            entries.remove(index).position
-        } else {
-            self.add_to_digest(schema::encode_topic_key(schema::to_cursor(topic)), id)?;
-            let position = self.add_to_digest(schema::encode_digest_key(&topic, bucket), id)?;
-            self.staged_event_count += 1;
+            let position = entries.remove(index).position;
+            if let Some(replaced) = self.find_event(EventCursor { topic, bucket, position })? {
+                row.stored_at = replaced.stored_at;
+                self.staged_checkpoint.live_length -= replaced.location.get_record_length() as u64;
+            }
             position
+        } else {
+            self.staged_checkpoint.event_count += 1;
+            if let Some(parent) = parent {
+                self.change_reply_count(&topic, parent, 1)?;
+            }
+            self.change_digests(topic, bucket, |digest| *digest += id)? - 1
         };
+        self.staged_checkpoint.live_length += location.get_record_length() as u64;
         entries.push(IdEntry { id, bucket, position, is_complete: envelope.is_complete() });
         self.put_row(id_key, &entries);
-        let event_key = schema::encode_event_key(&topic, bucket, position);
-        self.put_row(event_key, &EventRow { id, location });
+        self.put_row(schema::encode_event_key(&topic, bucket, position), &row);
         Ok(position)
     }
 
-    /// Returns the previous count.
-    fn add_to_digest(&mut self, key: Vec<u8>, id: EventId) -> Result<u64> {
-        let mut digest: Digest = self.get_row(&key)?;
-        digest += id;
-        self.put_row(key, &digest);
-        Ok(digest.count - 1)
+    /// Applies `change` to the digests of a topic and of one bucket, and returns the bucket's count.
+    pub(super) fn change_digests(
+        &mut self,
+        topic: Topic,
+        bucket: Bucket,
+        change: impl Fn(&mut Digest),
+    ) -> Result<u64> {
+        let mut digest = Digest::default();
+        for key in [
+            schema::encode_topic_key(schema::to_cursor(topic)),
+            schema::encode_digest_key(&topic, bucket),
+        ] {
+            digest = self.get_row(&key)?;
+            change(&mut digest);
+            self.replace_row(key, (digest.count > 0).then_some(&digest));
+        }
+        Ok(digest.count)
     }
 
     fn write_rows(&mut self, log_length: u64) -> Result<()> {
-        let event_count = self.event_count() + std::mem::take(&mut self.staged_event_count);
-        self.checkpoint = Checkpoint { log_length, event_count };
-        self.put_row(CHECKPOINT_KEY.to_vec(), &{ self.checkpoint });
+        self.staged_checkpoint.log_length = log_length;
+        self.checkpoint = self.staged_checkpoint;
+        self.stage_checkpoint();
         self.store.storage.write_index(std::mem::take(&mut self.staged_rows).into_iter().collect())
     }
 
-    fn get_row<T: DeserializeOwned + Default>(&self, key: &[u8]) -> Result<T> {
-        self.staged_rows.get(key).map_or_else(|| self.store.get_row(key), |value| decode_row(value))
+    pub(super) fn get_row<T: DeserializeOwned + Default>(&self, key: &[u8]) -> Result<T> {
+        Ok(self.find_row(key)?.unwrap_or_default())
     }
 
-    fn put_row(&mut self, key: Vec<u8>, value: &impl Serialize) {
-        let mut bytes = Vec::with_capacity(48);
-        codec::encode_into(value, &mut bytes);
-        self.staged_rows.insert(key, bytes.into());
+    fn find_row<T: DeserializeOwned>(&self, key: &[u8]) -> Result<Option<T>> {
+        match self.staged_rows.get(key) {
+            Some(value) => value.as_deref().map(decode_row).transpose(),
+            None => self.store.find_row(key),
+        }
+    }
+
+    pub(super) fn put_row(&mut self, key: Vec<u8>, value: &impl Serialize) {
+        self.replace_row(key, Some(value));
+    }
+
+    /// Removes the row if `value` is `None`.
+    pub(super) fn replace_row(&mut self, key: Vec<u8>, value: Option<&impl Serialize>) {
+        let encode = |value| {
+            let mut bytes = Vec::with_capacity(64);
+            codec::encode_into(value, &mut bytes);
+            bytes.into()
+        };
+        self.staged_rows.insert(key, value.map(encode));
     }
 }

@@ -75,11 +75,7 @@ impl Cluster {
             now: Time::ZERO,
             nodes: Vec::new(),
             devices: Vec::new(),
-            directory: Directory {
-                version: 1,
-                relays: Vec::new(),
-                revoked_credentials: Vec::new(),
-            },
+            directory: Directory { version: 1, ..Directory::default() },
             cuts: BTreeSet::new(),
             link_bytes: 0,
             operator_key: derive_key(255),

@@ -20,6 +20,7 @@ pub struct Outcome {
     pub refusal: Option<Refusal>,
     /// The holder, whether it was complete, and its answer.
     pub answer: Option<(RelayId, bool, Answer)>,
+    pub horizon: Epoch,
 }
 
 #[derive(Default)]
@@ -140,12 +141,13 @@ impl Device {
                 assert_eq!(receipt.verify(&outcome.published_ids), Ok(()));
                 outcome.receipts.insert(receipt.relay);
             }
-            RelayFrame::Answer { request_id, holder, is_complete, answer } => {
+            RelayFrame::Answer { request_id, holder, is_complete, horizon, answer } => {
                 if let Some(topic) = self.follow_requests.remove(&request_id) {
                     self.continue_following(topic, holder, &answer);
                 }
                 let outcome = &mut self.outcomes[request_id as usize];
                 assert!(outcome.answer.is_none() && outcome.refusal.is_none());
+                outcome.horizon = horizon;
                 outcome.answer = Some((holder, is_complete, answer));
             }
             RelayFrame::Refused { request_id, refusal, .. } => {

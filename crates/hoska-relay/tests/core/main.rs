@@ -9,6 +9,7 @@ mod device;
 mod directory;
 mod failures;
 mod random_faults;
+mod retention;
 mod saving;
 #[path = "../support/mod.rs"]
 mod support;

@@ -155,6 +155,8 @@ pub enum Step {
     CorruptLog(usize),
     /// Makes the untrusted relay dishonest, or honest again.
     SetMisbehavior(Option<Misbehavior>),
+    /// Sets the retention period in seconds. The checkers do not excuse expired messages.
+    SetRetention(u32),
     /// Adds a relay to the directory.
     AddRelay,
     /// Marks a relay as draining in the directory.

@@ -75,6 +75,10 @@ impl Simulation {
             }
             Step::CutLinks(node, peers) => self.world.network.cut = Some((node, peers)),
             Step::Heal => (self.world.network.partition, self.world.network.cut) = (None, None),
+            Step::SetRetention(seconds) => {
+                self.world.operator.directory.retention_seconds = Some(seconds);
+                self.publish_directory();
+            }
             Step::AddRelay => {
                 // Only the new relay has the directory that lists it.
                 self.world.add_relays(1);

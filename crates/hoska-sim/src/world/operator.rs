@@ -21,8 +21,7 @@ impl Operator {
     pub fn new(rng: &mut StdRng) -> Self {
         let key = SigningKey::generate(rng);
         let credential = Credential::issue(&key, SigningKey::generate(rng));
-        let directory =
-            Directory { version: 0, relays: Vec::new(), revoked_credentials: Vec::new() };
+        let directory = Directory::default();
         Self { directory, key, client_key: credential.key.public_key(), credential }
     }
 

@@ -11,6 +11,7 @@ mod orphans;
 mod outdated_contacts;
 mod relay_cases;
 mod relay_faults;
+mod retention;
 mod seeds;
 mod stand_ins;
 mod support;

@@ -6,7 +6,7 @@ use clap::{ArgGroup, Args, Subcommand};
 use hoska::api::groups::{AffectedGroups, CreatedGroup, GroupList};
 use hoska::roster::{MAX_ROSTER_SIZE, parse_roster};
 use hoska::{Error, ErrorCode};
-use hoska_device::model::{GroupId, GroupSummary, NewGroup, Role, UserId};
+use hoska_device::model::{GroupDetails, GroupId, GroupSummary, NewGroup, Role, UserId};
 
 use super::connection::{Connection, DataDirectory};
 use super::input::{parse_name, read_file, read_recovery_key};
@@ -166,11 +166,22 @@ impl Contacts {
 
 fn print_group(connection: &Connection, group_id: GroupId, output: Output) -> Result<(), Error> {
     let group = connection.get_group(group_id)?;
+    note_missed_messages(&group, output);
     let members = group.members.iter().map(|member| {
         let (id, role) = (abbreviate_id(member.user_id), format_variant(&member.role));
         format!("  {id}  {role:6}  {}", member.name)
     });
     output.print(&group, [format_group(&group.summary)].into_iter().chain(members))
+}
+
+pub fn note_missed_messages(group: &GroupDetails, output: Output) {
+    if group.missed_count > 0 {
+        output.print_note(format!(
+            "{} of this group's messages expired at the relays before this device had them. \
+             Import another member's export to get them.",
+            group.missed_count
+        ));
+    }
 }
 
 fn format_group(group: &GroupSummary) -> String {

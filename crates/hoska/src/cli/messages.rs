@@ -16,7 +16,7 @@ use serde::Serialize;
 
 use super::connection::DataDirectory;
 use super::files::send_file;
-use super::groups::GroupArgument;
+use super::groups::{GroupArgument, note_missed_messages};
 use super::input::read_bounded;
 use super::lookup::find_group;
 use super::output::{Output, abbreviate_id, format_variant};
@@ -112,7 +112,8 @@ impl ReadCommand {
     pub fn run(self, output: Output) -> Result<(), Error> {
         let (connection, group_id) = self.group.connect()?;
         let mut printer = MessagePrinter::new(&connection, output);
-        let unread_count = connection.get_group(group_id)?.summary.unread_count;
+        let group = connection.get_group(group_id)?;
+        note_missed_messages(&group, output);
         if self.all {
             for page in connection.iter_message_pages(group_id) {
                 page?.iter().try_for_each(|message| printer.print(group_id, message))?;
@@ -122,7 +123,7 @@ impl ReadCommand {
             page.messages.iter().rev().try_for_each(|message| printer.print(group_id, message))?;
         }
         if self.mark_read {
-            connection.mark_read(group_id, Some(unread_count))?;
+            connection.mark_read(group_id, Some(group.summary.unread_count))?;
         }
         Ok(())
     }

@@ -41,6 +41,17 @@ pub enum NetworkCommand {
     DrainRelay(ExistingRelay),
     /// Remove a drained or destroyed relay from the directory
     RemoveRelay(ExistingRelay),
+    /// Set how long relays keep messages and attachments
+    SetRetention {
+        #[command(flatten)]
+        root: OperatorDirectory,
+        /// The period, at least 30
+        #[arg(long, required_unless_present = "unlimited")]
+        days: Option<u32>,
+        /// Delete nothing, as in a new network
+        #[arg(long, conflicts_with = "days")]
+        unlimited: bool,
+    },
     /// Send the directory to the relays; exit with 6 unless all confirm it
     Publish(OperatorDirectory),
 }
@@ -110,6 +121,11 @@ impl NetworkCommand {
             Self::RemoveRelay(relay) => {
                 let (mut operator, id) = relay.open()?;
                 operator.remove_relay(id)?;
+                print_new_version(&operator, output)
+            }
+            Self::SetRetention { root, days, .. } => {
+                let mut operator = root.open()?;
+                operator.set_retention(days)?;
                 print_new_version(&operator, output)
             }
             Self::Publish(root) => publish_directory(&root.open()?, output),

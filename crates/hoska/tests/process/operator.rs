@@ -6,6 +6,7 @@ use std::process::Command;
 use hoska::process::{ChildProcess, DeviceProcess, Manifest};
 use hoska_device::model::OperationState;
 use hoska_relay::files::read_json;
+use hoska_relay::provision::Operator;
 use serde_json::Value;
 
 use crate::support::command::{format_path, run_command, run_json};
@@ -61,6 +62,13 @@ fn network_commands_sign_new_directory_versions() {
     run_command(root, &drain).expect_success();
     let removed = run_operator_command(root, &["network", "remove-relay", "a.invalid:7400"]);
     assert_eq!(removed["directory_version"], 4);
+
+    let too_short = ["network", "set-retention", "--days", "29", "--data-dir", format_path(root)];
+    run_command(root, &too_short).expect_failure(2, "29 days is outside the range 30");
+    for (option, expected) in [("--days=30", Some(2_592_000)), ("--unlimited", None)] {
+        run_operator_command(root, &["network", "set-retention", option]);
+        assert_eq!(Operator::open(root).unwrap().directory().retention_seconds, expected);
+    }
 }
 
 #[test]

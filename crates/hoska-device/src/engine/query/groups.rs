@@ -54,6 +54,7 @@ impl Engine {
             Ok(GroupDetails {
                 summary: transaction.get_summary(group_id)?,
                 predecessor: group.info().predecessor,
+                missed_count: transaction.count_missed_messages(group_id)?,
                 members: members.collect(),
             })
         })

@@ -86,14 +86,18 @@ impl Engine {
     pub fn import(&mut self, envelopes: Vec<Envelope>) -> Result<ImportCounts, Error> {
         let topics: BTreeSet<_> = envelopes.iter().map(Envelope::topic).collect();
         self.tune_store(envelopes.len())?;
-        let total_count = envelopes.len() as u64;
+        let (total_count, has_retention) = (envelopes.len() as u64, self.has_retention());
         self.transact(|transaction| {
+            let first_epochs =
+                transaction.find_first_new_epochs(if has_retention { &envelopes } else { &[] })?;
             let accepted = transaction.admit_all(envelopes, Source::Local)?;
             transaction.update_changed_groups()?;
             for topic in topics.into_iter().filter(|_| accepted > 0) {
-                let insert = "INSERT OR IGNORE INTO carried_topics VALUES (?)";
+                let insert = "INSERT INTO carried_topics VALUES (?1, ?2)
+                              ON CONFLICT DO UPDATE SET first_epoch = ?2 WHERE first_epoch > ?2";
+                let first_epoch = first_epochs.get(&topic).unwrap_or(&0);
                 transaction.memory.changes.has_new_interests |=
-                    transaction.gate.execute(insert, [topic.0])? > 0;
+                    transaction.gate.execute(insert, (topic.0, first_epoch))? > 0;
                 transaction.memory.changes.imported_topics.insert(topic);
             }
             Ok(ImportCounts { accepted, duplicate: total_count - accepted, invalid: 0 })

@@ -8,6 +8,7 @@ pub(super) mod groups;
 pub(super) mod keyring;
 pub(super) mod records;
 pub(super) mod redo_log;
+mod retention;
 pub(super) mod row_cache;
 
 use hoska_gate::Batch;

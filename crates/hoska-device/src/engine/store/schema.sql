@@ -56,7 +56,18 @@ CREATE TABLE invitations (
 ) STRICT;
 
 -- Topics with imported events that relays may lack.
-CREATE TABLE carried_topics (topic BLOB PRIMARY KEY) STRICT, WITHOUT ROWID;
+CREATE TABLE carried_topics (
+    topic       BLOB PRIMARY KEY,
+    first_epoch INTEGER NOT NULL  -- messages from here on are uploaded even if their epoch has expired
+) STRICT, WITHOUT ROWID;
+
+-- The epochs whose messages relays have deleted, and how many those were.
+CREATE TABLE expired_epochs (
+    topic         BLOB NOT NULL,
+    epoch         INTEGER NOT NULL,
+    message_count INTEGER NOT NULL,
+    PRIMARY KEY (topic, epoch)
+) STRICT, WITHOUT ROWID;
 
 -- The logs of users who have revoked a device, merged across groups.
 CREATE TABLE revoking_users (

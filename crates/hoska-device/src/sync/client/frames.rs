@@ -56,8 +56,11 @@ impl Client {
                 }
                 self.publisher.handle_refusal((connection, request_id), refusal, &self.links, now);
             }
-            (RelayFrame::Answer { request_id, holder, is_complete, answer }, Some(session)) => {
-                let response = Response { holder, is_complete, answer };
+            (
+                RelayFrame::Answer { request_id, holder, is_complete, horizon, answer },
+                Some(session),
+            ) => {
+                let response = Response { holder, is_complete, horizon, answer };
                 let (round_trip, arrivals) =
                     (self.links.get_base_latency(connection), &mut self.arrivals);
                 session.reconciler.handle_answer(request_id, response, round_trip, arrivals, now);

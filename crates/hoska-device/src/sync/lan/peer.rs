@@ -178,7 +178,8 @@ impl Peer {
                 self.queries.push_back((request_id, topic, query));
             }
             PeerFrame::Answer { request_id, answer: Some(answer) } => {
-                let response = Response { holder: self.identity.key, is_complete: true, answer };
+                let response =
+                    Response { holder: self.identity.key, is_complete: true, horizon: 0, answer };
                 self.reconciler.handle_answer(
                     request_id,
                     response,

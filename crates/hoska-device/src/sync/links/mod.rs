@@ -67,7 +67,7 @@ impl Links {
             listener_expiries: BTreeMap::new(),
             direct_expiries: BTreeMap::new(),
             probe: None,
-            directory: Directory { version: 0, relays: vec![], revoked_credentials: vec![] },
+            directory: Directory::default(),
             dialer: Dialer::new(inbox, rng),
             credential_signature: network.credential.signature,
 
@@ -110,6 +110,10 @@ impl Links {
 
     pub fn get_timeout_factor(&self, now: Time) -> u32 {
         self.dialer.get_timeout_factor(now)
+    }
+
+    pub fn directory(&self) -> &Directory {
+        &self.directory
     }
 
     pub fn is_listed(&self, relay: &RelayId) -> bool {

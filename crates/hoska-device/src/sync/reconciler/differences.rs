@@ -23,6 +23,7 @@ impl Reconciler {
             state.get_round(*class).last_holder = Some(response.holder);
         }
 
+        self.apply_horizon(replica, task, response.horizon)?;
         let parent = task.derive(Work::Compare(Vec::new()));
         match (&mut task.work, response.answer) {
             (Work::Compare(ranges), Answer::Compare(differences)) => {
@@ -30,6 +31,7 @@ impl Reconciler {
                 if ranges.len() != differences.len() || !pairs().all(is_valid_difference) {
                     return Ok(false);
                 }
+                self.list_expired(&parent, response.horizon);
                 for (range, difference) in pairs() {
                     let parent =
                         Task { classes: vec![range.class], ..parent.derive(Work::Compare(vec![])) };
@@ -40,6 +42,9 @@ impl Reconciler {
             (Work::List(listing), Answer::List(ids)) if ids.len() <= MAX_LISTED_IDS => {
                 self.follow_list(replica, &parent, listing, ids)?;
                 Ok(true)
+            }
+            (Work::ListExpired(range), Answer::ListExpired(counts)) => {
+                self.follow_expired(replica, &parent, *range, counts)
             }
             _ => Ok(false),
         }
@@ -155,6 +160,9 @@ impl Reconciler {
     ) {
         let Some(state) = self.topics.get_mut(&topic) else { return };
         let Round { findings, last_holder, .. } = state.get_round(class);
+        if epoch < findings.first_uploaded_epoch {
+            return;
+        }
         findings.has_surplus = true;
         if findings.is_holder_incomplete {
             self.reports.push(Report::Gap { topic, class, epoch, ids: ids.clone() });

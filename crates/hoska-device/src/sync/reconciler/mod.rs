@@ -6,6 +6,7 @@
 
 mod differences;
 mod dispatch;
+mod expiry;
 mod pages;
 mod round;
 mod schedule;
@@ -75,6 +76,7 @@ pub(super) struct OutgoingQuery {
 pub(super) struct Response {
     pub holder: RelayId,
     pub is_complete: bool,
+    pub horizon: Epoch,
     pub answer: Answer,
 }
 
@@ -257,7 +259,7 @@ impl Reconciler {
         if let Answer::List(ids) = &response.answer {
             self.window.record_completion(departure, size_of_val(&ids[..]), round_trip, now);
         }
-        if let Answer::Compare(_) | Answer::List(_) = response.answer {
+        if let Answer::Compare(_) | Answer::List(_) | Answer::ListExpired(_) = response.answer {
             task.holder = Holder::Exactly(response.holder);
             self.record_progress(now);
             return self.deferred.push((task, response));

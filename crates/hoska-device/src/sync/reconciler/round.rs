@@ -46,6 +46,8 @@ pub(super) struct Findings {
     pub is_best_holder: bool,
     pub has_failed: bool,
     pub is_holder_incomplete: bool,
+    /// The holder has deleted the lower epochs on purpose.
+    pub first_uploaded_epoch: Epoch,
     pub has_surplus: bool,
     /// Whether the first comparison has led to further tasks.
     pub has_differences: bool,
@@ -150,11 +152,13 @@ pub(super) struct TopicRounds {
     pub interest: TopicInterest,
     /// Indexed by class.
     pub rounds: [Round; 4],
+    /// The expired epochs below this one have been listed.
+    pub listed_horizon: Epoch,
 }
 
 impl TopicRounds {
     pub fn new(interest: TopicInterest) -> Self {
-        Self { interest, rounds: Default::default() }
+        Self { interest, rounds: Default::default(), listed_horizon: 0 }
     }
 
     pub fn get_round(&mut self, class: Class) -> &mut Round {

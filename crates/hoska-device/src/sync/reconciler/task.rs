@@ -39,6 +39,7 @@ pub(super) enum Work {
     Read { range: Range, skip: u64, expected_count: u64 },
     List(Listing),
     Fetch(Fetch),
+    ListExpired(Range),
 }
 
 pub(super) struct Listing {
@@ -81,13 +82,16 @@ impl Task {
         match &self.work {
             Work::Read { expected_count, .. } => *expected_count,
             Work::Fetch(fetch) => fetch.ids.len() as u64,
-            Work::Compare(_) | Work::List(_) => 0,
+            Work::Compare(_) | Work::List(_) | Work::ListExpired(_) => 0,
         }
     }
 
     pub fn estimate_answer_length(&self, page: PageSize) -> usize {
         match &self.work {
             Work::Compare(ranges) => EXPECTED_DIFFERENCE_LENGTH * (1 + ranges.len()),
+            Work::ListExpired(range) => {
+                ((range.last - range.first) as usize + 1).min(MAX_LISTED_IDS) * size_of::<Epoch>()
+            }
             Work::List(listing) => {
                 listing.expected_count.saturating_sub(listing.skip).min(MAX_LISTED_IDS as u64)
                     as usize
@@ -163,6 +167,7 @@ impl Task {
             Work::List(Listing { class, epoch, skip, .. }) => {
                 Query::List { class: *class, epoch: *epoch, skip: *skip }
             }
+            Work::ListExpired(range) => Query::ListExpired { first: range.first },
             Work::Fetch(fetch) => Query::Fetch { ids: fetch.ids.clone(), max_bytes },
         }
     }

@@ -46,7 +46,13 @@ fn build_network() -> Network {
     Network {
         format_version: NETWORK_FORMAT_VERSION,
         operator_key: operator.public_key(),
-        directory: Directory { version: 1, relays, revoked_credentials }.sign(&operator),
+        directory: Directory {
+            version: 1,
+            relays,
+            revoked_credentials,
+            retention_seconds: Some(1),
+        }
+        .sign(&operator),
         credential: Credential::issue(&operator, client),
     }
 }
@@ -77,7 +83,7 @@ pub(super) fn list_frames() -> Vec<Vec<u8>> {
     let relay_frames = [
         RelayFrame::Directory(network.directory),
         RelayFrame::Deliver { handle: 1, envelope: FrontCoded::compress(b"ab", &"abc".into()) },
-        RelayFrame::Answer { request_id: 1, holder: relay, is_complete: true, answer },
+        RelayFrame::Answer { request_id: 1, holder: relay, is_complete: true, horizon: 1, answer },
         RelayFrame::Close(Refusal::Invalid("reason".into())),
     ];
     device_frames.iter().map(encode_frame).chain(relay_frames.iter().map(encode_frame)).collect()

@@ -1,0 +1,56 @@
+//! What the device knows of the messages that relays have deleted after their retention period.
+
+use std::collections::BTreeMap;
+
+use hoska_wire::{Class, Envelope, Epoch, Topic};
+
+use crate::Error;
+use crate::engine::Engine;
+use crate::engine::transaction::Transaction;
+
+impl Engine {
+    pub(in crate::engine) fn has_retention(&self) -> bool {
+        self.network.verify_directory().is_ok_and(|it| it.retention_seconds.is_some())
+    }
+}
+
+impl Transaction<'_> {
+    /// Stores a relay's counts. Ignoring unknown epochs bounds what a dishonest relay can add.
+    pub fn record_expired(&self, topic: Topic, counts: &[(Epoch, u32)]) -> Result<(), Error> {
+        let upsert = "INSERT INTO expired_epochs SELECT topic, epoch, ?3 FROM buckets
+                      WHERE topic = ?1 AND class = 0 AND epoch = ?2
+                      ON CONFLICT DO UPDATE SET message_count = ?3 WHERE message_count < ?3";
+        for &(epoch, message_count) in counts {
+            self.gate.execute(upsert, (topic.0, epoch, message_count))?;
+        }
+        Ok(())
+    }
+
+    /// Counts the expired messages that the device has not obtained from any source.
+    pub fn count_missed_messages(&self, topic: Topic) -> Result<u64, Error> {
+        let query = "SELECT sum(max(0, message_count - (
+                         SELECT coalesce(sum(event_count), 0) FROM buckets
+                         WHERE topic = ?1 AND class IN (1, 2) AND epoch = expired_epochs.epoch
+                     ))) FROM expired_epochs WHERE topic = ?1 GROUP BY topic";
+        Ok(self.gate.query_optional(query, [topic.0], |row| row.get(0))?.unwrap_or(0))
+    }
+
+    /// Returns the lowest epoch of each topic in which `envelopes` has a new message or chunk.
+    pub fn find_first_new_epochs(
+        &mut self,
+        envelopes: &[Envelope],
+    ) -> Result<BTreeMap<Topic, Epoch>, Error> {
+        let mut first_epochs = BTreeMap::new();
+        for envelope in envelopes {
+            let (header, first_epoch) =
+                (envelope.header(), first_epochs.entry(envelope.topic()).or_insert(Epoch::MAX));
+            if header.class != Class::Control
+                && header.epoch < *first_epoch
+                && self.gate.get_state(envelope.id())?.is_none()
+            {
+                *first_epoch = header.epoch;
+            }
+        }
+        Ok(first_epochs)
+    }
+}

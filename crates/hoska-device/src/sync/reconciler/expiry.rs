@@ -1,0 +1,71 @@
+//! Handles holders that have deleted old messages: those are not uploaded again, and the replica
+//! learns how many there were.
+
+use hoska_wire::query::{MAX_LISTED_IDS, Range};
+use hoska_wire::{Class, Epoch};
+
+use super::Reconciler;
+use super::task::{Task, Work};
+use crate::Error;
+use crate::replica::Replica;
+
+impl Reconciler {
+    /// Keeps the rounds of `task` from uploading below `horizon`, except for imported messages.
+    pub(super) fn apply_horizon(
+        &mut self,
+        replica: &mut impl Replica,
+        task: &Task,
+        mut horizon: Epoch,
+    ) -> Result<(), Error> {
+        let Some(state) = self.topics.get_mut(&task.topic) else { return Ok(()) };
+        if horizon > 0 && state.interest.has_imports {
+            horizon = horizon.min(replica.get_first_imported_epoch(task.topic)?);
+        }
+        for &class in task.classes.iter().filter(|class| **class != Class::Control) {
+            state.get_round(class).findings.first_uploaded_epoch = horizon;
+        }
+        Ok(())
+    }
+
+    /// Asks the holder of `task` for the epochs below `horizon` that this connection has not listed.
+    pub(super) fn list_expired(&mut self, task: &Task, horizon: Epoch) {
+        if let Some(state) = self.topics.get_mut(&task.topic)
+            && let Some(range) = state.get_download_range(Class::Message)
+            && task.classes.contains(&Class::Message)
+            && let first = range.first.max(state.listed_horizon)
+            && first < horizon
+            && first <= range.last
+        {
+            let work =
+                Work::ListExpired(Range { first, last: range.last.min(horizon - 1), ..range });
+            self.enqueue_task(Task { classes: vec![Class::Message], ..task.derive(work) });
+        }
+    }
+
+    /// Returns false if no correct holder gives this answer.
+    pub(super) fn follow_expired(
+        &mut self,
+        replica: &mut impl Replica,
+        parent: &Task,
+        range: Range,
+        mut counts: Vec<(Epoch, u32)>,
+    ) -> Result<bool, Error> {
+        if counts.len() > MAX_LISTED_IDS || !counts.is_sorted_by(|left, right| left.0 < right.0) {
+            return Ok(false);
+        }
+        // Only epochs with a known key count, so a holder cannot make the list endless.
+        let keys = replica.list_digests(parent.topic, Class::Control)?;
+        let last = range.last.min(keys.last().map_or(0, |(epoch, _)| *epoch));
+        counts.retain(|(epoch, _)| (range.first..=last).contains(epoch));
+        let Some(&(last_listed, _)) = counts.last() else { return Ok(true) };
+        replica.record_expired(parent.topic, &counts)?;
+        let first = last_listed + 1;
+        if let Some(state) = self.topics.get_mut(&parent.topic) {
+            state.listed_horizon = first;
+        }
+        if counts.len() == MAX_LISTED_IDS {
+            self.enqueue_task(parent.derive(Work::ListExpired(Range { first, ..range })));
+        }
+        Ok(true)
+    }
+}

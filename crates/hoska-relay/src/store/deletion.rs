@@ -1,0 +1,140 @@
+//! Removes events from the index, and compacts the log to free their space.
+//!
+//! Compaction appends the records at the start of the log that are still indexed, and discards that
+//! part. The oldest records are the ones that expire, so it copies little.
+
+use std::cmp::Reverse;
+
+use hoska_wire::{Class, Digest, Envelope, Epoch, RelayId, ShortId, Topic};
+
+use super::schema::{self, Bucket, EventRow, Horizon, IdEntry};
+use super::{EventCursor, Result, StoreWriter, record};
+
+/// The bytes of the log that one step of compaction covers. Commits wait for it.
+const COMPACTION_STEP_LENGTH: u64 = 512 << 10;
+
+impl StoreWriter {
+    pub fn has_replies(&self, topic: &Topic, id: ShortId) -> Result<bool> {
+        Ok(self.get_row::<i64>(&schema::encode_reply_count_key(topic, id))? > 0)
+    }
+
+    pub(super) fn change_reply_count(
+        &mut self,
+        topic: &Topic,
+        parent: ShortId,
+        change: i64,
+    ) -> Result<()> {
+        let key = schema::encode_reply_count_key(topic, parent);
+        let count = self.get_row::<i64>(&key)? + change;
+        self.replace_row(key, (count > 0).then_some(&count));
+        Ok(())
+    }
+
+    /// Deletes `row`, which is at `cursor`. The last event of its bucket takes its position.
+    pub fn delete_event(&mut self, cursor: EventCursor, row: &EventRow) -> Result<()> {
+        let EventCursor { topic, bucket, position } = cursor;
+        let last_position = self.change_digests(topic, bucket, |digest| *digest -= row.id)?;
+        let last = EventCursor { position: last_position, ..cursor };
+        if let Some(moved) = self.find_event(last)?.filter(|_| last != cursor) {
+            self.put_row(cursor.encode(), &moved);
+            self.change_entries(&topic, moved.id.to_short(), |entries| {
+                let moved_entries = entries.iter_mut().filter(|entry| entry.id == moved.id);
+                moved_entries.for_each(|entry| entry.position = position);
+            })?;
+        }
+        self.replace_row(last.encode(), None::<&EventRow>);
+        self.change_entries(&topic, row.id.to_short(), |entries| {
+            entries.retain(|entry| entry.id != row.id);
+        })?;
+        self.staged_checkpoint.event_count -= 1;
+        self.staged_checkpoint.live_length -= row.location.get_record_length() as u64;
+        row.parent.map_or(Ok(()), |parent| self.change_reply_count(&topic, parent, -1))
+    }
+
+    fn change_entries(
+        &mut self,
+        topic: &Topic,
+        id: ShortId,
+        change: impl FnOnce(&mut Vec<IdEntry>),
+    ) -> Result<()> {
+        let key = schema::encode_id_key(topic, id);
+        let mut entries = self.get_row(&key)?;
+        change(&mut entries);
+        self.replace_row(key, (!entries.is_empty()).then_some(&entries));
+        Ok(())
+    }
+
+    /// Moves the horizon past `epoch` and records its number of messages, before they are deleted.
+    pub fn mark_expired(&mut self, topic: &Topic, epoch: Epoch) -> Result<()> {
+        let mut message_count = 0;
+        for class in [Class::Urgent, Class::Message] {
+            let key = schema::encode_digest_key(topic, Bucket { class, epoch });
+            message_count += self.get_row::<Digest>(&key)?.count;
+        }
+        let (key, message_count) = (
+            schema::encode_expired_key(topic, epoch),
+            message_count.try_into().unwrap_or(u32::MAX),
+        );
+        if message_count > self.get_row(&key)? {
+            self.put_row(key, &message_count);
+        }
+        let key = schema::encode_horizon_key(topic);
+        let horizon: Horizon = self.get_row(&key)?;
+        if horizon.own <= epoch {
+            self.put_row(key, &Horizon { own: epoch + 1, ..horizon });
+        }
+        Ok(())
+    }
+
+    /// Records the horizon that the home `relay` claims.
+    pub fn add_horizon_claim(&mut self, topic: &Topic, relay: RelayId, epoch: Epoch) -> Result<()> {
+        let key = schema::encode_horizon_key(topic);
+        let mut horizon: Horizon = self.get_row(&key)?;
+        horizon.claims.retain(|(_, claimant)| *claimant != relay);
+        horizon.claims.push((epoch, relay));
+        horizon.claims.sort_by_key(|(epoch, _)| Reverse(*epoch));
+        horizon.claims.truncate(2);
+        self.put_row(key, &horizon);
+        Ok(())
+    }
+
+    /// Returns the bytes of the log that compaction could free.
+    pub fn get_garbage_length(&self) -> u64 {
+        self.get_stored_length().saturating_sub(self.checkpoint.live_length)
+    }
+
+    /// Returns true if the next step of compaction can read its part of the log.
+    pub fn can_compact(&self) -> bool {
+        let length = self.get_stored_length().min(COMPACTION_STEP_LENGTH);
+        self.store.storage.read_log(self.log_start(), length as usize).is_some()
+    }
+
+    /// Stages one step of compaction. An indexed record that is damaged remains so, and is replaced
+    /// from another home like any other.
+    pub fn compact_log(&mut self) -> Result<()> {
+        let start = self.staged_checkpoint.log_start;
+        let (records, end) =
+            record::read_records(&*self.store.storage, start, COMPACTION_STEP_LENGTH);
+        for (location, bytes) in records {
+            if let Ok(envelope) = Envelope::parse(bytes)
+                && let topic = envelope.topic()
+                && let Some(IdEntry { bucket, position, .. }) =
+                    self.find_entry(&topic, envelope.id())?
+                && let Some(row) = self.find_event(EventCursor { topic, bucket, position })?
+                && row.location == location
+            {
+                self.stage(&envelope)?;
+            }
+        }
+        self.staged_checkpoint.log_start = end;
+        self.stage_checkpoint();
+        Ok(())
+    }
+
+    /// Frees the space of the committed steps of compaction. The index is synced first, or a crash
+    /// could bring back rows that refer to it.
+    pub fn free_compacted_log(&self) -> Result<()> {
+        self.store.storage.sync_index()?;
+        self.store.storage.discard_log(self.log_start())
+    }
+}

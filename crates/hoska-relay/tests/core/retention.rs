@@ -1,0 +1,191 @@
+//! Relays that delete messages after the directory's retention period.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use hoska_relay::Limits;
+use hoska_relay::storage::{MemoryStorage, Storage};
+use hoska_wire::frame::Holder;
+use hoska_wire::query::{Answer, Query};
+use hoska_wire::{Class, Envelope, Epoch};
+
+use crate::cluster::Cluster;
+use crate::support::{Group, list_ids};
+
+const DAY: Duration = Duration::from_hours(24);
+
+fn enable_retention(cluster: &mut Cluster) {
+    let seconds = 30 * DAY.as_secs() as u32;
+    cluster.publish_directory(0, |directory| directory.retention_seconds = Some(seconds));
+    cluster.run_for(1);
+}
+
+/// Every link times out at each jump of the clock, so the relays compare all topics every few days.
+fn pass_days(cluster: &mut Cluster, day_count: u32) {
+    for day in (0..day_count).step_by(4) {
+        cluster.now += DAY * (day_count - day).min(4);
+        cluster.run_for(3);
+    }
+}
+
+/// Saves 100 messages, an urgent one and a chunk, and then a new key. Returns all but the key.
+fn save_epoch(cluster: &mut Cluster, group: &mut Group) -> Vec<Envelope> {
+    let mut events = group.create_messages(100);
+    events.extend([Class::Urgent, Class::Bulk].map(|class| group.create_event(class, 300)));
+    cluster.save(0, &[&events[..], &[group.rotate_key()]].concat());
+    events
+}
+
+/// Checks that each of `relays` stores the control events and exactly `messages`.
+#[track_caller]
+fn check_stored(cluster: &mut Cluster, relays: &[usize], group: &Group, messages: &[Envelope]) {
+    let expected = BTreeSet::from_iter(list_ids(group.control_events.iter().chain(messages)));
+    for &relay in relays {
+        let stored = cluster.read_stored_ids(relay, group.topic);
+        assert!(stored == expected, "relay {relay} has {} of {}", stored.len(), expected.len());
+        assert_eq!(cluster.get_status(relay).under_replicated_partition_count, 0);
+    }
+}
+
+fn list_expired(cluster: &mut Cluster, relay: usize, group: &Group) -> (Epoch, Answer) {
+    let holder = Holder::Exactly(cluster.get_id(relay));
+    let outcome = cluster.query(relay, group.topic, holder, Query::ListExpired { first: 0 });
+    (outcome.horizon, outcome.answer.clone().unwrap().2)
+}
+
+#[test]
+fn nothing_expires_until_the_operator_sets_a_period() {
+    let mut cluster = Cluster::start(3);
+    let mut group = cluster.create_group(1);
+    let events = save_epoch(&mut cluster, &mut group);
+    pass_days(&mut cluster, 60);
+    check_stored(&mut cluster, &[0, 1, 2], &group, &events);
+    enable_retention(&mut cluster);
+    pass_days(&mut cluster, 1);
+    check_stored(&mut cluster, &[0, 1, 2], &group, &[]);
+}
+
+#[test]
+fn replaced_epochs_expire_after_the_period_and_their_space_is_freed() {
+    let mut cluster = Cluster::start(3);
+    enable_retention(&mut cluster);
+    let mut group = cluster.create_group(1);
+    let (old, current) = (save_epoch(&mut cluster, &mut group), group.create_messages(3));
+    cluster.save(0, &current);
+    let initial_bytes = cluster.get_status(0).stored_bytes;
+    pass_days(&mut cluster, 29);
+    check_stored(&mut cluster, &[0, 1, 2], &group, &[&old[..], &current].concat());
+    cluster.kill(0);
+    cluster.nodes[0].storage.lose_unsynced_writes(usize::MAX);
+    cluster.restart(0);
+
+    pass_days(&mut cluster, 2);
+    cluster.kill(1);
+    cluster.nodes[1].storage.lose_unsynced_writes(usize::MAX);
+    cluster.restart(1);
+    cluster.run_for(3);
+    check_stored(&mut cluster, &[0, 1, 2], &group, &current);
+    assert_eq!(list_expired(&mut cluster, 0, &group), (2, Answer::ListExpired(vec![(1, 101)])));
+    let storage = &cluster.nodes[0].storage;
+    assert!(storage.get_log_length() - storage.get_log_start() < initial_bytes / 10);
+}
+
+#[test]
+fn message_stays_for_as_long_as_a_stored_reply_depends_on_it() {
+    let mut cluster = Cluster::start(3);
+    enable_retention(&mut cluster);
+    let mut group = cluster.create_group(1);
+    let mut thread = vec![save_epoch(&mut cluster, &mut group).swap_remove(50)];
+    thread.push(group.create_reply(Class::Urgent, &thread[0]));
+    cluster.save(0, &thread[1..]);
+    save_epoch(&mut cluster, &mut group);
+    pass_days(&mut cluster, 20);
+    thread.push(group.create_reply(Class::Message, &thread[1]));
+    cluster.save(0, &[thread[2].clone(), group.rotate_key()]);
+
+    pass_days(&mut cluster, 20);
+    check_stored(&mut cluster, &[0, 1, 2], &group, &thread);
+    pass_days(&mut cluster, 11);
+    check_stored(&mut cluster, &[0, 1, 2], &group, &[]);
+}
+
+#[test]
+fn late_message_of_an_expired_epoch_is_replicated_and_kept_for_the_period() {
+    let mut cluster = Cluster::start(3);
+    enable_retention(&mut cluster);
+    let mut group = cluster.create_group(1);
+    let late = [group.create_message()];
+    save_epoch(&mut cluster, &mut group);
+    pass_days(&mut cluster, 31);
+    cluster.kill(2);
+    cluster.save(0, &late);
+    pass_days(&mut cluster, 4);
+    cluster.restart(2);
+    cluster.run_for(3);
+    pass_days(&mut cluster, 25);
+    check_stored(&mut cluster, &[0, 1, 2], &group, &late);
+    pass_days(&mut cluster, 8);
+    check_stored(&mut cluster, &[0, 1, 2], &group, &[]);
+}
+
+#[test]
+fn homes_do_not_copy_expired_events_back_from_one_that_deletes_later() {
+    let mut cluster = Cluster::start(3);
+    enable_retention(&mut cluster);
+    let mut group = cluster.create_group(1);
+    let events = save_epoch(&mut cluster, &mut group);
+    pass_days(&mut cluster, 16);
+    cluster.restart_from(2, MemoryStorage::default());
+    cluster.run_for(3);
+    pass_days(&mut cluster, 24);
+    check_stored(&mut cluster, &[0, 1], &group, &[]);
+    check_stored(&mut cluster, &[2], &group, &events);
+    pass_days(&mut cluster, 8);
+    check_stored(&mut cluster, &[0, 1, 2], &group, &[]);
+}
+
+#[test]
+fn empty_disk_adopts_the_horizon_of_two_homes_but_not_of_one() {
+    let mut cluster = Cluster::start(3);
+    enable_retention(&mut cluster);
+    let mut group = cluster.create_group(1);
+    save_epoch(&mut cluster, &mut group);
+    pass_days(&mut cluster, 31);
+    cluster.kill(1);
+    cluster.restart_from(2, MemoryStorage::default());
+    cluster.run_for(3);
+    assert_eq!(list_expired(&mut cluster, 2, &group).0, 0);
+    cluster.restart(1);
+    cluster.run_for(3);
+    assert_eq!(list_expired(&mut cluster, 2, &group).0, 2);
+}
+
+#[test]
+fn stand_in_deletes_its_copies_although_it_never_sees_the_next_key() {
+    let mut cluster = Cluster::start(4);
+    enable_retention(&mut cluster);
+    let mut group = cluster.create_group(1);
+    let ranking = cluster.rank(group.topic);
+    ranking[..2].iter().for_each(|&home| cluster.kill(home));
+    cluster.save(ranking[3], &[group.control_events.clone(), group.create_messages(10)].concat());
+    assert_eq!(cluster.get_status(ranking[3]).event_count, 12);
+    ranking[..2].iter().for_each(|&home| cluster.restart(home));
+    cluster.run_for(3);
+    save_epoch(&mut cluster, &mut group);
+    pass_days(&mut cluster, 36);
+    check_stored(&mut cluster, &ranking[..3], &group, &[]);
+    assert_eq!(cluster.get_status(ranking[3]).event_count, 2);
+}
+
+#[test]
+fn full_relays_save_again_once_messages_have_expired() {
+    let limits = Limits { max_stored_bytes: Some(60_000), ..Limits::default() };
+    let mut cluster = Cluster::start_with(3, limits);
+    enable_retention(&mut cluster);
+    let mut group = cluster.create_group(1);
+    save_epoch(&mut cluster, &mut group);
+    let messages = group.create_messages(100);
+    assert!(cluster.publish(0, &messages).receipts.is_empty());
+    pass_days(&mut cluster, 31);
+    cluster.save(0, &messages);
+}

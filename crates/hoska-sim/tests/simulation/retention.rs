@@ -1,0 +1,96 @@
+//! Devices in a network whose relays delete old messages.
+
+use std::ops::Range;
+
+use hoska_sim::scenario::Node::Device;
+use hoska_sim::scenario::Step;
+
+use crate::support::Run;
+
+const RETENTION_SECONDS: u32 = 20;
+const MESSAGE_COUNT: usize = 60;
+
+/// Lets messages under several keys expire, of which the offline device 2 lacks `MESSAGE_COUNT`.
+fn expire_messages() -> (Run, Range<usize>) {
+    let mut run = Run::start(4, 3);
+    run.apply(Step::SetRetention(RETENTION_SECONDS));
+    run.send_many(0, 5);
+    run.wait(1000);
+    run.set_offline(&[2], true);
+    for _ in 0..3 {
+        run.send_many(0, MESSAGE_COUNT / 3);
+        run.rotate(0);
+    }
+    run.wait(u64::from(RETENTION_SECONDS) * 1300);
+    let messages = 0..run.count_messages();
+    assert_eq!(count_stored(&run, &messages), 0);
+    (run, messages)
+}
+
+fn count_stored(run: &Run, messages: &Range<usize>) -> usize {
+    let relays = run.rank_relays(0);
+    messages.clone().filter(|&message| relays.iter().any(|&it| run.is_stored(message, it))).count()
+}
+
+fn count_missed(run: &mut Run, device: usize) -> usize {
+    let group_id = run.get_group_id(0);
+    run.engine(device).get_group(group_id).unwrap().missed_count as usize
+}
+
+#[test]
+fn devices_do_not_upload_expired_messages_even_to_an_empty_relay() {
+    let (mut run, expired) = expire_messages();
+    for home in run.rank_relays(0).into_iter().take(3) {
+        run.apply(Step::WipeRelay(home));
+        [0, 1].into_iter().for_each(|device| run.apply(Step::ResetConnections(Device(device))));
+        run.wait(15_000);
+        assert_eq!(count_stored(&run, &expired), 0);
+    }
+}
+
+#[test]
+fn device_that_was_away_learns_how_many_messages_it_missed_and_can_import_them() {
+    let (mut run, _) = expire_messages();
+    run.grant(0, 3);
+    let recent = run.send(0);
+    run.set_offline(&[2], false);
+    run.wait(3000);
+    assert!(run.is_applied(2, recent));
+    assert_eq!([1, 2, 3].map(|device| count_missed(&mut run, device)), [0, MESSAGE_COUNT, 0]);
+    run.set_offline(&[2], true);
+    run.cycle_power(Device(2));
+    assert_eq!(count_missed(&mut run, 2), MESSAGE_COUNT);
+    run.transfer(1, 2);
+    run.wait(100);
+    assert_eq!(count_missed(&mut run, 2), 0);
+}
+
+#[test]
+fn reply_brings_back_its_expired_parent() {
+    let (mut run, expired) = expire_messages();
+    let reply = run.reply(1, expired.end - 1);
+    run.wait(3000);
+    run.set_offline(&[0, 1], true);
+    run.set_offline(&[2], false);
+    run.wait(3000);
+    assert!(run.is_applied(2, reply));
+    assert_eq!((count_stored(&run, &expired), count_missed(&mut run, 2)), (1, MESSAGE_COUNT - 1));
+}
+
+#[test]
+fn imported_message_under_an_expired_key_is_uploaded() {
+    let (mut run, _) = expire_messages();
+    let late = run.send(2);
+    run.transfer(2, 1);
+    run.wait_until(|run| run.is_applied(0, late));
+}
+
+#[test]
+fn import_of_a_recent_message_uploads_no_expired_one() {
+    let (mut run, expired) = expire_messages();
+    run.set_offline(&[0], true);
+    let recent = run.send(0);
+    run.transfer(0, 1);
+    run.wait(9000);
+    assert_eq!([expired, recent..recent + 1].map(|messages| count_stored(&run, &messages)), [0, 1]);
+}
