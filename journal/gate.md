@@ -49,6 +49,10 @@ requests a second. Newest first fails too, because each old root that gets a tur
 that compete with the new one. So a poll takes the roots that became due since the previous poll (at most 512) and only
 8 from the backlog. With 20,000 old roots, a test shows a new one requested on schedule.
 
+Eight was still too many. Each starts a series of about 19 requests, so the rate settled at 1,490 IDs a second. With 300,000
+roots in a real group, every other member received 35 to 80 KB/s of them. A poll now takes only as many from the backlog as
+bring it to eight in all, and at least one, which settles at 203 a second.
+
 An expired event keeps its row without its payload. It stays in the digests, so sync does not download it again, and when
 its condition is satisfied it becomes a root itself and is fetched. Imported events are pinned: relays store only what
 is closed under dependencies, so an imported orphan may well be the only copy.

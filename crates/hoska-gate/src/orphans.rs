@@ -99,7 +99,9 @@ impl Batch<'_> {
                      ORDER BY due_ms DESC LIMIT ?";
         let mut roots =
             self.query_all(query, (previous_ms + 1, now_ms, MAX_TIMELY_ROOTS), Root::read)?;
-        roots.extend(self.query_all(query, (0, previous_ms, MAX_OVERDUE_ROOTS), Root::read)?);
+        // Every member receives the requests, so the backlog yields to the series that it has started.
+        let overdue_count = MAX_OVERDUE_ROOTS.saturating_sub(roots.len()).max(1);
+        roots.extend(self.query_all(query, (0, previous_ms, overdue_count), Root::read)?);
 
         let lifetime_ms = self.gate.limits.orphan_lifetime.as_millis() as u64;
         let mut expiry_budget = MAX_EXPIRIES_PER_POLL;

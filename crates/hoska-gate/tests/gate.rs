@@ -296,6 +296,15 @@ fn topic_quota_expires_arrivals_and_global_quota_refuses_them() {
 }
 
 #[test]
+fn requests_for_many_old_orphans_settle_at_a_low_rate() {
+    let mut store = Store::new(Limits::default());
+    store.offer((0..20_000).map(|number| build_event(number, true, &[100_000 + number]))).unwrap();
+    let counts: Vec<_> = (0..900).map(|_| store.poll(Duration::from_millis(100)).len()).collect();
+    let requests_per_second = counts[600..].iter().sum::<usize>() / 30;
+    assert!((10..250).contains(&requests_per_second), "{requests_per_second}");
+}
+
+#[test]
 fn new_root_is_requested_promptly_among_many_old_orphans() {
     let mut store = Store::new(Limits::default());
     store.offer((0..20_000).map(|number| build_event(number, true, &[100_000 + number]))).unwrap();
