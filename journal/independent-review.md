@@ -17,6 +17,7 @@ substitute for a review by cryptographers. It found no way to read a message wit
 | Nonces and keys came from a `StdRng` that is seeded once. Resuming one snapshot of a virtual machine twice repeated a nonce under one content key. Fixing it showed two worse effects: one secret wrapped for two different rosters, and two drafts with one operation ID, of which recipients hide one. | Each value is a hash of random bytes and the event's content. Drawing from the operating system would help only if the hypervisor tells the kernel of the copy. | `copies_of_a_device_with_the_same_random_numbers_…`, in two crates |
 | ZIP-215 accepts forged signatures for a small-order public key. | A log with such a key is neither created nor accepted. | `device_with_a_signing_key_of_small_order_is_neither_linked_nor_admitted` |
 | A process that was killed during a backup left a temporary file with the store's keys. | A link beside the store names the file, and the next start removes it if the drive is attached. `O_TMPFILE` would need a fallback for FAT drives and macOS. | `temporary_file_of_a_killed_backup_is_removed_at_the_next_start` |
+| A device continued after a failed fsync and reported that the call had changed nothing, although WAL recovery could find its transaction. | The engine returns `SyncFailed`, which leaves the outcome open, and the device stops. Overwriting the transaction instead would need another fsync on a failing disk. | `send_that_fails_has_no_effect_unless_its_fsync_failed_and_stopped_the_engine` |
 
 ## Changed tests
 
@@ -48,8 +49,6 @@ substitute for a review by cryptographers. It found no way to read a message wit
 
 ## Open
 
-- A device continues after a failed fsync. The call returns an error, but if the process exits before the next commit, WAL
-  recovery can find that transaction. A retry without an idempotency key then sends a second message.
 - SQLite ignores errors from its directory sync.
 
 ## Not checked

@@ -2,7 +2,8 @@
 
 use std::path::PathBuf;
 
-/// A failed operation. It has changed nothing in the store.
+/// A failed operation. It has changed nothing in the store, except possibly after
+/// [`Error::SyncFailed`] or [`Error::Stopped`].
 #[derive(Debug, thiserror::Error)]
 #[non_exhaustive]
 pub enum Error {
@@ -62,6 +63,12 @@ pub enum Error {
     /// SQLite failed, for example because the disk is full.
     #[error("device store failed: {0}")]
     Store(#[from] rusqlite::Error),
+    /// An fsync failed. The engine refuses every operation until the store is opened again, which
+    /// decides whether the last write took effect.
+    #[error(
+        "fsync of the device store failed; restart the device and check whether the last write took effect"
+    )]
+    SyncFailed,
     /// A file operation failed.
     #[error("cannot access {}: {source}", path.display())]
     Io {

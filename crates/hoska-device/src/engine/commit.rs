@@ -7,6 +7,7 @@
 
 use hoska_gate::Gate;
 use hoska_wire::{Class, Envelope};
+use rusqlite::ffi::SQLITE_IOERR_FSYNC;
 
 use super::Engine;
 use super::inbound::Source;
@@ -100,6 +101,7 @@ impl Engine {
 
     /// Opens a transaction unless one is open, and replays into it what a crash or an error undid.
     fn begin_transaction(&mut self) -> Result<(), Error> {
+        self.check_sync()?;
         if !self.connection.is_autocommit() {
             return Ok(());
         }
@@ -129,7 +131,9 @@ impl Engine {
             // The commit may be on the disk until another overwrites it, and would hide new records.
             self.redo_log.suspend();
             self.end_transaction();
-            return Err(error);
+            self.sync_state.has_failed = matches!(&error, Error::Store(cause)
+                if cause.sqlite_extended_error_code() == Some(SQLITE_IOERR_FSYNC));
+            return self.check_sync().and(Err(error));
         }
         self.sync_state.record_commit();
         self.redo_log.reset();

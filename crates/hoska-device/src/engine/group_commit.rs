@@ -16,6 +16,7 @@ pub(super) struct SyncState {
     /// Follows `is_grouping`, but cannot change while a transaction is open.
     is_sync_disabled: bool,
     has_unsynced_commit: bool,
+    pub has_failed: bool,
 }
 
 impl SyncState {
@@ -32,6 +33,13 @@ impl SyncState {
 
     pub fn record_commit(&mut self) {
         self.has_unsynced_commit = self.is_sync_disabled;
+    }
+}
+
+impl Engine {
+    /// Fails once an fsync has: the disk may then have a transaction that the engine has undone.
+    pub(crate) fn check_sync(&self) -> Result<(), Error> {
+        if self.sync_state.has_failed { Err(Error::SyncFailed) } else { Ok(()) }
     }
 }
 
@@ -63,6 +71,7 @@ impl GroupCommitter {
         engine.sync_state.is_grouping = true;
         let value = operations(engine);
         engine.sync_state.is_grouping = false;
+        engine.check_sync()?;
         if std::mem::take(&mut engine.sync_state.has_unsynced_commit) {
             self.wal
                 .sync_data()

@@ -146,6 +146,7 @@ impl Writer {
                 tokio::task::yield_now().await;
             }
             let is_busy = self.step_network(context, timer.as_mut());
+            self.engine.check_sync()?;
 
             let total_time = start.elapsed();
             self.call_budget = total_time.saturating_sub(call_time);

@@ -190,7 +190,7 @@ unsafe extern "C" fn truncate_file(file: *mut sqlite3_file, length: i64) -> c_in
 
 unsafe extern "C" fn sync_file(file: *mut sqlite3_file, _: c_int) -> c_int {
     let OpenFile { disk, name, .. } = unsafe { get_open_file(file) };
-    convert_result(disk.lock().sync(name))
+    disk.lock().sync(name).map_or(ffi::SQLITE_IOERR_FSYNC, |()| ffi::SQLITE_OK)
 }
 
 unsafe extern "C" fn get_file_size(file: *mut sqlite3_file, size: *mut i64) -> c_int {

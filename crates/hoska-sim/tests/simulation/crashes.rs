@@ -1,5 +1,6 @@
 //! Power losses, full disks and a second process on one store.
 
+use hoska_device::model::NewMessage;
 use hoska_device::{Engine, Environment, Error};
 use hoska_sim::scenario::Node::Device;
 use hoska_sim::scenario::{CrashKind, Setup, Step};
@@ -137,4 +138,24 @@ fn second_engine_on_one_store_is_refused_and_disturbs_nothing() {
     run.cycle_power(Device(0));
     run.finish();
     assert_eq!(run.list_shown(1), [message]);
+}
+
+#[test]
+fn send_that_fails_has_no_effect_unless_its_fsync_failed_and_stopped_the_engine() {
+    let mut surviving_count = 0;
+    for change_count in 0.. {
+        let mut run = Run::start(1, 1);
+        run.set_offline(&[0], true);
+        run.apply(Step::CrashAfter(Device(0), CrashKind::Kill, change_count));
+        let group_id = run.get_group_id(0);
+        let result = run.engine(0).send_messages(group_id, vec![NewMessage::default()]);
+        let Err(error) = result else { return assert!(surviving_count > 0) };
+        let has_stopped = matches!(run.engine(0).list_groups(), Err(Error::SyncFailed));
+        assert_eq!(has_stopped, matches!(error, Error::SyncFailed), "{error}");
+        // The simulation kills and recovers the device at its next call.
+        run.export_events(0).unwrap();
+        let unsaved_count = run.get_status(0).unsaved;
+        assert!(has_stopped || unsaved_count == 0, "{error}");
+        surviving_count += unsaved_count;
+    }
 }
