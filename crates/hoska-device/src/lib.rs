@@ -8,6 +8,7 @@ pub mod model;
 pub mod replica;
 mod runtime;
 pub mod sync;
+mod thread_pool;
 pub mod transfer;
 
 pub use engine::{Engine, Environment, ExportCursor, Limits};

@@ -27,20 +27,25 @@ pub(crate) struct AbsenceFilter(HashMap<(Index, KeyPrefix), Prefix>);
 #[derive(Default)]
 struct Prefix {
     lookup_count: u32,
-    /// The IDs that this batch has inserted, and after a complete scan all others too.
-    ids: HashSet<EventId>,
+    /// Of the IDs that this batch has inserted, and after a complete scan of all others too.
+    fingerprints: HashSet<u64>,
     is_complete: bool,
 }
 
 impl AbsenceFilter {
     /// Must accompany every insertion into `index`. Removals need no call.
     pub fn insert(&mut self, index: Index, id: EventId) {
-        self.get_prefix(index, id).ids.insert(id);
+        self.get_prefix(index, id).fingerprints.insert(get_fingerprint(id));
     }
 
     fn get_prefix(&mut self, index: Index, id: EventId) -> &mut Prefix {
         self.0.entry((index, id.key_prefix())).or_default()
     }
+}
+
+/// Returns the bytes that follow the key prefix. A collision costs only a lookup.
+fn get_fingerprint(id: EventId) -> u64 {
+    u64::from_ne_bytes(std::array::from_fn(|index| id.0[size_of::<KeyPrefix>() + index]))
 }
 
 impl Batch<'_> {
@@ -49,7 +54,7 @@ impl Batch<'_> {
         let prefix = self.filter.get_prefix(index, id);
         prefix.lookup_count = prefix.lookup_count.saturating_add(1);
         if prefix.lookup_count != LOOKUPS_BEFORE_SCAN {
-            return Ok(!prefix.is_complete || prefix.ids.contains(&id));
+            return Ok(!prefix.is_complete || prefix.fingerprints.contains(&get_fingerprint(id)));
         }
         let query = match index {
             Index::Events => {
@@ -64,7 +69,7 @@ impl Batch<'_> {
         })?;
         let prefix = self.filter.get_prefix(index, id);
         prefix.is_complete = ids.len() < MAX_SCANNED_COUNT;
-        prefix.ids.extend(ids);
+        prefix.fingerprints.extend(ids.into_iter().map(get_fingerprint));
         Ok(true)
     }
 }

@@ -33,8 +33,9 @@ impl Transaction<'_> {
                     .hold(ready, Condition { id: key_id, facet: Facet::SECRET })?);
             }
             KeyAccess::Readable(key) => {
-                // A parent that is ahead in the queue is checked when this message's turn comes.
-                let parent = header.dependencies.first().filter(|&&id| !self.verifier.contains(id));
+                // A parent that is in this batch is checked when this message's turn comes.
+                let parent =
+                    header.dependencies.first().filter(|&&id| !self.gate.is_unresolved(id));
                 if let Some(ready) = self.gate.check(ready.into(), parent.copied())? {
                     self.verifier.push(Unverified { candidate: ready.into(), envelope, key });
                 }
@@ -45,8 +46,10 @@ impl Transaction<'_> {
     }
 
     pub(super) fn apply_verified_messages(&mut self) -> Result<(), Error> {
-        while let Some(verdicts) = self.verifier.take_verdicts() {
-            for (Unverified { candidate, envelope, key }, verdict) in verdicts {
+        while let Some((messages, verdicts)) = self.verifier.take_verdicts() {
+            for (Unverified { candidate, envelope, key }, verdict) in
+                messages.into_iter().zip(verdicts)
+            {
                 match verdict {
                     Ok(message) => self.apply_message(candidate, &envelope, &key, &message)?,
                     Err(rejection) => self.gate.reject(candidate, &rejection.to_string())?,

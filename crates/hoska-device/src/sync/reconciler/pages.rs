@@ -2,12 +2,14 @@
 
 use std::collections::BTreeSet;
 
+use bytes::Bytes;
 use hoska_wire::frame::EnvelopeBatch;
 use hoska_wire::query::{Answer, Range};
 use hoska_wire::{Envelope, ShortId, Topic};
 
 use super::task::{Fetch, Task, Work};
 use super::{Reconciler, Report};
+use crate::thread_pool::map_in_parallel;
 
 /// An answer that no correct holder gives.
 pub(super) struct InvalidPage;
@@ -78,8 +80,11 @@ impl Reconciler {
 }
 
 fn parse_page(page: &EnvelopeBatch, topic: Topic) -> Result<Vec<Envelope>, InvalidPage> {
-    let parse = |bytes| {
-        Envelope::parse(bytes).ok().filter(|envelope| envelope.topic() == topic).ok_or(InvalidPage)
+    let parse = |bytes: &Bytes| {
+        Envelope::parse(bytes.clone())
+            .ok()
+            .filter(|envelope| envelope.topic() == topic)
+            .ok_or(InvalidPage)
     };
-    page.expand().map_err(|_| InvalidPage)?.into_iter().map(parse).collect()
+    map_in_parallel(&page.expand().map_err(|_| InvalidPage)?, parse).into_iter().collect()
 }
