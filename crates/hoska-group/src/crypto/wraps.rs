@@ -5,7 +5,7 @@ use hoska_wire::{Envelope, Topic, Wrap};
 use super::Secret;
 use crate::error::AuthorError;
 use crate::identity::DeviceSecrets;
-use crate::membership::{KeyView, RosterEntry};
+use crate::membership::{KeyView, RosterEntry, View};
 
 const WRAP_CONTEXT: &str = "hoska v1 wrap";
 
@@ -33,19 +33,19 @@ pub fn rebuild_wraps(
     if envelope.is_complete() {
         return Ok(envelope.clone());
     }
-    let rebuilt = envelope.with_wraps(compute_wraps(key.group, &key.view.roster, secret))?;
+    let rebuilt = envelope.with_wraps(compute_wraps(key.group, &key.view, secret))?;
     rebuilt.is_complete().then_some(rebuilt).ok_or(AuthorError::BadWraps(envelope.id()))
 }
 
-/// Wraps `secret` for every device in `roster`. A low-order key gets no wrap: it would be public.
-pub(crate) fn compute_wraps(group: Topic, roster: &[RosterEntry], secret: &Secret) -> Vec<Wrap> {
+/// Wraps `secret` for every device in `view`. A low-order key gets no wrap: it would be public.
+pub(crate) fn compute_wraps(group: Topic, view: &View, secret: &Secret) -> Vec<Wrap> {
     let ephemeral_pair = secret.derive_ephemeral_pair();
-    let wrap_for = |entry: &RosterEntry| {
+    let wrap_for = |entry: RosterEntry| {
         let pad = ephemeral_pair.derive_as_sender(WRAP_CONTEXT, &entry.keys.agreement_key.0)?;
         let hint = entry.author.device.derive_wrap_hint(group);
         Some(Wrap { hint, ciphertext: apply_pad(secret.as_bytes(), &pad) })
     };
-    let mut wraps: Vec<Wrap> = roster.iter().filter_map(wrap_for).collect();
+    let mut wraps: Vec<Wrap> = view.iter_roster().filter_map(wrap_for).collect();
     wraps.sort_unstable();
     wraps.dedup();
     wraps

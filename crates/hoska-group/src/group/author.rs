@@ -79,7 +79,8 @@ impl Group {
         loop {
             let key_id = transaction.append_key(other_logs, parent_key)?;
             if !other_logs.iter().any(|log| transaction.group.lacks_log_entries(log)) {
-                return transaction.finish(key_id, &self.get_current_view().roster);
+                return transaction
+                    .finish(key_id, &Vec::from_iter(self.get_current_view().iter_roster()));
             }
         }
     }
@@ -103,7 +104,7 @@ impl Group {
         }
         // A current member is invited too. It may have applied a concurrent removal that does not
         // end this grant, and would then never sync the group again.
-        let mut roster = view.roster.to_vec();
+        let mut roster = Vec::from_iter(view.iter_roster());
         roster.retain(|entry| contacts.iter().all(|it| it.log.user_id() != entry.author.user));
         let grants = contacts.into_iter().map(|contact| (contact, role)).collect();
         let mut transaction = Transaction::new(self.clone(), local, rng);
@@ -122,7 +123,7 @@ impl Group {
         let mut transaction = Transaction::new(self.clone(), local, rng);
         transaction.append_membership(|_, authority| Operation::Remove { authority, removals })?;
         let key_id = transaction.append_key(&[], None)?;
-        transaction.finish(key_id, &self.get_current_view().roster)
+        transaction.finish(key_id, &Vec::from_iter(self.get_current_view().iter_roster()))
     }
 
     /// Removes the device's own user, whose last messages are `last_seen`. The next sender rotates.
@@ -196,7 +197,7 @@ impl<'a, R: CryptoRng + ?Sized> Transaction<'a, R> {
             self.rng,
         ));
         let control_key = secret.derive_control_key();
-        let wraps = compute_wraps(group.id, &view.roster, &secret);
+        let wraps = compute_wraps(group.id, &view, &secret);
         header.seal = Seal::Key(Box::new(KeySeal {
             ephemeral_key: secret.derive_ephemeral_pair().public_key,
             control_commitment: control_key.commit_to(&header),
@@ -265,7 +266,7 @@ impl<'a, R: CryptoRng + ?Sized> Transaction<'a, R> {
         previous_roster: &[RosterEntry],
     ) -> Result<Authored, AuthorError> {
         let notice = Notice::Invitation { group: self.group.id, key_id };
-        for entry in &self.group.get_current_view().roster {
+        for entry in self.group.get_current_view().iter_roster() {
             let is_new =
                 previous_roster.binary_search_by_key(&entry.author, |old| old.author).is_err();
             if is_new && entry.author != self.local.to_author() {

@@ -24,7 +24,7 @@ use crate::identity::{Author, GroupCutoff, LastSeen, UserId};
 use crate::index_set::IndexSet;
 use crate::membership::{Cutoff, Evaluation, KeyView, Ledger, RosterEntry, View};
 
-/// A view of 690 devices takes about 145 KB, and traffic is under the last few keys.
+/// A view of 690 devices takes about 30 KB, and traffic is under the last few keys.
 const CACHED_VIEW_COUNT: usize = 4;
 
 /// The control DAG of one group on one device. It starts from [`Group::from_create`].
@@ -108,7 +108,7 @@ impl Group {
     /// each with that grant. The event `id` is whichever of the two was applied last.
     pub fn list_uninvited_devices(&self, id: EventId) -> Vec<(RosterEntry, EventId)> {
         let find_entry =
-            |(author, grant)| Some((*self.get_current_view().find_entry(author)?, grant));
+            |(author, grant)| Some((self.get_current_view().find_entry(author)?, grant));
         self.ledger.list_uninvited_devices(id).into_iter().filter_map(find_entry).collect()
     }
 

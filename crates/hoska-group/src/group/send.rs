@@ -116,10 +116,10 @@ impl Group {
         secret: &Secret,
     ) -> bool {
         let node = &self.dag[candidate.index];
-        if key.view.roster.len() > MAX_AUDITED_DEVICES || *node.author == local.to_author() {
+        if key.view.iter_roster().len() > MAX_AUDITED_DEVICES || *node.author == local.to_author() {
             return true;
         }
-        let expected = hash_wraps(&compute_wraps(self.id, &key.view.roster, secret));
+        let expected = hash_wraps(&compute_wraps(self.id, &key.view, secret));
         matches!(node.kind, NodeKind::Key { wraps_hash, .. } if wraps_hash == expected)
     }
 }

@@ -29,12 +29,12 @@ impl Group {
             let requester = &request.requester.device.0;
             derive_hash("hoska v1 responder rank", &[requester, &author.user.0, &author.device.0])
         };
-        let roster = &self.get_current_view().roster;
-        let others =
-            roster.iter().map(|entry| entry.author).filter(|&other| other != request.requester);
+        let roster = self.get_current_view().iter_roster();
+        let device_count = roster.len();
+        let others = roster.map(|entry| entry.author).filter(|&other| other != request.requester);
         let holder_order = compute_order(holder);
         let rank = others.filter(|&other| compute_order(other) < holder_order).count();
-        let slice_count = (roster.len() - 1).ilog2() + 1;
+        let slice_count = (device_count - 1).ilog2() + 1;
         (rank + 1).ilog2() == request.attempt % slice_count
     }
 

@@ -39,8 +39,8 @@ pub struct RosterEntry {
 pub struct View {
     /// Sorted by user ID.
     pub members: Vec<Member>,
-    /// Sorted by user ID, then device ID. A message names its author by an index into this.
-    pub roster: Vec<RosterEntry>,
+    /// For each live device, its index in `members` and in that member's [`UserLog::devices`].
+    roster: Vec<(u32, u32)>,
     /// Covers the live grants, and the members' linked devices with their revocation flags.
     pub(crate) state_hash: [u8; 32],
 }
@@ -66,14 +66,26 @@ impl View {
         Some(&self.members[index])
     }
 
+    /// Iterates over the live devices by user ID, then device ID. A message names its author by an
+    /// index into this order.
+    pub fn iter_roster(&self) -> impl ExactSizeIterator<Item = RosterEntry> {
+        self.roster.iter().map(|indices| self.build_entry(indices))
+    }
+
     /// Returns the index of `author` in the roster.
     pub fn find_index(&self, author: Author) -> Option<usize> {
-        self.roster.binary_search_by_key(&author, |entry| entry.author).ok()
+        self.roster.binary_search_by_key(&author, |indices| self.build_entry(indices).author).ok()
     }
 
     /// Returns the roster entry of `author`.
-    pub fn find_entry(&self, author: Author) -> Option<&RosterEntry> {
-        self.find_index(author).map(|index| &self.roster[index])
+    pub fn find_entry(&self, author: Author) -> Option<RosterEntry> {
+        self.find_index(author).map(|index| self.build_entry(&self.roster[index]))
+    }
+
+    fn build_entry(&self, &(member_index, device_index): &(u32, u32)) -> RosterEntry {
+        let &Member { user, grant, ref log, .. } = &self.members[member_index as usize];
+        let device = &log.devices()[device_index as usize];
+        RosterEntry { author: Author { user, device: device.id }, keys: device.keys, grant }
     }
 }
 
@@ -84,8 +96,8 @@ impl KeyView {
     }
 
     /// Returns the roster entry for a [`crate::Message::author_index`].
-    pub fn get_author(&self, author_index: u32) -> Option<&RosterEntry> {
-        self.view.roster.get(author_index as usize)
+    pub fn get_author(&self, author_index: u32) -> Option<RosterEntry> {
+        self.view.roster.get(author_index as usize).map(|indices| self.view.build_entry(indices))
     }
 }
 
@@ -114,11 +126,9 @@ impl Evaluation<'_> {
                 push_item(if device.is_revoked { b'R' } else { b'L' }, &device.id.0);
             }
 
-            roster.extend(log.iter_live_devices().map(|device| RosterEntry {
-                author: Author { user, device: device.id },
-                keys: device.keys,
-                grant,
-            }));
+            let live_devices =
+                (0..).zip(log.devices()).filter(|(_, device)| log.is_live(device.id));
+            roster.extend(live_devices.map(|(index, _)| (members.len() as u32, index)));
             members.push(Member { user, name: newest.name.clone(), role: senior.role, grant, log });
         }
         members.shrink_to_fit();

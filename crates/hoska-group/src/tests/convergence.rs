@@ -99,7 +99,7 @@ fn replay_shuffled(source: &Device, rng: &mut SeededRng, is_validated: bool) -> 
 fn check_convergence(observer: &Device, rng: &mut SeededRng) {
     let (expected, reference) = (observer.group(), Reference::new(observer));
     let to_authors =
-        |view: &View| view.roster.iter().map(|entry| entry.author).collect::<BTreeSet<_>>();
+        |view: &View| view.iter_roster().map(|entry| entry.author).collect::<BTreeSet<_>>();
     let all_ids = reference.pasts.keys().copied().collect();
     assert_eq!(to_authors(expected.get_current_view()), reference.list_roster(&all_ids));
     for key in expected.list_keys().into_iter().filter_map(|id| expected.get_key_view(id)) {
@@ -132,7 +132,9 @@ fn check_removal(devices: &[Device], observer: &Device) {
     let Some(mut sender) = devices.iter().find(is_current).cloned() else { return };
     sender.pull(observer);
     let message = sender.send("after the merge");
-    assert_eq!(sender.group().get_current_view().roster, group.get_current_view().roster);
+    assert!(
+        sender.group().get_current_view().iter_roster().eq(group.get_current_view().iter_roster())
+    );
 
     for mut member in devices.iter().filter(is_current).cloned() {
         member.pull(&sender);

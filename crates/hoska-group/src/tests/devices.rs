@@ -197,7 +197,7 @@ fn member_cannot_inflate_the_roster_with_concurrent_links() {
         branch.rotate_key();
         alice.pull(branch);
     }
-    assert_eq!(alice.group().get_current_view().roster.len(), 1 + MAX_LIVE_DEVICES);
+    assert_eq!(alice.group().get_current_view().iter_roster().len(), 1 + MAX_LIVE_DEVICES);
     let surplus = alice.group().list_former_authors();
     assert_eq!(alice.group().find_cutoffs(surplus[0]), [Cutoff::default()]);
     alice.remove(&bob).unwrap();

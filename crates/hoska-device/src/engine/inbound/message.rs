@@ -70,7 +70,7 @@ impl Transaction<'_> {
         let Some(ready) = self.gate.check(candidate, envelope.header().iter_dependencies())? else {
             return Ok(());
         };
-        let (Some(group), Some(&author)) =
+        let (Some(group), Some(author)) =
             (self.find_group(envelope.topic())?, key.view.get_author(message.author_index))
         else {
             return Ok(self.gate.reject(ready, &Rejection::NotLive.to_string())?);

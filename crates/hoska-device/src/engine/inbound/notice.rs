@@ -106,7 +106,7 @@ impl Transaction<'_> {
         else {
             return Ok(());
         };
-        for entry in &group.get_current_view().roster {
+        for entry in group.get_current_view().iter_roster() {
             if entry.keys == sender && key.view.is_entitled(entry.author.user) {
                 let insert = "INSERT OR IGNORE INTO acknowledgments VALUES (?, ?)";
                 self.gate.execute(insert, (id.0, entry.author.user.0))?;

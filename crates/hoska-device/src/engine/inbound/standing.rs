@@ -120,7 +120,7 @@ impl Transaction<'_> {
         let delay = if group.lacks_log_entries(&self.get_signer()?.contact.log) {
             ROTATION_DELAY
         } else if self.lacks_member_revocation(group)? {
-            let device_count = group.get_current_view().roster.len() as u32;
+            let device_count = group.get_current_view().iter_roster().len() as u32;
             let rank = self.memory.environment.rng.random_range(0..=device_count);
             ROTATION_DELAY + ROTATION_JITTER_PER_DEVICE * rank
         } else {

@@ -35,7 +35,7 @@ impl Transaction<'_> {
             return Ok(());
         };
         let group = self.get_joined_group(topic)?;
-        for entry in &group.get_current_view().roster {
+        for entry in group.get_current_view().iter_roster() {
             if entry.author.user == own.user && previous_view.find_index(entry.author).is_none() {
                 self.share_keys(&group, entry.author, &group.list_keys())?;
             }

@@ -71,7 +71,7 @@ impl Transaction<'_> {
             return Err(unreadable());
         };
         let body = open_message(&envelope, &key.content_key).map_err(|_| unreadable())?;
-        let author = *key.view.get_author(body.author_index).ok_or_else(unreadable)?;
+        let author = key.view.get_author(body.author_index).ok_or_else(unreadable)?;
         Ok(Some(StoredMessage { sequence, envelope, key, author, body }))
     }
 }

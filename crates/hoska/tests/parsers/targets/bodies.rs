@@ -38,7 +38,7 @@ pub(super) fn list_payloads() -> Vec<Vec<u8>> {
 pub(super) fn parse_payload(input: &[u8]) -> Option<()> {
     if let Ok(request) = Request::decode(input) {
         let group = &FIXTURE.groups[1];
-        group.is_responder(group.get_current_view().roster[0].author, &request);
+        group.is_responder(group.get_current_view().iter_roster().next().unwrap().author, &request);
         group.share_keys(request.requester, &request.ids, |_| None);
         return Some(());
     }
