@@ -1,5 +1,6 @@
 //! Receipts, refusals and the retries that follow them.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use hoska_wire::Topic;
@@ -98,6 +99,7 @@ impl Publisher {
                 self.table.set_state(key, BatchState::Ready);
             }
             Refusal::MissingDependencies(ids) => {
+                let missing = BTreeSet::from_iter(ids.iter().copied());
                 self.missing_dependencies.push((key, ids.clone()));
                 let delay = RETRY_BACKOFF
                     .draw_delay(batch.missing_dependency_refusal_count + 2, &mut self.rng);
@@ -105,7 +107,13 @@ impl Publisher {
                 batch.attempt += u32::from(batch.missing_dependency_refusal_count > 0);
                 batch.missing_dependency_refusal_count += 1;
                 self.reports.extend(build_report(batch, Some(refusal)));
+                let (topic, route) = (batch.topic, batch.attempt % ROUTE_COUNT);
                 self.delay_batch(key, Some(now + delay));
+                // A dependency may be in a batch that waits for this one to be saved.
+                self.wake_topic(topic, route, |other| {
+                    other.state.get_deadline().is_none()
+                        && other.envelopes.iter().any(|envelope| missing.contains(&envelope.id()))
+                });
             }
             Refusal::Unavailable { .. } | Refusal::Unauthorized | Refusal::Invalid(_) => {
                 batch.failed_edge =
@@ -154,7 +162,7 @@ impl Publisher {
     }
 
     /// Retries the waiting batches of `topic` on a route that has just worked.
-    fn wake_topic(&mut self, topic: Topic, route: u32, is_selected: fn(&Batch) -> bool) {
+    fn wake_topic(&mut self, topic: Topic, route: u32, is_selected: impl Fn(&Batch) -> bool) {
         for key in self.table.iter_waiting(topic).map(|(key, _)| key).collect::<Vec<_>>() {
             let Some(batch) = self.table.get_mut(key).filter(|batch| is_selected(batch)) else {
                 continue;
