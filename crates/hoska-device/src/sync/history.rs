@@ -29,6 +29,8 @@ const REQUEST_INTERVAL: Duration = Duration::from_secs(3);
 const REQUEST_DEFERRAL: Duration = Duration::from_millis(100);
 /// Keeps a device within a relay's default quota of broadcasts.
 const MIN_REQUEST_GAP: Duration = Duration::from_millis(60);
+/// The first epoch of a device that is invited and needs the control events to learn its real one.
+const CONTROL_ONLY: Epoch = Epoch::MAX;
 const MAX_RANGE_COUNT: usize = 16;
 const MAX_OFFER_DELAY: Duration = Duration::from_millis(1500);
 /// The number of members that have started an offer doubles this often within the delay. The first
@@ -101,13 +103,13 @@ impl History {
             return Ok(());
         }
         let mut first_epochs = BTreeMap::new();
-        for (topic, first_epoch) in subscriptions.iter_groups().filter(|_| !unreachable.is_empty())
-        {
+        let groups = subscriptions.iter_first_epochs().filter(|it| it.0 != replica.get_inbox());
+        for (topic, first_epoch) in groups.filter(|_| !unreachable.is_empty()) {
             if links.list_homes(topic).iter().all(|home| unreachable.contains(home)) {
-                first_epochs.insert(topic, first_epoch);
+                first_epochs.insert(topic, first_epoch.unwrap_or(CONTROL_ONLY));
             }
         }
-        self.outages.retain(|topic, _| first_epochs.contains_key(topic));
+        self.outages.retain(|topic, outage| first_epochs.get(topic) == Some(&outage.first_epoch));
         first_epochs.retain(|topic, _| !self.outages.contains_key(topic));
         for (topic, first_epoch) in first_epochs {
             // Messages under the previous key can be concurrent with a rotation.
@@ -140,7 +142,8 @@ impl History {
             let mut digests = sum_classes(replica, topic)?;
             for (index, (epoch, theirs)) in request.into_iter().enumerate().take(MAX_RANGE_COUNT) {
                 let ours = split_fingerprint(&mut digests, epoch);
-                if ours != theirs && ours.count >= if index == 0 { 1 } else { theirs.count } {
+                let min_count = if index == 0 { 1 } else { theirs.count };
+                if epoch == CONTROL_ONLY || (ours != theirs && ours.count >= min_count) {
                     self.schedule_offer(topic, epoch, now);
                 }
             }
@@ -203,7 +206,9 @@ impl History {
         ids: Option<Vec<EventId>>,
     ) {
         let offer = self.outages.get_mut(&topic).and_then(|outage| outage.offer.as_mut());
-        if let Some(offer) = offer.filter(|it| it.start_time.is_none() && epoch >= it.first_epoch) {
+        if let Some(offer) = offer.filter(|offer| offer.start_time.is_none())
+            && (class == Class::Control || epoch >= offer.first_epoch)
+        {
             offer.gaps.insert((class, epoch), ids);
         }
     }

@@ -49,10 +49,10 @@ impl Subscriptions {
         interests.filter(|it| it.mode == TopicMode::Subscribed).map(|it| it.topic)
     }
 
-    /// Iterates over the groups that the device is in, with the first epoch of its messages.
-    pub fn iter_groups(&self) -> impl Iterator<Item = (Topic, Epoch)> {
+    /// Iterates over the subscribed topics, with the first epoch of their messages if it is known.
+    pub fn iter_first_epochs(&self) -> impl Iterator<Item = (Topic, Option<Epoch>)> {
         let interests = self.interests.values().filter(|it| it.mode == TopicMode::Subscribed);
-        interests.filter_map(|it| Some((it.topic, *it.message_epochs.as_ref()?.start())))
+        interests.map(|it| (it.topic, it.message_epochs.as_ref().map(|epochs| *epochs.start())))
     }
 
     pub fn is_subscribed(&self, topic: Topic) -> bool {
