@@ -80,6 +80,8 @@ pub enum DeviceFrame {
         /// The longest silence.
         interval_ms: u32,
     },
+    /// Answers [`RelayFrame::DirectoryRequest`].
+    Directory(SignedDirectory),
 }
 
 /// A frame from a relay to a device.
@@ -143,6 +145,8 @@ pub enum RelayFrame {
     /// The relays to which this one has no link, if they are enough to save events without it, and
     /// otherwise none. It is sent after [`RelayFrame::Welcome`] unless empty, and after each change.
     Unreachable(Vec<RelayId>),
+    /// The device's `Hello` has named a newer directory than this relay has.
+    DirectoryRequest,
 }
 
 /// What a subscription receives.

@@ -42,6 +42,8 @@ pub(super) struct Link {
     pub last_long_frame_progress: Time,
     /// The relays that this one cannot reach, if they could be saving events without it.
     pub unreachable_relays: Vec<RelayId>,
+    /// Only the first request is answered.
+    pub has_requested_directory: bool,
     /// Frames that have not been passed to the transport.
     pub output: Vec<u8>,
     heartbeat_interval: Option<Duration>,
@@ -66,6 +68,7 @@ impl Link {
             last_long_frame_progress: now,
             frame_start: now,
             unreachable_relays: Vec::new(),
+            has_requested_directory: false,
             output: Vec::new(),
             heartbeat_interval: None,
             response_time: None,

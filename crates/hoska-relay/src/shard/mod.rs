@@ -77,6 +77,7 @@ enum Phase {
 
 struct RequestState {
     client_key: PublicKey,
+    has_sent_directory: bool,
     input: BytesMut,
     subscriptions: BTreeMap<Handle, Topic>,
     event_limit: RateLimit,
@@ -271,6 +272,7 @@ impl Endpoint for Shard {
     fn open(&mut self, client_key: PublicKey, now: Time) -> ConnectionKey {
         let requests = Box::new(RequestState {
             client_key,
+            has_sent_directory: false,
             input: BytesMut::new(),
             subscriptions: BTreeMap::new(),
             event_limit: RateLimit::default(),

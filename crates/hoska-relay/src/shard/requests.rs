@@ -54,6 +54,9 @@ impl Shard {
                     let frame = RelayFrame::Directory(self.topology.signed().clone());
                     self.respond(connection, &frame, now);
                 }
+                if directory_version > self.topology.directory().version {
+                    self.respond(connection, &RelayFrame::DirectoryRequest, now);
+                }
                 if !self.unreachable_relays.is_empty() {
                     let frame = RelayFrame::Unreachable(self.unreachable_relays.clone());
                     self.respond(connection, &frame, now);
@@ -88,6 +91,13 @@ impl Shard {
                 if session.requests.broadcast_limit.try_consume(rate, now) {
                     self.send_to_router(RouterInput::Broadcast { topic, payload });
                 }
+            }
+            (_, DeviceFrame::Directory(signed)) => {
+                // One per connection, because the router verifies its signature.
+                if std::mem::replace(&mut session.requests.has_sent_directory, true) {
+                    return Err(Refusal::Invalid("repeated Directory".into()));
+                }
+                self.send_to_router(RouterInput::Directory(signed));
             }
             (_, DeviceFrame::Heartbeat { interval_ms }) => {
                 session.heartbeat_interval = Duration::from_millis(interval_ms.into())

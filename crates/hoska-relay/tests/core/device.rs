@@ -118,6 +118,7 @@ impl Device {
         match frame {
             RelayFrame::Welcome => {}
             RelayFrame::Unreachable(relays) => self.unreachable_relays = relays,
+            RelayFrame::DirectoryRequest => {}
             RelayFrame::Directory(_) => self.directory_count += 1,
             RelayFrame::Deliver { handle, envelope } => {
                 let (topic, previous) = &mut self.subscriptions[handle as usize];

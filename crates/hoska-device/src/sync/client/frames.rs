@@ -34,6 +34,13 @@ impl Client {
                     link.unreachable_relays = relays;
                 }
             }
+            (RelayFrame::DirectoryRequest, _) => {
+                if let Some(link) = self.links.get_mut(connection)
+                    && !std::mem::replace(&mut link.has_requested_directory, true)
+                {
+                    self.directory_requests.push(connection);
+                }
+            }
             (RelayFrame::Close(refusal), _) => {
                 self.links.handle_close_frame(connection, &refusal, now)
             }

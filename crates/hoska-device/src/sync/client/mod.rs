@@ -8,7 +8,7 @@ mod requests;
 use std::time::Duration;
 
 use bytes::Bytes;
-use hoska_wire::frame::SubscriptionMode;
+use hoska_wire::frame::{DeviceFrame, SubscriptionMode};
 use hoska_wire::{Class, Envelope, SignedDirectory, Topic};
 use rand::SeedableRng;
 use rand::rngs::StdRng;
@@ -46,6 +46,7 @@ pub struct Client {
     arrivals: Vec<Envelope>,
     broadcasts: Vec<(Topic, Bytes)>,
     directories: Vec<SignedDirectory>,
+    directory_requests: Vec<ConnectionId>,
     has_new_interests: bool,
     /// Connected time that the replica has not been told of.
     unreported_time: Duration,
@@ -77,6 +78,7 @@ impl Client {
             arrivals: Vec::new(),
             broadcasts: Vec::new(),
             directories: Vec::new(),
+            directory_requests: Vec::new(),
             has_new_interests: true,
             unreported_time: Duration::ZERO,
             request_time: None,
@@ -238,6 +240,11 @@ impl Client {
         for session in self.edge.iter_mut().chain(&mut self.auditors) {
             if let Some(link) = self.links.get_mut(session.connection) {
                 session.dispatch_queries(link, now);
+            }
+        }
+        for connection in self.directory_requests.drain(..) {
+            if let Some(link) = self.links.get_mut(connection) {
+                link.send(&DeviceFrame::Directory(replica.get_network().directory.clone()));
             }
         }
         self.links.flush(transport, now);
