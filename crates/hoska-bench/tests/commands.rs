@@ -54,6 +54,15 @@ fn smoke_scenario_is_clean_on_two_shards_and_a_relay_node() {
 }
 
 #[test]
+fn relay_outages_violate_no_promise() {
+    let output = tempfile::tempdir().unwrap();
+    finish_command(start_command("run ../../scenarios/relay-outages.toml", Some(output.path())));
+    let report = read_report(output.path());
+    assert_eq!(report["is_clean"], true);
+    assert!(report["totals"]["delivery_count"].as_u64().unwrap() > 1000);
+}
+
+#[test]
 fn light_clients_receive_every_message() {
     let output = tempfile::tempdir().unwrap();
     let options = "--set clients=light --set links=[] --set timeline=[] --set duration_s=1";

@@ -43,7 +43,7 @@ define_metrics! {
     /// The time that the last event waited for each shard of device connections.
     fan_out_lag_seconds: Histogram = build_latency_histogram(),
     /// Requests of devices that were refused, by reason.
-    refusals: Family<[(&'static str, &'static str); 1], Counter> = Family::default(),
+    refusals: Family<[(&'static str, &'static str); 1], Counter> = build_refusal_counters(),
     /// Events queued for devices.
     deliveries: Counter = Counter::default(),
     /// Writes to device connections.
@@ -86,6 +86,17 @@ define_metrics! {
 
 fn build_latency_histogram() -> Histogram {
     Histogram::new(exponential_buckets(0.000_5, 2.0, 14))
+}
+
+/// Starts each series at 0, so that an alert on its increase sees the first refusal.
+fn build_refusal_counters() -> Family<[(&'static str, &'static str); 1], Counter> {
+    let counters = Family::<_, Counter>::default();
+    for reason in
+        ["missing_dependencies", "overloaded", "full", "unavailable", "unauthorized", "invalid"]
+    {
+        drop(counters.get_or_create(&[("reason", reason)]));
+    }
+    counters
 }
 
 impl Metrics {

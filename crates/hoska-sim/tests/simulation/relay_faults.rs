@@ -1,8 +1,11 @@
 //! Relay faults under load. Each lasts longer than the ten seconds after which delivery is checked.
 
+use std::collections::BTreeSet;
+
 use hoska_device::model::OperationState;
 use hoska_sim::scenario::Node::{Device, Relay};
-use hoska_sim::scenario::{CrashKind, Direction, Misbehavior, Setup, Step};
+use hoska_sim::scenario::{CrashKind, Direction, Misbehavior, Node, Setup, Step};
+use hoska_wire::placement::HOME_COUNT;
 
 use crate::support::Run;
 
@@ -41,6 +44,10 @@ fn test_each_relay(inject: impl Fn(&mut Run, usize)) {
         (0..MEMBER_COUNT)
             .for_each(|device| assert_eq!(run.list_shown(device).len(), run.count_messages()));
     }
+}
+
+fn list_homes(run: &Run) -> BTreeSet<Node> {
+    run.rank_relays(0).into_iter().take(HOME_COUNT).map(Relay).collect()
 }
 
 /// Partitions off `relay_count` relays with devices 0 and 1, and returns a message of device 0
@@ -84,6 +91,76 @@ fn relay_that_returns_with_an_empty_disk() {
 #[test]
 fn relay_that_returns_with_an_old_disk() {
     test_each_relay(|run, relay| run.apply(Step::RollBack(Relay(relay))));
+}
+
+#[test]
+fn all_relays_that_return_with_empty_disks() {
+    test_each_relay(|run, _| (0..RELAY_COUNT).for_each(|relay| run.apply(Step::WipeRelay(relay))));
+}
+
+#[test]
+fn all_relays_that_return_with_old_disks() {
+    test_each_relay(|run, _| {
+        (0..RELAY_COUNT).for_each(|relay| run.apply(Step::BackUp(Relay(relay))));
+        apply_load(run, 2000);
+        (0..RELAY_COUNT).for_each(|relay| run.apply(Step::RollBack(Relay(relay))));
+    });
+}
+
+#[test]
+fn all_relays_with_full_disks() {
+    test_each_relay(|run, _| {
+        (0..RELAY_COUNT).for_each(|relay| run.apply(Step::SetFreeSpace(Relay(relay), Some(5000))));
+    });
+}
+
+#[test]
+fn all_homes_that_pause_while_a_device_is_behind() {
+    test_each_relay(|run, _| {
+        run.set_offline(&[1], true);
+        apply_load(run, 2000);
+        list_homes(run).into_iter().for_each(|home| run.apply(Step::Pause(home)));
+        run.set_offline(&[1], false);
+    });
+}
+
+#[test]
+fn publisher_that_alone_cannot_reach_the_homes() {
+    test_each_relay(|run, _| run.apply(Step::CutLinks(Device(0), list_homes(run))));
+}
+
+#[test]
+fn sender_that_loses_its_receipts_and_restarts() {
+    test_each_relay(|run, _| {
+        run.apply(Step::Partition([Device(0)].into(), Direction::Inbound));
+        apply_load(run, 1000);
+        run.cycle_power(Device(0));
+        run.apply(Step::Heal);
+    });
+}
+
+#[test]
+fn relay_that_discards_what_only_one_other_has() {
+    test_each_relay(|run, relay| {
+        let others = run.rank_relays(0).into_iter().filter(|&other| other != relay);
+        others.skip(1).for_each(|other| run.apply(Step::Crash(Relay(other), CrashKind::Kill)));
+        run.apply(Step::SetMisbehavior(Some(Misbehavior::Discard)));
+    });
+}
+
+#[test]
+fn device_that_is_offline_while_relays_are_replaced() {
+    test_each_relay(|run, relay| {
+        let replaced = [relay, (relay + 1) % RELAY_COUNT];
+        run.set_offline(&[1], true);
+        for relay in replaced {
+            run.apply(Step::AddRelay);
+            run.apply(Step::DrainRelay(relay));
+            apply_load(run, 5000);
+            run.apply(Step::RemoveRelay(relay));
+        }
+        run.set_offline(&[1], false);
+    });
 }
 
 #[test]

@@ -1,7 +1,11 @@
 //! Relay processes fail while devices keep sending.
 
+use std::fs::{self, File};
+use std::os::unix::fs::FileExt;
+
 use hoska::process::{DeviceProcess, Signal};
 use hoska_device::model::{GroupId, OperationState, Role};
+use hoska_relay::RelayConfig;
 use hoska_wire::placement::{HOME_COUNT, get_partition, rank_relays};
 
 use crate::support::load::Load;
@@ -81,6 +85,49 @@ fn rolled_back_relay_regains_every_event() {
     relay.restart().unwrap();
     load.wait_for_progress();
     check_first_relay_has_everything(&mut fixture, load);
+}
+
+#[test]
+fn corrupt_log_is_repaired_from_the_other_relays() {
+    let mut fixture = Fixture::start(3);
+    let load = Load::start(&fixture);
+    let path = fixture.cluster.relays[0].files.data_dir.join("log/0000000000");
+    // The ciphertext of the first record, which occurs nowhere else.
+    let original = fs::read(&path).unwrap()[150..182].to_vec();
+    File::options().write(true).open(&path).unwrap().write_all_at(&[0; 32], 150).unwrap();
+    wait_until("the record is replaced", || {
+        fs::read(&path).unwrap().windows(original.len()).any(|bytes| bytes == original)
+    });
+    check_first_relay_has_everything(&mut fixture, load);
+}
+
+#[test]
+fn full_relays_refuse_visibly_and_lose_nothing_across_graceful_restarts() {
+    let mut fixture = Fixture::start(3);
+    let mut load = Load::start(&fixture);
+    let mut restart_with_limit = |max_stored_bytes| {
+        for relay in &mut fixture.cluster.relays {
+            let mut config = RelayConfig::load(&relay.files.config_file).unwrap();
+            config.limits.max_stored_bytes = max_stored_bytes;
+            config.save(&relay.files.config_file).unwrap();
+            assert!(relay.process.stop().unwrap().success());
+            relay.restart().unwrap();
+        }
+        for index in 0..3 {
+            wait_until("the relay responds", || fixture.cluster.get_relay_status(index).is_ok());
+        }
+    };
+    restart_with_limit(Some(1));
+    let operation_id =
+        load.senders[0].send_text(load.senders[0].create_group_with("Full", &[]), "refused");
+    wait_until("the operation shows the refusal", || {
+        let operation = load.senders[0].get_operation(operation_id).unwrap();
+        assert_eq!(operation.relays, []);
+        operation.error.is_some_and(|error| error.contains("full"))
+    });
+    restart_with_limit(None);
+    let histories = load.finish();
+    load.check_relays_have(&histories);
 }
 
 #[test]
