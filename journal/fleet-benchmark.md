@@ -56,7 +56,7 @@ One run of `faults.toml` failed with 7,026 late deliveries, the listed ones by 1
 with send calls themselves 5 s late. It used the faulty partition too, and its records were not kept,
 so the cause is unknown. With the corrected partition, seeds 1, 2 and 3 were clean.
 
-## Open: three of five relays hang
+## Three of five relays hang
 
 `reconnect-with-hung-relays.toml` violated the ten-second promise on seeds 1, 2 and 3 at `b2e1810`: the
 slowest returning devices took 12.4, 12.6 and 26.7 s. `5abcedb` fixed one cause (`failover-timing.md`),
@@ -67,4 +67,5 @@ and so not the edges or the homes.
 In the two failures that were read, the listed messages all belonged to one group. They were drafts of
 several senders, and arrived together near the end of the hang. The guess, not verified, is a group
 whose three homes all hang, so that a device that catches up does not find what the stand-ins hold.
-With six groups, about 47% of runs have such a group.
+With six groups, about 47% of runs have such a group. That guess was wrong; see
+[stand-ins.md](stand-ins.md).

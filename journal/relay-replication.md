@@ -64,3 +64,16 @@ Now a silent link is bypassed after 2 s but closed only after 10 s, so that TCP 
 queues at most 2 MiB or one second of answers, down from 16 MiB, which could take longer to send than the query timeout.
 A slow page is no longer requested from a second holder. Deterministic tests cover the first two changes; none of the
 three has been run on a saturated network.
+
+## A relay that nobody knows
+
+Only the lower ID of a pair dialed, so a new relay with the highest ID that alone had the new directory was never linked.
+Letting both sides always dial would replace a fresh link after every healed partition, at the cost of a second scan. The
+higher ID now dials once a second, and only relays to which it has had no link under its current directory.
+
+## The systemd unit
+
+`deploy/hoska-relay.service` was run under systemd 252, as process 1 of new namespaces with a minimal root, following
+`docs/operations.md`. `systemd-analyze verify` reported nothing. The relay ran as `hoska` without capabilities, linked to
+two others, stored a group's events, was restarted after SIGKILL with them, and exited with 0 on `systemctl stop`. Not
+checked: starting at boot, host names, and `LimitNOFILE`, which that machine caps at 20,000.

@@ -45,8 +45,7 @@ Digest rows change with every commit, and an LSM scan steps over every version, 
 map in front of fjall. Preallocating the log would spare each fsync a metadata update; it would also make recovery tell
 zeros from data, for a fraction of a millisecond out of 150.
 
-Retention is not built. Devices upload whatever a holder lacks, so deleting needs a per-topic horizon in the sync
-protocol first.
+The comparison used one log file. [Retention](retention.md) later split it into files of 64 MiB, of which 32 stay open.
 
 ## In the relay
 
