@@ -231,7 +231,7 @@ async fn connect_devices(
 
 async fn connect(operator: &Operator, relay: usize, totals: &Arc<Totals>) -> Sender {
     let mut client =
-        Client::connect(&operator.get_network(), &operator.directory().relays[relay]).await;
+        Client::connect(&operator.issue_credential(), &operator.directory().relays[relay]).await;
     let ((sender, mut frames), totals) = (mpsc::unbounded_channel(), totals.clone());
     tokio::spawn(async move {
         loop {

@@ -38,13 +38,15 @@ pub struct RelayConfig {
 pub struct Limits {
     /// The most device connections, standby connections included.
     pub max_connections: usize,
+    /// The most device connections with one credential.
+    pub max_connections_per_credential: usize,
     /// The most subscriptions of one connection.
     pub max_subscriptions: usize,
-    /// The sustained rate of published events of one connection.
+    /// The sustained rate of published events of one credential.
     pub publish_events_per_second: NonZeroU32,
-    /// The sustained rate of published bytes of one connection.
+    /// The sustained rate of published bytes of one credential.
     pub publish_bytes_per_second: NonZeroU32,
-    /// The sustained rate of broadcasts of one connection.
+    /// The sustained rate of broadcasts of one credential.
     pub broadcasts_per_second: NonZeroU32,
     /// The relay refuses new events once its stored events have this size.
     pub max_stored_bytes: Option<u64>,
@@ -58,6 +60,7 @@ impl Default for Limits {
     fn default() -> Self {
         Self {
             max_connections: 50_000,
+            max_connections_per_credential: 1024,
             max_subscriptions: 16_384,
             publish_events_per_second: const { NonZeroU32::new(10_000).unwrap() },
             publish_bytes_per_second: const { NonZeroU32::new(16 << 20).unwrap() },

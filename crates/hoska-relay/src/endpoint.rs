@@ -15,6 +15,8 @@ pub const TICK_INTERVAL: Duration = Duration::from_millis(50);
 /// How much output one call of [`Endpoint::take_output`] aims for. The rest stays queued, where
 /// later live frames can pass backlog.
 pub(crate) const OUTPUT_CHUNK_LENGTH: usize = 48 << 10;
+/// An answer up to this length, such as that to a comparison, does not count as backlog.
+pub(crate) const MAX_SHORT_ANSWER_LENGTH: usize = 1400;
 
 /// A connection of one endpoint. The ID of a closed connection never matches a later one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -63,12 +65,29 @@ pub(crate) trait Endpoint {
     /// the endpoint has closed.
     fn poll_output(&mut self, now: Time) -> Option<ConnectionKey>;
 
+    /// Appends about one chunk of output other than backlog to `buffer`.
     fn take_output(
         &mut self,
         connection: ConnectionKey,
         buffer: &mut Vec<u8>,
         now: Time,
     ) -> OutputState;
+
+    /// Returns true if long answers or anti-entropy are queued. [`Self::poll_output`] returns the
+    /// connection when some are added.
+    fn has_backlog(&self, connection: ConnectionKey) -> bool;
+
+    /// Appends whole frames of backlog to `buffer` until they reach `max_length`.
+    fn take_backlog(
+        &mut self,
+        connection: ConnectionKey,
+        buffer: &mut Vec<u8>,
+        max_length: usize,
+        now: Time,
+    );
+
+    /// Reports how long the connection that is next to send backlog has waited for the uplink.
+    fn set_backlog_delay(&mut self, _delay: Duration) {}
 
     fn is_closing(&self, connection: ConnectionKey) -> bool;
 

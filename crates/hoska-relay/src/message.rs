@@ -13,6 +13,7 @@ use crate::config::Limits;
 use crate::endpoint::{ConnectionKey, Time};
 use crate::metrics::Metrics;
 use crate::protocol::{PeerFrame, PeerRequestId, PullRequest, ReplicationFrame};
+use crate::shard::Quotas;
 use crate::store::EventCursor;
 use crate::topology::{PartitionSet, Substitutes, Topology};
 
@@ -27,6 +28,7 @@ pub(crate) struct Context {
     pub limits: Limits,
     pub shard_count: usize,
     pub metrics: Metrics,
+    pub quotas: Quotas,
     pub omission_filter: Option<OmissionFilter>,
 }
 
@@ -37,8 +39,8 @@ impl Context {
         shard_count: usize,
         omission_filter: Option<OmissionFilter>,
     ) -> Arc<Self> {
-        let (id, metrics) = (key.public_key(), Metrics::default());
-        Arc::new(Self { id, key, limits, shard_count, metrics, omission_filter })
+        let (id, metrics, quotas) = (key.public_key(), Metrics::default(), Quotas::default());
+        Arc::new(Self { id, key, limits, shard_count, metrics, quotas, omission_filter })
     }
 
     pub fn is_omitted(&self, envelope: &Envelope) -> bool {

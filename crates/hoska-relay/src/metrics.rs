@@ -48,6 +48,8 @@ define_metrics! {
     deliveries: Counter = Counter::default(),
     /// Writes to device connections.
     device_writes: Counter = Counter::default(),
+    /// The most backlog that may be sent and unacknowledged. It shrinks when the uplink is full.
+    backlog_window_bytes: Gauge = Gauge::default(),
     /// Subscriptions that were told to compare again.
     resyncs: Counter = Counter::default(),
     /// TLS handshakes begun for incoming connections.

@@ -21,6 +21,11 @@ impl RateLimit {
         self.idle_at.saturating_sub(now + BURST)
     }
 
+    /// Returns true if the limit is in the same state as a new one.
+    pub fn is_idle(&self, now: Time) -> bool {
+        self.idle_at <= now
+    }
+
     /// Records an admitted request of `amount` units.
     pub fn consume(&mut self, amount: usize, per_second: NonZeroU32, now: Time) {
         self.idle_at =

@@ -8,7 +8,7 @@ use hoska_wire::{RelayId, SignedDirectory};
 
 use crate::admin::RelayStatus;
 use crate::config::Limits;
-use crate::endpoint::{ConnectionKey, Endpoint, OutputState, Time};
+use crate::endpoint::{ConnectionKey, Endpoint, OUTPUT_CHUNK_LENGTH, OutputState, Time};
 use crate::holder::Holder;
 use crate::message::{Context, Message, OmissionFilter, RouterInput};
 use crate::reader;
@@ -59,8 +59,7 @@ pub enum Connection {
 pub enum Action {
     /// Connect to this relay and call [`Relay::open_link`] on both. Repeats until that happens.
     Dial(RelayId),
-    /// Call [`Relay::take_output`] once the connection has room. This is not repeated meanwhile,
-    /// unless the relay closes the connection.
+    /// Call [`Relay::take_output`] once the connection has room. This may be repeated meanwhile.
     Write(Connection),
 }
 
@@ -174,8 +173,24 @@ impl Relay {
         now: Time,
     ) -> OutputState {
         match connection {
-            Connection::Device(key) => self.shard.take_output(key, buffer, now),
-            Connection::Relay(key) => self.router.take_output(key, buffer, now),
+            Connection::Device(key) => take_chunk(&mut self.shard, key, buffer, now),
+            Connection::Relay(key) => take_chunk(&mut self.router, key, buffer, now),
         }
     }
+}
+
+/// Takes live output, and fills the rest of the chunk with backlog.
+fn take_chunk(
+    endpoint: &mut impl Endpoint,
+    key: ConnectionKey,
+    buffer: &mut Vec<u8>,
+    now: Time,
+) -> OutputState {
+    let end = buffer.len() + OUTPUT_CHUNK_LENGTH;
+    let state = endpoint.take_output(key, buffer, now);
+    if state != OutputState::Drained {
+        return state;
+    }
+    endpoint.take_backlog(key, buffer, end.saturating_sub(buffer.len()), now);
+    if endpoint.has_backlog(key) { OutputState::More } else { OutputState::Drained }
 }

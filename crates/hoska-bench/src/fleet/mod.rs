@@ -16,6 +16,7 @@ use anyhow::{Result, ensure};
 
 pub use layout::{Layout, Placement};
 pub use monitor::UsageMeter;
+pub use relays::NetworkAccess;
 
 use crate::clock::{Micros, RunClock, SECOND, get_time, to_micros, to_seconds};
 use crate::light::{LightClients, NatsServers};
@@ -81,7 +82,7 @@ pub async fn run_node(node: &mut Node<'_>) -> Result<Measurements> {
     }
     let (relays, access) = RelayHost::start(node).await?;
     if node.schedule.scenario.clients == ClientMode::Light {
-        let clients = LightClients::connect_to_relays(node, &access.networks[0], &tracker).await?;
+        let clients = LightClients::connect_to_relays(node, &access, &tracker).await?;
         return measure(node, relays, clients, &tracker).await;
     }
     let devices = DeviceShard::start(node, &access, &tracker).await?;

@@ -52,7 +52,7 @@ pub async fn provision_devices(
     };
 
     let create = |&user: &UserIndex| {
-        population.create_user(user, &access.networks[schedule.scenario.get_region(user) as usize])
+        population.create_user(user, &access.issue_network(schedule.scenario.get_region(user)))
     };
     let identities: Result<Vec<_>> =
         tokio::task::block_in_place(|| users.par_iter().map(create).collect());

@@ -6,8 +6,8 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result};
 use hoska_relay::files::read_key;
 use hoska_relay::provision::{Operator, RelaySpec};
-use hoska_wire::Network;
 use hoska_wire::signature::SigningKey;
+use hoska_wire::{Credential, Network};
 use serde::{Deserialize, Serialize};
 
 use super::layout::ServerAddress;
@@ -26,9 +26,23 @@ pub struct RelayHost {
 /// How devices reach the relays of all nodes.
 pub struct NetworkAccess {
     /// The network file of each region.
-    pub networks: Vec<Network>,
+    networks: Vec<Network>,
+    /// `None` if the relays have proxies, which know only the regions' credentials.
+    operator_key: Option<SigningKey>,
     /// By the index of the relay, including those that the timeline adds.
     pub addresses: Vec<String>,
+}
+
+impl NetworkAccess {
+    /// Returns the network file for one user or light client. Relays keep quotas by credential.
+    pub fn issue_network(&self, region: u32) -> Network {
+        let mut network = self.networks[region as usize].clone();
+        if let Some(operator_key) = &self.operator_key {
+            let key = SigningKey::generate(&mut rand::rng());
+            network.credential = Credential::issue(operator_key, key);
+        }
+        network
+    }
 }
 
 struct HostedRelay {
@@ -55,6 +69,7 @@ enum Step {
 struct NetworkFiles {
     /// One for each region, with its own credential.
     networks: Vec<Network>,
+    operator_key: SigningKey,
     relays: Vec<(RelayBundle, SigningKey)>,
 }
 
@@ -97,7 +112,8 @@ impl RelayHost {
         }
         node.hub.synchronize().await?;
         let addresses = addresses.iter().map(ServerAddress::format_public_address).collect();
-        Ok((Self { relays }, NetworkAccess { networks: files.networks, addresses }))
+        let operator_key = Some(files.operator_key).filter(|_| !needs_proxy(scenario));
+        Ok((Self { relays }, NetworkAccess { networks: files.networks, operator_key, addresses }))
     }
 }
 
@@ -191,7 +207,8 @@ fn create_network(
     let (initial_specs, added_specs) = specs.split_at(scenario.relays.count);
     let mut operator = Operator::create(root, initial_specs)?;
     let networks = (0..scenario.population.regions).map(|_| operator.issue_credential()).collect();
-    let mut files = NetworkFiles { networks, relays: Vec::new() };
+    let operator_key = read_key(&root.join("operator.key"))?;
+    let mut files = NetworkFiles { networks, operator_key, relays: Vec::new() };
     let mut relays: Vec<_> =
         operator.list_relays().into_iter().map(|it| (it, operator.get_network())).collect();
     for spec in added_specs {
@@ -207,13 +224,17 @@ fn create_network(
     Ok(files)
 }
 
+fn needs_proxy(scenario: &Scenario) -> bool {
+    scenario.timeline.iter().any(|entry| entry.action.needs_proxy())
+}
+
 fn plan_proxy(
     scenario: &Scenario,
     files: &NetworkFiles,
     relay_index: usize,
     address: &ServerAddress,
 ) -> Result<Option<ProxyPlan>> {
-    if !scenario.timeline.iter().any(|entry| entry.action.needs_proxy()) {
+    if !needs_proxy(scenario) {
         return Ok(None);
     }
     let relays =

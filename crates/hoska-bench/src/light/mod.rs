@@ -14,7 +14,6 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result};
 use bytes::Bytes;
-use hoska_wire::Network;
 use tokio::sync::{Semaphore, watch};
 use tokio::task::JoinSet;
 
@@ -23,7 +22,7 @@ pub use nats_servers::NatsServers;
 use crate::clock::RunClock;
 use crate::device::plan::Phase;
 use crate::fleet::progress::Tracker;
-use crate::fleet::{Clients, Node};
+use crate::fleet::{Clients, NetworkAccess, Node};
 use crate::report::Measurements;
 use crate::schedule::{DeviceIndex, GroupIndex, SendIndex};
 use client::{Client, SharedState};
@@ -65,15 +64,14 @@ pub struct LightClients {
 impl LightClients {
     pub async fn connect_to_relays(
         node: &mut Node<'_>,
-        network: &Network,
+        access: &NetworkAccess,
         tracker: &Arc<Tracker>,
     ) -> Result<Self> {
         let workload = Arc::new(Workload::new(node.schedule.clone()));
-        relay::publish_keys(node, network, &workload).await?;
+        relay::publish_keys(node, &access.issue_network(0), &workload).await?;
         node.hub.synchronize().await?;
-        let network = Arc::new(network.clone());
         Self::connect(workload.clone(), tracker, |device| {
-            relay::RelayConnection::open(network.clone(), workload.clone(), device)
+            relay::RelayConnection::open(access.issue_network(0), workload.clone(), device)
         })
         .await
     }

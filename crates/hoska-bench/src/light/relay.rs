@@ -55,7 +55,7 @@ pub async fn publish_keys(
 
 impl RelayConnection {
     pub async fn open(
-        network: Arc<Network>,
+        network: Network,
         workload: Arc<Workload>,
         device: DeviceIndex,
     ) -> Result<Self> {

@@ -9,7 +9,7 @@ use hoska_wire::RelayId;
 use hoska_wire::codec::{self, DecodeError};
 
 use super::Router;
-use crate::endpoint::{ConnectionKey, OUTPUT_CHUNK_LENGTH, OutputState, Time};
+use crate::endpoint::{ConnectionKey, MAX_SHORT_ANSWER_LENGTH, OUTPUT_CHUNK_LENGTH, Time};
 use crate::message::{HolderInput, Message, Peer};
 use crate::protocol::{HolderState, MAX_PEER_FRAME_LENGTH, PeerFrame};
 
@@ -87,20 +87,29 @@ impl Link {
         }
     }
 
-    pub fn take_chunk(&mut self, buffer: &mut Vec<u8>, now: Time) -> OutputState {
-        let end = buffer.len() + OUTPUT_CHUNK_LENGTH;
+    pub fn take_live_output(&mut self, buffer: &mut Vec<u8>, now: Time) {
+        if !self.live.is_empty() {
+            self.last_sent = now;
+        }
         buffer.append(&mut self.live);
         self.live.shrink_to(OUTPUT_CHUNK_LENGTH);
+        (self.is_write_due, self.has_paced_push) = (false, false);
+    }
+
+    pub fn has_backlog(&self) -> bool {
+        !self.backlog.is_empty()
+    }
+
+    pub fn take_backlog(&mut self, buffer: &mut Vec<u8>, max_length: usize, now: Time) {
+        let end = buffer.len() + max_length;
         while buffer.len() < end
             && let Some(frame) = self.backlog.pop_front()
         {
             self.backlog_length -= frame.len();
+            self.last_sent = now;
             buffer.extend_from_slice(&frame);
         }
-        (self.last_sent, self.has_paced_push) = (now, false);
-        self.is_write_due = !self.backlog.is_empty();
-        self.backlog_since = self.backlog_since.filter(|_| self.is_write_due);
-        if self.is_write_due { OutputState::More } else { OutputState::Drained }
+        self.backlog_since = self.backlog_since.filter(|_| self.has_backlog());
     }
 }
 
@@ -239,8 +248,6 @@ impl Router {
 
     /// Queues `frame` for each peer, encoding it at most once.
     pub(super) fn send_to_all(&mut self, peers: impl IntoIterator<Item = Peer>, frame: PeerFrame) {
-        let is_backlog =
-            matches!(frame, PeerFrame::Answer { result: Ok(_), .. } | PeerFrame::Replication(_));
         let is_paced = matches!(frame, PeerFrame::Push { .. });
         let (mut encoding, mut is_for_self) = (Vec::new(), false);
         for peer in peers {
@@ -256,6 +263,10 @@ impl Router {
                 encoding.reserve(1024);
                 codec::write_frame(&frame, &mut encoding);
             }
+            let is_backlog = match frame {
+                PeerFrame::Answer { .. } => encoding.len() > MAX_SHORT_ANSWER_LENGTH,
+                _ => matches!(frame, PeerFrame::Replication(_)),
+            };
             if is_backlog {
                 link.backlog_length += encoding.len();
                 link.backlog.push_back(std::mem::take(&mut encoding));

@@ -296,11 +296,30 @@ impl Endpoint for Router {
         now: Time,
     ) -> OutputState {
         match self.links.get_mut(connection) {
-            Some(link) if !link.is_closing() => link.take_chunk(buffer, now),
+            Some(link) if !link.is_closing() => {
+                link.take_live_output(buffer, now);
+                OutputState::Drained
+            }
             _ => {
                 self.links.remove(connection);
                 OutputState::Closed
             }
+        }
+    }
+
+    fn has_backlog(&self, connection: ConnectionKey) -> bool {
+        self.links.get(connection).is_some_and(Link::has_backlog)
+    }
+
+    fn take_backlog(
+        &mut self,
+        connection: ConnectionKey,
+        buffer: &mut Vec<u8>,
+        max_length: usize,
+        now: Time,
+    ) {
+        if let Some(link) = self.links.get_mut(connection) {
+            link.take_backlog(buffer, max_length, now);
         }
     }
 

@@ -4,17 +4,20 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use hoska_wire::RelayId;
+use parking_lot::Mutex;
 use tokio::sync::{mpsc, watch};
 
+use super::backlog_window::BacklogWindow;
 use super::event_loop::{Command, Mailbox};
 use super::mailbox::BlockingMailbox;
 use crate::endpoint::Time;
 use crate::message::{HolderInput, Message, ReadJob, RouterInput, ShardInput};
 use crate::topology::Topology;
 
-/// The receiving end of every component.
+/// The receiving end of every component, and the state that their threads share.
 pub(super) struct Mailboxes {
     pub started_at: Instant,
+    pub backlog_window: Mutex<BacklogWindow>,
     pub router: Mailbox<RouterInput>,
     pub shards: Vec<Mailbox<ShardInput>>,
     pub holder: BlockingMailbox<HolderInput>,

@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use mio::{Events, Interest, Poll, Token, Waker};
 
+use super::backlog::Backlog;
 use super::dispatch::Dispatcher;
 use super::mailbox::PollMailbox;
 use super::stream::TlsStream;
@@ -36,30 +37,32 @@ pub(super) fn create_poll<Input>() -> io::Result<(Poll, Mailbox<Input>)> {
 }
 
 pub(super) struct EventLoop<E: Endpoint> {
-    endpoint: E,
+    pub endpoint: E,
     poll: Poll,
     mailbox: Mailbox<E::Input>,
-    dispatcher: Dispatcher,
+    pub dispatcher: Dispatcher,
     /// Indexed like the endpoint's connections.
-    sockets: Vec<Option<Socket>>,
+    pub sockets: Vec<Option<Socket>>,
     /// Sockets take turns at reading and at writing, one chunk each.
     readable: VecDeque<ConnectionKey>,
     writable: VecDeque<ConnectionKey>,
     read_buffer: Vec<u8>,
-    write_buffer: Vec<u8>,
+    pub write_buffer: Vec<u8>,
+    pub backlog: Backlog,
     stop_at: Time,
 }
 
-struct Socket {
+pub(super) struct Socket {
     key: ConnectionKey,
-    stream: TlsStream,
+    pub stream: TlsStream,
+    pub is_queued_for_backlog: bool,
     is_queued_for_read: bool,
     /// The peer has closed, so the socket is read until that shows as an error.
     is_read_closed: bool,
     /// The stream holds encrypted output that the socket has not accepted.
-    is_blocked: bool,
+    pub is_blocked: bool,
     /// The endpoint has output that was not taken because of that.
-    has_output: bool,
+    pub has_output: bool,
 }
 
 impl<E: Endpoint> EventLoop<E> {
@@ -78,6 +81,7 @@ impl<E: Endpoint> EventLoop<E> {
             writable: VecDeque::new(),
             read_buffer: vec![0; READ_LENGTH],
             write_buffer: Vec::new(),
+            backlog: Backlog::default(),
             stop_at: Time::MAX,
         }
     }
@@ -89,7 +93,7 @@ impl<E: Endpoint> EventLoop<E> {
             if now >= self.stop_at || self.endpoint.is_finished() {
                 return Ok(());
             }
-            let deadline = self.endpoint.get_deadline();
+            let deadline = self.endpoint.get_deadline().min(self.backlog.get_deadline());
             let is_idle = deadline > now
                 && self.readable.is_empty()
                 && self.writable.is_empty()
@@ -109,6 +113,7 @@ impl<E: Endpoint> EventLoop<E> {
             self.endpoint.advance(now);
             self.dispatcher.dispatch(self.endpoint.messages());
             self.write_round(now);
+            self.send_backlog(now);
             self.dispatcher.dispatch(self.endpoint.messages());
         }
     }
@@ -139,6 +144,7 @@ impl<E: Endpoint> EventLoop<E> {
         self.sockets[index] = Some(Socket {
             key,
             stream,
+            is_queued_for_backlog: false,
             is_queued_for_read: true,
             is_read_closed: false,
             is_blocked: false,
@@ -197,6 +203,12 @@ impl<E: Endpoint> EventLoop<E> {
         }
         self.write_buffer.clear();
         let state = self.endpoint.take_output(key, &mut self.write_buffer, now);
+        self.send_buffer(key, state, now);
+    }
+
+    /// Sends `write_buffer`, and queues the socket for the output that remains.
+    pub fn send_buffer(&mut self, key: ConnectionKey, state: OutputState, now: Time) {
+        let Some(socket) = find_socket(&mut self.sockets, key) else { return };
         match (socket.stream.write(&self.write_buffer).and_then(|()| socket.stream.flush()), state)
         {
             (Err(error), _) => self.fail(key, &error, now),
@@ -206,9 +218,16 @@ impl<E: Endpoint> EventLoop<E> {
                 }
             }
             (Ok(true), OutputState::More) => self.writable.push_back(key),
-            (Ok(is_flushed), state) => {
-                socket.is_blocked = !is_flushed;
-                socket.has_output = state == OutputState::More;
+            (Ok(true), _) => {
+                if self.endpoint.has_backlog(key)
+                    && !std::mem::replace(&mut socket.is_queued_for_backlog, true)
+                {
+                    self.backlog.queue.push_back((now, key));
+                }
+            }
+            (Ok(false), state) => {
+                socket.is_blocked = true;
+                socket.has_output = state == OutputState::More || self.endpoint.has_backlog(key);
             }
         }
     }
@@ -220,6 +239,9 @@ impl<E: Endpoint> EventLoop<E> {
     }
 }
 
-fn find_socket(sockets: &mut [Option<Socket>], key: ConnectionKey) -> Option<&mut Socket> {
+pub(super) fn find_socket(
+    sockets: &mut [Option<Socket>],
+    key: ConnectionKey,
+) -> Option<&mut Socket> {
     sockets.get_mut(key.index as usize)?.as_mut().filter(|socket| socket.key == key)
 }

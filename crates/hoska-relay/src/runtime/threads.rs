@@ -8,6 +8,7 @@ use tokio::sync::{mpsc, oneshot, watch};
 use tokio::task::JoinSet;
 
 use super::ServeError;
+use super::backlog_window::BacklogWindow;
 use super::dispatch::{Dispatcher, Mailboxes};
 use super::event_loop::{self, Command, EventLoop};
 use super::mailbox::BlockingMailbox;
@@ -48,6 +49,7 @@ impl Threads {
             shard_polls.collect::<Result<_, _>>().map_err(ServeError::Runtime)?;
         let mailboxes = Arc::new(Mailboxes {
             started_at: Instant::now(),
+            backlog_window: BacklogWindow::new(context.metrics.backlog_window_bytes.clone()).into(),
             router: router_poll.1.clone(),
             shards: shard_polls.iter().map(|(_, mailbox)| mailbox.clone()).collect(),
             holder: BlockingMailbox::new(),

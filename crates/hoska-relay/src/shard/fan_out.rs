@@ -40,14 +40,24 @@ struct Subscriber {
 }
 
 impl TopicState {
-    fn remove_subscriber(&mut self, connection: ConnectionKey, handle: Handle) {
-        for subscribers in [&mut self.recipients, &mut self.auditors] {
+    /// Returns the mode that the subscription had.
+    fn remove_subscriber(
+        &mut self,
+        connection: ConnectionKey,
+        handle: Handle,
+    ) -> Option<SubscriptionMode> {
+        for (mode, subscribers) in [
+            (SubscriptionMode::Deliver, &mut self.recipients),
+            (SubscriptionMode::Audit, &mut self.auditors),
+        ] {
             let is_match =
                 |entry: &Subscriber| (entry.connection, entry.handle) == (connection, handle);
             if let Some(index) = subscribers.iter().position(is_match) {
                 subscribers.swap_remove(index);
+                return Some(mode);
             }
         }
+        None
     }
 }
 
@@ -78,7 +88,9 @@ impl Shard {
             if let Some(replaced) = session.requests.subscriptions.insert(handle, topic)
                 && let Some(state) = self.topics.get_mut(&replaced)
             {
-                state.remove_subscriber(connection, handle);
+                if state.remove_subscriber(connection, handle) != Some(mode) {
+                    session.requests.resubscribed_at = now;
+                }
                 replaced_topics.push(replaced);
             }
             let state = self.topics.entry(topic).or_insert_with(|| {

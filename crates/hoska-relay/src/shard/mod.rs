@@ -1,7 +1,10 @@
-//! A share of an edge's device connections. Shards have no common state, so each runs on a thread.
+//! A share of an edge's device connections. Shards share only quotas, so each runs on a thread.
 
 mod fan_out;
 mod outbox;
+mod page_queue;
+mod queries;
+mod quota;
 mod requests;
 mod scheduler;
 
@@ -16,12 +19,14 @@ use hoska_wire::{RelayId, Topic, codec};
 
 use self::fan_out::TopicState;
 use self::outbox::Outbox;
+use self::page_queue::PageQueue;
+pub(crate) use self::quota::Quotas;
+use self::quota::SharedQuota;
 use self::scheduler::{Scheduler, WriteState};
 use crate::endpoint::{ConnectionKey, ConnectionTable, Endpoint, OutputState, TICK_INTERVAL, Time};
 use crate::message::{
     Context, DeviceQuery, Message, OVERLOADED, RouterInput, ShardInput, UNAVAILABLE,
 };
-use crate::rate_limit::RateLimit;
 use crate::topology::Topology;
 
 const HELLO_TIMEOUT: Duration = Duration::from_secs(15);
@@ -35,6 +40,8 @@ const MAX_HELLO_LENGTH: usize = 1024;
 const MAX_RESPONSES_LENGTH: usize = 1 << 20;
 /// Announcements are collected for this many ticks, and each connection is written twice as rarely.
 const ANNOUNCE_TICKS: u64 = 20;
+const QUOTA_EXPIRY_TICKS: u64 = 200;
+const TOO_MANY_CONNECTIONS: Refusal = Refusal::Overloaded { retry_after_ms: 5000 };
 
 pub(crate) struct Shard {
     context: Arc<Context>,
@@ -48,6 +55,7 @@ pub(crate) struct Shard {
     scheduler: Scheduler,
     /// The bytes reserved for queries in flight, and held by answers that wait for a socket.
     query_memory: usize,
+    page_queue: PageQueue,
     last_tick: Time,
     tick_count: u64,
     /// The relay's delivery counter at the last tick.
@@ -80,10 +88,11 @@ struct RequestState {
     has_sent_directory: bool,
     input: BytesMut,
     subscriptions: BTreeMap<Handle, Topic>,
-    event_limit: RateLimit,
-    byte_limit: RateLimit,
-    broadcast_limit: RateLimit,
-    /// The cost of the publishes that have no outcome yet.
+    /// When a subscription last changed its mode. The device then abandons its earlier queries.
+    resubscribed_at: Time,
+    /// That of the credential, once the connection is authorized.
+    quota: SharedQuota,
+    /// This connection's part of the quota's `publish_cost`.
     publish_cost: usize,
     /// The cost of the queries that the router has.
     query_cost: usize,
@@ -105,6 +114,7 @@ impl Shard {
             unannounced_topics: Vec::new(),
             scheduler: Scheduler::new(max_delay),
             query_memory: 0,
+            page_queue: PageQueue::default(),
             last_tick: now,
             tick_count: 0,
             last_delivery_count: 0,
@@ -251,6 +261,7 @@ impl Endpoint for Shard {
             ShardInput::PublishResponse { connection, frame, released_cost } => {
                 if let Some(session) = self.sessions.get_mut(connection) {
                     session.requests.publish_cost -= released_cost;
+                    session.requests.quota.lock().publish_cost -= released_cost;
                 }
                 self.respond(connection, &frame, now);
             }
@@ -275,9 +286,8 @@ impl Endpoint for Shard {
             has_sent_directory: false,
             input: BytesMut::new(),
             subscriptions: BTreeMap::new(),
-            event_limit: RateLimit::default(),
-            byte_limit: RateLimit::default(),
-            broadcast_limit: RateLimit::default(),
+            resubscribed_at: now,
+            quota: SharedQuota::default(),
             publish_cost: 0,
             query_cost: 0,
             queued_queries: VecDeque::new(),
@@ -293,7 +303,7 @@ impl Endpoint for Shard {
         });
         let previous_count = self.context.metrics.device_connections.inc() as usize;
         if previous_count >= self.context.limits.max_connections {
-            self.begin_close(connection, Refusal::Overloaded { retry_after_ms: 5000 }, now);
+            self.begin_close(connection, TOO_MANY_CONNECTIONS, now);
         }
         connection
     }
@@ -318,6 +328,7 @@ impl Endpoint for Shard {
         self.remove_subscriptions(connection);
         if let Some(session) = self.sessions.remove(connection) {
             self.query_memory -= session.outbox.answers_length();
+            session.requests.quota.lock().publish_cost -= session.requests.publish_cost;
             self.context.metrics.device_connections.dec();
         }
     }
@@ -335,6 +346,10 @@ impl Endpoint for Shard {
         if self.tick_count.is_multiple_of(ANNOUNCE_TICKS) {
             self.queue_announcements(now);
         }
+        if self.index == 0 && self.tick_count.is_multiple_of(QUOTA_EXPIRY_TICKS) {
+            self.context.quotas.remove_idle(now);
+        }
+        self.advance_page_queue(now);
         self.sweep_sessions(now);
     }
 
@@ -389,6 +404,31 @@ impl Endpoint for Shard {
             self.dispatch_queries(connection, now);
         }
         if is_drained { OutputState::Drained } else { OutputState::More }
+    }
+
+    fn has_backlog(&self, connection: ConnectionKey) -> bool {
+        self.sessions.get(connection).is_some_and(|session| session.outbox.has_backlog())
+    }
+
+    fn take_backlog(
+        &mut self,
+        connection: ConnectionKey,
+        buffer: &mut Vec<u8>,
+        max_length: usize,
+        now: Time,
+    ) {
+        let session = self.sessions.get_mut(connection);
+        let Some(session) = session.filter(|session| session.outbox.has_backlog()) else { return };
+        let start = buffer.len();
+        self.page_queue.completion_count += session.outbox.take_backlog(buffer, max_length);
+        session.last_write = now;
+        self.write_count += 1;
+        self.query_memory -= buffer.len() - start;
+        self.dispatch_queries(connection, now);
+    }
+
+    fn set_backlog_delay(&mut self, delay: Duration) {
+        self.page_queue.backlog_delay = delay;
     }
 
     fn is_closing(&self, connection: ConnectionKey) -> bool {

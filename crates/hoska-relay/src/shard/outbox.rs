@@ -1,4 +1,4 @@
-//! The output of one device connection: responses, then live frames, then answers to queries.
+//! The output of one device connection: responses, live frames, short answers, and then backlog.
 
 use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
@@ -8,7 +8,7 @@ use bytes::Bytes;
 use hoska_wire::frame::{FrontCoded, Handle, RelayFrame};
 use hoska_wire::{ShortId, codec};
 
-use crate::endpoint::{OUTPUT_CHUNK_LENGTH, Time};
+use crate::endpoint::{MAX_SHORT_ANSWER_LENGTH, OUTPUT_CHUNK_LENGTH, Time};
 
 /// A reader is slow if its live frames exceed this length for [`SLOW_READER_TIMEOUT`].
 const SLOW_READER_LENGTH: usize = 64 << 10;
@@ -73,7 +73,8 @@ pub(super) struct Outbox {
     /// The subscriptions whose frames were dropped. Until they are reported, all others are too.
     skipped_handles: BTreeSet<Handle>,
     responses: Vec<u8>,
-    answers: VecDeque<Vec<u8>>,
+    short_answers: Vec<u8>,
+    long_answers: VecDeque<Vec<u8>>,
     answers_length: usize,
 }
 
@@ -98,11 +99,16 @@ impl Outbox {
         self.answers_length
     }
 
+    pub fn has_backlog(&self) -> bool {
+        !self.long_answers.is_empty()
+    }
+
+    /// Returns true if nothing but backlog is queued.
     pub fn is_empty(&self) -> bool {
         self.live.is_empty()
             && self.skipped_handles.is_empty()
             && self.responses.is_empty()
-            && self.answers.is_empty()
+            && self.short_answers.is_empty()
     }
 
     /// Discards everything but the responses.
@@ -114,14 +120,19 @@ impl Outbox {
         codec::write_frame(frame, &mut self.responses);
     }
 
-    /// Returns the length that the answer occupies.
-    pub fn push_answer(&mut self, frame: &RelayFrame) -> usize {
+    /// Returns the length that the answer occupies, and whether it is short.
+    pub fn push_answer(&mut self, frame: &RelayFrame) -> (usize, bool) {
         let mut bytes = Vec::new();
         codec::write_frame(frame, &mut bytes);
         let length = bytes.len();
         self.answers_length += length;
-        self.answers.push_back(bytes);
-        length
+        let is_short = length <= MAX_SHORT_ANSWER_LENGTH;
+        if is_short {
+            self.short_answers.append(&mut bytes);
+        } else {
+            self.long_answers.push_back(bytes);
+        }
+        (length, is_short)
     }
 
     pub fn push_live(&mut self, handle: Handle, frame: &SharedFrame, now: Time) {
@@ -159,14 +170,22 @@ impl Outbox {
         }
         if self.live.is_empty() {
             self.live.shrink_to(RETAINED_CAPACITY);
+            self.answers_length -= self.short_answers.len();
+            buffer.extend_from_slice(&std::mem::take(&mut self.short_answers));
         }
+        resync_count
+    }
+
+    /// Appends long answers to `buffer` until they reach `max_length`, and returns their number.
+    pub fn take_backlog(&mut self, buffer: &mut Vec<u8>, max_length: usize) -> usize {
+        let (end, answer_count) = (buffer.len() + max_length, self.long_answers.len());
         while buffer.len() < end
-            && let Some(answer) = self.answers.pop_front()
+            && let Some(answer) = self.long_answers.pop_front()
         {
             self.answers_length -= answer.len();
             buffer.extend_from_slice(&answer);
         }
-        resync_count
+        answer_count - self.long_answers.len()
     }
 }
 

@@ -6,30 +6,22 @@ use hoska_wire::frame::{
     DeviceFrame, EnvelopeBatch, MAX_BROADCAST_LENGTH, PROTOCOL_VERSION, Refusal, RelayFrame,
     RequestId,
 };
-use hoska_wire::query::{MAX_COMPARE_RANGES, MAX_LISTED_IDS, Query};
 use hoska_wire::signature::Signature;
 use hoska_wire::{Class, Envelope};
 
-use super::{DEFAULT_HEARTBEAT_INTERVAL, Phase, RequestState, Shard};
+use super::{DEFAULT_HEARTBEAT_INTERVAL, Phase, Shard, TOO_MANY_CONNECTIONS};
 use crate::endpoint::{ConnectionKey, Time};
 use crate::message::{
     Client, DevicePublish, DeviceQuery, OVERLOADED, RouterInput, UNAVAILABLE, get_publish_cost,
-    get_query_cost, parse_publish,
+    parse_publish,
 };
 use crate::protocol::MAX_PEER_FRAME_LENGTH;
 
 const MIN_HEARTBEAT_INTERVAL: Duration = Duration::from_millis(100);
 /// Leaves room for the fields that the edge adds when it forwards the events.
 const MAX_PUBLISH_LENGTH: usize = MAX_PEER_FRAME_LENGTH - 128;
-/// The most cost of one connection's publishes that have no outcome yet.
+/// The most cost of one credential's publishes that have no outcome yet.
 const MAX_PUBLISH_COST: usize = 16 << 20;
-/// A connection's further queries wait while its answers may occupy this much memory.
-const QUERY_WINDOW: usize = 1 << 20;
-const MAX_QUEUED_QUERIES: usize = 4096;
-const MAX_QUEUED_QUERIES_LENGTH: usize = 1 << 20;
-/// A shard refuses queries above this much memory, and reduces their page size above half of it.
-const MAX_QUERY_MEMORY: usize = 64 << 20;
-const REDUCED_PAGE_BYTES: u32 = 16 << 10;
 
 impl Shard {
     /// Handles one frame of `length` bytes. An error closes the connection.
@@ -88,7 +80,7 @@ impl Shard {
                     return Err(to_limit_error("broadcast", payload.len(), MAX_BROADCAST_LENGTH));
                 }
                 let rate = self.context.limits.broadcasts_per_second;
-                if session.requests.broadcast_limit.try_consume(rate, now) {
+                if session.requests.quota.lock().broadcasts.try_consume(rate, now) {
                     self.send_to_router(RouterInput::Broadcast { topic, payload });
                 }
             }
@@ -123,11 +115,14 @@ impl Shard {
         if !self.topology.is_authorized(&session.requests.client_key, signature) {
             return Err(Refusal::Unauthorized);
         }
+        let limit = self.context.limits.max_connections_per_credential;
+        let quota = self.context.quotas.acquire(session.requests.client_key, limit);
+        session.requests.quota = quota.ok_or(TOO_MANY_CONNECTIONS)?;
         session.phase = Phase::Authorized;
         Ok(())
     }
 
-    fn refuse(
+    pub(super) fn refuse(
         &mut self,
         connection: ConnectionKey,
         request_id: RequestId,
@@ -151,92 +146,27 @@ impl Shard {
         if length > MAX_PUBLISH_LENGTH {
             return Err(to_limit_error("publish", length, MAX_PUBLISH_LENGTH));
         }
-        let delay = requests.event_limit.get_delay(now).max(requests.byte_limit.get_delay(now));
+        let mut quota = requests.quota.lock();
+        let delay = quota.events.get_delay(now).max(quota.bytes.get_delay(now));
         if !delay.is_zero() {
             return Err(Refusal::Overloaded { retry_after_ms: delay.as_millis() as u32 + 1 });
         }
-        if requests.publish_cost > MAX_PUBLISH_COST {
+        if quota.publish_cost > MAX_PUBLISH_COST {
             return Err(OVERLOADED);
         }
         let limits = &self.context.limits;
-        requests.byte_limit.consume(length, limits.publish_bytes_per_second, now);
+        quota.bytes.consume(length, limits.publish_bytes_per_second, now);
         let encodings = envelopes.expand().map_err(|error| Refusal::Invalid(error.to_string()))?;
-        requests.event_limit.consume(encodings.len(), limits.publish_events_per_second, now);
+        quota.events.consume(encodings.len(), limits.publish_events_per_second, now);
+        drop(quota);
         let (topic, events) = parse_publish(&encodings)?;
         let get_class = |envelope: &Envelope| envelope.header().class;
         let class = events.iter().map(get_class).max().unwrap_or(Class::Bulk);
         let cost = get_publish_cost(&encodings);
         requests.publish_cost += cost;
+        requests.quota.lock().publish_cost += cost;
         let publish = DevicePublish { client, request_id, topic, class, cost, envelopes };
         self.send_to_router(RouterInput::Publish(publish));
-        Ok(())
-    }
-
-    /// Forwards the queued queries that fit into the connection's window.
-    pub(super) fn dispatch_queries(&mut self, connection: ConnectionKey, now: Time) {
-        while let Some(session) = self.sessions.get_mut(connection)
-            && session.requests.query_cost + session.outbox.answers_length() < QUERY_WINDOW
-            && let Some((mut query, length)) = session.requests.queued_queries.pop_front()
-        {
-            session.requests.queued_queries_length -= length;
-            if self.query_memory > MAX_QUERY_MEMORY {
-                self.refuse(connection, query.request_id, OVERLOADED, now);
-                continue;
-            }
-            if self.query_memory > MAX_QUERY_MEMORY / 2
-                && let Query::Read { max_bytes, .. } | Query::Fetch { max_bytes, .. } =
-                    &mut query.query
-            {
-                *max_bytes = REDUCED_PAGE_BYTES.min(*max_bytes);
-            }
-            query.cost = get_query_cost(&query.query);
-            session.requests.query_cost += query.cost;
-            self.query_memory += query.cost;
-            self.send_to_router(RouterInput::Query(query));
-        }
-    }
-
-    pub(super) fn finish_query(
-        &mut self,
-        connection: ConnectionKey,
-        frame: &RelayFrame,
-        released_cost: usize,
-        now: Time,
-    ) {
-        self.query_memory -= released_cost;
-        let session = self.sessions.get_mut(connection);
-        let Some(session) = session.filter(|session| session.phase != Phase::Closing) else {
-            return;
-        };
-        session.requests.query_cost -= released_cost;
-        if let RelayFrame::Answer { .. } = frame {
-            self.query_memory += session.outbox.push_answer(frame);
-            self.scheduler.write_now(connection, &mut session.write_state, now);
-        } else {
-            self.respond(connection, frame, now);
-        }
-        self.dispatch_queries(connection, now);
-    }
-}
-
-impl RequestState {
-    fn queue_query(&mut self, query: DeviceQuery, length: usize) -> Result<(), Refusal> {
-        match &query.query {
-            Query::Compare(ranges) if ranges.len() > MAX_COMPARE_RANGES => {
-                return Err(to_limit_error("Compare", ranges.len(), MAX_COMPARE_RANGES));
-            }
-            Query::Fetch { ids, .. } if ids.len() > MAX_LISTED_IDS => {
-                return Err(to_limit_error("Fetch", ids.len(), MAX_LISTED_IDS));
-            }
-            _ => {}
-        }
-        if self.queued_queries.len() >= MAX_QUEUED_QUERIES
-            || self.queued_queries_length > MAX_QUEUED_QUERIES_LENGTH
-        {
-            return Err(OVERLOADED);
-        }
-        self.queued_queries_length += length;
-        self.queued_queries.push_back((query, length));
         Ok(())
     }
 }

@@ -1,0 +1,108 @@
+//! Holds back queries for pages while the uplink is the bottleneck.
+//!
+//! A query is far smaller than its answer, so it is the cheaper one to queue and to refuse. The
+//! edge then also pulls from other relays only what it can pass on.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use super::quota::Quota;
+use crate::endpoint::{ConnectionKey, Time};
+use crate::message::DeviceQuery;
+
+/// Queries are held back while answers wait this long for the uplink.
+const MAX_BACKLOG_DELAY: Duration = Duration::from_millis(100);
+/// Shorter than the time after which a device gives up on a query.
+const QUEUE_TIMEOUT: Duration = Duration::from_secs(3);
+/// The most memory of held queries.
+const MAX_LENGTH: usize = 8 << 20;
+const ENTRY_OVERHEAD: usize = 256;
+/// A credential's rank is the time at which its queries would be served at this cost per second.
+/// Lower ranks go first, so a device that needs one event passes those that download a backlog.
+const RANK_COST_PER_SECOND: u32 = 16 << 10;
+/// Bounds how long a finished download counts against its credential.
+const MAX_RANK_LEAD: Duration = Duration::from_secs(2);
+const MIN_RELEASE_COUNT: usize = 1;
+
+#[derive(Default)]
+pub(super) struct PageQueue {
+    /// By rank and order of arrival.
+    entries: BTreeMap<(Time, u64), Entry>,
+    length: usize,
+    next_sequence: u64,
+    /// How long the oldest answer has waited for the uplink.
+    pub backlog_delay: Duration,
+    /// The page queries whose responses have left the shard's queues since the last release.
+    pub completion_count: usize,
+}
+
+struct Entry {
+    query: DeviceQuery,
+    length: usize,
+    expires_at: Time,
+}
+
+/// Charges `query` to `quota`, and returns its rank.
+pub(super) fn assign_rank(quota: &mut Quota, query: &DeviceQuery, now: Time) -> Time {
+    let rank = quota.page_rank.max(now);
+    let charge = Duration::from_secs(query.cost as u64) / RANK_COST_PER_SECOND;
+    quota.page_rank = (rank + charge).min(now + MAX_RANK_LEAD);
+    rank
+}
+
+impl PageQueue {
+    pub fn is_active(&self) -> bool {
+        !self.entries.is_empty() || self.backlog_delay > MAX_BACKLOG_DELAY
+    }
+
+    /// Queues a query whose frame had `length` bytes. Returns it if the queue is full.
+    pub fn push(
+        &mut self,
+        query: DeviceQuery,
+        length: usize,
+        rank: Time,
+        now: Time,
+    ) -> Option<DeviceQuery> {
+        // Credentials without recent queries have room of their own.
+        if self.length > if rank <= now { MAX_LENGTH } else { MAX_LENGTH / 2 } {
+            return Some(query);
+        }
+        let (length, expires_at) = (length + ENTRY_OVERHEAD, now + QUEUE_TIMEOUT);
+        self.length += length;
+        self.next_sequence += 1;
+        self.entries.insert((rank, self.next_sequence), Entry { query, length, expires_at });
+        None
+    }
+
+    /// Removes the queries to forward in this tick: up to twice what the uplink took in the last.
+    pub fn take_released(&mut self) -> Vec<DeviceQuery> {
+        let count = MIN_RELEASE_COUNT + 2 * std::mem::take(&mut self.completion_count);
+        let count = if self.backlog_delay > MAX_BACKLOG_DELAY { 0 } else { count };
+        self.take_matching(count, |_| true)
+    }
+
+    /// Removes the queries that have timed out, or that were queued before the time that
+    /// `get_restart_time` returns for their connection.
+    pub fn take_expired(
+        &mut self,
+        get_restart_time: impl Fn(ConnectionKey) -> Time,
+        now: Time,
+    ) -> Vec<DeviceQuery> {
+        self.take_matching(usize::MAX, |Entry { query, expires_at, .. }| {
+            now >= *expires_at
+                || *expires_at - QUEUE_TIMEOUT < get_restart_time(query.client.connection)
+        })
+    }
+
+    fn take_matching(
+        &mut self,
+        count: usize,
+        is_match: impl Fn(&Entry) -> bool,
+    ) -> Vec<DeviceQuery> {
+        let entries = self.entries.extract_if(.., |_, entry| is_match(entry)).take(count);
+        entries
+            .inspect(|(_, entry)| self.length -= entry.length)
+            .map(|(_, entry)| entry.query)
+            .collect()
+    }
+}

@@ -1,0 +1,126 @@
+//! Forwards a device's queries as its connection, the shard's memory and the uplink have room.
+
+use hoska_wire::frame::{Refusal, RelayFrame};
+use hoska_wire::query::{Answer, MAX_COMPARE_RANGES, MAX_LISTED_IDS, Query};
+
+use super::page_queue::assign_rank;
+use super::requests::to_limit_error;
+use super::{Phase, RequestState, Shard};
+use crate::endpoint::{ConnectionKey, Time};
+use crate::message::{DeviceQuery, OVERLOADED, RouterInput, get_query_cost};
+
+/// A connection's further queries wait while its answers may occupy this much memory.
+const QUERY_WINDOW: usize = 1 << 20;
+const MAX_QUEUED_QUERIES: usize = 4096;
+const MAX_QUEUED_QUERIES_LENGTH: usize = 1 << 20;
+/// A shard refuses queries above this much memory, and reduces their page size above half of it.
+const MAX_QUERY_MEMORY: usize = 64 << 20;
+const REDUCED_PAGE_BYTES: u32 = 16 << 10;
+
+impl Shard {
+    /// Passes on the queued queries that fit into the connection's window.
+    pub(super) fn dispatch_queries(&mut self, connection: ConnectionKey, now: Time) {
+        while let Some(session) = self.sessions.get_mut(connection)
+            && session.requests.query_cost + session.outbox.answers_length() < QUERY_WINDOW
+            && let Some((mut query, length)) = session.requests.queued_queries.pop_front()
+        {
+            session.requests.queued_queries_length -= length;
+            let (is_congested, mut is_page) = (self.page_queue.is_active(), false);
+            if let Query::Read { max_bytes, .. } | Query::Fetch { max_bytes, .. } = &mut query.query
+            {
+                is_page = true;
+                if is_congested || self.query_memory > MAX_QUERY_MEMORY / 2 {
+                    *max_bytes = REDUCED_PAGE_BYTES.min(*max_bytes);
+                }
+            }
+            query.cost = get_query_cost(&query.query);
+            session.requests.query_cost += query.cost;
+            let rank =
+                is_page.then(|| assign_rank(&mut session.requests.quota.lock(), &query, now));
+            let rejected = match rank.filter(|_| is_congested) {
+                Some(rank) => self.page_queue.push(query, length, rank, now),
+                None => self.forward_query(query),
+            };
+            rejected.inspect(|query| self.refuse_query(query, now));
+        }
+    }
+
+    /// Forwards or refuses the held queries that are due.
+    pub(super) fn advance_page_queue(&mut self, now: Time) {
+        let get_restart_time = |connection| {
+            self.sessions.get(connection).map_or(Time::MAX, |it| it.requests.resubscribed_at)
+        };
+        let mut rejected = self.page_queue.take_expired(get_restart_time, now);
+        for query in self.page_queue.take_released() {
+            rejected.extend(self.forward_query(query));
+        }
+        for query in rejected {
+            self.refuse_query(&query, now);
+            self.dispatch_queries(query.client.connection, now);
+        }
+    }
+
+    /// Returns `query` if there is no memory for its answer.
+    fn forward_query(&mut self, query: DeviceQuery) -> Option<DeviceQuery> {
+        if self.query_memory > MAX_QUERY_MEMORY {
+            return Some(query);
+        }
+        self.query_memory += query.cost;
+        self.send_to_router(RouterInput::Query(query));
+        None
+    }
+
+    fn refuse_query(&mut self, query: &DeviceQuery, now: Time) {
+        if let Some(session) = self.sessions.get_mut(query.client.connection) {
+            session.requests.query_cost -= query.cost;
+        }
+        self.refuse(query.client.connection, query.request_id, OVERLOADED, now);
+    }
+
+    pub(super) fn finish_query(
+        &mut self,
+        connection: ConnectionKey,
+        frame: &RelayFrame,
+        released_cost: usize,
+        now: Time,
+    ) {
+        self.query_memory -= released_cost;
+        let session = self.sessions.get_mut(connection);
+        let Some(session) = session.filter(|session| session.phase != Phase::Closing) else {
+            return;
+        };
+        session.requests.query_cost -= released_cost;
+        if let RelayFrame::Answer { answer, .. } = frame {
+            let (length, is_short) = session.outbox.push_answer(frame);
+            let is_page = matches!(answer, Answer::Read { .. } | Answer::Fetch { .. });
+            self.query_memory += length;
+            self.page_queue.completion_count += usize::from(is_page && is_short);
+            self.scheduler.write_now(connection, &mut session.write_state, now);
+        } else {
+            self.respond(connection, frame, now);
+        }
+        self.dispatch_queries(connection, now);
+    }
+}
+
+impl RequestState {
+    pub(super) fn queue_query(&mut self, query: DeviceQuery, length: usize) -> Result<(), Refusal> {
+        match &query.query {
+            Query::Compare(ranges) if ranges.len() > MAX_COMPARE_RANGES => {
+                return Err(to_limit_error("Compare", ranges.len(), MAX_COMPARE_RANGES));
+            }
+            Query::Fetch { ids, .. } if ids.len() > MAX_LISTED_IDS => {
+                return Err(to_limit_error("Fetch", ids.len(), MAX_LISTED_IDS));
+            }
+            _ => {}
+        }
+        if self.queued_queries.len() >= MAX_QUEUED_QUERIES
+            || self.queued_queries_length > MAX_QUEUED_QUERIES_LENGTH
+        {
+            return Err(OVERLOADED);
+        }
+        self.queued_queries_length += length;
+        self.queued_queries.push_back((query, length));
+        Ok(())
+    }
+}
