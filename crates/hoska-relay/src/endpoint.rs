@@ -36,10 +36,34 @@ pub enum OutputState {
     Closed,
 }
 
+/// Output that is paced to what the uplink carries. Responses, heartbeats and pushes never are.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Traffic {
+    /// Live frames to devices.
+    Deliveries,
+    /// Long answers and anti-entropy.
+    Backlog,
+}
+
+impl Traffic {
+    pub const ALL: [Self; 2] = [Self::Deliveries, Self::Backlog];
+}
+
+/// How long the connection that is next for each kind of [`Traffic`] has waited for the uplink.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct UplinkDelays {
+    /// `None` while deliveries are not paced.
+    pub deliveries: Option<Duration>,
+    pub backlog: Duration,
+}
+
 /// A state machine over authenticated byte streams.
 pub(crate) trait Endpoint {
     /// The messages from other components.
     type Input;
+
+    /// Whether the endpoint sends [`Traffic::Deliveries`].
+    const HAS_DELIVERIES: bool = false;
 
     fn handle_input(&mut self, input: Self::Input, now: Time);
 
@@ -65,7 +89,7 @@ pub(crate) trait Endpoint {
     /// the endpoint has closed.
     fn poll_output(&mut self, now: Time) -> Option<ConnectionKey>;
 
-    /// Appends about one chunk of output other than backlog to `buffer`.
+    /// Appends about one chunk of the output that is not paced to `buffer`.
     fn take_output(
         &mut self,
         connection: ConnectionKey,
@@ -73,21 +97,21 @@ pub(crate) trait Endpoint {
         now: Time,
     ) -> OutputState;
 
-    /// Returns true if long answers or anti-entropy are queued. [`Self::poll_output`] returns the
-    /// connection when some are added.
-    fn has_backlog(&self, connection: ConnectionKey) -> bool;
+    /// Returns true if output waits for a window. [`Self::poll_output`] returns the connection
+    /// when some is added.
+    fn has_paced_output(&self, connection: ConnectionKey, traffic: Traffic) -> bool;
 
-    /// Appends whole frames of backlog to `buffer` until they reach `max_length`.
-    fn take_backlog(
+    /// Appends whole frames of that output to `buffer` until they reach `max_length`.
+    fn take_paced_output(
         &mut self,
         connection: ConnectionKey,
+        traffic: Traffic,
         buffer: &mut Vec<u8>,
         max_length: usize,
         now: Time,
     );
 
-    /// Reports how long the connection that is next to send backlog has waited for the uplink.
-    fn set_backlog_delay(&mut self, _delay: Duration) {}
+    fn set_uplink_delays(&mut self, _delays: UplinkDelays) {}
 
     fn is_closing(&self, connection: ConnectionKey) -> bool;
 

@@ -48,7 +48,9 @@ define_metrics! {
     deliveries: Counter = Counter::default(),
     /// Writes to device connections.
     device_writes: Counter = Counter::default(),
-    /// The most backlog that may be sent and unacknowledged. It shrinks when the uplink is full.
+    /// The limit on unacknowledged deliveries while they congest the uplink, and otherwise 0.
+    delivery_window_bytes: Gauge = Gauge::default(),
+    /// The limit on unacknowledged backlog while the uplink is congested, and otherwise 0.
     backlog_window_bytes: Gauge = Gauge::default(),
     /// Subscriptions that were told to compare again.
     resyncs: Counter = Counter::default(),

@@ -8,7 +8,7 @@ use hoska_wire::{RelayId, SignedDirectory};
 
 use crate::admin::RelayStatus;
 use crate::config::Limits;
-use crate::endpoint::{ConnectionKey, Endpoint, OUTPUT_CHUNK_LENGTH, OutputState, Time};
+use crate::endpoint::{ConnectionKey, Endpoint, OUTPUT_CHUNK_LENGTH, OutputState, Time, Traffic};
 use crate::holder::Holder;
 use crate::message::{Context, Message, OmissionFilter, RouterInput};
 use crate::reader;
@@ -191,6 +191,16 @@ fn take_chunk(
     if state != OutputState::Drained {
         return state;
     }
-    endpoint.take_backlog(key, buffer, end.saturating_sub(buffer.len()), now);
-    if endpoint.has_backlog(key) { OutputState::More } else { OutputState::Drained }
+    endpoint.take_paced_output(
+        key,
+        Traffic::Backlog,
+        buffer,
+        end.saturating_sub(buffer.len()),
+        now,
+    );
+    if endpoint.has_paced_output(key, Traffic::Backlog) {
+        OutputState::More
+    } else {
+        OutputState::Drained
+    }
 }

@@ -10,6 +10,7 @@ mod link;
 mod probe;
 mod publish;
 mod query;
+mod root_cache;
 mod routes;
 mod serving;
 
@@ -25,9 +26,12 @@ use self::link::Link;
 use self::probe::Probes;
 use self::publish::Publishes;
 use self::query::PendingQuery;
+use self::root_cache::RootCache;
 use self::routes::Route;
 use self::serving::Serving;
-use crate::endpoint::{ConnectionKey, ConnectionTable, Endpoint, OutputState, TICK_INTERVAL, Time};
+use crate::endpoint::{
+    ConnectionKey, ConnectionTable, Endpoint, OutputState, TICK_INTERVAL, Time, Traffic,
+};
 use crate::message::{Context, HolderInput, Message, Peer, RouterInput, ShardInput};
 use crate::protocol::{HolderState, PeerFrame, PeerRequestId};
 use crate::topology::{Substitutes, Topology};
@@ -59,6 +63,7 @@ pub(crate) struct Router {
     deliveries: Deliveries,
     publishes: Publishes,
     queries: BTreeMap<PeerRequestId, PendingQuery>,
+    root_cache: RootCache,
     next_request_id: PeerRequestId,
     serving: Serving,
     probes: Probes,
@@ -92,6 +97,7 @@ impl Router {
             deliveries: Deliveries::default(),
             publishes: Publishes::default(),
             queries: BTreeMap::new(),
+            root_cache: RootCache::default(),
             next_request_id: 0,
             serving: Serving::default(),
             started_at: now,
@@ -307,13 +313,14 @@ impl Endpoint for Router {
         }
     }
 
-    fn has_backlog(&self, connection: ConnectionKey) -> bool {
-        self.links.get(connection).is_some_and(Link::has_backlog)
+    fn has_paced_output(&self, connection: ConnectionKey, traffic: Traffic) -> bool {
+        traffic == Traffic::Backlog && self.links.get(connection).is_some_and(Link::has_backlog)
     }
 
-    fn take_backlog(
+    fn take_paced_output(
         &mut self,
         connection: ConnectionKey,
+        _traffic: Traffic,
         buffer: &mut Vec<u8>,
         max_length: usize,
         now: Time,

@@ -51,6 +51,7 @@ impl Router {
         match result {
             _ if !query.waiting.contains(&peer) => {}
             Ok(HolderAnswer { is_complete, horizon, answer }) => {
+                self.root_cache.record_answer(&query.request, peer, &answer, now);
                 let request_id = query.request.request_id;
                 let frame = RelayFrame::Answer {
                     request_id,
@@ -70,6 +71,7 @@ impl Router {
     }
 
     pub(super) fn advance_queries(&mut self, now: Time) {
+        self.root_cache.remove_idle(now);
         for (request_id, query) in std::mem::take(&mut self.queries) {
             self.advance_query(request_id, query, now);
         }
@@ -87,6 +89,18 @@ impl Router {
             && needs_holder
             && let Some(peer) = self.choose_holder(&query, now)
         {
+            if let Some(answer) = self.root_cache.find_answer(&query.request, peer, now) {
+                // The next page comes from the holder, and tells whether that is complete.
+                let (request_id, holder) = (query.request.request_id, peer.id);
+                let frame = RelayFrame::Answer {
+                    request_id,
+                    holder,
+                    is_complete: true,
+                    horizon: 0,
+                    answer,
+                };
+                return self.respond_to_query(&query.request, frame);
+            }
             let DeviceQuery { client, topic, wrap_hint, .. } = query.request;
             if let Query::Compare(_) = query.request.query {
                 self.deliveries.add_comparer(topic, client, peer, now);

@@ -4,20 +4,21 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use hoska_wire::RelayId;
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::{mpsc, watch};
 
-use super::backlog_window::BacklogWindow;
 use super::event_loop::{Command, Mailbox};
 use super::mailbox::BlockingMailbox;
-use crate::endpoint::Time;
+use super::uplink_window::UplinkWindow;
+use crate::endpoint::{Time, Traffic};
 use crate::message::{HolderInput, Message, ReadJob, RouterInput, ShardInput};
 use crate::topology::Topology;
 
 /// The receiving end of every component, and the state that their threads share.
 pub(super) struct Mailboxes {
     pub started_at: Instant,
-    pub backlog_window: Mutex<BacklogWindow>,
+    /// Indexed by [`Traffic`].
+    pub windows: [Mutex<UplinkWindow>; 2],
     pub router: Mailbox<RouterInput>,
     pub shards: Vec<Mailbox<ShardInput>>,
     pub holder: BlockingMailbox<HolderInput>,
@@ -44,6 +45,10 @@ impl Dispatcher {
 
     pub fn mailboxes(&self) -> &Mailboxes {
         &self.mailboxes
+    }
+
+    pub fn lock_window(&self, traffic: Traffic) -> MutexGuard<'_, UplinkWindow> {
+        self.mailboxes.windows[traffic as usize].lock()
     }
 
     pub fn get_time(&self) -> Time {

@@ -7,9 +7,9 @@ use std::time::Duration;
 
 use mio::{Events, Interest, Poll, Token, Waker};
 
-use super::backlog::Backlog;
 use super::dispatch::Dispatcher;
 use super::mailbox::PollMailbox;
+use super::pacer::Pacer;
 use super::stream::TlsStream;
 use crate::endpoint::{ConnectionKey, Endpoint, OutputState, Time};
 
@@ -48,21 +48,21 @@ pub(super) struct EventLoop<E: Endpoint> {
     writable: VecDeque<ConnectionKey>,
     read_buffer: Vec<u8>,
     pub write_buffer: Vec<u8>,
-    pub backlog: Backlog,
+    /// Indexed by [`crate::endpoint::Traffic`].
+    pub pacers: [Pacer; 2],
     stop_at: Time,
 }
 
 pub(super) struct Socket {
     key: ConnectionKey,
     pub stream: TlsStream,
-    pub is_queued_for_backlog: bool,
+    pub is_in_pacer: [bool; 2],
     is_queued_for_read: bool,
     /// The peer has closed, so the socket is read until that shows as an error.
     is_read_closed: bool,
-    /// The stream holds encrypted output that the socket has not accepted.
+    /// The stream holds encrypted output that the socket has not accepted. The endpoint is asked
+    /// for more once it has.
     pub is_blocked: bool,
-    /// The endpoint has output that was not taken because of that.
-    pub has_output: bool,
 }
 
 impl<E: Endpoint> EventLoop<E> {
@@ -81,7 +81,7 @@ impl<E: Endpoint> EventLoop<E> {
             writable: VecDeque::new(),
             read_buffer: vec![0; READ_LENGTH],
             write_buffer: Vec::new(),
-            backlog: Backlog::default(),
+            pacers: Default::default(),
             stop_at: Time::MAX,
         }
     }
@@ -93,7 +93,11 @@ impl<E: Endpoint> EventLoop<E> {
             if now >= self.stop_at || self.endpoint.is_finished() {
                 return Ok(());
             }
-            let deadline = self.endpoint.get_deadline().min(self.backlog.get_deadline());
+            let deadline = self
+                .pacers
+                .iter()
+                .map(Pacer::get_deadline)
+                .fold(self.endpoint.get_deadline(), Time::min);
             let is_idle = deadline > now
                 && self.readable.is_empty()
                 && self.writable.is_empty()
@@ -113,7 +117,7 @@ impl<E: Endpoint> EventLoop<E> {
             self.endpoint.advance(now);
             self.dispatcher.dispatch(self.endpoint.messages());
             self.write_round(now);
-            self.send_backlog(now);
+            self.advance_pacers(now);
             self.dispatcher.dispatch(self.endpoint.messages());
         }
     }
@@ -144,11 +148,10 @@ impl<E: Endpoint> EventLoop<E> {
         self.sockets[index] = Some(Socket {
             key,
             stream,
-            is_queued_for_backlog: false,
+            is_in_pacer: [false; 2],
             is_queued_for_read: true,
             is_read_closed: false,
             is_blocked: false,
-            has_output: false,
         });
         self.readable.push_back(key);
     }
@@ -167,7 +170,7 @@ impl<E: Endpoint> EventLoop<E> {
                 Ok(is_flushed) => socket.is_blocked = !is_flushed,
                 Err(error) => return self.fail(key, &error, now),
             }
-            if !socket.is_blocked && std::mem::take(&mut socket.has_output) {
+            if !socket.is_blocked {
                 self.writable.push_back(key);
             }
         }
@@ -198,11 +201,11 @@ impl<E: Endpoint> EventLoop<E> {
     fn write(&mut self, key: ConnectionKey, now: Time) {
         let Some(socket) = find_socket(&mut self.sockets, key) else { return };
         if socket.is_blocked && !self.endpoint.is_closing(key) {
-            socket.has_output = true;
             return;
         }
         self.write_buffer.clear();
         let state = self.endpoint.take_output(key, &mut self.write_buffer, now);
+        self.sample_write(key);
         self.send_buffer(key, state, now);
     }
 
@@ -218,17 +221,8 @@ impl<E: Endpoint> EventLoop<E> {
                 }
             }
             (Ok(true), OutputState::More) => self.writable.push_back(key),
-            (Ok(true), _) => {
-                if self.endpoint.has_backlog(key)
-                    && !std::mem::replace(&mut socket.is_queued_for_backlog, true)
-                {
-                    self.backlog.queue.push_back((now, key));
-                }
-            }
-            (Ok(false), state) => {
-                socket.is_blocked = true;
-                socket.has_output = state == OutputState::More || self.endpoint.has_backlog(key);
-            }
+            (Ok(true), _) => self.queue_paced_output(key, now),
+            (Ok(false), _) => socket.is_blocked = true,
         }
     }
 

@@ -1,16 +1,16 @@
 //! Runs a relay's components on threads, with TLS sockets and a disk.
 
-mod backlog;
-mod backlog_window;
 mod connect;
 mod dispatch;
 mod event_loop;
 mod mailbox;
 mod operator;
+mod pacer;
 mod stream;
 mod tcp_state;
 mod threads;
 mod transfer;
+mod uplink_window;
 
 use std::io;
 use std::net::SocketAddr;

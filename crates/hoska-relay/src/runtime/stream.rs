@@ -8,6 +8,9 @@ use mio::net::TcpStream;
 /// Unsent bytes in the kernel cannot be passed by live frames, so few are let in.
 #[cfg(target_os = "linux")]
 const MAX_UNSENT_BYTES: u32 = 128 << 10;
+/// Ends a connection whose peer acknowledges nothing, and so frees the output that waits for it.
+#[cfg(target_os = "linux")]
+const STALL_TIMEOUT: std::time::Duration = std::time::Duration::from_secs(60);
 
 pub(super) struct TlsStream {
     pub socket: TcpStream,
@@ -29,6 +32,8 @@ impl TlsStream {
         socket.set_nodelay(true)?;
         #[cfg(target_os = "linux")]
         socket2::SockRef::from(&socket).set_tcp_notsent_lowat(MAX_UNSENT_BYTES)?;
+        #[cfg(target_os = "linux")]
+        socket2::SockRef::from(&socket).set_tcp_user_timeout(Some(STALL_TIMEOUT))?;
         Ok(Self { socket: TcpStream::from_std(socket.into_std()?), peer_key, session })
     }
 

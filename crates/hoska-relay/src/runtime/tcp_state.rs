@@ -4,13 +4,15 @@ use std::time::Duration;
 
 use mio::net::TcpStream;
 
-#[derive(Clone, Copy, Debug, Default)]
+#[derive(Clone, Copy, Debug)]
 pub(super) struct TcpState {
     /// The bytes that the peer has acknowledged since the connection began.
     pub acknowledged_length: u64,
     /// An upper bound of the bytes that are written and not acknowledged.
     pub outstanding_length: u64,
     pub retransmission_count: u32,
+    /// A retransmission or a probe of a closed receive window is unanswered.
+    pub is_stalled: bool,
     pub segment_length: usize,
     pub min_round_trip: Duration,
 }
@@ -34,6 +36,8 @@ impl TcpState {
             outstanding_length: u64::from(info.tcpi_unacked) * u64::from(info.tcpi_snd_mss)
                 + u64::from(info.tcpi_notsent_bytes),
             retransmission_count: info.tcpi_total_retrans,
+            is_stalled: info.tcpi_retransmits > 0
+                || (info.tcpi_backoff > 0 && info.tcpi_notsent_bytes > 0),
             segment_length: info.tcpi_snd_mss as usize,
             min_round_trip: Duration::from_micros(info.tcpi_min_rtt.into()),
         })

@@ -8,11 +8,11 @@ use tokio::sync::{mpsc, oneshot, watch};
 use tokio::task::JoinSet;
 
 use super::ServeError;
-use super::backlog_window::BacklogWindow;
 use super::dispatch::{Dispatcher, Mailboxes};
 use super::event_loop::{self, Command, EventLoop};
 use super::mailbox::BlockingMailbox;
-use crate::endpoint::Time;
+use super::uplink_window::UplinkWindow;
+use crate::endpoint::{Time, Traffic};
 use crate::holder::Holder;
 use crate::message::Context;
 use crate::reader;
@@ -49,7 +49,11 @@ impl Threads {
             shard_polls.collect::<Result<_, _>>().map_err(ServeError::Runtime)?;
         let mailboxes = Arc::new(Mailboxes {
             started_at: Instant::now(),
-            backlog_window: BacklogWindow::new(context.metrics.backlog_window_bytes.clone()).into(),
+            windows: [
+                (Traffic::Deliveries, &context.metrics.delivery_window_bytes),
+                (Traffic::Backlog, &context.metrics.backlog_window_bytes),
+            ]
+            .map(|(traffic, gauge)| UplinkWindow::new(traffic, gauge.clone()).into()),
             router: router_poll.1.clone(),
             shards: shard_polls.iter().map(|(_, mailbox)| mailbox.clone()).collect(),
             holder: BlockingMailbox::new(),

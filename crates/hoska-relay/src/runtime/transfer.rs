@@ -1,13 +1,11 @@
-//! Follows the backlog that one socket has in flight until the peer acknowledges it.
+//! Follows the paced bytes that one socket has in flight until the peer acknowledges them.
 
 use std::time::Duration;
 
-use super::backlog_window::Sample;
 use super::tcp_state::TcpState;
+use super::uplink_window::Sample;
 use crate::endpoint::Time;
 
-/// The queueing delay that backlog may cause, or half the round trip if that is longer.
-const TARGET_DELAY: Duration = Duration::from_millis(25);
 /// A receiver may wait for a second full segment before it acknowledges (RFC 1122, 4.2.3.2).
 const DELAYED_ACKNOWLEDGMENT_TIME: Duration = Duration::from_millis(50);
 /// A transfer ends this long after its last write, so that stalled peers cannot occupy the window.
@@ -18,7 +16,8 @@ pub(super) struct Transfer {
     pub reserved_length: usize,
     pub started_at: Time,
     last_write: Time,
-    /// The state before the first write. The connection then had no backlog in its own queues.
+    next_update: Time,
+    /// The state before the first write. The connection then had no queue on its own link.
     initial: TcpState,
     /// The values of [`TcpState::acknowledged_length`] that cover the first and the last segment.
     first_offset: u64,
@@ -30,9 +29,9 @@ pub(super) struct Transfer {
 
 impl Transfer {
     /// Starts with a write of `length` bytes to a socket in the state `initial`.
-    pub fn start(initial: TcpState, length: usize, now: Time) -> Self {
+    pub fn start(initial: TcpState, length: usize, target_delay: Duration, now: Time) -> Self {
         let round_trip = initial.min_round_trip;
-        let mut deadline = now + round_trip + TARGET_DELAY.max(round_trip / 2);
+        let mut deadline = now + round_trip + target_delay.max(round_trip / 2);
         if length < 2 * initial.segment_length {
             deadline += DELAYED_ACKNOWLEDGMENT_TIME;
         }
@@ -41,6 +40,7 @@ impl Transfer {
             reserved_length: length,
             started_at: now,
             last_write: now,
+            next_update: now + round_trip.min(TRANSFER_TIMEOUT),
             initial,
             first_offset: end_offset
                 .min(initial.acknowledged_length + initial.outstanding_length + 1),
@@ -56,18 +56,22 @@ impl Transfer {
         self.last_write = now;
     }
 
-    /// Returns false while no acknowledgment can have arrived.
-    pub fn needs_update(&self, now: Time) -> bool {
-        now >= self.started_at + self.initial.min_round_trip.min(TRANSFER_TIMEOUT)
+    /// Returns true if an update is due. They become rarer with the age of the last write, so that
+    /// a write costs a bounded number of system calls.
+    pub fn try_start_update(&mut self, now: Time) -> bool {
+        let is_due = now >= self.next_update;
+        if is_due {
+            self.next_update = now + now.saturating_sub(self.last_write) / 4;
+        }
+        is_due
     }
 
     /// Returns the bytes that have left the window, and the new samples.
     pub fn update(&mut self, state: TcpState, now: Time) -> (usize, [Option<Sample>; 2]) {
         let has_arrived = state.acknowledged_length >= self.first_offset;
-        let is_lost = self.can_report_loss
-            && !has_arrived
-            && state.retransmission_count != self.initial.retransmission_count;
-        self.can_report_loss &= !is_lost;
+        let is_lost =
+            self.can_report_loss && state.retransmission_count != self.initial.retransmission_count;
+        self.can_report_loss &= !is_lost && !has_arrived;
         // A busy thread looks late, so only a segment that is seen outstanding counts as late.
         let delay = (self.deadline.take_if(|deadline| has_arrived || now > *deadline))
             .map(|_| if has_arrived { Sample::Timely } else { Sample::Late });
@@ -90,13 +94,15 @@ mod tests {
             outstanding_length: 1000,
             retransmission_count,
             segment_length: 1000,
+            is_stalled: false,
             min_round_trip: Duration::from_millis(40),
         }
     }
 
     #[test]
     fn acknowledgments_release_bytes_and_only_the_first_segment_is_sampled() {
-        let mut transfer = Transfer::start(build_state(0, 0), 9000, Time::ZERO);
+        let mut transfer =
+            Transfer::start(build_state(0, 0), 9000, Duration::from_millis(25), Time::ZERO);
         let mut update = |state, time| transfer.update(state, Time::from_millis(time));
         assert_eq!(update(build_state(1000, 0), 30), (1000, [None, None]), "earlier live bytes");
         assert_eq!(update(build_state(3000, 0), 90), (2000, [Some(Sample::Timely), None]));
@@ -105,7 +111,8 @@ mod tests {
 
     #[test]
     fn silent_peer_is_reported_once_and_leaves_the_window() {
-        let mut transfer = Transfer::start(build_state(0, 0), 9000, Time::ZERO);
+        let mut transfer =
+            Transfer::start(build_state(0, 0), 9000, Duration::from_millis(25), Time::ZERO);
         let mut update = |state, time| transfer.update(state, Time::from_millis(time));
         assert_eq!(update(build_state(0, 0), 65), (0, [None, None]));
         assert_eq!(update(build_state(0, 0), 66), (0, [Some(Sample::Late), None]));

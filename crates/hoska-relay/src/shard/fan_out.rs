@@ -1,7 +1,7 @@
 //! Subscriptions, and the loop that queues an event for each. One delivery costs a reference count
 //! and a queue entry.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use hoska_wire::frame::{
@@ -84,12 +84,14 @@ impl Shard {
             self.scheduler.write_now(connection, &mut session.write_state, now);
         }
         let (mut new_topics, mut replaced_topics) = (Vec::new(), Vec::new());
+        let mut changed_handles = BTreeSet::new();
         for Subscription { handle, topic, wrap_hint } in subscriptions {
             if let Some(replaced) = session.requests.subscriptions.insert(handle, topic)
                 && let Some(state) = self.topics.get_mut(&replaced)
             {
                 if state.remove_subscriber(connection, handle) != Some(mode) {
                     session.requests.resubscribed_at = now;
+                    changed_handles.insert(handle);
                 }
                 replaced_topics.push(replaced);
             }
@@ -102,6 +104,10 @@ impl Shard {
                 SubscriptionMode::Audit => &mut state.auditors,
             };
             subscribers.push(Subscriber { connection, handle, wrap_hint, generation: None });
+        }
+        // A device ignores what a demoted edge delivers, and compares again.
+        if mode == SubscriptionMode::Audit && self.delivery_delay.is_some() {
+            session.outbox.discard_live(&changed_handles);
         }
         if !new_topics.is_empty() {
             self.send_to_router(RouterInput::Subscribe { shard: self.index, topics: new_topics });

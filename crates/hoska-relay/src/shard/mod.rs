@@ -23,7 +23,10 @@ use self::page_queue::PageQueue;
 pub(crate) use self::quota::Quotas;
 use self::quota::SharedQuota;
 use self::scheduler::{Scheduler, WriteState};
-use crate::endpoint::{ConnectionKey, ConnectionTable, Endpoint, OutputState, TICK_INTERVAL, Time};
+use crate::endpoint::{
+    ConnectionKey, ConnectionTable, Endpoint, OUTPUT_CHUNK_LENGTH, OutputState, TICK_INTERVAL,
+    Time, Traffic, UplinkDelays,
+};
 use crate::message::{
     Context, DeviceQuery, Message, OVERLOADED, RouterInput, ShardInput, UNAVAILABLE,
 };
@@ -56,6 +59,8 @@ pub(crate) struct Shard {
     /// The bytes reserved for queries in flight, and held by answers that wait for a socket.
     query_memory: usize,
     page_queue: PageQueue,
+    /// See [`UplinkDelays::deliveries`].
+    delivery_delay: Option<Duration>,
     last_tick: Time,
     tick_count: u64,
     /// The relay's delivery counter at the last tick.
@@ -115,6 +120,7 @@ impl Shard {
             scheduler: Scheduler::new(max_delay),
             query_memory: 0,
             page_queue: PageQueue::default(),
+            delivery_delay: None,
             last_tick: now,
             tick_count: 0,
             last_delivery_count: 0,
@@ -207,7 +213,7 @@ impl Shard {
                 (Phase::Authorized, WriteState::Idle) => {
                     let is_silent =
                         now + TICK_INTERVAL > session.last_write + session.heartbeat_interval;
-                    if is_silent && session.outbox.is_empty() {
+                    if is_silent && (session.outbox.is_empty() || self.delivery_delay.is_some()) {
                         session.outbox.push_response(&RelayFrame::Heartbeat);
                     }
                     if is_silent || (is_announce_turn && !session.outbox.is_empty()) {
@@ -274,7 +280,8 @@ impl Endpoint for Shard {
                 self.unreachable_relays = relays;
             }
             ShardInput::Probe => {
-                let write_lag = now.saturating_sub(self.scheduler.get_deadline());
+                let write_lag = now.saturating_sub(self.scheduler.get_deadline())
+                    + self.delivery_delay.unwrap_or_default();
                 self.send_to_router(RouterInput::ShardProbed { shard: self.index, write_lag });
             }
         }
@@ -385,11 +392,17 @@ impl Endpoint for Shard {
             session.write_state = WriteState::Idle;
             return OutputState::Drained;
         }
-        let answers_length = session.outbox.answers_length();
-        let resync_count = session.outbox.take_chunk(buffer);
+        let (start, answers_length) = (buffer.len(), session.outbox.answers_length());
+        let resync_count = session.outbox.take_responses(buffer);
+        if self.delivery_delay.is_none() {
+            session.outbox.take_live(buffer, OUTPUT_CHUNK_LENGTH);
+        }
+        session.outbox.take_short_answers(buffer);
         let released_length = answers_length - session.outbox.answers_length();
-        session.last_write = now;
-        self.write_count += 1;
+        if buffer.len() > start {
+            session.last_write = now;
+            self.write_count += 1;
+        }
         if resync_count > 0 {
             self.context.metrics.resyncs.inc_by(resync_count as u64);
         }
@@ -397,7 +410,7 @@ impl Endpoint for Shard {
             self.close(connection, now);
             return OutputState::Closed;
         }
-        let is_drained = session.outbox.is_empty();
+        let is_drained = session.outbox.is_empty() || self.delivery_delay.is_some();
         session.write_state = if is_drained { WriteState::Idle } else { WriteState::Due(now) };
         if released_length > 0 {
             self.query_memory -= released_length;
@@ -406,29 +419,43 @@ impl Endpoint for Shard {
         if is_drained { OutputState::Drained } else { OutputState::More }
     }
 
-    fn has_backlog(&self, connection: ConnectionKey) -> bool {
-        self.sessions.get(connection).is_some_and(|session| session.outbox.has_backlog())
+    fn has_paced_output(&self, connection: ConnectionKey, traffic: Traffic) -> bool {
+        self.sessions.get(connection).is_some_and(|session| match traffic {
+            Traffic::Deliveries => {
+                self.delivery_delay.is_some() && session.outbox.live_length() > 0
+            }
+            Traffic::Backlog => session.outbox.has_backlog(),
+        })
     }
 
-    fn take_backlog(
+    fn take_paced_output(
         &mut self,
         connection: ConnectionKey,
+        traffic: Traffic,
         buffer: &mut Vec<u8>,
         max_length: usize,
         now: Time,
     ) {
-        let session = self.sessions.get_mut(connection);
-        let Some(session) = session.filter(|session| session.outbox.has_backlog()) else { return };
+        let Some(session) = self.sessions.get_mut(connection) else { return };
         let start = buffer.len();
-        self.page_queue.completion_count += session.outbox.take_backlog(buffer, max_length);
-        session.last_write = now;
-        self.write_count += 1;
-        self.query_memory -= buffer.len() - start;
-        self.dispatch_queries(connection, now);
+        match traffic {
+            Traffic::Deliveries => session.outbox.take_live(buffer, max_length),
+            Traffic::Backlog => {
+                self.page_queue.completion_count += session.outbox.take_backlog(buffer, max_length)
+            }
+        }
+        if buffer.len() > start {
+            session.last_write = now;
+            self.write_count += 1;
+            if traffic == Traffic::Backlog {
+                self.query_memory -= buffer.len() - start;
+                self.dispatch_queries(connection, now);
+            }
+        }
     }
 
-    fn set_backlog_delay(&mut self, delay: Duration) {
-        self.page_queue.backlog_delay = delay;
+    fn set_uplink_delays(&mut self, delays: UplinkDelays) {
+        (self.delivery_delay, self.page_queue.backlog_delay) = (delays.deliveries, delays.backlog);
     }
 
     fn is_closing(&self, connection: ConnectionKey) -> bool {

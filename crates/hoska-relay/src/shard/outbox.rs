@@ -8,7 +8,7 @@ use bytes::Bytes;
 use hoska_wire::frame::{FrontCoded, Handle, RelayFrame};
 use hoska_wire::{ShortId, codec};
 
-use crate::endpoint::{MAX_SHORT_ANSWER_LENGTH, OUTPUT_CHUNK_LENGTH, Time};
+use crate::endpoint::{MAX_SHORT_ANSWER_LENGTH, Time};
 
 /// A reader is slow if its live frames exceed this length for [`SLOW_READER_TIMEOUT`].
 const SLOW_READER_LENGTH: usize = 64 << 10;
@@ -152,9 +152,14 @@ impl Outbox {
         }
     }
 
-    /// Appends about one chunk to `buffer`. Returns the number of subscriptions told to resync.
-    pub fn take_chunk(&mut self, buffer: &mut Vec<u8>) -> usize {
-        let end = buffer.len() + OUTPUT_CHUNK_LENGTH;
+    /// Drops the live frames of `handles`.
+    pub fn discard_live(&mut self, handles: &BTreeSet<Handle>) {
+        self.live.retain(|(handle, _)| !handles.contains(handle));
+        self.live_length = self.live.iter().map(|(_, frame)| frame.0.len()).sum();
+    }
+
+    /// Appends the responses to `buffer`. Returns the number of subscriptions told to resync.
+    pub fn take_responses(&mut self, buffer: &mut Vec<u8>) -> usize {
         let resync_count = self.skipped_handles.len();
         if resync_count > 0 {
             let handles = std::mem::take(&mut self.skipped_handles).into_iter().collect();
@@ -162,6 +167,12 @@ impl Outbox {
             self.restart_front_coding();
         }
         buffer.extend_from_slice(&std::mem::take(&mut self.responses));
+        resync_count
+    }
+
+    /// Appends live frames to `buffer` until they reach `max_length`.
+    pub fn take_live(&mut self, buffer: &mut Vec<u8>, max_length: usize) {
+        let end = buffer.len() + max_length;
         while buffer.len() < end
             && let Some((handle, frame)) = self.live.pop_front()
         {
@@ -170,10 +181,12 @@ impl Outbox {
         }
         if self.live.is_empty() {
             self.live.shrink_to(RETAINED_CAPACITY);
-            self.answers_length -= self.short_answers.len();
-            buffer.extend_from_slice(&std::mem::take(&mut self.short_answers));
         }
-        resync_count
+    }
+
+    pub fn take_short_answers(&mut self, buffer: &mut Vec<u8>) {
+        self.answers_length -= self.short_answers.len();
+        buffer.extend_from_slice(&std::mem::take(&mut self.short_answers));
     }
 
     /// Appends long answers to `buffer` until they reach `max_length`, and returns their number.

@@ -106,3 +106,44 @@ impl PageQueue {
             .collect()
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use hoska_wire::frame::{Holder, RequestId};
+    use hoska_wire::query::Query;
+    use hoska_wire::{Topic, WrapHint};
+
+    use super::*;
+    use crate::endpoint::ConnectionTable;
+    use crate::message::Client;
+
+    fn list_ids(queries: Vec<DeviceQuery>) -> Vec<RequestId> {
+        queries.iter().map(|query| query.request_id).collect()
+    }
+
+    #[test]
+    fn quiet_credential_goes_first_and_release_follows_the_uplink() {
+        let (mut queue, mut quotas) = (PageQueue::default(), [Quota::default(), Quota::default()]);
+        let client = Client { shard: 0, connection: ConnectionTable::default().insert(()) };
+        for (request_id, credential) in (0..).zip([0, 0, 0, 0, 0, 1]) {
+            let query = DeviceQuery {
+                client,
+                request_id,
+                topic: Topic([0; 32]),
+                wrap_hint: WrapHint([0; 4]),
+                holder: Holder::Any,
+                query: Query::Fetch { ids: Vec::new(), max_bytes: 0 },
+                cost: 16 << 10,
+            };
+            let rank = assign_rank(&mut quotas[credential], &query, Time::ZERO);
+            assert!(queue.push(query, 100, rank, Time::ZERO).is_none());
+        }
+        queue.backlog_delay = 2 * MAX_BACKLOG_DELAY;
+        assert!(queue.take_released().is_empty());
+        (queue.backlog_delay, queue.completion_count) = (Duration::ZERO, 1);
+        assert_eq!(list_ids(queue.take_released()), [0, 5, 1]);
+        assert!(queue.take_expired(|_| Time::ZERO, QUEUE_TIMEOUT / 2).is_empty());
+        assert_eq!(list_ids(queue.take_expired(|_| Time::ZERO, QUEUE_TIMEOUT)), [2, 3, 4]);
+        assert_eq!((queue.is_active(), queue.length), (false, 0));
+    }
+}

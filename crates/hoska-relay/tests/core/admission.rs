@@ -4,12 +4,12 @@ use std::num::NonZeroU32;
 
 use hoska_relay::Limits;
 use hoska_wire::frame::{Holder, Refusal, SubscriptionMode};
-use hoska_wire::query::Query;
+use hoska_wire::query::{Answer, Query};
 use hoska_wire::{Class, Credential, Topic};
 
 use crate::cluster::{Cluster, derive_key};
 use crate::device::span_class;
-use crate::support::Group;
+use crate::support::{Group, assemble};
 
 #[test]
 fn credential_of_another_operator_cannot_publish() {
@@ -64,17 +64,24 @@ fn malformed_frames_close_only_their_connection() {
 }
 
 #[test]
-fn device_over_its_rate_is_refused_until_the_stated_delay_has_passed() {
+fn credential_over_its_rate_is_refused_on_any_connection_until_the_stated_delay_has_passed() {
     let publish_events_per_second = NonZeroU32::new(10).unwrap();
     let mut cluster =
         Cluster::start_with(3, Limits { publish_events_per_second, ..Limits::default() });
     let group = cluster.create_group(1);
+    cluster.run_for(1);
     let (device, message) = (cluster.connect(0), [group.create_message()]);
     cluster.devices[device].publish(&group.create_messages(50));
     let request = cluster.devices[device].publish(&message);
     let refusal = cluster.wait_for_outcome(device, request).refusal.clone();
     assert_eq!(refusal, Some(Refusal::Overloaded { retry_after_ms: 3001 }));
-    cluster.save(0, &[group.create_message()]);
+    let credential = cluster.issue_credential(100);
+    let (same, other) = (cluster.connect(0), cluster.connect_with(0, &credential));
+    let receipt_counts = [same, other].map(|device| {
+        let request = cluster.devices[device].publish(&[group.create_message()]);
+        cluster.wait_for_outcome(device, request).receipts.len()
+    });
+    assert_eq!(receipt_counts, [0, 3]);
     cluster.run_for(3);
     let request = cluster.devices[device].publish(&message);
     assert_eq!(cluster.wait_for_outcome(device, request).receipts.len(), 3);
@@ -84,7 +91,8 @@ fn device_over_its_rate_is_refused_until_the_stated_delay_has_passed() {
 fn edge_with_a_full_queue_refuses_the_hot_group_but_not_other_groups_or_rotations() {
     let mut cluster = Cluster::start(3);
     let (mut hot_group, quiet_group) = (cluster.create_group(1), cluster.create_group(2));
-    let senders = [0; 3].map(|edge| cluster.connect(edge));
+    let senders =
+        [1, 2, 3].map(|seed| cluster.connect_with(0, &cluster.issue_credential(100 + seed)));
     for _ in 0..1000 {
         senders
             .iter()
@@ -118,6 +126,33 @@ fn connections_and_subscriptions_are_limited() {
     assert!(matches!(cluster.devices[excess].close_reason, Some(Refusal::Overloaded { .. })));
     assert!(cluster.is_connected(modest));
     assert_eq!(cluster.get_status(0).device_connection_count, 1);
+}
+
+#[test]
+fn one_credential_cannot_take_all_connections() {
+    let limits = Limits { max_connections_per_credential: 2, ..Limits::default() };
+    let mut cluster = Cluster::start_with(3, limits);
+    let devices =
+        [100, 100, 100, 101].map(|seed| cluster.connect_with(0, &cluster.issue_credential(seed)));
+    cluster.run_steps(2);
+    assert_eq!(devices.map(|device| cluster.is_connected(device)), [true, true, false, true]);
+}
+
+#[test]
+fn edge_answers_repeated_reads_of_a_large_create_event_without_its_holder() {
+    let mut cluster = Cluster::start(3);
+    let header = Group::new(1).control_events[0].header().clone();
+    let create = assemble(&header, &[7; 150_000]);
+    cluster.save(0, std::slice::from_ref(&create));
+    let (device, holder) = (cluster.connect(0), Holder::Exactly(cluster.get_id(1)));
+    let query = Query::Read { range: span_class(Class::Control), skip: 0, max_bytes: 1000 };
+    for next in [None, Some((0, 1))] {
+        let request = cluster.devices[device].query(create.topic(), holder, query.clone());
+        let envelopes = [create.bytes().clone()].into_iter().collect();
+        let answer = cluster.wait_for_outcome(device, request).answer.clone();
+        assert_eq!(answer.map(|it| it.2), Some(Answer::Read { envelopes, next }));
+        cluster.nodes[1].is_paused = true;
+    }
 }
 
 #[test]

@@ -1,8 +1,8 @@
-//! One congestion window for the backlog of all connections.
+//! One congestion window for one kind of traffic on all connections.
 //!
 //! TCP keeps several segments in flight on each connection whatever it loses, so thousands of
-//! downloads overrun any uplink. This window limits their sum, and shrinks when the uplink delays or
-//! drops packets. `journal/backlog-egress.md` has the measurements behind the constants.
+//! them overrun any uplink. This window limits their sum, and shrinks when the uplink delays or
+//! drops packets. `journal/uplink-congestion.md` has the measurements behind the constants.
 
 use std::collections::VecDeque;
 use std::thread::ThreadId;
@@ -10,10 +10,8 @@ use std::time::Duration;
 
 use prometheus_client::metrics::gauge::Gauge;
 
-use crate::endpoint::Time;
+use crate::endpoint::{Time, Traffic};
 
-const MIN_LENGTH: usize = 8 << 10;
-const INITIAL_LENGTH: usize = 256 << 10;
 const MAX_LENGTH: usize = 256 << 20;
 /// A period ends after this time if it has [`MIN_SAMPLE_COUNT`] samples.
 const MIN_PERIOD: Duration = Duration::from_millis(50);
@@ -21,6 +19,43 @@ const MAX_PERIOD: Duration = Duration::from_millis(200);
 const MIN_SAMPLE_COUNT: usize = 8;
 /// A window that has not been full for this long says nothing about the uplink.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(5);
+
+#[derive(Clone, Copy)]
+pub(super) struct Tuning {
+    /// The queueing delay that the traffic may cause, or half the round trip if that is longer.
+    pub target_delay: Duration,
+    max_loss_percent: usize,
+    /// Fewer late samples in a period, or no more lost ones, are put down to single devices.
+    min_evidence_count: usize,
+    min_length: usize,
+    initial_length: usize,
+    /// Otherwise only from a decrease until [`IDLE_TIMEOUT`], because it costs system calls.
+    is_always_enforced: bool,
+}
+
+impl Tuning {
+    /// Backlog yields long before deliveries do, which is what gives them priority.
+    pub fn for_traffic(traffic: Traffic) -> Self {
+        match traffic {
+            Traffic::Deliveries => Self {
+                target_delay: Duration::from_millis(200),
+                max_loss_percent: 20,
+                min_evidence_count: 4,
+                min_length: 64 << 10,
+                initial_length: 1 << 20,
+                is_always_enforced: false,
+            },
+            Traffic::Backlog => Self {
+                target_delay: Duration::from_millis(25),
+                max_loss_percent: 5,
+                min_evidence_count: 1,
+                min_length: 8 << 10,
+                initial_length: 256 << 10,
+                is_always_enforced: true,
+            },
+        }
+    }
+}
 
 /// What happened to the first segment of a transfer. A live delivery would have fared the same.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -39,7 +74,8 @@ struct Period {
     lost_count: usize,
 }
 
-pub(super) struct BacklogWindow {
+pub(super) struct UplinkWindow {
+    tuning: Tuning,
     length: usize,
     used_length: usize,
     /// The threads that have backlog to send. Only the first may, until the window is full.
@@ -51,24 +87,16 @@ pub(super) struct BacklogWindow {
     gauge: Gauge,
 }
 
-impl BacklogWindow {
-    pub fn new(gauge: Gauge) -> Self {
-        gauge.set(INITIAL_LENGTH as i64);
+impl UplinkWindow {
+    pub fn new(traffic: Traffic, gauge: Gauge) -> Self {
+        let tuning = Tuning::for_traffic(traffic);
         let (used_length, senders, period, last_full, last_decrease) = Default::default();
-        Self {
-            length: INITIAL_LENGTH,
-            used_length,
-            senders,
-            period,
-            last_full,
-            last_decrease,
-            gauge,
-        }
+        let length = tuning.initial_length;
+        Self { tuning, length, used_length, senders, period, last_full, last_decrease, gauge }
     }
 
     /// Returns how many bytes `sender` may send. It keeps its turn until [`Self::remove_sender`].
     pub fn request_room(&mut self, sender: ThreadId, now: Time) -> usize {
-        self.adapt_length(now);
         if !self.senders.contains(&sender) {
             self.senders.push_back(sender);
         }
@@ -105,26 +133,34 @@ impl BacklogWindow {
         }
     }
 
-    fn adapt_length(&mut self, now: Time) {
-        let Period { start, timely_count, late_count, lost_count } = self.period;
-        let sample_count = timely_count + late_count;
-        if now < start + if sample_count < MIN_SAMPLE_COUNT { MAX_PERIOD } else { MIN_PERIOD } {
-            return;
+    /// Ends the period if it is over, and returns whether the window is enforced.
+    pub fn adapt_length(&mut self, now: Time) -> bool {
+        let has_samples = self.period.timely_count + self.period.late_count >= MIN_SAMPLE_COUNT;
+        if now >= self.period.start + if has_samples { MIN_PERIOD } else { MAX_PERIOD } {
+            self.finish_period(now);
+            self.gauge.set(self.last_decrease.map_or(0, |_| self.length as i64));
         }
-        self.period = Period { start: now, ..Period::default() };
+        self.tuning.is_always_enforced || self.last_decrease.is_some()
+    }
+
+    fn finish_period(&mut self, now: Time) {
+        let Period { start, timely_count, late_count, lost_count } =
+            std::mem::replace(&mut self.period, Period { start: now, ..Period::default() });
+        let exceeds =
+            |count: usize, percent: usize| 100 * count > percent * (timely_count + late_count);
+        let Tuning { min_evidence_count, max_loss_percent, .. } = self.tuning;
         // A queue at the uplink delays every connection, and a device's own link only one.
-        let is_congested =
-            2 * late_count > sample_count || (lost_count > 1 && 20 * lost_count > sample_count);
-        if self.last_full.is_none_or(|time| now > time + IDLE_TIMEOUT) && !is_congested {
-            (self.length, self.last_decrease) = (INITIAL_LENGTH, None);
-        } else if is_congested {
-            self.length = (self.length / 4 * 3).max(MIN_LENGTH);
+        if (late_count >= min_evidence_count && exceeds(late_count, 50))
+            || (lost_count > min_evidence_count && exceeds(lost_count, max_loss_percent))
+        {
+            self.length = (self.length / 4 * 3).max(self.tuning.min_length);
             (self.last_decrease, self.last_full) = (Some(now), Some(start));
         } else if self.last_full >= Some(start) {
             let divisor = if self.last_decrease.is_some() { 8 } else { 1 };
             self.length = (self.length + self.length / divisor).min(MAX_LENGTH);
+        } else if self.last_full.is_none_or(|time| now > time + IDLE_TIMEOUT) {
+            (self.length, self.last_decrease) = (self.tuning.initial_length, None);
         }
-        self.gauge.set(self.length as i64);
     }
 }
 
@@ -133,7 +169,7 @@ mod tests {
     use super::*;
 
     /// Keeps the window full for `period_count` periods that each have these samples.
-    fn run_periods(window: &mut BacklogWindow, period_count: usize, counts: [usize; 3]) -> usize {
+    fn run_periods(window: &mut UplinkWindow, period_count: usize, counts: [usize; 3]) -> usize {
         let sender = std::thread::current().id();
         window.used_length = MAX_LENGTH;
         for _ in 0..period_count {
@@ -142,27 +178,41 @@ mod tests {
             for (sample, count) in [Sample::Timely, Sample::Late, Sample::Lost].iter().zip(counts) {
                 (0..count).for_each(|_| window.record_sample(*sample, start + MIN_PERIOD / 2));
             }
-            window.request_room(sender, start + MIN_PERIOD);
+            window.adapt_length(start + MIN_PERIOD);
         }
         window.length
     }
 
     #[test]
     fn window_shrinks_for_common_delay_or_loss_and_not_for_some_bad_links() {
-        let mut window = BacklogWindow::new(Gauge::default());
+        let mut window = UplinkWindow::new(Traffic::Backlog, Gauge::default());
         assert_eq!(run_periods(&mut window, 2, [60, 40, 3]), 1024 << 10);
         assert_eq!(run_periods(&mut window, 1, [40, 60, 0]), 768 << 10);
         assert_eq!(run_periods(&mut window, 1, [100, 0, 10]), 576 << 10);
         assert_eq!(run_periods(&mut window, 1, [100, 0, 0]), 648 << 10);
-        assert_eq!(run_periods(&mut window, 30, [0, 100, 0]), MIN_LENGTH);
+        assert_eq!(run_periods(&mut window, 30, [0, 100, 0]), 8 << 10);
         window.release(MAX_LENGTH);
         let later = window.period.start + 2 * IDLE_TIMEOUT;
-        assert_eq!(window.request_room(std::thread::current().id(), later), INITIAL_LENGTH);
+        window.adapt_length(later);
+        assert_eq!(window.request_room(std::thread::current().id(), later), 256 << 10);
+    }
+
+    #[test]
+    fn deliveries_are_paced_only_during_severe_congestion() {
+        let mut window = UplinkWindow::new(Traffic::Deliveries, Gauge::default());
+        let mut run_period = |late_count, now| {
+            (0..late_count).for_each(|_| window.record_sample(Sample::Late, now));
+            window.adapt_length(now)
+        };
+        let periods = [(3, 1), (10, 2), (0, 3), (0, 9)];
+        let verdicts =
+            periods.map(|(late_count, time)| run_period(late_count, Time::from_secs(time)));
+        assert_eq!(verdicts, [false, true, true, false]);
     }
 
     #[test]
     fn threads_take_turns_at_a_full_window() {
-        let mut window = BacklogWindow::new(Gauge::default());
+        let mut window = UplinkWindow::new(Traffic::Backlog, Gauge::default());
         let (first, second) =
             (std::thread::current().id(), std::thread::spawn(|| ()).thread().id());
         let room = window.request_room(first, Time::ZERO);

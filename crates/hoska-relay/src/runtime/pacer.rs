@@ -1,0 +1,163 @@
+//! The part of an event loop that sends deliveries and backlog as the relay's windows allow.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use super::event_loop::{EventLoop, find_socket};
+use super::tcp_state::TcpState;
+use super::transfer::Transfer;
+use super::uplink_window::Tuning;
+use crate::endpoint::{
+    ConnectionKey, Endpoint, OUTPUT_CHUNK_LENGTH, OutputState, Time, Traffic, UplinkDelays,
+};
+
+/// The kernel does not signal acknowledgments, so they are polled.
+const POLL_INTERVAL: Duration = Duration::from_millis(1);
+/// While deliveries are not paced, one write in this time is followed to detect congestion.
+const SAMPLE_INTERVAL: Duration = Duration::from_millis(20);
+/// How often a socket whose peer acknowledges nothing is looked at again.
+const STALL_RETRY_INTERVAL: Duration = Duration::from_millis(100);
+/// Input and responses are checked again after this many chunks.
+const CHUNKS_PER_ROUND: usize = 16;
+
+/// One thread's state for one kind of [`Traffic`].
+#[derive(Default)]
+pub(super) struct Pacer {
+    /// The sockets that wait for the window, each with the time since when.
+    queue: VecDeque<(Time, ConnectionKey)>,
+    /// The same for stalled sockets, which must neither occupy the window nor supply samples.
+    stalled: VecDeque<(Time, ConnectionKey)>,
+    transfers: BTreeMap<ConnectionKey, Transfer>,
+    next_poll: Time,
+    is_enforced: bool,
+    is_sample_due: bool,
+    /// The last round ended before the window was full.
+    has_room: bool,
+}
+
+impl Pacer {
+    pub fn get_deadline(&self) -> Time {
+        match (self.queue.is_empty(), self.has_room) {
+            (false, true) => Time::ZERO,
+            (true, _) if self.transfers.is_empty() || !self.is_enforced => Time::MAX,
+            _ => self.next_poll,
+        }
+    }
+
+    fn get_delay(&self, now: Time) -> Duration {
+        self.queue.front().map_or(Duration::ZERO, |entry| now - entry.0)
+    }
+}
+
+impl<E: Endpoint> EventLoop<E> {
+    pub(super) fn advance_pacers(&mut self, now: Time) {
+        for traffic in Traffic::ALL {
+            if now >= self.pacers[traffic as usize].next_poll {
+                self.update_transfers(traffic, now);
+            }
+            if !self.pacers[traffic as usize].queue.is_empty() {
+                self.fill_window(traffic, now);
+            }
+        }
+        let [deliveries, backlog] = &self.pacers;
+        self.endpoint.set_uplink_delays(UplinkDelays {
+            deliveries: deliveries.is_enforced.then(|| deliveries.get_delay(now)),
+            backlog: backlog.get_delay(now),
+        });
+    }
+
+    /// Queues a socket that has room for the paced output that it has.
+    pub(super) fn queue_paced_output(&mut self, key: ConnectionKey, now: Time) {
+        let Some(socket) = find_socket(&mut self.sockets, key) else { return };
+        for traffic in Traffic::ALL {
+            if self.endpoint.has_paced_output(key, traffic)
+                && !std::mem::replace(&mut socket.is_in_pacer[traffic as usize], true)
+            {
+                self.pacers[traffic as usize].queue.push_back((now, key));
+            }
+        }
+    }
+
+    /// Follows the unpaced write of `write_buffer`, if a sample is due.
+    pub(super) fn sample_write(&mut self, key: ConnectionKey) {
+        if E::HAS_DELIVERIES
+            && std::mem::take(&mut self.pacers[Traffic::Deliveries as usize].is_sample_due)
+            && let Some(socket) = find_socket(&mut self.sockets, key)
+            && let Some(state) = TcpState::read(&socket.stream.socket).filter(|it| !it.is_stalled)
+        {
+            self.record_write(Traffic::Deliveries, key, state);
+        }
+    }
+
+    fn update_transfers(&mut self, traffic: Traffic, now: Time) {
+        let pacer = &mut self.pacers[traffic as usize];
+        pacer.transfers.retain(|key, transfer| {
+            if !transfer.try_start_update(now) {
+                return true;
+            }
+            let state = find_socket(&mut self.sockets, *key)
+                .and_then(|socket| TcpState::read(&socket.stream.socket));
+            let (released_length, samples) = match state {
+                Some(state) => transfer.update(state, now),
+                None => (std::mem::take(&mut transfer.reserved_length), [None; 2]),
+            };
+            let mut window = self.dispatcher.lock_window(traffic);
+            window.release(released_length);
+            for sample in samples.into_iter().flatten() {
+                window.record_sample(sample, transfer.started_at);
+            }
+            transfer.reserved_length > 0
+        });
+        pacer.is_enforced = self.dispatcher.lock_window(traffic).adapt_length(now);
+        pacer.is_sample_due = !pacer.is_enforced;
+        pacer.next_poll = now + if pacer.is_enforced { POLL_INTERVAL } else { SAMPLE_INTERVAL };
+        while let Some((_, key)) =
+            pacer.stalled.pop_front_if(|it| now >= it.0 + STALL_RETRY_INTERVAL)
+        {
+            pacer.queue.push_back((now, key));
+        }
+    }
+
+    fn fill_window(&mut self, traffic: Traffic, now: Time) {
+        let sender = std::thread::current().id();
+        for _ in 0..CHUNKS_PER_ROUND {
+            let room = self.dispatcher.lock_window(traffic).request_room(sender, now);
+            let pacer = &mut self.pacers[traffic as usize];
+            pacer.has_room = room > 0;
+            let Some((_, key)) = pacer.queue.pop_front_if(|_| room > 0) else { return };
+            self.send_chunk(traffic, key, room.min(OUTPUT_CHUNK_LENGTH), now);
+            if self.pacers[traffic as usize].queue.is_empty() {
+                return self.dispatcher.lock_window(traffic).remove_sender(sender);
+            }
+        }
+    }
+
+    fn send_chunk(&mut self, traffic: Traffic, key: ConnectionKey, max_length: usize, now: Time) {
+        let Some(socket) = find_socket(&mut self.sockets, key) else { return };
+        let state = TcpState::read(&socket.stream.socket);
+        if !socket.is_blocked && state.is_some_and(|state| state.is_stalled) {
+            return self.pacers[traffic as usize].stalled.push_back((now, key));
+        }
+        socket.is_in_pacer[traffic as usize] = false;
+        if socket.is_blocked {
+            return;
+        }
+        self.write_buffer.clear();
+        self.endpoint.take_paced_output(key, traffic, &mut self.write_buffer, max_length, now);
+        state.inspect(|state| self.record_write(traffic, key, *state));
+        self.send_buffer(key, OutputState::Drained, now);
+    }
+
+    /// Counts `write_buffer` against the window. `state` is from before the write.
+    fn record_write(&mut self, traffic: Traffic, key: ConnectionKey, state: TcpState) {
+        // A round can take long, and samples are measured from the write itself.
+        let (length, now) = (self.write_buffer.len(), self.dispatcher.get_time());
+        if length > 0 {
+            let target_delay = Tuning::for_traffic(traffic).target_delay;
+            (self.pacers[traffic as usize].transfers.entry(key))
+                .and_modify(|transfer| transfer.extend(length, now))
+                .or_insert_with(|| Transfer::start(state, length, target_delay, now));
+            self.dispatcher.lock_window(traffic).reserve(length);
+        }
+    }
+}
