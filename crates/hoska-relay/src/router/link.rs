@@ -9,7 +9,9 @@ use hoska_wire::RelayId;
 use hoska_wire::codec::{self, DecodeError};
 
 use super::Router;
-use crate::endpoint::{ConnectionKey, MAX_SHORT_ANSWER_LENGTH, OUTPUT_CHUNK_LENGTH, Time};
+use crate::endpoint::{
+    ConnectionKey, MAX_SHORT_ANSWER_LENGTH, OUTPUT_CHUNK_LENGTH, OutputState, Time,
+};
 use crate::message::{HolderInput, Message, Peer};
 use crate::protocol::{HolderState, MAX_PEER_FRAME_LENGTH, PeerFrame};
 
@@ -33,6 +35,8 @@ const MAX_OUTPUT_LENGTH: usize = 128 << 20;
 /// have timed out, and waste the bandwidth that the retries need.
 const MAX_BACKLOG_LENGTH: usize = 2 << 20;
 const MAX_BACKLOG_AGE: Duration = Duration::from_secs(1);
+/// A link whose live output has been queued for this long is slower than what is sent over it.
+const MAX_LIVE_AGE: Duration = Duration::from_millis(200);
 /// The most links of keys that are not in the directory, each of which may buffer one frame.
 const MAX_UNKNOWN_LINKS: usize = 16;
 
@@ -41,7 +45,11 @@ pub(super) struct Link {
     phase: Phase,
     state: HolderState,
     input: BytesMut,
-    live: Vec<u8>,
+    live: BytesMut,
+    /// The first tick since `live` was last empty.
+    live_since: Option<Time>,
+    /// The last chunk of `live` may have ended inside a frame.
+    is_within_frame: bool,
     /// Answers and anti-entropy, which wait while there is live output.
     backlog: VecDeque<Vec<u8>>,
     backlog_length: usize,
@@ -87,13 +95,20 @@ impl Link {
         }
     }
 
-    pub fn take_live_output(&mut self, buffer: &mut Vec<u8>, now: Time) {
+    pub fn take_live_output(&mut self, buffer: &mut Vec<u8>, now: Time) -> OutputState {
         if !self.live.is_empty() {
             self.last_sent = now;
         }
-        buffer.append(&mut self.live);
-        self.live.shrink_to(OUTPUT_CHUNK_LENGTH);
-        (self.is_write_due, self.has_paced_push) = (false, false);
+        buffer.extend_from_slice(&self.live.split_to(self.live.len().min(OUTPUT_CHUNK_LENGTH)));
+        if std::mem::replace(&mut self.is_within_frame, !self.live.is_empty())
+            && self.live.is_empty()
+        {
+            // Frees the memory of a burst.
+            self.live = BytesMut::new();
+        }
+        (self.is_write_due, self.has_paced_push) = (self.is_within_frame, false);
+        self.live_since = self.live_since.filter(|_| self.is_write_due);
+        if self.is_write_due { OutputState::More } else { OutputState::Drained }
     }
 
     pub fn has_backlog(&self) -> bool {
@@ -103,6 +118,7 @@ impl Link {
     pub fn take_backlog(&mut self, buffer: &mut Vec<u8>, max_length: usize, now: Time) {
         let end = buffer.len() + max_length;
         while buffer.len() < end
+            && !self.is_within_frame
             && let Some(frame) = self.backlog.pop_front()
         {
             self.backlog_length -= frame.len();
@@ -120,7 +136,9 @@ impl Router {
             phase: Phase::Unknown,
             state: HolderState::default(),
             input: BytesMut::new(),
-            live: Vec::new(),
+            live: BytesMut::new(),
+            live_since: None,
+            is_within_frame: false,
             backlog: VecDeque::new(),
             backlog_length: 0,
             backlog_since: None,
@@ -226,6 +244,13 @@ impl Router {
         peer.link.is_some_and(|connection| self.links.get(connection).is_none_or(is_silent))
     }
 
+    /// Returns true if the relay is alive, but a publish would wait in a standing queue for it.
+    pub(super) fn is_link_behind(&self, peer: Peer, now: Time) -> bool {
+        let link = peer.link.and_then(|connection| self.links.get(connection));
+        link.and_then(|link| link.live_since).is_some_and(|since| now > since + MAX_LIVE_AGE)
+            && self.is_responsive(peer)
+    }
+
     pub(super) fn is_congested(&self, peer: Peer, now: Time) -> bool {
         let link = peer.link.and_then(|connection| self.links.get(connection));
         link.is_some_and(|link| {
@@ -303,6 +328,9 @@ impl Router {
         let (mut silent, mut idle, mut connected) = (Vec::new(), Vec::new(), Vec::new());
         for (connection, link) in self.links.iter_mut().filter(|(_, link)| !link.is_closing()) {
             connected.push(link.id);
+            if !link.live.is_empty() {
+                link.live_since.get_or_insert(now);
+            }
             if !link.backlog.is_empty() {
                 link.backlog_since.get_or_insert(now);
             }

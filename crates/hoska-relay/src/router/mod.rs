@@ -302,10 +302,7 @@ impl Endpoint for Router {
         now: Time,
     ) -> OutputState {
         match self.links.get_mut(connection) {
-            Some(link) if !link.is_closing() => {
-                link.take_live_output(buffer, now);
-                OutputState::Drained
-            }
+            Some(link) if !link.is_closing() => link.take_live_output(buffer, now),
             _ => {
                 self.links.remove(connection);
                 OutputState::Closed

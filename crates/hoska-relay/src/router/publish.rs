@@ -66,7 +66,8 @@ impl PendingPublish {
 
 impl Router {
     pub(super) fn start_publish(&mut self, request: DevicePublish, now: Time) {
-        let is_shed = request.class >= Class::Message && self.probes.is_fan_out_behind(now);
+        let is_shed = request.class >= Class::Message
+            && (self.probes.is_fan_out_behind(now) || self.is_route_behind(&request, now));
         if is_shed
             || !self.publishes.admission.try_admit(request.topic, request.class, request.cost)
         {
@@ -78,6 +79,14 @@ impl Router {
         let attempts = Vec::with_capacity(3);
         let publish = PendingPublish { request, started_at: now, attempts, has_outcome: false };
         self.advance_publish(request_id, publish, now);
+    }
+
+    /// Returns true if saving `request` needs a link that is behind. The publish would time out
+    /// there and be repeated, until the link carries nothing but expired copies.
+    fn is_route_behind(&self, request: &DevicePublish, now: Time) -> bool {
+        let holders = self.get_route(&request.topic).holders();
+        let behind_count = holders.iter().filter(|it| self.is_link_behind(it.peer, now)).count();
+        behind_count > holders.len().saturating_sub(SAVED_RECEIPT_COUNT)
     }
 
     pub(super) fn handle_publish_result(

@@ -205,7 +205,9 @@ impl<E: Endpoint> EventLoop<E> {
         }
         self.write_buffer.clear();
         let state = self.endpoint.take_output(key, &mut self.write_buffer, now);
-        self.sample_write(key);
+        if E::HAS_DELIVERIES {
+            self.record_unpaced_write(key, now);
+        }
         self.send_buffer(key, state, now);
     }
 

@@ -1,5 +1,6 @@
 //! The part of an event loop that sends deliveries and backlog as the relay's windows allow.
 
+use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
@@ -31,6 +32,8 @@ pub(super) struct Pacer {
     next_poll: Time,
     is_enforced: bool,
     is_sample_due: bool,
+    /// Unpaced bytes are reported to the window in batches, to take its lock rarely.
+    unreported_length: usize,
     /// The last round ended before the window was full.
     has_room: bool,
 }
@@ -59,6 +62,10 @@ impl<E: Endpoint> EventLoop<E> {
                 self.fill_window(traffic, now);
             }
         }
+        self.report_delays(now);
+    }
+
+    fn report_delays(&mut self, now: Time) {
         let [deliveries, backlog] = &self.pacers;
         self.endpoint.set_uplink_delays(UplinkDelays {
             deliveries: deliveries.is_enforced.then(|| deliveries.get_delay(now)),
@@ -78,10 +85,20 @@ impl<E: Endpoint> EventLoop<E> {
         }
     }
 
-    /// Follows the unpaced write of `write_buffer`, if a sample is due.
-    pub(super) fn sample_write(&mut self, key: ConnectionKey) {
-        if E::HAS_DELIVERIES
-            && std::mem::take(&mut self.pacers[Traffic::Deliveries as usize].is_sample_due)
+    /// Accounts for the unpaced write of `write_buffer`, and follows it if a sample is due.
+    pub(super) fn record_unpaced_write(&mut self, key: ConnectionKey, now: Time) {
+        let pacer = &mut self.pacers[Traffic::Deliveries as usize];
+        pacer.unreported_length += self.write_buffer.len();
+        if pacer.unreported_length >= OUTPUT_CHUNK_LENGTH {
+            let length = std::mem::take(&mut pacer.unreported_length);
+            pacer.is_enforced =
+                self.dispatcher.lock_window(Traffic::Deliveries).record_volume(length, now);
+            if pacer.is_enforced {
+                pacer.next_poll = now;
+                self.report_delays(now);
+            }
+        }
+        if std::mem::take(&mut self.pacers[Traffic::Deliveries as usize].is_sample_due)
             && let Some(socket) = find_socket(&mut self.sockets, key)
             && let Some(state) = TcpState::read(&socket.stream.socket).filter(|it| !it.is_stalled)
         {
@@ -153,11 +170,16 @@ impl<E: Endpoint> EventLoop<E> {
         // A round can take long, and samples are measured from the write itself.
         let (length, now) = (self.write_buffer.len(), self.dispatcher.get_time());
         if length > 0 {
-            let target_delay = Tuning::for_traffic(traffic).target_delay;
-            (self.pacers[traffic as usize].transfers.entry(key))
-                .and_modify(|transfer| transfer.extend(length, now))
-                .or_insert_with(|| Transfer::start(state, length, target_delay, now));
-            self.dispatcher.lock_window(traffic).reserve(length);
+            let Tuning { target_delay, samples_busy_sockets, .. } = Tuning::for_traffic(traffic);
+            let transfer = Transfer::start(state, length, target_delay, now);
+            match self.pacers[traffic as usize].transfers.entry(key) {
+                Entry::Vacant(entry) => _ = entry.insert(transfer),
+                Entry::Occupied(entry) if samples_busy_sockets => entry.into_mut().append(transfer),
+                Entry::Occupied(entry) => entry.into_mut().extend(length, now),
+            }
+            let mut window = self.dispatcher.lock_window(traffic);
+            window.reserve(length);
+            window.record_volume(length, now);
         }
     }
 }

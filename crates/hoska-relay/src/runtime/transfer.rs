@@ -9,7 +9,7 @@ use crate::endpoint::Time;
 /// A receiver may wait for a second full segment before it acknowledges (RFC 1122, 4.2.3.2).
 const DELAYED_ACKNOWLEDGMENT_TIME: Duration = Duration::from_millis(50);
 /// A transfer ends this long after its last write, so that stalled peers cannot occupy the window.
-const TRANSFER_TIMEOUT: Duration = Duration::from_secs(1);
+const TRANSFER_TIMEOUT: Duration = Duration::from_secs(3);
 
 pub(super) struct Transfer {
     /// The bytes that are reserved in the window.
@@ -17,7 +17,7 @@ pub(super) struct Transfer {
     pub started_at: Time,
     last_write: Time,
     next_update: Time,
-    /// The state before the first write. The connection then had no queue on its own link.
+    /// The state before the first write.
     initial: TcpState,
     /// The values of [`TcpState::acknowledged_length`] that cover the first and the last segment.
     first_offset: u64,
@@ -54,6 +54,17 @@ impl Transfer {
         self.reserved_length += length;
         self.end_offset += length as u64;
         self.last_write = now;
+    }
+
+    /// Appends `next`, and samples its first segment unless a sample is pending.
+    pub fn append(&mut self, mut next: Self) {
+        if self.deadline.is_some() {
+            return self.extend(next.reserved_length, next.last_write);
+        }
+        next.first_offset = self.end_offset + 1;
+        next.end_offset = self.end_offset + next.reserved_length as u64;
+        next.reserved_length += self.reserved_length;
+        *self = next;
     }
 
     /// Returns true if an update is due. They become rarer with the age of the last write, so that
@@ -117,6 +128,6 @@ mod tests {
         assert_eq!(update(build_state(0, 0), 65), (0, [None, None]));
         assert_eq!(update(build_state(0, 0), 66), (0, [Some(Sample::Late), None]));
         assert_eq!(update(build_state(0, 1), 250), (0, [None, Some(Sample::Lost)]));
-        assert_eq!(update(build_state(0, 2), 1000), (9000, [None, None]));
+        assert_eq!(update(build_state(0, 2), 3000), (9000, [None, None]));
     }
 }

@@ -12,6 +12,7 @@ use prometheus_client::metrics::gauge::Gauge;
 
 use crate::endpoint::{Time, Traffic};
 
+const INITIAL_LENGTH: usize = 256 << 10;
 const MAX_LENGTH: usize = 256 << 20;
 /// A period ends after this time if it has [`MIN_SAMPLE_COUNT`] samples.
 const MIN_PERIOD: Duration = Duration::from_millis(50);
@@ -19,17 +20,22 @@ const MAX_PERIOD: Duration = Duration::from_millis(200);
 const MIN_SAMPLE_COUNT: usize = 8;
 /// A window that has not been full for this long says nothing about the uplink.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(5);
+/// A burst is twice the bytes of the previous interval, plus the initial window. The kernel would
+/// accept all of it before the first sample is late.
+const BURST_INTERVAL: Duration = Duration::from_millis(200);
+const BURST_ENFORCEMENT_TIME: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Copy)]
 pub(super) struct Tuning {
     /// The queueing delay that the traffic may cause, or half the round trip if that is longer.
     pub target_delay: Duration,
+    /// Whether a write is sampled although it queues behind earlier ones on the device's own link.
+    pub samples_busy_sockets: bool,
     max_loss_percent: usize,
     /// Fewer late samples in a period, or no more lost ones, are put down to single devices.
     min_evidence_count: usize,
     min_length: usize,
-    initial_length: usize,
-    /// Otherwise only from a decrease until [`IDLE_TIMEOUT`], because it costs system calls.
+    /// Otherwise only after a burst or a decrease, because it costs system calls.
     is_always_enforced: bool,
 }
 
@@ -39,18 +45,18 @@ impl Tuning {
         match traffic {
             Traffic::Deliveries => Self {
                 target_delay: Duration::from_millis(200),
+                samples_busy_sockets: true,
                 max_loss_percent: 20,
                 min_evidence_count: 4,
-                min_length: 64 << 10,
-                initial_length: 1 << 20,
+                min_length: 32 << 10,
                 is_always_enforced: false,
             },
             Traffic::Backlog => Self {
                 target_delay: Duration::from_millis(25),
+                samples_busy_sockets: false,
                 max_loss_percent: 5,
                 min_evidence_count: 1,
                 min_length: 8 << 10,
-                initial_length: 256 << 10,
                 is_always_enforced: true,
             },
         }
@@ -72,6 +78,7 @@ struct Period {
     timely_count: usize,
     late_count: usize,
     lost_count: usize,
+    released_length: usize,
 }
 
 pub(super) struct UplinkWindow {
@@ -84,6 +91,10 @@ pub(super) struct UplinkWindow {
     last_full: Option<Time>,
     /// The window doubles in each period until this is set.
     last_decrease: Option<Time>,
+    /// The end of the current [`BURST_INTERVAL`], and the bytes sent in it and in the one before.
+    interval_end: Time,
+    volumes: [usize; 2],
+    burst_end: Time,
     gauge: Gauge,
 }
 
@@ -91,8 +102,21 @@ impl UplinkWindow {
     pub fn new(traffic: Traffic, gauge: Gauge) -> Self {
         let tuning = Tuning::for_traffic(traffic);
         let (used_length, senders, period, last_full, last_decrease) = Default::default();
-        let length = tuning.initial_length;
-        Self { tuning, length, used_length, senders, period, last_full, last_decrease, gauge }
+        let (interval_end, volumes, burst_end) = Default::default();
+        let length = INITIAL_LENGTH;
+        Self {
+            tuning,
+            length,
+            used_length,
+            senders,
+            period,
+            last_full,
+            last_decrease,
+            interval_end,
+            volumes,
+            burst_end,
+            gauge,
+        }
     }
 
     /// Returns how many bytes `sender` may send. It keeps its turn until [`Self::remove_sender`].
@@ -103,6 +127,8 @@ impl UplinkWindow {
         let room = self.length.saturating_sub(self.used_length);
         if room == 0 {
             self.last_full = Some(now.max(self.period.start));
+            // What has queued up meanwhile must not be released at once.
+            self.burst_end = self.burst_end.max(now + BURST_INTERVAL);
         }
         if self.senders.front() == Some(&sender) { room } else { 0 }
     }
@@ -119,8 +145,29 @@ impl UplinkWindow {
         }
     }
 
+    /// Records sent bytes, paced or not, and returns whether the window is enforced.
+    pub fn record_volume(&mut self, length: usize, now: Time) -> bool {
+        if now >= self.interval_end {
+            (self.interval_end, self.volumes) = (now + BURST_INTERVAL, [0, self.volumes[0]]);
+        }
+        self.volumes[0] += length;
+        if self.volumes[0] > 2 * self.volumes[1] + INITIAL_LENGTH {
+            if !self.is_enforced(now) {
+                self.length = self.volumes[1] + INITIAL_LENGTH;
+                self.period = Period { start: now, ..Period::default() };
+            }
+            self.burst_end = now + BURST_ENFORCEMENT_TIME;
+        }
+        self.is_enforced(now)
+    }
+
+    fn is_enforced(&self, now: Time) -> bool {
+        self.tuning.is_always_enforced || self.last_decrease.is_some() || now < self.burst_end
+    }
+
     pub fn release(&mut self, length: usize) {
         self.used_length -= length;
+        self.period.released_length += length;
     }
 
     pub fn record_sample(&mut self, sample: Sample, sent_at: Time) {
@@ -135,20 +182,28 @@ impl UplinkWindow {
 
     /// Ends the period if it is over, and returns whether the window is enforced.
     pub fn adapt_length(&mut self, now: Time) -> bool {
-        let has_samples = self.period.timely_count + self.period.late_count >= MIN_SAMPLE_COUNT;
-        if now >= self.period.start + if has_samples { MIN_PERIOD } else { MAX_PERIOD } {
+        let Period { start, timely_count, late_count, released_length, .. } = self.period;
+        // Timely samples come first, so they count only once a whole window has been acknowledged.
+        let sample_count =
+            late_count + if released_length >= self.length { timely_count } else { 0 };
+        let max_period = MAX_PERIOD + self.tuning.target_delay;
+        if now >= start + if sample_count >= MIN_SAMPLE_COUNT { MIN_PERIOD } else { max_period } {
             self.finish_period(now);
             self.gauge.set(self.last_decrease.map_or(0, |_| self.length as i64));
         }
-        self.tuning.is_always_enforced || self.last_decrease.is_some()
+        self.is_enforced(now)
     }
 
     fn finish_period(&mut self, now: Time) {
-        let Period { start, timely_count, late_count, lost_count } =
+        let Period { start, timely_count, late_count, lost_count, .. } =
             std::mem::replace(&mut self.period, Period { start: now, ..Period::default() });
+        if timely_count + late_count > 0 {
+            tracing::trace!(self.length, self.used_length, target = ?self.tuning.target_delay, timely_count, late_count, lost_count, "uplink window");
+        }
         let exceeds =
             |count: usize, percent: usize| 100 * count > percent * (timely_count + late_count);
         let Tuning { min_evidence_count, max_loss_percent, .. } = self.tuning;
+        let min_evidence_count = self.last_decrease.map_or(min_evidence_count, |_| 1);
         // A queue at the uplink delays every connection, and a device's own link only one.
         if (late_count >= min_evidence_count && exceeds(late_count, 50))
             || (lost_count > min_evidence_count && exceeds(lost_count, max_loss_percent))
@@ -158,8 +213,10 @@ impl UplinkWindow {
         } else if self.last_full >= Some(start) {
             let divisor = if self.last_decrease.is_some() { 8 } else { 1 };
             self.length = (self.length + self.length / divisor).min(MAX_LENGTH);
-        } else if self.last_full.is_none_or(|time| now > time + IDLE_TIMEOUT) {
-            (self.length, self.last_decrease) = (self.tuning.initial_length, None);
+        } else if now >= self.burst_end
+            && self.last_full.is_none_or(|time| now > time + IDLE_TIMEOUT)
+        {
+            (self.length, self.last_decrease) = (INITIAL_LENGTH, None);
         }
     }
 }
@@ -178,6 +235,7 @@ mod tests {
             for (sample, count) in [Sample::Timely, Sample::Late, Sample::Lost].iter().zip(counts) {
                 (0..count).for_each(|_| window.record_sample(*sample, start + MIN_PERIOD / 2));
             }
+            window.period.released_length = window.length;
             window.adapt_length(start + MIN_PERIOD);
         }
         window.length

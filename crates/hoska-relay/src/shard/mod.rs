@@ -251,6 +251,8 @@ impl Shard {
 impl Endpoint for Shard {
     type Input = ShardInput;
 
+    const HAS_DELIVERIES: bool = true;
+
     fn handle_input(&mut self, input: ShardInput, now: Time) {
         match input {
             ShardInput::Deliver { envelope, arrived_at } => {
