@@ -182,6 +182,9 @@ pub struct History {
     /// The cohort's share of the devices. What they send meanwhile is queued as drafts.
     pub absent_share: f64,
     pub return_at_s: f64,
+    /// Only the other devices send the history, so that the cohort has backlog and no drafts.
+    #[serde(default)]
+    pub omit_drafts: bool,
 }
 
 fn get_default<const VALUE: u32>() -> f64 {

@@ -37,7 +37,14 @@ impl Schedule {
             let device = loop {
                 let user = members[senders.draw_below(rng, members.len())];
                 let device = rng.random_range(self.get_user(user).devices.clone());
-                if self.can_send(device, group, time) {
+                let is_omitted = time == HISTORY_TIME
+                    && scenario.history.as_ref().is_some_and(|history| history.omit_drafts)
+                    && self.is_absent(device)
+                    && members.iter().any(|&user| {
+                        let device = self.get_user(user).devices.start;
+                        !self.is_absent(device) && self.can_send(device, group, time)
+                    });
+                if !is_omitted && self.can_send(device, group, time) {
                     break device;
                 }
             };
@@ -58,6 +65,10 @@ impl Schedule {
             }
         }
         self.sends = sends;
+    }
+
+    fn is_absent(&self, device: DeviceIndex) -> bool {
+        self.get_device(device).outages.iter().any(|it| it.interval.contains(&HISTORY_TIME))
     }
 
     fn can_send(&self, index: DeviceIndex, group: GroupIndex, time: Micros) -> bool {

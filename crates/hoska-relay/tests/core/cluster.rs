@@ -175,7 +175,8 @@ impl Cluster {
     }
 
     pub fn connect(&mut self, edge: RelayIndex) -> DeviceIndex {
-        self.connect_with(edge, &self.issue_credential(200))
+        // Tests leave their connections open, and one credential may have only so many.
+        self.connect_with(edge, &self.issue_credential(200 + (self.devices.len() / 1000) as u8))
     }
 
     pub fn connect_with(&mut self, edge: RelayIndex, credential: &Credential) -> DeviceIndex {
