@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use hoska_wire::query::Answer;
 use hoska_wire::signature::PublicKey;
 
 use crate::message::Message;
@@ -15,8 +16,13 @@ pub const TICK_INTERVAL: Duration = Duration::from_millis(50);
 /// How much output one call of [`Endpoint::take_output`] aims for. The rest stays queued, where
 /// later live frames can pass backlog.
 pub(crate) const OUTPUT_CHUNK_LENGTH: usize = 48 << 10;
-/// An answer up to this length, such as that to a comparison, does not count as backlog.
-pub(crate) const MAX_SHORT_ANSWER_LENGTH: usize = 1400;
+const MAX_SHORT_ANSWER_LENGTH: usize = 1400;
+
+/// Returns whether an answer of `length` bytes is paced. Even a short page is, because a device
+/// with a small window downloads its whole backlog in those.
+pub(crate) fn is_backlog(answer: &Answer, length: usize) -> bool {
+    length > MAX_SHORT_ANSWER_LENGTH || !matches!(answer, Answer::Compare(_))
+}
 
 /// A connection of one endpoint. The ID of a closed connection never matches a later one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]

@@ -9,9 +9,7 @@ use hoska_wire::RelayId;
 use hoska_wire::codec::{self, DecodeError};
 
 use super::Router;
-use crate::endpoint::{
-    ConnectionKey, MAX_SHORT_ANSWER_LENGTH, OUTPUT_CHUNK_LENGTH, OutputState, Time,
-};
+use crate::endpoint::{ConnectionKey, OUTPUT_CHUNK_LENGTH, OutputState, Time, is_backlog};
 use crate::message::{HolderInput, Message, Peer};
 use crate::protocol::{HolderState, MAX_PEER_FRAME_LENGTH, PeerFrame};
 
@@ -288,8 +286,8 @@ impl Router {
                 encoding.reserve(1024);
                 codec::write_frame(&frame, &mut encoding);
             }
-            let is_backlog = match frame {
-                PeerFrame::Answer { .. } => encoding.len() > MAX_SHORT_ANSWER_LENGTH,
+            let is_backlog = match &frame {
+                PeerFrame::Answer { result: Ok(it), .. } => is_backlog(&it.answer, encoding.len()),
                 _ => matches!(frame, PeerFrame::Replication(_)),
             };
             if is_backlog {

@@ -2,6 +2,8 @@
 //! and a queue entry.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::num::NonZeroU32;
+use std::time::Duration;
 
 use bytes::Bytes;
 use hoska_wire::frame::{
@@ -15,9 +17,12 @@ use super::outbox::{Generation, SharedFrame};
 use super::requests::to_limit_error;
 use crate::endpoint::{ConnectionKey, Time};
 use crate::message::RouterInput;
+use crate::rate_limit::RateLimit;
 
 /// Waiting for more than one full TLS record saves little.
 const COALESCING_LENGTH: usize = 32 << 10;
+/// The broadcasts per second and topic that are passed on while the uplink is congested.
+const CONGESTED_BROADCAST_RATE: NonZeroU32 = NonZeroU32::MIN;
 
 /// The subscribers of one topic within a shard.
 #[derive(Debug, Default)]
@@ -28,6 +33,7 @@ pub(super) struct TopicState {
     /// it is the same for every recipient although their wraps differ.
     previous: Vec<u8>,
     unannounced_ids: Vec<ShortId>,
+    broadcast_limit: RateLimit,
 }
 
 #[derive(Debug)]
@@ -206,8 +212,14 @@ impl Shard {
     /// Auditors get it too, or an edge that drops broadcasts could keep its devices from ever
     /// answering a key request.
     pub(super) fn broadcast(&mut self, topic: &Topic, payload: Bytes, now: Time) {
+        let Some(state) = self.topics.get_mut(topic) else { return };
+        // Every device that waits for a page of keys asks all members for them.
+        let is_congested =
+            self.page_queue.is_active() || self.delivery_delay > Some(Duration::ZERO);
+        if is_congested && !state.broadcast_limit.try_consume(CONGESTED_BROADCAST_RATE, now) {
+            return;
+        }
         let frame = SharedFrame::broadcast(payload);
-        let Some(state) = self.topics.get(topic) else { return };
         for subscriber in state.recipients.iter().chain(&state.auditors) {
             if let Some(session) = self.sessions.get_mut(subscriber.connection) {
                 session.outbox.push_live(subscriber.handle, &frame, now);

@@ -6,9 +6,10 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use hoska_wire::frame::{FrontCoded, Handle, RelayFrame};
+use hoska_wire::query::Answer;
 use hoska_wire::{ShortId, codec};
 
-use crate::endpoint::{MAX_SHORT_ANSWER_LENGTH, Time};
+use crate::endpoint::{Time, is_backlog};
 
 /// A reader is slow if its live frames exceed this length for [`SLOW_READER_TIMEOUT`].
 const SLOW_READER_LENGTH: usize = 64 << 10;
@@ -120,19 +121,18 @@ impl Outbox {
         codec::write_frame(frame, &mut self.responses);
     }
 
-    /// Returns the length that the answer occupies, and whether it is short.
-    pub fn push_answer(&mut self, frame: &RelayFrame) -> (usize, bool) {
+    /// Queues the `frame` that contains `answer`, and returns the length that it occupies.
+    pub fn push_answer(&mut self, frame: &RelayFrame, answer: &Answer) -> usize {
         let mut bytes = Vec::new();
         codec::write_frame(frame, &mut bytes);
         let length = bytes.len();
         self.answers_length += length;
-        let is_short = length <= MAX_SHORT_ANSWER_LENGTH;
-        if is_short {
-            self.short_answers.append(&mut bytes);
-        } else {
+        if is_backlog(answer, length) {
             self.long_answers.push_back(bytes);
+        } else {
+            self.short_answers.append(&mut bytes);
         }
-        (length, is_short)
+        length
     }
 
     pub fn push_live(&mut self, handle: Handle, frame: &SharedFrame, now: Time) {

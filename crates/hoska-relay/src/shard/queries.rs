@@ -1,7 +1,7 @@
 //! Forwards a device's queries as its connection, the shard's memory and the uplink have room.
 
 use hoska_wire::frame::{Refusal, RelayFrame};
-use hoska_wire::query::{Answer, MAX_COMPARE_RANGES, MAX_LISTED_IDS, Query};
+use hoska_wire::query::{MAX_COMPARE_RANGES, MAX_LISTED_IDS, Query};
 
 use super::page_queue::assign_rank;
 use super::requests::to_limit_error;
@@ -91,10 +91,7 @@ impl Shard {
         };
         session.requests.query_cost -= released_cost;
         if let RelayFrame::Answer { answer, .. } = frame {
-            let (length, is_short) = session.outbox.push_answer(frame);
-            let is_page = matches!(answer, Answer::Read { .. } | Answer::Fetch { .. });
-            self.query_memory += length;
-            self.page_queue.completion_count += usize::from(is_page && is_short);
+            self.query_memory += session.outbox.push_answer(frame, answer);
             self.scheduler.write_now(connection, &mut session.write_state, now);
         } else {
             self.respond(connection, frame, now);
