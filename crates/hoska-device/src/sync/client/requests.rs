@@ -2,9 +2,10 @@
 
 use std::time::Duration;
 
+use hoska_group::RequestKind;
 use hoska_wire::frame::{DeviceFrame, Holder};
 use hoska_wire::placement::HOME_COUNT;
-use hoska_wire::{EventId, Topic};
+use hoska_wire::{Class, EventId, Topic};
 use rand::RngExt;
 
 use super::Client;
@@ -35,13 +36,26 @@ impl Client {
         };
         if self.unreported_time >= delay.max(MIN_REQUEST_INTERVAL) {
             for request in replica.poll_requests(self.unreported_time)? {
-                self.send_request(request, now);
+                if !self.is_premature(&request, now) {
+                    self.send_request(request, now);
+                }
             }
             self.unreported_time = Duration::ZERO;
         }
         let delay = replica.get_request_delay().map(|delay| delay.max(MIN_REQUEST_INTERVAL));
         self.request_time = delay.map(|delay| now + delay.saturating_sub(self.unreported_time));
         Ok(())
+    }
+
+    /// Members are not asked for events that a running download may still bring. After an outage
+    /// every device would ask, and the members' uploads would displace the downloads.
+    fn is_premature(&self, request: &Request, now: Time) -> bool {
+        let (Request::Broadcast { topic, payload }, Some(edge)) = (request, &self.edge) else {
+            return false;
+        };
+        edge.reconciler.is_comparing(*topic, Class::Message, now)
+            && hoska_group::Request::decode(payload)
+                .is_ok_and(|it| it.kind == RequestKind::LostEvents)
     }
 
     /// Attempts alternate between the edge and the standby, so neither can withhold an event.
