@@ -77,6 +77,11 @@ pub(crate) trait Endpoint {
 
     fn receive(&mut self, connection: ConnectionKey, bytes: &[u8], now: Time);
 
+    /// Returns the earliest time at which a connection should be read.
+    fn get_read_time(&self, _connection: ConnectionKey) -> Time {
+        Time::ZERO
+    }
+
     /// Forgets a connection whose socket has failed.
     fn close(&mut self, connection: ConnectionKey, now: Time);
 

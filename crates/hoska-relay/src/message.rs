@@ -178,6 +178,7 @@ impl ShardInput {
     /// Returns true if this can wait for a coalesced write that the shard has scheduled already.
     pub fn is_deferrable(&self) -> bool {
         matches!(self, Self::Deliver { envelope, .. } if envelope.header().class != Class::Urgent)
+            || matches!(self, Self::PublishResponse { released_cost: 0, .. })
     }
 }
 

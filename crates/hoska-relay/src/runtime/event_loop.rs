@@ -1,6 +1,6 @@
 //! Runs an [`Endpoint`] on one thread, with any number of sockets.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::io::{self, ErrorKind};
 use std::sync::Arc;
 use std::time::Duration;
@@ -46,6 +46,8 @@ pub(super) struct EventLoop<E: Endpoint> {
     /// Sockets take turns at reading and at writing, one chunk each.
     readable: VecDeque<ConnectionKey>,
     writable: VecDeque<ConnectionKey>,
+    /// Readable sockets that wait for [`Endpoint::get_read_time`]. The endpoint's tick wakes them.
+    deferred_reads: BTreeSet<(Time, ConnectionKey)>,
     read_buffer: Vec<u8>,
     pub write_buffer: Vec<u8>,
     /// Indexed by [`crate::endpoint::Traffic`].
@@ -79,6 +81,7 @@ impl<E: Endpoint> EventLoop<E> {
             sockets: Vec::new(),
             readable: VecDeque::new(),
             writable: VecDeque::new(),
+            deferred_reads: BTreeSet::new(),
             read_buffer: vec![0; READ_LENGTH],
             write_buffer: Vec::new(),
             pacers: Default::default(),
@@ -111,6 +114,9 @@ impl<E: Endpoint> EventLoop<E> {
             events.iter().for_each(|event| self.handle_readiness(event, now));
             self.mailbox.receive(&mut commands);
             commands.drain(..).for_each(|command| self.handle_command(command, now));
+            while self.deferred_reads.first().is_some_and(|entry| entry.0 <= now) {
+                self.readable.extend(self.deferred_reads.pop_first().map(|entry| entry.1));
+            }
             for _ in 0..self.readable.len() {
                 self.read_next(now);
             }
@@ -162,7 +168,10 @@ impl<E: Endpoint> EventLoop<E> {
         if (event.is_readable() || socket.is_read_closed)
             && !std::mem::replace(&mut socket.is_queued_for_read, true)
         {
-            self.readable.push_back(socket.key);
+            match self.endpoint.get_read_time(socket.key) {
+                time if time > now => _ = self.deferred_reads.insert((time, socket.key)),
+                _ => self.readable.push_back(socket.key),
+            }
         }
         if event.is_writable() && socket.is_blocked {
             let key = socket.key;

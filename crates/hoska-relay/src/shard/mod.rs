@@ -43,6 +43,9 @@ const MAX_HELLO_LENGTH: usize = 1024;
 const MAX_RESPONSES_LENGTH: usize = 1 << 20;
 /// Announcements are collected for this many ticks, and each connection is written twice as rarely.
 const ANNOUNCE_TICKS: u64 = 20;
+/// After a refusal for overload, a connection is not read for this long. The requests that it sends
+/// meanwhile then share one read, and their refusals one write.
+const OVERLOAD_READ_DELAY: Duration = Duration::from_millis(100);
 const QUOTA_EXPIRY_TICKS: u64 = 200;
 const TOO_MANY_CONNECTIONS: Refusal = Refusal::Overloaded { retry_after_ms: 5000 };
 
@@ -92,6 +95,7 @@ struct RequestState {
     client_key: PublicKey,
     has_sent_directory: bool,
     input: BytesMut,
+    next_read: Time,
     subscriptions: BTreeMap<Handle, Topic>,
     /// When a subscription last changed its mode. The device then abandons its earlier queries.
     resubscribed_at: Time,
@@ -144,6 +148,9 @@ impl Shard {
         }
         if let RelayFrame::Refused { refusal, .. } = frame {
             self.context.metrics.count_refusal(refusal);
+            if let Refusal::Overloaded { .. } = refusal {
+                session.requests.next_read = now + OVERLOAD_READ_DELAY;
+            }
         }
         session.outbox.push_response(frame);
         self.scheduler.write_now(connection, &mut session.write_state, now);
@@ -267,11 +274,7 @@ impl Endpoint for Shard {
                 self.resync(&[topic], Some(connection), now);
             }
             ShardInput::PublishResponse { connection, frame, released_cost } => {
-                if let Some(session) = self.sessions.get_mut(connection) {
-                    session.requests.publish_cost -= released_cost;
-                    session.requests.quota.lock().publish_cost -= released_cost;
-                }
-                self.respond(connection, &frame, now);
+                self.forward_publish_response(connection, &frame, released_cost, now);
             }
             ShardInput::QueryResponse { connection, frame, released_cost } => {
                 self.finish_query(connection, &frame, released_cost, now);
@@ -294,6 +297,7 @@ impl Endpoint for Shard {
             client_key,
             has_sent_directory: false,
             input: BytesMut::new(),
+            next_read: now,
             subscriptions: BTreeMap::new(),
             resubscribed_at: now,
             quota: SharedQuota::default(),
@@ -331,6 +335,10 @@ impl Endpoint for Shard {
         {
             session.requests.input = input;
         }
+    }
+
+    fn get_read_time(&self, connection: ConnectionKey) -> Time {
+        self.sessions.get(connection).map_or(Time::ZERO, |session| session.requests.next_read)
     }
 
     fn close(&mut self, connection: ConnectionKey, _now: Time) {

@@ -10,7 +10,7 @@ use hoska_wire::signature::Signature;
 use hoska_wire::{Class, Envelope};
 
 use super::{DEFAULT_HEARTBEAT_INTERVAL, Phase, Shard, TOO_MANY_CONNECTIONS};
-use crate::endpoint::{ConnectionKey, Time};
+use crate::endpoint::{ConnectionKey, OUTPUT_CHUNK_LENGTH, Time};
 use crate::message::{
     Client, DevicePublish, DeviceQuery, OVERLOADED, RouterInput, UNAVAILABLE, get_publish_cost,
     parse_publish,
@@ -131,6 +131,27 @@ impl Shard {
     ) {
         let frame = RelayFrame::Refused { request_id, relay: self.context.id, refusal };
         self.respond(connection, &frame, now);
+    }
+
+    pub(super) fn forward_publish_response(
+        &mut self,
+        connection: ConnectionKey,
+        frame: &RelayFrame,
+        released_cost: usize,
+        now: Time,
+    ) {
+        let Some(session) = self.sessions.get_mut(connection) else { return };
+        if released_cost > 0 {
+            session.requests.publish_cost -= released_cost;
+            session.requests.quota.lock().publish_cost -= released_cost;
+        } else if session.phase == Phase::Authorized
+            && session.outbox.responses_length() < OUTPUT_CHUNK_LENGTH
+        {
+            // Only the second receipt makes an event saved, so the others can share a write.
+            session.outbox.push_response(frame);
+            return self.scheduler.write_soon(connection, &mut session.write_state, now);
+        }
+        self.respond(connection, frame, now);
     }
 
     fn publish(
