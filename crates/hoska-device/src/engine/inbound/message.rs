@@ -128,7 +128,7 @@ impl Transaction<'_> {
         bucket.last_sequence = sequence;
         self.active_groups.insert(group.id());
         if let Some(operation_id) = message.operation_id {
-            self.deduplicate_draft(envelope, author, operation_id, counter)?;
+            self.deduplicate_draft(group.id(), author, operation_id, sequence)?;
         }
         Ok(())
     }

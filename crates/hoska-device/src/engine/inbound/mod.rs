@@ -40,7 +40,7 @@ impl Transaction<'_> {
         source: Source,
     ) -> Result<u64, Error> {
         // In this order, most events find their dependencies applied and are never held.
-        envelopes.sort_by_key(|envelope| {
+        envelopes.sort_by_cached_key(|envelope| {
             let header = envelope.header();
             (header.class != Class::Control, header.epoch, header.key_id().is_some())
         });

@@ -1,17 +1,16 @@
 //! A device that is restored from a backup can seal one draft twice. Every device applies both
 //! events and shows the one that comes first in display order.
 
-use std::collections::BTreeMap;
-
-use hoska_gate::Batch;
+use hoska_gate::{Batch, Entry};
 use hoska_group::{Author, OperationId};
-use hoska_wire::{Envelope, EventId, Topic, codec};
+use hoska_wire::{EventId, Topic, codec};
 
-use super::query_decoded;
-use super::records::Position;
+use super::records::{Annotation, Position, parse_envelope};
 use super::row_cache::CachedRow;
+use super::{decode, query_decoded};
 use crate::Error;
 use crate::engine::transaction::Transaction;
+use crate::model::Sequence;
 
 /// The drafts of a batch have consecutive IDs, so sixteen of them share one row.
 const INDEX_MASK: u8 = 0x0f;
@@ -24,8 +23,8 @@ pub struct BlockKey {
     author: Author,
 }
 
-/// The shown copy of each draft of a block, by index.
-pub type Block = BTreeMap<u8, Position>;
+/// The feed sequence of the shown copy of each draft of a block, or 0.
+pub type Block = [Sequence; INDEX_MASK as usize + 1];
 
 impl BlockKey {
     fn encode(&self) -> Vec<u8> {
@@ -52,33 +51,50 @@ impl CachedRow for Block {
 }
 
 impl Transaction<'_> {
-    /// Records an applied copy of a draft, and hides it or the copy that was shown before.
+    /// Records the copy of a draft at `sequence`, and hides it or the copy that was shown before.
     pub fn deduplicate_draft(
         &mut self,
-        envelope: &Envelope,
+        topic: Topic,
         author: Author,
         mut operation_id: OperationId,
-        counter: u32,
+        sequence: Sequence,
     ) -> Result<(), Error> {
         let [.., lowest_byte] = &mut operation_id.0;
         let index = *lowest_byte & INDEX_MASK;
         *lowest_byte -= index;
-        let key = BlockKey { first_id: operation_id, topic: envelope.topic(), author };
-        let position = Position { epoch: envelope.header().epoch, counter, id: envelope.id() };
-        let shown = self.draft_blocks.edit_row(&self.gate, key)?.entry(index).or_insert(position);
-        if *shown == position {
+        let key = BlockKey { first_id: operation_id, topic, author };
+        let index = usize::from(index);
+        let previous =
+            std::mem::replace(&mut self.draft_blocks.edit_row(&self.gate, key)?[index], sequence);
+        if previous == 0 {
             return Ok(());
         }
-        let hidden = position.max(*shown);
-        *shown = position.min(*shown);
+        let previous_position = self.read_position(previous)?;
+        let hidden = self.read_position(sequence)?.max(previous_position);
+        if hidden != previous_position {
+            self.draft_blocks.edit_row(&self.gate, key)?[index] = previous;
+        }
         self.gate.execute("INSERT INTO hidden_duplicates VALUES (?)", [hidden.id.0])?;
         if !self.is_marked_late(hidden.id)? {
-            self.adjust_unread_count(key.topic, hidden.id, -1)?;
+            self.adjust_unread_count(topic, hidden.id, -1)?;
         }
         Ok(())
     }
 
     pub fn is_hidden_duplicate(&self, id: EventId) -> Result<bool, Error> {
         Ok(self.gate.has_row("SELECT 1 FROM hidden_duplicates WHERE id = ?", [id.0])?)
+    }
+
+    fn read_position(&self, sequence: Sequence) -> Result<Position, Error> {
+        if let Some(Entry { id, annotation, payload, .. }) = self.gate.get_entry(sequence)?
+            && let Annotation::Message { counter, .. } = decode(&annotation)?
+        {
+            return Ok(Position {
+                epoch: parse_envelope(id, payload)?.header().epoch,
+                counter,
+                id,
+            });
+        }
+        Err(Error::Corrupt(format!("entry {sequence} is not a message")))
     }
 }

@@ -23,7 +23,7 @@ pub enum Annotation {
 }
 
 /// The position of a message in display order.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Position {
     pub epoch: Epoch,
     pub counter: u32,
