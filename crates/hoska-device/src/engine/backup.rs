@@ -12,7 +12,7 @@ use std::sync::Arc;
 use tempfile::NamedTempFile;
 
 use super::Engine;
-use super::store::database::{self, FILE_NAME, WAL_FILE_NAME};
+use super::store::database::{self, FILE_NAME, JOURNAL_FILE_NAME, WAL_FILE_NAME};
 use crate::Error;
 
 const CHUNK_SIZE: u64 = 1 << 20;
@@ -109,8 +109,11 @@ fn copy_chunks(
     directory: &Path,
     mut read_chunk: impl FnMut(u64) -> Result<Vec<u8>, Error>,
 ) -> Result<(), Error> {
-    // SQLite would replay another store's WAL into the copy.
-    if [FILE_NAME, WAL_FILE_NAME].iter().any(|name| directory.join(name).exists()) {
+    // SQLite would replay another store's journal or WAL into the copy.
+    if [FILE_NAME, JOURNAL_FILE_NAME, WAL_FILE_NAME]
+        .iter()
+        .any(|name| directory.join(name).exists())
+    {
         return Err(Error::StoreExists(directory.to_owned()));
     }
     let describe = |source| Error::Io { path: directory.to_owned(), source };

@@ -11,6 +11,7 @@ use rusqlite::ffi::SQLITE_IOERR_FSYNC;
 
 use super::Engine;
 use super::inbound::Source;
+use super::store::database::Workload;
 use super::store::redo_log::Record;
 use super::transaction::Transaction;
 use crate::Error;
@@ -105,7 +106,8 @@ impl Engine {
         if !self.connection.is_autocommit() {
             return Ok(());
         }
-        self.sync_state.configure_transaction(&self.connection)?;
+        self.sync_state
+            .configure_transaction(&self.connection, self.workload != Workload::Append)?;
         self.execute_cached("BEGIN")?;
         if self.redo_log.is_empty() {
             return Ok(());

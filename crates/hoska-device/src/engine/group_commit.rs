@@ -1,7 +1,7 @@
 //! Lets several transactions share one fsync. See `journal/device-runtime.md`.
 
 use std::fs::File;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use rusqlite::Connection;
 
@@ -9,7 +9,7 @@ use super::Engine;
 use super::store::database::WAL_FILE_NAME;
 use crate::Error;
 
-/// Tracks whether SQLite or a [`GroupCommitter`] syncs the commits of an engine.
+/// Tracks whether SQLite or [`Engine::commit_together`] syncs the commits of an engine.
 #[derive(Default)]
 pub(super) struct SyncState {
     pub is_grouping: bool,
@@ -17,18 +17,56 @@ pub(super) struct SyncState {
     is_sync_disabled: bool,
     has_unsynced_commit: bool,
     pub has_failed: bool,
+    wal_path: PathBuf,
+    /// SQLite has no call that only syncs the WAL. This is opened before the writes that it syncs,
+    /// so that the kernel reports their errors to it.
+    wal: Option<File>,
 }
 
 impl SyncState {
-    /// Must precede each `BEGIN`.
-    pub fn configure_transaction(&mut self, connection: &Connection) -> Result<(), Error> {
-        if self.is_sync_disabled != self.is_grouping {
+    pub fn new(directory: &Path) -> Self {
+        Self { wal_path: directory.join(WAL_FILE_NAME), ..Self::default() }
+    }
+
+    /// Must precede each `BEGIN`. Without a WAL, SQLite syncs every commit.
+    pub fn configure_transaction(
+        &mut self,
+        connection: &Connection,
+        has_wal: bool,
+    ) -> Result<(), Error> {
+        let is_sync_disabled = self.is_grouping && has_wal;
+        if is_sync_disabled && self.wal.is_none() {
+            self.wal =
+                Some(File::open(&self.wal_path).map_err(|source| self.describe_error(source))?);
+        }
+        if self.is_sync_disabled != is_sync_disabled {
             // Checkpoints still sync, so a power loss can only remove the last transactions.
-            let level = if self.is_grouping { "NORMAL" } else { "FULL" };
+            let level = if is_sync_disabled { "NORMAL" } else { "FULL" };
             connection.pragma_update(None, "synchronous", level)?;
-            self.is_sync_disabled = self.is_grouping;
+            self.is_sync_disabled = is_sync_disabled;
         }
         Ok(())
+    }
+
+    /// Must precede a change of the journal mode, which deletes or creates the WAL.
+    pub fn close_wal(&mut self, connection: &Connection) -> Result<(), Error> {
+        self.sync_wal()?;
+        self.wal = None;
+        self.configure_transaction(connection, false)
+    }
+
+    fn sync_wal(&mut self) -> Result<(), Error> {
+        if std::mem::take(&mut self.has_unsynced_commit)
+            && let Some(Err(source)) = self.wal.as_ref().map(File::sync_data)
+        {
+            self.has_failed = true;
+            return Err(self.describe_error(source));
+        }
+        Ok(())
+    }
+
+    fn describe_error(&self, source: std::io::Error) -> Error {
+        Error::Io { path: self.wal_path.clone(), source }
     }
 
     pub fn record_commit(&mut self) {
@@ -41,42 +79,20 @@ impl Engine {
     pub(crate) fn check_sync(&self) -> Result<(), Error> {
         if self.sync_state.has_failed { Err(Error::SyncFailed) } else { Ok(()) }
     }
-}
-
-/// Syncs the WAL of one engine in place of SQLite, which has no call that does only that.
-pub(crate) struct GroupCommitter {
-    wal_path: PathBuf,
-    /// Opened before the writes that it syncs, so that the kernel reports their errors to it.
-    wal: File,
-}
-
-impl GroupCommitter {
-    pub fn open(engine: &Engine) -> Result<Self, Error> {
-        let wal_path = engine.directory.join(WAL_FILE_NAME);
-        match File::open(&wal_path) {
-            Ok(wal) => Ok(Self { wal_path, wal }),
-            Err(source) => Err(Error::Io { path: wal_path, source }),
-        }
-    }
 
     /// Runs `operations` and then makes their transactions durable. Each is atomic by itself, but
     /// nothing that it returns may be shown or sent before this succeeds.
     ///
     /// After an error the engine's memory may be ahead of the disk, so it must be dropped.
-    pub fn commit_together<T>(
-        &self,
-        engine: &mut Engine,
-        operations: impl FnOnce(&mut Engine) -> T,
+    pub(crate) fn commit_together<T>(
+        &mut self,
+        operations: impl FnOnce(&mut Self) -> T,
     ) -> Result<T, Error> {
-        engine.sync_state.is_grouping = true;
-        let value = operations(engine);
-        engine.sync_state.is_grouping = false;
-        engine.check_sync()?;
-        if std::mem::take(&mut engine.sync_state.has_unsynced_commit) {
-            self.wal
-                .sync_data()
-                .map_err(|source| Error::Io { path: self.wal_path.clone(), source })?;
-        }
+        self.sync_state.is_grouping = true;
+        let value = operations(self);
+        self.sync_state.is_grouping = false;
+        self.check_sync()?;
+        self.sync_state.sync_wal()?;
         Ok(value)
     }
 }

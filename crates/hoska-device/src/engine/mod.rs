@@ -11,6 +11,7 @@
 //! | `replica` | What the sync protocol calls |
 //! | `backup` | Copies of the store |
 //! | `group_commit` | One fsync for several transactions |
+//! | `tuning` | The store's settings for each size of transaction |
 
 pub(crate) mod backup;
 mod commit;
@@ -22,8 +23,9 @@ mod repair;
 mod replica;
 mod store;
 mod transaction;
+mod tuning;
 
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::time::SystemTime;
 
 use hoska_gate::Gate;
@@ -43,8 +45,6 @@ use self::transaction::Memory;
 use crate::model::Sequence;
 use crate::{Error, ErrorCategory};
 
-const MIN_BULK_EVENT_COUNT: u64 = 256;
-
 /// What an engine takes from outside its store. A simulator replaces all of it.
 pub struct Environment {
     /// Generates keys and nonces.
@@ -63,7 +63,6 @@ impl Default for Environment {
 
 /// A device without its network. Every method that writes is atomic and durable.
 pub struct Engine {
-    directory: PathBuf,
     /// May have an open transaction, so a write that bypasses [`Self::transact`] is not durable.
     connection: Connection,
     redo_log: RedoLog,
@@ -74,6 +73,8 @@ pub struct Engine {
     network: Network,
     memory: Memory,
     workload: Workload,
+    /// The number of transactions since one had many new events.
+    small_transaction_count: u8,
 }
 
 impl Engine {
@@ -191,12 +192,12 @@ impl Engine {
         let mut engine = Self {
             redo_log: RedoLog::open(directory, secrets.id(), gate.get_counts().last_sequence)?,
             gate,
-            sync_state: SyncState::default(),
-            directory: directory.to_owned(),
+            sync_state: SyncState::new(directory),
             connection,
             backup_source: BackupSource::new(directory),
             network: decode(&network)?,
             workload: Workload::Live,
+            small_transaction_count: 0,
             memory: Memory::new(environment, secrets, decode(&contact)?),
         };
         engine.transact(|transaction| {
@@ -207,25 +208,6 @@ impl Engine {
             Err(error) if error.category() != ErrorCategory::StorageFull => Err(error),
             _ => Ok(engine),
         }
-    }
-
-    /// Prepares the store for a transaction with `event_count` new events and any pending cascade.
-    fn tune_store(&mut self, event_count: usize) -> Result<(), Error> {
-        let counts = self.gate.get_counts();
-        let releasable_count = if counts.pending > 0 { counts.held } else { 0 };
-        let is_bulk = event_count as u64 + releasable_count >= MIN_BULK_EVENT_COUNT;
-        let workload = if self.backup_source.is_in_use() {
-            Workload::Backup
-        } else if is_bulk {
-            Workload::Bulk
-        } else {
-            Workload::Live
-        };
-        if workload != self.workload {
-            database::set_workload(&self.connection, workload)?;
-            self.workload = workload;
-        }
-        Ok(())
     }
 }
 

@@ -13,7 +13,6 @@ use super::clock::Clock;
 use super::lan::Lan;
 use super::sockets::{SocketEvent, Sockets};
 use super::{Device, DeviceOptions, StartError};
-use crate::engine::group_commit::GroupCommitter;
 use crate::model::Sequence;
 use crate::replica::Replica;
 use crate::sync::{Client, Connectivity, Time};
@@ -51,7 +50,6 @@ enum QueueState {
 
 pub(super) struct Writer {
     engine: Engine,
-    committer: GroupCommitter,
     client: Client,
     sockets: Sockets,
     lan: Option<Lan>,
@@ -101,7 +99,6 @@ impl Writer {
         let mut client = Client::new(&engine, rand::random());
         client.set_offline(offline);
         let writer = Self {
-            committer: GroupCommitter::open(&engine)?,
             client,
             sockets: Sockets::new(connector.clone(), key.clone()),
             lan: Lan::start(lan, connector, key.clone())?,
@@ -175,7 +172,7 @@ impl Writer {
         mut command: Poll<Option<Command>>,
     ) -> Result<(QueueState, Duration), Error> {
         let (start, now, mut replies) = (Instant::now(), self.clock.get_time(), Vec::new());
-        let outcome = self.committer.commit_together(&mut self.engine, |engine| {
+        let outcome = self.engine.commit_together(|engine| {
             let queue_state = loop {
                 match command {
                     Poll::Ready(Some(Command::Call(call))) => replies.push(call(engine)),

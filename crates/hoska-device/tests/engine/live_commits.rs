@@ -51,6 +51,17 @@ fn live_messages_do_not_write_the_main_database_until_the_log_is_full() {
 }
 
 #[test]
+fn large_batch_replaces_the_wal_until_live_messages_resume() {
+    let (mut bob, group, envelopes) = prepare_messages(build_messages(3104));
+    let mut envelopes = envelopes.into_iter();
+    for (count, has_wal) in [(1, true), (3100, false), (1, false), (1, false), (1, true)] {
+        bob.receive(envelopes.by_ref().take(count).collect()).unwrap();
+        assert_eq!(bob.directory.path().join("device.db-wal").exists(), has_wal);
+        assert_crash_preserves_state(&mut bob, group);
+    }
+}
+
+#[test]
 fn acknowledgment_keeps_its_id_after_a_crash() {
     let mut messages = build_messages(3);
     messages[1].urgent = true;

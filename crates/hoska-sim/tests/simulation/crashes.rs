@@ -101,6 +101,36 @@ fn live_messages_stay_visible_when_a_full_disk_fails_their_commit() {
 }
 
 #[test]
+fn large_import_is_atomic_and_durable_through_both_changes_of_the_journal() {
+    let mut run = Run::start(2, 2);
+    run.set_offline(&[0, 1], true);
+    let messages = run.send_many(0, 3100);
+    let events = run.export_missing(0, 1);
+    let initial_count = run.get_status(1).applied;
+    let final_count = initial_count + events.len() as u64;
+    // Crashes hit every write while the journal changes, and some of the commit's.
+    for (batches, change_counts) in [
+        (vec![&events[..]], Vec::from_iter((0..60).chain((60..2000).step_by(37)))),
+        (vec![&events[..], &[], &[], &[]], Vec::from_iter(0..60)),
+    ] {
+        let crash_count = change_counts.into_iter().position(|change_count| {
+            let previous_count = run.get_status(1).applied;
+            run.apply(Step::CrashAfter(Device(1), CrashKind::PowerLoss, change_count));
+            let is_confirmed = batches.iter().all(|batch| {
+                run.import(1, batch);
+                run.is_running(1)
+            });
+            run.cycle_power(Device(1));
+            let count = run.get_status(1).applied;
+            assert!(count == final_count || (count == previous_count && !is_confirmed));
+            is_confirmed
+        });
+        assert!(crash_count.unwrap() > 10);
+    }
+    assert_eq!(run.list_shown(1), Vec::from_iter(messages));
+}
+
+#[test]
 fn cascade_that_fills_the_disk_resumes_when_there_is_space() {
     let (mut run, key) = prepare_cascade();
     run.import(1, &key);

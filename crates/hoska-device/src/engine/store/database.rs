@@ -13,6 +13,7 @@ use rusqlite::{Connection, ErrorCode};
 use crate::Error;
 
 pub const FILE_NAME: &str = "device.db";
+pub const JOURNAL_FILE_NAME: &str = "device.db-journal";
 pub const WAL_FILE_NAME: &str = "device.db-wal";
 const PAGE_SIZE: usize = 4096;
 const FORMAT_VERSION: u32 = 1;
@@ -34,8 +35,11 @@ pub enum Workload {
     /// A few events. The cache is small, and the WAL wraps early: syncing blocks that are
     /// overwritten costs less than syncing a file that grows.
     Live,
-    /// Thousands. The cache holds a whole transaction, and a checkpoint covers several.
+    /// Hundreds, or a cascade. The cache holds a whole transaction, and a checkpoint covers several.
     Bulk,
+    /// Thousands of new events. A rollback journal replaces the WAL, so new pages are written once
+    /// instead of twice, and a commit takes four fsyncs instead of one.
+    Append,
     /// Any, while a backup reads the database file. The WAL grows instead of that file changing.
     Backup,
 }
@@ -48,11 +52,25 @@ pub fn set_workload(connection: &Connection, workload: Workload) -> Result<(), E
              PRAGMA journal_size_limit = 2097152"
         }
         Workload::Bulk => {
-            "PRAGMA cache_size = -12288; PRAGMA wal_autocheckpoint = 4096;
+            "PRAGMA cache_size = -4096; PRAGMA wal_autocheckpoint = 4096;
              PRAGMA journal_size_limit = 33554432"
         }
+        Workload::Append => "PRAGMA cache_size = -8192",
         Workload::Backup => "PRAGMA wal_autocheckpoint = 0",
     })?)
+}
+
+/// Switches to the journal of `workload`. No transaction may be open.
+pub fn select_journal(connection: &Connection, workload: Workload) -> Result<(), Error> {
+    let expected = if workload == Workload::Append { "truncate" } else { "wal" };
+    let actual: String =
+        connection.pragma_update_and_check(None, "journal_mode", expected, |row| row.get(0))?;
+    if actual != expected {
+        return Err(Error::Corrupt(format!("journal mode is {actual}; expected {expected}")));
+    }
+    // This opens a new WAL.
+    checkpoint(connection)?;
+    Ok(())
 }
 
 /// Creates a store, and commits the schema together with the rows that `populate` writes.
