@@ -42,10 +42,3 @@ pub use message::{
 };
 pub use notice::{MAX_SHARED_KEYS, Notice, ReceivedNotice, SharedKey, open_notice, seal_notice};
 pub use request::{MAX_REQUESTED_IDS, Request, RequestKind};
-
-/// Returns whether `HOSKA_EXPERIMENT` selects the alternative design `name`.
-pub fn is_experiment_enabled(name: &str) -> bool {
-    static NAMES: std::sync::LazyLock<String> =
-        std::sync::LazyLock::new(|| std::env::var("HOSKA_EXPERIMENT").unwrap_or_default());
-    *NAMES == name
-}

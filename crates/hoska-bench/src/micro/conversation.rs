@@ -122,7 +122,7 @@ fn get_contact(engine: &mut Engine) -> Result<String> {
 /// sending, and that it has applied each once and after its dependencies.
 pub fn verify_history(engine: &mut Engine, message_count: u32) -> Result<()> {
     let group_id = engine.list_groups()?.first().context("the recipient has no group")?.group_id;
-    let (mut cursor, mut listed_count, start) = (None, 0, std::time::Instant::now());
+    let (mut cursor, mut listed_count) = (None, 0);
     loop {
         let page =
             engine.list_messages(group_id, cursor.as_deref(), Order::Ascending, MAX_PAGE_LENGTH)?;
@@ -137,7 +137,6 @@ pub fn verify_history(engine: &mut Engine, message_count: u32) -> Result<()> {
         }
     }
     ensure!(listed_count == message_count, "{listed_count} of {message_count} messages are listed");
-    eprintln!("listed in {:.0?}", start.elapsed());
     verify_feed(engine, message_count)
 }
 

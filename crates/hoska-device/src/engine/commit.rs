@@ -30,8 +30,7 @@ impl Engine {
         self.tune_store(envelopes.len())?;
         let is_message = |envelope: &Envelope| envelope.header().class != Class::Control;
         // Within a group, a record could overwrite one whose commit has not been synced.
-        let is_replayable = !hoska_group::is_experiment_enabled("no-redo")
-            && !self.sync_state.is_grouping
+        let is_replayable = !self.sync_state.is_grouping
             && self.gate.get_counts().pending == 0
             && envelopes.iter().all(is_message);
         let record = is_replayable.then(|| self.redo_log.build_record(&envelopes)).flatten();

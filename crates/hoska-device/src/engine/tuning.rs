@@ -41,9 +41,7 @@ impl Engine {
             && self.small_transaction_count <= MAX_SMALL_APPEND_COUNT;
         if self.backup_source.is_in_use() {
             Workload::Backup
-        } else if is_appending
-            || (event_count >= MIN_APPEND_EVENT_COUNT && !hoska_group::is_experiment_enabled("wal"))
-        {
+        } else if is_appending || event_count >= MIN_APPEND_EVENT_COUNT {
             Workload::Append
         } else if event_count as u64 + releasable_count >= MIN_BULK_EVENT_COUNT {
             Workload::Bulk

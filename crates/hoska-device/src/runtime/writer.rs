@@ -142,7 +142,6 @@ impl Writer {
                 // Lets the runtime notice what has arrived, before any timeout is checked.
                 tokio::task::yield_now().await;
             }
-            let previous_sequence = self.engine.get_feed_sequence();
             let is_busy = self.step_network(context, timer.as_mut());
             self.engine.check_sync()?;
 
@@ -155,12 +154,6 @@ impl Writer {
                     ?call_time,
                     "the writer was blocked, which delays deliveries"
                 );
-            }
-            if hoska_group::is_experiment_enabled("fixed")
-                && self.engine.get_feed_sequence() != previous_sequence
-            {
-                tokio::time::sleep_until((start + Duration::from_millis(50)).into()).await;
-                continue;
             }
             let has_commands = !self.commands.is_empty() || self.commands.is_closed();
             if is_busy || has_commands || queue_state == QueueState::Interrupted {

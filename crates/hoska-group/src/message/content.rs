@@ -9,7 +9,7 @@ const ATTACHMENT: u32 = 2;
 const CHUNK: u32 = 3;
 
 /// The typed payload of a message.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Content {
     /// Plain text.
     Text(String),

@@ -25,7 +25,7 @@ define_id!(
 );
 
 /// A decrypted message. Its group, key, class and parent are in the envelope's header.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Message {
     /// The author's index in the roster of the key. See [`KeyView::get_author`].
     pub author_index: u32,

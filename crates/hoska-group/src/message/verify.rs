@@ -1,7 +1,7 @@
 //! Validates messages in batches. Signature verification bounds the catch-up rate.
 
-use hoska_wire::signature::{PublicKey, Signature, hash_for_signing};
-use hoska_wire::{Class, Envelope, EventId};
+use hoska_wire::signature::hash_for_signing;
+use hoska_wire::{Class, Envelope};
 
 use super::{Message, decode_body};
 use crate::crypto::ContentKey;
@@ -21,8 +21,6 @@ pub struct MessageBatch {
     signatures: SignatureBatch,
     /// The index into `verdicts` of each signature.
     verdict_indices: Vec<usize>,
-    /// Signatures that are checked only if no valid message of the same signer links to theirs.
-    deferred: Vec<(usize, EventId, PublicKey, [u8; 32], Signature)>,
 }
 
 impl MessageBatch {
@@ -35,23 +33,6 @@ impl MessageBatch {
 
     /// Returns one verdict per message, in the order of [`Self::push`].
     pub fn verify(mut self) -> Vec<Result<Message, Rejection>> {
-        let linked: std::collections::HashSet<_> = (self.deferred.iter())
-            .filter_map(|(index, _, signer, ..)| {
-                Some((self.verdicts[*index].as_ref().ok()?.previous?, signer.0))
-            })
-            .collect();
-        let mut newest = SignatureBatch::default();
-        for (_, id, signer, hash, signature) in &self.deferred {
-            if !linked.contains(&(*id, signer.0)) {
-                newest.push(*signer, hash, signature);
-            }
-        }
-        if !newest.find_invalid().is_empty() {
-            for (index, _, signer, hash, signature) in &self.deferred {
-                self.signatures.push(*signer, hash, signature);
-                self.verdict_indices.push(*index);
-            }
-        }
         for index in self.signatures.find_invalid() {
             self.verdicts[self.verdict_indices[index]] = Err(Rejection::InvalidSignature);
         }
@@ -70,16 +51,6 @@ impl MessageBatch {
         let signer =
             key.get_author(message.author_index).ok_or(Rejection::NotLive)?.keys.signing_key;
         let hash = hash_for_signing(SIGNATURE_CONTEXT, &[envelope.header_bytes(), &plaintext.body]);
-        if crate::is_experiment_enabled("newest") {
-            self.deferred.push((
-                self.verdicts.len(),
-                envelope.id(),
-                signer,
-                hash,
-                plaintext.signature,
-            ));
-            return Ok(message);
-        }
         self.signatures.push(signer, &hash, &plaintext.signature);
         self.verdict_indices.push(self.verdicts.len());
         Ok(message)

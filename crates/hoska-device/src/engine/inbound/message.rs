@@ -119,15 +119,7 @@ impl Transaction<'_> {
         is_incoming: bool,
     ) -> Result<(), Error> {
         let counter = message.counter;
-        self.gate.settle(
-            ready,
-            &codec::encode(&Annotation::Message {
-                counter,
-                grant,
-                body: hoska_group::is_experiment_enabled("plaintext")
-                    .then(|| Box::new(message.clone())),
-            }),
-        )?;
+        self.gate.settle(ready, &codec::encode(&Annotation::Message { counter, grant }))?;
         self.extend_chain(group.id(), author, envelope.id(), message)?;
         let sequence = self.gate.get_counts().last_sequence;
         let bucket = self.edit_bucket(envelope)?;

@@ -18,7 +18,7 @@ use crate::engine::transaction::Transaction;
 pub enum Annotation {
     Notice,
     Control { control_key: ControlKey },
-    Message { counter: u32, grant: EventId, body: Option<Box<Message>> },
+    Message { counter: u32, grant: EventId },
     Chunk { grant: EventId },
 }
 
@@ -61,11 +61,8 @@ impl Transaction<'_> {
             return Ok(None);
         };
         let envelope = parse_envelope(id, payload)?;
-        let (
-            annotation @ (Annotation::Message { .. } | Annotation::Chunk { .. }),
-            Some(key_id),
-            true,
-        ) = (decode(&annotation)?, envelope.header().key_id(), envelope.topic() == topic)
+        let (Annotation::Message { .. } | Annotation::Chunk { .. }, Some(key_id), true) =
+            (decode(&annotation)?, envelope.header().key_id(), envelope.topic() == topic)
         else {
             return Ok(None);
         };
@@ -73,10 +70,7 @@ impl Transaction<'_> {
         let KeyAccess::Readable(key) = self.get_key_access(topic, key_id)? else {
             return Err(unreadable());
         };
-        let body = match annotation {
-            Annotation::Message { body: Some(body), .. } => *body,
-            _ => open_message(&envelope, &key.content_key).map_err(|_| unreadable())?,
-        };
+        let body = open_message(&envelope, &key.content_key).map_err(|_| unreadable())?;
         let author = key.view.get_author(body.author_index).ok_or_else(unreadable)?;
         Ok(Some(StoredMessage { sequence, envelope, key, author, body }))
     }
