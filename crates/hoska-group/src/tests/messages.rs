@@ -154,6 +154,24 @@ fn batch_gives_each_message_its_own_verdict() {
     );
 }
 
+/// Verifying only the newest message of a run would accept `forged` in a batch and reject it alone.
+#[test]
+fn valid_successor_does_not_change_the_verdict_of_an_invalid_signature() {
+    let [mut alice, bob] = create_members(["alice", "bob"]);
+    let forged = reseal(&bob, &alice.send("hello"), |_, _| {});
+    let content = Content::Text("successor".into());
+    let draft = MessageDraft { sequence: 1, previous: Some(forged.id()), ..build_draft(&content) };
+    let successor = seal_under_current_key(&mut alice, &draft);
+
+    let key = bob.select_key(None).unwrap().unwrap();
+    let content_key = bob.key_secrets[&key.id].derive_content_key();
+    let alone = verify_messages(&key, &content_key, [&forged]);
+    let together = verify_messages(&key, &content_key, [&forged, &successor]);
+    assert_eq!(alone, [Err(Rejection::InvalidSignature)]);
+    assert_eq!(together[0], alone[0]);
+    assert!(together[1].is_ok());
+}
+
 #[test]
 fn parent_must_be_a_message_of_the_same_group() {
     let [mut alice] = create_members(["alice"]);
