@@ -1,0 +1,50 @@
+//! Times every API route and every command on a store of a given size, and fails if it omits one.
+//!
+//! ```sh
+//! cargo bench -p hoska --bench interfaces -- 5000000
+//! ```
+
+mod commands;
+mod coverage;
+mod fixture;
+mod routes;
+mod timer;
+
+use std::path::PathBuf;
+
+use clap::Parser;
+
+use self::fixture::Fixture;
+use self::timer::Timer;
+
+type Result<T = ()> = std::result::Result<T, Box<dyn std::error::Error + Send + Sync>>;
+
+#[derive(Parser)]
+struct Arguments {
+    /// The number of messages in the largest group. Each needs about 1.4 KB of temporary space
+    #[arg(default_value_t = 1000)]
+    message_count: usize,
+    /// Leave a copy of the store in this directory
+    #[arg(long, value_name = "DIRECTORY")]
+    keep_store: Option<PathBuf>,
+    /// Passed by `cargo bench`
+    #[arg(long, hide = true)]
+    bench: bool,
+}
+
+fn main() -> Result {
+    let Arguments { message_count, keep_store, .. } = Arguments::parse();
+    let timer = Timer::start(&format!("{message_count} messages"));
+    let mut fixture = Fixture::prepare(&timer, message_count)?;
+    routes::time_reads(&timer, &fixture)?;
+    commands::time_interactive(&timer, &fixture, "running")?;
+    commands::time_streams(&timer, &fixture, message_count)?;
+    routes::time_writes(&timer, &fixture)?;
+    commands::time_transfers(&timer, &fixture)?;
+    timer.time("hoska device (after SIGKILL)", |_| Ok(fixture.device.restart(true)?))?;
+    fixture.device.process.stop()?;
+    commands::time_interactive(&timer, &fixture, "stopped")?;
+    commands::time_restore(&timer, &fixture, keep_store)?;
+    commands::time_without_store(&timer, &mut fixture)?;
+    coverage::check_coverage(&timer.into_names())
+}
