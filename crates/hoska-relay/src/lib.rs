@@ -19,6 +19,7 @@ pub mod files;
 mod holder;
 mod message;
 mod metrics;
+pub mod ports;
 mod protocol;
 pub mod provision;
 mod rate_limit;

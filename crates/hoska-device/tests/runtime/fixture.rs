@@ -1,12 +1,12 @@
 //! A network in a temporary directory, and its users.
 
-use std::net::TcpListener;
 use std::path::PathBuf;
 use std::time::Duration;
 
 use hoska_device::model::{GroupId, NewGroup, NewMessage, Order};
 use hoska_device::{Device, DeviceOptions, Engine, Environment};
 use hoska_relay::RelayConfig;
+use hoska_relay::ports::reserve_loopback_address;
 use hoska_relay::provision::{Operator, RelaySpec};
 use tempfile::TempDir;
 use tokio::sync::oneshot;
@@ -26,8 +26,7 @@ impl Fixture {
     /// Creates a network of three relays without starting them.
     pub fn new() -> Self {
         let root = TempDir::new().unwrap();
-        let listeners = [(); 3].map(|()| TcpListener::bind("127.0.0.1:0").unwrap());
-        let specs = listeners.map(|listener| RelaySpec::new(listener.local_addr().unwrap()));
+        let specs = [(); 3].map(|()| RelaySpec::new(reserve_loopback_address().unwrap()));
         let operator = Operator::create(&root.path().join("network"), &specs).unwrap();
         Self { operator, relays: Vec::new(), root }
     }

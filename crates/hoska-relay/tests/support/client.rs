@@ -1,10 +1,10 @@
 //! Relays in this process, and TLS connections to them over loopback.
 
-use std::net::TcpListener;
 use std::path::Path;
 use std::time::Duration;
 
 use bytes::BytesMut;
+use hoska_relay::ports::reserve_loopback_address;
 use hoska_relay::provision::{Operator, RelaySpec};
 use hoska_relay::{RelayConfig, ServeError, admin};
 use hoska_wire::frame::{DeviceFrame, PROTOCOL_VERSION, RelayFrame};
@@ -22,13 +22,11 @@ pub const TIMEOUT: Duration = Duration::from_secs(60);
 
 /// Creates a network whose relays have free loopback ports.
 pub fn create_network(root: &Path, relay_count: usize) -> Operator {
-    let bind = || TcpListener::bind("127.0.0.1:0").unwrap();
-    let listeners: Vec<_> = (0..relay_count).map(|_| [bind(), bind()]).collect();
-    let to_spec = |[listener, metrics_listener]: &[TcpListener; 2]| RelaySpec {
-        metrics_address: metrics_listener.local_addr().ok(),
-        ..RelaySpec::new(listener.local_addr().unwrap())
+    let build_spec = |_| RelaySpec {
+        metrics_address: Some(reserve_loopback_address().unwrap()),
+        ..RelaySpec::new(reserve_loopback_address().unwrap())
     };
-    Operator::create(root, &listeners.iter().map(to_spec).collect::<Vec<_>>()).unwrap()
+    Operator::create(root, &(0..relay_count).map(build_spec).collect::<Vec<_>>()).unwrap()
 }
 
 pub fn load_config(operator: &Operator, index: usize) -> RelayConfig {

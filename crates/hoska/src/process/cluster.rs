@@ -2,27 +2,19 @@
 
 use std::fs::{self, File, TryLockError};
 use std::io;
-use std::net::{Ipv4Addr, SocketAddr};
-use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::process::Command;
-use std::sync::LazyLock;
-use std::sync::atomic::{AtomicUsize, Ordering};
 
 use hoska_relay::admin::{self, RelayStatus};
+use hoska_relay::ports::reserve_loopback_address;
 use hoska_relay::provision::{Operator, RelayFiles, RelaySpec};
 use hoska_wire::RelayId;
 use hoska_wire::placement::SAVED_RECEIPT_COUNT;
 use serde::{Deserialize, Serialize};
-use tokio::net::TcpSocket;
 
 use super::{ChildProcess, START_TIMEOUT, wait_until};
 use crate::server::build_runtime;
 use crate::{Error, ErrorCode};
-
-/// A relay keeps its port across restarts. These ports are below the ephemeral range, so the kernel
-/// does not give one to an outgoing connection while its relay is down.
-const RELAY_PORTS: Range<u16> = 12_000..32_000;
 
 const MANIFEST_FILE: &str = "cluster.json";
 const LOCK_FILE: &str = "cluster.lock";
@@ -193,29 +185,6 @@ fn lock_directory(root: &Path) -> Result<File, Error> {
     }
 }
 
-/// Binds without listening. A child that another thread is spawning shares the socket until its
-/// `exec`, and a listening one would keep the relay from binding.
-fn is_address_free(address: SocketAddr) -> bool {
-    TcpSocket::new_v4().and_then(|it| it.set_reuseaddr(true).and(it.bind(address))).is_ok()
-}
-
-fn allocate_addresses(relay_count: usize) -> Result<Vec<RelaySpec>, Error> {
-    // Clusters of one process take consecutive ports, and so never that of a relay which is down.
-    static NEXT_INDEX: LazyLock<AtomicUsize> =
-        LazyLock::new(|| rand::random_range(0..RELAY_PORTS.len()).into());
-    let specs: Vec<_> = RELAY_PORTS
-        .filter_map(|_| {
-            RELAY_PORTS.clone().nth(NEXT_INDEX.fetch_add(1, Ordering::Relaxed) % RELAY_PORTS.len())
-        })
-        .map(|port| SocketAddr::from((Ipv4Addr::LOCALHOST, port)))
-        .filter(|&address| is_address_free(address))
-        .map(RelaySpec::new)
-        .take(relay_count)
-        .collect();
-    if specs.len() < relay_count {
-        let message =
-            format!("fewer than {relay_count} loopback ports in {RELAY_PORTS:?} are free");
-        return Err(Error::new(ErrorCode::Unavailable, message));
-    }
-    Ok(specs)
+fn allocate_addresses(relay_count: usize) -> io::Result<Vec<RelaySpec>> {
+    (0..relay_count).map(|_| reserve_loopback_address().map(RelaySpec::new)).collect()
 }
