@@ -75,8 +75,13 @@ impl Default for Limits {
 impl RelayConfig {
     /// Reads a TOML file. Relative paths in it are relative to the directory that contains it.
     pub fn load(path: &Path) -> Result<Self, FileError> {
-        let mut config: Self = toml::from_str(&files::read_text(path)?)
-            .map_err(|error| FileError::invalid(path, error))?;
+        let text = files::read_text(path)?;
+        // The library's own message has several lines, and errors are printed on one.
+        let mut config: Self = toml::from_str(&text).map_err(|error| {
+            let preceding = text.bytes().take(error.span().map_or(0, |span| span.start));
+            let line_number = 1 + preceding.filter(|&byte| byte == b'\n').count();
+            FileError::invalid(path, format!("line {line_number}: {}", error.message()))
+        })?;
         let base = path.parent().unwrap_or(Path::new(""));
         for path in [&mut config.key_file, &mut config.directory_file, &mut config.data_dir] {
             *path = base.join(&*path);

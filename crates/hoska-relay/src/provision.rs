@@ -12,6 +12,7 @@ use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::ops::RangeInclusive;
 use std::path::{Path, PathBuf};
 
+use hoska_wire::address::{AddressError, check_address};
 use hoska_wire::network::NETWORK_FORMAT_VERSION;
 use hoska_wire::placement::SAVED_RECEIPT_COUNT;
 use hoska_wire::signature::{PublicKey, SigningKey};
@@ -41,8 +42,8 @@ pub enum ProvisionError {
     #[error("{0} already contains a network")]
     AlreadyExists(PathBuf),
     /// The address is not `host:port`.
-    #[error("relay address {0:?} is invalid: expected HOST:PORT with a nonzero port")]
-    InvalidAddress(String),
+    #[error("relay {0}")]
+    InvalidAddress(#[from] AddressError),
     /// Another relay has the address.
     #[error("another relay already has the address {0:?}")]
     DuplicateAddress(String),
@@ -99,10 +100,7 @@ impl RelaySpec {
     }
 
     fn resolve_listen_address(&self) -> Result<SocketAddr, ProvisionError> {
-        let port = (self.address.rsplit_once(':'))
-            .filter(|(host, _)| !host.is_empty())
-            .and_then(|(_, port)| port.parse().ok().filter(|&port: &u16| port != 0))
-            .ok_or_else(|| ProvisionError::InvalidAddress(self.address.clone()))?;
+        let port = check_address(&self.address)?;
         Ok(self.listen_address.unwrap_or(match self.address.parse::<SocketAddr>() {
             Ok(address) if address.ip().is_loopback() => address,
             Ok(SocketAddr::V6(_)) => (Ipv6Addr::UNSPECIFIED, port).into(),
@@ -197,7 +195,11 @@ impl Operator {
         let mut directory = self.directory.clone();
         let mut relays = Vec::new();
         for spec in specs {
-            if directory.relays.iter().any(|relay| relay.address == spec.address) {
+            if directory
+                .relays
+                .iter()
+                .any(|relay| relay.address.eq_ignore_ascii_case(&spec.address))
+            {
                 return Err(ProvisionError::DuplicateAddress(spec.address.clone()));
             }
             let config = RelayConfig {

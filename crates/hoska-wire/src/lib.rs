@@ -2,6 +2,7 @@
 //!
 //! `docs/protocol.md` specifies the event format and `docs/sync.md` the frames.
 
+pub mod address;
 pub mod codec;
 pub mod digest;
 pub mod directory;

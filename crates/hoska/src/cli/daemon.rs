@@ -9,6 +9,7 @@ use hoska::Error;
 use hoska::server::{Server, build_runtime};
 use hoska_device::{Device, DeviceOptions, LanOptions};
 use hoska_relay::RelayConfig;
+use hoska_wire::address::{AddressError, check_address};
 use serde_json::json;
 use tokio::signal::unix::{SignalKind, signal};
 
@@ -103,13 +104,8 @@ impl RelayCommand {
     }
 }
 
-fn parse_peer_address(text: &str) -> Result<String, &'static str> {
-    match text.rsplit_once(':') {
-        Some((host, port)) if !host.is_empty() && port.parse::<u16>().is_ok() => {
-            Ok(text.to_owned())
-        }
-        _ => Err("expected HOST:PORT"),
-    }
+fn parse_peer_address(text: &str) -> Result<String, AddressError> {
+    check_address(text).map(|_| text.to_owned())
 }
 
 /// Installs the handlers now, and returns a future that completes on SIGINT or SIGTERM.

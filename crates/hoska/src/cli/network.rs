@@ -199,15 +199,18 @@ fn note_unpublished_change(output: Output) {
 }
 
 fn parse_relay_spec(text: &str) -> Result<RelaySpec, String> {
-    let mut parts = text.split(',');
+    let mut parts = text.split(',').map(str::trim).filter(|part| !part.is_empty());
     let mut spec = RelaySpec::new(parts.next().unwrap_or_default());
     for part in parts {
         let parse_address =
             |value| FromStr::from_str(value).map_err(|_| format!("{part:?} has no valid IP:PORT"));
-        match part.split_once('=') {
-            Some(("zone", zone)) => zone.clone_into(&mut spec.zone),
-            Some(("listen", value)) => spec.listen_address = Some(parse_address(value)?),
-            Some(("metrics", value)) => spec.metrics_address = Some(parse_address(value)?),
+        let (name, value) = part.split_once('=').unwrap_or_default();
+        match (name.trim().to_lowercase().as_str(), value.trim()) {
+            ("zone", "") => return Err(format!("{part:?} has no zone name")),
+            // Two spellings of one zone must not count as two failure domains.
+            ("zone", zone) => spec.zone = zone.to_lowercase(),
+            ("listen", value) => spec.listen_address = Some(parse_address(value)?),
+            ("metrics", value) => spec.metrics_address = Some(parse_address(value)?),
             _ => return Err(format!("{part:?} is not zone=, listen= or metrics=")),
         }
     }
