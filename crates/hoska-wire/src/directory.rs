@@ -1,10 +1,11 @@
 //! The signed, versioned list of a network's relays.
 
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize, de};
 
 use crate::codec;
 use crate::signature::{InvalidSignature, PublicKey, Signature, SigningKey};
 
+const FORMAT_VERSION: u32 = 1;
 const DIRECTORY_CONTEXT: &str = "hoska v1 relay directory";
 
 /// A relay is identified by the key with which it authenticates connections and signs receipts.
@@ -39,6 +40,8 @@ pub struct Directory {
 /// A [`Directory`] that has not been verified yet.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SignedDirectory {
+    #[serde(deserialize_with = "deserialize_format_version")]
+    format_version: u32,
     directory: Directory,
     signature: Signature,
 }
@@ -47,7 +50,7 @@ impl Directory {
     /// Signs the directory with the operator's key.
     pub fn sign(self, operator_key: &SigningKey) -> SignedDirectory {
         let signature = operator_key.sign(DIRECTORY_CONTEXT, &[&codec::encode(&self)]);
-        SignedDirectory { directory: self, signature }
+        SignedDirectory { format_version: FORMAT_VERSION, directory: self, signature }
     }
 
     /// Returns the entry of a relay.
@@ -62,5 +65,14 @@ impl SignedDirectory {
         let encoding = codec::encode(&self.directory);
         operator_key.verify(DIRECTORY_CONTEXT, &[&encoding], &self.signature)?;
         Ok(&self.directory)
+    }
+}
+
+fn deserialize_format_version<'de, D: Deserializer<'de>>(deserializer: D) -> Result<u32, D::Error> {
+    match u32::deserialize(deserializer)? {
+        FORMAT_VERSION => Ok(FORMAT_VERSION),
+        version => Err(de::Error::custom(format_args!(
+            "directory has format_version {version}; expected {FORMAT_VERSION}"
+        ))),
     }
 }

@@ -65,10 +65,16 @@ impl Credential {
 impl Network {
     /// Parses a network file and verifies its signatures.
     pub fn from_json(json: &[u8]) -> Result<Self, NetworkError> {
-        let network: Self = serde_json::from_slice(json)?;
-        if network.format_version != NETWORK_FORMAT_VERSION {
-            return Err(NetworkError::UnsupportedVersion(network.format_version));
+        #[derive(Deserialize)]
+        struct Versioned {
+            format_version: u32,
         }
+        // Another version may have other fields, so this one is read by itself.
+        let Versioned { format_version } = serde_json::from_slice(json)?;
+        if format_version != NETWORK_FORMAT_VERSION {
+            return Err(NetworkError::UnsupportedVersion(format_version));
+        }
+        let network: Self = serde_json::from_slice(json)?;
         network.verify_directory()?;
         let Credential { key, signature } = &network.credential;
         Credential::verify(&network.operator_key, &key.public_key(), signature)?;
