@@ -44,6 +44,13 @@ fn recover_user(
     Ok(())
 }
 
+/// Gives the closed store in `directory` the credential and the relays of a new network file.
+#[uniffi::export]
+fn set_network(directory: &str, network: &str) -> Result<(), HoskaError> {
+    let mut engine = Engine::open(Path::new(directory), Environment::default())?;
+    Ok(engine.set_network(parse_network(network)?)?)
+}
+
 fn parse_network(json: &str) -> Result<Network, HoskaError> {
     Network::from_json(json.as_bytes())
         .map_err(|error| HoskaError::InvalidArgument(format!("invalid network: {error}")))

@@ -81,6 +81,12 @@ impl Network {
         Ok(network)
     }
 
+    /// Returns whether the directory is signed and has a higher version than that of `other`.
+    pub fn has_newer_directory(&self, other: &Self) -> bool {
+        let get_version = |network: &Self| Some(network.verify_directory().ok()?.version);
+        get_version(self) > get_version(other)
+    }
+
     /// Returns the directory if the operator signed it.
     pub fn verify_directory(&self) -> Result<&Directory, InvalidSignature> {
         self.directory.verify(&self.operator_key)

@@ -136,6 +136,27 @@ impl Engine {
         Self::load(directory, database::open(directory)?, environment)
     }
 
+    /// Takes the credential of another file of the same network, and its directory if that is newer.
+    /// Call it before [`crate::Device::start`].
+    pub fn set_network(&mut self, mut network: Network) -> Result<(), Error> {
+        if network.operator_key != self.network.operator_key {
+            let reason = format!(
+                "operator_key is {}; expected {}",
+                network.operator_key, self.network.operator_key
+            );
+            return Err(Error::from_argument("network", reason));
+        }
+        if !network.has_newer_directory(&self.network) {
+            network.directory = self.network.directory.clone();
+        }
+        let update = "UPDATE profile SET network = ?";
+        self.transact(|transaction| {
+            Ok(transaction.gate.execute(update, [codec::encode(&network)])?)
+        })?;
+        self.network = network;
+        Ok(())
+    }
+
     /// Makes operations fail as on a full disk when the store would grow beyond `max_bytes`.
     pub fn set_storage_limit(&mut self, max_bytes: Option<u64>) -> Result<(), Error> {
         database::set_size_limit(&self.connection, max_bytes)

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use hoska_gate::{Outcome, State};
 use hoska_wire::{
-    Class, Digest, Envelope, Epoch, EventId, Network, ShortId, SignedDirectory, Topic, codec,
+    Class, Digest, Envelope, Epoch, EventId, Network, ShortId, SignedDirectory, Topic,
 };
 
 use super::Engine;
@@ -29,18 +29,10 @@ impl Replica for Engine {
 
     fn update_directory(&mut self, directory: SignedDirectory) -> Result<bool, Error> {
         let network = Network { directory, ..self.network.clone() };
-        let get_version =
-            |network: &Network| network.verify_directory().ok().map(|found| found.version);
-        if get_version(&network) <= get_version(&self.network) {
+        if !network.has_newer_directory(&self.network) {
             return Ok(false);
         }
-        self.transact(|transaction| {
-            Ok(transaction
-                .gate
-                .execute("UPDATE profile SET network = ?", [codec::encode(&network)])?)
-        })?;
-        self.network = network;
-        Ok(true)
+        self.set_network(network).map(|()| true)
     }
 
     fn take_changes(&mut self) -> Changes {

@@ -44,6 +44,7 @@ fn main() -> Result {
     timer.time("hoska device (after SIGKILL)", |_| Ok(fixture.device.restart(true)?))?;
     fixture.device.process.stop()?;
     commands::time_interactive(&timer, &fixture, "stopped")?;
+    timer.time("hoska set-network", |_| fixture.run_command("set-network network/network.json"))?;
     commands::time_restore(&timer, &fixture, keep_store)?;
     commands::time_without_store(&timer, &mut fixture)?;
     coverage::check_coverage(&timer.into_names())

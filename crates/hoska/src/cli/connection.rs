@@ -36,7 +36,7 @@ pub struct Connection {
 struct EmbeddedDevice(Option<(oneshot::Sender<()>, JoinHandle<()>)>);
 
 /// The result of opening a data directory.
-pub enum Access {
+enum Access {
     /// This process has the store.
     Store(Box<Engine>),
     /// A running device has it.
@@ -44,7 +44,7 @@ pub enum Access {
 }
 
 impl DataDirectory {
-    pub fn open(&self) -> Result<Access, Error> {
+    fn open(&self) -> Result<Access, Error> {
         let locked_error = || hoska_device::Error::StoreLocked(self.path.clone()).into();
         let access = wait_until("the store is unlocked", LOCK_TIMEOUT, || {
             if let Some(endpoint) = Endpoint::find(&self.path)? {
@@ -58,6 +58,20 @@ impl DataDirectory {
         access.map_err(
             |error| if error.code == ErrorCode::Unavailable { locked_error() } else { error },
         )
+    }
+
+    /// Opens the store in this process, and fails if `hoska device` is running.
+    pub fn open_store(&self) -> Result<Engine, Error> {
+        match self.open()? {
+            Access::Store(engine) => Ok(*engine),
+            Access::Device(_) => {
+                let cause = hoska_device::Error::StoreLocked(self.path.clone());
+                Err(Error::new(
+                    ErrorCode::Conflict,
+                    format_args!("{cause}, a running `hoska device`"),
+                ))
+            }
+        }
     }
 
     pub fn connect(&self) -> Result<Connection, Error> {

@@ -13,7 +13,7 @@ use hoska_wire::address::{AddressError, check_address};
 use serde_json::json;
 use tokio::signal::unix::{SignalKind, signal};
 
-use super::connection::{Access, DataDirectory};
+use super::connection::DataDirectory;
 use super::output::{Output, print_lines};
 
 #[derive(Args)]
@@ -53,9 +53,7 @@ pub struct RelayCommand {
 impl DeviceCommand {
     pub fn run(self) -> Result<(), Error> {
         let directory = &self.data_directory.path;
-        let Access::Store(engine) = self.data_directory.open()? else {
-            return Err(hoska_device::Error::StoreLocked(directory.clone()).into());
-        };
+        let engine = self.data_directory.open_store()?;
         build_runtime()?.block_on(async {
             let termination = listen_for_termination()?;
             let server = Server::bind(self.port.unwrap_or(0)).await?;
@@ -65,7 +63,7 @@ impl DeviceCommand {
                 discover: self.lan_discover,
             };
             let options = DeviceOptions { offline: self.offline, lan, ..DeviceOptions::default() };
-            let device = Device::start(*engine, options)?;
+            let device = Device::start(engine, options)?;
             let published_endpoint = server.endpoint().publish(directory)?;
             tracing::info!(url = server.endpoint().url, "device is ready");
             // The link has the token, which must not end up in a log file.

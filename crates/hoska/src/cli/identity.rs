@@ -1,4 +1,4 @@
-//! `hoska init`, `hoska me` and `hoska devices`.
+//! `hoska init`, `hoska set-network`, `hoska me` and `hoska devices`.
 
 use std::path::PathBuf;
 
@@ -8,6 +8,7 @@ use hoska::api::devices::{DeviceList, LinkResponse};
 use hoska_device::model::Identity;
 use hoska_device::{Engine, Environment};
 use serde::Serialize;
+use serde_json::json;
 
 use super::connection::DataDirectory;
 use super::input::{parse_name, read_network_file, read_recovery_key};
@@ -34,6 +35,14 @@ pub struct InitCommand {
     /// The user's newest contact, so that the devices revoked in it cannot revoke the new one
     #[arg(long, value_name = "CONTACT", requires = "recover")]
     previous_contact: Option<String>,
+}
+
+#[derive(Args)]
+pub struct SetNetworkCommand {
+    #[command(flatten)]
+    data_directory: DataDirectory,
+    /// The new network file from the same operator
+    file: PathBuf,
 }
 
 #[derive(Args)]
@@ -109,6 +118,16 @@ impl InitCommand {
             "Write the recovery key down and keep it secret. It is not stored and is shown only once."
         });
         Ok(())
+    }
+}
+
+impl SetNetworkCommand {
+    pub fn run(self, output: Output) -> Result<(), Error> {
+        let network = read_network_file(&self.file)?;
+        let credential = network.credential.key.public_key();
+        self.data_directory.open_store()?.set_network(network)?;
+        let line = format!("The device now has the credential {credential}");
+        output.print(&json!({ "credential": credential }), [line])
     }
 }
 

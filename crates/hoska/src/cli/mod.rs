@@ -44,6 +44,8 @@ enum Command {
     Demo(demo::DemoCommand),
     /// Create a device: for a new user, to be linked, or from a recovery key
     Init(identity::InitCommand),
+    /// Give a stopped device the credential and the relays of a new network file
+    SetNetwork(identity::SetNetworkCommand),
     /// Run a device, with its HTTP API and web client
     Device(daemon::DeviceCommand),
     /// Print the link that opens the running device in a browser
@@ -125,6 +127,7 @@ impl Command {
         match self {
             Self::Demo(command) => command.run(output),
             Self::Init(command) => command.run(output),
+            Self::SetNetwork(command) => command.run(output),
             Self::Device(command) => command.run(),
             Self::Web(command) => command.run(output),
             Self::Me(command) => command.run(output),

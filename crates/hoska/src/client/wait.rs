@@ -16,15 +16,27 @@ impl Client {
         timeout: Duration,
     ) -> Result<Operation, Error> {
         let description = format!("operation {operation_id} is saved; it stays in the outbox");
-        wait_until(description, timeout, || {
+        let mut refusal = None;
+        let result = wait_until(description, timeout, || {
             let operation = self.get_operation(operation_id)?;
             if operation.state == OperationState::Failed {
                 let cause = operation.error.unwrap_or_default();
                 let message = format!("operation {operation_id} failed: {cause}");
                 return Err(Error::new(ErrorCode::NotPermitted, message));
             }
+            refusal.clone_from(&operation.error);
             Ok((operation.state == OperationState::Saved).then_some(operation))
+        });
+        result.map_err(|error| match refusal.or_else(|| self.find_connection_error()) {
+            Some(cause) if error.code == ErrorCode::Unavailable => {
+                Error::new(error.code, format_args!("{error}. Last error: {cause}"))
+            }
+            _ => error,
         })
+    }
+
+    fn find_connection_error(&self) -> Option<String> {
+        self.get_connectivity().ok().filter(|connectivity| connectivity.edge.is_none())?.last_error
     }
 
     /// Waits until the status satisfies `condition`, which `description` states.

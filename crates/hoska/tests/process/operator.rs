@@ -72,7 +72,7 @@ fn network_commands_sign_new_directory_versions() {
 }
 
 #[test]
-fn revoked_credential_is_refused_while_other_devices_continue() {
+fn revoked_credential_is_refused_until_it_is_replaced() {
     let fixture = Fixture::start(3);
     let mut load = Load::start(&fixture);
     let (root, network_file) = (fixture.get_path("network"), fixture.get_path("guest.json"));
@@ -85,7 +85,7 @@ fn revoked_credential_is_refused_while_other_devices_continue() {
         Some("Guest"),
     )
     .unwrap();
-    let guest = fixture.start_device("guest", ONLINE);
+    let mut guest = fixture.start_device("guest", ONLINE);
     let group_id = guest.create_group_with("Guests", &[]);
     guest.wait_until_saved(guest.send_text(group_id, "admitted"), TIMEOUT).unwrap();
 
@@ -107,6 +107,25 @@ fn revoked_credential_is_refused_while_other_devices_continue() {
         operation.state != OperationState::Saved && operation.relays.is_empty(),
         "{operation:?}"
     );
+    let store = guest.data_directory.clone();
+    run_command(&store, &["send", "Guests", "text", "--wait=0"]).expect_failure(6, "revoked");
+
+    run_operator_command(
+        &root,
+        &["network", "issue-credential", "--output", format_path(&fixture.get_path("new.json"))],
+    );
+    let set_network =
+        |name| run_command(&store, &["set-network", format_path(&fixture.get_path(name))]);
+    set_network("new.json").expect_failure(5, "running");
+    guest.process.stop().unwrap();
+    run_operator_command(
+        &fixture.get_path("other"),
+        &["network", "create", "a.invalid:1", "b.invalid:1"],
+    );
+    set_network("other/network.json").expect_failure(2, "operator_key");
+    set_network("new.json").expect_success();
+    guest.restart(ONLINE).unwrap();
+    guest.wait_until_saved(operation_id, TIMEOUT).unwrap();
 }
 
 #[test]
