@@ -35,7 +35,8 @@ compile UniFFI into the `hoska` binary in workspace builds. `hoska-ffi` declares
 compiler checks the two lists against each other. That check fired within minutes, when `Connectivity` gained two fields.
 
 Methods are async, since `Device`'s futures need no particular executor. The importer is the exception: it spawns its
-commits, so that method runs under UniFFI's tokio adapter.
+commits, so that method runs under UniFFI's tokio adapter. Backups later came to need a runtime too, and no test called
+that binding, so it was without the adapter until a reading of the code found it.
 
 An enum with data for an attachment's state could not be narrowed by mypy in the generated Python, and became a record.
 Error variants have the same problem, but stay, because they are the idiom in Kotlin and Swift.

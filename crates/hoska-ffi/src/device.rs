@@ -227,8 +227,8 @@ impl Device {
         self.call(move |engine| engine.list_missing(limit as usize)).await
     }
 
-    /// Copies the store, with its secret keys, into `directory`.
-    async fn create_backup(&self, directory: String) -> Result<(), HoskaError> {
-        Ok(self.0.create_backup(directory.into()).await?)
+    /// Returns the state of a received event.
+    async fn get_event_state(&self, event_id: EventId) -> Result<EventState, HoskaError> {
+        self.call(move |engine| engine.get_event_state(event_id)).await
     }
 }

@@ -1,4 +1,4 @@
-//! Export and import of encrypted events, in the NDJSON format of `hoska export`.
+//! Backups, and export and import of encrypted events in the NDJSON format of `hoska export`.
 
 use std::sync::Arc;
 
@@ -29,7 +29,7 @@ impl Export {
     }
 }
 
-// The importer spawns its commits, and a foreign executor is not a tokio runtime.
+// Imports and backups spawn tasks, and a foreign executor is not a tokio runtime.
 #[uniffi::export(async_runtime = "tokio")]
 impl Device {
     /// Seals queued drafts, and starts an export of held events and of the feed after `after`.
@@ -44,5 +44,10 @@ impl Device {
         let mut importer = Importer::new(self.0.clone());
         importer.write_chunk(&lines).await?;
         Ok(importer.finish().await?.counts)
+    }
+
+    /// Copies the store, with its secret keys, into `directory`.
+    async fn create_backup(&self, directory: String) -> Result<(), HoskaError> {
+        Ok(self.0.create_backup(directory.into()).await?)
     }
 }

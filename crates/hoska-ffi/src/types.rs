@@ -221,6 +221,15 @@ struct FeedEntry {
     reason: Option<String>,
 }
 
+#[uniffi::remote(Enum)]
+enum EventState {
+    Held,
+    Applied,
+    Opaque,
+    Rejected,
+    Expired,
+}
+
 #[uniffi::remote(Record)]
 struct Status {
     applied: u64,

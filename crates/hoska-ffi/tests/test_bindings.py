@@ -56,6 +56,16 @@ class BindingsTest(NetworkTestCase):
 
         self.assertEqual(await wait_until(read_file), content)
 
+    async def test_backup_opens_with_the_same_events_and_takes_a_network_file(self) -> None:
+        amina = self.create_device("Amina", offline=True)
+        group_id = await amina.create_group(hoska.NewGroup(name="Water"))
+        await amina.create_backup(str(self.root / "backup"))
+        hoska.set_network(str(self.root / "backup"), self.network)
+
+        restored = self.open_device("backup", offline=True)
+        self.assertEqual(await restored.read_feed(0), await amina.read_feed(0))
+        self.assertEqual(await restored.get_event_state(group_id), hoska.EventState.APPLIED)
+
     async def test_linking_and_removal_work_through_export_alone(self) -> None:
         amina = self.create_device("Amina", offline=True)
         bao = self.create_device("Bao", offline=True)
