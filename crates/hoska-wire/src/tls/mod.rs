@@ -4,11 +4,13 @@
 //! client pins the relay's key from the directory. The server accepts any client that proves
 //! possession of a key, and decides afterwards what that key may do.
 
-use std::sync::{Arc, LazyLock};
+mod provider;
+
+use std::sync::Arc;
 
 use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
 use rustls::client::{AlwaysResolvesClientRawPublicKeys, Resumption};
-use rustls::crypto::{CryptoProvider, aws_lc_rs};
+use rustls::crypto::aws_lc_rs;
 use rustls::pki_types::{CertificateDer, PrivatePkcs8KeyDer, ServerName, UnixTime};
 use rustls::server::danger::{ClientCertVerified, ClientCertVerifier};
 use rustls::server::{AlwaysResolvesServerRawPublicKeys, NoServerSessionStorage};
@@ -19,6 +21,7 @@ use rustls::{
 };
 use zeroize::Zeroizing;
 
+use self::provider::PROVIDER;
 use crate::directory::RelayId;
 use crate::signature::{PublicKey, SigningKey};
 
@@ -28,13 +31,6 @@ pub const DEVICE_PROTOCOL: &[u8] = b"hoska-device";
 /// The DER encodings of RFC 8410, sections 4 and 7, up to the 32 bytes of the key.
 const PUBLIC_KEY_PREFIX: &[u8] = b"\x30\x2a\x30\x05\x06\x03\x2b\x65\x70\x03\x21\x00";
 const SEED_PREFIX: &[u8] = b"\x30\x2e\x02\x01\x00\x30\x05\x06\x03\x2b\x65\x70\x04\x22\x04\x20";
-
-static PROVIDER: LazyLock<Arc<CryptoProvider>> = LazyLock::new(|| {
-    // A hybrid post-quantum exchange would add 2 KiB to every handshake on a slow link, to protect
-    // events that are already encrypted end to end.
-    let kx_groups = vec![aws_lc_rs::kx_group::X25519];
-    Arc::new(CryptoProvider { kx_groups, ..aws_lc_rs::default_provider() })
-});
 
 /// Builds the configuration with which a device connects to `relay` using its credential's key.
 pub fn build_client_config(client_key: &SigningKey, relay: RelayId) -> Arc<ClientConfig> {
