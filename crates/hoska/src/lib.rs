@@ -2,7 +2,7 @@
 //!
 //! - [`api`] has the HTTP routes of a device, and [`server`] serves them and the web client.
 //! - [`endpoint`] finds a running device, and [`client`] calls its routes.
-//! - [`process`] starts relays and devices as child processes.
+//! - [`process`] starts relays and devices as child processes, and [`poll`] waits for them.
 //! - [`roster`] reads contacts from a spreadsheet's CSV file.
 //! - [`verify`] checks feeds and relay disks against the guarantees.
 
@@ -10,6 +10,7 @@ pub mod api;
 pub mod client;
 pub mod endpoint;
 mod error;
+pub mod poll;
 pub mod process;
 pub mod roster;
 pub mod server;

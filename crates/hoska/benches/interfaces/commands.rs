@@ -6,7 +6,8 @@ use std::process::Stdio;
 use std::time::{Duration, Instant};
 use std::{fs, thread};
 
-use hoska::process::{ChildProcess, wait_until};
+use hoska::poll::wait_until;
+use hoska::process::ChildProcess;
 use hoska_device::model::{Message, Sequence};
 use serde_json::Value;
 

@@ -8,7 +8,7 @@ use std::time::Duration;
 use clap::Args;
 use hoska::client::Client;
 use hoska::endpoint::Endpoint;
-use hoska::process::wait_until;
+use hoska::poll::wait_until;
 use hoska::server::{Server, build_runtime};
 use hoska::{Error, ErrorCode};
 use hoska_device::{Device, DeviceOptions, Engine, Environment};

@@ -1,21 +1,20 @@
 //! `hoska download`, and the file that `hoska send` attaches.
 
-use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use clap::Args;
+use hoska::Error;
 use hoska::api::files::FileParameters;
 use hoska::client::Client;
-use hoska::process::wait_until;
-use hoska::{Error, ErrorCode};
+use hoska::poll::wait_until;
 use hoska_device::model::*;
 use serde_json::json;
-use tempfile::NamedTempFile;
 
+use super::destination::Destination;
 use super::groups::GroupArgument;
 use super::input::read_file;
-use super::output::{Output, write_stdout};
+use super::output::Output;
 
 #[derive(Args)]
 pub struct DownloadCommand {
@@ -32,11 +31,7 @@ pub struct DownloadCommand {
 
 impl DownloadCommand {
     pub fn run(self, output: Output) -> Result<(), Error> {
-        let is_stdout = self.file == Path::new("-");
-        if !is_stdout && self.file.exists() {
-            let message = format!("{} already exists", self.file.display());
-            return Err(Error::new(ErrorCode::Conflict, message));
-        }
+        let destination = Destination::new(&self.file, false)?;
         let (connection, group_id) = self.group.connect()?;
         let progress = output.start_progress(None, "Downloading: {wide_bar} {percent}%");
         let timeout = Duration::from_secs(self.timeout.into());
@@ -52,10 +47,10 @@ impl DownloadCommand {
             }
         })?;
         drop(progress);
-        if is_stdout {
-            return write_stdout(&bytes);
+        destination.write_with(|writer| writer.write_all(&bytes))?;
+        if destination.is_stdout() {
+            return Ok(());
         }
-        write_new_file(&self.file, &bytes).map_err(Error::for_path(&self.file))?;
         let summary = format!("Wrote {} bytes to {}", bytes.len(), self.file.display());
         output.print(&json!({ "size": bytes.len() }), [summary])
     }
@@ -74,12 +69,4 @@ pub fn send_file(
     let NewMessage { text, parent, idempotency_key, urgent, .. } = message;
     let parameters = FileParameters { name, media_type, text, parent, idempotency_key, urgent };
     client.send_file(group_id, &parameters, &bytes)
-}
-
-/// The file appears under its name only when it is complete.
-fn write_new_file(path: &Path, bytes: &[u8]) -> io::Result<()> {
-    let mut file = NamedTempFile::new_in(path.parent().unwrap_or(Path::new(".")))?;
-    file.write_all(bytes)?;
-    file.persist_noclobber(path)?;
-    Ok(())
 }

@@ -1,25 +1,21 @@
 //! `hoska send`, `hoska read`, `hoska follow` and `hoska outbox`.
 
-use std::collections::HashMap;
 use std::io;
 use std::path::PathBuf;
 use std::time::Duration;
 
 use clap::Args;
 use hoska::api::operations::OperationList;
-use hoska::client::Client;
 use hoska::{Error, ErrorCode};
 use hoska_device::model::*;
-use jiff::Timestamp;
-use jiff::tz::TimeZone;
-use serde::Serialize;
 
 use super::connection::DataDirectory;
 use super::files::send_file;
 use super::groups::{GroupArgument, note_missed_messages};
 use super::input::read_bounded;
 use super::lookup::find_group;
-use super::output::{Output, abbreviate_id, format_variant};
+use super::message_printer::MessagePrinter;
+use super::output::{Output, format_variant};
 
 #[derive(Args)]
 pub struct SendCommand {
@@ -143,7 +139,7 @@ impl FollowCommand {
                 continue;
             };
             match (change, kind) {
-                (Change::Applied, EventKind::Membership) => drop(printer.names.remove(&group_id)),
+                (Change::Applied, EventKind::Membership) => printer.invalidate_names(group_id),
                 (Change::Applied, EventKind::Message) => {
                     match connection.get_message(group_id, event_id) {
                         Ok(message) => printer.print(group_id, &message)?,
@@ -165,86 +161,6 @@ impl OutboxCommand {
         let list = OperationList { operations: connection.list_unsaved_operations(group_id)? };
         output.print(&list, list.operations.iter().map(format_operation))
     }
-}
-
-/// Prints messages with the names of their authors.
-struct MessagePrinter<'a> {
-    client: &'a Client,
-    output: Output,
-    shows_group: bool,
-    time_zone: TimeZone,
-    names: HashMap<GroupId, Names>,
-}
-
-struct Names {
-    group: String,
-    members: HashMap<UserId, String>,
-}
-
-#[derive(Serialize)]
-struct GroupMessage<'a> {
-    group_id: GroupId,
-    #[serde(flatten)]
-    message: &'a Message,
-}
-
-impl<'a> MessagePrinter<'a> {
-    fn new(client: &'a Client, output: Output) -> Self {
-        let (time_zone, names) = (TimeZone::system(), HashMap::new());
-        Self { client, output, shows_group: false, time_zone, names }
-    }
-
-    fn print(&mut self, group_id: GroupId, message: &Message) -> Result<(), Error> {
-        let lines =
-            if self.output.is_json() { Vec::new() } else { self.format(group_id, message)? };
-        self.output.print(&GroupMessage { group_id, message }, lines)
-    }
-
-    /// The text is indented, and the author's ID precedes the name that the author chose, so
-    /// neither can imitate another message's first line.
-    fn format(&mut self, group_id: GroupId, message: &Message) -> Result<Vec<String>, Error> {
-        if !self.names.contains_key(&group_id) {
-            let GroupDetails { summary, members, .. } = self.client.get_group(group_id)?;
-            let members = members.into_iter().map(|member| (member.user_id, member.name)).collect();
-            self.names.insert(group_id, Names { group: summary.name, members });
-        }
-        let names = &self.names[&group_id];
-        let time = (i64::try_from(message.sent_at_ms).ok())
-            .and_then(|milliseconds| Timestamp::from_millisecond(milliseconds).ok())
-            .map(|time| self.time_zone.to_datetime(time).strftime("%F %T").to_string());
-        let mut heading = format!(
-            "{}  {} {}",
-            time.as_deref().unwrap_or("(invalid time)"),
-            abbreviate_id(message.author_user_id),
-            names.members.get(&message.author_user_id).map_or("(former member)", String::as_str),
-        );
-        if self.shows_group {
-            heading += &format!(" in {}", names.group);
-        }
-        let text = message.text.as_deref().unwrap_or("(content of an unknown type)");
-        let remarks = list_remarks(message).map(|remark| format!("  [{remark}]"));
-        let text_lines = text.lines().map(|line| format!("    {line}"));
-        Ok([heading].into_iter().chain(remarks).chain(text_lines).collect())
-    }
-}
-
-fn list_remarks(message: &Message) -> impl Iterator<Item = String> {
-    let Message { urgent, after_removal, follows_gap, parent, location, attachment, .. } = message;
-    let remarks = [
-        urgent.then(|| "urgent".to_owned()),
-        after_removal.then(|| "may have been sent after the author's removal".to_owned()),
-        follows_gap.then(|| "an earlier message of this author is missing".to_owned()),
-        parent.map(|parent| format!("reply to {parent}")),
-        location.map(|location| format!("at {}, {}", location.latitude, location.longitude)),
-        attachment.as_ref().map(|file| {
-            format!("file of {} bytes in {}: {}", file.size, message.event_id, file.name)
-        }),
-        (!message.acknowledged_by.is_empty()).then(|| {
-            let users = message.acknowledged_by.iter().map(|id| abbreviate_id(id).to_string());
-            format!("delivered to {}", users.collect::<Vec<_>>().join(", "))
-        }),
-    ];
-    remarks.into_iter().flatten()
 }
 
 fn format_operation(operation: &Operation) -> String {

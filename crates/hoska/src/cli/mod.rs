@@ -4,11 +4,13 @@ mod cluster;
 mod connection;
 mod daemon;
 mod demo;
+mod destination;
 mod files;
 mod groups;
 mod identity;
 mod input;
 mod lookup;
+mod message_printer;
 mod messages;
 mod network;
 mod output;
@@ -21,6 +23,8 @@ use std::process::ExitCode;
 use clap::{CommandFactory, Parser, Subcommand};
 use hoska::{Error, ErrorCode};
 use tracing::level_filters::LevelFilter;
+use tracing_subscriber::filter::Targets;
+use tracing_subscriber::prelude::*;
 
 use self::output::Output;
 
@@ -105,11 +109,7 @@ pub fn run() -> ExitCode {
         Command::Device(_) | Command::Relay(_) | Command::Cluster(cluster::ClusterCommand::Up(_))
     );
     let default_level = if is_daemon { LevelFilter::INFO } else { LevelFilter::ERROR };
-    tracing_subscriber::fmt()
-        .with_max_level(log_level.unwrap_or(default_level))
-        .with_writer(io::stderr)
-        .with_ansi(io::stderr().is_terminal())
-        .init();
+    start_logging(log_level.unwrap_or(default_level));
 
     let output = Output::new(json);
     match command.run(output) {
@@ -155,6 +155,16 @@ impl Command {
             }
         }
     }
+}
+
+fn start_logging(level: LevelFilter) {
+    // At the level `info`, libraries report routine work that means nothing to an operator.
+    let library_level = if level == LevelFilter::INFO { LevelFilter::WARN } else { level };
+    let filter = Targets::new().with_default(library_level).with_target("hoska", level);
+    let format = tracing_subscriber::fmt::layer()
+        .with_writer(io::stderr)
+        .with_ansi(io::stderr().is_terminal());
+    tracing_subscriber::registry().with(format).with(filter).init();
 }
 
 /// clap also exits with 2 for invalid arguments.

@@ -6,18 +6,16 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use clap::Args;
+use hoska::Error;
 use hoska::client::Client;
-use hoska::{Error, ErrorCode};
 use hoska_device::model::{Sequence, Status};
 use hoska_device::{Engine, Environment};
 use serde_json::json;
-use tempfile::NamedTempFile;
 
 use super::connection::DataDirectory;
+use super::destination::{Destination, STANDARD_STREAM};
 use super::output::Output;
 
-/// The file name that stands for standard input or output.
-const STANDARD_STREAM: &str = "-";
 const BUFFER_SIZE: usize = 256 << 10;
 
 #[derive(Args)]
@@ -60,25 +58,18 @@ pub struct RestoreCommand {
 
 impl ExportCommand {
     pub fn run(self, output: Output) -> Result<(), Error> {
-        let is_stdout = self.file == Path::new(STANDARD_STREAM);
-        if !is_stdout && !self.force && self.file.exists() {
-            let message = format!("{} already exists; --force replaces it", self.file.display());
-            return Err(Error::new(ErrorCode::Conflict, message));
-        }
+        let destination = Destination::new(&self.file, self.force).map_err(|error| {
+            Error::new(error.code, format_args!("{error}; --force replaces it"))
+        })?;
         let connection = self.data_directory.connect()?;
         let export = connection.export_events(self.after)?;
         let sequence = export.sequence;
         let progress = output.start_progress(None, "Exporting: {bytes} ({bytes_per_sec})");
         let reader = progress.wrap_read(export.reader);
-        let event_count = if is_stdout {
-            copy_lines(reader, io::stdout().lock())?
-        } else {
-            write_export_file(reader, &self.file)
-                .map_err(|error| Error::from(error).add_context(self.file.display()))?
-        };
+        let event_count = destination.write_with(|writer| copy_lines(reader, writer))?;
         drop(progress);
         let summary = format!("Exported {event_count} events. Continue with --after {sequence}.");
-        if is_stdout {
+        if destination.is_stdout() {
             output.print_note(summary);
             return Ok(());
         }
@@ -141,18 +132,6 @@ impl RestoreCommand {
         let line = format!("Restored {}", directory.display());
         output.print(&json!({ "directory": directory }), [line])
     }
-}
-
-/// The file appears only once it is complete and durable, so the drive can be unplugged then.
-fn write_export_file(reader: impl Read, path: &Path) -> io::Result<u64> {
-    let path = std::path::absolute(path)?;
-    let directory = path.parent().ok_or(io::ErrorKind::IsADirectory)?;
-    let mut file = NamedTempFile::new_in(directory)?;
-    let line_count = copy_lines(reader, &mut file)?;
-    file.as_file().sync_all()?;
-    file.persist(&path)?;
-    File::open(directory)?.sync_all()?;
-    Ok(line_count)
 }
 
 /// Returns the number of lines.

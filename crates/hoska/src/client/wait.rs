@@ -5,7 +5,7 @@ use std::time::Duration;
 use hoska_device::model::{GroupId, Operation, OperationId, OperationState, Status};
 
 use super::Client;
-use crate::process::wait_until;
+use crate::poll::wait_until;
 use crate::{Error, ErrorCode};
 
 impl Client {

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use rustix::process::{Pid, Signal, kill_process};
 
-use super::wait_until;
+use crate::poll::wait_until;
 use crate::{Error, ErrorCode};
 
 const STOP_TIMEOUT: Duration = Duration::from_secs(5);

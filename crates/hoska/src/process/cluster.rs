@@ -12,7 +12,8 @@ use hoska_wire::RelayId;
 use hoska_wire::placement::SAVED_RECEIPT_COUNT;
 use serde::{Deserialize, Serialize};
 
-use super::{ChildProcess, START_TIMEOUT, wait_until};
+use super::{ChildProcess, START_TIMEOUT};
+use crate::poll::wait_until;
 use crate::server::build_runtime;
 use crate::{Error, ErrorCode};
 

@@ -4,9 +4,10 @@ use std::ops::Deref;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
-use super::{ChildProcess, START_TIMEOUT, wait_until};
+use super::{ChildProcess, START_TIMEOUT};
 use crate::client::Client;
 use crate::endpoint::Endpoint;
+use crate::poll::wait_until;
 use crate::{Error, ErrorCode};
 
 const LOG_FILE: &str = "device.log";

@@ -4,7 +4,7 @@ use std::io::{Read, Write};
 use std::net::{TcpListener, TcpStream};
 
 use bytes::{Bytes, BytesMut};
-use hoska::process::wait_until;
+use hoska::poll::wait_until;
 use hoska_device::model::{EventState, ImportCounts};
 use hoska_device::transfer::{MAX_LINE_LENGTH, decode_line, encode_line};
 use hoska_relay::RelayConfig;

@@ -5,7 +5,8 @@ use std::path::Path;
 use std::time::{Duration, Instant};
 
 use hoska::client::Client;
-use hoska::process::{DeviceProcess, LocalCluster, wait_until};
+use hoska::poll::wait_until;
+use hoska::process::{DeviceProcess, LocalCluster};
 use hoska::verify::{check_feed, find_file_containing};
 use hoska::{Error, ErrorCode};
 use hoska_device::model::*;

@@ -76,7 +76,7 @@ impl DeviceExt for Client {
     #[track_caller]
     fn wait_for_edge(&self) -> RelayId {
         let get_edge = || Ok(self.get_connectivity()?.edge);
-        hoska::process::wait_until("the device has an edge", TIMEOUT, get_edge).unwrap()
+        hoska::poll::wait_until("the device has an edge", TIMEOUT, get_edge).unwrap()
     }
 
     #[track_caller]

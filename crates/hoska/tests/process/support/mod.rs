@@ -91,7 +91,7 @@ pub fn get_binary() -> &'static Path {
 /// Polls until `condition` holds.
 #[track_caller]
 pub fn wait_until(description: &str, mut condition: impl FnMut() -> bool) {
-    hoska::process::wait_until(description, TIMEOUT, || Ok(condition().then_some(()))).unwrap();
+    hoska::poll::wait_until(description, TIMEOUT, || Ok(condition().then_some(()))).unwrap();
 }
 
 /// Replaces `destination` with a copy of `source`.

@@ -1,0 +1,97 @@
+//! Formats messages for `hoska read` and `hoska follow`.
+
+use std::collections::HashMap;
+
+use hoska::Error;
+use hoska::client::Client;
+use hoska_device::model::{GroupDetails, GroupId, Message, UserId};
+use jiff::Timestamp;
+use jiff::tz::TimeZone;
+use serde::Serialize;
+
+use super::output::{Output, abbreviate_id};
+
+/// Prints messages with the names of their authors.
+pub struct MessagePrinter<'a> {
+    client: &'a Client,
+    output: Output,
+    pub shows_group: bool,
+    time_zone: TimeZone,
+    names: HashMap<GroupId, Names>,
+}
+
+struct Names {
+    group: String,
+    members: HashMap<UserId, String>,
+}
+
+#[derive(Serialize)]
+struct GroupMessage<'a> {
+    group_id: GroupId,
+    #[serde(flatten)]
+    message: &'a Message,
+}
+
+impl<'a> MessagePrinter<'a> {
+    pub fn new(client: &'a Client, output: Output) -> Self {
+        let (time_zone, names) = (TimeZone::system(), HashMap::new());
+        Self { client, output, shows_group: false, time_zone, names }
+    }
+
+    /// Makes the next message of the group load its members again.
+    pub fn invalidate_names(&mut self, group_id: GroupId) {
+        self.names.remove(&group_id);
+    }
+
+    pub fn print(&mut self, group_id: GroupId, message: &Message) -> Result<(), Error> {
+        let lines =
+            if self.output.is_json() { Vec::new() } else { self.format(group_id, message)? };
+        self.output.print(&GroupMessage { group_id, message }, lines)
+    }
+
+    /// The text is indented, and the author's ID precedes the name that the author chose, so
+    /// neither can imitate another message's first line.
+    fn format(&mut self, group_id: GroupId, message: &Message) -> Result<Vec<String>, Error> {
+        if !self.names.contains_key(&group_id) {
+            let GroupDetails { summary, members, .. } = self.client.get_group(group_id)?;
+            let members = members.into_iter().map(|member| (member.user_id, member.name)).collect();
+            self.names.insert(group_id, Names { group: summary.name, members });
+        }
+        let names = &self.names[&group_id];
+        let time = (i64::try_from(message.sent_at_ms).ok())
+            .and_then(|milliseconds| Timestamp::from_millisecond(milliseconds).ok())
+            .map(|time| self.time_zone.to_datetime(time).strftime("%F %T").to_string());
+        let mut heading = format!(
+            "{}  {} {}",
+            time.as_deref().unwrap_or("(invalid time)"),
+            abbreviate_id(message.author_user_id),
+            names.members.get(&message.author_user_id).map_or("(former member)", String::as_str),
+        );
+        if self.shows_group {
+            heading += &format!(" in {}", names.group);
+        }
+        let text = message.text.as_deref().unwrap_or("(content of an unknown type)");
+        let remarks = list_remarks(message).map(|remark| format!("  [{remark}]"));
+        let text_lines = text.lines().map(|line| format!("    {line}"));
+        Ok([heading].into_iter().chain(remarks).chain(text_lines).collect())
+    }
+}
+
+fn list_remarks(message: &Message) -> impl Iterator<Item = String> {
+    let Message { urgent, after_removal, follows_gap, parent, location, attachment, .. } = message;
+    let remarks = [
+        urgent.then(|| "urgent".to_owned()),
+        after_removal.then(|| "may have been sent after the author's removal".to_owned()),
+        follows_gap.then(|| "an earlier message of this author is missing".to_owned()),
+        parent.map(|parent| format!("reply to {parent}")),
+        location.map(|location| format!("at {}, {}", location.latitude, location.longitude)),
+        attachment.as_ref().map(|file| {
+            format!("file of {} bytes in {}: {}", file.size, message.event_id, file.name)
+        }),
+        (!message.acknowledged_by.is_empty()).then(|| {
+            let users = message.acknowledged_by.iter().map(|id| abbreviate_id(id).to_string());
+            format!("delivered to {}", users.collect::<Vec<_>>().join(", "))
+        }),
+    ];
+    remarks.into_iter().flatten()
+}
