@@ -10,6 +10,7 @@ mod cascade;
 mod cli;
 mod content;
 mod delivery;
+mod formats;
 mod malformed;
 mod operator;
 mod relay_faults;

@@ -1,0 +1,143 @@
+//! Opens copies of a set of fixtures, compares their content, and continues to use them.
+
+use std::fs::File;
+use std::path::Path;
+
+use hoska::process::{DeviceProcess, LocalCluster};
+use hoska_device::model::*;
+use hoska_relay::RelayConfig;
+use hoska_relay::files::{read_json, read_key};
+use hoska_relay::ports::reserve_loopback_address;
+use hoska_relay::provision::{Operator, RelaySpec};
+use serde::{Deserialize, Serialize};
+use serde_json::Value;
+
+use super::snapshot::{assert_includes, read_attachment, read_conversation, read_store};
+use crate::support::command::{format_path, run_json};
+use crate::support::{DeviceExt, OFFLINE, ONLINE, copy_directory, get_binary, wait_until};
+
+pub const ATTACHMENT: &[u8] = b"The well is north of the school.";
+/// The admin's view of the group. Stating it here keeps a wrong `expected.json` from passing.
+const TEXTS: [&str; 9] = [
+    "before Bao",
+    "reply",
+    "after the revocation",
+    "late",
+    "file",
+    "urgent 水",
+    "missing",
+    "held",
+    "expired",
+];
+/// The number of [`TEXTS`] that were sent while the relays ran.
+const RELAYED_COUNT: usize = 6;
+
+/// The contents of `expected.json`.
+#[derive(Serialize, Deserialize)]
+pub struct Expected {
+    pub group_id: GroupId,
+    /// Bao's queued, sealed, saved and failed operation.
+    pub operation_ids: Vec<OperationId>,
+    pub relay_event_count: u64,
+    /// Bao's store.
+    pub store: Value,
+    /// The conversation in the export.
+    pub exported: Value,
+    /// The conversation on the relay.
+    pub relayed: Value,
+}
+
+pub fn check_fixtures(source: &Path) {
+    let temporary_directory = tempfile::tempdir().unwrap();
+    let root = temporary_directory.path().join("copy");
+    copy_directory(source, &root);
+    let expected: Expected = read_json(&root.join("expected.json")).unwrap();
+    run_json(&root.join("restored"), &["restore", format_path(&root.join("backup"))]);
+    for name in ["device", "restored"] {
+        let device = start_device(&root.join(name), OFFLINE);
+        check_store(&device, &expected);
+        check_store_continues(&device, &root, expected.group_id);
+    }
+    check_export(&root, &expected);
+    check_relay(&root, &expected);
+}
+
+fn check_store(device: &DeviceProcess, expected: &Expected) {
+    use OperationState::*;
+    let Expected { group_id, ref operation_ids, ref store, .. } = *expected;
+    assert_includes(&read_store(device, operation_ids), store, "store");
+    assert_eq!(device.list_texts(group_id), [&TEXTS[1..RELAYED_COUNT], &["sealed"]].concat());
+    assert_eq!(read_attachment(device, group_id), ATTACHMENT);
+    let Status { opaque, held, expired, .. } = device.get_status().unwrap();
+    assert!(opaque > 0 && held > 0 && expired > 0, "{opaque} {held} {expired}");
+    let states = operation_ids.iter().map(|&id| device.get_operation(id).unwrap().state);
+    assert_eq!(Vec::from_iter(states), [Queued, Sealed, Saved, Failed]);
+    let late =
+        device.list_all_messages(group_id).unwrap().into_iter().filter(|it| it.after_removal);
+    assert_eq!(Vec::from_iter(late.filter_map(|message| message.text)), ["late"]);
+    let devices = device.list_devices().unwrap();
+    assert_eq!((devices.len(), devices.iter().filter(|device| device.is_live).count()), (3, 2));
+}
+
+/// The held and the expired event apply once their parent arrives, and the draft can be sealed.
+fn check_store_continues(device: &DeviceProcess, root: &Path, group_id: GroupId) {
+    import_export(device, root);
+    device.seal_drafts();
+    let (mut texts, mut expected_texts) =
+        (device.list_texts(group_id), [&TEXTS[1..], &["sealed", "queued"]].concat());
+    texts.sort();
+    expected_texts.sort();
+    assert_eq!(texts, expected_texts);
+    device.read_checked_feed();
+}
+
+fn check_export(root: &Path, expected: &Expected) {
+    copy_directory(&root.join("reader"), &root.join("importer"));
+    let reader = start_device(&root.join("importer"), OFFLINE);
+    import_export(&reader, root);
+    check_conversation(&reader, expected.group_id, &TEXTS, &expected.exported);
+}
+
+/// The stored ports may be in use, so two new relays replace the stored ones. The first gets the
+/// stored data, from which alone the reader must learn of the group and receive its messages.
+fn check_relay(root: &Path, expected: &Expected) {
+    let mut operator = Operator::open(&root.join("operator")).unwrap();
+    let network_file = operator.get_network_file();
+    let set_network = ["set-network", format_path(&network_file)];
+    run_json(&root.join("reader"), &set_network);
+    let stored_relays = operator.list_relays();
+    let specs = [(); 2].map(|()| RelaySpec::new(reserve_loopback_address().unwrap()));
+    copy_directory(&root.join("relay"), &operator.add_relays(&specs).unwrap()[0].data_dir);
+    for files in stored_relays {
+        let config = RelayConfig::load(&files.config_file).unwrap();
+        assert_eq!(read_key(&config.key_file).unwrap().public_key(), files.id);
+        operator.remove_relay(files.id).unwrap();
+    }
+    drop(operator);
+    let cluster = LocalCluster::start(get_binary(), &root.join("operator"), 2).unwrap();
+    wait_until("both relays have every stored event", || {
+        let get_count = |index| cluster.get_relay_status(index).unwrap().event_count;
+        [0, 1].map(get_count) == [expected.relay_event_count; 2]
+    });
+
+    run_json(&root.join("reader"), &set_network);
+    let (reader, texts) = (start_device(&root.join("reader"), ONLINE), &TEXTS[..RELAYED_COUNT]);
+    texts.iter().for_each(|text| reader.wait_for_text(expected.group_id, text));
+    check_conversation(&reader, expected.group_id, texts, &expected.relayed);
+}
+
+fn check_conversation(reader: &DeviceProcess, group_id: GroupId, texts: &[&str], expected: &Value) {
+    assert_eq!(reader.list_texts(group_id), texts);
+    assert_includes(&read_conversation(reader, group_id), expected, "conversation");
+    assert_eq!(read_attachment(reader, group_id), ATTACHMENT);
+}
+
+fn import_export(device: &DeviceProcess, root: &Path) {
+    let report = device.import_events(File::open(root.join("export.ndjson")).unwrap()).unwrap();
+    assert_eq!(report.counts.invalid, 0, "{report:?}");
+    device.wait_for_cascade();
+}
+
+fn start_device(directory: &Path, is_offline: bool) -> DeviceProcess {
+    DeviceProcess::start(get_binary(), directory, is_offline).unwrap()
+}

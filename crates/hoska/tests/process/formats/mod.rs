@@ -1,0 +1,39 @@
+//! Stored formats: later versions must read what this one writes, and it must refuse theirs.
+//!
+//! A set of fixtures is a directory with these entries. `docs/contributing.md` has the command
+//! that writes one.
+//!
+//! | Entry | Contents |
+//! |---|---|
+//! | `device/` | Bao's store after SIGKILL, with events and operations in every state but `rejected` |
+//! | `backup/` | A backup of that store |
+//! | `reader/` | The store of a member who has received nothing yet |
+//! | `export.ndjson` | All events of the admin, including those that Bao waits for |
+//! | `operator/` | The operator's directory, with the keys and configurations of two relays |
+//! | `relay/` | The data directory of one of them |
+//! | `expected.json` | What the version that wrote them showed for each |
+
+mod check;
+mod snapshot;
+mod versions;
+mod write;
+
+use std::path::{Path, PathBuf};
+
+use self::check::check_fixtures;
+use self::write::write_fixtures;
+
+fn get_fixture_root() -> PathBuf {
+    Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/fixtures")
+}
+
+#[test]
+fn new_fixtures_open_with_their_whole_content() {
+    let temporary_directory = tempfile::tempdir().unwrap();
+    let directory = match std::env::var_os("HOSKA_WRITE_FIXTURES") {
+        Some(name) => get_fixture_root().join(name),
+        None => temporary_directory.path().join("fixtures"),
+    };
+    write_fixtures(&directory);
+    check_fixtures(&directory);
+}
