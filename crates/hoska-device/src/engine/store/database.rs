@@ -10,6 +10,7 @@ use rusqlite::backup::Backup;
 use rusqlite::config::DbConfig;
 use rusqlite::{Connection, ErrorCode};
 
+use super::sqlite;
 use crate::Error;
 
 pub const FILE_NAME: &str = "device.db";
@@ -174,6 +175,7 @@ fn connect(directory: &Path) -> Result<(Connection, u32), Error> {
     connection.set_db_config(DbConfig::SQLITE_DBCONFIG_ENABLE_QPSG, true)?;
     set_workload(&connection, Workload::Live)?;
     let version = connection.pragma_query_value(None, "user_version", |row| row.get(0))?;
+    sqlite::enable_fdatasync(&connection);
     Ok((connection, version))
 }
 

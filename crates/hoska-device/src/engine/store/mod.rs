@@ -10,6 +10,7 @@ pub(super) mod records;
 pub(super) mod redo_log;
 mod retention;
 pub(super) mod row_cache;
+mod sqlite;
 
 use hoska_gate::Batch;
 use hoska_wire::codec;

@@ -1,0 +1,121 @@
+//! Two settings of SQLite that are otherwise compiler flags, which neither `cargo install` nor an
+//! embedding application would pass. See `journal/packaging.md`.
+
+// Both need SQLite's C interface.
+#![allow(unsafe_code)]
+
+use std::cell::Cell;
+use std::ffi::{CStr, c_int};
+use std::fs::File;
+use std::ptr;
+use std::sync::Once;
+
+use rusqlite::{Connection, ffi};
+
+/// Unlike a function item, a static has one address, by which a `WalMethods` is recognized.
+static CLOSE_WAL: unsafe extern "C" fn(*mut ffi::sqlite3_file) -> c_int = close_wal;
+
+/// The methods of one open WAL file.
+#[repr(C)]
+struct WalMethods {
+    /// First, so that SQLite's pointer to it is also a pointer to this struct.
+    methods: ffi::sqlite3_io_methods,
+    original: &'static ffi::sqlite3_io_methods,
+    /// SQLite takes no POSIX lock on a WAL, so closing this second descriptor releases none.
+    file: File,
+    has_synced: Cell<bool>,
+}
+
+/// Stops every allocation from taking a global lock. Call it before opening a connection.
+pub fn disable_memory_statistics() {
+    static ONCE: Once = Once::new();
+    ONCE.call_once(|| {
+        // SAFETY: the option takes one int, and `ONCE` keeps this crate's other threads out of
+        // SQLite meanwhile. If the application has initialized SQLite, the call changes nothing.
+        unsafe { ffi::sqlite3_config(ffi::SQLITE_CONFIG_MEMSTATUS, 0 as c_int) };
+    });
+}
+
+/// Makes `connection` sync its open WAL with `fdatasync` where it can. SQLite's `fsync` is as
+/// durable, but also commits the modification time to the file system's journal.
+pub fn enable_fdatasync(connection: &Connection) {
+    let vfs = get_pointer::<ffi::sqlite3_vfs>(connection, ffi::SQLITE_FCNTL_VFS_POINTER);
+    let wal = get_pointer::<ffi::sqlite3_file>(connection, ffi::SQLITE_FCNTL_JOURNAL_POINTER);
+    // SAFETY: each pointer is null or valid while `connection` is, and no other thread uses it.
+    let (Some(vfs), Some(wal)) = (unsafe { (vfs.as_ref(), wal.as_mut()) }) else { return };
+    // SAFETY: the name of a VFS is a C string.
+    let is_on_disk = unsafe { CStr::from_ptr(vfs.zName) } == c"unix";
+    if !is_on_disk || !cfg!(any(target_os = "linux", target_os = "android")) {
+        return;
+    }
+    // SAFETY: the method tables of that VFS are statics, and no other table is kept.
+    let original = unsafe { wal.pMethods.as_ref() };
+    let Some(original) = original.filter(|methods| !is_wrapped(methods)) else { return };
+    let path = connection.path().map(|path| format!("{path}-wal"));
+    let Some(Ok(file)) = path.map(File::open) else { return };
+    let methods =
+        ffi::sqlite3_io_methods { xSync: Some(sync_wal), xClose: Some(CLOSE_WAL), ..*original };
+    let methods = WalMethods { methods, original, file, has_synced: Cell::new(false) };
+    wal.pMethods = Box::into_raw(Box::new(methods)).cast();
+}
+
+fn is_wrapped(methods: &ffi::sqlite3_io_methods) -> bool {
+    methods.xClose.is_some_and(|close| ptr::fn_addr_eq(close, CLOSE_WAL))
+}
+
+/// Returns the result of a file control that yields a pointer, or null if it fails.
+fn get_pointer<T>(connection: &Connection, opcode: c_int) -> *mut T {
+    let mut pointer = ptr::null_mut::<T>();
+    // SAFETY: the handle is open, and both callers pass an `opcode` that writes one pointer.
+    unsafe {
+        let output = (&raw mut pointer).cast();
+        ffi::sqlite3_file_control(connection.handle(), c"main".as_ptr(), opcode, output);
+    }
+    pointer
+}
+
+unsafe extern "C" fn sync_wal(wal: *mut ffi::sqlite3_file, flags: c_int) -> c_int {
+    // SAFETY: SQLite reaches this function only through the `WalMethods` of `wal`.
+    let methods = unsafe { &*(*wal).pMethods.cast::<WalMethods>() };
+    if methods.has_synced.get() {
+        return methods.file.sync_data().map_or(ffi::SQLITE_IOERR_FSYNC, |()| ffi::SQLITE_OK);
+    }
+    // The first sync of a new WAL also syncs its directory, so it stays with SQLite.
+    // SAFETY: `original` has the methods with which `wal` was opened.
+    let status =
+        methods.original.xSync.map_or(ffi::SQLITE_IOERR_FSYNC, |sync| unsafe { sync(wal, flags) });
+    methods.has_synced.set(status == ffi::SQLITE_OK);
+    status
+}
+
+unsafe extern "C" fn close_wal(wal: *mut ffi::sqlite3_file) -> c_int {
+    // SAFETY: as in `sync_wal`. Restoring `pMethods` removes the only pointer to the box.
+    unsafe {
+        let original = Box::from_raw((*wal).pMethods.cast::<WalMethods>().cast_mut()).original;
+        (*wal).pMethods = original;
+        original.xClose.map_or(ffi::SQLITE_OK, |close| close(wal))
+    }
+}
+
+#[cfg(all(test, target_os = "linux"))]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn commit_fails_if_fdatasync_does() {
+        let directory = tempfile::tempdir().unwrap();
+        let connection = super::super::database::create(directory.path(), |_| Ok(())).unwrap();
+        connection.execute_batch("CREATE TABLE first (value)").unwrap();
+
+        let wal = get_pointer::<ffi::sqlite3_file>(&connection, ffi::SQLITE_FCNTL_JOURNAL_POINTER);
+        // SAFETY: the WAL is open, and the assertion shows that its methods are a `WalMethods`.
+        let methods = unsafe {
+            assert!(is_wrapped(&*(*wal).pMethods));
+            &mut *(*wal).pMethods.cast::<WalMethods>().cast_mut()
+        };
+        // This device does not support syncing.
+        methods.file = File::open("/dev/null").unwrap();
+        let error = connection.execute_batch("CREATE TABLE second (value)").unwrap_err();
+        assert_eq!(error.sqlite_error().unwrap().extended_code.get(), ffi::SQLITE_IOERR_FSYNC);
+    }
+}
