@@ -14,6 +14,7 @@ use crate::crypto::derive_prefix;
 
 const CONTACT_PREFIX: &str = "hoska-contact-";
 const LINK_REQUEST_PREFIX: &str = "hoska-link-";
+const FORMAT_VERSION: u8 = 1;
 const CHECKSUM_LENGTH: usize = 4;
 
 /// What an admin needs to add a user to a group. `Display` and `FromStr` use URL-safe text.
@@ -43,6 +44,9 @@ pub enum ParseTextError {
     /// The encoding or the checksum is wrong.
     #[error("{0} is truncated or mistyped")]
     Corrupt(&'static str),
+    /// Another release wrote the text.
+    #[error("{0} has format version {1}; expected {FORMAT_VERSION}")]
+    UnsupportedVersion(&'static str, u8),
     /// The contact's user log is not authentic.
     #[error("contact has an invalid signature")]
     InvalidSignature,
@@ -82,7 +86,7 @@ impl FromStr for LinkRequest {
 }
 
 fn encode_text(prefix: &str, value: &impl Serialize) -> String {
-    let mut bytes = codec::encode(value);
+    let mut bytes = codec::encode(&(FORMAT_VERSION, value));
     bytes.extend(compute_checksum(&bytes));
     format!("{prefix}{}", URL_SAFE_NO_PAD.encode(bytes))
 }
@@ -96,13 +100,29 @@ fn decode_text<T: DeserializeOwned>(
     let text = text.replace(char::is_whitespace, "");
     let payload = text.strip_prefix(prefix).ok_or(ParseTextError::Prefix(prefix))?;
     let bytes = URL_SAFE_NO_PAD.decode(payload).map_err(|_| ParseTextError::Corrupt(kind))?;
-    bytes
+    let (&version, encoding) = bytes
         .split_last_chunk()
         .filter(|(encoding, checksum)| **checksum == compute_checksum(encoding))
-        .and_then(|(encoding, _)| codec::decode(encoding).ok())
-        .ok_or(ParseTextError::Corrupt(kind))
+        .and_then(|(encoding, _)| encoding.split_first())
+        .ok_or(ParseTextError::Corrupt(kind))?;
+    if version != FORMAT_VERSION {
+        return Err(ParseTextError::UnsupportedVersion(kind, version));
+    }
+    codec::decode(encoding).map_err(|_| ParseTextError::Corrupt(kind))
 }
 
 fn compute_checksum(encoding: &[u8]) -> [u8; CHECKSUM_LENGTH] {
     derive_prefix("hoska v1 text checksum", &[encoding])
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn text_of_a_later_version_is_refused_as_such() {
+        let payload = URL_SAFE_NO_PAD.encode([&[2][..], &compute_checksum(&[2])].concat());
+        let result = format!("{CONTACT_PREFIX}{payload}").parse::<Contact>();
+        assert_eq!(result, Err(ParseTextError::UnsupportedVersion("contact", 2)));
+    }
 }
