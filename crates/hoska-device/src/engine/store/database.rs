@@ -142,6 +142,7 @@ pub fn create_file(path: &Path) -> Result<(), Error> {
 
 /// Opens and locks one database of a store. `page_size` applies if it is empty.
 pub fn open_file(directory: &Path, name: &str, page_size: usize) -> Result<Connection, Error> {
+    sqlite::disable_memory_statistics();
     // SQLite parses a path that starts with `file:` as a URI. It would then open another file than
     // the one that has the mode 0600 and that backups read.
     let connection = Connection::open(Path::new(".").join(directory).join(name))?;
