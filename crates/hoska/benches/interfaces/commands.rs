@@ -110,6 +110,7 @@ pub fn time_without_store(timer: &Timer, fixture: &mut Fixture) -> Result {
         ("network add-relay", "--data-dir network-INDEX 127.0.0.1:3"),
         ("network drain-relay", "--data-dir network-INDEX 127.0.0.1:3"),
         ("network remove-relay", "--data-dir network-INDEX 127.0.0.1:3"),
+        ("network set-retention", "--data-dir network-INDEX --days 90"),
         ("network issue-credential", "--data-dir network --output credential-INDEX.json"),
         ("network revoke-credential", &format!("--data-dir network {credential}")),
         ("network publish", "--data-dir network"),
