@@ -71,6 +71,13 @@ impl Engine {
         database::copy(&self.connection, directory)
     }
 
+    /// Copies the store into `directory` as a file. Unlike [`Engine::create_backup`], it bypasses
+    /// SQLite, which writes every page twice, so it does not work with a custom VFS.
+    pub fn copy_store(&mut self, directory: &Path) -> Result<(), Error> {
+        let snapshot = self.take_snapshot()?;
+        write_backup(&snapshot, directory, |offset| self.read_snapshot(&snapshot, offset))
+    }
+
     pub(crate) fn take_snapshot(&mut self) -> Result<Snapshot, Error> {
         if self.backup_source.is_in_use() {
             return Err(Error::BackupInProgress);

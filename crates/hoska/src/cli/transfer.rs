@@ -128,7 +128,7 @@ impl BackupCommand {
 impl RestoreCommand {
     pub fn run(self, output: Output) -> Result<(), Error> {
         let directory = &self.data_directory.path;
-        Engine::open(&self.backup, Environment::default())?.create_backup(directory)?;
+        Engine::open(&self.backup, Environment::default())?.copy_store(directory)?;
         let line = format!("Restored {}", directory.display());
         output.print(&json!({ "directory": directory }), [line])
     }
