@@ -6,8 +6,8 @@ use axum::http::{HeaderMap, header};
 use axum::response::sse::{Event, KeepAlive};
 use axum::response::{IntoResponse, Response, Sse};
 use futures_util::{Stream, TryStreamExt, stream};
-use hoska_device::Device;
-use hoska_device::model::{FeedEntry, Sequence};
+use hoska_device::model::{Change, EventKind, FeedEntry, Message, Sequence};
+use hoska_device::{Device, Engine};
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 use utoipa_axum::routes;
@@ -21,12 +21,25 @@ pub const EVENT_STREAM_TYPE: &str = "text/event-stream";
 
 /// Bounds what a stream buffers for a slow reader, and how long it occupies the writer thread.
 const STREAM_PAGE_LENGTH: usize = 512;
+/// A page ends early at this much text, which bounds its memory.
+const MAX_PAGE_TEXT_LENGTH: usize = 4 << 20;
 
 /// Consecutive entries of the feed.
 #[derive(Debug, Serialize, Deserialize, ToSchema)]
 pub struct FeedPage {
     /// The entries, by ascending sequence. Empty at the end.
-    pub entries: Vec<FeedEntry>,
+    pub entries: Vec<FeedItem>,
+}
+
+/// An entry of the feed.
+#[derive(Debug, Serialize, Deserialize, ToSchema)]
+pub struct FeedItem {
+    /// What happened.
+    #[serde(flatten)]
+    pub entry: FeedEntry,
+    /// With `messages=true`, the content of an applied message.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub message: Option<Message>,
 }
 
 #[derive(Deserialize, IntoParams)]
@@ -35,6 +48,9 @@ struct FeedPosition {
     /// Only entries with a greater sequence are returned.
     #[serde(default)]
     after: u64,
+    /// Adds the content to the entry of each applied message.
+    #[serde(default)]
+    messages: bool,
 }
 
 pub(super) fn build_routes() -> Routes {
@@ -54,21 +70,46 @@ pub(super) fn build_routes() -> Routes {
 )]
 async fn read_feed(
     State(device): State<Device>,
-    Query(FeedPosition { after }): Query<FeedPosition>,
+    Query(FeedPosition { after, messages }): Query<FeedPosition>,
     limit: Limit,
     headers: HeaderMap,
 ) -> Result<Response, Error> {
     if accepts_event_stream(&headers) {
         // A reconnecting `EventSource` repeats its original URL, so the header takes precedence.
         let after = parse_last_event_id(&headers)?.unwrap_or(after);
-        let events = follow_feed(device, after).map_err(axum::Error::new).and_then(async |entry| {
-            Event::default().id(entry.sequence.to_string()).json_data(entry)
-        });
+        let events =
+            follow_feed(device, after, messages).map_err(axum::Error::new).and_then(async |item| {
+                Event::default().id(item.entry.sequence.to_string()).json_data(item)
+            });
         return Ok(Sse::new(events).keep_alive(KeepAlive::default()).into_response());
     }
-    let entries =
-        device.call(move |engine| engine.read_feed(after, limit.get_page_length())).await?;
+    let entries = device
+        .call(move |engine| read_items(engine, after, limit.get_page_length(), messages))
+        .await?;
     Ok(Json(FeedPage { entries }).into_response())
+}
+
+fn read_items(
+    engine: &mut Engine,
+    after: Sequence,
+    limit: usize,
+    includes_messages: bool,
+) -> Result<Vec<FeedItem>, hoska_device::Error> {
+    let (mut items, mut text_length) = (Vec::new(), 0);
+    for entry in engine.read_feed(after, limit)? {
+        let is_message = (entry.change, entry.kind) == (Change::Applied, EventKind::Message);
+        let group_id = entry.group_id.filter(|_| includes_messages && is_message);
+        let message = match group_id.map(|id| engine.get_message(id, entry.event_id)) {
+            Some(Err(hoska_device::Error::NotFound { .. })) => None,
+            result => result.transpose()?,
+        };
+        text_length += message.as_ref().and_then(|it| it.text.as_ref()).map_or(0, String::len);
+        items.push(FeedItem { entry, message });
+        if text_length > MAX_PAGE_TEXT_LENGTH {
+            break;
+        }
+    }
+    Ok(items)
 }
 
 fn accepts_event_stream(headers: &HeaderMap) -> bool {
@@ -88,16 +129,18 @@ fn parse_last_event_id(headers: &HeaderMap) -> Result<Option<Sequence>, Error> {
 fn follow_feed(
     device: Device,
     after: Sequence,
-) -> impl Stream<Item = Result<FeedEntry, hoska_device::Error>> {
+    includes_messages: bool,
+) -> impl Stream<Item = Result<FeedItem, hoska_device::Error>> {
     let receiver = device.watch_feed();
-    let pages = stream::try_unfold((device, receiver, after), async |state| {
+    let pages = stream::try_unfold((device, receiver, after), move |state| async move {
         let (device, mut receiver, after) = state;
         let Ok(newest) = receiver.wait_for(|&newest| newest > after).await.map(|it| *it) else {
             return Ok::<_, hoska_device::Error>(None);
         };
-        let entries =
-            device.call(move |engine| engine.read_feed(after, STREAM_PAGE_LENGTH)).await?;
-        let after = entries.last().map_or(newest, |entry| entry.sequence);
+        let entries = device
+            .call(move |engine| read_items(engine, after, STREAM_PAGE_LENGTH, includes_messages))
+            .await?;
+        let after = entries.last().map_or(newest, |item| item.entry.sequence);
         Ok(Some((stream::iter(entries.into_iter().map(Ok)), (device, receiver, after))))
     });
     pages.try_flatten()

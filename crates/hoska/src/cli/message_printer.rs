@@ -9,7 +9,7 @@ use jiff::Timestamp;
 use jiff::tz::TimeZone;
 use serde::Serialize;
 
-use super::output::{Output, abbreviate_id};
+use super::output::{Output, abbreviate_id, print_json_lines, print_lines};
 
 /// Prints messages with the names of their authors.
 pub struct MessagePrinter<'a> {
@@ -43,10 +43,13 @@ impl<'a> MessagePrinter<'a> {
         self.names.remove(&group_id);
     }
 
-    pub fn print(&mut self, group_id: GroupId, message: &Message) -> Result<(), Error> {
-        let lines =
-            if self.output.is_json() { Vec::new() } else { self.format(group_id, message)? };
-        self.output.print(&GroupMessage { group_id, message }, lines)
+    pub fn print(&mut self, group_id: GroupId, messages: &[Message]) -> Result<(), Error> {
+        let messages = messages.iter();
+        if self.output.is_json() {
+            return print_json_lines(messages.map(|message| GroupMessage { group_id, message }));
+        }
+        let lines = messages.map(|message| self.format(group_id, message));
+        print_lines(lines.collect::<Result<Vec<_>, _>>()?.into_iter().flatten())
     }
 
     /// The text is indented, and the author's ID precedes the name that the author chose, so

@@ -1,11 +1,14 @@
 //! `hoska send`, `hoska read`, `hoska follow` and `hoska outbox`.
 
-use std::io;
 use std::path::PathBuf;
+use std::sync::mpsc;
 use std::time::Duration;
+use std::{io, thread};
 
 use clap::Args;
+use hoska::api::feed::FeedItem;
 use hoska::api::operations::OperationList;
+use hoska::client::Client;
 use hoska::{Error, ErrorCode};
 use hoska_device::model::*;
 
@@ -111,12 +114,19 @@ impl ReadCommand {
         let group = connection.get_group(group_id)?;
         note_missed_messages(&group, output);
         if self.all {
-            for page in connection.iter_message_pages(group_id) {
-                page?.iter().try_for_each(|message| printer.print(group_id, message))?;
-            }
+            let (client, (sender, receiver)) = (Client::clone(&connection), mpsc::sync_channel(0));
+            // The device decrypts the next page while this thread prints.
+            thread::scope(|scope| {
+                scope.spawn(move || {
+                    client.iter_message_pages(group_id).all(|page| sender.send(page).is_ok())
+                });
+                receiver.into_iter().try_for_each(|page| printer.print(group_id, &page?))
+            })?;
         } else {
-            let page = connection.list_messages(group_id, None, Order::Descending, self.limit)?;
-            page.messages.iter().rev().try_for_each(|message| printer.print(group_id, message))?;
+            let mut page =
+                connection.list_messages(group_id, None, Order::Descending, self.limit)?;
+            page.messages.reverse();
+            printer.print(group_id, &page.messages)?;
         }
         if self.mark_read {
             connection.mark_read(group_id, Some(group.summary.unread_count))?;
@@ -133,22 +143,16 @@ impl FollowCommand {
         let after = self.after.map_or_else(|| connection.get_status().map(|it| it.sequence), Ok)?;
         let mut printer = MessagePrinter::new(&connection, output);
         printer.shows_group = filter.is_none();
-        for entry in connection.follow_feed(after)? {
-            let FeedEntry { change, kind, group_id, event_id, .. } = entry?;
-            let Some(group_id) = group_id.filter(|&id| filter.is_none_or(|it| it == id)) else {
+        for item in connection.follow_messages(after)? {
+            let FeedItem { entry, message } = item?;
+            let Some(group_id) = entry.group_id.filter(|&id| filter.is_none_or(|it| it == id))
+            else {
                 continue;
             };
-            match (change, kind) {
-                (Change::Applied, EventKind::Membership) => printer.invalidate_names(group_id),
-                (Change::Applied, EventKind::Message) => {
-                    match connection.get_message(group_id, event_id) {
-                        Ok(message) => printer.print(group_id, &message)?,
-                        // A second copy of a draft, sent from a restored backup, is not shown.
-                        Err(error) if error.code == ErrorCode::NotFound => {}
-                        Err(error) => return Err(error),
-                    }
-                }
-                _ => {}
+            if let Some(message) = message {
+                printer.print(group_id, &[message])?;
+            } else if entry.kind == EventKind::Membership {
+                printer.invalidate_names(group_id);
             }
         }
         Err(Error::new(ErrorCode::Unavailable, "the device has stopped"))

@@ -64,7 +64,13 @@ pub fn print_lines(lines: impl IntoIterator<Item: Display>) -> Result<(), Error>
 }
 
 pub fn print_json(value: &impl Serialize) -> Result<(), Error> {
-    write_stdout((format_json(value)? + "\n").as_bytes())
+    print_json_lines([value])
+}
+
+/// Prints one line for each value, in one write.
+pub fn print_json_lines(values: impl IntoIterator<Item: Serialize>) -> Result<(), Error> {
+    let lines = values.into_iter().map(|value| Ok(format_json(&value)? + "\n"));
+    write_stdout(lines.collect::<Result<String, Error>>()?.as_bytes())
 }
 
 /// Exits the process if the reader has closed the pipe, as `head` does.

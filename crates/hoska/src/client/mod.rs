@@ -10,6 +10,7 @@ use std::path::Path;
 use hoska_device::model::*;
 use hoska_device::sync::Connectivity;
 use hoska_device::transfer::ImportReport;
+use serde::de::DeserializeOwned;
 use ureq::http::{Method, header};
 use ureq::{BodyReader, SendBody};
 
@@ -17,7 +18,7 @@ use self::transport::{Transport, describe_invalid_response, parse_response};
 use crate::Error;
 use crate::api::devices::{DeviceList, LinkRequest, LinkResponse};
 use crate::api::events::{EventStatus, MissingList};
-use crate::api::feed::{EVENT_STREAM_TYPE, FeedPage};
+use crate::api::feed::{EVENT_STREAM_TYPE, FeedItem, FeedPage};
 use crate::api::groups::{AffectedGroups, CreatedGroup, GroupList, NewMembers, Removal};
 use crate::api::messages::{MessageBatch, SentBatch, SentMessage};
 use crate::api::operations::OperationList;
@@ -204,7 +205,8 @@ impl Client {
 
     /// Reads up to `limit` entries of the feed after `after`.
     pub fn read_feed(&self, after: Sequence, limit: usize) -> Result<Vec<FeedEntry>, Error> {
-        Ok(self.0.get::<FeedPage>(&format!("/v1/feed?after={after}&limit={limit}"))?.entries)
+        let page: FeedPage = self.0.get(&format!("/v1/feed?after={after}&limit={limit}"))?;
+        Ok(page.entries.into_iter().map(|item| item.entry).collect())
     }
 
     /// Reads the feed from its start to its current end.
@@ -225,7 +227,22 @@ impl Client {
         &self,
         after: Sequence,
     ) -> Result<impl Iterator<Item = Result<FeedEntry, Error>> + use<>, Error> {
-        let request = self.0.build_request(Method::GET, &format!("/v1/feed?after={after}"));
+        self.open_stream(format!("/v1/feed?after={after}"))
+    }
+
+    /// Like [`Client::follow_feed`], with the content of each applied message.
+    pub fn follow_messages(
+        &self,
+        after: Sequence,
+    ) -> Result<impl Iterator<Item = Result<FeedItem, Error>> + use<>, Error> {
+        self.open_stream(format!("/v1/feed?after={after}&messages=true"))
+    }
+
+    fn open_stream<T: DeserializeOwned>(
+        &self,
+        path: String,
+    ) -> Result<impl Iterator<Item = Result<T, Error>> + use<T>, Error> {
+        let request = self.0.build_request(Method::GET, &path);
         let response =
             self.0.send_request(request.header(header::ACCEPT, EVENT_STREAM_TYPE), ())?;
         let lines = BufReader::new(response.into_body().into_reader()).lines();

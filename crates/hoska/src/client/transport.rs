@@ -1,6 +1,6 @@
 //! Authenticated HTTP requests to one device.
 
-use std::io::BufReader;
+use std::io::Read;
 use std::time::Duration;
 
 use serde::Serialize;
@@ -81,8 +81,10 @@ impl Transport {
 }
 
 pub(super) fn parse_response<T: DeserializeOwned>(response: Response<Body>) -> Result<T, Error> {
-    serde_json::from_reader(BufReader::new(response.into_body().into_reader()))
-        .map_err(describe_invalid_response)
+    // serde_json parses a reader one byte at a time.
+    let mut body = Vec::new();
+    response.into_body().into_reader().read_to_end(&mut body).map_err(describe_invalid_response)?;
+    serde_json::from_slice(&body).map_err(describe_invalid_response)
 }
 
 pub(super) fn describe_invalid_response(error: impl std::fmt::Display) -> Error {

@@ -262,3 +262,19 @@ fn openapi_document_is_closed_and_the_manual_lists_its_routes() {
         assert!(manual.contains(&format!("`{route}`")), "docs/api.md lacks {route}");
     }
 }
+
+#[test]
+fn feed_with_messages_has_each_text_although_large_texts_end_its_pages_early() {
+    let fixture = Fixture::start(2);
+    let device = fixture.start_user("alice", OFFLINE);
+    let group_id = device.create_group_with("Shelter", &[]);
+    for index in 0..80 {
+        device.send_text(group_id, &format!("{index:02}").repeat(MAX_TEXT_LENGTH / 2));
+    }
+    device.seal_drafts();
+    let entry_count = device.read_whole_feed().unwrap().len();
+    let items = device.follow_messages(0).unwrap().take(entry_count);
+    let streamed: Vec<_> = items.filter_map(|item| item.unwrap().message).collect();
+    assert_eq!(streamed.len(), 80);
+    assert!(streamed == device.list_all_messages(group_id).unwrap());
+}
