@@ -51,7 +51,12 @@ that compete with the new one. So a poll takes the roots that became due since t
 
 Eight was still too many. Each starts a series of about 19 requests, so the rate settled at 1,490 IDs a second. With 300,000
 roots in a real group, every other member received 35 to 80 KB/s of them. A poll now takes only as many from the backlog as
-bring it to eight in all, and at least one, which settles at 203 a second.
+bring it to eight in all, and at least one, which settles at 203 a second, and 11 KB/s in that group.
+
+With 2M orphans imported into its only group, a device applied live messages in 14 to 17 ms at the median, against 14 to 16 ms
+for a member without orphans. In the first 20 s after the import, the slowest took 2.2 s against 0.6 s. The device offers
+imported orphans to the relays, which may have their keys: 2.5 MB/s until it has tried them all. These are development builds
+on a busy machine.
 
 An expired event keeps its row without its payload. It stays in the digests, so sync does not download it again, and when
 its condition is satisfied it becomes a root itself and is fetched. Imported events are pinned: relays store only what

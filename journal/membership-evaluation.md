@@ -44,6 +44,10 @@ drifted by up to 50%.
 Authoring copies the group and applies its own events to the copy. That costs a few milliseconds at this size, and leaves
 one implementation of every permission rule.
 
+A `hoska device` process also joined such a group through three relays on loopback: 250 members with one device each, 10,000
+rotations, 1,000 membership changes and 9,000 old messages. It received 4.5 MB of the 97.5 MB stored, no old message among
+them, and showed its first message after 2.3 s. That was one run of a development build on a busy machine.
+
 ## Evidence
 
 `tests/reference.rs` states the rules as their recursive definitions over explicit sets. `tests/convergence.rs` generates

@@ -60,6 +60,11 @@ an intersection alone, a user whose grant is void has no other cutoff than its o
 And an admin who joined late has seen nothing of a quiet member, which would mark that member's whole history; hence the
 exemption for keys from before the remover's admission. Tests: `late_messages.rs`.
 
+**A sole admin could not recover.** The rules let any member deliver a user's new log, and a test showed it. But the only call
+that took a contact was a grant, which needs an admin. A run through the command line found that the creator of a direct
+conversation could never return. That call now rotates with the log if the caller cannot grant.
+Test: the simulator's `recovered_admin_returns_with_the_help_of_a_member_that_cannot_grant`.
+
 ## A fix that we rejected
 
 A device that starts from the recovery key alone has a link without parents. A thief who sees that link can merge it into

@@ -116,5 +116,8 @@ Each defect was put into the product alone, and seeds 0 to 99 were run.
 | A removed admin's concurrent grants are not void | 0; 14 of 1,000 | `convergence` and `removal`, and a named case |
 | A restart forgets the pending cascade | 0 | `held`, in a named case |
 
+The first four were repeated at commit `0ce855e`, after the commit path had been rewritten. The same checks caught them, in
+13, 12, 3 and 33 seeds.
+
 The last row is a gap of the random scenarios: a commit releases up to 4,096 events, so only the named cases have a
 cascade that spans commits. A smaller batch size for the simulator would close it.

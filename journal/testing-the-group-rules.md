@@ -28,6 +28,20 @@ The targets for bodies sign and encrypt their input with a second implementation
 test vectors. Five minutes of libFuzzer on each of the eight targets, 153 million executions in all, found nothing. The slowest
 target, `message`, ran 2.5 million.
 
+Eight more targets followed. Frames are decoded by derived code, so decoding alone tests little. The four targets for
+connections therefore replay a recorded session into a new relay or device, with one frame replaced. That reaches the handlers,
+at only 70 to 330 inputs a second. Four minutes on one core each found nothing.
+
+| Target | Executions |
+|---|---|
+| `device_to_relay`, `relay_to_relay` | 80,258 and 49,151 |
+| `relay_to_device`, `lan` | 33,568 and 34,948 |
+| `relay_log` | 65,149 |
+| `tls_key`, `roster`, `export` | 424,209, 249,271 and 11.1 million |
+
+Not fuzzed: command-line arguments, page cursors, and the rows of a relay's index and a device's store, which only their own
+process writes.
+
 ## The specification
 
 A throwaway Python script that used only the formulas of `docs/protocol.md`, with the `cryptography` and `blake3` packages,
