@@ -83,7 +83,7 @@ impl History {
         }
     }
 
-    pub fn notice_new_interests(&mut self) {
+    pub fn invalidate_outages(&mut self) {
         self.unreachable_relays = None;
     }
 

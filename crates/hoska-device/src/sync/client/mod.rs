@@ -210,6 +210,7 @@ impl Client {
         while let Some(directory) = self.directories.last() {
             if replica.update_directory(directory.clone())? {
                 self.links.adopt_directory(replica.get_network());
+                self.history.invalidate_outages();
             }
             self.directories.pop();
         }
@@ -272,7 +273,7 @@ impl Client {
         }
         let changes = self.subscriptions.replace_interests(replica.list_topics()?);
         self.has_new_interests = false;
-        self.history.notice_new_interests();
+        self.history.invalidate_outages();
         for old in changes.iter().filter_map(|(old, _)| old.as_ref()) {
             if !self.subscriptions.is_subscribed(old.topic) {
                 replica.set_control_synced(old.topic, false);
