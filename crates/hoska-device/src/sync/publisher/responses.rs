@@ -93,7 +93,14 @@ impl Publisher {
                     batch.failed_edge = batch.failed_edge.or(links.edge());
                     batch.attempt = u32::from(batch.attempt == 0);
                 }
+                // One full home must not keep later batches from the home that still delivers them.
+                let is_delivered =
+                    matches!(refusal, Refusal::Full { .. }) && !batch.receipts.is_empty();
+                let topic = batch.topic;
                 self.reports.extend(build_report(batch, Some(refusal)));
+                if is_delivered {
+                    return self.delay_batch(key, (!self.is_probing(topic)).then_some(now + delay));
+                }
                 self.window.record_overload(departure);
                 self.paused_until[key.lane as usize] = Some(now + delay);
                 self.table.set_state(key, BatchState::Ready);
@@ -133,14 +140,9 @@ impl Publisher {
         let Some(batch) = self.table.get_mut(key) else { return };
         batch.attempt += 1;
         self.reports.extend(build_report(batch, refusal));
-        // A batch with one receipt is being delivered. One such batch per topic looks for a second
-        // relay, so that the retries do not grow with the length of a partition.
         let (topic, attempt, is_delivered) =
             (batch.topic, batch.attempt, !batch.receipts.is_empty());
-        let is_probing = |(_, other): (_, &Batch)| {
-            !other.positions.is_empty() && other.state.get_deadline().is_some()
-        };
-        if is_delivered && self.table.iter_waiting(topic).any(is_probing) {
+        if is_delivered && self.is_probing(topic) {
             self.delay_batch(key, None);
         } else if attempt % ROUTE_COUNT == 0 {
             let delay = RETRY_BACKOFF.draw_delay(attempt / ROUTE_COUNT - 1, &mut self.rng);
@@ -148,6 +150,13 @@ impl Publisher {
         } else {
             self.table.set_state(key, BatchState::Ready);
         }
+    }
+
+    /// A batch with one receipt is being delivered. One such batch per topic looks for a second
+    /// relay, so that the retries do not grow with the length of an outage.
+    fn is_probing(&self, topic: Topic) -> bool {
+        let mut waiting = self.table.iter_waiting(topic);
+        waiting.any(|(_, it)| !it.positions.is_empty() && it.state.get_deadline().is_some())
     }
 
     fn delay_batch(&mut self, key: BatchKey, until: Option<Time>) {
