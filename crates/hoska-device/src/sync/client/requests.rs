@@ -76,6 +76,7 @@ impl Client {
                         ids: ids.iter().map(EventId::to_short).collect(),
                         fallbacks: self.list_holders(topic, attempt),
                         is_audit: false,
+                        is_repeated: attempt >= 2,
                         has_second_route: Some(connection) == first_route && standby.is_some(),
                     };
                     self.start_fetch(connection, topic, fetch);
@@ -99,7 +100,7 @@ impl Client {
             self.start_fetch(
                 connection,
                 topic,
-                Fetch { ids, fallbacks, is_audit: true, has_second_route },
+                Fetch { ids, fallbacks, is_audit: true, has_second_route, is_repeated: false },
             );
         }
     }

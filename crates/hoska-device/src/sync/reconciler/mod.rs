@@ -162,7 +162,8 @@ impl Reconciler {
 
     /// Fetches events outside any round, starting at the last of `fetch.fallbacks`.
     pub fn fetch_events(&mut self, topic: Topic, wrap_hint: WrapHint, mut fetch: Fetch) {
-        if self.queue.len() < MAX_QUEUED_FETCHES && !fetch.ids.is_empty() {
+        let max_count = MAX_QUEUED_FETCHES / if fetch.is_repeated { 2 } else { 1 };
+        if self.queue.len() < max_count && !fetch.ids.is_empty() {
             let holder = fetch.fallbacks.pop().unwrap_or(Holder::Any);
             let (classes, work) = (Vec::new(), Work::Fetch(fetch));
             self.enqueue_task(Task { topic, wrap_hint, holder, classes, rank: 0, work });

@@ -62,6 +62,8 @@ pub struct Fetch {
     pub is_audit: bool,
     /// Whether to try the other connection for what no holder supplies through this one.
     pub has_second_route: bool,
+    /// Whether both connections have been asked before, so that the events may not exist.
+    pub is_repeated: bool,
 }
 
 impl Task {
@@ -70,10 +72,12 @@ impl Task {
         Self { classes: self.classes.clone(), work, ..*self }
     }
 
-    /// A single fetch unblocks held events, so it goes ahead of any backlog of messages.
+    /// A single fetch unblocks held events, so it goes ahead of any backlog of messages, unless it
+    /// is repeated.
     pub fn get_priority(&self) -> Class {
         match self.work {
             Work::Compare(_) => Class::Control,
+            Work::Fetch(Fetch { is_repeated: true, .. }) => Class::Bulk,
             _ => self.classes.first().copied().unwrap_or(Class::Urgent),
         }
     }
