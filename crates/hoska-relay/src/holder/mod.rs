@@ -59,6 +59,8 @@ pub(crate) struct Holder {
     changed_topics: Vec<Topic>,
     /// The log may grow to this length. Measured once per maintenance interval.
     max_log_length: u64,
+    /// The length of a commit that did not fit, until there is that much space.
+    refused_length: u64,
     next_tick: Time,
     next_maintenance: Time,
     pub messages: Vec<Message>,
@@ -89,6 +91,7 @@ impl Holder {
             staged_pushes: Vec::new(),
             changed_topics: Vec::new(),
             max_log_length: 0,
+            refused_length: 0,
             next_tick: now,
             next_maintenance: now,
             messages: Vec::new(),
@@ -151,13 +154,13 @@ impl Holder {
 
     /// Syncs the staged events to disk, and then sends everything that waited for that.
     pub fn commit(&mut self, now: Time) -> Result<()> {
-        let has_events = self.writer.staged_length() > 0;
+        let staged_length = self.writer.staged_length() as u64;
         let (changes, pushes) =
             (std::mem::take(&mut self.staged_changes), std::mem::take(&mut self.staged_pushes));
         match self.writer.commit() {
             Ok(()) => {}
             Err(StorageError::Full) => {
-                self.max_log_length = 0;
+                (self.max_log_length, self.refused_length) = (0, staged_length);
                 self.refuse_uncommitted_publishes();
                 return self.interrupt_uncommitted_pulls(now);
             }
@@ -170,7 +173,7 @@ impl Holder {
             self.progress.note_events(get_partition(&change.0));
             self.note_change(change, position);
         }
-        if has_events {
+        if staged_length > 0 {
             self.context.metrics.commits.inc();
         }
         self.report_size();
@@ -217,6 +220,10 @@ impl Holder {
     fn measure_free_space(&mut self) -> Result<()> {
         let limits = &self.context.limits;
         let usable_bytes = self.writer.get_free_bytes()?.saturating_sub(limits.min_free_bytes);
+        if usable_bytes >= self.refused_length {
+            self.refused_length = 0;
+        }
+        let usable_bytes = if self.refused_length > 0 { 0 } else { usable_bytes };
         let max_log_length = self.writer.log_length().saturating_add(usable_bytes);
         let max_stored_bytes = limits.max_stored_bytes.unwrap_or(u64::MAX);
         self.max_log_length =

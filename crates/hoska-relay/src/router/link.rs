@@ -163,7 +163,7 @@ impl Router {
             link.phase = Phase::Greeted;
             let peer = Peer { id: link.id, link: Some(connection) };
             self.send(peer, PeerFrame::Directory(self.topology.signed().clone()));
-            self.send(peer, PeerFrame::State(self.state));
+            self.send(peer, PeerFrame::State(self.advertised_state));
         }
     }
 

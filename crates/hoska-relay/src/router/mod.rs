@@ -34,6 +34,7 @@ use crate::endpoint::{
 };
 use crate::message::{Context, HolderInput, Message, Peer, RouterInput, ShardInput};
 use crate::protocol::{HolderState, PeerFrame, PeerRequestId};
+use crate::topology::iter_partitions;
 use crate::topology::{Substitutes, Topology};
 
 /// For this long after a start, a missing link is more likely late than failed.
@@ -54,6 +55,8 @@ pub(crate) struct Router {
     local_frames: VecDeque<PeerFrame>,
     /// What this relay advertises.
     state: HolderState,
+    /// What peers were last told: `state`, without the partitions of which no other home is heard.
+    advertised_state: HolderState,
     routes: Vec<Route>,
     are_routes_stale: bool,
     /// What devices have been told.
@@ -90,6 +93,7 @@ impl Router {
             next_push: now,
             local_frames: VecDeque::new(),
             state: HolderState { is_available: true, ..HolderState::default() },
+            advertised_state: HolderState { is_available: true, ..HolderState::default() },
             routes: routes::create_routes(),
             are_routes_stale: true,
             unreachable_relays: Vec::new(),
@@ -198,10 +202,17 @@ impl Router {
         self.are_routes_stale = true;
     }
 
-    fn advertise_state(&mut self, state: HolderState) {
+    fn set_state(&mut self, state: HolderState) {
         if std::mem::replace(&mut self.state, state) != state {
-            self.send_to_links(PeerFrame::State(state));
             self.are_routes_stale = true;
+        }
+    }
+
+    fn advertise_state(&mut self) {
+        let complete = iter_partitions().filter(|it| self.is_complete(*it)).collect();
+        let state = HolderState { complete, ..self.state };
+        if std::mem::replace(&mut self.advertised_state, state) != state {
+            self.send_to_links(PeerFrame::State(state));
         }
     }
 }
@@ -230,7 +241,7 @@ impl Endpoint for Router {
                 self.send_to_subscribers(&topic, PeerFrame::Changed(topic))
             }
             RouterInput::Complete(complete) => {
-                self.advertise_state(HolderState { complete, ..self.state });
+                self.set_state(HolderState { complete, ..self.state });
             }
             RouterInput::Ingested { topic, cost } => self.serving.release_publish(&topic, cost),
             RouterInput::HolderProbed => self.probes.finish_holder_probe(),
@@ -273,7 +284,7 @@ impl Endpoint for Router {
         self.maintain_links(now);
         self.send_probes(now);
         let is_available = !self.is_shutting_down && !self.probes.is_holder_stalled(now);
-        self.advertise_state(HolderState { is_available, ..self.state });
+        self.set_state(HolderState { is_available, ..self.state });
         self.finish_step(now);
         self.expire_deliveries(now);
         self.advance_publishes(now);
@@ -333,7 +344,7 @@ impl Endpoint for Router {
 
     fn begin_shutdown(&mut self, now: Time) {
         self.is_shutting_down = true;
-        self.advertise_state(HolderState { is_available: false, ..self.state });
+        self.set_state(HolderState { is_available: false, ..self.state });
         self.finish_step(now);
     }
 

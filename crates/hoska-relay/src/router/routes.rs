@@ -160,6 +160,7 @@ impl Router {
         self.resync_topics(resynced_topics);
         self.advance_publishes(now);
         self.advance_queries(now);
+        self.advertise_state();
         self.report_readiness();
         self.report_unreachable_relays();
         self.report_substitutes();
