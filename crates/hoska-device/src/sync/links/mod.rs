@@ -329,10 +329,11 @@ impl Links {
     }
 
     fn select_attempt(&self, now: Time) -> Option<(&RelayEntry, Time)> {
+        let has_edge = self.edge.is_some_and(|edge| self.links[&edge].is_responsive(now));
         let is_usable = |entry: &RelayEntry| {
             let mut links = self.links.iter().filter(|(_, link)| link.relay == entry.id);
             links.all(|(connection, _)| self.direct_expiries.contains_key(connection))
-                && (!entry.is_draining || self.edge.is_none())
+                && (!entry.is_draining || !has_edge)
                 && (self.lacks_two_routes(&entry.id, None, now) || !self.has_working_standby(now))
         };
         let queued_count = self.count_queued_handshakes();
