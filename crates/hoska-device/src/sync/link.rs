@@ -3,9 +3,9 @@
 use std::time::Duration;
 
 use bytes::BytesMut;
-use hoska_wire::RelayId;
 use hoska_wire::codec::{self, DecodeError};
 use hoska_wire::frame::{DeviceFrame, RelayFrame, RequestId};
+use hoska_wire::{RelayEntry, RelayId};
 
 use super::Time;
 
@@ -33,6 +33,8 @@ pub(super) enum Phase {
 
 pub(super) struct Link {
     pub relay: RelayId,
+    /// Whether the directory lists the relay and does not drain it.
+    pub is_serving: bool,
     pub phase: Phase,
     pub started_at: Time,
     pub round_trip: Duration,
@@ -58,9 +60,10 @@ pub(super) struct Link {
 }
 
 impl Link {
-    pub fn new(relay: RelayId, now: Time) -> Self {
+    pub fn new(entry: &RelayEntry, now: Time) -> Self {
         Self {
-            relay,
+            relay: entry.id,
+            is_serving: !entry.is_draining,
             phase: Phase::Connecting,
             started_at: now,
             round_trip: Duration::ZERO,

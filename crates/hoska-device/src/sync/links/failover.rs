@@ -43,7 +43,7 @@ impl Links {
     /// link stalls, both are silent and both are kept.
     pub(super) fn supervise_edge(&mut self, now: Time) {
         let Some((edge, standby)) = self.edge.zip(self.standby) else { return };
-        if !self.is_serving(edge) && self.is_healthy(self.standby, now) {
+        if !self.links[&edge].is_serving && self.is_healthy(self.standby, now) {
             return self.swap_roles("relay is draining", now);
         }
         let edge_progress = self.links[&edge].last_progress;

@@ -134,6 +134,10 @@ impl Links {
             Ok(directory) => {
                 self.dialer.adopt_directory(directory);
                 self.directory = directory.clone();
+                for link in self.links.values_mut() {
+                    link.is_serving =
+                        directory.find_relay(&link.relay).is_some_and(|it| !it.is_draining);
+                }
             }
             Err(error) => self.last_error = Some(format!("relay directory is invalid: {error}")),
         }
@@ -293,13 +297,9 @@ impl Links {
         })
     }
 
-    fn is_serving(&self, connection: ConnectionId) -> bool {
-        let entry = self.directory.find_relay(&self.links[&connection].relay);
-        entry.is_some_and(|entry| !entry.is_draining)
-    }
-
     fn is_healthy(&self, connection: Option<ConnectionId>, now: Time) -> bool {
-        connection.is_some_and(|id| self.is_serving(id) && now < self.links[&id].get_silence_time())
+        let link = connection.map(|id| &self.links[&id]);
+        link.is_some_and(|link| link.is_serving && now < link.get_silence_time())
     }
 
     /// A new connection becomes the standby unless there is no edge, so a silent edge without a
@@ -343,7 +343,7 @@ impl Links {
     fn open_link(&mut self, entry: RelayEntry, now: Time) -> ConnectionId {
         let connection = ConnectionId(self.next_id);
         self.next_id += 1;
-        self.links.insert(connection, Link::new(entry.id, now));
+        self.links.insert(connection, Link::new(&entry, now));
         self.opened.push((connection, entry));
         connection
     }
