@@ -1,7 +1,7 @@
 //! Arrival orders, clocks and altered copies.
 
 use hoska_device::model::EventState;
-use hoska_sim::scenario::{Node, Step};
+use hoska_sim::scenario::{Node, Setup, Step};
 use hoska_wire::{Class, Envelope, Header};
 
 use crate::support::Run;
@@ -147,4 +147,25 @@ fn deep_reply_chain_applies_from_its_root_when_that_arrives_last() {
     events.chunks(100).for_each(|events| run.import(1, events));
     run.wait(1000);
     assert_eq!(run.list_shown(1), Vec::from_iter(0..=message));
+}
+
+#[test]
+fn joiner_uploads_an_imported_message_from_before_its_grant_after_a_restart() {
+    let mut run = Run::start(3, 2);
+    let relays = || (0..Setup::default().relay_count).map(Node::Relay);
+    relays().for_each(|relay| run.apply(Step::Pause(relay)));
+    let message = run.send(1);
+    run.set_offline(&[1], true);
+    relays().for_each(|relay| run.cycle_power(relay));
+    run.grant(0, 2);
+    run.wait(10_000);
+    assert_eq!(run.find_state(0, message), None);
+
+    run.set_offline(&[2], true);
+    run.transfer(1, 2);
+    assert_eq!(run.find_state(2, message), Some(EventState::Opaque));
+    run.cycle_power(Node::Device(2));
+    run.set_offline(&[2], false);
+    run.wait_until(|run| run.is_applied(0, message));
+    run.finish();
 }
