@@ -81,3 +81,5 @@ the checks for removal, dependency order or duplicates.
 
 Promise 6 is therefore not met in general. The README names the exceptions: all homes of a topic
 unreachable, a dishonest relay with a second fault, and imports from before a grant.
+
+The five simulator exemptions were then narrowed or removed: see [ten-second-promise.md](ten-second-promise.md).

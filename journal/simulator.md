@@ -42,9 +42,8 @@ The last two came from named cases and the others from seeds. Later runs found t
 | 6 | A fix for reconnection storms replaced a lost standby only after 2 to 15 s, and a dishonest edge went unaudited meanwhile. 34 seeds failed within the first few thousand. | 1 to 4 s, with which 0 of 5,000 failed. |
 | 6 | A stale admin granted a current member, so it sent no invitation. That member had applied a concurrent removal, which the grant survived. It was live again and never synced the group. | A grant always invites its target's devices. |
 
-**Open:** a member does not upload an imported message from before its own grant, because it compares only the epochs that
-it may read. Such a message is not saved, so no promise is broken, but a stranger would have carried it. The deadline
-check exempts it. The fix is a range of epochs that is compared for upload only.
+A member also did not upload an imported message from before its own grant, and the deadline check exempted that.
+[ten-second-promise.md](ten-second-promise.md) has the fix, and those of the late deliveries below.
 
 ## Failures that were the simulator's
 

@@ -1,0 +1,74 @@
+# Late deliveries under combined faults
+
+16 of 100,008 seeds delivered or saved late ([simulator.md](simulator.md)), and a review found five exemptions of the deadline
+check wider than the promise ([independent-review.md](independent-review.md)).
+
+## The check
+
+| Before | Now |
+|---|---|
+| No deadline with an unreliable relay and a second faulty one | Every side with a working relay has deadlines |
+| With two relays out of reach, notices, saved events and members' history were exempt | All are due. Per topic, only a side with an unreliable relay and no working home is limited to what a working relay stores. |
+| A notice was due only while its sender was connected | Also whenever a working relay has it |
+| Any unapplied invitation excused a member | Only one that names a key that the member has not applied |
+| A member need not upload an import that it cannot read | It must, until a relay has stored it |
+
+Two cases are no longer due, because no device could have met them. In seed 65323, a notice had one receipt from a relay that
+discarded it and one from a relay that then stayed down. In 1000002560, a device reached only a relay that had discarded an
+event and still claimed to be complete; such a relay no longer counts as working.
+
+We expected the stricter check to fail often. With the unchanged product it failed 1 of 4,000 seeds, for a known cause:
+ordinary seeds rarely keep two relay faults for ten seconds. Seeds from 1,000,000,000 on therefore overlap relay faults. In one
+run of both ranges in similar numbers, they gave 34 of the 37 failures.
+
+## Causes
+
+| Seeds | Cause | Fix |
+|---|---|---|
+| 12484, 41538, 52582, 56058, 63896 | Both comparisons ended at the discarding holder: the other home failed once, or the first holder was recorded per topic and overwritten by another class. | Holders are recorded per class. Retries cycle through the holders, and a round at a relay that the other comparison used is repeated. |
+| 56045 | One relay was the edge's holder and the standby. | The edge compares again elsewhere. |
+| 13539, 20938 | A fetch used one connection, which corrupted or omitted. | It ends with a query through the other. An announced ID is checked twice. |
+| 28991, 32692, 74073 | `Full` paused for 5 to 7.5 s, and the direct route led to the same dropping relay. | 2 to 3 s, and direct routes skip the edge and the standby. |
+| 65942, 72352, 86094 | No relay fault. A device was linked concurrently with its user's removal and readmission. It applied the removal and never learned that it was live. | Members that apply both the link and the grant invite it. |
+| 1000000664 | The standby moved to the other side of a partition, so a dishonest edge went unaudited. | Listeners, below. |
+| 81874 | The standby was lost before it announced what the edge had omitted, and no other was reachable. | A second comparison through the edge after 8 s. |
+| 1000004365 | The only reachable relay restarted after a power loss. The device kept the dead connection, on which it sent nothing. | One heartbeat request per silence provokes the reset. |
+| 1000012868 | A batch with one receipt waited for another batch to be saved, which depended on it. **Unbounded.** | `MissingDependencies` wakes the batch that has them. |
+| 1000005161 | An invited device without a home did not ask for history. | It asks for the control events. |
+| 1000012285, 1000009009 | An isolated relay had an older directory, or a device kept outages derived from one. | The device sends its directory, and derives them again. |
+| 1000007410 | Batches that one full home refused filled the window at every retry. | With one receipt they wait per topic. |
+| 1000051973 | Requests for the dependencies of corrupted events starved the standby's catch-up. | From the third attempt on they have the lowest priority. |
+| 9107, 1000045337 | A relay whose commit did not fit claimed to be complete a second later. | It stays full until that commit would fit. |
+| 1000027770 | A home that heard no other home told its peers only when the links closed, after 10 s. | It tells them when it bypasses the links. |
+
+The fixes were made in groups, and every change shifts the random draws. So the attribution comes from reading traces, not from
+removing each fix alone. The regressions run each scenario with four seeds.
+
+## Options
+
+**Listeners instead of a moving standby.** Moving costs one handshake and hears two sides, each through one relay. Now a device
+adds audit connections until two reach each relay, which covers a dishonest relay and up to four sides, and a dishonest edge can
+no longer steer the standby. The cost is two more connections and comparisons per device and further side, only during a
+partition, and it was not measured with a fleet. The highest latency of a stream is 2.7 to 3.4 s with two sides, and 2.5 to 3.4 s
+with three sides and one omitting relay.
+
+**Resync unless two homes stayed linked** was written first, since the one continuous home may be the dishonest one. It made an
+edge whose links stall resync all its devices, which `links_that_stall_for_seconds_stay_open_and_lose_nothing` forbids, because
+that is how overload looks. It was dropped before a commit.
+
+**A periodic comparison within ten seconds** would hide most of these causes. By arithmetic, 110,000 devices with ten topics
+would send 220,000 queries a second, and 100 topics take 34 KB or 5 s of a 2G uplink. Every 30 minutes it is 1,200 a second. That
+meets no deadline and only bounds unknown defects.
+
+**Imports through the upload queue** would be durable without a change to the rounds, but would send a whole export that relays
+already have. Always comparing the foreign epochs would list one for every fetched parent on every connection. They are compared
+only while a durable mark on the topic says that imports are unconfirmed.
+
+Without faults the cost is small: 100 quiet topics still sync in 0.15 s and 3.4 s, and the 2G backlog takes 35.3 s instead of
+34.9 s, which includes other changes of the same period.
+
+## Open
+
+[docs/testing.md](../docs/testing.md#results) lists what still fails. A damaged record needs the relay to remove it from its
+digests, so that members see the gap. A standby that is cut from one home needs `Unreachable` for single relays, which would make
+a whole fleet dial every failed relay.
