@@ -2,13 +2,14 @@
 
 use std::collections::BTreeMap;
 
-use foldhash::{HashMap, HashSet};
+use foldhash::HashSet;
 use hoska_wire::{EventId, Topic};
 use rusqlite::{Connection, OptionalExtension, Params, Row};
 
 use crate::counters::{Counters, Counts};
 use crate::feed::Change;
 use crate::filter::{AbsenceFilter, Index};
+use crate::outcome_cache::OutcomeCache;
 use crate::{Candidate, Condition, Error, Event, Gate, Origin, Outcome, Ready, State};
 
 /// A transaction on the gate. Dropping it rolls everything back.
@@ -20,8 +21,7 @@ pub struct Batch<'a> {
     pub(crate) held_counts: BTreeMap<Topic, u64>,
     /// The IDs of candidates that have no state yet.
     pub(crate) unresolved: HashSet<EventId>,
-    /// Caches the outcomes of dependencies: hundreds of events name the same one.
-    outcomes: HashMap<EventId, Outcome>,
+    outcomes: OutcomeCache,
     pub(crate) filter: AbsenceFilter,
     is_committed: bool,
 }
@@ -33,10 +33,10 @@ impl<'a> Batch<'a> {
         Ok(Self {
             connection,
             counters: gate.counters,
+            outcomes: gate.outcomes,
             gate,
             held_counts: BTreeMap::new(),
             unresolved: HashSet::default(),
-            outcomes: HashMap::default(),
             filter: AbsenceFilter::default(),
             is_committed: false,
         })
@@ -85,8 +85,8 @@ impl<'a> Batch<'a> {
     ) -> Result<Option<Ready>, Error> {
         let mut first_missing = None;
         for id in dependencies {
-            let outcome = match self.outcomes.get(&id) {
-                Some(&outcome) => Some(outcome),
+            let outcome = match self.outcomes.get(id) {
+                Some(outcome) => Some(outcome),
                 None => self.get_outcome(id)?.inspect(|&outcome| {
                     self.outcomes.insert(id, outcome);
                 }),
@@ -136,6 +136,7 @@ impl<'a> Batch<'a> {
         self.execute("RELEASE gate", [])?;
         self.is_committed = true;
         self.gate.counters = self.counters;
+        self.gate.outcomes = self.outcomes;
         Ok(())
     }
 

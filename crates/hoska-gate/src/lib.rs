@@ -14,6 +14,7 @@ mod feed;
 mod filter;
 mod held;
 mod orphans;
+mod outcome_cache;
 
 use std::time::Duration;
 
@@ -26,6 +27,7 @@ use counters::Counters;
 pub use counters::Counts;
 pub use feed::{Change, Entry};
 pub use orphans::Root;
+use outcome_cache::OutcomeCache;
 
 /// Creates the gate's tables.
 pub const SCHEMA: &str = include_str!("schema.sql");
@@ -173,17 +175,22 @@ impl From<Ready> for Candidate {
     }
 }
 
-/// The committed state of a gate, of which only counters are in memory.
+/// The committed state of a gate, of which only a constant amount is in memory.
 #[derive(Clone, Debug)]
 pub struct Gate {
     limits: Limits,
     counters: Counters,
+    outcomes: OutcomeCache,
 }
 
 impl Gate {
     /// Opens the gate in a database that has [`SCHEMA`].
     pub fn open(connection: &Connection, limits: Limits) -> Result<Self, Error> {
-        Ok(Self { limits, counters: Counters::load(connection)? })
+        Ok(Self {
+            limits,
+            counters: Counters::load(connection)?,
+            outcomes: OutcomeCache::default(),
+        })
     }
 
     /// Starts a transaction, which is nested if `connection` is in one. The caller's own writes

@@ -5,7 +5,6 @@ use std::num::NonZeroUsize;
 use std::sync::Arc;
 use std::time::Duration;
 
-use foldhash::HashMap;
 use hoska_gate::Batch;
 use hoska_group::{Author, Contact, DeviceSecrets, Group, LocalDevice, UserLog};
 use hoska_wire::{EventId, Topic, codec};
@@ -24,6 +23,8 @@ use crate::replica::Changes;
 
 /// A group that is not cached is replayed from the store when it is next needed.
 const CACHED_GROUP_COUNT: NonZeroUsize = NonZeroUsize::new(256).unwrap();
+/// Each key keeps its view in memory.
+const CACHED_KEY_COUNT: NonZeroUsize = NonZeroUsize::new(16).unwrap();
 
 /// What events wait for besides other events. The values are stored.
 pub enum Facet {}
@@ -46,6 +47,7 @@ pub struct Memory {
     /// The user's name and log, once the device is linked.
     pub contact: Option<Arc<Contact>>,
     pub groups: LruCache<Topic, Arc<Group>>,
+    pub key_accesses: LruCache<(Topic, EventId), KeyAccess>,
     /// Groups that lack no revocation that this device knows from elsewhere.
     pub groups_with_current_logs: BTreeSet<Topic>,
     /// Groups that may have drafts to seal or a rotation to make once they are synced.
@@ -72,6 +74,7 @@ impl Memory {
             secrets,
             contact: contact.map(Arc::new),
             groups,
+            key_accesses: LruCache::new(CACHED_KEY_COUNT),
             groups_with_current_logs: BTreeSet::new(),
             groups_with_work: BTreeSet::new(),
             synced_topics: BTreeSet::new(),
@@ -87,6 +90,7 @@ impl Memory {
     /// Forgets what a transaction that was rolled back may have changed.
     pub fn clear_caches(&mut self) {
         self.groups.clear();
+        self.key_accesses.clear();
         self.groups_with_current_logs.clear();
         self.answer_log.clear();
     }
@@ -120,7 +124,6 @@ impl Signer {
 pub struct Transaction<'a> {
     pub gate: Batch<'a>,
     pub memory: &'a mut Memory,
-    pub key_accesses: HashMap<(Topic, EventId), KeyAccess>,
     pub buckets: RowCache<Bucket>,
     pub chains: RowCache<ChainEnds>,
     pub draft_blocks: RowCache<Block>,
@@ -139,7 +142,6 @@ impl<'a> Transaction<'a> {
         Self {
             gate,
             memory,
-            key_accesses: HashMap::default(),
             buckets: RowCache::default(),
             chains: RowCache::default(),
             draft_blocks: RowCache::default(),

@@ -34,7 +34,7 @@ pub enum KeyAccess {
 
 impl Transaction<'_> {
     pub fn get_key_access(&mut self, topic: Topic, key_id: EventId) -> Result<KeyAccess, Error> {
-        if let Some(access) = self.key_accesses.get(&(topic, key_id)) {
+        if let Some(access) = self.memory.key_accesses.get(&(topic, key_id)) {
             return Ok(access.clone());
         }
         let Some(view) = self.find_group(topic)?.and_then(|group| group.get_key_view(key_id))
@@ -50,7 +50,7 @@ impl Transaction<'_> {
                 KeyAccess::Readable(Arc::new(ReadKey { view, secret, content_key }))
             }
         };
-        self.key_accesses.insert((topic, key_id), access.clone());
+        self.memory.key_accesses.put((topic, key_id), access.clone());
         Ok(access)
     }
 
