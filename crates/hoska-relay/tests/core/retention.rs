@@ -8,6 +8,8 @@ use hoska_relay::storage::{MemoryStorage, Storage};
 use hoska_wire::frame::Holder;
 use hoska_wire::query::{Answer, Query};
 use hoska_wire::{Class, Envelope, Epoch};
+use rand::rngs::StdRng;
+use rand::{RngExt, SeedableRng};
 
 use crate::cluster::Cluster;
 use crate::support::{Group, list_ids};
@@ -188,4 +190,51 @@ fn full_relays_save_again_once_messages_have_expired() {
     assert!(cluster.publish(0, &messages).receipts.is_empty());
     pass_days(&mut cluster, 31);
     cluster.save(0, &messages);
+}
+
+/// Restarts a random relay with a backup, an empty disk, no index, or an index that lost writes.
+fn damage_relay(cluster: &mut Cluster, backups: &mut [MemoryStorage], rng: &mut StdRng) {
+    let relay = rng.random_range(0..backups.len());
+    cluster.kill(relay);
+    let mut storage = MemoryStorage::clone(&cluster.nodes[relay].storage);
+    match rng.random_range(0..4) {
+        0 => std::mem::swap(&mut storage, &mut backups[relay]),
+        1 => storage = MemoryStorage::default(),
+        2 => storage.clear_index().unwrap(),
+        _ => storage.lose_unsynced_writes(rng.random_range(0..8)),
+    }
+    cluster.restart_from(relay, storage);
+}
+
+#[test]
+fn random_faults_delete_nothing_early_and_keep_nothing_forever() {
+    for seed in 0..3 {
+        let (mut cluster, mut rng) = (Cluster::start(3), StdRng::seed_from_u64(seed));
+        enable_retention(&mut cluster);
+        let (mut group, mut backups) = (cluster.create_group(seed), <[_; 3]>::default());
+        // The messages of each period of four days, with the threads above them.
+        let (mut periods, mut thread) = (Vec::new(), Vec::new());
+        for _ in 0..20 {
+            let messages = save_epoch(&mut cluster, &mut group);
+            match thread.last().filter(|_| rng.random_bool(0.9)) {
+                Some(parent) => thread.push(group.create_reply(Class::Message, parent)),
+                None => thread = vec![messages[0].clone()],
+            }
+            cluster.save(0, &thread[thread.len() - 1..]);
+            periods.push(list_ids(messages.iter().chain(&thread)));
+            cluster.now += 4 * DAY;
+            // The fault interrupts a sweep.
+            cluster.run_steps(rng.random_range(0..50));
+            damage_relay(&mut cluster, &mut backups, &mut rng);
+            cluster.run_for(4);
+            for relay in 0..3 {
+                let stored = cluster.read_stored_ids(relay, group.topic);
+                let mut expected = periods.iter().rev().take(7).flatten();
+                assert!(expected.all(|id| stored.contains(id)), "seed {seed}, relay {relay}");
+            }
+        }
+        cluster.save(0, &[group.rotate_key()]);
+        pass_days(&mut cluster, 80);
+        check_stored(&mut cluster, &[0, 1, 2], &group, &[]);
+    }
 }

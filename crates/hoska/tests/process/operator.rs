@@ -5,8 +5,9 @@ use std::process::Command;
 
 use hoska::process::{ChildProcess, DeviceProcess, Manifest};
 use hoska_device::model::OperationState;
-use hoska_relay::files::read_json;
+use hoska_relay::files::{read_json, read_key, write_json};
 use hoska_relay::provision::Operator;
+use hoska_wire::Directory;
 use serde_json::Value;
 
 use crate::support::command::{format_path, run_command, run_json};
@@ -138,4 +139,39 @@ fn publish_fails_until_every_relay_confirms_the_directory() {
     fixture.restart_relays(&[0]);
     fixture.cluster.wait_until_ready(0).unwrap();
     run_command(&root, &publish).expect_success();
+}
+
+#[test]
+fn returning_device_reports_the_messages_that_expired() {
+    let fixture = Fixture::start(3);
+    // The operator's command refuses a period that a test can wait for.
+    let current = fixture.cluster.operator.directory().clone();
+    let directory =
+        Directory { version: current.version + 1, retention_seconds: Some(1), ..current };
+    let signed = directory.sign(&read_key(&fixture.get_path("network/operator.key")).unwrap());
+    for relay in &fixture.cluster.relays {
+        write_json(&relay.files.config_file.with_file_name("directory.json"), &signed).unwrap();
+    }
+    let [alice, mut bob, carol] =
+        ["alice", "bob", "carol"].map(|name| fixture.start_user(name, ONLINE));
+    let group_id = alice.create_group_with("Shelter", &[&bob, &carol]);
+    bob.wait_for_membership(group_id, true, TIMEOUT).unwrap();
+    bob.process.stop().unwrap();
+    for text in ["first", "second"] {
+        alice.wait_until_saved(alice.send_text(group_id, text), TIMEOUT).unwrap();
+    }
+    let count_events =
+        || [0, 1, 2].map(|index| fixture.cluster.get_relay_status(index).unwrap().event_count);
+    alice.wait_until_all_saved();
+    let initial_count = count_events().into_iter().max().unwrap();
+    // Replaces the key, with as many control events as there are messages.
+    alice.remove_member(group_id, carol.get_identity().unwrap().user_id.unwrap(), None).unwrap();
+    alice.wait_until_all_saved();
+    wait_until("the messages have expired", || count_events() == [initial_count; 3]);
+
+    bob.restart(ONLINE).unwrap();
+    wait_until("the device counts them", || bob.get_group(group_id).unwrap().missed_count == 2);
+    let read = ["read", "Shelter", "--data-dir", format_path(&bob.data_directory)];
+    let notes = run_command(&bob.data_directory, &read).stderr;
+    assert!(notes.contains("2 of this group's messages expired"), "{notes}");
 }
