@@ -58,6 +58,8 @@ pub fn check_fixtures(source: &Path) {
         check_store(&device, &expected);
         check_store_continues(&device, &root, expected.group_id);
     }
+    let unclean = start_device(&root.join("unclean"), OFFLINE);
+    check_conversation(&unclean, expected.group_id, &TEXTS, &expected.exported);
     check_export(&root, &expected);
     check_relay(&root, &expected);
 }

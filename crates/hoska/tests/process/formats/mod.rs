@@ -8,6 +8,7 @@
 //! | `device/` | Bao's store after SIGKILL, with events and operations in every state but `rejected` |
 //! | `backup/` | A backup of that store |
 //! | `reader/` | The store of a member who has received nothing yet |
+//! | `unclean/` | That store with the export's events, the last of which is only in the redo log |
 //! | `export.ndjson` | All events of the admin, including those that Bao waits for |
 //! | `operator/` | The operator's directory, with the keys and configurations of two relays |
 //! | `relay/` | The data directory of one of them |

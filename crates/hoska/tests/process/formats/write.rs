@@ -61,6 +61,7 @@ pub fn write_fixtures(output_directory: &Path) {
 
     let mut export = fs::File::create(get_output("export.ndjson")).unwrap();
     std::io::copy(&mut amina.export_events(0).unwrap().reader, &mut export).unwrap();
+    write_unclean_store(&reader.data_directory, amina, &get_output("unclean"));
     let exported = read_conversation(amina, group_id);
     let expected =
         Expected { group_id, operation_ids, relay_event_count, store, exported, relayed };
@@ -162,6 +163,19 @@ impl Scenario {
         amina.seal_drafts();
         amina.get_operation(operation_id).unwrap().event_id.unwrap()
     }
+}
+
+/// Copies the store while it is open, as a crash right after a live message would leave it.
+fn write_unclean_store(store: &Path, source: &Client, destination: &Path) {
+    let lines = source.export_lines(0).unwrap();
+    let mut envelopes = Vec::from_iter(lines.iter().map(|it| decode_line(it.as_bytes()).unwrap()));
+    let last_message = envelopes.pop().unwrap();
+    let mut engine = Engine::open(store, Environment::default()).unwrap();
+    engine.import(envelopes).unwrap();
+    while engine.prepare_export().unwrap() {}
+    engine.receive(vec![last_message]).unwrap();
+    copy_without_logs(store, destination);
+    assert_ne!(fs::metadata(destination.join("redo.db-wal")).unwrap().len(), 0);
 }
 
 fn copy_without_logs(source: &Path, destination: &Path) {
