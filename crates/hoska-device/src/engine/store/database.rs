@@ -71,6 +71,9 @@ pub fn select_journal(connection: &Connection, workload: Workload) -> Result<(),
     }
     // This opens a new WAL.
     checkpoint(connection)?;
+    if workload != Workload::Append {
+        sqlite::enable_fdatasync(connection);
+    }
     Ok(())
 }
 
