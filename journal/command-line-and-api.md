@@ -41,9 +41,28 @@ file, which then does not change, 1 MiB per call. The WAL grows meanwhile. Two t
 - The first design gave the file to another thread. Closing any descriptor of a file releases the process's POSIX locks
   on it, which would have unlocked the store. The engine now owns the descriptor until its connection has closed.
 - I replaced the blocking backup too, and put it back: the simulator's disks are a SQLite VFS, which a plain file read
-  bypasses. `hoska restore` still uses it, and takes 38 s for 3.1 GB.
+  bypasses.
 
 Left as it is: listing groups sums one row per key (1 ms, and 7 ms with 10,000 keys).
+
+## The commands that had not been timed
+
+The benchmark covered about half of the commands. It now compares its rows with `--help` and the OpenAPI document. The
+worst rows at 5M messages were bulk ones. The small case is three alternating runs on 50,000 messages, in which both
+versions of `follow` and `read` used one device. The large case is one run each, with store changes in between. The load
+average was 50 to 90.
+
+| Change | Small case, seconds | 5M messages, seconds |
+|---|---|---|
+| `follow` gets messages in the feed, not by one request each | 20,000 messages: 2.3–2.8 to 0.45–0.66 | 100,000 messages: 23.9 to 4.2 |
+| `restore` copies the file instead of writing it through a WAL | 0.43–0.60 to 0.09–0.21 | 35.8 to 7.9 |
+| `read --all` parses from a buffer, writes once per page and prefetches | 0.87–1.09 to 0.76–1.14 | 101 to 98 |
+
+The last was a wrong guess, or too small to see on this machine. The command had used as much CPU as the device, so I
+expected overlapping them to halve the time. The device's own profile is flat: several SQLite lookups per message.
+
+Left as they are: export and the import of duplicates, at 32 to 39 s and 39 to 47 s for 5.5M events, with no
+profile entry above 10%; and an incremental export, which repeats all held events because they have no sequence.
 
 ## Input
 
@@ -57,3 +76,6 @@ Left as it is: listing groups sums one row per key (1 ms, and 7 ms with 10,000 k
   and no response outside the schema. It cannot generate NDJSON, and backup was excluded.
 - **Missed by all of that.** An independent model-run check found that an empty `idempotency_key`, as from an unset
   shell variable, counted as a key, so every later message was dropped as a repetition with status 200. It is refused now.
+- **Relay addresses.** `network create` signed `https://host:7400`, `0.0.0.0:7400` and addresses with spaces into the
+  directory. They are refused now. Of 84 generated variants of `relay.toml`, `directory.json` and a network file, none was
+  misread.
