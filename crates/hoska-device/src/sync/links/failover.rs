@@ -3,10 +3,13 @@
 use std::time::Duration;
 
 use super::{EDGE_HEARTBEAT_INTERVAL, Links, STANDBY_HEARTBEAT_INTERVAL};
+use crate::sync::link::Phase;
 use crate::sync::{ConnectionId, Time};
 
 /// After the standby has answered a probe, the edge has at least this long to answer as well.
 const MIN_PROBE_GRACE: Duration = Duration::from_millis(100);
+/// Until `Welcome`, the round trip is that of the handshake, which may have waited for seconds.
+const WELCOME_TIMEOUT: Duration = Duration::from_secs(3);
 /// Failovers from an edge that still responds are this far apart, so that they cannot oscillate.
 const SUSPICION_INTERVAL: Duration = Duration::from_secs(10);
 
@@ -46,6 +49,12 @@ impl Links {
         if !self.links[&edge].is_serving && self.is_healthy(self.standby, now) {
             return self.swap_roles("relay is draining", now);
         }
+        if self.get_welcome_deadline().is_some_and(|time| now >= time)
+            && self.links[&standby].phase == Phase::Welcomed
+            && self.is_healthy(self.standby, now)
+        {
+            return self.swap_roles("edge does not answer Hello", now);
+        }
         let edge_progress = self.links[&edge].last_progress;
         self.probe = self.probe.filter(|probe| edge_progress < probe.sent_at);
         let is_probe_due = self.get_probe_time().is_some_and(|time| now >= time);
@@ -70,6 +79,11 @@ impl Links {
         let is_probe_unanswered = self.probe.is_some_and(|probe| probe.answered_at.is_none());
         self.is_healthy(self.standby, now)
             && (!is_probe_unanswered || self.is_healthy(self.edge, now))
+    }
+
+    pub(super) fn get_welcome_deadline(&self) -> Option<Time> {
+        let Phase::AwaitingWelcome(hello_time) = self.links[&self.edge?].phase else { return None };
+        Some(hello_time + WELCOME_TIMEOUT)
     }
 
     pub(super) fn get_probe_time(&self) -> Option<Time> {

@@ -249,9 +249,10 @@ impl Links {
         }
         let roles = self.edge.iter().chain(&self.standby);
         let silences = roles.map(|connection| self.links[connection].get_silence_time());
-        let supervision = self.get_probe_time().into_iter().chain(self.get_failover_time());
+        let supervision =
+            [self.get_probe_time(), self.get_failover_time(), self.get_welcome_deadline()];
         let attempt = self.select_attempt(now);
-        (silences.chain(supervision).filter(|time| *time > now))
+        (silences.chain(supervision.into_iter().flatten()).filter(|time| *time > now))
             .chain(self.iter_expiries(now).map(|(_, time)| time))
             .chain(attempt.map(|(_, time)| time))
             .min()
