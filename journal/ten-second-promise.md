@@ -40,7 +40,7 @@ run of both ranges in similar numbers, they gave 34 of the 37 failures.
 | 1000051973 | Requests for the dependencies of corrupted events starved the standby's catch-up. | From the third attempt on they have the lowest priority. |
 | 9107, 1000045337 | A relay whose commit did not fit claimed to be complete a second later. | It stays full until that commit would fit. |
 | 1000027770 | A home that heard no other home told its peers only when the links closed, after 10 s. | It tells them when it bypasses the links. |
-| 1000302930 | A handshake that waited for seconds counted as the round trip, so an edge that failed right after it was kept. | Three seconds for `Welcome` if the standby has answered. |
+| 1000302930, 1000303828 | A handshake that waited for seconds counted as the round trip. An edge that failed right after it was kept, and a publish timed out after 7 s. | Three seconds for `Welcome` if the standby has answered, and at most 1 s of round trip in a publish timeout. |
 
 The fixes were made in groups, and every change shifts the random draws. So the attribution comes from reading traces, not from
 removing each fix alone. The regressions run each scenario with four seeds.

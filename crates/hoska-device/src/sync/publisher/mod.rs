@@ -27,6 +27,8 @@ const MIN_WINDOW: usize = 3 << 10;
 /// mean a busy device than a full uplink, and a smaller window would only starve its sends.
 const MIN_FAST_WINDOW: usize = 32 << 10;
 const SLOW_ROUND_TRIP: Duration = Duration::from_millis(150);
+/// A longer round trip was measured across a stall, and must not extend the timeouts.
+const MAX_ROUND_TRIP: Duration = Duration::from_secs(1);
 const MAX_WINDOW: usize = 1 << 20;
 /// Several batches share the window, so that the link is busy while receipts travel.
 const BATCHES_PER_WINDOW: usize = 3;
@@ -268,7 +270,9 @@ impl Publisher {
         let queued_length = self.table.sum_in_flight(Lane::Bulk);
         let edge = links.edge().and_then(|edge| links.get(edge));
         let (round_trip, tolerance) = edge
-            .map(|link| (link.round_trip + links.local_delay, link.get_tolerance()))
+            .map(|link| {
+                (link.round_trip.min(MAX_ROUND_TRIP) + links.local_delay, link.get_tolerance())
+            })
             .unwrap_or_default();
         let Some(batch) = self.table.get_mut(key) else { return };
         let connection = match batch.attempt % ROUTE_COUNT {
