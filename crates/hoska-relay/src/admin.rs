@@ -18,7 +18,9 @@ use tokio_rustls::client::TlsStream;
 /// credential will do, because a directory carries its own signature.
 pub(crate) const ADMIN_PROTOCOL: &[u8] = b"hoska-admin/1";
 
-const REQUEST_TIMEOUT: Duration = Duration::from_secs(3);
+const STATUS_TIMEOUT: Duration = Duration::from_secs(3);
+/// Longer, because a relay confirms a directory only after the commits that are queued before it.
+const PUBLISH_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// A relay's report on itself.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -85,13 +87,14 @@ async fn send_request(
     relay: &RelayEntry,
     directory: Option<SignedDirectory>,
 ) -> Result<RelayStatus, AdminError> {
+    let timeout = if directory.is_some() { PUBLISH_TIMEOUT } else { STATUS_TIMEOUT };
     let exchange = async {
         let mut stream = connect(relay, ADMIN_PROTOCOL, &network.credential.key).await?;
         stream.write_all(&network.credential.signature.0).await?;
         write_frame(&mut stream, &directory).await?;
         read_frame(&mut stream).await
     };
-    let result = tokio::time::timeout(REQUEST_TIMEOUT, exchange).await;
+    let result = tokio::time::timeout(timeout, exchange).await;
     let address = relay.address.clone();
     match result.unwrap_or_else(|elapsed| Err(elapsed.into())) {
         Ok(Some(status)) => Ok(status),
