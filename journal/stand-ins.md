@@ -44,7 +44,13 @@ Real processes on a shared 32-core machine at a load average of 30 to 70. "After
 | `reconnect-with-hung-relays.toml` | 7 of 8 | 18 of 18 |
 | `relay-outages.toml`, which pauses the relays and has 30 groups | 1 of 3, up to 14 s late | 3 of 3 |
 
-In the first scenario the slowest returning device still takes about 9 s, also in runs where every group has a home.
+In the first scenario the slowest returning device took about 9 s, also in runs where every group had a home.
+
+Twelve later runs, with uplink pacing added, overlapped a period in which the machine's load average rose to 534. Two of
+them were `relay-outages.toml` with 100 devices in groups of 80 to 100. **Eight failed the ten-second bound,** with
+latencies of up to 33 s. Each of those had an fsync p99 of 480 to 900 ms and send calls that were themselves 1.3 to 9.4 s
+late; the four clean ones, one of them with 100 devices, had at most 34 ms. Six more runs of the same binary after that
+period were clean. I attribute the failures to the host, but did not trace them.
 
 The simulator had exempted events that only members hold on a side without homes. Without that exemption, 3,000 seeds pass.
-History requests were not measured in a group of hundreds.
+The duplicate uploads that history requests cause were not counted.
