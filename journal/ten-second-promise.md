@@ -68,6 +68,17 @@ only while a durable mark on the topic says that imports are unconfirmed.
 Without faults the cost is small: 100 quiet topics still sync in 0.15 s and 3.4 s, and the 2G backlog takes 35.3 s instead of
 34.9 s, which includes other changes of the same period.
 
+## Runs
+
+| Commit | Seeds with a reported result | Ordinary seeds that fail | Seeds with overlapping faults that fail |
+|---|---|---|---|
+| `8cff6fb`, with the wider exemptions | 100,008, all ordinary | 16 late | |
+| `6298028` | 91,456, about half of each kind | 3 | 34 |
+| `41dc773` | 95,404 others, about half of each kind | 1 | 11 |
+
+Some workers of the last two runs reported no totals, so the counts of seeds are lower bounds. Two of the last 12 scenarios pass
+after later changes, and were not diagnosed. The other ten were classified from the ends of their traces only.
+
 ## Open
 
 [docs/testing.md](../docs/testing.md#results) lists what still fails. A damaged record needs the relay to remove it from its
