@@ -11,7 +11,11 @@ use crate::engine::store::keyring::ReadKey;
 use crate::thread_pool::POOL;
 
 /// Batch verification costs less per signature up to about this size.
-const CHUNK_LENGTH: usize = 512;
+const MAX_CHUNK_LENGTH: usize = 512;
+/// Chunks start at twice this length and grow by it, so that the writer gets its first verdicts early.
+const CHUNK_LENGTH_STEP: usize = 64;
+/// This many threads verify as fast as the writer applies, so its help would only delay the commit.
+const SUFFICIENT_THREAD_COUNT: usize = 3;
 
 pub struct Unverified {
     pub candidate: Candidate,
@@ -33,13 +37,12 @@ pub struct Verifier {
 struct Job(Mutex<Option<(Vec<Unverified>, mpsc::SyncSender<Verdicts>)>>);
 
 impl Job {
-    /// Returns false if another thread has taken the chunk.
-    fn try_run(&self) -> bool {
+    /// Does nothing if a thread has taken the chunk.
+    fn run_once(&self) {
         let work = self.0.lock().unwrap_or_else(PoisonError::into_inner).take();
-        let Some((chunk, sender)) = work else { return false };
+        let Some((chunk, sender)) = work else { return };
         // The receiver is gone only if the transaction has failed.
         let _ = sender.send(verify_chunk(chunk));
-        true
     }
 }
 
@@ -50,9 +53,9 @@ impl Verifier {
 
     pub fn push(&mut self, message: Unverified) {
         self.waiting.push(message);
-        if self.waiting.len() == CHUNK_LENGTH {
+        if self.waiting.len() >= self.compute_chunk_length() {
             self.submit_chunk();
-            self.waiting.reserve_exact(CHUNK_LENGTH);
+            self.waiting.reserve_exact(self.compute_chunk_length());
         }
     }
 
@@ -65,16 +68,23 @@ impl Verifier {
             self.submit_chunk();
         }
         let (oldest, receiver) = self.jobs.pop_front()?;
-        oldest.try_run();
-        loop {
-            if let Ok(verdicts) = receiver.try_recv() {
-                return Some(verdicts);
-            }
-            // The writer verifies later chunks instead of waiting.
-            if !self.jobs.iter().any(|(job, _)| job.try_run()) {
-                return Some(receiver.recv().expect("a panic in the pool aborts the process"));
+        if POOL.as_ref().is_none_or(|pool| pool.current_num_threads() < SUFFICIENT_THREAD_COUNT) {
+            for job in [&oldest].into_iter().chain(self.jobs.iter().map(|(job, _)| job)) {
+                job.run_once();
+                if let Ok(verdicts) = receiver.try_recv() {
+                    return Some(verdicts);
+                }
             }
         }
+        Some(receiver.recv().expect("a panic in the pool aborts the process"))
+    }
+
+    fn compute_chunk_length(&self) -> usize {
+        // Without a pool, short chunks only cost more.
+        if !self.jobs.is_empty() && POOL.is_none() {
+            return MAX_CHUNK_LENGTH;
+        }
+        MAX_CHUNK_LENGTH.min((self.jobs.len() + 2) * CHUNK_LENGTH_STEP)
     }
 
     fn submit_chunk(&mut self) {
@@ -82,7 +92,7 @@ impl Verifier {
         let job = Arc::new(Job(Mutex::new(Some((std::mem::take(&mut self.waiting), sender)))));
         self.jobs.push_back((job.clone(), receiver));
         if let Some(pool) = &*POOL {
-            pool.spawn_fifo(move || _ = job.try_run());
+            pool.spawn_fifo(move || job.run_once());
         }
     }
 }
