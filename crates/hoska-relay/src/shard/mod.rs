@@ -15,7 +15,7 @@ use std::time::Duration;
 use bytes::BytesMut;
 use hoska_wire::frame::{Handle, Refusal, RelayFrame};
 use hoska_wire::signature::PublicKey;
-use hoska_wire::{Class, RelayId, Topic, codec};
+use hoska_wire::{RelayId, Topic, codec};
 
 use self::fan_out::TopicState;
 use self::outbox::Outbox;
@@ -96,10 +96,6 @@ struct RequestState {
     has_sent_directory: bool,
     input: BytesMut,
     next_read: Time,
-    /// The lowest priority among the publishes since none was in flight, and at least `Message`.
-    lowest_class: Class,
-    /// Until then, publishes of `lowest_class` or lower ignore the retry delay of a refusal.
-    retry_at: Time,
     subscriptions: BTreeMap<Handle, Topic>,
     /// When a subscription last changed its mode. The device then abandons its earlier queries.
     resubscribed_at: Time,
@@ -302,8 +298,6 @@ impl Endpoint for Shard {
             has_sent_directory: false,
             input: BytesMut::new(),
             next_read: now,
-            lowest_class: Class::Message,
-            retry_at: now,
             subscriptions: BTreeMap::new(),
             resubscribed_at: now,
             quota: SharedQuota::default(),

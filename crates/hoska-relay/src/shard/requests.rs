@@ -2,14 +2,12 @@
 
 use std::time::Duration;
 
-use bytes::Bytes;
-use hoska_wire::envelope::Preamble;
 use hoska_wire::frame::{
     DeviceFrame, EnvelopeBatch, MAX_BROADCAST_LENGTH, PROTOCOL_VERSION, Refusal, RelayFrame,
     RequestId,
 };
 use hoska_wire::signature::Signature;
-use hoska_wire::{Class, Envelope, EventId};
+use hoska_wire::{Class, Envelope};
 
 use super::{DEFAULT_HEARTBEAT_INTERVAL, Phase, Shard, TOO_MANY_CONNECTIONS};
 use crate::endpoint::{ConnectionKey, OUTPUT_CHUNK_LENGTH, Time};
@@ -146,15 +144,6 @@ impl Shard {
         if released_cost > 0 {
             session.requests.publish_cost -= released_cost;
             session.requests.quota.lock().publish_cost -= released_cost;
-            if let RelayFrame::Refused {
-                relay,
-                refusal: Refusal::Overloaded { retry_after_ms },
-                ..
-            } = frame
-                && *relay == self.context.id
-            {
-                session.requests.retry_at = now + Duration::from_millis((*retry_after_ms).into());
-            }
         } else if session.phase == Phase::Authorized
             && session.outbox.responses_length() < OUTPUT_CHUNK_LENGTH
         {
@@ -181,7 +170,7 @@ impl Shard {
         let mut quota = requests.quota.lock();
         let delay = quota.events.get_delay(now).max(quota.bytes.get_delay(now));
         if !delay.is_zero() {
-            return Err(to_overload_error(delay));
+            return Err(Refusal::Overloaded { retry_after_ms: delay.as_millis() as u32 + 1 });
         }
         if quota.publish_cost > MAX_PUBLISH_COST {
             return Err(OVERLOADED);
@@ -189,34 +178,18 @@ impl Shard {
         let limits = &self.context.limits;
         quota.bytes.consume(length, limits.publish_bytes_per_second, now);
         let encodings = envelopes.expand().map_err(|error| Refusal::Invalid(error.to_string()))?;
-        // Refusing here needs neither a hash nor the router.
-        let is_paused = |bytes: &Bytes| {
-            Preamble::parse(EventId([0; 32]), bytes)
-                .is_ok_and(|it| it.class >= requests.lowest_class)
-        };
-        if now < requests.retry_at && encodings.iter().any(is_paused) {
-            return Err(to_overload_error(requests.retry_at - now));
-        }
         quota.events.consume(encodings.len(), limits.publish_events_per_second, now);
         drop(quota);
         let (topic, events) = parse_publish(&encodings)?;
         let get_class = |envelope: &Envelope| envelope.header().class;
         let class = events.iter().map(get_class).max().unwrap_or(Class::Bulk);
         let cost = get_publish_cost(&encodings);
-        if requests.publish_cost == 0 && now >= requests.retry_at {
-            requests.lowest_class = Class::Message;
-        }
-        requests.lowest_class = requests.lowest_class.max(class);
         requests.publish_cost += cost;
         requests.quota.lock().publish_cost += cost;
         let publish = DevicePublish { client, request_id, topic, class, cost, envelopes };
         self.send_to_router(RouterInput::Publish(publish));
         Ok(())
     }
-}
-
-fn to_overload_error(delay: Duration) -> Refusal {
-    Refusal::Overloaded { retry_after_ms: delay.as_millis() as u32 + 1 }
 }
 
 pub(super) fn to_limit_error(subject: &str, length: usize, limit: usize) -> Refusal {

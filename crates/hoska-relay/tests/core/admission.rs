@@ -114,28 +114,6 @@ fn edge_with_a_full_queue_refuses_the_hot_group_but_not_other_groups_or_rotation
 }
 
 #[test]
-fn connection_that_ignores_a_retry_delay_is_refused_messages_but_not_rotations() {
-    let mut cluster = Cluster::start(3);
-    let mut group = cluster.create_group(1);
-    let senders = [101, 102].map(|seed| cluster.connect_with(0, &cluster.issue_credential(seed)));
-    for sender in senders {
-        (0..1000).for_each(|_| _ = cluster.devices[sender].publish(&[group.create_message()]));
-    }
-    cluster.run_steps(6);
-    let has_refusal =
-        |sender: &usize| cluster.devices[*sender].outcomes.iter().any(|it| it.refusal.is_some());
-    let sender = senders.into_iter().find(has_refusal).unwrap();
-    let requests = [group.create_message(), group.rotate_key()]
-        .map(|event| cluster.devices[sender].publish(&[event]));
-    let receipt_counts =
-        requests.map(|request| cluster.wait_for_outcome(sender, request).receipts.len());
-    assert_eq!(receipt_counts, [0, 3]);
-    cluster.run_for(1);
-    let request = cluster.devices[sender].publish(&[group.create_message()]);
-    assert_eq!(cluster.wait_for_outcome(sender, request).receipts.len(), 3);
-}
-
-#[test]
 fn connections_and_subscriptions_are_limited() {
     let limits = Limits { max_connections: 2, max_subscriptions: 1, ..Limits::default() };
     let mut cluster = Cluster::start_with(3, limits);
