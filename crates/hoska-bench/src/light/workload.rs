@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use hoska_wire::envelope::hash_wraps;
+use hoska_wire::frame::MAX_SHARED_LENGTH;
 use hoska_wire::{Class, Envelope, Epoch, Header, KeySeal, Seal, Topic};
 use rand::{Rng, RngExt};
 
@@ -87,6 +88,15 @@ impl Workload {
         rest.ends_with(self.get_filler(send)).then_some((send, ordinal))
     }
 
+    /// Returns whether `envelope` is a control event of `group`, less what front coding may omit.
+    pub fn is_control_event(&self, group: GroupIndex, envelope: &[u8]) -> bool {
+        self.list_control_events(group).iter().map(Envelope::bytes).any(|bytes| {
+            !envelope.is_empty()
+                && bytes.ends_with(envelope)
+                && bytes.len() <= envelope.len() + MAX_SHARED_LENGTH
+        })
+    }
+
     fn get_filler(&self, send: SendIndex) -> &[u8] {
         let length = self.schedule.get_send(send).text_length as usize + SEALING_OVERHEAD;
         &self.filler[send as usize % FILLER_OFFSET_COUNT..][..length - TRAILER_LENGTH]
@@ -105,5 +115,7 @@ mod tests {
         assert_eq!(workload.verify_message(&message).unwrap().0, 17);
         message[150] ^= 1;
         assert_eq!(workload.verify_message(&message), None);
+        assert!(!workload.is_control_event(0, &message));
+        assert!(workload.is_control_event(0, &workload.list_control_events(0)[1].bytes()[30..]));
     }
 }
