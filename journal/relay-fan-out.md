@@ -85,6 +85,24 @@ So goodput is about 90% of the closed loop's mean and 75% of its best seconds. T
 times, so it is a weak measure of capacity. I expected the writes of 62,000 refusals/s to matter, but coalescing them
 gained nothing beyond the noise, and I did not keep it.
 
+The reads mattered too. A connection is now not read for 100 ms after a refusal, and only the deciding receipt is written at
+once (91771ff; not measured separately). Three alternating runs of 18 s, the mean of nine seconds, on a machine at load 40
+or more, which halves every figure. Capacity is the rate saved with 22,000/s offered, about twice what is saved.
+
+| | Saved events/s |
+|---|---|
+| 80,000/s offered, before | 9.1k, 8.5k, 9.0k |
+| With deferred reads and coalesced receipts | 10.3k, 11.0k, 9.5k |
+| Also refusing within the retry delay before hashing (e9e2deb, removed) | 10.2k, 10.1k, 10.5k |
+| Capacity of that last build | 10.1k, 9.3k, 10.4k |
+
+In a quieter minute, single runs gave 9.6k before, 12.7k after, and 13.1k and 15.9k with 18,000 and 22,000/s offered, which
+is 80 to 97%. Peak RSS was at most 137 MiB, and p99 was under 140 ms in the second second after every overload.
+
+Two of the six runs of the new builds at 80,000/s (11.0k and 10.5k) were void: clients got exactly 170 unknown events, which
+is a group's 34 control events for five subscribers. I infer that a home had missed them before the run and pushed them
+later, which is legitimate; 42 short runs did not reproduce it. Light clients now accept exactly those events.
+
 ## Reconnect storms
 
 Handshakes first ran on one thread behind a listen queue of 16,384. On a cluster with 9,308 devices and three relays,
@@ -101,3 +119,11 @@ and 12 s, and the new one in 10 and 12 s. A connection costs about 0.6 ms, with 
 At the reference rate per device, the kernel's share of the writes alone is about 11 µs per delivery. Three times the
 efficiency of NATS would allow 12 µs in all, so that half of T5 is out of reach at 30 ms. The profile of the rest is flat,
 mostly cache misses on per-connection state. io_uring would save only the entry into the kernel, and was not tried.
+
+A later profile of `t5-reference-rate.toml`, at 16 µs per delivery: `send` 54% (over half of it the loopback's receiving
+side), the rest of the shards 22%, storing 14%, the router 10%. Entering the kernel and finding the socket, which batched
+submission would save, is about 5%. Reaching 11 µs would need two thirds of everything but `send` to go.
+
+Three alternating runs of 10 s on a busy machine gave 46k, 59k and 50k before uplink pacing, 45k, 52k and 45k with it, and
+38k, 29k and 29k for NATS. The start of the load is a burst, so deliveries are paced for its first 1.2 s, with a `TCP_INFO`
+call before and after each write.
