@@ -65,7 +65,11 @@ fn run_command(command: Command) -> Result<(), Box<dyn Error>> {
             println!("{}", serde_json::to_string(&run_worker(first, count, stride))?);
         }
         Command::Replay { source, verbosity } => {
-            println!("{}", run_scenario(&load_scenario(&source)?, verbosity)?);
+            let summary = match source.parse() {
+                Ok(seed) => run_seed(seed, verbosity).1?,
+                Err(_) => run_scenario(&load_scenario(&source)?, verbosity)?,
+            };
+            println!("{summary}");
         }
         Command::Print { seed } => print!("{}", run_seed(seed, Verbosity::Silent).0),
         Command::Shrink { source } => {
