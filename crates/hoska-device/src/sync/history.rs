@@ -16,7 +16,7 @@ use rand::seq::SliceRandom;
 use super::Time;
 use super::link::Phase;
 use super::links::Links;
-use super::publisher::Publisher;
+use super::publisher::{Publisher, Repair};
 use super::reconciler::{Reconciler, SYNCED_CLASSES, UploadPolicy};
 use super::subscriptions::Subscriptions;
 use crate::Error;
@@ -81,6 +81,10 @@ impl History {
             next_request_time: Time::ZERO,
             rng,
         }
+    }
+
+    pub fn has_outage(&self, topic: Topic) -> bool {
+        self.outages.contains_key(&topic)
     }
 
     pub fn invalidate_outages(&mut self) {
@@ -243,7 +247,7 @@ impl History {
                 Some(ids) => ids.len() as u64,
                 None => epoch_count,
             };
-            publisher.queue_repair(topic, class, epoch, ids);
+            publisher.queue_repair(topic, class, epoch, Repair { ids, includes_orphans: false });
         }
         Ok(())
     }

@@ -6,6 +6,7 @@ use hoska_wire::{Class, Topic};
 use super::Client;
 use crate::Error;
 use crate::replica::Replica;
+use crate::sync::publisher::Repair;
 use crate::sync::reconciler::{Fetch, HolderPreference, Report, UploadPolicy};
 use crate::sync::{ConnectionId, Time};
 
@@ -92,7 +93,12 @@ impl Client {
                         now,
                     );
                 }
-                self.publisher.queue_repair(topic, class, epoch, ids);
+                self.publisher.queue_repair(
+                    topic,
+                    class,
+                    epoch,
+                    Repair { ids, includes_orphans: !self.history.has_outage(topic) },
+                );
             }
             Report::Gap { topic, class, epoch, ids } if is_edge => {
                 self.history.record_gap(topic, class, epoch, ids);

@@ -14,6 +14,7 @@ use hoska_wire::{Class, Epoch, EventId, Topic};
 use rand::rngs::StdRng;
 
 use self::batch::{Batch, BatchKey, BatchState, Lane};
+pub(super) use self::repair::Repair;
 use self::table::BatchTable;
 use super::links::Links;
 use super::window::Window;
@@ -54,8 +55,7 @@ pub(super) struct Publisher {
     table: BatchTable,
     /// Indexed by class.
     cursors: [QueueCursor; 4],
-    /// Epochs to upload again, with their events unless the holder lacks all of them.
-    repairs: BTreeMap<(Class, Topic, Epoch), Option<Vec<EventId>>>,
+    repairs: BTreeMap<(Class, Topic, Epoch), Repair>,
     /// Refusals for missing dependencies, which need the replica.
     missing_dependencies: Vec<(BatchKey, Vec<EventId>)>,
     /// The bytes of key events that this dispatch has loaded for repairs and dependencies.

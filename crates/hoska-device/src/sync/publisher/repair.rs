@@ -17,16 +17,18 @@ const MAX_ANCESTOR_COUNT: usize = 64;
 /// dispatch keeps a device in many large groups from blocking its deliveries for seconds.
 const MAX_LOADED_KEY_LENGTH: usize = 128 << 10;
 
+/// What to upload again of one epoch.
+pub(in crate::sync) struct Repair {
+    /// `None` for all its events.
+    pub ids: Option<Vec<EventId>>,
+    /// Whether to include events with a dependency that the device lacks. Those may be corrupted
+    /// copies, which a stand-in would deliver again for a dishonest edge to multiply.
+    pub includes_orphans: bool,
+}
+
 impl Publisher {
-    /// Queues `ids` of an epoch for upload, or the whole epoch.
-    pub fn queue_repair(
-        &mut self,
-        topic: Topic,
-        class: Class,
-        epoch: Epoch,
-        ids: Option<Vec<EventId>>,
-    ) {
-        self.repairs.insert((class, topic, epoch), ids);
+    pub fn queue_repair(&mut self, topic: Topic, class: Class, epoch: Epoch, repair: Repair) {
+        self.repairs.insert((class, topic, epoch), repair);
     }
 
     /// Returns whether repairs are queued that have not been loaded.
@@ -41,7 +43,8 @@ impl Publisher {
             return Ok(false);
         };
         let (class, topic, epoch) = *entry.key();
-        let ids = match entry.get_mut() {
+        let includes_orphans = entry.get().includes_orphans;
+        let ids = match &mut entry.get_mut().ids {
             Some(ids) => ids,
             all => all.insert(replica.list_ids(topic, class, epoch)?),
         };
@@ -53,6 +56,9 @@ impl Publisher {
             entry.remove();
         }
         self.count_keys(&envelopes);
+        if !includes_orphans {
+            remove_orphans(replica, &mut envelopes)?;
+        }
         // A key event that lacks wraps would hide the gap from the members that have them all, so it
         // is uploaded only as a dependency.
         envelopes.retain(|envelope| envelope.is_complete() && self.is_uploadable(envelope, topic));
@@ -156,4 +162,14 @@ impl Publisher {
             );
         }
     }
+}
+
+fn remove_orphans(replica: &mut impl Replica, envelopes: &mut Vec<Envelope>) -> Result<(), Error> {
+    let dependencies = envelopes.iter().flat_map(|envelope| envelope.header().iter_dependencies());
+    // Short IDs would miss a corruption in the rest of an ID.
+    let ids = Vec::from_iter(BTreeSet::from_iter(dependencies));
+    let known: BTreeSet<_> = replica.load_envelopes(&ids)?.iter().map(Envelope::id).collect();
+    envelopes
+        .retain(|envelope| envelope.header().iter_dependencies().all(|id| known.contains(&id)));
+    Ok(())
 }
