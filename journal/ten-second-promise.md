@@ -41,6 +41,7 @@ run of both ranges in similar numbers, they gave 34 of the 37 failures.
 | 9107, 1000045337 | A relay whose commit did not fit claimed to be complete a second later. | It stays full until that commit would fit. |
 | 1000027770 | A home that heard no other home told its peers only when the links closed, after 10 s. | It tells them when it bypasses the links. |
 | 1000302930, 1000303828 | A handshake that waited for seconds counted as the round trip. An edge that failed right after it was kept, and a publish timed out after 7 s. | Three seconds for `Welcome` if the standby has answered, and at most 1 s of round trip in a publish timeout. |
+| 1000302994 | The run never ended. A corrupting stand-in delivered altered copies, members held them as orphans and uploaded them, and it altered those. | Orphans are not uploaded without a home. A first fix compared 12-byte IDs and missed most alterations. |
 
 The fixes were made in groups, and every change shifts the random draws. So the attribution comes from reading traces, not from
 removing each fix alone. The regressions run each scenario with four seeds.
@@ -76,7 +77,8 @@ Without faults the cost is small: 100 quiet topics still sync in 0.15 s and 3.4 
 | `6298028` | 91,456, about half of each kind | 3 | 34 |
 | `41dc773` | 95,404 others, about half of each kind | 1 | 11 |
 
-Some workers of the last two runs reported no totals, so the counts of seeds are lower bounds. Two of the last 12 scenarios pass
+Some workers of the last two runs reported no totals, so the counts of seeds are lower bounds. Each had probably met a
+seed that never ends, like 1000302994, which was fixed afterwards. Two of the last 12 scenarios pass
 after later changes, and were not diagnosed. The other ten were classified from the ends of their traces only.
 
 ## Open
