@@ -20,7 +20,7 @@ Measured on a shared machine at a load of 30 to 80, so times are noisy.
 - During a catch-up on loopback, `strace` shows a full batch ready after every commit once the window has grown, so the writer
   does not wait for the network. It ran at 59,000 to 73,000 events/s on four cores and 47,000 on one, in 38 to 44 MiB.
 - Parsing and hashing envelopes were about 1.1 µs of the writer's 14 to 16 µs per event in that run. Moving them to other
-  threads could gain under 10%, so they stay. The store is the bottleneck.
+  threads could gain under 10%, and later gained about 4% (`store-tuning.md`). The store is the bottleneck.
 
 ## A saturated device
 

@@ -39,7 +39,7 @@ every candidate was held or settled.
 |---|---|
 | One `events` table with a state column, and a separate feed | An in-order event writes three B-trees, and release rewrites the row anyway. |
 | Held events clustered by condition (`WITHOUT ROWID`) | Release would be a range delete, but interior pages hold whole rows: at 500 B the fan-out is about 7, and 2M orphans give depth 8. Reasoned, not measured. |
-| **The feed entry is the event's row; held events have their own table** | Chosen. An in-order event costs one append and one index insert, and touches neither held table nor the counters. Release has to move the payload, which is now the main cost of a storm (`store-tuning.md`). |
+| **The feed entry is the event's row; held events have their own table** | Chosen. An in-order event costs one append and one index insert, and touches neither held table nor the counters. Release first moved the payload, which was the main cost of a storm; now the feed entry refers to it (`store-tuning.md`). Without payloads, held rows are small enough to be clustered by condition. |
 
 ## Orphans
 

@@ -43,5 +43,23 @@ Batch size matters more than either option, so a batch may mix keys and groups.
 - The coefficients are a hash of the batch, so verification needs no random numbers and the simulator stays deterministic.
 - A failed batch falls back to single verification, at about four times the cost. Only a holder of the content key can make
   a message that reaches the signature check, so bisection was not worth its code.
-- Verifying only the newest message of a hash-linked run was not built. A middle message with a bad signature would be valid on a device
-  that received the whole run and invalid on one that received it alone, so the verdict would depend on arrival order.
+
+## Two alternatives, measured
+
+Commit `f1d1944` has both, and `5ece246` removes them. Alternating runs of `hoska-bench` on an idle 32-core machine, at least three each.
+
+| | Verify all, decrypt on read | Verify the newest of a run | Store plaintext too |
+|---|---|---|---|
+| Catch-up on 4 cores, events/s | 70,800–94,300 | 100,400–107,900 | 53,600–77,600 |
+| Catch-up on 1 core | 37,800–52,400 | 78,300–99,000 | |
+| Unblock storm | 84,400–130,700 | 114,800–124,000 | |
+| Listing 100,000 messages, ms | 622–750 | | 628–705 |
+| Store, MiB | 55 | | 85 |
+
+**Verifying only the newest message** of a hash-linked run doubles the rate on one core, and is wrong. An author can sign a message
+that links to one with an invalid signature. A device that gets both in one batch shows that one, and a device that gets it alone
+rejects it for good. `valid_successor_does_not_change_the_verdict_of_an_invalid_signature` is that case, and fails with the alternative.
+Holding the invalid message until a successor vouches for it would converge, but no signature could then ever be rejected.
+
+**Storing plaintext** makes no read measurably faster, because decryption is a small part of the 7 µs that listing a message takes.
+The envelope must stay for export and repair, so the store grows by half.

@@ -40,10 +40,63 @@ That interval also has changes to sync and relays, which affect the catch-up and
 
 Enabling SQLite's query planner stability guarantee, to stop statements being compiled again, showed no gain beyond noise.
 
+## The storm, second pass
+
+The plan was to keep envelopes in an append-only file. A profile showed a cheaper fix: held events arrive shuffled, so each
+of a storm's three transactions rewrote nearly every page of the held table. A payload now stays where it was first stored.
+
+`hoska-bench unblock`, five alternating runs per build on a shared machine; median and range. Each row includes those above.
+
+| Build | Events/s |
+|---|---|
+| Before | 52,000 (51,000–65,000) |
+| The AVX-512 backend of `curve25519-dalek` (see below) and frame pointers, neither of which the product uses | 57,000 (54,000–89,000) |
+| Payloads stay in place (`43cf8e5`) | 64,000 (59,000–99,000) |
+| No lookup for a predecessor that is later in the batch (`93c401d`) | 77,000 (61,000–98,000) |
+| One core left to the writer, fewer and smaller hash sets (`197c5e8`) | 91,000 (70,000–101,000) |
+| Drafts recorded by sequence, and a 4 MiB cache (`7f7c54e`, `317236d`) | 80,000 (71,000–100,000) |
+
+Adjacent rows overlap, so only their sum is established. Default builds on an idle 32-core machine, nine alternating runs:
+68,000 (54,300–90,200) at `0311cef` and 117,200 (84,400–130,700) at `f1d1944`. On another idle machine, `56285a2` gave
+98,400 (80,900–125,000), and 115,500 (87,000–116,900; three runs) with 2M orphans. On the shared machine, three alternating
+runs with those orphans were 1.08 to 1.41 times slower than without.
+
+## Catch-up, second pass
+
+The same pair of commits showed no gain in catch-up: 80,800 (71,700–88,500) and 79,800 (70,800–94,300), six runs each. End-to-end
+rates were too noisy to judge single changes, so we timed the writer's phases at `02bc6d2`, in six runs on four cores.
+
+| Phase | µs per event | Alternative |
+|---|---|---|
+| Network, parsing and hashing | 0.9–1.6, median 1.2 | 1.5–1.6 with hashing on the writer alone |
+| Admission | 0.5–0.8 | |
+| Waiting for verification, or verifying | 2.0–7.3, median 2.2 | 2.7–4.9 with a fourth thread; 12.3–14.6 on one core |
+| Applying | 3.7–5.5 | |
+| Digests, chains and drafts | 0.6–0.8 | |
+| Commit with a rollback journal | 1.5–3.6, median 1.9 | 2.6–3.1 with the WAL |
+
+- **Rollback journal (`317236d`).** Almost every page of a catch-up is new. The WAL writes it, reads it and writes it again,
+  while a rollback journal saves only old pages. A commit takes four fsyncs instead of one, which is worse on a disk with a
+  slow fsync (not measured). So the store switches only when 3,072 events arrive together. Random simulations never reach
+  that size; with the threshold lowered to 4, 3,000 seeds passed.
+- **Short first chunks, and no verification on the writer (`56285a2`).** Six alternating runs: 89,500 (77,700–99,300) to
+  96,300 (76,000–97,600). The storm's median fell from 110,800 to 98,400 in nine runs each, with both means at 101,000.
+
+## What did not help
+
+The first three rows are from a C program that only inserts such rows, three runs each.
+
+| Idea | Result |
+|---|---|
+| 32 rows per `INSERT` | 1.8–1.9 µs per row against 1.8–2.3. The B-trees cost the time, not the statement. |
+| The ID index as a table that is filled in sorted order | 1.3–1.8 µs. Not worth a buffer that every read must consult. |
+| Pages of 16 KiB | Commit 3.5–4.8 µs against 4.3–5.8, but every small commit would write four times the bytes. |
+| Chunks of 256, releases of 8,192, a read budget of 4 MiB | No gain beyond noise. |
+| `RUSTFLAGS='--cfg curve25519_dalek_backend="avx512"'` | Catch-up 89,100 (71,200–103,000) against 96,300. Point decompression, which is not vectorized, is then half of verification. |
+
 ## What is left
 
-The targets are missed; `docs/performance.md` has the current figures. Release moves each payload from one table to
-another, the WAL writes it, and a checkpoint writes it again. The next step is to store envelopes once, in an append-only
-file, with SQLite holding only offsets. That would also help the live path, where one 400-byte message writes four pages
-(feed, ID index, digest, chain) and about 25 KB reaches the disk. It needs a second durable file to agree with the first
-after a power loss, so it was not attempted without time to test it that way.
+Catch-up misses its target: 96,300 events/s for 100,000 events, and 78,300 (71,600–90,800) for a million. The storm is at
+its target, with about half of the runs below it. The writer's phases add up to 9 µs and run one after another, and the
+verification threads are idle during the network and commit phases, a third of the time. Overlapping those needs a
+`Replica::receive` that returns before its commit, and a sync client that learns of the commit later. That was not built.
