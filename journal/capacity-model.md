@@ -32,6 +32,8 @@ and messages that the client could not verify. The likely cause, not verified, i
 edge remembers IDs, and front coding of a duplicate, which a light client does not expand. A run of 48 relays at light load
 was lost to a timeout in my script, as was one run's CPU time.
 
+One attempt at the same load per relay on loopback is void, because the clients and two of the relays shared busy cores.
+
 ## Model
 
 Nothing below is measured at its size.

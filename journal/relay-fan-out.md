@@ -127,3 +127,11 @@ submission would save, is about 5%. Reaching 11 µs would need two thirds of eve
 Three alternating runs of 10 s on a busy machine gave 46k, 59k and 50k before uplink pacing, 45k, 52k and 45k with it, and
 38k, 29k and 29k for NATS. The start of the load is a burst, so deliveries are paced for its first 1.2 s, with a `TCP_INFO`
 call before and after each write.
+Two runs of 30 s gave 46k and 54k without pacing, and 47k twice with it.
+
+Pacing first cost saturated fan-out much more (`t5-saturated.toml --set duration_s=3`, everything on six cores): 244k and
+317k per CPU-second against 342-371k before, with a quarter of the sends refused. The window was not full, but a round
+wrote only 16 sockets and then polled all. With 128 per round, and pacing that ends once a burst has been acknowledged
+without filling the window, it is 340k and 363k, against 150k and 154k for NATS. That closed loop still has 7-12% of its
+sends refused, where it had none. One more run of the reconnect storm gave live p50 79 ms and p99 1.13 s, with none missing
+and the last device caught up after 75 s.

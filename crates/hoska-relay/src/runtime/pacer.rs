@@ -19,7 +19,7 @@ const SAMPLE_INTERVAL: Duration = Duration::from_millis(20);
 /// How often a socket whose peer acknowledges nothing is looked at again.
 const STALL_RETRY_INTERVAL: Duration = Duration::from_millis(100);
 /// Input and responses are checked again after this many chunks.
-const CHUNKS_PER_ROUND: usize = 16;
+const CHUNKS_PER_ROUND: usize = 128;
 
 /// One thread's state for one kind of [`Traffic`].
 #[derive(Default)]

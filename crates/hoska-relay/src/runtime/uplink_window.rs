@@ -195,7 +195,7 @@ impl UplinkWindow {
     }
 
     fn finish_period(&mut self, now: Time) {
-        let Period { start, timely_count, late_count, lost_count, .. } =
+        let Period { start, timely_count, late_count, lost_count, released_length } =
             std::mem::replace(&mut self.period, Period { start: now, ..Period::default() });
         if timely_count + late_count > 0 {
             tracing::trace!(self.length, self.used_length, target = ?self.tuning.target_delay, timely_count, late_count, lost_count, "uplink window");
@@ -213,6 +213,9 @@ impl UplinkWindow {
         } else if self.last_full >= Some(start) {
             let divisor = if self.last_decrease.is_some() { 8 } else { 1 };
             self.length = (self.length + self.length / divisor).min(MAX_LENGTH);
+        } else if now < self.burst_end && late_count == 0 && released_length >= self.length {
+            // The uplink has carried the burst without filling the window.
+            (self.burst_end, self.volumes[1]) = (now, self.volumes[1].max(self.volumes[0]));
         } else if now >= self.burst_end
             && self.last_full.is_none_or(|time| now > time + IDLE_TIMEOUT)
         {
