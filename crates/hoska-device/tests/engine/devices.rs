@@ -1,5 +1,8 @@
 use hoska_device::model::*;
 use hoska_device::replica::Replica;
+use hoska_group::{DeviceSecrets, MAX_LOG_ENTRIES};
+use rand::SeedableRng;
+use rand::rngs::StdRng;
 
 use crate::support::{Peer, build_message};
 
@@ -100,4 +103,23 @@ fn user_is_removed_from_every_group_that_the_caller_administers() {
     let administered = alice.create_group_with(&mut [&mut bob]);
     carol.create_group_with(&mut [&mut alice, &mut bob]);
     assert_eq!(alice.remove_user(bob.get_user_id()).unwrap(), [administered]);
+}
+
+#[test]
+fn forks_of_a_log_that_exceed_its_limit_together_do_not_block_a_removal() {
+    let [mut alice, mut bob] = ["alice", "bob"].map(Peer::create_user);
+    let group = alice.create_group_with(&mut [&mut bob]);
+    let mut envelopes = Vec::new();
+    for seed in 0..2 {
+        let (mut fork, mut rng) = (bob.restore_backup("fork"), StdRng::seed_from_u64(seed));
+        for _ in 0..=MAX_LOG_ENTRIES / 4 {
+            let request = DeviceSecrets::generate(&mut rng).to_link_request().to_string();
+            let device_id = fork.link_device(&request).unwrap();
+            fork.revoke_device(device_id).unwrap();
+        }
+        envelopes.extend(fork.export().into_iter().filter(|envelope| envelope.topic() == group));
+    }
+    alice.deliver(envelopes);
+    alice.remove(group, &mut bob);
+    assert_eq!(alice.get_group(group).unwrap().members.len(), 1);
 }

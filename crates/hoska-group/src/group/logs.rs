@@ -14,10 +14,26 @@ impl Group {
         self.ledger.merge_known_logs(user, &self.collect_changes())
     }
 
-    /// Lists the logs of current and former members that revoke a device.
+    /// Lists the logs of current and former members that revoke a device. Unlike the result of
+    /// [`Self::get_user_log`], each is within the limits of an encoded log.
     pub fn list_revoking_logs(&self) -> Vec<UserLog> {
         let users = self.ledger.collect_revoking_users();
-        users.into_iter().filter_map(|user| self.get_user_log(user)).collect()
+        users.into_iter().filter_map(|user| self.build_encodable_log(user)).collect()
+    }
+
+    /// Forks of a log can exceed its limits together. The smallest are then merged first, so that
+    /// the inflated forks of a stolen device do not displace its revocation.
+    fn build_encodable_log(&self, user: UserId) -> Option<UserLog> {
+        self.get_user_log(user).filter(|log| log.check_limits().is_ok()).or_else(|| {
+            let mut logs =
+                Vec::from_iter(self.ledger.iter_known_logs(user).map(|(_, log)| log.clone()));
+            logs.sort_by_cached_key(UserLog::compute_size);
+            logs.into_iter().reduce(|mut merged, log| {
+                // An error leaves `merged` unchanged.
+                let _ = merged.merge(&log);
+                merged
+            })
+        })
     }
 
     /// Iterates over the current and former members.

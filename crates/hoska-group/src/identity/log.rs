@@ -153,8 +153,7 @@ impl UserLog {
         if union.devices() == self.devices() {
             return Ok(false);
         }
-        check_length(union.0.entries.len())?;
-        union.check_size()?;
+        union.check_limits()?;
         *self = union;
         Ok(true)
     }
@@ -249,11 +248,13 @@ impl UserLog {
         graph.validate()?;
         let devices = graph.list_devices();
         let log = Self(Arc::new(EvaluatedLog { recovery_key, user_id, entries, devices }));
-        log.check_size()?;
+        log.check_limits()?;
         Ok(log)
     }
 
-    fn check_size(&self) -> Result<(), LogError> {
+    /// Fails if the log's encoding could not be decoded, which only [`Self::to_union`] can cause.
+    pub(crate) fn check_limits(&self) -> Result<(), LogError> {
+        check_length(self.0.entries.len())?;
         let size = self.compute_size();
         if size > MAX_LOG_SIZE { Err(LogError::TooLarge(size)) } else { Ok(()) }
     }

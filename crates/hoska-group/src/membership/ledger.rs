@@ -202,11 +202,19 @@ impl Ledger {
 
     /// Returns the union of the logs of `user` in `past`, including those that count in no view.
     pub(crate) fn merge_known_logs(&self, user: UserId, past: &IndexSet) -> Option<UserLog> {
-        let counted = self.users.get(&user).map(|record| &record.logs);
-        let logs = counted.into_iter().chain(self.former_logs.get(&user)).flatten();
-        logs.filter(|(change, _)| past.contains(*change))
+        self.iter_known_logs(user)
+            .filter(|(change, _)| past.contains(*change))
             .map(|(_, log)| log.clone())
             .reduce(|merged, log| merged.to_union(&log))
+    }
+
+    /// Iterates over the logs of `user`, each with the change that carries it.
+    pub(crate) fn iter_known_logs(
+        &self,
+        user: UserId,
+    ) -> impl Iterator<Item = &(ChangeIndex, UserLog)> {
+        let counted = self.users.get(&user).map(|record| &record.logs);
+        counted.into_iter().chain(self.former_logs.get(&user)).flatten()
     }
 
     pub(super) fn get_rank(&self, grant: &Grant) -> Rank {
