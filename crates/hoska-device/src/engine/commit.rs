@@ -137,7 +137,7 @@ impl Engine {
                 if cause.sqlite_extended_error_code() == Some(SQLITE_IOERR_FSYNC));
             return self.check_sync().and(Err(error));
         }
-        self.sync_state.record_commit();
+        self.sync_state.finish_commit()?;
         self.redo_log.reset();
         Ok(())
     }

@@ -69,8 +69,10 @@ impl SyncState {
         Error::Io { path: self.wal_path.clone(), source }
     }
 
-    pub fn record_commit(&mut self) {
+    /// Syncs a transaction that began in a group and has outlasted it, as one with a replay does.
+    pub fn finish_commit(&mut self) -> Result<(), Error> {
         self.has_unsynced_commit = self.is_sync_disabled;
+        if self.is_grouping { Ok(()) } else { self.sync_wal() }
     }
 }
 
@@ -94,5 +96,43 @@ impl Engine {
         self.check_sync()?;
         self.sync_state.sync_wal()?;
         Ok(value)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use hoska_relay::provision::{Operator, RelaySpec};
+
+    use super::*;
+    use crate::Environment;
+    use crate::model::{MAX_TEXT_LENGTH, NewGroup, NewMessage};
+    use crate::replica::Replica;
+
+    #[test]
+    fn transaction_that_a_replay_opens_in_a_group_is_synced_when_it_commits_later() {
+        let [root, store, copy] = [(); 3].map(|()| tempfile::tempdir().unwrap());
+        let relays = ["a.invalid:1", "b.invalid:1", "c.invalid:1"].map(RelaySpec::new);
+        let network = Operator::create(root.path(), &relays).unwrap().issue_credential();
+        let (mut engine, _) =
+            Engine::create_user(store.path(), network, "ana", Environment::default()).unwrap();
+        let group = engine.create_group(&NewGroup::default()).unwrap();
+        engine.create_backup(copy.path()).unwrap();
+        let mut sender = Engine::open(copy.path(), Environment::default()).unwrap();
+        sender.send_messages(group, vec![NewMessage::default()]).unwrap();
+        let mut cursor = sender.start_export(engine.get_feed_sequence()).unwrap();
+        engine.receive(sender.read_export(&mut cursor).unwrap()).unwrap();
+
+        let large = NewMessage { text: "x".repeat(MAX_TEXT_LENGTH), ..NewMessage::default() };
+        engine.set_storage_limit(Some(0)).unwrap();
+        let replay = |engine: &mut Engine| {
+            engine.send_messages(group, vec![large]).unwrap_err();
+            engine.list_groups().unwrap();
+        };
+        engine.commit_together(replay).unwrap();
+        assert!(engine.sync_state.is_sync_disabled && !engine.connection.is_autocommit());
+
+        engine.set_storage_limit(None).unwrap();
+        engine.send_messages(group, vec![NewMessage::default()]).unwrap();
+        assert!(!engine.sync_state.has_unsynced_commit);
     }
 }
