@@ -122,6 +122,8 @@ impl Engine {
 
     fn replay_records(&mut self) -> Result<(), Error> {
         self.gate = Gate::open(&self.connection, self.memory.environment.limits)?;
+        // Beside an older backup, a record can have a message that still needs its acknowledgment.
+        self.run_in_savepoint(|transaction| transaction.load_upload_number())?;
         for envelopes in self.redo_log.list_records(self.get_feed_sequence())? {
             self.run_in_savepoint(|transaction| transaction.admit_all(envelopes, Source::Relay))?;
         }

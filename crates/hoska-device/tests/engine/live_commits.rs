@@ -103,3 +103,21 @@ fn closed_store_does_not_need_its_log_and_a_new_store_ignores_it() {
         Engine::create_unlinked(new_directory.path(), build_network(), build_environment(""));
     assert_eq!(created.unwrap().get_status().unwrap().held, 0);
 }
+
+#[test]
+fn backup_opens_beside_a_newer_redo_log_of_its_device() {
+    let mut messages = build_messages(3);
+    messages[..2].iter_mut().for_each(|message| message.urgent = true);
+    let (mut bob, group, envelopes) = prepare_messages(messages);
+    let backup = tempfile::tempdir().unwrap();
+    bob.receive(envelopes[..1].to_vec()).unwrap();
+    bob.create_backup(backup.path()).unwrap();
+    bob.receive(envelopes[1..2].to_vec()).unwrap();
+    // This record has an urgent duplicate, which is new to the backup and so is acknowledged there.
+    bob.receive(envelopes[1..].to_vec()).unwrap();
+    std::fs::rename(bob.close().path().join("redo.db"), backup.path().join("redo.db")).unwrap();
+
+    let mut restored = Engine::open(backup.path(), build_environment("restored")).unwrap();
+    assert_eq!(restored.get_group(group).unwrap().summary.unread_count, 3);
+    assert_eq!(restored.get_status().unwrap().unsaved, 2);
+}
