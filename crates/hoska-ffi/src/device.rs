@@ -63,7 +63,7 @@ impl Device {
 
     /// Revokes a sibling device in every group.
     async fn revoke_device(&self, device_id: DeviceId) -> Result<(), HoskaError> {
-        self.call(move |engine| engine.revoke_device(device_id)).await
+        Ok(self.0.revoke_device(device_id).await?)
     }
 
     /// Creates a group. The invited devices join without further calls.

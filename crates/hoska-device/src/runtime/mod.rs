@@ -11,6 +11,7 @@ use std::io;
 use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use tokio::sync::{mpsc, oneshot, watch};
 
@@ -18,9 +19,12 @@ pub use self::connector::{ConnectFuture, Connector, Stream, TcpConnector};
 pub use self::lan::LanOptions;
 use self::writer::{Command, Reply, Writer};
 use crate::engine::backup::write_backup;
-use crate::model::Sequence;
+use crate::model::{DeviceId, Sequence};
 use crate::sync::Connectivity;
 use crate::{Engine, Error};
+
+/// Bounds how long a relay, or the stolen device with a backlog, can delay a revocation.
+const REVOCATION_CATCH_UP_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// How a [`Device`] uses the network.
 #[derive(Clone)]
@@ -71,6 +75,7 @@ pub struct Device {
     commands: mpsc::Sender<Command>,
     feed_sequence: watch::Receiver<Sequence>,
     connectivity: watch::Receiver<Connectivity>,
+    is_offline: bool,
 }
 
 impl Device {
@@ -95,6 +100,21 @@ impl Device {
         });
         self.commands.send(Command::Call(call)).await.map_err(|_| Error::Stopped)?;
         receiver.await.map_err(|_| Error::Stopped)?
+    }
+
+    /// Calls [`Engine::revoke_device`] once the device has caught up, has failed to connect, or has
+    /// waited about five seconds.
+    pub async fn revoke_device(&self, device_id: DeviceId) -> Result<(), Error> {
+        let (start, mut connectivity) = (Instant::now(), self.connectivity.clone());
+        // The writer publishes its state at every heartbeat and dial, so this needs no timer.
+        let is_ready = |state: &Connectivity| {
+            self.is_offline
+                || state.is_caught_up
+                || (state.edge.is_none() && state.last_error.is_some())
+                || start.elapsed() >= REVOCATION_CATCH_UP_TIMEOUT
+        };
+        connectivity.wait_for(is_ready).await.map(drop).map_err(|_| Error::Stopped)?;
+        self.call(move |engine| engine.revoke_device(device_id)).await
     }
 
     /// Copies the store into `directory` as it is now, while deliveries and other calls continue.

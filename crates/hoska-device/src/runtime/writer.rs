@@ -115,6 +115,7 @@ impl Writer {
             commands: command_sender,
             feed_sequence: writer.feed_sequence.subscribe(),
             connectivity: writer.connectivity.subscribe(),
+            is_offline: offline,
         };
         Ok((writer, device))
     }

@@ -4,8 +4,9 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
+use hoska_device::model::Order;
 use hoska_device::{
-    ConnectFuture, Connector, DeviceOptions, Engine, Environment, Error, TcpConnector,
+    ConnectFuture, Connector, Device, DeviceOptions, Engine, Environment, Error, TcpConnector,
 };
 
 use crate::fixture::*;
@@ -106,4 +107,50 @@ async fn revoked_credential_is_reported() {
     let device = hoska_device::Device::start(engine, DeviceOptions::default()).unwrap();
     let is_reported = |error: String| error.contains("credential is invalid or revoked");
     wait_until(async || device.get_connectivity().last_error.is_some_and(is_reported)).await;
+}
+
+/// Links a sibling of `device` without starting it.
+async fn link_sibling(fixture: &Fixture, device: &Device) -> Engine {
+    let (directory, network) =
+        (fixture.get_store_directory("sibling"), fixture.operator.issue_credential());
+    let mut sibling = Engine::create_unlinked(&directory, network, Environment::default()).unwrap();
+    let request = sibling.get_identity().unwrap().link_request.unwrap();
+    device.call(move |engine| engine.link_device(&request)).await.unwrap();
+    sibling
+}
+
+#[tokio::test]
+async fn revocation_right_after_the_start_covers_the_messages_at_relays() {
+    let mut fixture = Fixture::new();
+    fixture.start_relays();
+    let phone = fixture.start_device("ana", DeviceOptions::default());
+    let phone_id = phone.call(Engine::get_identity).await.unwrap().device_id;
+    let group = create_group(&phone, &[]).await;
+    let laptop = link_sibling(&fixture, &phone).await;
+    send_messages(&phone, group, 3).await;
+    wait_until_saved(&phone).await;
+
+    let laptop = Device::start(laptop, DeviceOptions::default()).unwrap();
+    laptop.revoke_device(phone_id).await.unwrap();
+    let page = laptop.call(move |engine| engine.list_messages(group, None, Order::Ascending, 10));
+    let marks = page.await.unwrap().messages.into_iter().map(|message| message.after_removal);
+    assert_eq!(Vec::from_iter(marks), [false; 3]);
+}
+
+struct PendingConnector;
+
+impl Connector for PendingConnector {
+    fn connect(&self, _: &str) -> ConnectFuture {
+        Box::pin(std::future::pending())
+    }
+}
+
+#[tokio::test]
+async fn revocation_completes_although_no_relay_answers() {
+    let fixture = Fixture::new();
+    let options =
+        DeviceOptions { connector: Arc::new(PendingConnector), ..DeviceOptions::default() };
+    let device = fixture.start_device("ana", options);
+    let sibling_id = link_sibling(&fixture, &device).await.get_identity().unwrap().device_id;
+    tokio::time::timeout(TEST_TIMEOUT, device.revoke_device(sibling_id)).await.unwrap().unwrap();
 }

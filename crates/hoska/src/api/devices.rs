@@ -92,6 +92,6 @@ async fn revoke_device(
     State(device): State<Device>,
     Path(device_id): Path<DeviceId>,
 ) -> Result<NoContent, Error> {
-    device.call(move |engine| engine.revoke_device(device_id)).await?;
+    device.revoke_device(device_id).await?;
     Ok(NoContent)
 }

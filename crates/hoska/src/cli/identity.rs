@@ -66,6 +66,9 @@ pub enum DevicesCommand {
         link_request: String,
     },
     /// Revoke another device of the user in every group
+    ///
+    /// Let `hoska device` catch up first. Members that the revoked device added lose access, and its
+    /// messages are marked as late, unless this device has received them.
     Revoke {
         #[command(flatten)]
         data_directory: DataDirectory,

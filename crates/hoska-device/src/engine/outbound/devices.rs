@@ -28,6 +28,9 @@ impl Engine {
     }
 
     /// Revokes a sibling and rotates in every group. Revoking it again changes nothing.
+    ///
+    /// The sibling's grants that this device has not applied become void, and such messages are
+    /// marked `after_removal`. [`crate::Device::revoke_device`] therefore catches up first.
     pub fn revoke_device(&mut self, device_id: DeviceId) -> Result<(), Error> {
         self.transact(|transaction| {
             let signer = transaction.get_signer()?;
