@@ -31,7 +31,7 @@ def load_position(path: Path) -> int:
 async def answer_entry(device: hoska.Device, entry: hoska.FeedEntry) -> None:
     """Replies to the message of `entry` if it is the command."""
     is_message = entry.change == hoska.Change.APPLIED and entry.kind == hoska.EventKind.MESSAGE
-    if not is_message or entry.group_id is None:
+    if not is_message or entry.is_duplicate or entry.group_id is None:
         return
     message = await device.get_message(entry.group_id, entry.event_id)
     if message.after_removal or (message.text or "").strip().lower() != COMMAND:

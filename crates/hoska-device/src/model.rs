@@ -335,6 +335,9 @@ pub struct FeedEntry {
     /// Why the event was rejected.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub reason: Option<String>,
+    /// Whether an earlier entry has applied the same message, which a restored device sent again.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_duplicate: bool,
 }
 
 /// The state of a received event.

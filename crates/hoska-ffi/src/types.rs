@@ -219,6 +219,7 @@ struct FeedEntry {
     group_id: Option<GroupId>,
     dependencies: Vec<EventId>,
     reason: Option<String>,
+    is_duplicate: bool,
 }
 
 #[uniffi::remote(Enum)]

@@ -78,6 +78,7 @@ mod tests {
             group_id: None,
             dependencies: dependencies.iter().map(|&id| EventId([id; 32])).collect(),
             reason: None,
+            is_duplicate: false,
         }
     }
 

@@ -37,7 +37,7 @@ pub struct FeedItem {
     /// What happened.
     #[serde(flatten)]
     pub entry: FeedEntry,
-    /// With `messages=true`, the content of an applied message.
+    /// With `messages=true`, the content of an applied message that is not a duplicate.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub message: Option<Message>,
 }
@@ -98,7 +98,8 @@ fn read_items(
     let (mut items, mut text_length) = (Vec::new(), 0);
     for entry in engine.read_feed(after, limit)? {
         let is_message = (entry.change, entry.kind) == (Change::Applied, EventKind::Message);
-        let group_id = entry.group_id.filter(|_| includes_messages && is_message);
+        let group_id =
+            entry.group_id.filter(|_| includes_messages && is_message && !entry.is_duplicate);
         let message = match group_id.map(|id| engine.get_message(id, entry.event_id)) {
             Some(Err(hoska_device::Error::NotFound { .. })) => None,
             result => result.transpose()?,

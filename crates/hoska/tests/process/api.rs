@@ -278,3 +278,22 @@ fn feed_with_messages_has_each_text_although_large_texts_end_its_pages_early() {
     assert_eq!(streamed.len(), 80);
     assert!(streamed == device.list_all_messages(group_id).unwrap());
 }
+
+#[test]
+fn feed_has_the_message_of_a_draft_once_in_either_order_of_its_copies() {
+    let fixture = Fixture::start(2);
+    let mut original = fixture.start_user("alice", OFFLINE);
+    let group_id = original.create_group_with("Shelter", &[]);
+    original.send_text(group_id, "draft");
+    original.process.stop().unwrap();
+    let copies = ["first", "second"].map(|name| fixture.start_copy(&original, name));
+    let exports = copies.each_ref().map(|device| device.export_lines(0).unwrap());
+    for (device, lines) in copies.iter().zip(exports.iter().rev()) {
+        device.import_lines(lines);
+        let entry_count = device.read_whole_feed().unwrap().len();
+        let items = device.follow_messages(0).unwrap().take(entry_count).map(Result::unwrap);
+        let items = items.filter(|item| item.entry.kind == EventKind::Message);
+        let flags = Vec::from_iter(items.map(|it| (it.entry.is_duplicate, it.message.is_some())));
+        assert_eq!(flags, [(false, true), (true, false)]);
+    }
+}

@@ -29,11 +29,14 @@ impl Engine {
         let mut entries = Vec::new();
         self.transact(|transaction| {
             while entries.len() < limit && after < last_sequence {
-                for entry in
-                    transaction.gate.read_feed(after, limit - entries.len(), MAX_READ_BYTES)?
-                {
+                let page =
+                    transaction.gate.read_feed(after, limit - entries.len(), MAX_READ_BYTES)?;
+                let last = page.last().map_or(after, |entry| entry.sequence);
+                let duplicates = transaction.list_duplicate_entries(after, last)?;
+                for entry in page {
                     after = entry.sequence;
-                    entries.push(transaction.present_entry(entry)?);
+                    let is_duplicate = duplicates.binary_search(&after).is_ok();
+                    entries.push(transaction.present_entry(entry, is_duplicate)?);
                 }
             }
             Ok(entries)
@@ -90,7 +93,7 @@ impl Engine {
 }
 
 impl Transaction<'_> {
-    fn present_entry(&self, entry: Entry) -> Result<FeedEntry, Error> {
+    fn present_entry(&self, entry: Entry, is_duplicate: bool) -> Result<FeedEntry, Error> {
         let Entry { sequence, change, id, annotation, mut payload } = entry;
         let (mut dependencies, mut reason) = (Vec::new(), None);
         let change = match change {
@@ -131,6 +134,15 @@ impl Transaction<'_> {
             (SealKind::Member, Class::Bulk) => EventKind::Chunk,
         };
         let group_id = (kind != EventKind::Notice).then_some(preamble.topic);
-        Ok(FeedEntry { sequence, change, event_id: id, kind, group_id, dependencies, reason })
+        Ok(FeedEntry {
+            sequence,
+            change,
+            event_id: id,
+            kind,
+            group_id,
+            dependencies,
+            reason,
+            is_duplicate,
+        })
     }
 }

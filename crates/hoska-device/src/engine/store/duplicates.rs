@@ -1,5 +1,6 @@
 //! A device that is restored from a backup can seal one draft twice. Every device applies both
-//! events and shows the one that comes first in display order.
+//! events and shows the one that comes first in display order. A reader of the feed cannot retract
+//! what it has shown, so the feed instead marks the copy that was applied later.
 
 use hoska_gate::{Batch, Entry};
 use hoska_group::{Author, OperationId};
@@ -69,6 +70,7 @@ impl Transaction<'_> {
         if previous == 0 {
             return Ok(());
         }
+        self.gate.execute("INSERT INTO duplicate_entries VALUES (?)", [sequence])?;
         let previous_position = self.read_position(previous)?;
         let hidden = self.read_position(sequence)?.max(previous_position);
         if hidden != previous_position {
@@ -83,6 +85,16 @@ impl Transaction<'_> {
 
     pub fn is_hidden_duplicate(&self, id: EventId) -> Result<bool, Error> {
         Ok(self.gate.has_row("SELECT 1 FROM hidden_duplicates WHERE id = ?", [id.0])?)
+    }
+
+    /// Lists the feed sequences above `after` and up to `last` that apply a draft again, ascending.
+    pub fn list_duplicate_entries(
+        &self,
+        after: Sequence,
+        last: Sequence,
+    ) -> Result<Vec<Sequence>, Error> {
+        let query = "SELECT sequence FROM duplicate_entries WHERE sequence > ? AND sequence <= ? ORDER BY 1";
+        Ok(self.gate.query_all(query, [after, last], |row| row.get(0))?)
     }
 
     fn read_position(&self, sequence: Sequence) -> Result<Position, Error> {

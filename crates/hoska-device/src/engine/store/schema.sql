@@ -99,6 +99,8 @@ CREATE TABLE shown_drafts (
     copies BLOB NOT NULL
 ) STRICT, WITHOUT ROWID;
 CREATE TABLE hidden_duplicates (id BLOB PRIMARY KEY) STRICT, WITHOUT ROWID;
+-- The feed entries of all copies except the one that was applied first.
+CREATE TABLE duplicate_entries (sequence INTEGER PRIMARY KEY) STRICT;
 
 CREATE TABLE acknowledgments (
     id   BLOB NOT NULL,
