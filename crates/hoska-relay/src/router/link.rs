@@ -19,7 +19,10 @@ pub(super) const INTRODUCTION_INTERVAL: Duration = Duration::from_secs(1);
 const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(200);
 /// Pushes share one write to each link per interval. An edge uses the first of three copies, so a
 /// busy relay delays events by about a quarter of this, and an idle one not at all.
-const PUSH_INTERVAL: Duration = Duration::from_millis(4);
+const MIN_PUSH_INTERVAL: Duration = Duration::from_millis(4);
+/// With more than 16 links the interval grows instead of the number of writes, up to the maximum.
+const PUSH_INTERVAL_PER_WRITE: Duration = Duration::from_micros(250);
+const MAX_PUSH_INTERVAL: Duration = Duration::from_millis(32);
 /// After this much silence, queries prefer another holder.
 const SUSPICION_TIMEOUT: Duration = Duration::from_millis(500);
 /// After this much silence, requests no longer count on the relay. The link stays open, because a
@@ -309,17 +312,20 @@ impl Router {
         }
     }
 
-    /// Makes the links with pushes writable, unless that happened within [`PUSH_INTERVAL`].
+    /// Makes the links with pushes writable, at most once per push interval.
     pub(super) fn release_pushes(&mut self, now: Time) {
         if now < self.next_push || !std::mem::take(&mut self.has_paced_pushes) {
             return;
         }
-        self.next_push = now + PUSH_INTERVAL;
+        let mut write_count = 0;
         for (connection, link) in self.links.iter_mut() {
             if link.has_paced_push && !std::mem::replace(&mut link.is_write_due, true) {
                 self.writable_links.push_back(connection);
+                write_count += 1;
             }
         }
+        let interval = PUSH_INTERVAL_PER_WRITE * write_count;
+        self.next_push = now + interval.clamp(MIN_PUSH_INTERVAL, MAX_PUSH_INTERVAL);
     }
 
     pub(super) fn maintain_links(&mut self, now: Time) {
