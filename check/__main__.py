@@ -6,6 +6,8 @@ import sys
 import time
 from pathlib import Path
 
+from check.client import wait_until
+from check.faults import DeviceFaultInjector
 from check.host import Host
 from check.local import run_locally
 from check.population import create_population
@@ -45,6 +47,16 @@ def build_parser() -> argparse.ArgumentParser:
     return parser
 
 
+def inject_faults_on_signal(injector: DeviceFaultInjector, duration_s: float) -> None:
+    """For `duration_s`, inject each fault once per SIGUSR1."""
+    deadline = time.monotonic() + duration_s
+    signals: list[int] = []
+    signal.signal(signal.SIGUSR1, lambda number, _frame: signals.append(number))
+    while wait_until(lambda: signals, deadline - time.monotonic()):
+        signals.pop()
+        injector.inject_each_fault()
+
+
 def main() -> int:
     options = build_parser().parse_args()
     # SystemExit unwinds the context managers that kill the child processes.
@@ -61,8 +73,9 @@ def main() -> int:
         return 0
     host = Host(options.hoska, options.directory, options.host, options.record)
     if options.command == "load":
-        with host.run_load(options.send_interval, options.link_interval, options.seed):
-            time.sleep(options.duration)
+        with host.run_load(options.send_interval, options.link_interval, options.seed) as recorders:
+            injector = DeviceFaultInjector(host.writer, recorders, options.seed)
+            inject_faults_on_signal(injector, options.duration)
     elif options.command == "audit":
         host.run_audit()
     else:

@@ -13,6 +13,7 @@ from urllib.parse import urlsplit
 from check.record import Json
 
 REQUEST_TIMEOUT_S = 60
+START_TIMEOUT_S = 60
 PAGE_LIMIT = 1000
 
 
@@ -82,6 +83,15 @@ class Client:
     def get_json(self, path: str) -> Json:
         return self.request_json("GET", path)
 
+    def find_operation(self, operation_id: str) -> Json | None:
+        try:
+            operation = self.get_json(f"/v1/operations/{operation_id}")
+        except ApiError as error:
+            if error.status != 404:
+                raise
+            return None
+        return {name: operation[name] for name in ("state", "event_id", "relays")}
+
     def follow_feed(self, after: int) -> Iterator[Json]:
         """Yield feed entries from the event stream until the connection ends."""
         headers = {**self._headers, "Accept": "text/event-stream", "Last-Event-ID": str(after)}
@@ -94,9 +104,8 @@ class Client:
         except (OSError, http.client.HTTPException) as error:
             raise UnreachableError(f"the feed stream after={after} failed: {error!r}") from error
 
-    def list_feed(self) -> list[Json]:
+    def list_feed(self, after: int = 0) -> list[Json]:
         entries: list[Json] = []
-        after = 0
         while page := self.get_json(f"/v1/feed?after={after}&limit={PAGE_LIMIT}")["entries"]:
             entries += page
             after = page[-1]["sequence"]
@@ -110,3 +119,20 @@ class Client:
             page = self.get_json(f"{path}&cursor={page['next_cursor']}")
             messages += page["messages"]
         return messages
+
+
+def start_device(
+    binary: Path, data_directory: Path, *options: str
+) -> tuple["subprocess.Popen[bytes]", Client]:
+    """Run `hoska device`, with its log beside `data_directory`, and wait for its API."""
+    api_file = data_directory / "api.json"
+    api_file.unlink(missing_ok=True)
+    command = [str(binary), "device", "--data-dir", str(data_directory), *options]
+    log_path = data_directory.with_suffix(".log")
+    with log_path.open("ab") as log:
+        process = subprocess.Popen(command, stdout=log, stderr=log)
+    wait_until(lambda: api_file.exists() or process.poll() is not None, START_TIMEOUT_S)
+    if not api_file.exists():
+        process.kill()
+        raise RuntimeError(f"the device in {data_directory} did not start; see {log_path}")
+    return process, Client(api_file)

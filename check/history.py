@@ -38,8 +38,11 @@ class History:
         self.population = population
         self.devices = {device.name: device for device in population.devices}
         self.lines: dict[str, list[Json]] = defaultdict(list)
+        self.lines_by_device: dict[str, list[Json]] = defaultdict(list)
         for line in lines:
             self.lines[line["type"]].append(line)
+            if "device" in line:
+                self.lines_by_device[line["device"]].append(line)
         self.sends = {line["key"]: Send(line) for line in self.lines["send"]}
         self.changes = {line["change_id"]: Change(line) for line in self.lines["change"]}
         for line in self.lines["changed"]:
@@ -95,6 +98,9 @@ class History:
         for _, _, message in self.list_shown_messages():
             if (shown := self.get_send(message)) is not None:
                 shown.event_ids.add(message["event_id"])
+        self.sends_by_event = {
+            item: send for send in self.sends.values() for item in send.event_ids
+        }
 
     def _index_views(self) -> None:
         """Find the request behind each membership event, and the members in each event's past.

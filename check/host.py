@@ -40,10 +40,14 @@ class Host:
             elif line["type"] == "feed":
                 recorder.sequence = line["entry"]["sequence"]
             elif line["type"] == "accept":
+                recorder.recent_operation_ids.append(line["operation_id"])
                 recorder.open_operations[line["operation_id"]] = "queued"
-            elif line["type"] == "operation" and line["state"] in ("saved", "failed"):
-                recorder.open_operations.pop(line["operation_id"], None)
+            elif line["type"] == "operation":
+                recorder.recent_operation_ids.append(line["operation_id"])
+                if line["state"] in ("saved", "failed"):
+                    recorder.open_operations.pop(line["operation_id"], None)
             elif line["type"] == "rollback":
+                recorder.recent_operation_ids.clear()
                 recorder.sequence = min(recorder.sequence, line["sequence"])
                 recorder.open_operations = dict.fromkeys(line["operation_ids"], "queued")
         for name in sorted(running_names):

@@ -1,4 +1,4 @@
-"""Measures how long each delivery waited while nothing excused it."""
+"""Measures how long each delivery and each save waited while nothing excused it."""
 
 from collections import defaultdict, deque
 from collections.abc import Iterator
@@ -10,6 +10,12 @@ from check.population import Device
 from check.record import Json
 
 Interval = tuple[float, float]
+
+
+@dataclass(frozen=True, order=True)
+class Application:
+    time: float
+    sequence: int
 
 
 @dataclass(frozen=True)
@@ -44,6 +50,7 @@ class Reachability:
     def __init__(self, history: History) -> None:
         self._outages: dict[str, list[Interval]] = {name: [(0, inf)] for name in history.devices}
         self._partitions: dict[tuple[int, int], list[Interval]] = defaultdict(list)
+        self._sides: dict[int, list[tuple[Interval, int]]] = defaultdict(list)
         for line in sorted(history.lines["up"] + history.lines["down"], key=lambda x: x["time"]):
             outages = self._outages[line["device"]]
             is_down = outages[-1][1] == inf
@@ -55,6 +62,8 @@ class Reachability:
             interval = (fault["time"], fault["end"])
             sides = fault.get("sides", [])
             for side in sides:
+                for host in side["hosts"]:
+                    self._sides[host].append((interval, side["relay_count"]))
                 for device in history.population.devices:
                     if side["relay_count"] == 0 and device.host in side["hosts"]:
                         self._outages[device.name].append(interval)
@@ -67,6 +76,12 @@ class Reachability:
 
     def list_partitions(self, source: Device, recipient: Device) -> list[Interval]:
         return self._partitions[source.host, recipient.host]
+
+    def list_relay_outages(self, device: Device, max_relay_count: float = inf) -> list[Interval]:
+        """Return when `device` reached only some of the relays, and at most `max_relay_count`."""
+        return [
+            interval for interval, count in self._sides[device.host] if count <= max_relay_count
+        ]
 
 
 def list_link_excuses(
@@ -88,11 +103,14 @@ def list_link_excuses(
     return [(0, links[0].end_time), *joining, *revocations]
 
 
-def compute_apply_times(history: History) -> dict[tuple[str, str], float]:
-    """Return, by device and event ID, when the feed stream or the status first had the event."""
+def index_applications(history: History) -> dict[tuple[str, str], list[Application]]:
+    """Return, by device and event ID, when the feed stream or the status first had the event.
+
+    An event has a further application for each rollback that removed it.
+    """
     lines = history.lines["feed"] + history.lines["progress"] + history.lines["rollback"]
     progress_lines: dict[str, deque[Json]] = defaultdict(deque)
-    apply_times: dict[tuple[str, str], float] = {}
+    applications: dict[tuple[str, str], list[Application]] = defaultdict(list)
     for line in sorted(lines, key=lambda line: line["time"]):
         ahead = progress_lines[line["device"]]
         if line["type"] == "progress":
@@ -103,19 +121,32 @@ def compute_apply_times(history: History) -> dict[tuple[str, str], float]:
             while ahead and ahead[0]["sequence"] < line["entry"]["sequence"]:
                 ahead.popleft()
             time = (ahead[0] if ahead else line)["time"]
-            apply_times.setdefault((line["device"], line["entry"]["event_id"]), time)
-    return apply_times
+            application = Application(time, line["entry"]["sequence"])
+            applications[line["device"], line["entry"]["event_id"]].append(application)
+    return applications
+
+
+def list_absences(
+    applications: list[Application], rollbacks: list[Json], end_time: float
+) -> Iterator[Interval]:
+    """Yield the interval from each rollback that removed an event to its next application."""
+    for rollback in rollbacks:
+        earlier = [item for item in applications if item.time <= rollback["time"]]
+        if earlier and earlier[-1].sequence > rollback["sequence"]:
+            later = applications[len(earlier) :]
+            yield rollback["time"], later[0].time if later else end_time
 
 
 def measure_deliveries(history: History) -> Iterator[Delivery]:
     reachability = Reachability(history)
-    apply_times = compute_apply_times(history)
+    applications_by_event = index_applications(history)
     end_time = max((line["time"] for lines in history.lines.values() for line in lines), default=0)
 
     for recipient in history.population.devices:
         recipient_excuses = list(reachability.list_outages(recipient))
         if recipient.role == "spare":
             recipient_excuses += list_link_excuses(history, reachability, recipient)
+        rollbacks = [line for line in history.lines["rollback"] if line["device"] == recipient.name]
         removals = {
             event_id: change.line
             for event_id, change in history.membership_changes.items()
@@ -135,6 +166,26 @@ def measure_deliveries(history: History) -> Iterator[Delivery]:
                 for event_id, line in removals.items()
                 if line["group_id"] == send.line["group_id"] and event_id not in past
             ]
-            apply_time = min(apply_times.get((recipient.name, x), end_time) for x in event_ids)
+            applications = sorted(
+                item for x in event_ids for item in applications_by_event[recipient.name, x]
+            )
+            apply_time = applications[0].time if applications else end_time
             wait = find_longest_gap(send.line["time"], apply_time, excused)
             yield Delivery(send, recipient, wait)
+            for start, end in list_absences(applications, rollbacks, end_time):
+                # The relays that store an old message may all be on another side.
+                unreachable = excused + reachability.list_relay_outages(recipient)
+                yield Delivery(send, recipient, find_longest_gap(start, end, unreachable))
+
+
+def measure_saves(history: History) -> Iterator[tuple[Send, float]]:
+    """Yield each saved send of a permanent member, and its longest wait with two relays."""
+    reachability = Reachability(history)
+    for send in history.sends.values():
+        sender = history.devices[send.line["device"]]
+        if sender.is_permanent and send.saved_time < inf:
+            # A reply also needs its thread, which only relays on another side may store.
+            excused = reachability.list_relay_outages(sender, inf if send.line["parent"] else 1)
+            excused += reachability.list_outages(sender)
+            start, end = find_longest_gap(send.line["time"], send.saved_time, excused)
+            yield send, end - start

@@ -6,21 +6,20 @@ import shutil
 import signal
 import subprocess
 import time
-from collections.abc import Callable
 from contextlib import ExitStack
 from pathlib import Path
 
-from check.client import wait_until
+from check.client import START_TIMEOUT_S, wait_until
+from check.faults import FAULT_DURATION_S, DeviceFaultInjector, record_fault
 from check.host import Host
 from check.population import create_population
-from check.recorder import START_TIMEOUT_S, DeviceRecorder
+from check.recorder import DeviceRecorder
 from check.report import verify_records
 
 RELAY_COUNT = 4
 LINK_INTERVAL_S = 12
 # Longer than the ten-second promise, so that waiting for a paused relay is a violation.
 RELAY_PAUSE_S = 18
-FAULT_DURATION_S = 3
 
 
 class Relay:
@@ -61,32 +60,24 @@ class FaultInjector:
     ) -> None:
         self._writer = host.writer
         self._relays = relays
-        self._recorders = recorders
+        self._device_injector = DeviceFaultInjector(host.writer, recorders, seed)
         self._generator = random.Random(seed)
 
     def inject_each_fault(self) -> None:
-        self._inject_fault("pause a relay", lambda: self._pause_relays(1))
-        self._inject_fault("kill half of the devices", self._kill_devices)
-        self._inject_fault("wipe a relay", self._wipe_relay)
-        self._inject_fault("pause a third of the devices", self._pause_devices)
-        self._inject_fault(
-            "pause all relays but one", lambda: self._pause_relays(RELAY_COUNT - 1), relay_count=1
-        )
-        self._inject_fault("roll back a device", self._roll_back_device)
-        self._inject_fault("kill all relays", self._kill_relays, relay_count=0)
-        self._inject_fault("roll back a relay", self._roll_back_relay)
-
-    def _inject_fault(
-        self, description: str, inject: Callable[[], None], relay_count: int | None = None
-    ) -> None:
-        """`relay_count` is the number of relays that keep running, if it is less than two."""
-        time.sleep(FAULT_DURATION_S)
-        start = time.time()
-        inject()
-        sides = [] if relay_count is None else [{"hosts": [0], "relay_count": relay_count}]
-        self._writer.append(
-            "fault", time=start, end=time.time(), description=description, sides=sides
-        )
+        with record_fault(self._writer, "pause a relay"):
+            self._pause_relays(1)
+        self._device_injector.kill_devices()
+        with record_fault(self._writer, "wipe a relay"):
+            self._wipe_relay()
+        self._device_injector.pause_devices()
+        with record_fault(self._writer, "pause all relays but one", relay_count=1):
+            self._pause_relays(RELAY_COUNT - 1)
+        self._device_injector.roll_back_devices()
+        with record_fault(self._writer, "kill all relays", relay_count=0):
+            self._kill_relays()
+        self._device_injector.wipe_device()
+        with record_fault(self._writer, "roll back a relay"):
+            self._roll_back_relay()
 
     def _pause_relays(self, count: int) -> None:
         relays = self._generator.sample(self._relays, count)
@@ -121,26 +112,6 @@ class FaultInjector:
         shutil.rmtree(relay.data_directory)
         backup_directory.rename(relay.data_directory)
         relay.start_process()
-
-    def _kill_devices(self) -> None:
-        for recorder in self._generator.sample(self._recorders, len(self._recorders) // 2):
-            recorder.kill_process()
-            recorder.start_process()
-
-    def _pause_devices(self) -> None:
-        recorders = self._generator.sample(self._recorders, len(self._recorders) // 3)
-        for recorder in recorders:
-            recorder.pause_process()
-        time.sleep(FAULT_DURATION_S)
-        for recorder in recorders:
-            recorder.resume_process()
-
-    def _roll_back_device(self) -> None:
-        guests = [recorder for recorder in self._recorders if recorder.device.role == "guest"]
-        recorder = self._generator.choice(guests)
-        backup = recorder.copy_store()
-        time.sleep(FAULT_DURATION_S)
-        recorder.restore_store(backup)
 
 
 def run_locally(

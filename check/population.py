@@ -9,12 +9,21 @@ from typing import Literal
 from check.client import run_command
 
 # An admin changes the members of one group. A linker links and revokes its own spare devices.
-# A guest is added and removed. The witness is in every group and stays off until the audit.
-Role = Literal["admin", "linker", "guest", "witness", "spare"]
-USER_COUNTS: dict[Role, int] = {"admin": 4, "linker": 3, "guest": 5, "witness": 1}
-INITIAL_MEMBER_COUNTS: dict[Role, int] = {"admin": 2, "linker": 2, "guest": 3, "witness": 1}
+# A guest is added and removed. A member is in every group, and its store is rolled back and wiped.
+# The witness is in every group and stays off until the audit.
+Role = Literal["admin", "linker", "guest", "member", "witness", "spare"]
+USER_COUNTS: dict[Role, int] = {"admin": 4, "linker": 3, "guest": 5, "member": 2, "witness": 1}
+INITIAL_MEMBER_COUNTS: dict[Role, int] = {
+    "admin": 2,
+    "linker": 2,
+    "guest": 3,
+    "member": 2,
+    "witness": 1,
+}
 SPARES_PER_LINKER = 3
 MANIFEST_NAME = "population.json"
+# The backup of a new store, which has an identity and no group.
+EMPTY_BACKUP_SUFFIX = ".empty"
 
 
 @dataclass(frozen=True)
@@ -26,6 +35,11 @@ class Device:
     device_id: str
     # The user's contact, or the link request of a spare device.
     introduction: str
+
+    @property
+    def is_permanent(self) -> bool:
+        """Whether the workload never removes or revokes this device."""
+        return self.role not in ("guest", "spare")
 
 
 @dataclass(frozen=True)
@@ -63,6 +77,9 @@ def create_population(
         mode = ["--link"] if owner else ["--name", name]
         run_command(binary, "init", *store, "--network", network_file, *mode)
         identity = json.loads(run_command(binary, "--json", "me", *store))
+        if role == "member":
+            backup_directory = (directory / name).with_suffix(EMPTY_BACKUP_SUFFIX)
+            run_command(binary, "backup", *store, backup_directory)
         device = Device(
             name=name,
             role=role,

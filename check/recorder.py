@@ -1,6 +1,7 @@
 """Runs one `hoska device` process and records what it shows and what it says is saved."""
 
 import json
+import os
 import shutil
 import signal
 import subprocess
@@ -12,19 +13,26 @@ from contextlib import ExitStack
 from dataclasses import dataclass
 from pathlib import Path
 
-from check.client import ApiError, Client, UnreachableError, run_command, wait_until
-from check.population import Device
+from check.client import Client, UnreachableError, run_command, start_device
+from check.population import EMPTY_BACKUP_SUFFIX, Device
 from check.record import Json, RecordWriter
 
-START_TIMEOUT_S = 60
 POLL_INTERVAL_S = 0.1
 PROGRESS_INTERVAL_S = 0.5
 MAX_POLLED_OPERATIONS = 30
+RECOVERY_OPERATION_COUNT = 60
+RECOVERY_ENTRY_COUNT = 300
 MESSAGE_FIELDS = ("event_id", "author_user_id", "text", "parent", "after_removal")
 
 
 def select_message_fields(message: Json) -> Json:
     return {field: message[field] for field in MESSAGE_FIELDS}
+
+
+def copy_durably(source: str, destination: str) -> None:
+    shutil.copy2(source, destination)
+    with Path(destination).open("rb") as file:
+        os.fsync(file.fileno())
 
 
 @dataclass(frozen=True)
@@ -49,6 +57,7 @@ class DeviceRecorder:
         # Operation ID -> last recorded state, for operations that are neither saved nor failed.
         self.open_operations: dict[str, str] = {}
         self.recent_event_ids: dict[str, deque[str]] = defaultdict(lambda: deque(maxlen=200))
+        self.recent_operation_ids: deque[str] = deque(maxlen=RECOVERY_OPERATION_COUNT)
         self.rollback_count = 0
         self._writer = writer
         self._unread_entries: deque[Json] = deque()
@@ -57,18 +66,37 @@ class DeviceRecorder:
     def record(self, line_type: str, **fields: object) -> None:
         self._writer.append(line_type, device=self.device.name, **fields)
 
+    def record_operation(self, line_type: str, operation_id: str, **fields: object) -> None:
+        self.record(line_type, operation_id=operation_id, **fields)
+        self.recent_operation_ids.append(operation_id)
+
     def start_process(self) -> None:
-        api_file = self.data_directory / "api.json"
-        api_file.unlink(missing_ok=True)
-        command = [str(self.binary), "device", "--data-dir", str(self.data_directory)]
-        log_path = self.data_directory.with_suffix(".log")
-        with log_path.open("ab") as log:
-            self.process = subprocess.Popen(command, stdout=log, stderr=log)
-        wait_until(lambda: api_file.exists() or self.process.poll() is not None, START_TIMEOUT_S)
-        if not api_file.exists():
-            raise RuntimeError(f"{self.device.name} did not start; see {log_path}")
-        self.client = Client(api_file)
+        self._record_recovery()
+        self.process, self.client = start_device(self.binary, self.data_directory)
         self.record("up")
+
+    def _record_recovery(self) -> None:
+        """Read the store offline, because relays would supply again whatever a crash has lost.
+
+        This opens a copy, so that the device itself still starts from the files of the crash.
+        """
+        directory = self.data_directory.with_suffix(".copy")
+        shutil.rmtree(directory, ignore_errors=True)
+        shutil.copytree(self.data_directory, directory)
+        process, client = start_device(self.binary, directory, "--offline")
+        try:
+            feed = client.list_feed(after=max(0, self.sequence - RECOVERY_ENTRY_COUNT))
+            operation_ids = set(self.recent_operation_ids)
+            self.record(
+                "recovery",
+                sequence=client.get_json("/v1/status")["sequence"],
+                entries=[[item["sequence"], item["change"], item["event_id"]] for item in feed],
+                operations={item: client.find_operation(item) for item in operation_ids},
+            )
+        finally:
+            process.kill()
+            process.wait()
+        shutil.rmtree(directory)
 
     def kill_process(self) -> None:
         if self.process.poll() is not None:
@@ -92,13 +120,16 @@ class DeviceRecorder:
             stack.enter_context(lock)
         return stack
 
+    def _read_stored_sequence(self) -> int:
+        status = run_command(self.binary, "--json", "status", "--data-dir", self.data_directory)
+        return int(json.loads(status)["sequence"])
+
     def copy_store(self) -> Backup:
         directory = self.data_directory.with_suffix(".backup")
         self.kill_process()
         with self._suspend_loops():
-            status = run_command(self.binary, "--json", "status", "--data-dir", self.data_directory)
-            shutil.copytree(self.data_directory, directory)
-            sequence = json.loads(status)["sequence"]
+            sequence = self._read_stored_sequence()
+            shutil.copytree(self.data_directory, directory, copy_function=copy_durably)
             backup = Backup(directory, time.time(), sequence, dict(self.open_operations))
             self.start_process()
         return backup
@@ -108,18 +139,31 @@ class DeviceRecorder:
         with self._suspend_loops():
             shutil.rmtree(self.data_directory)
             backup.directory.rename(self.data_directory)
-            self.record(
-                "rollback",
-                sequence=backup.sequence,
-                backup_time=backup.time,
-                operation_ids=list(backup.open_operations),
-            )
-            self.rollback_count += 1
-            self.sequence = min(self.sequence, backup.sequence)
-            self.open_operations = backup.open_operations
-            self.recent_event_ids.clear()
-            self._unread_entries.clear()
-            self.start_process()
+            self._restart_from_backup(backup)
+
+    def wipe_store(self) -> None:
+        """Leave the device only its identity, without which it would be another device."""
+        directory = self.data_directory.with_suffix(EMPTY_BACKUP_SUFFIX)
+        self.kill_process()
+        with self._suspend_loops():
+            shutil.rmtree(self.data_directory)
+            run_command(self.binary, "restore", "--data-dir", self.data_directory, directory)
+            self._restart_from_backup(Backup(directory, 0, self._read_stored_sequence(), {}))
+
+    def _restart_from_backup(self, backup: Backup) -> None:
+        self.record(
+            "rollback",
+            sequence=backup.sequence,
+            backup_time=backup.time,
+            operation_ids=list(backup.open_operations),
+        )
+        self.rollback_count += 1
+        self.sequence = min(self.sequence, backup.sequence)
+        self.open_operations = backup.open_operations
+        self.recent_event_ids.clear()
+        self.recent_operation_ids.clear()
+        self._unread_entries.clear()
+        self.start_process()
 
     def start_loop(self, step: Callable[[], None], interval_s: float) -> None:
         """Call `step` on a new thread, `interval_s` apart, until the recorder stops."""
@@ -171,18 +215,16 @@ class DeviceRecorder:
             self.recent_event_ids[group_id].append(event_id)
 
     def _record_operations(self) -> None:
+        """Poll round-robin, so that operations that stay open do not hide later ones."""
         for operation_id, state in list(self.open_operations.items())[:MAX_POLLED_OPERATIONS]:
-            try:
-                operation = self.client.get_json(f"/v1/operations/{operation_id}")
-            except ApiError:
-                del self.open_operations[operation_id]
-                raise
+            operation = self.client.find_operation(operation_id)
+            del self.open_operations[operation_id]
+            if operation is None:
+                raise LookupError(f"accepted operation {operation_id} does not exist")
             if operation["state"] != state:
-                fields = {name: operation[name] for name in ("state", "event_id", "relays")}
-                self.record("operation", operation_id=operation_id, **fields)
+                self.record_operation("operation", operation_id, **operation)
+            if operation["state"] not in ("saved", "failed"):
                 self.open_operations[operation_id] = operation["state"]
-            if operation["state"] in ("saved", "failed"):
-                del self.open_operations[operation_id]
 
     def record_snapshot(self, phase: str) -> None:
         groups = {}

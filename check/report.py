@@ -6,12 +6,20 @@ from math import inf
 from pathlib import Path
 
 from check.history import History
-from check.latency import measure_deliveries
+from check.latency import measure_deliveries, measure_saves
 from check.population import load_population
 from check.record import read_records
 from check.rules import RULES
 
 MAX_PRINTED_VIOLATIONS = 5
+
+
+def print_waits(label: str, waits_s: list[float]) -> None:
+    # A wait that was excused throughout would only lower the percentiles.
+    waits = sorted(wait_s for wait_s in waits_s if wait_s > 0)
+    if waits:
+        median, p99 = waits[len(waits) // 2], waits[len(waits) * 99 // 100]
+        print(f"{label}: {len(waits)}, p50 {median:.2f} s, p99 {p99:.2f} s, max {waits[-1]:.2f} s")
 
 
 def print_summary(history: History) -> None:
@@ -21,13 +29,10 @@ def print_summary(history: History) -> None:
     print("changes:", dict(Counter(change.line["action"] for change in history.changes.values())))
     print("events:", dict(Counter(entry["kind"] for entry in history.events.values())))
     print("feed entries:", dict(Counter(line["entry"]["change"] for line in history.lines["feed"])))
-    # A delivery that was excused throughout would only lower the percentiles.
-    waits = sorted(item.wait_s for item in measure_deliveries(history) if item.wait_s > 0)
-    if waits:
-        median, p99 = waits[len(waits) // 2], waits[len(waits) * 99 // 100]
-        print(
-            f"deliveries: {len(waits)}, p50 {median:.2f} s, p99 {p99:.2f} s, max {waits[-1]:.2f} s"
-        )
+    crash_count = sum(bool(line["operations"]) for line in history.lines["recovery"])
+    print(f"stores read after a crash: {crash_count}, rollbacks: {len(history.lines['rollback'])}")
+    print_waits("saves", [wait_s for _, wait_s in measure_saves(history)])
+    print_waits("deliveries", [delivery.wait_s for delivery in measure_deliveries(history)])
 
 
 def verify_records(directory: Path, record_paths: list[Path]) -> bool:

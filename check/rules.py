@@ -6,14 +6,17 @@ from itertools import combinations, pairwise
 from math import inf
 
 from check.history import History
-from check.latency import measure_deliveries
+from check.latency import measure_deliveries, measure_saves
 from check.population import Device
 from check.record import Json
 
 MAX_DELIVERY_S = 10.0
+# The documentation gives no limit for saving, so the check uses that for delivery.
+MAX_SAVE_S = MAX_DELIVERY_S
 # A fault takes effect and ends some time within the command that injects or undoes it.
 FAULT_MARGIN_S = 1.0
 EVENT_STATES = ("applied", "opaque", "held", "rejected", "expired")
+LATER_OPERATION_STATES = {"queued": ("sealed", "saved", "failed"), "sealed": ("saved",)}
 
 
 def list_member_groups(history: History, device: Device) -> list[str]:
@@ -34,6 +37,8 @@ def check_coverage(history: History) -> Iterator[str]:
         yield f"the workload made no request to {action}"
     if not any(send.saved_time < inf and send.line["parent"] for send in history.sends.values()):
         yield "no reply was saved"
+    if not any(line["entries"] and line["operations"] for line in history.lines["recovery"]):
+        yield "no store was read after a crash"
 
 
 def check_responses(history: History) -> Iterator[str]:
@@ -59,6 +64,16 @@ def check_receipts(history: History) -> Iterator[str]:
             sides = [side for side in fault.get("sides", []) if host in side["hosts"]]
             if sides and sides[0]["relay_count"] < 2 and start < send_time <= line["time"] < end:
                 yield f"{line['event_id']} was saved during: {fault['description']}"
+
+
+def check_saving(history: History) -> Iterator[str]:
+    for send, wait_s in measure_saves(history):
+        if wait_s > MAX_SAVE_S:
+            line = send.line
+            yield (
+                f"send {line['key']} of {line['device']} at {line['time']:.1f} "
+                f"stayed unsaved for {wait_s:.1f} s with two relays"
+            )
 
 
 def check_no_loss(history: History) -> Iterator[str]:
@@ -130,6 +145,16 @@ def check_at_most_once(history: History) -> Iterator[str]:
     for name, feed in history.feeds:
         counts = Counter(entry["event_id"] for entry in feed if entry["change"] == "applied")
         yield from (f"{name} applied {item} {n} times" for item, n in counts.items() if n > 1)
+        # A restored store may seal a draft again, as another event.
+        keys = Counter(
+            send.line["key"]
+            for entry in feed
+            if entry["change"] == "applied" and not entry.get("is_duplicate")
+            if (send := history.sends_by_event.get(entry["event_id"]))
+        )
+        yield from (
+            f"{name} has send {key} {n} times in its feed" for key, n in keys.items() if n > 1
+        )
     for snapshot in history.lines["snapshot"]:
         for group in snapshot["groups"].values():
             texts = Counter(message["text"] for message in group["messages"] if message["text"])
@@ -153,6 +178,54 @@ def check_append_only(history: History) -> Iterator[str]:
                 break
 
 
+def compare_recovery(
+    recovery: Json, sequence: int, entries: dict[int, Json], operations: dict[str, Json]
+) -> Iterator[str]:
+    """Yield what `recovery` lacks of the `sequence`, `entries` and `operations` reported before."""
+    if recovery["sequence"] < sequence:
+        yield f"sequence {recovery['sequence']}, but had reported {sequence}"
+    for entry_sequence, change, event_id in recovery["entries"]:
+        entry = entries.get(entry_sequence)
+        if entry and (entry["change"], entry["event_id"]) != (change, event_id):
+            yield f"{event_id} as {change}, but had streamed {entry}"
+    for operation_id, recovered in recovery["operations"].items():
+        reported = operations[operation_id]
+        states = (reported["state"], *LATER_OPERATION_STATES.get(reported["state"], ()))
+        if (
+            recovered is None
+            or recovered["state"] not in states
+            or reported["event_id"] not in (None, recovered["event_id"])
+        ):
+            yield f"operation {operation_id} as {recovered}, but had reported {reported}"
+
+
+def check_durability(history: History) -> Iterator[str]:
+    """After a crash, and before it connects, a device has everything that it had reported."""
+    for name, lines in history.lines_by_device.items():
+        sequence = 0
+        entries: dict[int, Json] = {}
+        operations: dict[str, Json] = {}
+        for line in lines:
+            match line["type"]:
+                case "feed":
+                    entries[line["entry"]["sequence"]] = line["entry"]
+                    sequence = max(sequence, line["entry"]["sequence"])
+                case "progress" | "change" | "changed":
+                    sequence = max(sequence, line["sequence"])
+                case "accept":
+                    draft = {"state": "queued", "event_id": None}
+                    operations.setdefault(line["operation_id"], draft)
+                case "operation":
+                    operations[line["operation_id"]] = line
+                case "rollback":
+                    sequence = line["sequence"]
+                    entries = {key: entry for key, entry in entries.items() if key <= sequence}
+                    operations = {}
+                case "recovery":
+                    for difference in compare_recovery(line, sequence, entries, operations):
+                        yield f"{name} at {line['time']} recovered {difference}"
+
+
 def check_integrity(history: History) -> Iterator[str]:
     """Every shown message was sent as shown, and only a former member's is marked."""
     for device, group_id, message in history.list_shown_messages():
@@ -169,7 +242,7 @@ def check_integrity(history: History) -> Iterator[str]:
             author.user_id,
         ):
             yield f"{device.name} shows {message} for {send.line}"
-        if message["after_removal"] and author.role not in ("guest", "spare"):
+        if message["after_removal"] and author.is_permanent:
             yield f"{device.name} marks {message['event_id']} of member {author.name}"
 
 
@@ -179,13 +252,13 @@ def check_removal(history: History) -> Iterator[str]:
         is_linked = device.role != "spare" or history.list_changes("link", device)
         if not is_linked or not history.is_entitled(device, message["event_id"]):
             yield f"{device.name} shows {message['event_id']} without being entitled to it"
-    sends = {item: send for send in history.sends.values() for item in send.event_ids}
     for name, forks in history.streamed_feeds.items():
         for fork_index, feed in enumerate(forks):
             removals: dict[str, set[str]] = defaultdict(set)
             for entry in (entry for entry in feed if entry["change"] == "applied"):
                 event_id, group_id = entry["event_id"], entry["group_id"]
-                change, send = history.membership_changes.get(event_id), sends.get(event_id)
+                change = history.membership_changes.get(event_id)
+                send = history.sends_by_event.get(event_id)
                 if change and change.line["action"] == "remove":
                     removals[group_id].add(event_id)
                 # After a rollback, a device receives the messages that it sealed in an older fork.
@@ -250,11 +323,13 @@ RULES: dict[str, Callable[[History], Iterator[str]]] = {
     "coverage": check_coverage,
     "responses": check_responses,
     "receipts": check_receipts,
+    "saving": check_saving,
     "no-loss": check_no_loss,
     "dependencies-first": check_dependencies_first,
     "event-states": check_event_states,
     "at-most-once": check_at_most_once,
     "append-only": check_append_only,
+    "durability": check_durability,
     "integrity": check_integrity,
     "removal": check_removal,
     "revocation": check_revocation,

@@ -68,7 +68,7 @@ class Workload:
                 raise
             self._recorder.record("refusal", key=key)
             return
-        self._recorder.record("accept", key=key, operation_id=operation_id)
+        self._recorder.record_operation("accept", operation_id, key=key)
         self._recorder.open_operations.setdefault(operation_id, "queued")
         if self._generator.random() < REPEAT_PROBABILITY:
             self._unanswered = request

@@ -117,6 +117,9 @@ def build_record() -> list[Json]:
                 append("shown", time + 1, reader, group_id=GROUP_ID, message=message)
         for device in ROLES:
             append("feed", time + 1, device, entry=build_entry(device, event_id))
+    entries = [[index + 1, "applied", event_id] for index, event_id in enumerate(EVENTS)]
+    operations = {"third": {"state": "saved", "event_id": "third"}}
+    append("recovery", 700, "admin", sequence=len(EVENTS), entries=entries, operations=operations)
     counts = {"line_count": 11, "event_count": 11, "accepted": 1, "duplicate": 10, "invalid": 0}
     append("import", END_TIME, "guest", **counts)
     for device in ROLES:

@@ -5,7 +5,13 @@ import unittest
 from check.history import History
 from check.record import Json
 from check.rules import RULES
-from check.tests.example_record import GROUP_ID, POPULATION, build_message, build_record
+from check.tests.example_record import (
+    GROUP_ID,
+    POPULATION,
+    build_entry,
+    build_message,
+    build_record,
+)
 
 
 class RuleTest(unittest.TestCase):
@@ -52,7 +58,7 @@ class RuleTest(unittest.TestCase):
 
     def test_empty_record(self) -> None:
         self.lines.clear()
-        for expected_text in ("no snapshot", "no request to revoke", "no reply"):
+        for expected_text in ("no snapshot", "no request to revoke", "no reply", "no store"):
             self.assert_violation("coverage", expected_text)
 
     def test_unexpected_error(self) -> None:
@@ -71,6 +77,18 @@ class RuleTest(unittest.TestCase):
     def test_saved_with_one_reachable_relay(self) -> None:
         self.append_partition(140, 160, ([0], 1), ([1], 4))
         self.assert_violation("receipts", "was saved during")
+
+    def test_side_with_two_relays_does_not_save(self) -> None:
+        self.find_line("operation", event_id="first")["time"] = 171
+        self.append_partition(140, 170, ([0], 2), ([1], 3))
+        self.assert_violation("saving", "unsaved for 21.0 s")
+
+    def test_side_with_one_relay_excuses_saving_until_it_ends(self) -> None:
+        self.append_partition(140, 170, ([0], 1), ([1], 4))
+        self.find_line("operation", event_id="first")["time"] = 179
+        self.assertEqual(self.list_violations("saving"), [])
+        self.find_line("operation", event_id="first")["time"] = 181
+        self.assert_violation("saving", "unsaved for 11.0 s")
 
     def test_witness_lacks_a_saved_message(self) -> None:
         self.find_group("witness")["messages"].pop()
@@ -114,6 +132,14 @@ class RuleTest(unittest.TestCase):
         self.assert_violation("at-most-once", "applied last 2 times")
         self.assert_violation("append-only", "sequence 11 after 11")
 
+    def test_resealed_draft_must_be_flagged(self) -> None:
+        self.lines.append({**self.find_line("operation", event_id="last"), "event_id": "copy"})
+        entry = {**build_entry("admin", "last"), "sequence": 12, "event_id": "copy"}
+        self.append_line("feed", 900, device="admin", entry=entry)
+        self.assert_violation("at-most-once", "2 times in its feed")
+        entry["is_duplicate"] = True
+        self.assertNotIn("in its feed", "\n".join(self.list_violations("at-most-once")))
+
     def test_rollback_allows_applying_again(self) -> None:
         self.append_line("rollback", 800, device="guest", sequence=10, backup_time=520)
         self.lines.append({**self.find_line("feed", device="guest", event_id="last"), "time": 900})
@@ -130,6 +156,34 @@ class RuleTest(unittest.TestCase):
     def test_streamed_entry_changes_later(self) -> None:
         self.find_line("snapshot", device="guest")["feed"].pop(1)
         self.assert_violation("append-only", "guest streamed")
+
+    def test_crash_loses_a_streamed_entry(self) -> None:
+        self.find_line("recovery")["sequence"] = 10
+        self.assert_violation("durability", "sequence 10, but had reported 11")
+
+    def test_crash_loses_a_sequence_of_the_status(self) -> None:
+        self.append_line("progress", 699, device="admin", sequence=12)
+        self.assert_violation("durability", "sequence 11, but had reported 12")
+
+    def test_crash_reorders_entries(self) -> None:
+        self.find_line("recovery")["entries"][-2:] = [
+            [10, "applied", "last"],
+            [11, "applied", "key4"],
+        ]
+        self.assert_violation("durability", "last as applied, but had streamed")
+
+    def test_crash_loses_or_changes_an_operation(self) -> None:
+        unsaved = {"state": "sealed", "event_id": "third"}
+        for recovered in (None, unsaved, {"state": "saved", "event_id": "other"}):
+            self.find_line("recovery")["operations"]["third"] = recovered
+            self.assert_violation("durability", f"operation third as {recovered}")
+
+    def test_rollback_excuses_only_what_followed_the_backup(self) -> None:
+        self.append_line("rollback", 699, device="admin", sequence=8, backup_time=420)
+        self.find_line("recovery").update(sequence=8, entries=[], operations={})
+        self.assertEqual(self.list_violations("durability"), [])
+        self.find_line("recovery")["sequence"] = 7
+        self.assert_violation("durability", "sequence 7, but had reported 8")
 
     def test_altered_message(self) -> None:
         for field in ("text", "parent", "author_user_id"):
@@ -168,6 +222,15 @@ class RuleTest(unittest.TestCase):
         self.assert_violation("ten-seconds", "linker waited 20.0 s")
         self.append_line("progress", 161, device="linker", sequence=3)
         self.assert_violation("ten-seconds", "linker waited 11.0 s")
+
+    def test_late_delivery_after_a_rollback(self) -> None:
+        self.append_line("rollback", 800, device="witness", sequence=10, backup_time=520)
+        self.assert_violation("ten-seconds", "witness waited 200.0 s")
+        line = {**self.find_line("feed", device="witness", event_id="last"), "time": 811}
+        self.lines.append(line)
+        self.assert_violation("ten-seconds", "witness waited 11.0 s")
+        line["time"] = 809
+        self.assertEqual(self.list_violations("ten-seconds"), [])
 
     def test_missing_delivery(self) -> None:
         self.lines.remove(self.find_line("feed", device="linker", event_id="last"))
