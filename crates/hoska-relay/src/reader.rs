@@ -141,8 +141,7 @@ impl Reader<'_> {
                 Answer::Read { envelopes: page.envelopes.into_iter().collect(), next }
             }
             Query::List { class, epoch, skip } => {
-                let ids =
-                    self.store.list_ids(topic, Bucket { class, epoch }, skip, MAX_LISTED_IDS)?;
+                let ids = self.list_ids(topic, Bucket { class, epoch }, skip, MAX_LISTED_IDS)?;
                 Answer::List(ids.iter().map(EventId::to_short).collect())
             }
             Query::ListExpired { first } => {
@@ -193,9 +192,10 @@ impl Reader<'_> {
             if let Some(bounds) = bounds.reduce(|all, one| [all[0].min(one[0]), all[1].max(one[1])])
             {
                 let bounds = bounds.map(|epoch| Bucket { class, epoch });
-                let buckets = self.store.list_buckets(&topic, bounds, usize::MAX)?.into_iter();
+                let mut buckets = self.store.list_buckets(&topic, bounds, usize::MAX)?;
+                self.store.damaged.mask_digests(topic, &mut buckets);
                 digests[class as usize] =
-                    buckets.map(|(bucket, sum)| (bucket.epoch, sum)).collect();
+                    buckets.into_iter().map(|(bucket, sum)| (bucket.epoch, sum)).collect();
             }
         }
         let compare_range = |&(range @ Range { class, .. }, fingerprint): &(Range, Fingerprint)| {
@@ -209,11 +209,23 @@ impl Reader<'_> {
         ranges.iter().map(compare_range).collect()
     }
 
+    fn list_ids(
+        &self,
+        topic: Topic,
+        bucket: Bucket,
+        skip: u64,
+        limit: usize,
+    ) -> Result<Vec<EventId>> {
+        let mut ids = self.store.list_ids(topic, bucket, skip, limit)?;
+        self.store.damaged.mask_ids(topic, &mut ids);
+        Ok(ids)
+    }
+
     fn sum_prefix(&self, topic: Topic, bucket: Bucket, count: u64) -> Result<Digest> {
         let mut digest = Digest::default();
         for skip in (0..count).step_by(MAX_LISTED_IDS) {
             let limit = (count - skip).min(MAX_LISTED_IDS as u64) as usize;
-            digest += self.store.list_ids(topic, bucket, skip, limit)?.into_iter().sum::<Digest>();
+            digest += self.list_ids(topic, bucket, skip, limit)?.into_iter().sum::<Digest>();
         }
         Ok(digest)
     }

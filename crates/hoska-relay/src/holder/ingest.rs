@@ -109,7 +109,7 @@ impl Holder {
         let is_complete = envelope.is_complete();
         let is_redundant = self.writer.find_entry(&topic, id)?.is_some_and(|stored| {
             match stored.is_complete == is_complete {
-                true => !self.repairs.is_damaged(topic, id),
+                true => !self.writer.store().damaged.contains(topic, id),
                 false => stored.is_complete,
             }
         });
@@ -121,7 +121,7 @@ impl Holder {
         }
         let position = self.writer.stage(envelope)?;
         record_change(&mut self.staged_changes, (topic, Some(Bucket::of(envelope))), position);
-        self.repairs.note_replaced(topic, id);
+        self.note_replaced(topic, id);
         if !is_complete {
             self.repairs.note_missing_wraps(topic, id);
         } else if is_live && envelope.header().class != Class::Bulk {

@@ -140,7 +140,7 @@ impl Holder {
                 }
                 self.update_progress(now);
             }
-            HolderInput::Damaged(events) => self.note_damaged(events),
+            HolderInput::Damaged(events) => self.note_damaged(events)?,
             HolderInput::Scrubbed(cursor) => self.repairs.finish_scrub(cursor),
             HolderInput::Probe => self.send_to_router(RouterInput::HolderProbed),
         }

@@ -1,5 +1,6 @@
 //! The events of a relay, by topic. Everything that a [`Store`] returns is durable.
 
+mod damage;
 mod deletion;
 mod record;
 mod schema;
@@ -20,6 +21,7 @@ pub(crate) use schema::{
 };
 pub(crate) use writer::StoreWriter;
 
+use self::damage::DamagedEvents;
 use self::record::Location;
 use self::schema::{CHECKPOINT_KEY, Checkpoint, Horizon, IdEntry};
 use crate::storage::{Storage, StorageError};
@@ -56,11 +58,12 @@ impl EventCursor {
 #[derive(Clone)]
 pub(crate) struct Store {
     storage: Arc<dyn Storage>,
+    pub damaged: DamagedEvents,
 }
 
 impl Store {
     pub fn new(storage: Arc<dyn Storage>) -> Self {
-        Self { storage }
+        Self { storage, damaged: DamagedEvents::default() }
     }
 
     /// Returns the digest of one bucket, or of the whole topic.
