@@ -86,6 +86,7 @@ impl Batch<'_> {
                 // The event can be applied now, so it becomes a root and is fetched again.
                 let itself = Condition { id: event.id, facet: Condition::SETTLED };
                 let own_number = self.register_condition(itself, event.topic)?;
+                self.restart_requests(own_number)?;
                 self.insert_row(&event, position, own_number, true)?;
             } else {
                 self.count_removal(event.topic)?;

@@ -153,6 +153,12 @@ impl Batch<'_> {
         self.schedule_condition(condition, topic, FIRST_REQUEST_DELAY)
     }
 
+    /// Makes a root due at once and ends its backoff.
+    pub(crate) fn restart_requests(&mut self, number: i64) -> Result<(), Error> {
+        let update = "UPDATE gate_conditions SET request_count = 0, due_ms = ? WHERE number = ?";
+        self.execute(update, (self.compute_due_ms(Duration::ZERO), number)).map(drop)
+    }
+
     fn schedule_condition(
         &mut self,
         condition: Condition,
