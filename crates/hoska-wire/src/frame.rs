@@ -142,8 +142,8 @@ pub enum RelayFrame {
     Heartbeat,
     /// The last frame of a connection.
     Close(Refusal),
-    /// The relays to which this one has no link, if they are enough to save events without it, and
-    /// otherwise none. It is sent after [`RelayFrame::Welcome`] unless empty, and after each change.
+    /// The relays to which this one has no link. It is sent after [`RelayFrame::Welcome`] unless
+    /// empty, and after each change.
     Unreachable(Vec<RelayId>),
     /// The device's `Hello` has named a newer directory than this relay has.
     DirectoryRequest,

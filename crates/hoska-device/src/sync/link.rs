@@ -42,7 +42,7 @@ pub(super) struct Link {
     pub last_progress: Time,
     /// When a byte last arrived of a frame that takes longer than [`LONG_FRAME_TIME`].
     pub last_long_frame_progress: Time,
-    /// The relays that this one cannot reach, if they could be saving events without it.
+    /// The relays that this one cannot reach.
     pub unreachable_relays: Vec<RelayId>,
     /// Only the first request is answered.
     pub has_requested_directory: bool,

@@ -113,10 +113,15 @@ impl Deliveries {
         self.comparer_expiries.push_back((expires_at, topic));
     }
 
-    /// Returns the devices that compared with `holder` after the event with `sequence` arrived.
-    fn find_comparers(&self, topic: Topic, holder: Peer, sequence: u64) -> Vec<Client> {
+    /// Returns the devices that compared with `holder`, among the last comparers that are `is_recent`.
+    fn find_comparers(
+        &self,
+        topic: Topic,
+        holder: Peer,
+        is_recent: impl Fn(&Comparer) -> bool,
+    ) -> Vec<Client> {
         let Some(state) = self.topics.get(&to_cursor(topic)) else { return Vec::new() };
-        let later = state.comparers.iter().rev().take_while(|entry| entry.sequence >= sequence);
+        let later = state.comparers.iter().rev().take_while(|entry| is_recent(entry));
         let mut clients: Vec<Client> =
             later.filter(|entry| entry.holder == holder).map(|entry| entry.client).collect();
         clients.sort_unstable();
@@ -161,8 +166,9 @@ impl Router {
     ) {
         for (id, bytes) in events {
             let first_sequence = self.deliveries.recent_events.get(&id);
-            let comparers = first_sequence
-                .map(|sequence| self.deliveries.find_comparers(topic, peer, *sequence));
+            let comparers = first_sequence.map(|sequence| {
+                self.deliveries.find_comparers(topic, peer, |it| it.sequence >= *sequence)
+            });
             if comparers.as_ref().is_some_and(Vec::is_empty) {
                 continue;
             }
@@ -227,10 +233,20 @@ impl Router {
         }
     }
 
-    /// Resyncs the devices that still relied on pushes from `holder`.
-    pub(super) fn resync_comparers(&mut self, topics: &[Topic], holder: Peer) {
+    /// Resyncs the devices that compared with `holder` within `max_age`, and still relied on its pushes.
+    pub(super) fn resync_comparers(
+        &mut self,
+        topics: &[Topic],
+        holder: Peer,
+        max_age: Duration,
+        now: Time,
+    ) {
+        let min_expiry = now + COMPARER_MEMORY.saturating_sub(max_age);
         for &topic in topics {
-            for Client { shard, connection } in self.deliveries.find_comparers(topic, holder, 0) {
+            let is_recent = |entry: &Comparer| entry.expires_at >= min_expiry;
+            for Client { shard, connection } in
+                self.deliveries.find_comparers(topic, holder, is_recent)
+            {
                 self.send_live(shard, ShardInput::ResyncConnection(connection, topic));
             }
         }

@@ -144,15 +144,19 @@ impl Router {
                 resynced_topics.extend(topics);
                 continue;
             }
-            // A home that stops being complete may have missed events for a moment before.
-            let is_lost = |holder: &&RouteHolder| {
-                !route
-                    .holders
-                    .iter()
-                    .any(|other| (other.peer, other.role) == (holder.peer, holder.role))
+            // A home that stops being complete or becomes silent may have missed events just before.
+            let to_max_age = |old: &RouteHolder| match route
+                .holders
+                .iter()
+                .find(|new| (new.peer, new.role) == (old.peer, old.role))
+            {
+                None => Some((old.peer, Duration::MAX)),
+                Some(new) => {
+                    (old.is_responsive && !new.is_responsive).then_some((old.peer, HANDOVER_TIME))
+                }
             };
-            for holder in old_route.holders.iter().filter(is_lost).collect::<Vec<_>>() {
-                self.resync_comparers(&topics, holder.peer);
+            for (peer, max_age) in Vec::from_iter(old_route.holders.iter().filter_map(to_max_age)) {
+                self.resync_comparers(&topics, peer, max_age, now);
             }
         }
         self.send_topics(added, PeerFrame::Subscribe);
@@ -198,12 +202,12 @@ impl Router {
         }
     }
 
-    /// Names the relays that do not respond, if there are enough of them to save events that this edge
-    /// would never see. A device that reaches one of them can listen there too.
+    /// Names the relays that do not respond, which may save events that this edge would never see.
+    /// A device that reaches one of them can listen there too.
     fn report_unreachable_relays(&mut self) {
         let relays = self.topology.directory().relays.iter().map(|relay| relay.id);
         let mut relays: Vec<_> = relays.filter(|id| !self.is_reachable(id)).collect();
-        if self.is_starting || relays.len() < SAVED_RECEIPT_COUNT {
+        if self.is_starting {
             relays.clear();
         }
         if relays != self.unreachable_relays {

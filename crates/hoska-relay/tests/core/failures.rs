@@ -295,12 +295,12 @@ fn event_that_one_home_omits_and_only_one_other_has_is_delivered_and_replicated(
 }
 
 #[test]
-fn edge_names_unreachable_relays_while_they_could_save_without_it() {
+fn edge_names_every_unreachable_relay() {
     let mut cluster = Cluster::start(4);
     let early = cluster.connect(0);
     cluster.kill(3);
     cluster.run_for(1);
-    assert_eq!(cluster.devices[early].unreachable_relays, []);
+    assert_eq!(cluster.devices[early].unreachable_relays, [cluster.get_id(3)]);
     cluster.isolate(&[0, 1]);
     cluster.run_for(3);
     let late = cluster.connect(0);

@@ -131,6 +131,7 @@ impl Client {
         }
         self.store_retry_time = self.store_retry_time.filter(|time| *time > now);
         self.expire_queries(now);
+        self.follow_link_failure(now);
         self.links.advance(now);
         let is_receiving = !self.arrivals.is_empty();
         if is_receiving {
@@ -210,6 +211,7 @@ impl Client {
         while let Some(directory) = self.directories.last() {
             if replica.update_directory(directory.clone())? {
                 self.links.adopt_directory(replica.get_network());
+                self.recheck.link_failure = None;
                 self.history.invalidate_outages();
             }
             self.directories.pop();
@@ -273,6 +275,7 @@ impl Client {
         }
         let changes = self.subscriptions.replace_interests(replica.list_topics()?);
         self.has_new_interests = false;
+        self.recheck.link_failure = None;
         self.history.invalidate_outages();
         for old in changes.iter().filter_map(|(old, _)| old.as_ref()) {
             if !self.subscriptions.is_subscribed(old.topic) {

@@ -4,6 +4,7 @@
 
 use std::time::Duration;
 
+use hoska_wire::RelayId;
 use hoska_wire::frame::Holder;
 use rand::RngExt;
 
@@ -24,6 +25,8 @@ pub(super) struct Recheck {
     replaced_audit_time: Option<Time>,
     next_time: Option<Time>,
     topic_index: usize,
+    /// The relays from which `needs_third_home` was derived, unless the topics have changed since.
+    pub link_failure: Option<[RelayId; 3]>,
 }
 
 impl Client {
@@ -32,6 +35,21 @@ impl Client {
         if self.is_caught_up && self.links.count_queued_handshakes() == 0 {
             self.recheck_next_topic(now);
             self.replace_audits(now);
+        }
+    }
+
+    /// If two homes have no link, the third can withhold what one of them stores from the other. A
+    /// device whose two connections go to those homes therefore listens at the remaining one.
+    pub(super) fn follow_link_failure(&mut self, now: Time) {
+        let failure = self.links.find_link_failure(now);
+        if std::mem::replace(&mut self.recheck.link_failure, failure) != failure
+            || failure.is_none()
+        {
+            self.links.needs_third_home = failure.is_some_and(|relays| {
+                let mut homes =
+                    self.subscriptions.iter_subscribed().map(|it| self.links.list_homes(it));
+                homes.any(|homes| relays.iter().all(|relay| homes.contains(relay)))
+            });
         }
     }
 

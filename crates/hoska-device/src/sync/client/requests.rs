@@ -17,6 +17,9 @@ use crate::sync::{ConnectionId, Time};
 
 /// Bounds the polling rate if the replica has more due requests than it returns at once.
 const MIN_REQUEST_INTERVAL: Duration = Duration::from_millis(50);
+/// An announced event is fetched after at most this long, because a joiner needs several in a row.
+/// An edge that is still within its tolerance then keeps its role.
+const MAX_GRACE_PERIOD: Duration = Duration::from_secs(2);
 
 impl Client {
     pub(super) fn request_missing(
@@ -26,8 +29,10 @@ impl Client {
     ) -> Result<(), Error> {
         let edge = self.links.edge().and_then(|connection| self.links.get(connection));
         let grace_period = edge.map(|link| link.get_tolerance() * 3 / 2).unwrap_or_default();
-        for omission in self.audit.find_omissions(replica, grace_period, now)? {
-            self.fetch_omitted(omission, now);
+        for omission in
+            self.audit.find_omissions(replica, grace_period.min(MAX_GRACE_PERIOD), now)?
+        {
+            self.fetch_omitted(omission, grace_period <= MAX_GRACE_PERIOD, now);
         }
 
         let Some(delay) = replica.get_request_delay().filter(|_| self.edge.is_some()) else {
@@ -91,7 +96,7 @@ impl Client {
     }
 
     /// Asks the relay that announced the events, and the edge if that one has not supplied them.
-    fn fetch_omitted(&mut self, omission: Omission, now: Time) {
+    fn fetch_omitted(&mut self, omission: Omission, is_audit: bool, now: Time) {
         let Omission { announcer, topic, ids, attempt } = omission;
         let announcer = Some(announcer).filter(|id| attempt == 0 && self.is_responsive(*id, now));
         let (fallbacks, has_second_route) =
@@ -100,7 +105,7 @@ impl Client {
             self.start_fetch(
                 connection,
                 topic,
-                Fetch { ids, fallbacks, is_audit: true, has_second_route, is_repeated: false },
+                Fetch { ids, fallbacks, is_audit, has_second_route, is_repeated: false },
             );
         }
     }

@@ -22,6 +22,19 @@ impl Links {
         self.standby.into_iter().chain(self.listener_expiries.keys().copied())
     }
 
+    /// Returns the edge, the standby and a third relay, if only one of the two reaches that.
+    pub fn find_link_failure(&self, now: Time) -> Option<[RelayId; 3]> {
+        let [edge, standby] = [self.edge?, self.standby?].map(|id| &self.links[&id]);
+        let is_working =
+            [edge, standby].iter().all(|it| it.phase == Phase::Welcomed && it.is_responsive(now));
+        match (&edge.unreachable_relays[..], &standby.unreachable_relays[..]) {
+            (&[relay], []) | ([], &[relay]) if is_working => {
+                Some([edge.relay, standby.relay, relay])
+            }
+            _ => None,
+        }
+    }
+
     pub(super) fn needs_listener(&self, now: Time) -> bool {
         let is_connected = |relay: &RelayId| {
             self.edge
@@ -30,7 +43,9 @@ impl Links {
                 .any(|id| self.links[&id].relay == *relay)
         };
         let mut relays = self.directory.relays.iter().map(|entry| &entry.id);
-        (self.is_partitioned(self.edge) || self.is_partitioned(self.standby))
+        (self.needs_third_home
+            || self.is_partitioned(self.edge)
+            || self.is_partitioned(self.standby))
             && self.listener_expiries.len() < MAX_LISTENER_COUNT
             && relays.any(|relay| !is_connected(relay) && self.lacks_two_routes(relay, None, now))
     }

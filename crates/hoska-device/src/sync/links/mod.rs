@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use hoska_wire::frame::{DeviceFrame, PROTOCOL_VERSION, Refusal};
-use hoska_wire::placement::{HOME_COUNT, get_partition, rank_relays};
+use hoska_wire::placement::{HOME_COUNT, SAVED_RECEIPT_COUNT, get_partition, rank_relays};
 use hoska_wire::signature::Signature;
 use hoska_wire::{Directory, Network, RelayEntry, RelayId, Topic, codec};
 
@@ -28,6 +28,8 @@ const QUEUED_HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(40);
 
 pub(super) struct Links {
     pub is_offline: bool,
+    /// Whether the relays of [`Self::find_link_failure`] are the homes of a subscribed topic.
+    pub needs_third_home: bool,
     pub failover_count: u64,
     /// How long input has recently waited for this device to read it.
     pub local_delay: Duration,
@@ -57,6 +59,7 @@ impl Links {
     pub fn new(network: &Network, inbox: Topic, rng: StdRng) -> Self {
         let mut links = Self {
             is_offline: false,
+            needs_third_home: false,
             failover_count: 0,
             local_delay: Duration::ZERO,
             sent_bytes: 0,
@@ -316,7 +319,7 @@ impl Links {
     }
 
     fn is_partitioned(&self, connection: Option<ConnectionId>) -> bool {
-        connection.is_some_and(|id| !self.links[&id].unreachable_relays.is_empty())
+        connection.is_some_and(|id| self.links[&id].unreachable_relays.len() >= SAVED_RECEIPT_COUNT)
     }
 
     /// Counts the handshakes that relays have accepted and not finished, which suggest overload.

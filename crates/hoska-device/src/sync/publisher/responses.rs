@@ -110,13 +110,14 @@ impl Publisher {
                 self.missing_dependencies.push((key, ids.clone()));
                 let delay = RETRY_BACKOFF
                     .draw_delay(batch.missing_dependency_refusal_count + 2, &mut self.rng);
+                let (topic, route) = (batch.topic, batch.attempt % ROUTE_COUNT);
                 // The first retry takes the route on which the dependencies are supplied.
                 batch.attempt += u32::from(batch.missing_dependency_refusal_count > 0);
                 batch.missing_dependency_refusal_count += 1;
                 self.reports.extend(build_report(batch, Some(refusal)));
-                let (topic, route) = (batch.topic, batch.attempt % ROUTE_COUNT);
                 self.delay_batch(key, Some(now + delay));
-                // A dependency may be in a batch that waits for this one to be saved.
+                // A dependency may be in a batch that waits for this one to be saved. It takes the
+                // route that has answered, because on an unavailable one it would wait again.
                 self.wake_topic(topic, route, |other| {
                     other.state.get_deadline().is_none()
                         && other.envelopes.iter().any(|envelope| missing.contains(&envelope.id()))
