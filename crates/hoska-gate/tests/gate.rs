@@ -286,6 +286,19 @@ fn orphans_expire_transitively_and_apply_once_when_the_root_arrives() {
 }
 
 #[test]
+fn released_expired_event_is_requested_without_its_earlier_backoff() {
+    let mut store = Store::new(Limits { max_held_per_topic: 1, ..Limits::default() });
+    store.offer([build_event(2, true, &[1]), build_event(1, true, &[0])]).unwrap();
+    assert_eq!(store.get_state(1), Some(State::Expired));
+    for _ in 0..20 {
+        store.poll(Duration::from_secs(200));
+    }
+    store.offer([build_event(0, true, &[])]).unwrap();
+    store.drain();
+    assert_eq!(store.poll(Duration::from_millis(1)), [build_id(1)]);
+}
+
+#[test]
 fn topic_quota_expires_arrivals_and_global_quota_refuses_them() {
     let mut store = Store::new(Limits { max_held: 3, max_held_per_topic: 2, ..Limits::default() });
     store.offer((1..=3).map(|number| build_event(number, true, &[0]))).unwrap();

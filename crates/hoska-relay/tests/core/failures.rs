@@ -313,6 +313,9 @@ fn edge_names_every_unreachable_relay() {
     }
     cluster.cuts.clear();
     cluster.run_for(1);
+    assert_eq!(cluster.devices[early].unreachable_relays, [cluster.get_id(3)]);
+    cluster.restart(3);
+    cluster.run_for(3);
     assert_eq!(cluster.devices[early].unreachable_relays, []);
 }
 

@@ -30,9 +30,10 @@ impl Client {
                 now,
             )?;
         }
-        let is_publishing = self.publisher.is_active();
         for connection in self.links.edge().into_iter().chain(self.list_auditors()) {
-            let Some(session) = self.find_session(connection) else { continue };
+            let mut sessions = self.edge.iter_mut().chain(&mut self.auditors);
+            let Some(session) = sessions.find(|it| it.connection == connection) else { continue };
+            let is_publishing = |topic| self.publisher.is_publishing(topic);
             for report in session.reconciler.advance(replica, is_publishing, now)? {
                 self.handle_report(replica, connection, report, now)?;
             }

@@ -244,7 +244,7 @@ impl Peer {
         if !self.arrivals.is_empty() {
             replica.receive_from_peer(std::mem::take(&mut self.arrivals))?;
         }
-        for report in self.reconciler.advance(replica, false, now)? {
+        for report in self.reconciler.advance(replica, |_| false, now)? {
             if let Report::Finished { topic, class: Class::Control, has_failed: false } = report
                 && self.downloaded.iter().any(|interest| interest.topic == topic)
             {

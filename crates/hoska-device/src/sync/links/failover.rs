@@ -22,12 +22,13 @@ pub(super) struct Probe {
 
 impl Links {
     /// Replaces an edge that responds, but has failed at something that the standby then did.
-    /// If both report a partition, each lacks what the other has, and neither is better.
+    /// If they are on different sides of a partition, each lacks what the other has.
     pub fn suspect_edge(&mut self, reason: &str, now: Time) {
-        if !(self.is_partitioned(self.edge) && self.is_partitioned(self.standby))
-            && now >= self.next_suspicion_time
-            && self.is_healthy(self.standby, now)
-        {
+        let get_unreachable = |role: Option<_>| role.map(|id| &self.links[&id].unreachable_relays);
+        let is_split = self.is_partitioned(self.edge)
+            && self.is_partitioned(self.standby)
+            && get_unreachable(self.edge) != get_unreachable(self.standby);
+        if !is_split && now >= self.next_suspicion_time && self.is_healthy(self.standby, now) {
             self.next_suspicion_time = now + SUSPICION_INTERVAL;
             self.swap_roles(reason, now);
         }

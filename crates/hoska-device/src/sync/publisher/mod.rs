@@ -93,8 +93,10 @@ impl Publisher {
         self.cursors.iter_mut().for_each(|cursor| cursor.has_more = true);
     }
 
-    pub fn is_active(&self) -> bool {
-        self.table.is_active()
+    /// Returns whether events of `topic` are being sent, or may be queued behind others.
+    pub fn is_publishing(&self, topic: Topic) -> bool {
+        let has_backlog = self.is_repairing() || self.cursors.iter().any(|it| it.has_more);
+        self.table.is_active() && (has_backlog || self.table.has_active_batch(topic))
     }
 
     /// Starts every batch again at a new edge, which may reach other holders than the last one.

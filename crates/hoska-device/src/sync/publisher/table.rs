@@ -123,6 +123,11 @@ impl BatchTable {
         self.waiting.len() < self.batches.len()
     }
 
+    pub fn has_active_batch(&self, topic: Topic) -> bool {
+        let mut batches = self.batches.values();
+        batches.any(|it| it.topic == topic && !matches!(it.state, BatchState::Waiting(_)))
+    }
+
     pub fn get_retained_length(&self, lane: Lane) -> usize {
         self.retained_lengths[lane as usize]
     }

@@ -302,7 +302,7 @@ impl Reconciler {
     pub fn advance(
         &mut self,
         replica: &mut impl Replica,
-        is_publishing: bool,
+        is_publishing: impl Fn(Topic) -> bool,
         now: Time,
     ) -> Result<Vec<Report>, Error> {
         for (mut task, response) in std::mem::take(&mut self.deferred) {
@@ -311,7 +311,7 @@ impl Reconciler {
         }
         if self.next_round_time.take_if(|time| *time <= now).is_some() {
             for topic in self.topics.keys().copied().collect::<Vec<_>>() {
-                self.start_rounds(replica, topic, is_publishing, now)?;
+                self.start_rounds(replica, topic, &is_publishing, now)?;
             }
         }
         Ok(std::mem::take(&mut self.reports))

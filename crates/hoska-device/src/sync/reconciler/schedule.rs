@@ -35,7 +35,7 @@ impl Reconciler {
         &mut self,
         replica: &mut impl Replica,
         topic: Topic,
-        is_publishing: bool,
+        is_publishing: impl Fn(Topic) -> bool,
         now: Time,
     ) -> Result<(), Error> {
         let Some(state) = self.topics.get_mut(&topic) else { return Ok(()) };
@@ -56,7 +56,7 @@ impl Reconciler {
             }
             round.next = None;
             let mut upload_policy = policy;
-            if is_publishing && policy > UploadPolicy::Confirm {
+            if policy > UploadPolicy::Confirm && is_publishing(topic) {
                 round.next = Some((now + UPLOAD_POSTPONEMENT, policy));
                 if !self.unsettled.contains(&(topic, class)) {
                     continue;
