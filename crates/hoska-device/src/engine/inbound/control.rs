@@ -118,9 +118,12 @@ impl Transaction<'_> {
     /// A device whose link is concurrent with a grant of its user may have applied a removal and
     /// stopped syncing. Neither author knew both events, so the members that do invite it.
     fn invite_concurrent_devices(&mut self, topic: Topic, id: EventId) -> Result<(), Error> {
-        let uninvited = self.find_group(topic)?.map(|group| group.list_uninvited_devices(id));
-        for (entry, key_id) in uninvited.into_iter().flatten() {
-            if Some(entry.author) != self.get_author() && self.is_live_in(topic)? {
+        let (Some(group), Some(own)) = (self.find_group(topic)?, self.get_author()) else {
+            return Ok(());
+        };
+        for (entry, key_id) in group.list_uninvited_devices(id) {
+            // The stored standing is stale if this transaction has admitted the own user.
+            if entry.author != own && group.is_live(own) {
                 self.send_notice(&entry.keys, &Notice::Invitation { group: topic, key_id })?;
             }
         }
