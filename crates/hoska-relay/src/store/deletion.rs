@@ -105,7 +105,9 @@ impl StoreWriter {
 
     /// Returns true if the next step of compaction can read its part of the log.
     pub fn can_compact(&self) -> bool {
-        let length = self.get_stored_length().min(COMPACTION_STEP_LENGTH);
+        // The step's last record extends beyond it.
+        let length =
+            self.get_stored_length().min(COMPACTION_STEP_LENGTH + record::MAX_RECORD_LENGTH as u64);
         self.store.storage.read_log(self.log_start(), length as usize).is_some()
     }
 

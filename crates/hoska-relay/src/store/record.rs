@@ -14,6 +14,7 @@ use serde::{Deserialize, Serialize};
 use crate::storage::Storage;
 
 const HEADER_LENGTH: usize = 16;
+pub(super) const MAX_RECORD_LENGTH: usize = HEADER_LENGTH + MAX_ENVELOPE_LENGTH;
 const BLOCK_LENGTH: usize = 4096;
 
 /// The position of a record in the log.
@@ -67,7 +68,7 @@ pub(super) fn read_records(
 ) -> (Vec<(Location, Bytes)>, u64) {
     let remaining_length = storage.get_log_length() - start;
     let search_length = remaining_length.min(max_length) as usize;
-    let window_length = search_length + HEADER_LENGTH + MAX_ENVELOPE_LENGTH;
+    let window_length = search_length + MAX_RECORD_LENGTH;
     let window = read_window(storage, start, remaining_length.min(window_length as u64) as usize);
     let (mut records, mut index) = (Vec::new(), 0);
     while index < search_length {

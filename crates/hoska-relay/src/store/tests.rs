@@ -168,3 +168,15 @@ fn store_of_format_version_1_opens() {
     }
     check_contents(&open_writer(root.path()), 0..20);
 }
+
+#[test]
+fn step_of_compaction_is_postponed_if_the_end_of_its_last_record_is_unreadable() {
+    let storage = Arc::new(MemoryStorage::default());
+    let mut writer = StoreWriter::open(Store::new(storage.clone())).unwrap();
+    let event = Envelope::assemble(create_event(0).header(), &vec![1; 600 << 10]).unwrap();
+    writer.stage(&event).unwrap();
+    writer.commit().unwrap();
+    assert!(writer.can_compact());
+    storage.fail_reads_at(writer.log_length() - 1);
+    assert!(!writer.can_compact());
+}
