@@ -15,7 +15,7 @@ check wider than the promise ([independent-review.md](independent-review.md)).
 
 Two cases are no longer due, because no device could have met them. In seed 65323, a notice had one receipt from a relay that
 discarded it and one from a relay that then stayed down. In 1000002560, a device reached only a relay that had discarded an
-event and still claimed to be complete; such a relay no longer counts as working.
+event and still claimed to be complete; such a relay need not obtain the events from before it stopped discarding.
 
 We expected the stricter check to fail often. With the unchanged product it failed 1 of 4,000 seeds, for a known cause:
 ordinary seeds rarely keep two relay faults for ten seconds. Seeds from 1,000,000,000 on therefore overlap relay faults. In one

@@ -1,6 +1,7 @@
 //! Which devices and relays can reach each other well enough for the ten-second promise.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use hoska_device::replica::Replica;
 use hoska_wire::Topic;
@@ -19,6 +20,8 @@ pub struct Side {
     pub relays: Vec<usize>,
     /// The running relays that are dishonest, full, or cut off from some nodes and not from others.
     pub unreliable_relays: Vec<usize>,
+    /// Until this time, `relays` acknowledged events without storing them.
+    pub discard_end_time: Option<Duration>,
 }
 
 impl Side {
@@ -32,6 +35,9 @@ impl Side {
 }
 
 /// Lists the sides on which delivery is promised: those with a working relay.
+///
+/// A relay that has discarded events still claims to be complete without them. It and the devices
+/// that reach it therefore form a further side, on which it need not obtain those events.
 pub fn list_sides(simulation: &mut Simulation) -> Vec<Side> {
     let world = &mut simulation.world;
     let listed =
@@ -42,7 +48,7 @@ pub fn list_sides(simulation: &mut Simulation) -> Vec<Side> {
         relay.misbehavior.is_some() || relay.is_full || cut_node == Some(Node::Relay(index))
     };
     let mut sides = Vec::new();
-    for is_listed in [false, true] {
+    for (is_listed, has_discarded) in [(false, false), (true, false), (false, true), (true, true)] {
         let is_present = |node| listed.contains(&node) == is_listed;
         let (unreliable_relays, mut relays): (Vec<_>, Vec<_>) = (0..world.relays.len())
             .filter(|&index| {
@@ -50,8 +56,7 @@ pub fn list_sides(simulation: &mut Simulation) -> Vec<Side> {
             })
             .partition(|&index| is_unreliable(index));
         relays.retain(|&index| world.operator.is_in_service(world.relays[index].id));
-        // A relay that has discarded events still claims to be complete without them.
-        relays.retain(|&index| !world.relays[index].has_discarded);
+        relays.retain(|&index| world.relays[index].has_discarded == has_discarded);
         if relays.is_empty() {
             continue;
         }
@@ -70,7 +75,8 @@ pub fn list_sides(simulation: &mut Simulation) -> Vec<Side> {
                 (is_present(Node::Device(index)) && is_working && knows_relay).then_some(index),
             );
         }
-        sides.push(Side { devices, relays, unreliable_relays });
+        let discard_end_time = has_discarded.then_some(simulation.discard_end_time);
+        sides.push(Side { devices, relays, unreliable_relays, discard_end_time });
     }
     sides
 }

@@ -93,10 +93,11 @@ fn is_stored(simulation: &Simulation, side: &Side, events: &[&Event]) -> bool {
     })
 }
 
-/// Returns whether a publish of `topic` must reach a working relay. An unreliable relay can keep
+/// Returns whether a publish of `event` must reach a working relay. An unreliable relay can keep
 /// it from a stand-in by refusing or acknowledging it, but not from a home.
-fn can_publish(simulation: &Simulation, side: &Side, topic: Id) -> bool {
-    side.unreliable_relays.is_empty() || side.has_home(simulation, topic)
+fn can_publish(simulation: &Simulation, side: &Side, event: &Event) -> bool {
+    side.discard_end_time.is_none_or(|time| simulation.seals[&event.id].time > time)
+        && (side.unreliable_relays.is_empty() || side.has_home(simulation, event.topic))
 }
 
 /// Returns whether a connected sender must still publish the notice `event`, because fewer than
@@ -108,7 +109,7 @@ fn is_unacknowledged(simulation: &Simulation, side: &Side, event: &Event) -> boo
         .iter()
         .filter(|relay| relay.has_discarded || has_stored(relay, event));
     side.devices.iter().any(|&sender| simulation.records[sender].is_applied(event.id))
-        && can_publish(simulation, side, event.topic)
+        && can_publish(simulation, side, event)
         && acknowledgers.count() < SAVED_RECEIPT_COUNT
 }
 
@@ -196,9 +197,9 @@ impl<'a> Sources<'a> {
             .history
             .iter_events()
             .filter(|event| event.topic == topic && is_old(event.id));
-        let can_publish = can_publish(simulation, self.side, topic);
-        let events =
-            events.filter(|event| can_publish || is_stored(simulation, self.side, &[event]));
+        let events = events.filter(|event| {
+            can_publish(simulation, self.side, event) || is_stored(simulation, self.side, &[event])
+        });
         let pairs = events.flat_map(|event| members.iter().map(move |&device| (device, event)));
         let pairs = pairs.filter(|&(device, event)| {
             is_entitled(simulation, device, event) && self.is_reachable(device, event)

@@ -8,7 +8,7 @@ use rand::RngExt;
 use super::Simulation;
 use crate::Violation;
 use crate::check::{held, saved};
-use crate::scenario::{CrashKind, Node, Step};
+use crate::scenario::{CrashKind, Misbehavior, Node, Step};
 use crate::world::ProcessState;
 
 /// The operator keeps at least this many relays in service.
@@ -84,8 +84,13 @@ impl Simulation {
                 self.world.add_relays(1);
             }
             Step::SetMisbehavior(misbehavior) => {
-                let untrusted = self.world.relays.iter_mut().filter(|relay| relay.is_untrusted);
-                untrusted.for_each(|relay| relay.set_misbehavior(misbehavior));
+                let now = self.get_time();
+                for relay in self.world.relays.iter_mut().filter(|relay| relay.is_untrusted) {
+                    if relay.misbehavior == Some(Misbehavior::Discard) {
+                        self.discard_end_time = now;
+                    }
+                    relay.set_misbehavior(misbehavior);
+                }
             }
             _ => unreachable!("{step:?} concerns one node"),
         }

@@ -40,6 +40,8 @@ pub struct Simulation {
     pub(crate) forged_ids: BTreeSet<EventId>,
     /// The last step that may have made a dependency reachable or a device connected.
     pub(crate) last_change_time: Duration,
+    /// When the untrusted relay last stopped discarding events.
+    pub(crate) discard_end_time: Duration,
     pub(crate) summary: Summary,
     pub(crate) limits: Limits,
     backups: BTreeMap<usize, (Disk, Record)>,
@@ -66,6 +68,7 @@ impl Simulation {
             destroyed_ids: BTreeSet::new(),
             forged_ids: BTreeSet::new(),
             last_change_time: Duration::ZERO,
+            discard_end_time: Duration::ZERO,
             summary: Summary::default(),
             limits,
             backups: BTreeMap::new(),

@@ -149,6 +149,19 @@ fn relay_that_discards_what_only_one_other_has() {
 }
 
 #[test]
+fn relay_that_has_stopped_discarding_and_is_the_only_one_that_a_device_reaches() {
+    test_each_relay(|run, relay| {
+        run.set_offline(&[1], true);
+        run.apply(Step::SetMisbehavior(Some(Misbehavior::Discard)));
+        apply_load(run, 2000);
+        let others = (0..RELAY_COUNT).filter(|&other| other != relay).map(Relay);
+        run.apply(Step::CutLinks(Device(1), others.collect()));
+        run.apply(Step::SetMisbehavior(None));
+        run.set_offline(&[1], false);
+    });
+}
+
+#[test]
 fn device_that_is_offline_while_relays_are_replaced() {
     test_each_relay(|run, relay| {
         let replaced = [relay, (relay + 1) % RELAY_COUNT];
