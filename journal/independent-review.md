@@ -1,10 +1,11 @@
 # Independent review
 
-A model that wrote none of the code read the parts below and compared them with the sources of the libraries that they use:
-ed25519-zebra 5.0.1, AWS-LC, rustls 0.23, rusqlite 0.44, SQLite 3.55.0 and fjall 3.1.14. It was one short reading. It is no
-substitute for a review by cryptographers. It found no way to read a message without its key.
+Models that wrote none of the code read it twice, and compared it with the sources of ed25519-zebra 5.0.1, AWS-LC, rustls 0.23,
+rusqlite 0.44, SQLite 3.55.0 and fjall 3.1.14. The second reading covered the changes to storage and cryptography from `d443ca4`
+to `e1cce56`, and opened only the sources of SQLite and AWS-LC. Both were short, and are no substitute for a review by cryptographers. Neither found a way to
+read a message without its key.
 
-## Fixed
+## Fixed after the first reading
 
 | Finding | Change | Test |
 |---|---|---|
@@ -19,17 +20,22 @@ substitute for a review by cryptographers. It found no way to read a message wit
 | A process that was killed during a backup left a temporary file with the store's keys. | A link beside the store names the file, and the next start removes it if the drive is attached. `O_TMPFILE` would need a fallback for FAT drives and macOS. | `temporary_file_of_a_killed_backup_is_removed_at_the_next_start` |
 | A device continued after a failed fsync and reported that the call had changed nothing, although WAL recovery could find its transaction. | The engine returns `SyncFailed`, which leaves the outcome open, and the device stops. Overwriting the transaction instead would need another fsync on a failing disk. | `send_that_fails_has_no_effect_unless_its_fsync_failed_and_stopped_the_engine` |
 
-## Changed tests
+## Fixed after the second reading
 
-| Test | Verdict |
-|---|---|
-| `sigkill_at_any_point_of_a_cascade_duplicates_and_skips_nothing` | The first version is not in this history; the review read the author's unpublished commit. The replacement is stricter in its load, in kills during the import and in paging through the whole store. It still needs three intermediate states, but has up to 60 trials instead of 12. It had dropped three checks, now restored; see [process-tests.md](process-tests.md). Only the first kill is compared with a reported count; the second is compared with the store. |
-| `shuffled_reversed_and_duplicated_arrival_give_the_same_history` | Weaker than needed: to exclude the unread count, it stopped comparing every field of the group except the members. Unchanged. |
-| `control_and_urgent_events_precede_messages_and_new_messages_precede_old_ones` | `f512ed8` replaced "the newest arrives before the oldest" with a time bound. Both hold, and both are now asserted. |
-| `revocation_closes_connections_at_every_relay_and_survives_a_restart` | `8130af8` dropped the check that the other device receives the directory, because the same commit stops sending revocations to devices. The test now asserts that it receives none. |
-| `silent_edge_is_replaced_at_every_phase_of_its_heartbeat` | `d1c0cfe` doubled the time allowed for a new standby. The original 10 s holds again and is restored. |
-| Two process tests in `cf797b3` | They wait for each message instead of the last. The final assertions are the same. |
-| `connect_follower` in `e0eaaa5`, broadcasts in `47c21f4` | They follow intended changes of behavior. |
+The first four tests failed before their fixes. The last two defects were confirmed by reading, and tested only afterwards.
+
+| Finding | Change | Test |
+|---|---|---|
+| **Any member could block a group.** Two forks of its user log, each valid, exceeded 256 entries together. Devices stored the union and could not decode it. Every batch with those events then failed, with whatever else it contained. | If the union exceeds a limit, logs are merged smallest first while they fit. | `forks_of_a_log_that_exceed_its_limit_together_…` |
+| After a store error, a replay of the redo log inside a group commit left a transaction open with `synchronous = NORMAL`. Its commit after the group was not synced until the next group, yet it freed the redo log. A power loss could undo messages that had been shown. | Such a commit syncs the WAL itself. | `transaction_that_a_replay_opens_in_a_group_…`, which checks the engine's state and cuts no power |
+| A backup that was restored beside a newer `redo.db` could fail to open: a replayed acknowledgment took the position of a queued upload. | A replay loads that position first. Replaying such records is otherwise like receiving them. | `backup_opens_beside_a_newer_redo_log_of_its_device` |
+| A relay checked that one step of compaction was readable, but not the end of the step's last record. One transient error there dropped that copy. | It checks the whole window. | `step_of_compaction_is_postponed_…` |
+| `hoska follow` printed both copies of a draft that a restored device sealed again, and a bot answered both. | The later feed entry has `is_duplicate` and no message. Omitting the hidden copy would not suffice, because it can be the one that was already printed. | `feed_has_the_message_of_a_draft_once_in_either_order_of_its_copies` |
+| A revocation right after a start marked all of the target's unsynced messages and voided its grants. | A running device first waits about 5 s at most for its catch-up. | `revocation_right_after_the_start_…`, `revocation_completes_although_no_relay_answers` |
+
+The last one is only mitigated. A cutoff cannot be widened later, since that would revive void grants, and a group without a
+cutoff cannot be left unrestricted, since the stolen device could backdate there. Waiting for a complete catch-up would let a
+relay or the stolen device postpone the revocation, and revoking must work offline.
 
 ## Checked, no mismatch
 
@@ -46,22 +52,54 @@ substitute for a review by cryptographers. It found no way to read a message wit
   `wal_checkpoint`, and automatic checkpoints are off before the first write after a snapshot.
 - **Relay.** A commit syncs the log before it writes the index. fjall checksums each batch and syncs a journal before starting
   the next, so a crash leaves a prefix of the batches.
+- **Journal modes.** A truncated rollback journal is synced under `FULL`. SQLite deletes a WAL without syncing the directory,
+  but reopens the journal afterwards, whose first sync does. It ignores the errors of automatic checkpoints, which is why a
+  group commit needs its own descriptor of the WAL.
+- **Redo log.** A replay is deterministic: verdicts return in order, and an operation that seals anything commits instead. The
+  caches of outcomes and keys are discarded with a failed operation.
+- **Hedging and TLS randomness.** Each hedged value covers everything that determines its event, with an unambiguous encoding.
+  The X25519 exchange refuses wrong lengths, and AWS-LC refuses a zero result.
+- **Segments and retention.** A segment is synced before the next is created, and the index before a segment is deleted.
+  Rebuilding an index resets ages, so it only postpones expiry.
+- **Cached create events.** The edge checks the hash, and caches per holder and link. The holder answers the next page.
 
 ## Open
 
 - SQLite ignores errors from its directory sync.
+- A device that is offline, has just failed to connect or needs over 5 s to catch up still revokes with incomplete cutoffs.
+  `docs/cli.md` says so.
+- Promise 6 is not met under some combined faults; [docs/testing.md](../docs/testing.md#results) lists them.
+- The simulator runs neither group commits nor the `fdatasync` wrapper, and never loses a truncation or deletion. Their
+  durability, and part of that of a change of journal mode, rests on reading.
+- A read that succeeds when a relay checks a step of compaction, and fails when it copies, drops that copy at once. Another
+  home must replace it.
+- A group commit opens the WAL by the store's path. It would fail if `device.db` is a symbolic link, or if that path is
+  relative and an embedding application changes its working directory. This was not tested.
 
 ## Not checked
 
-Membership rules, who is given which key, user logs, LAN authentication after the handshake, side channels, erasure of keys in
-memory, and fjall's tables and compaction. No fsync error or power loss was injected: the findings about them come from the
-sources. Changes to tests were skimmed for the most recent commits only.
+The membership rules and who is given which key, except for the changes above; the sync client, pacing and quotas; LAN
+authentication after the handshake; side channels; erasure of keys in memory; fjall's tables and compaction. No real disk was
+made to fail.
+
+## Changed tests
+
+| Test | Verdict |
+|---|---|
+| `sigkill_at_any_point_of_a_cascade_duplicates_and_skips_nothing` | The first version is not in this history; the review read the author's unpublished commit. The replacement is stricter in its load, in kills during the import and in paging through the whole store. It still needs three intermediate states, but has up to 60 trials instead of 12. It had dropped three checks, now restored; see [process-tests.md](process-tests.md). Only the first kill is compared with a reported count; the second is compared with the store. |
+| `shuffled_reversed_and_duplicated_arrival_give_the_same_history` | It had stopped comparing every field of the group except the members. It compares all of them again. |
+| `control_and_urgent_events_precede_messages_and_new_messages_precede_old_ones` | `f512ed8` replaced "the newest arrives before the oldest" with a time bound. Both hold, and both are now asserted. |
+| `revocation_closes_connections_at_every_relay_and_survives_a_restart` | `8130af8` dropped the check that the other device receives the directory, because the same commit stops sending revocations to devices. The test now asserts that it receives none. |
+| `silent_edge_is_replaced_at_every_phase_of_its_heartbeat` | `d1c0cfe` doubled the time allowed for a new standby. The original 10 s holds again and is restored. |
+| Two process tests in `cf797b3` | They wait for each message instead of the last. The final assertions are the same. |
+| `connect_follower` in `e0eaaa5`, broadcasts in `47c21f4` | They follow intended changes of behavior. |
+| `cascade_resumes_without_input_…` | Stricter: crash points are 40 writes apart instead of 400, and ten crashes are required instead of three. |
+| `invalid_publishes_are_refused_…` | It lost the case of a key event without all wraps, which relays now store. A new test asserts that no receipt covers one and no message is stored under it. |
+| Two tests of rate limits | As strict. They follow the change to quotas by credential. |
 
 ## Fault checks that were changed after a failure
 
-A model that wrote none of these changes reviewed them by reading commit `a090414`. It ran nothing. Seven changes are
-sound. Five are weaker than promise 6 (ten seconds), and one is valid but leaves a product defect untested. None weakens
-the checks for removal, dependency order or duplicates.
+None of these changes weakens the checks for removal, dependency order or duplicates.
 
 | Check | Change | Verdict |
 |---|---|---|
@@ -69,17 +107,11 @@ the checks for removal, dependency order or duplicates.
 | Simulator: members of a side | Devices that know of their own removal are no longer sources. | **Sound.** A removed device need not supply events. |
 | Simulator: final wait | Repairs repeat if a relay loses power during the wait. | **Sound.** That is a new fault, and the same 10 s limit follows its repair. |
 | Simulator: `saved` | Records are found by the encoding without wraps, not by header or ciphertext. | **Sound, and stricter.** Wraps are still not compared. Two of the four reports of loss were never examined. |
-| Simulator: added relay | The new directory goes to the first running relay, normally an old one. | **Valid setup, but it avoids a defect.** A new relay that alone has the directory can stay isolated, and a device keeps it as its standby. `network publish` succeeds if any one relay has the version, and `docs/operations.md` says that one is enough. |
-| Simulator: history on a side without homes | With two or more relays unreachable, only published events are due. | **Too weak.** It exempts a real limit, and is wider than that limit: with two of three homes unreachable, one remains. The code also skips all invitations and links, and saved events that no connected member has applied, which `docs/testing.md` says are due. It should apply per topic, only when no home is reachable. |
-| Simulator: unreliable relay and a second faulty relay | The side has no deadline while both faults last. | **Weaker than the promise,** which has no such exception. Delivery is checked after the repair, where the known failures remain. `docs/sync.md` states the limit. |
-| Simulator: lost invitation | A member without its invitation need not find the group. | **Right in principle, too wide in code.** Any unapplied invitation exempts a member that does not know the group, and an invitation is due only while a device that has it is connected. A relay's failure to deliver a stored invitation from an offline sender would pass. |
-| Simulator: imported message from before the importer's grant | The importer need not upload it. | **Exempts a known, documented defect.** The message is not saved, so promise 1 holds. But it may be the only copy, and connected members that may read it do not get it. The product should be fixed and the exemption removed. |
 | Benchmark: draft upload | A sender's outage is extended by 1.25 times the upload time of its drafts. | **Sound.** Promise 6 allows link time for a backlog, and the allowance comes from the schedule, not from observed times. The extra 25% is the catch-up factor, not part of the promise. Only examples of the 578 late deliveries were read. |
 | Benchmark: partition | Connection attempts are blocked at the device. | **Sound.** A partition completes no handshake, and the old behavior remains as `hang_relay`. One earlier failure with 7,026 late deliveries is unexplained. |
-| Benchmark: hung relays | The old behavior moved to `reconnect-with-hung-relays.toml`, with the same limit. | **As strict, but it fails and CI does not run it,** so the enforced checks are weaker than the promise. Four of nine runs were up to 27 s late, with nothing lost. `docs/relays.md` states the limit; its cause is unverified. |
 | Black-box check: `ten-seconds` | The apply time is the earlier of the streamed entry and the first status that includes it. | **Sound.** Both are timestamped after the response, so both are upper bounds. A rollback discards earlier statuses, and the entry must still appear in the feed. The stream's own latency no longer has a limit. |
-
-Promise 6 is therefore not met in general. The README names the exceptions: all homes of a topic
-unreachable, a dishonest relay with a second fault, and imports from before a grant.
-
-The five simulator exemptions were then narrowed or removed: see [ten-second-promise.md](ten-second-promise.md).
+| Simulator: five exemptions, for an added relay, sides without homes, a second faulty relay, lost invitations and imports | The first reading found that they hid defects or exceeded the promise. They were then narrowed or removed; see [ten-second-promise.md](ten-second-promise.md). | **Stricter than before.** A side with an unreliable relay and no working home is still checked only for what a working relay stores, which is less than the promise. |
+| Simulator: notices | One with two receipts is not due while its only copy is on a stopped relay. | **Weaker, but sound.** The sender has finished, so no copy is reachable. A relay that has ever discarded counts as a receipt, which is somewhat wider than needed. |
+| Simulator: a relay that has discarded events | It never counted as working again, so a device that reached only this relay had no deadline at all. | **Too weak, and replaced.** Events that the relay stores, or that were sealed after it stopped discarding, are due again. With that, 2,400 seeds from 1,000,500,000 pass. An earlier run from 1,000,000,000 hit its time limit without totals; it reported only seed 1000001120, a damaged record on the only reachable holder. |
+| Benchmark: hung relays | The scenario moved to `reconnect-with-hung-relays.toml`, with the same limit. | **As strict.** It now passes on a quiet machine; see [stand-ins.md](stand-ins.md). CI runs `relay-outages.toml`, but not this one. |
+| Benchmark: slowest deliveries | The check also reports outliers. | **Unchanged** in what it requires. |
