@@ -317,6 +317,9 @@ impl Client {
         for connection in self.links.iter_auditors().filter(is_new).collect::<Vec<_>>() {
             let session = self.start_session(connection, SubscriptionMode::Audit, now);
             self.auditors.push(session);
+            if Some(connection) == self.links.standby() {
+                self.publisher.handle_new_standby();
+            }
             for topic in self.subscriptions.list_topics() {
                 self.schedule_audits(connection, topic, now);
             }

@@ -25,6 +25,7 @@ pub(super) struct Recheck {
     replaced_audit_time: Option<Time>,
     next_time: Option<Time>,
     topic_index: usize,
+    separated_relays: Option<[RelayId; 2]>,
     /// The relays from which `needs_third_home` was derived, unless the topics have changed since.
     pub link_failure: Option<[RelayId; 3]>,
 }
@@ -35,6 +36,7 @@ impl Client {
         if self.is_caught_up && self.links.count_queued_handshakes() == 0 {
             self.recheck_next_topic(now);
             self.replace_audits(now);
+            self.recheck_at_edge(now);
         }
     }
 
@@ -50,6 +52,25 @@ impl Client {
                     self.subscriptions.iter_subscribed().map(|it| self.links.list_homes(it));
                 homes.any(|homes| relays.iter().all(|relay| homes.contains(relay)))
             });
+        }
+    }
+
+    /// An audit never asks the edge's own store, because the other homes have copied it. A standby
+    /// without a link to the edge may not have.
+    fn recheck_at_edge(&mut self, now: Time) {
+        let relays = self.links.find_separated_relays();
+        let is_new = std::mem::replace(&mut self.recheck.separated_relays, relays) != relays;
+        let (Some(relays), Some(edge), true) = (relays, &mut self.edge, is_new) else { return };
+        for topic in self.subscriptions.iter_subscribed() {
+            let homes = self.links.list_homes(topic);
+            if relays.iter().all(|relay| homes.contains(relay)) {
+                for class in SYNCED_CLASSES {
+                    let preferred = vec![Holder::Exactly(relays[0])];
+                    let holders = HolderPreference { preferred, avoided: Vec::new() };
+                    edge.reconciler.prefer_holders(topic, class, holders);
+                }
+                edge.reconciler.schedule_rounds(topic, &SYNCED_CLASSES, UploadPolicy::Confirm, now);
+            }
         }
     }
 

@@ -35,6 +35,13 @@ impl Links {
         }
     }
 
+    /// Returns the edge and the standby, if each reports that it does not reach the other.
+    pub fn find_separated_relays(&self) -> Option<[RelayId; 2]> {
+        let [edge, standby] = [self.edge?, self.standby?].map(|id| &self.links[&id]);
+        (edge.unreachable_relays == [standby.relay] && standby.unreachable_relays == [edge.relay])
+            .then_some([edge.relay, standby.relay])
+    }
+
     pub(super) fn needs_listener(&self, now: Time) -> bool {
         let is_connected = |relay: &RelayId| {
             self.edge

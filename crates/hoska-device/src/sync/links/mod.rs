@@ -152,6 +152,9 @@ impl Links {
         if self.edge.iter().chain(&self.standby).any(|connection| is_usable(&connection)) {
             return None;
         }
+        if let Some(listener) = self.listener_expiries.keys().find(is_usable) {
+            return Some(*listener);
+        }
         let connection = match self.direct_expiries.keys().find(is_usable) {
             Some(connection) => *connection,
             None => self.open_link(self.directory.find_relay(&relay)?.clone(), now),

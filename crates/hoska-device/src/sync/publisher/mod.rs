@@ -112,6 +112,19 @@ impl Publisher {
         }
     }
 
+    /// Moves the batches that have returned to a failed edge, for lack of another route, to the standby.
+    pub fn handle_new_standby(&mut self) {
+        for key in self.table.iter().map(|(key, _)| key).collect::<Vec<_>>() {
+            let Some(batch) = self.table.get_mut(key) else { continue };
+            if let BatchState::InFlight { connection, .. } = batch.state
+                && batch.failed_edge == Some(connection)
+            {
+                batch.attempt += 1;
+                self.table.set_state(key, BatchState::Ready);
+            }
+        }
+    }
+
     /// Retries what was in flight on a connection that has failed.
     pub fn handle_closed(&mut self, closed: ConnectionId, now: Time) {
         let is_affected = |batch: &Batch| matches!(batch.state, BatchState::InFlight { connection, .. } if connection == closed);
