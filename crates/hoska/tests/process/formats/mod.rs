@@ -38,3 +38,11 @@ fn new_fixtures_open_with_their_whole_content() {
     write_fixtures(&directory);
     check_fixtures(&directory);
 }
+
+#[test]
+fn fixtures_of_every_release_open_with_their_whole_content() {
+    let entries = get_fixture_root().read_dir().unwrap().map(|entry| entry.unwrap().path());
+    let directories = Vec::from_iter(entries.filter(|path| path.is_dir()));
+    assert!(!directories.is_empty());
+    directories.iter().for_each(|directory| check_fixtures(directory));
+}
