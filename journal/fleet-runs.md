@@ -1,6 +1,6 @@
 # Runs on many machines
 
-All runs used `scenarios/t1-reference.toml` at some `--scale`, on eight-core AMD EPYC virtual machines with one relay or
+All runs used `scenarios/t1-reference.toml` at some `--scale`, on AMD EPYC virtual machines (eight cores unless stated) with one relay or
 several hundred device processes each. Their network is a tunnel in user space that shares each machine's cores and
 carried about 35 MB/s from one machine before dropping packets. Each row is one run.
 
@@ -14,6 +14,12 @@ carried about 35 MB/s from one machine before dropping packets. Each row is one 
 | `bb244ae`, `3c274ca` | 110,428 / 24 / 1,856 | Never started. A fifth of one machine's devices had joined after 10 s, and hardly any more by 35 to 45 s. |
 | `3c274ca` | 27,746 / 12 / 480, 300 s | Void. None of 109M deliveries missing, p50 98 ms, p99 176 ms, but 5,788 took over 10 s, at most 17 s. |
 | `8cff6fb` | The same | Void. None missing, p50 94 ms, p99 147 ms, worst window 1.0 s, but 5,960 took over 10 s, at most 20 s. |
+| `d443ca4` | 27,746 / 12 / 432, 185 s | Void. None missing, 116 over 10 s. On 8 of 54 machines fsync p99 was 27 to 252 ms, and the fleet's p99 grew from 145 ms to 3.5 s. |
+| `6298028` | 9,308 / 3 / 144 | Clean. p50 97 ms, p99 160–182 ms outside the failure, max 3.3 s. Disk writes fell from 24 to 10 KB per delivery. |
+| `41dc773` | 27,746 / 8 / 448; all join at once, a tenth is away for 40 s, then all for 3 s, then a relay is paused | Void. Joining took 80 s. None missing, catch-up p99 7.9 s, but 12,139 over 10 s, at most 24 s. |
+| `e1cce56` | 27,746 / 8 / 448, on 112 machines of 4 cores | Clean. Only one slow disk, but p50 168 ms; max 6.5 s. |
+| `e1cce56` | 11,170 / 8 / 260, on 260 machines of 1 core; two relays killed, then two more | Void. p50 94 ms with eight relays and 113 ms with six. With four, deliveries collapsed and had not recovered 45 s later. |
+| `917a70c` | **110,428 / 72 / 1,760**, on 352 machines of 5 cores, 300 s | **Clean.** None of 434M missing, p50 131 ms, p99 287 ms, max 3.2 s. |
 
 ## What they found
 
@@ -34,20 +40,40 @@ on the line of its main thread. The per-thread counters showed every relay threa
 **Everyone joined at once.** A create event has every member's log, about 150 KB for 250 users, and each of 690 devices
 downloads it through its edge from a home. That is an estimated 18 GB to devices for the full fleet, and most of it again between
 relays. A real fleet joins over days, but reconnecting after a regional outage is similar, so this is a real weakness:
-relays do not bound their egress to what the network carries. The changes since (links that survive packet loss, smaller
-answer queues, `join_ramp_s`) have not been tried at full size.
+relays did not bound their egress to what the network carries. `uplink-congestion.md` has what followed. The full fleet
+later joined over 60 s without trouble.
 
 **Twelve relays need more descriptors than these machines allow.** With a standby each, 110,000 devices hold 220,000
 connections, or 20,000 per relay once one of twelve has failed. The hard limit was 20,000, and could not be raised.
 
-**Users in 120 groups are late after a failover, and this is not fixed.** In both runs with 27,746 devices, every listed
-late delivery was sent by such a device in the 25 s after the relay was paused. Three guesses were wrong or insufficient:
+**Users in 120 groups were late after a failover.** In the first two runs with 27,746 devices, every listed
+late delivery was sent by such a device in the 25 s after the relay was paused. Four guesses were wrong or insufficient:
 
 - A link or revocation in all its groups: the schedule has none at that time.
 - A writer blocked by recomputing wraps, suggested by a send that was 13.8 s late. That figure was the same to within 4 ms
-  in both runs, so it probably belongs to the schedule. The bound on recomputation and a log line for a blocked writer stay.
+  in both runs, which is still unexplained. The bound on recomputation and a log line for a blocked writer stay.
 - Slow replacement of the standby, and a query timeout that closed the only edge. Both were real and were fixed between the
   two runs, with no effect on this.
+- A failover that makes the device compare 120 topics before it seals. It does not: a promoted standby keeps it synced, and
+  30 such users on one machine were at most 1.5 s late.
 
-The next suspect is that a failover makes the device compare all 120 topics, with a backlog of over 1,000 deliveries a
-second, before it seals in any of them. The runs with 9,308 devices have such users too and were clean.
+The report listed the first five violations and not the worst, so it always named the lowest device numbers, which are
+those users. Once it listed the slowest sends by stage, the late devices were ordinary members of hot groups, in a run
+in which eight machines had saturated their disks. `device-runtime.md` has the reproduction and the fix, and `live-commits.md` the
+reduction in writes.
+
+## Sizing the full run
+
+The budget allowed one attempt, so two pilots looked for what grows with the number of machines and not with the load.
+
+- **Disks prefer small machines.** With 8 cores, 8 of 56 machines had an fsync p99 above 20 ms; with 4 cores, 1 of 112.
+- **The tunnel prefers few peers,** presumably because it batches packets per peer. At 41,000 to 45,000 deliveries/s per relay the p50 was
+  95 ms with 18 device machines, 103 ms with 56 and 168 ms with 112. With 260 it took half a core at 18,000/s, and TCP round
+  trips were 6 ms; at 24,000/s they were 12 to 22 ms. The planned 32 relays would have had 45,000/s each.
+- **More relays write more to each other.** Each wrote to every link every 4 ms, which at 72 relays is about as many packets
+  as its deliveries. The interval now grows with the number of links. That was calculated, and not measured alone.
+
+Hence 352 machines of 5 cores and 72 relays. The four relays that were sampled had median TCP round trips of 17 to 58 ms, on top of
+the emulated 40 ms, and a message crosses that network four times. That accounts for the p50 of 131 ms against 86 ms in the
+lightest run. The p50 also fell steadily from 150 to 123 ms during the run, for no reason that we know. The failure is not visible in
+the p99, because it affects one device in 72; with three relays its window had a p99 of 1.3 s.
