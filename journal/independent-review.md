@@ -22,7 +22,7 @@ read a message without its key.
 
 ## Fixed after the second reading
 
-The first four tests failed before their fixes. The last two defects were confirmed by reading, and tested only afterwards.
+The first five tests failed before their fixes. The last two defects were confirmed by reading, and tested only afterwards.
 
 | Finding | Change | Test |
 |---|---|---|
@@ -30,6 +30,7 @@ The first four tests failed before their fixes. The last two defects were confir
 | After a store error, a replay of the redo log inside a group commit left a transaction open with `synchronous = NORMAL`. Its commit after the group was not synced until the next group, yet it freed the redo log. A power loss could undo messages that had been shown. | Such a commit syncs the WAL itself. | `transaction_that_a_replay_opens_in_a_group_…`, which checks the engine's state and cuts no power |
 | A backup that was restored beside a newer `redo.db` could fail to open: a replayed acknowledgment took the position of a queued upload. | A replay loads that position first. Replaying such records is otherwise like receiving them. | `backup_opens_beside_a_newer_redo_log_of_its_device` |
 | A relay checked that one step of compaction was readable, but not the end of the step's last record. One transient error there dropped that copy. | It checks the whole window. | `step_of_compaction_is_postponed_…` |
+| A relay's scrub started over only after an empty page. While the last topic in its order got an event every second, it never read old records again, so damage to them went unrepaired until someone read them. A timeout of `corrupt_log_is_repaired_from_the_other_relays` led to this. | It starts over after any page that reaches the end. | `scrub_returns_to_old_records_while_the_last_topic_grows` |
 | `hoska follow` printed both copies of a draft that a restored device sealed again, and a bot answered both. | The later feed entry has `is_duplicate` and no message. Omitting the hidden copy would not suffice, because it can be the one that was already printed. | `feed_has_the_message_of_a_draft_once_in_either_order_of_its_copies` |
 | A revocation right after a start marked all of the target's unsynced messages and voided its grants. | A running device first waits about 5 s at most for its catch-up. | `revocation_right_after_the_start_…`, `revocation_completes_although_no_relay_answers` |
 
@@ -73,6 +74,7 @@ relay or the stolen device postpone the revocation, and revoking must work offli
   durability, and part of that of a change of journal mode, rests on reading.
 - A read that succeeds when a relay checks a step of compaction, and fails when it copies, drops that copy at once. Another
   home must replace it.
+- The scrub stays in a topic for as long as that receives more than 256 events a second.
 - A group commit opens the WAL by the store's path. It would fail if `device.db` is a symbolic link, or if that path is
   relative and an embedding application changes its working directory. This was not tested.
 
@@ -95,6 +97,7 @@ made to fail.
 | `connect_follower` in `e0eaaa5`, broadcasts in `47c21f4` | They follow intended changes of behavior. |
 | `cascade_resumes_without_input_…` | Stricter: crash points are 40 writes apart instead of 400, and ten crashes are required instead of three. |
 | `invalid_publishes_are_refused_…` | It lost the case of a key event without all wraps, which relays now store. A new test asserts that no receipt covers one and no message is stored under it. |
+| `edge_names_every_unreachable_relay` | As strict. An edge now also names a single unreachable relay, and the test checks that its return empties the list. |
 | Two tests of rate limits | As strict. They follow the change to quotas by credential. |
 
 ## Fault checks that were changed after a failure

@@ -290,10 +290,11 @@ impl Reader<'_> {
 
     /// Verifies some records from `start`, and returns where to continue.
     fn scrub(&mut self, start: EventCursor) -> Result<EventCursor> {
-        let mut length = 0;
+        let (mut length, mut has_more) = (0, false);
         let accept = |count, row: &EventRow| {
             length += row.location.length as usize;
-            count < SCRUB_EVENT_COUNT && length <= MAX_READ_BYTES
+            has_more = count >= SCRUB_EVENT_COUNT || length > MAX_READ_BYTES;
+            !has_more
         };
         let (cursors, rows): (Vec<_>, Vec<_>) =
             self.store.list_events([start, EventCursor::LAST], accept)?.into_iter().unzip();
@@ -303,6 +304,7 @@ impl Reader<'_> {
             }
         }
         let to_next = |last: &EventCursor| EventCursor { position: last.position + 1, ..*last };
-        Ok(cursors.last().map_or(EventCursor::FIRST, to_next))
+        // Waiting for an empty page would never end while the last topic receives events.
+        Ok(cursors.last().filter(|_| has_more).map_or(EventCursor::FIRST, to_next))
     }
 }

@@ -177,6 +177,21 @@ fn corrupt_records_are_replaced_from_peers_whether_or_not_they_are_read() {
 }
 
 #[test]
+fn scrub_returns_to_old_records_while_the_last_topic_grows() {
+    let mut cluster = Cluster::start(3);
+    let group = cluster.create_group(1);
+    for second in 0..8 {
+        cluster.save(0, &[group.create_message()]);
+        if second == 3 {
+            cluster.nodes[0].storage.corrupt_log(20);
+        }
+        cluster.run_for(1);
+    }
+    let lengths = [0, 1].map(|index| cluster.nodes[index].storage.get_log_length());
+    assert!(lengths[0] > lengths[1], "the damaged record was not appended again");
+}
+
+#[test]
 fn side_with_two_stand_ins_saves_and_delivers_and_hands_over_after_healing() {
     let mut cluster = Cluster::start(5);
     let group = cluster.create_group(1);
