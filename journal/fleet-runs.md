@@ -74,6 +74,6 @@ The budget allowed one attempt, so two pilots looked for what grows with the num
   as its deliveries. The interval now grows with the number of links. That was calculated, and not measured alone.
 
 Hence 352 machines of 5 cores and 72 relays. The four relays that were sampled had median TCP round trips of 17 to 58 ms, on top of
-the emulated 40 ms, and a message crosses that network four times. That accounts for the p50 of 131 ms against 86 ms in the
+the emulated 40 ms, and a message crosses that network four times. That probably accounts for the p50 of 131 ms against 86 ms in the
 lightest run. The p50 also fell steadily from 150 to 123 ms during the run, for no reason that we know. The failure is not visible in
 the p99, because it affects one device in 72; with three relays its window had a p99 of 1.3 s.

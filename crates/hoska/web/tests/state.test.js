@@ -4,7 +4,7 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 import { formatDay, parsePosition } from "../public/js/format.js";
 import { GroupHistory, mergeHistories } from "../public/js/state/history.js";
-import { describeExpired, describeHeld } from "../public/js/state/notices.js";
+import { describeExpired, describeHeld, describeMissed } from "../public/js/state/notices.js";
 import { coalesceRuns } from "../public/js/tasks.js";
 
 /** @import {Message} from "../public/js/model.js" */
@@ -95,6 +95,8 @@ test("notices count held messages by reason, and expired ones", () => {
   assert.match(notice.detail, /Requested 3 times/);
   const health = /** @type {Health} */ ({ status: { expired: 1 } });
   assert.equal(describeExpired(health)[0].title, "1 message expired while waiting");
+  assert.deepEqual(describeMissed([{ missed_count: 0 }]), []);
+  assert.match(describeMissed([{ missed_count: 2 }, { missed_count: 1 }])[0].title, / 3 messages /);
 });
 
 test("positions parse as people type them", () => {

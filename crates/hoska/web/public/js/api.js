@@ -80,10 +80,10 @@ export class Api {
 
   /**
    * @param {string} groupId
-   * @returns {Promise<Model.Member[]>}
+   * @returns {Promise<{members: Model.Member[], missed_count: number}>}
    */
-  async listMembers(groupId) {
-    return (await this.#requestJson("GET", `groups/${groupId}`)).members;
+  getGroup(groupId) {
+    return this.#requestJson("GET", `groups/${groupId}`);
   }
 
   /**

@@ -5,6 +5,7 @@
 /**
  * @typedef {object} GroupExtras
  * @property {Member[]} members
+ * @property {number} missed_count Messages that relays deleted before this device had them.
  * @property {Message | null} lastMessage
  * @property {Message | null} lastUrgentMessage Of another user, among recent arrivals.
  */

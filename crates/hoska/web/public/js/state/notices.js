@@ -7,7 +7,7 @@ import { formatCount } from "../format.js";
 
 /**
  * @typedef {object} Notice
- * @property {"connection" | "expired" | Missing["reason"]} key
+ * @property {"connection" | "expired" | "missed" | Missing["reason"]} key
  * @property {"good" | "busy" | "warning" | "danger"} tone
  * @property {string} title
  * @property {string} detail
@@ -96,4 +96,16 @@ export function describeExpired(health) {
   const title = `${formatCount(health.status.expired, "message")} expired while waiting`;
   const detail = "They are fetched again if what they need ever arrives.";
   return [{ key: "expired", tone: "warning", title, detail }];
+}
+
+/**
+ * @param {{missed_count: number}[]} groups
+ * @returns {Notice[]}
+ */
+export function describeMissed(groups) {
+  const missedCount = groups.reduce((sum, group) => sum + group.missed_count, 0);
+  if (missedCount === 0) return [];
+  const title = `Relays deleted ${formatCount(missedCount, "message")} while this device was away`;
+  const detail = "Import another member's export to fill the gap.";
+  return [{ key: "missed", tone: "warning", title, detail }];
 }

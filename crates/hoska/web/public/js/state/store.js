@@ -97,6 +97,11 @@ export class Store {
       const roots = status.held > 0 ? await this.api.listMissing() : [];
       // The feed starts before the groups are read, so that no change falls between the two.
       if (!this.#isFollowingFeed) this.#followFeed(status.sequence);
+      if (connectivity.is_caught_up && this.health?.connectivity.is_caught_up === false) {
+        // A catch-up changes `missed_count` without a feed entry.
+        this.#staleGroupIds = new Set(this.#groups.keys());
+        this.#areGroupsStale = true;
+      }
       if (this.#areGroupsStale) await this.#readGroups();
       // No key will ever come for what a group sealed after the user's removal.
       const missing = roots.filter((root) => this.#groups.get(root.group_id)?.is_member !== false);
@@ -137,14 +142,17 @@ export class Store {
     const cached = isStale ? undefined : this.#groups.get(group_id);
     if (cached?.last_sequence === last_sequence) return { ...cached, ...summary };
 
-    const members = cached?.members ?? (await this.api.listMembers(group_id));
+    // New messages may be ones that were missed.
+    const { members, missed_count } =
+      cached?.missed_count === 0 ? cached : await this.api.getGroup(group_id);
     const knownCount = cached?.read_sequence === summary.read_sequence ? cached.unread_count : 0;
     // The user's own messages lie between the unread ones.
     const limit = Math.max(1, Math.min(4 * (unread_count - knownCount), MAX_PREVIEW_LENGTH));
     const { messages } = await this.api.listMessages(group_id, "", limit);
     const urgentMessage = messages.find((it) => it.urgent && isIncoming(it, this.ownUserId));
     const lastUrgentMessage = urgentMessage ?? cached?.lastUrgentMessage ?? null;
-    return { ...summary, members, lastMessage: messages.at(0) ?? null, lastUrgentMessage };
+    const lastMessage = messages.at(0) ?? null;
+    return { ...summary, members, missed_count, lastMessage, lastUrgentMessage };
   }
 
   /** @param {number} after */

@@ -4,7 +4,7 @@ import { openMembersDialog } from "../dialogs/members.js";
 import { openReceiptsDialog } from "../dialogs/receipts.js";
 import { KeyedList, createBox, createElement, createText } from "../dom.js";
 import { abbreviateId, formatCount } from "../format.js";
-import { describeConnection, describeHeld } from "../state/notices.js";
+import { describeConnection, describeHeld, describeMissed } from "../state/notices.js";
 import { Thread } from "../state/thread.js";
 import { Downloads } from "./attachment.js";
 import { Composer } from "./composer.js";
@@ -107,7 +107,8 @@ export class ConversationView {
     // A check for new messages is too brief for a banner that moves the timeline.
     const isRoutine =
       ["good", "busy"].includes(connection.tone) && connection.progress === undefined;
-    this.#notices.update([...(isRoutine ? [] : [connection]), ...describeHeld(missing)]);
+    const gaps = [...describeHeld(missing), ...describeMissed(groups)];
+    this.#notices.update(isRoutine ? gaps : [connection, ...gaps]);
     this.#composer.element.hidden = !isMember;
     this.#formerMemberNote.hidden = isMember;
   };
