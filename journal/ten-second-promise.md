@@ -81,8 +81,44 @@ Some workers of the last two runs reported no totals, so the counts of seeds are
 seed that never ends, like 1000302994, which was fixed afterwards. Two of the last 12 scenarios pass
 after later changes, and were not diagnosed. The other ten were classified from the ends of their traces only.
 
+## The remaining 19 scenarios
+
+Those runs left 19 scenarios, which were then diagnosed from their traces. Their first classification was partly wrong. The
+quota cases were not only slow: the backoff could reach an hour. And no event was unreachable, so the check was not relaxed.
+
+| Step | Seeds | Cause | Fix |
+|---|---|---|---|
+| 1 | 505447, 1000133689 and five more | The only reachable holder had a damaged record that its digests still counted. **Unbounded.** | Devices get a placeholder for the ID, and a `Resync` when the damage is found and when it is repaired. |
+| 1 | 309998, 501282 and two more | An expired event that others waited for was already a root. It kept that backoff when it was released. | A release makes it due at once. |
+| 2 | 1000302920, 1000136284 | A device compared with a holder that lacked an event and then stopped. The edge sent `Resync` only when the link closed. | It does so when the holder becomes silent, for comparisons of the last 5 s. |
+| 2 | 1000023433, 1000122279 | Two homes had no link, and the third discarded. **Unbounded.** | `Unreachable` names single relays, and the device listens at the third home. |
+| 2 | 1000148652, 1000137155 | An old stall had raised the wait for an announced event to as much as 4.5 s. A recovered invitation also started a catch-up, which excused the edge. | At most 2 s, and the state before the invitation counts. |
+| 3 | 1000049161 | A parked dependency was woken on the next route, which was unavailable, so it was parked again. | It takes the route that reported it missing. |
+| 3 | 1000140995 | A dropping edge kept its role in a partition, and one stuck publish postponed the repairs of every topic. | A swap within one side; postponement per topic; listeners and new standbys as routes. |
+| 3 | 1000023461, with the steps of 1000023433 | Only the edge had the event, the standby had no link to it, and audits avoid the edge. **Unbounded.** | The device compares with the edge's store. |
+| 3 | 1000701134, a fresh seed | Members that were readmitted in the same transaction read a stale standing, and did not invite a concurrently linked device. **Unbounded.** | They read the group's current view. |
+
+A scenario can pass by chance after any change, so each of the 19 ran with 40 seeds after each step:
+
+| Build | Runs of 760 that fail | Scenarios that fail |
+|---|---|---|
+| Before | 118 | 19 |
+| Step 1 | 65 | 7 |
+| Step 2 | 21 | 3 |
+| Step 3 | 7 | 2 |
+
+Five scenarios failed with only one seed to begin with, so their evidence is weak. 1000136284 passed one step before its fix.
+Of the damage and quota cases, three traces were read, and the others are attributed by their steps and by step 1.
+
+**A placeholder instead of deleting a damaged record.** Positions in an epoch are dense, and pages and prefixes rely on that.
+Deleting would also lose the ID with which the relay asks the other homes.
+
+**A listener for every single unreachable relay** would make a fleet dial each failed relay. A gap needs the edge, the standby and
+that relay to be the three homes of one topic, which with 32 relays is one topic in 4,960, so only that case dials.
+
+None of the fixes sends anything without a fault. Their cost under overload was not measured separately.
+
 ## Open
 
-[docs/testing.md](../docs/testing.md#results) lists what still fails. A damaged record needs the relay to remove it from its
-digests, so that members see the gap. A standby that is cut from one home needs `Unreachable` for single relays, which would make
-a whole fleet dial every failed relay.
+Two scenarios still fail with some seeds ([docs/testing.md](../docs/testing.md#results)). Each adds up delays that protect
+overloaded relays: up to 4 s to dial, up to 3 s to confirm a gap, and 2 to 5 s for a publish timeout. We did not shorten them.
