@@ -98,6 +98,7 @@ made to fail.
 | `cascade_resumes_without_input_…` | Stricter: crash points are 40 writes apart instead of 400, and ten crashes are required instead of three. |
 | `invalid_publishes_are_refused_…` | It lost the case of a key event without all wraps, which relays now store. A new test asserts that no receipt covers one and no message is stored under it. |
 | `edge_names_every_unreachable_relay` | As strict. An edge now also names a single unreachable relay, and the test checks that its return empties the list. |
+| `devices_upload_again_what_all_relays_lost` | It timed out once during the second reading. It killed the senders when the relays' event counts, which include control events, reached the number of messages. In 2 of 165 instrumented runs, events were still missing then, and the count caught up within a second. It now also waits for every message in every relay's log. The reviewer made this change, and nobody has checked it. |
 | Two tests of rate limits | As strict. They follow the change to quotas by credential. |
 
 ## Fault checks that were changed after a failure

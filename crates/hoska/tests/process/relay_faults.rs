@@ -1,5 +1,6 @@
 //! Relay processes fail while devices keep sending.
 
+use std::collections::BTreeSet;
 use std::fs::{self, File};
 use std::os::unix::fs::FileExt;
 
@@ -7,9 +8,13 @@ use hoska::process::{DeviceProcess, Signal};
 use hoska_device::model::{GroupId, OperationState, Role};
 use hoska_relay::RelayConfig;
 use hoska_wire::placement::{HOME_COUNT, get_partition, rank_relays};
+use hoska_wire::{Class, Envelope};
 
 use crate::support::load::Load;
 use crate::support::{DeviceExt, Fixture, ONLINE, TIMEOUT, copy_directory, wait_until};
+
+const FIRST_SEGMENT: &str = "log/0000000000";
+const RECORD_HEADER_LENGTH: usize = 16;
 
 /// Waits until each of three relays stores at least `min_event_count` events, and all the same number.
 #[track_caller]
@@ -21,6 +26,22 @@ fn wait_for_three_copies(fixture: &Fixture, min_event_count: usize) {
         });
         counts.iter().all(|&count| count == counts[0] && count >= Some(min_event_count as u64))
     });
+}
+
+/// Counts the distinct messages in the first segment of a relay's log.
+fn count_stored_messages(fixture: &Fixture, index: usize) -> usize {
+    let log = fs::read(fixture.cluster.relays[index].files.data_dir.join(FIRST_SEGMENT));
+    let (log, mut ids) = (log.unwrap_or_default(), BTreeSet::new());
+    let mut remaining = &log[..];
+    while let Some((header, rest)) = remaining.split_at_checked(RECORD_HEADER_LENGTH)
+        && let length = u32::from_be_bytes(*header.first_chunk().unwrap())
+        && let Some((bytes, rest)) = rest.split_at_checked(length as usize)
+    {
+        let envelope = Envelope::parse(bytes.to_vec().into()).unwrap();
+        ids.extend((envelope.header().class == Class::Message).then(|| envelope.id()));
+        remaining = rest;
+    }
+    ids.len()
 }
 
 /// Finishes `load`, and checks that the relay at index 0 has every message by wiping the others.
@@ -91,7 +112,7 @@ fn rolled_back_relay_regains_every_event() {
 fn corrupt_log_is_repaired_from_the_other_relays() {
     let mut fixture = Fixture::start(3);
     let load = Load::start(&fixture);
-    let path = fixture.cluster.relays[0].files.data_dir.join("log/0000000000");
+    let path = fixture.cluster.relays[0].files.data_dir.join(FIRST_SEGMENT);
     // The ciphertext of the first record, which occurs nowhere else.
     let original = fs::read(&path).unwrap()[150..182].to_vec();
     File::options().write(true).open(&path).unwrap().write_all_at(&[0; 32], 150).unwrap();
@@ -149,6 +170,10 @@ fn devices_upload_again_what_all_relays_lost() {
     fixture.wipe_relays(&[0, 1, 2]);
     load.wait_for_progress();
     let histories = load.finish();
+    // A relay's event count includes control events and notices, so it can be reached too early.
+    wait_until("every relay stores every message", || {
+        (0..3).all(|index| count_stored_messages(&fixture, index) == histories.concat().len())
+    });
     wait_for_three_copies(&fixture, histories.concat().len());
     load.check_relays_have(&histories);
 }
