@@ -119,3 +119,4 @@ None of these changes weakens the checks for removal, dependency order or duplic
 | Simulator: a relay that has discarded events | It never counted as working again, so a device that reached only this relay had no deadline at all. | **Too weak, and replaced.** Events that the relay stores, or that were sealed after it stopped discarding, are due again. With that, 2,400 seeds from 1,000,500,000 pass. An earlier run from 1,000,000,000 hit its time limit without totals; it reported only seed 1000001120, a damaged record on the only reachable holder. |
 | Benchmark: hung relays | The scenario moved to `reconnect-with-hung-relays.toml`, with the same limit. | **As strict.** It now passes on a quiet machine; see [stand-ins.md](stand-ins.md). CI runs `relay-outages.toml`, but not this one. |
 | Benchmark: slowest deliveries | The check also reports outliers. | **Unchanged** in what it requires. |
+| Benchmark: light clients | A pushed control event of the client's own group is no longer a forgery. | **Sound for integrity:** the bytes must match. A repeated push of one is not reported. That such pushes caused the two void runs is inferred, not reproduced. |
