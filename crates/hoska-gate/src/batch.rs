@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use foldhash::HashSet;
 use hoska_wire::{EventId, Topic};
-use rusqlite::{Connection, OptionalExtension, Params, Row};
+use rusqlite::Connection;
 
 use crate::counters::{Counters, Counts};
 use crate::feed::Change;
@@ -156,42 +156,6 @@ impl<'a> Batch<'a> {
             &candidate.event.payload,
         )?;
         self.satisfy(Condition { id, facet: Condition::SETTLED })
-    }
-
-    /// Runs a cached statement in this transaction and returns the number of changed rows.
-    pub fn execute(&self, sql: &str, parameters: impl Params) -> Result<usize, Error> {
-        Ok(self.connection.prepare_cached(sql)?.execute(parameters)?)
-    }
-
-    /// Runs a cached statement that inserts one row, and returns its rowid.
-    pub fn insert(&self, sql: &str, parameters: impl Params) -> Result<i64, Error> {
-        Ok(self.connection.prepare_cached(sql)?.insert(parameters)?)
-    }
-
-    /// Runs a cached query in this transaction and reads its first row.
-    pub fn query_optional<T>(
-        &self,
-        sql: &str,
-        parameters: impl Params,
-        read_row: impl FnOnce(&Row<'_>) -> rusqlite::Result<T>,
-    ) -> Result<Option<T>, Error> {
-        Ok(self.connection.prepare_cached(sql)?.query_row(parameters, read_row).optional()?)
-    }
-
-    /// Runs a cached query in this transaction and returns whether it has a result.
-    pub fn has_row(&self, sql: &str, parameters: impl Params) -> Result<bool, Error> {
-        Ok(self.connection.prepare_cached(sql)?.exists(parameters)?)
-    }
-
-    /// Runs a cached query in this transaction and reads all its rows.
-    pub fn query_all<T>(
-        &self,
-        sql: &str,
-        parameters: impl Params,
-        read_row: impl FnMut(&Row<'_>) -> rusqlite::Result<T>,
-    ) -> Result<Vec<T>, Error> {
-        let mut statement = self.connection.prepare_cached(sql)?;
-        Ok(statement.query_map(parameters, read_row)?.collect::<Result<_, _>>()?)
     }
 }
 

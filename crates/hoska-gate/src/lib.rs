@@ -15,6 +15,7 @@ mod filter;
 mod held;
 mod orphans;
 mod outcome_cache;
+mod sql;
 
 use std::time::Duration;
 

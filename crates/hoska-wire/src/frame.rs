@@ -4,21 +4,19 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::directory::{RelayId, SignedDirectory};
-use crate::envelope::{Envelope, Epoch};
+use crate::envelope::Epoch;
+pub use crate::front_coding::{
+    EnvelopeBatch, FrontCoded, FrontCodingError, MAX_BATCH_LENGTH, MAX_SHARED_LENGTH,
+};
 use crate::id::{EventId, ShortId, Topic, WrapHint};
 use crate::query::{Answer, Query};
-use crate::signature::{InvalidSignature, Signature, SigningKey};
+pub use crate::receipt::Receipt;
+use crate::signature::Signature;
 
 /// The version of these frames.
 pub const PROTOCOL_VERSION: u32 = 1;
-/// The most leading bytes that an envelope shares with its predecessor.
-pub const MAX_SHARED_LENGTH: usize = 127;
-/// The most envelopes in one [`EnvelopeBatch`].
-pub const MAX_BATCH_LENGTH: usize = 4096;
 /// The largest payload of a broadcast.
 pub const MAX_BROADCAST_LENGTH: usize = 8 << 10;
-
-const RECEIPT_CONTEXT: &str = "hoska v1 storage receipt";
 
 /// Matches a response to its request on one connection. The device chooses it.
 pub type RequestId = u32;
@@ -210,104 +208,4 @@ pub enum Refusal {
     /// The request is malformed; repeating it cannot succeed.
     #[error("relay refused an invalid request: {0:?}")]
     Invalid(String),
-}
-
-/// A relay's signed statement that it stores a list of events durably.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Receipt {
-    /// The relay.
-    pub relay: RelayId,
-    /// Covers the event IDs in the order of the publish.
-    pub signature: Signature,
-}
-
-impl Receipt {
-    /// Lists the events of a publish that its receipts cover: all but key events that lack wraps.
-    pub fn list_covered_ids(envelopes: &[Envelope]) -> Vec<EventId> {
-        envelopes.iter().filter(|envelope| envelope.is_complete()).map(Envelope::id).collect()
-    }
-
-    /// Signs a receipt. Call it only after the events have been synced to disk.
-    pub fn sign(relay_key: &SigningKey, ids: &[EventId]) -> Self {
-        let signature = relay_key.sign(RECEIPT_CONTEXT, &[&concatenate_ids(ids)]);
-        Self { relay: relay_key.public_key(), signature }
-    }
-
-    /// Checks that `self.relay` signed exactly `ids`.
-    pub fn verify(&self, ids: &[EventId]) -> Result<(), InvalidSignature> {
-        self.relay.verify(RECEIPT_CONTEXT, &[&concatenate_ids(ids)], &self.signature)
-    }
-}
-
-fn concatenate_ids(ids: &[EventId]) -> Vec<u8> {
-    ids.iter().flat_map(|id| id.0).collect()
-}
-
-/// An envelope without the leading bytes that it shares with its predecessor. For messages under
-/// one key, that elides the whole header up to the nonce.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct FrontCoded {
-    /// The number of elided bytes, at most [`MAX_SHARED_LENGTH`].
-    pub shared_length: u8,
-    /// The remaining bytes.
-    pub suffix: Bytes,
-}
-
-/// Front-coded data that cannot be expanded.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
-pub enum FrontCodingError {
-    /// `shared_length` exceeds the predecessor or [`MAX_SHARED_LENGTH`].
-    #[error("shared_length {0} exceeds the previous envelope or the limit")]
-    SharedLength(u8),
-    /// The batch exceeds [`MAX_BATCH_LENGTH`].
-    #[error("batch of {0} envelopes exceeds the limit of {MAX_BATCH_LENGTH}")]
-    BatchLength(usize),
-}
-
-impl FrontCoded {
-    /// Encodes `envelope` relative to `previous`, which is empty for the first of a sequence.
-    pub fn compress(previous: &[u8], envelope: &Bytes) -> Self {
-        let pairs = previous.iter().zip(envelope).take(MAX_SHARED_LENGTH);
-        let shared_length = pairs.take_while(|(left, right)| left == right).count();
-        Self { shared_length: shared_length as u8, suffix: envelope.slice(shared_length..) }
-    }
-
-    /// Restores the envelope. Only the first [`MAX_SHARED_LENGTH`] bytes of `previous` are used.
-    pub fn expand(&self, previous: &[u8]) -> Result<Bytes, FrontCodingError> {
-        let shared = previous
-            .get(..self.shared_length.into())
-            .filter(|shared| shared.len() <= MAX_SHARED_LENGTH)
-            .ok_or(FrontCodingError::SharedLength(self.shared_length))?;
-        Ok([shared, &self.suffix].concat().into())
-    }
-}
-
-/// A sequence of envelopes, each front-coded relative to the one before.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct EnvelopeBatch(Vec<FrontCoded>);
-
-impl EnvelopeBatch {
-    /// Restores the envelopes' encodings.
-    pub fn expand(&self) -> Result<Vec<Bytes>, FrontCodingError> {
-        if self.0.len() > MAX_BATCH_LENGTH {
-            return Err(FrontCodingError::BatchLength(self.0.len()));
-        }
-        let mut envelopes: Vec<Bytes> = Vec::with_capacity(self.0.len());
-        for envelope in &self.0 {
-            envelopes.push(envelope.expand(envelopes.last().map_or(&[], |bytes| bytes))?);
-        }
-        Ok(envelopes)
-    }
-}
-
-impl FromIterator<Bytes> for EnvelopeBatch {
-    fn from_iter<I: IntoIterator<Item = Bytes>>(envelopes: I) -> Self {
-        let mut previous = Bytes::new();
-        let compress = |envelope: Bytes| {
-            let coded = FrontCoded::compress(&previous, &envelope);
-            previous = envelope;
-            coded
-        };
-        Self(envelopes.into_iter().map(compress).collect())
-    }
 }

@@ -8,10 +8,12 @@ pub mod digest;
 pub mod directory;
 pub mod envelope;
 pub mod frame;
+mod front_coding;
 pub mod id;
 pub mod network;
 pub mod placement;
 pub mod query;
+mod receipt;
 pub mod reconcile;
 pub mod signature;
 #[cfg(feature = "tls")]

@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::digest::Fingerprint;
 use crate::envelope::{Class, Epoch};
-use crate::frame::EnvelopeBatch;
+use crate::front_coding::EnvelopeBatch;
 use crate::id::ShortId;
 
 /// The most ranges in one [`Query::Compare`].

@@ -5,6 +5,8 @@
 //! | `store` | Tables and the code that reads and writes them |
 //! | `inbound` | From an envelope, through the gate and the processors, to an outcome |
 //! | `outbound` | From a call to signed events in the upload queue |
+//! | `transaction` | One atomic operation |
+//! | `memory` | What outlasts a transaction |
 //! | `commit` | How an operation becomes durable |
 //! | `query` | What applications read |
 //! | `repair` | Requests for missing events and keys, and answers to them |
@@ -17,6 +19,7 @@ pub(crate) mod backup;
 mod commit;
 pub(crate) mod group_commit;
 mod inbound;
+mod memory;
 mod outbound;
 mod query;
 mod repair;
@@ -38,10 +41,10 @@ use rusqlite::Connection;
 
 use self::backup::BackupSource;
 use self::group_commit::SyncState;
+use self::memory::Memory;
 use self::store::database::{self, Workload};
 use self::store::decode;
 use self::store::redo_log::RedoLog;
-use self::transaction::Memory;
 use crate::model::Sequence;
 use crate::{Error, ErrorCategory};
 

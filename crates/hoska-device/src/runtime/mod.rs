@@ -4,6 +4,7 @@ mod clock;
 mod connector;
 mod discovery;
 mod lan;
+mod progress;
 mod sockets;
 mod writer;
 

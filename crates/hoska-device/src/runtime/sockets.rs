@@ -9,11 +9,12 @@ use std::task::{Context, Poll, Waker};
 use bytes::{Buf, BytesMut};
 use hoska_wire::signature::SigningKey;
 use hoska_wire::{RelayEntry, tls};
-use tokio::io::{AsyncBufRead, AsyncRead, AsyncWrite, ReadBuf};
+use tokio::io::{AsyncBufRead, AsyncWrite};
 use tokio_rustls::rustls::ClientConfig;
 use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
 
 use super::connector::{ConnectFuture, Connector, Stream};
+use super::progress::ProgressStream;
 use crate::sync::lan::LAN_PROTOCOL;
 use crate::sync::{ConnectionId, Transport};
 
@@ -26,43 +27,6 @@ const MAX_OUTPUT_LENGTH: usize = 16 << 20;
 
 pub(super) type SecureStream = TlsStream<ProgressStream>;
 type Handshake = Pin<Box<dyn Future<Output = io::Result<SecureStream>> + Send>>;
-
-/// Notices bytes before TLS has a whole record, which takes a second on a slow link.
-pub(super) struct ProgressStream {
-    inner: Box<dyn Stream>,
-    has_progress: bool,
-}
-
-impl AsyncRead for ProgressStream {
-    fn poll_read(
-        mut self: Pin<&mut Self>,
-        context: &mut Context<'_>,
-        buffer: &mut ReadBuf<'_>,
-    ) -> Poll<io::Result<()>> {
-        let previous_length = buffer.filled().len();
-        let result = Pin::new(&mut self.inner).poll_read(context, buffer);
-        self.has_progress |= buffer.filled().len() > previous_length;
-        result
-    }
-}
-
-impl AsyncWrite for ProgressStream {
-    fn poll_write(
-        mut self: Pin<&mut Self>,
-        context: &mut Context<'_>,
-        bytes: &[u8],
-    ) -> Poll<io::Result<usize>> {
-        Pin::new(&mut self.inner).poll_write(context, bytes)
-    }
-
-    fn poll_flush(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
-        Pin::new(&mut self.inner).poll_flush(context)
-    }
-
-    fn poll_shutdown(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
-        Pin::new(&mut self.inner).poll_shutdown(context)
-    }
-}
 
 struct OpenSocket {
     stream: SecureStream,
@@ -95,7 +59,7 @@ impl OpenSocket {
         let mut total_length = 0;
         while total_length < READ_BUDGET {
             let Poll::Ready(bytes) = Pin::new(&mut self.stream).poll_fill_buf(context)? else {
-                if std::mem::take(&mut self.stream.get_mut().0.has_progress) {
+                if self.stream.get_mut().0.take_progress() {
                     consume(&[]);
                 }
                 return Ok(false);
@@ -165,7 +129,7 @@ impl Sockets {
         acceptor: &TlsAcceptor,
         stream: Box<dyn Stream>,
     ) {
-        let handshake = acceptor.accept(ProgressStream { inner: stream, has_progress: false });
+        let handshake = acceptor.accept(ProgressStream::new(stream));
         self.insert_socket(
             connection,
             Socket::Connecting(Box::pin(async { Ok(handshake.await?.into()) })),
@@ -186,7 +150,7 @@ fn poll_socket(
     if let Socket::Dialing(dial, connector) = socket
         && let Poll::Ready(stream) = dial.as_mut().poll(context)?
     {
-        let stream = ProgressStream { inner: stream, has_progress: false };
+        let stream = ProgressStream::new(stream);
         let handshake = connector.connect(tls::get_server_name(), stream);
         *socket = Socket::Connecting(Box::pin(async { Ok(handshake.await?.into()) }));
         handle_event(SocketEvent::Bytes(&[]));

@@ -1,6 +1,7 @@
 //! From an envelope to its outcome. Own events take the same path as received ones.
 
 mod control;
+mod duplicates;
 mod late;
 mod message;
 mod notice;
@@ -8,6 +9,7 @@ mod standing;
 mod unread;
 mod verifier;
 
+pub use duplicates::Block;
 use hoska_gate::{Candidate, Event};
 use hoska_group::unwrap_secret;
 use hoska_wire::{Class, Envelope, Seal};

@@ -1,10 +1,9 @@
 //! Submits the control events and notices that this device authors.
 
 use hoska_group::{
-    Author, AuthorError, Authored, ControlEvent, DeviceKeys, Group, Notice, UserId, UserLog,
-    seal_notice,
+    Author, AuthorError, Authored, ControlEvent, DeviceKeys, Group, Notice, seal_notice,
 };
-use hoska_wire::{Envelope, EventId, Topic, codec};
+use hoska_wire::{Envelope, EventId, codec};
 
 use crate::Error;
 use crate::engine::inbound::Source;
@@ -39,41 +38,6 @@ impl Transaction<'_> {
             if entry.author.user == own.user && previous_view.find_index(entry.author).is_none() {
                 self.share_keys(&group, entry.author, &group.list_keys())?;
             }
-        }
-        Ok(())
-    }
-
-    /// Authors a key event that follows `parent_key` and has every log entry that this device knows.
-    pub fn rotate_key(&mut self, topic: Topic, parent_key: Option<EventId>) -> Result<(), Error> {
-        let (signer, group) = (self.get_signer()?, self.get_joined_group(topic)?);
-        let logs = self.list_revoking_logs(group.iter_granted_users())?;
-        let rng = &mut self.memory.environment.rng;
-        let authored = group.rotate_key(signer.as_local(), &logs, parent_key, rng)?;
-        drop(group);
-        self.submit(authored)
-    }
-
-    /// Rotates if this device knows of a link or revocation that the group lacks. Call it before
-    /// sealing anything, so that a device that is revoked anywhere is revoked here.
-    pub fn rotate_if_logs_are_missing(&mut self, topic: Topic) -> Result<(), Error> {
-        self.update_changed_groups()?;
-        let (signer, group) = (self.get_signer()?, self.get_joined_group(topic)?);
-        if group.lacks_log_entries(&signer.contact.log) || self.lacks_member_revocation(&group)? {
-            drop(group);
-            self.rotate_key(topic, None)?;
-        }
-        Ok(())
-    }
-
-    /// Like [`Self::rotate_if_logs_are_missing`], also for the revocations of former members. An
-    /// admin could otherwise get the event's key and pass it on with a grant of an outdated contact.
-    pub fn rotate_before_membership_event(&mut self, topic: Topic) -> Result<(), Error> {
-        self.rotate_if_logs_are_missing(topic)?;
-        let group = self.get_joined_group(topic)?;
-        let logs = self.list_revoking_logs(group.iter_granted_users())?;
-        if logs.iter().any(|log| group.lacks_former_revocation(log)) {
-            drop(group);
-            self.rotate_key(topic, None)?;
         }
         Ok(())
     }
@@ -121,28 +85,5 @@ impl Transaction<'_> {
             self.gate.settle(ready, &codec::encode(&Annotation::Notice))?;
         }
         Ok(())
-    }
-
-    /// Returns true if another member's log revokes a device, and has entries that `group` lacks.
-    pub fn lacks_member_revocation(&mut self, group: &Group) -> Result<bool, Error> {
-        if self.memory.groups_with_current_logs.contains(&group.id()) {
-            return Ok(false);
-        }
-        let members = group.get_current_view().members.iter().map(|member| member.user);
-        if self.list_revoking_logs(members)?.iter().any(|log| group.lacks_log_entries(log)) {
-            return Ok(true);
-        }
-        self.memory.groups_with_current_logs.insert(group.id());
-        Ok(false)
-    }
-
-    /// Lists the logs of `users` that revoke a device, except the own user's.
-    fn list_revoking_logs(
-        &self,
-        users: impl Iterator<Item = UserId>,
-    ) -> Result<Vec<UserLog>, Error> {
-        let own_user = self.get_signer()?.contact.log.user_id();
-        let others = users.filter(|&user| user != own_user);
-        others.filter_map(|user| self.find_revoking_log(user).transpose()).collect()
     }
 }

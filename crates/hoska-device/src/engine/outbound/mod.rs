@@ -3,7 +3,9 @@
 mod control;
 mod devices;
 mod drafts;
+mod group_work;
 mod membership;
+mod rotation;
 mod sealing;
 mod uploads;
 

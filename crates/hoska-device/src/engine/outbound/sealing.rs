@@ -1,4 +1,4 @@
-//! Turns drafts into events under the send rule, and rotates keys when it requires that.
+//! Turns drafts into events under the key that the send rule selects.
 
 use std::sync::Arc;
 
@@ -91,49 +91,6 @@ impl Transaction<'_> {
         current.next_counter = current.next_counter.saturating_add(1);
         sealer.current = Some(current);
         Ok(())
-    }
-
-    /// Marks the groups with new messages as having work if this device should replace their key.
-    pub fn schedule_due_rotations(&mut self) -> Result<(), Error> {
-        while let Some(topic) = self.active_groups.pop_first() {
-            if self.memory.is_synced(topic) && self.is_rotation_due(topic)? {
-                self.memory.groups_with_work.insert(topic);
-            }
-        }
-        Ok(())
-    }
-
-    pub(super) fn rotate_if_due(&mut self, topic: Topic) -> Result<(), Error> {
-        self.gate.execute(
-            "UPDATE groups SET needs_rotation = 0 WHERE topic = ? AND needs_rotation",
-            [topic.0],
-        )?;
-        if !self.is_live_in(topic)? {
-            return Ok(());
-        }
-        let result = match self.is_rotation_due(topic)? {
-            true => self.rotate_key(topic, None),
-            false => self.rotate_if_logs_are_missing(topic),
-        };
-        match result {
-            // The next send meets the same refusal and reports it.
-            Err(error) if error.is_refused_by_rules() => Ok(()),
-            result => result,
-        }
-    }
-
-    fn is_rotation_due(&mut self, topic: Topic) -> Result<bool, Error> {
-        let (Ok(signer), Some(group)) = (self.get_signer(), self.find_group(topic)?) else {
-            return Ok(false);
-        };
-        let mut failure = None;
-        let is_due = group.is_rotation_due(signer.as_local(), |key_id| {
-            let epoch = group.get_epoch(key_id).unwrap_or(0);
-            self.count_messages(topic, epoch, key_id)
-                .map_err(|error| failure = Some(error))
-                .unwrap_or(0)
-        });
-        failure.map_or(Ok(is_due), Err)
     }
 
     fn select_key(

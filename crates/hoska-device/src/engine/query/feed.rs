@@ -1,6 +1,6 @@
-//! The feed, and the states of events.
+//! The gate's feed, with the kind and the dependencies of each event.
 
-use hoska_gate::{Condition, Entry, Outcome, State};
+use hoska_gate::Entry;
 use hoska_wire::envelope::{Preamble, SealKind};
 use hoska_wire::{Class, EventId};
 
@@ -9,10 +9,8 @@ use crate::Error;
 use crate::engine::Engine;
 use crate::engine::store::decode;
 use crate::engine::store::records::{Annotation, parse_envelope};
-use crate::engine::transaction::{Facet, Transaction};
-use crate::model::{
-    Change, EventKind, EventState, FeedEntry, Missing, MissingReason, Sequence, Status,
-};
+use crate::engine::transaction::Transaction;
+use crate::model::{Change, EventKind, FeedEntry, Sequence};
 
 /// The envelopes that are in memory at once while a page of the feed is read.
 const MAX_READ_BYTES: usize = 1 << 20;
@@ -41,54 +39,6 @@ impl Engine {
             }
             Ok(entries)
         })
-    }
-
-    /// Returns the state of a received event.
-    pub fn get_event_state(&mut self, event_id: EventId) -> Result<EventState, Error> {
-        match self.transact(|transaction| Ok(transaction.gate.get_state(event_id)?))? {
-            Some(State::Held) => Ok(EventState::Held),
-            Some(State::Expired) => Ok(EventState::Expired),
-            Some(State::Settled(Outcome::Applied)) => Ok(EventState::Applied),
-            Some(State::Settled(Outcome::Opaque)) => Ok(EventState::Opaque),
-            Some(State::Settled(Outcome::Rejected)) => Ok(EventState::Rejected),
-            None => Err(Error::from_unknown_id("event", event_id)),
-        }
-    }
-
-    /// Returns the counts of events by state and of outstanding work.
-    pub fn get_status(&mut self) -> Result<Status, Error> {
-        let query = "SELECT (SELECT count(*) FROM uploads WHERE is_own)
-                     + (SELECT count(*) FROM operations WHERE state < 3 AND state = 0)";
-        let counts = self.gate.get_counts();
-        Ok(Status {
-            applied: counts.applied,
-            opaque: counts.opaque,
-            held: counts.held,
-            rejected: counts.rejected,
-            expired: counts.expired,
-            pending: counts.pending,
-            unsaved: self.connection.prepare_cached(query)?.query_row([], |row| row.get(0))?,
-            sequence: counts.last_sequence,
-        })
-    }
-
-    /// Lists up to `limit` root causes of held events.
-    pub fn list_missing(&mut self, limit: usize) -> Result<Vec<Missing>, Error> {
-        check_limit(limit)?;
-        let roots = self.transact(|transaction| Ok(transaction.gate.list_roots(limit)?))?;
-        let missing = roots.into_iter().map(|(root, waiting_count)| Missing {
-            event_id: root.condition.id,
-            group_id: root.topic,
-            reason: match root.condition.facet {
-                Condition::SETTLED => MissingReason::Event,
-                Facet::LINK => MissingReason::Link,
-                Facet::MEMBERSHIP => MissingReason::Quota,
-                _ => MissingReason::Key,
-            },
-            waiting_count,
-            request_count: root.request_count,
-        });
-        Ok(missing.collect())
     }
 }
 

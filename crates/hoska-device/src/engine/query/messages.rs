@@ -4,9 +4,8 @@
 //! ID index, so a page sorts one epoch at a time.
 
 use std::collections::BTreeSet;
-use std::time::Duration;
 
-use hoska_gate::{Outcome, State};
+use hoska_gate::State;
 use hoska_group::Content;
 use hoska_wire::{Class, Epoch, EventId, Topic};
 
@@ -17,10 +16,7 @@ use crate::engine::store::buckets::MESSAGE_CLASSES;
 use crate::engine::store::decode;
 use crate::engine::store::records::{Annotation, Position, StoredMessage};
 use crate::engine::transaction::Transaction;
-use crate::model::{
-    Attachment, AttachmentContent, GroupId, Location, MAX_ATTACHMENT_SIZE, Message, MessagePage,
-    Order, UserId,
-};
+use crate::model::{Attachment, GroupId, Location, Message, MessagePage, Order, UserId};
 
 /// A page ends early at this much text, which bounds its memory.
 const MAX_PAGE_BYTES: usize = 16 << 20;
@@ -65,15 +61,6 @@ impl Engine {
             let message = transaction.get_stored_message(group_id, event_id)?;
             transaction.present_message(message)
         })
-    }
-
-    /// Returns the file of a message. If chunks are missing, it requests them durably instead.
-    pub fn read_attachment(
-        &mut self,
-        group_id: GroupId,
-        event_id: EventId,
-    ) -> Result<AttachmentContent, Error> {
-        self.transact(|transaction| transaction.read_attachment(group_id, event_id))
     }
 }
 
@@ -179,7 +166,11 @@ impl Transaction<'_> {
         Ok((!is_hidden).then_some(message))
     }
 
-    fn get_stored_message(&mut self, topic: Topic, id: EventId) -> Result<StoredMessage, Error> {
+    pub(super) fn get_stored_message(
+        &mut self,
+        topic: Topic,
+        id: EventId,
+    ) -> Result<StoredMessage, Error> {
         self.get_joined_group(topic)?;
         let message = self
             .find_message(topic, id)?
@@ -234,39 +225,4 @@ impl Transaction<'_> {
                 .query_all(acknowledgment_query, [id.0], |row| row.get(0).map(UserId))?,
         })
     }
-
-    fn read_attachment(&mut self, topic: Topic, id: EventId) -> Result<AttachmentContent, Error> {
-        let Content::Attachment(manifest) = self.get_stored_message(topic, id)?.body.content else {
-            return Err(Error::from_unknown_id("attachment of message", id));
-        };
-        let chunk_count = manifest.chunks.len();
-        let mut received_count = 0;
-        for &chunk_id in &manifest.chunks {
-            match self.gate.get_state(chunk_id)? {
-                Some(State::Settled(Outcome::Applied)) => received_count += 1,
-                Some(State::Settled(_)) => return Err(describe_invalid_attachment(id)),
-                _ => self.gate.request(chunk_id, topic, Duration::ZERO)?,
-            }
-        }
-        if received_count < chunk_count {
-            return Ok(AttachmentContent::Partial { received_count, chunk_count });
-        }
-        let mut bytes = Vec::new();
-        for chunk_id in manifest.chunks {
-            match self.find_message(topic, chunk_id)?.map(|chunk| chunk.body.content) {
-                Some(Content::Chunk(chunk)) if bytes.len() + chunk.len() <= MAX_ATTACHMENT_SIZE => {
-                    bytes.extend(chunk)
-                }
-                _ => return Err(describe_invalid_attachment(id)),
-            }
-        }
-        if bytes.len() as u64 != manifest.size {
-            return Err(describe_invalid_attachment(id));
-        }
-        Ok(AttachmentContent::Complete(bytes))
-    }
-}
-
-fn describe_invalid_attachment(id: EventId) -> Error {
-    Error::from_argument("attachment", format!("the chunks of message {id} do not form its file"))
 }

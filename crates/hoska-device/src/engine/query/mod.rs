@@ -1,9 +1,11 @@
 //! What applications read. Nothing here shows an event that is not applied.
 
+mod attachments;
 mod feed;
 mod groups;
 mod messages;
 mod operations;
+mod status;
 mod transfer;
 
 pub use transfer::ExportCursor;

@@ -3,9 +3,9 @@
 pub(super) mod buckets;
 pub(super) mod chains;
 pub(super) mod database;
-pub(super) mod duplicates;
 pub(super) mod groups;
 pub(super) mod keyring;
+mod profile;
 pub(super) mod records;
 pub(super) mod redo_log;
 mod retention;

@@ -6,10 +6,10 @@ use hoska_gate::{Batch, Entry};
 use hoska_group::{Author, OperationId};
 use hoska_wire::{EventId, Topic, codec};
 
-use super::records::{Annotation, Position, parse_envelope};
-use super::row_cache::CachedRow;
-use super::{decode, query_decoded};
 use crate::Error;
+use crate::engine::store::records::{Annotation, Position, parse_envelope};
+use crate::engine::store::row_cache::CachedRow;
+use crate::engine::store::{decode, query_decoded};
 use crate::engine::transaction::Transaction;
 use crate::model::Sequence;
 

@@ -1,60 +1,21 @@
-//! Events as NDJSON, for files and the HTTP API: one `{"id", "envelope"}` object per line.
-//!
-//! Both directions stream in bounded chunks. Encoding, parsing and hashing run in the caller's
-//! task, so the writer thread only reads and commits.
+//! Splits a byte stream into lines, and commits their events in batches.
 
-use std::borrow::Cow;
 use std::mem;
 
-use base64::Engine as _;
-use base64::engine::general_purpose::STANDARD as BASE64;
-use hoska_wire::envelope::MAX_ENVELOPE_LENGTH;
-use hoska_wire::{Envelope, EnvelopeError, EventId};
+use hoska_wire::Envelope;
 use serde::{Deserialize, Serialize};
 use tokio::task::JoinHandle;
 
-use crate::model::{ImportCounts, Sequence};
-use crate::{Device, Engine, Error, ExportCursor};
+use super::line::{LineError, MAX_LINE_LENGTH, decode_line};
+use crate::model::ImportCounts;
+use crate::{Device, Error};
 
-/// The longest line in bytes. The largest envelope fits even if its base64 is partly escaped.
-pub const MAX_LINE_LENGTH: usize = 2 * MAX_ENVELOPE_LENGTH;
 /// The most invalid lines that an [`ImportReport`] describes. All of them are counted.
 pub const MAX_REPORTED_LINES: usize = 20;
-
 /// An import commits once it has buffered this many events or bytes.
 const COMMIT_EVENT_COUNT: usize = 4096;
 const COMMIT_BYTE_COUNT: usize = 2 << 20;
-
-const MAX_PREPARATION_STEPS: usize = 1000;
-
 const BYTE_ORDER_MARK: &[u8] = "\u{feff}".as_bytes();
-
-#[derive(Serialize, Deserialize)]
-struct Line<'a> {
-    id: EventId,
-    #[serde(borrow)]
-    envelope: Cow<'a, str>,
-}
-
-/// The reason why a line is not an event.
-#[derive(Debug, thiserror::Error)]
-pub enum LineError {
-    /// The line exceeds [`MAX_LINE_LENGTH`].
-    #[error("line is longer than {MAX_LINE_LENGTH} bytes")]
-    TooLong,
-    /// The line is not JSON with the expected fields.
-    #[error("expected a JSON object with an id and an envelope; parsing failed at column {}", .0.column())]
-    Json(#[from] serde_json::Error),
-    /// The envelope is not base64.
-    #[error("envelope is not base64: {0}")]
-    Base64(#[from] base64::DecodeError),
-    /// The decoded bytes are not an envelope.
-    #[error(transparent)]
-    Envelope(#[from] EnvelopeError),
-    /// The envelope hashes to another ID.
-    #[error("envelope does not match id {0}")]
-    IdMismatch(EventId),
-}
 
 /// A line that an import skipped.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -76,67 +37,6 @@ pub struct ImportReport {
     /// The first invalid lines.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub invalid_lines: Vec<InvalidLine>,
-}
-
-/// Appends the line of `envelope`, with its line feed, to `output`.
-pub fn encode_line(envelope: &Envelope, output: &mut Vec<u8>) {
-    let line = Line { id: envelope.id(), envelope: BASE64.encode(envelope.bytes()).into() };
-    serde_json::to_writer(&mut *output, &line).expect("writing two strings to a Vec cannot fail");
-    output.push(b'\n');
-}
-
-/// Parses one line and checks the envelope against its ID.
-pub fn decode_line(line: &[u8]) -> Result<Envelope, LineError> {
-    let Line { id, envelope } = serde_json::from_slice(line)?;
-    let envelope = Envelope::parse(BASE64.decode(envelope.as_bytes())?.into())?;
-    if envelope.id() != id {
-        return Err(LineError::IdMismatch(id));
-    }
-    Ok(envelope)
-}
-
-/// Reads a device's events as NDJSON.
-pub struct Exporter {
-    device: Device,
-    /// `None` at the end.
-    cursor: Option<ExportCursor>,
-    sequence: Sequence,
-}
-
-impl Exporter {
-    /// Seals queued drafts, and starts an export of held events and of the feed after `after`.
-    pub async fn start(device: Device, after: Sequence) -> Result<Self, Error> {
-        // One batch per call lets deliveries continue while many drafts are sealed. The bound
-        // covers a catch-up or a sender that never pauses; `start_export` does what remains.
-        for _ in 0..MAX_PREPARATION_STEPS {
-            if !device.call(Engine::prepare_export).await? {
-                break;
-            }
-        }
-        let (cursor, sequence) = device
-            .call(move |engine| Ok((engine.start_export(after)?, engine.get_feed_sequence())))
-            .await?;
-        Ok(Self { device, cursor: Some(cursor), sequence })
-    }
-
-    /// Returns the `after` with which a later export continues this one.
-    pub fn get_sequence(&self) -> Sequence {
-        self.sequence
-    }
-
-    /// Returns the next whole lines, or `None` at the end.
-    pub async fn read_chunk(&mut self) -> Result<Option<Vec<u8>>, Error> {
-        let Some(mut cursor) = self.cursor.take() else { return Ok(None) };
-        let (envelopes, cursor) =
-            self.device.call(move |engine| Ok((engine.read_export(&mut cursor)?, cursor))).await?;
-        if envelopes.is_empty() {
-            return Ok(None);
-        }
-        self.cursor = Some(cursor);
-        let mut chunk = Vec::new();
-        envelopes.iter().for_each(|envelope| encode_line(envelope, &mut chunk));
-        Ok(Some(chunk))
-    }
 }
 
 /// Writes NDJSON into a device. It parses one batch while the previous one commits, and needs a
@@ -253,9 +153,10 @@ impl Decoder {
 
 #[cfg(test)]
 mod tests {
-    use hoska_wire::{Class, Header, Seal, Topic};
+    use hoska_wire::{Class, EventId, Header, Seal, Topic};
 
     use super::*;
+    use crate::transfer::encode_line;
 
     fn build_envelope(seed: u8) -> Envelope {
         let header = Header {

@@ -1,0 +1,87 @@
+//! The state and the caches that outlast a transaction.
+
+use std::collections::BTreeSet;
+use std::num::NonZeroUsize;
+use std::sync::Arc;
+use std::time::Duration;
+
+use hoska_group::{Contact, DeviceSecrets, Group};
+use hoska_wire::{EventId, Topic};
+use lru::LruCache;
+
+use super::Environment;
+use super::repair::AnswerLog;
+use super::store::keyring::KeyAccess;
+use crate::replica::Changes;
+
+/// A group that is not cached is replayed from the store when it is next needed.
+const CACHED_GROUP_COUNT: NonZeroUsize = NonZeroUsize::new(256).unwrap();
+/// Each key keeps its view in memory.
+const CACHED_KEY_COUNT: NonZeroUsize = NonZeroUsize::new(16).unwrap();
+
+/// What an engine keeps between transactions. Everything durable in it is also in the store.
+pub struct Memory {
+    pub environment: Environment,
+    pub secrets: DeviceSecrets,
+    /// The user's name and log, once the device is linked.
+    pub contact: Option<Arc<Contact>>,
+    pub groups: LruCache<Topic, Arc<Group>>,
+    pub key_accesses: LruCache<(Topic, EventId), KeyAccess>,
+    /// Groups that lack no revocation that this device knows from elsewhere.
+    pub groups_with_current_logs: BTreeSet<Topic>,
+    /// Groups that may have drafts to seal or a rotation to make once they are synced.
+    pub groups_with_work: BTreeSet<Topic>,
+    pub synced_topics: BTreeSet<Topic>,
+    /// Like `synced_topics`, for other devices on a LAN instead of relays.
+    pub peer_synced_topics: BTreeSet<Topic>,
+    /// The connected time until groups that need a rotation become work.
+    pub rotation_delay: Option<Duration>,
+    /// The connected time until the gate has a root to request.
+    pub request_delay: Option<Duration>,
+    pub last_upload_number: u64,
+    pub answer_log: AnswerLog,
+    pub changes: Changes,
+}
+
+impl Memory {
+    pub fn new(environment: Environment, secrets: DeviceSecrets, contact: Option<Contact>) -> Self {
+        let mut groups = LruCache::unbounded();
+        // Unlike `LruCache::new`, this allocates no table for groups that the device does not have.
+        groups.resize(CACHED_GROUP_COUNT);
+        Self {
+            environment,
+            secrets,
+            contact: contact.map(Arc::new),
+            groups,
+            key_accesses: LruCache::new(CACHED_KEY_COUNT),
+            groups_with_current_logs: BTreeSet::new(),
+            groups_with_work: BTreeSet::new(),
+            synced_topics: BTreeSet::new(),
+            peer_synced_topics: BTreeSet::new(),
+            rotation_delay: None,
+            request_delay: None,
+            last_upload_number: 0,
+            answer_log: AnswerLog::default(),
+            changes: Changes::default(),
+        }
+    }
+
+    /// Forgets what a transaction that was rolled back may have changed.
+    pub fn clear_caches(&mut self) {
+        self.groups.clear();
+        self.key_accesses.clear();
+        self.groups_with_current_logs.clear();
+        self.answer_log.clear();
+    }
+
+    pub fn get_inbox(&self) -> Topic {
+        self.secrets.id().derive_inbox_topic()
+    }
+
+    /// Returns whether a message sealed now would reflect every reachable removal in `topic`.
+    pub fn is_synced(&self, topic: Topic) -> bool {
+        [&self.synced_topics, &self.peer_synced_topics]
+            .iter()
+            .any(|topics| topics.contains(&topic) && topics.contains(&self.get_inbox()))
+    }
+}

@@ -1,0 +1,94 @@
+//! What a group defers until it is synced: sealing its queued drafts, and a due rotation.
+
+use hoska_wire::Topic;
+
+use super::sealing::Sealer;
+use crate::Error;
+use crate::engine::store::decode;
+use crate::engine::transaction::Transaction;
+use crate::model::OperationId;
+
+/// The drafts that one transaction of pending work seals.
+const MAX_SEALED_COUNT: usize = 2048;
+const MAX_SEALED_BYTES: usize = 4 << 20;
+
+impl Transaction<'_> {
+    /// Seals a bounded batch of drafts and makes a due rotation, in one group that is synced.
+    pub fn run_group_work(&mut self) -> Result<(), Error> {
+        let mut groups = self.memory.groups_with_work.iter().copied();
+        match groups.find(|&topic| self.is_ready_to_seal(topic)) {
+            Some(topic) => self.run_work_of(topic),
+            None => Ok(()),
+        }
+    }
+
+    /// Seals every draft of a group under the control events that are applied, synced or not.
+    pub fn seal_all_drafts(&mut self, topic: Topic) -> Result<(), Error> {
+        while self.has_drafts(topic)? {
+            self.seal_drafts(topic)?;
+        }
+        Ok(())
+    }
+
+    /// Does one bounded step of the work of a group, synced or not.
+    pub fn run_work_of(&mut self, topic: Topic) -> Result<(), Error> {
+        self.update_changed_groups()?;
+        self.rotate_if_due(topic)?;
+        self.seal_drafts(topic)?;
+        if !self.has_drafts(topic)? {
+            self.memory.groups_with_work.remove(&topic);
+        }
+        Ok(())
+    }
+
+    /// Marks the groups that have drafts or need a rotation as having work.
+    pub fn load_group_work(&mut self) -> Result<(), Error> {
+        let query = "SELECT topic FROM groups WHERE needs_rotation OR EXISTS
+                     (SELECT 1 FROM operations WHERE topic = groups.topic AND state < 3 AND state = 0)";
+        self.memory
+            .groups_with_work
+            .extend(self.gate.query_all(query, [], |row| row.get(0).map(Topic))?);
+        Ok(())
+    }
+
+    /// Fails the group's drafts. They keep their text.
+    pub fn fail_drafts(&mut self, topic: Topic, cause: &str) -> Result<(), Error> {
+        let update = "UPDATE operations SET state = 2, error = ? WHERE topic = ? AND state < 3 AND state = 0";
+        self.gate.execute(update, (cause, topic.0))?;
+        self.memory.groups_with_work.remove(&topic);
+        Ok(())
+    }
+
+    /// A pending cascade may be about to apply a removal, so it defers sealing too.
+    pub(super) fn is_ready_to_seal(&self, topic: Topic) -> bool {
+        self.memory.is_synced(topic) && self.gate.get_counts().pending == 0
+    }
+
+    pub(super) fn has_drafts(&self, topic: Topic) -> Result<bool, Error> {
+        let query = "SELECT 1 FROM operations WHERE topic = ? AND state < 3 AND state = 0";
+        Ok(self.gate.has_row(query, [topic.0])?)
+    }
+
+    fn seal_drafts(&mut self, topic: Topic) -> Result<(), Error> {
+        let mut sealer = Sealer::new(topic);
+        let mut byte_count = 0;
+        for _ in 0..MAX_SEALED_COUNT {
+            let query = "SELECT position, id, draft FROM operations
+                         WHERE topic = ? AND state < 3 AND state = 0 ORDER BY position";
+            let next: Option<(i64, [u8; 16], Vec<u8>)> =
+                self.gate.query_optional(query, [topic.0], |row| row.try_into())?;
+            let Some((position, id, draft)) = next.filter(|_| byte_count < MAX_SEALED_BYTES) else {
+                break;
+            };
+            byte_count += draft.len();
+            match self.seal_operation(&mut sealer, position, Some(OperationId(id)), decode(&draft)?)
+            {
+                Err(error) if error.is_refused_by_rules() => {
+                    return self.fail_drafts(topic, &error.to_string());
+                }
+                result => result?,
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,110 @@
+//! Replaces a key whose message count is high, or whose group lacks a link or a revocation.
+
+use hoska_group::{Group, UserId, UserLog};
+use hoska_wire::{EventId, Topic};
+
+use crate::Error;
+use crate::engine::transaction::Transaction;
+
+impl Transaction<'_> {
+    /// Authors a key event that follows `parent_key` and has every log entry that this device knows.
+    pub fn rotate_key(&mut self, topic: Topic, parent_key: Option<EventId>) -> Result<(), Error> {
+        let (signer, group) = (self.get_signer()?, self.get_joined_group(topic)?);
+        let logs = self.list_revoking_logs(group.iter_granted_users())?;
+        let rng = &mut self.memory.environment.rng;
+        let authored = group.rotate_key(signer.as_local(), &logs, parent_key, rng)?;
+        drop(group);
+        self.submit(authored)
+    }
+
+    /// Rotates if this device knows of a link or revocation that the group lacks. Call it before
+    /// sealing anything, so that a device that is revoked anywhere is revoked here.
+    pub fn rotate_if_logs_are_missing(&mut self, topic: Topic) -> Result<(), Error> {
+        self.update_changed_groups()?;
+        let (signer, group) = (self.get_signer()?, self.get_joined_group(topic)?);
+        if group.lacks_log_entries(&signer.contact.log) || self.lacks_member_revocation(&group)? {
+            drop(group);
+            self.rotate_key(topic, None)?;
+        }
+        Ok(())
+    }
+
+    /// Like [`Self::rotate_if_logs_are_missing`], also for the revocations of former members. An
+    /// admin could otherwise get the event's key and pass it on with a grant of an outdated contact.
+    pub fn rotate_before_membership_event(&mut self, topic: Topic) -> Result<(), Error> {
+        self.rotate_if_logs_are_missing(topic)?;
+        let group = self.get_joined_group(topic)?;
+        let logs = self.list_revoking_logs(group.iter_granted_users())?;
+        if logs.iter().any(|log| group.lacks_former_revocation(log)) {
+            drop(group);
+            self.rotate_key(topic, None)?;
+        }
+        Ok(())
+    }
+
+    /// Returns true if another member's log revokes a device, and has entries that `group` lacks.
+    pub fn lacks_member_revocation(&mut self, group: &Group) -> Result<bool, Error> {
+        if self.memory.groups_with_current_logs.contains(&group.id()) {
+            return Ok(false);
+        }
+        let members = group.get_current_view().members.iter().map(|member| member.user);
+        if self.list_revoking_logs(members)?.iter().any(|log| group.lacks_log_entries(log)) {
+            return Ok(true);
+        }
+        self.memory.groups_with_current_logs.insert(group.id());
+        Ok(false)
+    }
+
+    /// Marks the groups with new messages as having work if this device should replace their key.
+    pub fn schedule_due_rotations(&mut self) -> Result<(), Error> {
+        while let Some(topic) = self.active_groups.pop_first() {
+            if self.memory.is_synced(topic) && self.is_rotation_due(topic)? {
+                self.memory.groups_with_work.insert(topic);
+            }
+        }
+        Ok(())
+    }
+
+    pub(super) fn rotate_if_due(&mut self, topic: Topic) -> Result<(), Error> {
+        self.gate.execute(
+            "UPDATE groups SET needs_rotation = 0 WHERE topic = ? AND needs_rotation",
+            [topic.0],
+        )?;
+        if !self.is_live_in(topic)? {
+            return Ok(());
+        }
+        let result = match self.is_rotation_due(topic)? {
+            true => self.rotate_key(topic, None),
+            false => self.rotate_if_logs_are_missing(topic),
+        };
+        match result {
+            // The next send meets the same refusal and reports it.
+            Err(error) if error.is_refused_by_rules() => Ok(()),
+            result => result,
+        }
+    }
+
+    fn is_rotation_due(&mut self, topic: Topic) -> Result<bool, Error> {
+        let (Ok(signer), Some(group)) = (self.get_signer(), self.find_group(topic)?) else {
+            return Ok(false);
+        };
+        let mut failure = None;
+        let is_due = group.is_rotation_due(signer.as_local(), |key_id| {
+            let epoch = group.get_epoch(key_id).unwrap_or(0);
+            self.count_messages(topic, epoch, key_id)
+                .map_err(|error| failure = Some(error))
+                .unwrap_or(0)
+        });
+        failure.map_or(Ok(is_due), Err)
+    }
+
+    /// Lists the logs of `users` that revoke a device, except the own user's.
+    fn list_revoking_logs(
+        &self,
+        users: impl Iterator<Item = UserId>,
+    ) -> Result<Vec<UserLog>, Error> {
+        let own_user = self.get_signer()?.contact.log.user_id();
+        let others = users.filter(|&user| user != own_user);
+        others.filter_map(|user| self.find_revoking_log(user).transpose()).collect()
+    }
+}

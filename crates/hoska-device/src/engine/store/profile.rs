@@ -1,0 +1,44 @@
+//! The device's own keys and user.
+
+use std::sync::Arc;
+
+use hoska_group::{Author, Contact, DeviceSecrets, LocalDevice, UserLog};
+use hoska_wire::codec;
+
+use crate::Error;
+use crate::engine::transaction::Transaction;
+
+/// The keys and the user of a linked device.
+#[derive(Clone)]
+pub struct Signer {
+    pub secrets: DeviceSecrets,
+    pub contact: Arc<Contact>,
+}
+
+impl Signer {
+    pub fn as_local(&self) -> LocalDevice<'_> {
+        LocalDevice { secrets: &self.secrets, log: &self.contact.log }
+    }
+}
+
+impl Transaction<'_> {
+    pub fn get_author(&self) -> Option<Author> {
+        let user = self.memory.contact.as_ref()?.log.user_id();
+        Some(Author { user, device: self.memory.secrets.id() })
+    }
+
+    pub fn get_signer(&self) -> Result<Signer, Error> {
+        let contact = self.memory.contact.clone().ok_or(Error::NotLinked)?;
+        Ok(Signer { secrets: self.memory.secrets.clone(), contact })
+    }
+
+    pub fn store_contact(&mut self, contact: Contact) -> Result<(), Error> {
+        self.gate.execute("UPDATE profile SET contact = ?", [codec::encode(&Some(&contact))])?;
+        self.memory.contact = Some(Arc::new(contact));
+        Ok(())
+    }
+
+    pub fn store_own_log(&mut self, log: UserLog) -> Result<(), Error> {
+        self.store_contact(Contact { name: self.get_signer()?.contact.name.clone(), log })
+    }
+}

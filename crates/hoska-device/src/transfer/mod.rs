@@ -1,0 +1,12 @@
+//! Events as NDJSON, for files and the HTTP API: one `{"id", "envelope"}` object per line.
+//!
+//! Both directions stream in bounded chunks. Encoding, parsing and hashing run in the caller's
+//! task, so the writer thread only reads and commits.
+
+mod export;
+mod import;
+mod line;
+
+pub use export::Exporter;
+pub use import::{ImportReport, Importer, InvalidLine, MAX_REPORTED_LINES};
+pub use line::{LineError, MAX_LINE_LENGTH, decode_line, encode_line};
