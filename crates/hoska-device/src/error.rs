@@ -1,6 +1,6 @@
 //! The errors of device operations.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 /// A failed operation. It has changed nothing in the store, except possibly after
 /// [`Error::SyncFailed`] or [`Error::Stopped`].
@@ -134,6 +134,10 @@ impl Error {
 
     pub(crate) fn from_unknown_id(kind: &'static str, id: impl ToString) -> Self {
         Self::NotFound { kind, id: id.to_string() }
+    }
+
+    pub(crate) fn from_io(path: &Path, source: std::io::Error) -> Self {
+        Self::Io { path: path.to_owned(), source }
     }
 
     pub(crate) fn from_corruption(cause: impl ToString) -> Self {

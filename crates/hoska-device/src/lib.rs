@@ -1,6 +1,7 @@
 //! A Hoska device: the library that applications embed.
 //!
 //! [`Engine`] owns the store and performs every operation without touching the network.
+//! [`Device`] runs an engine on a thread and synchronizes it with relays and other devices.
 
 mod engine;
 mod error;

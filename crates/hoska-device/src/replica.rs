@@ -140,8 +140,8 @@ pub trait Replica {
     /// Returns those of `ids` that the device has in no state.
     fn filter_unknown(&mut self, ids: Vec<ShortId>) -> Result<Vec<ShortId>, Error>;
 
-    /// Loads those of `ids` that are stored and not rejected, in the order given. A key event has all its wraps if
-    /// the device can recompute them; see [`Envelope::is_complete`].
+    /// Loads those of `ids` that are stored and not rejected, in the order given. A key event has
+    /// all its wraps if the device can recompute them; see [`Envelope::is_complete`].
     fn load_envelopes(&mut self, ids: &[EventId]) -> Result<Vec<Envelope>, Error>;
 
     /// Passes events from relays, of any topics and with any duplicates, through the gate in one

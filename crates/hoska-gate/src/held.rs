@@ -36,7 +36,7 @@ impl Batch<'_> {
             return self.insert_expired(&event, number);
         }
         let position = position.map_or_else(|| self.insert_payload(&event.payload), Ok)?;
-        self.insert_row(&event, position, number, false)?;
+        self.insert_waiter(&event, position, number, false)?;
         self.counters.held += 1;
         *self.get_held_count(event.topic)? += 1;
         if self.may_contain(Index::Conditions, event.id)? {
@@ -87,9 +87,9 @@ impl Batch<'_> {
                 let itself = Condition { id: event.id, facet: Condition::SETTLED };
                 let own_number = self.register_condition(itself, event.topic)?;
                 self.restart_requests(own_number)?;
-                self.insert_row(&event, position, own_number, true)?;
+                self.insert_waiter(&event, position, own_number, true)?;
             } else {
-                self.count_removal(event.topic)?;
+                self.decrement_held_counts(event.topic)?;
                 self.unresolved.insert(event.id);
                 self.filter.insert(Index::Events, event.id);
                 candidates.push(Candidate { event, origin: Origin::Released { position } });
@@ -124,7 +124,7 @@ impl Batch<'_> {
         let expired_count = waiters.len();
         for waiter in waiters {
             self.delete_waiter(waiter.event.id)?;
-            self.count_removal(waiter.event.topic)?;
+            self.decrement_held_counts(waiter.event.topic)?;
             self.record_expiry(&waiter.event)?;
             // Whatever waited for this event is an orphan of its own now.
             self.execute(
@@ -173,14 +173,14 @@ impl Batch<'_> {
 
     fn insert_expired(&mut self, event: &Event, number: i64) -> Result<(), Error> {
         self.counters.expired += 1;
-        self.insert_row(event, self.insert_payload(get_head(&event.payload))?, number, true)
+        self.insert_waiter(event, self.insert_payload(get_head(&event.payload))?, number, true)
     }
 
     fn insert_payload(&self, payload: &[u8]) -> Result<i64, Error> {
         self.insert("INSERT OR ROLLBACK INTO gate_payloads VALUES (NULL, ?)", [payload])
     }
 
-    fn insert_row(
+    fn insert_waiter(
         &self,
         event: &Event,
         position: i64,
@@ -203,7 +203,7 @@ impl Batch<'_> {
         self.execute("DELETE FROM gate_held WHERE id = ?", [id.0]).map(drop)
     }
 
-    fn count_removal(&mut self, topic: Topic) -> Result<(), Error> {
+    fn decrement_held_counts(&mut self, topic: Topic) -> Result<(), Error> {
         self.counters.held -= 1;
         *self.get_held_count(topic)? -= 1;
         Ok(())

@@ -163,13 +163,6 @@ impl Candidate {
     }
 }
 
-impl Ready {
-    /// Returns the event.
-    pub fn event(&self) -> &Event {
-        &self.0.event
-    }
-}
-
 impl From<Ready> for Candidate {
     fn from(ready: Ready) -> Self {
         ready.0

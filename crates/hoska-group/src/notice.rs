@@ -69,16 +69,6 @@ pub struct ReceivedNotice {
     pub notice: Notice,
 }
 
-impl SharedKey {
-    /// Returns true if this key belongs to the create or key event with `header`.
-    pub fn matches(&self, header: &Header) -> bool {
-        match self {
-            Self::Secret(secret) => secret.matches(header),
-            Self::Control(control_key) => control_key.matches(header),
-        }
-    }
-}
-
 /// Seals `notice` to the inbox of `recipient`. The sender cannot open the result.
 pub fn seal_notice(
     sender: &DeviceSecrets,

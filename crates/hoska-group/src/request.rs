@@ -1,4 +1,4 @@
-//! The transient broadcasts with which a device asks a group's members for help.
+//! The transient broadcasts with which a device asks a group's members for keys or lost events.
 
 use hoska_wire::EventId;
 use hoska_wire::codec::{self, DecodeError};

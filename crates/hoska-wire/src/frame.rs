@@ -75,7 +75,7 @@ pub enum DeviceFrame {
     },
     /// Asks for a heartbeat now, and whenever the relay has sent nothing for `interval_ms`.
     Heartbeat {
-        /// The longest silence.
+        /// The longest time between two frames from the relay.
         interval_ms: u32,
     },
     /// Answers [`RelayFrame::DirectoryRequest`].
@@ -172,7 +172,7 @@ pub struct Subscription {
 pub enum Holder {
     /// The edge chooses, and prefers a complete home.
     Any,
-    /// The edge chooses any holder but this one, for a second opinion.
+    /// The edge chooses any holder but this one, so that its answer can be cross-checked.
     Except(RelayId),
     /// This relay, as positions in an arrival order require.
     Exactly(RelayId),

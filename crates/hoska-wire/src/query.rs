@@ -9,7 +9,7 @@ use crate::id::ShortId;
 
 /// The most ranges in one [`Query::Compare`].
 pub const MAX_COMPARE_RANGES: usize = 256;
-/// The most IDs in one [`Query::Fetch`] or [`Answer::List`].
+/// The most IDs in one [`Query::Fetch`], [`Answer::List`] or [`Answer::ListExpired`].
 pub const MAX_LISTED_IDS: usize = 4096;
 /// The largest `max_bytes` that a holder honors. A page always has room for one envelope.
 pub const MAX_PAGE_BYTES: u32 = 512 << 10;

@@ -95,7 +95,7 @@ impl Engine {
     /// Returns the bytes at `offset`, which are empty at the end.
     pub(crate) fn read_snapshot(&mut self, _: &Snapshot, offset: u64) -> Result<Vec<u8>, Error> {
         let chunk = self.backup_source.read_chunk(offset);
-        chunk.map_err(|source| Error::Io { path: self.backup_source.path.clone(), source })
+        chunk.map_err(|source| Error::from_io(&self.backup_source.path, source))
     }
 }
 
@@ -123,20 +123,21 @@ fn copy_chunks(
     {
         return Err(Error::StoreExists(directory.to_owned()));
     }
-    let describe = |source| Error::Io { path: directory.to_owned(), source };
-    database::create_directory(directory).map_err(describe)?;
-    let mut file = create_partial_backup(partial_link, directory).map_err(describe)?;
+    let convert_error = |source| Error::from_io(directory, source);
+    database::create_directory(directory).map_err(convert_error)?;
+    let mut file = create_partial_backup(partial_link, directory).map_err(convert_error)?;
     let mut size = 0;
     loop {
         let chunk = read_chunk(size)?;
         size += chunk.len() as u64;
-        file.write_all(&chunk).map_err(describe)?;
+        file.write_all(&chunk).map_err(convert_error)?;
         if chunk.is_empty() || size % SYNC_INTERVAL == 0 {
-            file.as_file().sync_data().map_err(describe)?;
+            file.as_file().sync_data().map_err(convert_error)?;
         }
         if chunk.is_empty() {
-            file.persist_noclobber(directory.join(FILE_NAME)).map_err(|it| describe(it.error))?;
-            return File::open(directory).and_then(|it| it.sync_all()).map_err(describe);
+            file.persist_noclobber(directory.join(FILE_NAME))
+                .map_err(|it| convert_error(it.error))?;
+            return File::open(directory).and_then(|it| it.sync_all()).map_err(convert_error);
         }
     }
 }

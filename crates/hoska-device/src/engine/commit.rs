@@ -69,7 +69,7 @@ impl Engine {
             result = result.and_then(|value| self.make_durable(record).map(|()| value));
         }
         if self.redo_log.is_empty() {
-            self.end_transaction();
+            self.roll_back_transaction();
         }
         // A refused argument has written nothing, and must not cost a replay of every group.
         if result.as_ref().is_err_and(|error| has_written || matches!(error, Error::Store(_))) {
@@ -114,7 +114,7 @@ impl Engine {
         }
         let gate = self.gate.clone();
         self.replay_records().inspect_err(|_| {
-            self.end_transaction();
+            self.roll_back_transaction();
             self.gate = gate;
             self.memory.clear_caches();
         })
@@ -134,7 +134,7 @@ impl Engine {
         if let Err(error) = self.execute_cached("COMMIT") {
             // The commit may be on the disk until another overwrites it, and would hide new records.
             self.redo_log.suspend();
-            self.end_transaction();
+            self.roll_back_transaction();
             self.sync_state.has_failed = matches!(&error, Error::Store(cause)
                 if cause.sqlite_extended_error_code() == Some(SQLITE_IOERR_FSYNC));
             return self.check_sync().and(Err(error));
@@ -145,7 +145,7 @@ impl Engine {
     }
 
     /// Discards the open transaction. Some errors have ended it already.
-    fn end_transaction(&self) {
+    fn roll_back_transaction(&self) {
         if !self.connection.is_autocommit() {
             // ROLLBACK leaves the transaction even when it reports an I/O error.
             let _ = self.execute_cached("ROLLBACK");

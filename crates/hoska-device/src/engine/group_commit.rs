@@ -36,8 +36,10 @@ impl SyncState {
     ) -> Result<(), Error> {
         let is_sync_disabled = self.is_grouping && has_wal;
         if is_sync_disabled && self.wal.is_none() {
-            self.wal =
-                Some(File::open(&self.wal_path).map_err(|source| self.describe_error(source))?);
+            self.wal = Some(
+                File::open(&self.wal_path)
+                    .map_err(|source| Error::from_io(&self.wal_path, source))?,
+            );
         }
         if self.is_sync_disabled != is_sync_disabled {
             // Checkpoints still sync, so a power loss can only remove the last transactions.
@@ -60,13 +62,9 @@ impl SyncState {
             && let Some(Err(source)) = self.wal.as_ref().map(File::sync_data)
         {
             self.has_failed = true;
-            return Err(self.describe_error(source));
+            return Err(Error::from_io(&self.wal_path, source));
         }
         Ok(())
-    }
-
-    fn describe_error(&self, source: std::io::Error) -> Error {
-        Error::Io { path: self.wal_path.clone(), source }
     }
 
     /// Syncs a transaction that began in a group and has outlasted it, as one with a replay does.

@@ -17,7 +17,7 @@
 
 pub(crate) mod backup;
 mod commit;
-pub(crate) mod group_commit;
+mod group_commit;
 mod inbound;
 mod memory;
 mod outbound;

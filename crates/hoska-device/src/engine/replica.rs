@@ -61,7 +61,7 @@ impl Replica for Engine {
     }
 
     fn record_expired(&mut self, topic: Topic, counts: &[(Epoch, u32)]) -> Result<(), Error> {
-        // Without the operator's word, a relay could invent missed messages.
+        // Unless the signed directory sets a retention period, `counts` can only be forged.
         let counts = if self.has_retention() { counts } else { &[] };
         self.transact(|transaction| transaction.record_expired(topic, counts))
     }

@@ -88,7 +88,6 @@ impl Importer {
             let counts = &mut self.decoder.report.counts;
             counts.accepted += committed.accepted;
             counts.duplicate += committed.duplicate;
-            counts.invalid += committed.invalid;
         }
         Ok(())
     }

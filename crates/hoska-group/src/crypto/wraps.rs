@@ -40,12 +40,12 @@ pub fn rebuild_wraps(
 /// Wraps `secret` for every device in `view`. A low-order key gets no wrap: it would be public.
 pub(crate) fn compute_wraps(group: Topic, view: &View, secret: &Secret) -> Vec<Wrap> {
     let ephemeral_pair = secret.derive_ephemeral_pair();
-    let wrap_for = |entry: RosterEntry| {
+    let compute_wrap = |entry: RosterEntry| {
         let pad = ephemeral_pair.derive_as_sender(WRAP_CONTEXT, &entry.keys.agreement_key.0)?;
         let hint = entry.author.device.derive_wrap_hint(group);
         Some(Wrap { hint, ciphertext: apply_pad(secret.as_bytes(), &pad) })
     };
-    let mut wraps: Vec<Wrap> = view.iter_roster().filter_map(wrap_for).collect();
+    let mut wraps: Vec<Wrap> = view.iter_roster().filter_map(compute_wrap).collect();
     wraps.sort_unstable();
     wraps.dedup();
     wraps

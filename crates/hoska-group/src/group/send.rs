@@ -126,8 +126,8 @@ impl Group {
 
 /// Returns the message count at which `device` replaces a key that it did not author.
 fn compute_staggered_count(key_id: EventId, device: DeviceId) -> u32 {
-    let draw = u64::from_le_bytes(derive_prefix("hoska v1 rotation rank", &[&key_id.0, &device.0]));
-    MAX_MESSAGES_PER_KEY - STAGGER_INTERVAL * draw.leading_zeros().min(STAGGER_INTERVAL_COUNT)
+    let hash = u64::from_le_bytes(derive_prefix("hoska v1 rotation rank", &[&key_id.0, &device.0]));
+    MAX_MESSAGES_PER_KEY - STAGGER_INTERVAL * hash.leading_zeros().min(STAGGER_INTERVAL_COUNT)
 }
 
 #[cfg(test)]

@@ -25,15 +25,15 @@ impl Group {
         if request.attempt >= FIRST_UNRANKED_ATTEMPT {
             return true;
         }
-        let compute_order = |author: Author| {
+        let compute_rank_hash = |author: Author| {
             let requester = &request.requester.device.0;
             derive_hash("hoska v1 responder rank", &[requester, &author.user.0, &author.device.0])
         };
         let roster = self.get_current_view().iter_roster();
         let device_count = roster.len();
         let others = roster.map(|entry| entry.author).filter(|&other| other != request.requester);
-        let holder_order = compute_order(holder);
-        let rank = others.filter(|&other| compute_order(other) < holder_order).count();
+        let holder_order = compute_rank_hash(holder);
+        let rank = others.filter(|&other| compute_rank_hash(other) < holder_order).count();
         let slice_count = (device_count - 1).ilog2() + 1;
         (rank + 1).ilog2() == request.attempt % slice_count
     }

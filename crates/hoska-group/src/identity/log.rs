@@ -115,9 +115,14 @@ impl UserLog {
         Some(&self.devices()[index])
     }
 
+    /// Returns the keys of `device` if it is among [`Self::iter_live_devices`].
+    pub(crate) fn find_live_keys(&self, device: DeviceId) -> Option<DeviceKeys> {
+        self.iter_live_devices().find(|live| live.id == device).map(|live| live.keys)
+    }
+
     /// Returns true if `device` is among [`Self::iter_live_devices`].
     pub fn is_live(&self, device: DeviceId) -> bool {
-        self.iter_live_devices().any(|live| live.id == device)
+        self.find_live_keys(device).is_some()
     }
 
     /// Links `device`.

@@ -35,8 +35,7 @@ impl<'a> Evaluation<'a> {
 
     /// Returns the keys of a live device, even if its user is no member.
     pub(super) fn find_live_device(&mut self, author: Author) -> Option<DeviceKeys> {
-        let log = self.merge_logs(author.user)?;
-        log.iter_live_devices().find(|device| device.id == author.device).map(|device| device.keys)
+        self.merge_logs(author.user)?.find_live_keys(author.device)
     }
 
     /// Returns the live grants of `user`, the most senior first.
@@ -56,11 +55,11 @@ impl<'a> Evaluation<'a> {
 
     /// Returns true if the grant of `user` in the change `grant` is neither ended nor void.
     pub(super) fn is_grant_live(&mut self, user: UserId, grant: ChangeIndex) -> bool {
-        self.iter_enders(user, grant).next().is_none() && !self.is_void(grant)
+        self.iter_ending_removals(user, grant).next().is_none() && !self.is_void(grant)
     }
 
     /// Iterates over the removals that end the grant of `user` in the change `grant`.
-    pub(super) fn iter_enders(
+    pub(super) fn iter_ending_removals(
         &self,
         user: UserId,
         grant: ChangeIndex,
@@ -93,18 +92,20 @@ impl<'a> Evaluation<'a> {
 
     fn is_after_cutoff(&mut self, grant: ChangeIndex, authority: ChangeIndex) -> bool {
         let author = self.ledger.changes[grant].author;
-        let mut removals = self.iter_enders(author.user, authority);
+        let mut removals = self.iter_ending_removals(author.user, authority);
         if removals.any(|removal| !self.ledger.precedes(grant, removal)) {
             return true;
         }
         self.merge_logs(author.user).is_none_or(|log| {
             log.find_device(author.device).is_none()
-                || log.iter_revocations(author.device).any(|cutoffs| !self.covers(cutoffs, grant))
+                || log
+                    .iter_revocations(author.device)
+                    .any(|cutoffs| !self.is_grant_covered(cutoffs, grant))
         })
     }
 
     /// A listed head counts only inside this past, so one that never arrives blocks nothing.
-    fn covers(&self, cutoffs: &[GroupCutoff], grant: ChangeIndex) -> bool {
+    fn is_grant_covered(&self, cutoffs: &[GroupCutoff], grant: ChangeIndex) -> bool {
         let cutoffs = cutoffs.iter().filter(|cutoff| cutoff.group == self.ledger.group);
         let heads = cutoffs.flat_map(|cutoff| &cutoff.heads);
         let mut heads = heads.filter_map(|id| self.ledger.change_indices.get(id));

@@ -27,7 +27,7 @@ pub(crate) struct Ledger {
     /// The logs that count in no view. A revocation in them voids no grant.
     former_logs: BTreeMap<UserId, Vec<(ChangeIndex, UserLog)>>,
     /// The pairs of a removal and a concurrent grant that it does not end.
-    spared_grants: BTreeSet<(ChangeIndex, ChangeIndex)>,
+    exempt_grants: BTreeSet<(ChangeIndex, ChangeIndex)>,
 }
 
 #[derive(Clone, Debug)]
@@ -66,7 +66,7 @@ impl Ledger {
             change_indices: BTreeMap::new(),
             users: BTreeMap::new(),
             former_logs: BTreeMap::new(),
-            spared_grants: BTreeSet::new(),
+            exempt_grants: BTreeSet::new(),
         }
     }
 
@@ -230,7 +230,7 @@ impl Ledger {
     /// Returns true if `removal` ends `grant`, given that both name the same user. The answer
     /// depends only on the two causal pasts, so no later event undoes a removal.
     pub(super) fn ends_grant(&self, removal: ChangeIndex, grant: ChangeIndex) -> bool {
-        !self.precedes(removal, grant) && !self.spared_grants.contains(&(removal, grant))
+        !self.precedes(removal, grant) && !self.exempt_grants.contains(&(removal, grant))
     }
 
     fn record_log(&mut self, change: ChangeIndex, log: &UserLog) {
@@ -292,7 +292,7 @@ impl Ledger {
             let is_authorized = evaluation.find_live_device(*author).is_some()
                 && authority.is_some_and(|grant| evaluation.is_grant_live(author.user, grant));
             if !is_authorized {
-                self.spared_grants.insert((removal, grant));
+                self.exempt_grants.insert((removal, grant));
             }
         }
     }

@@ -118,7 +118,7 @@ impl<'a> Evaluation<'a> {
 fn find_creator_keys(author: Author, contacts: &[Contact]) -> Option<DeviceKeys> {
     let log =
         contacts.first().map(|creator| &creator.log).filter(|log| log.user_id() == author.user)?;
-    log.iter_live_devices().find(|device| device.id == author.device).map(|device| device.keys)
+    log.find_live_keys(author.device)
 }
 
 fn check_creation(info: &GroupInfo, contacts: &[Contact]) -> Result<(), Rejection> {

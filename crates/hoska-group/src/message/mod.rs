@@ -119,8 +119,8 @@ fn decode_body(body: &[u8]) -> Result<Message, Rejection> {
     let (prefix, mut rest): (BodyPrefix, _) =
         postcard::take_from_bytes(body).map_err(|_| Rejection::Malformed)?;
     let has_flag = |flag| prefix.type_and_flags & flag != 0;
-    let previous = take_if(has_flag(HAS_PREVIOUS), &mut rest)?.map(EventId);
-    let operation_id = take_if(has_flag(HAS_OPERATION_ID), &mut rest)?.map(OperationId);
+    let previous = take_optional_array(has_flag(HAS_PREVIOUS), &mut rest)?.map(EventId);
+    let operation_id = take_optional_array(has_flag(HAS_OPERATION_ID), &mut rest)?.map(OperationId);
     Ok(Message {
         author_index: prefix.author_index,
         counter: prefix.counter,
@@ -132,7 +132,7 @@ fn decode_body(body: &[u8]) -> Result<Message, Rejection> {
     })
 }
 
-fn take_if<const N: usize>(
+fn take_optional_array<const N: usize>(
     is_present: bool,
     input: &mut &[u8],
 ) -> Result<Option<[u8; N]>, Rejection> {

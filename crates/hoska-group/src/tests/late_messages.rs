@@ -19,7 +19,7 @@ fn removal_covers_the_messages_that_its_author_had_seen() {
 }
 
 #[test]
-fn removed_member_cannot_launder_messages_with_its_own_leave() {
+fn removed_member_cannot_unmark_messages_with_its_own_leave() {
     let [mut alice, mut bob] = create_members(["alice", "bob"]);
     bob.send("seen");
     alice.remove(&bob).unwrap();
@@ -31,7 +31,7 @@ fn removed_member_cannot_launder_messages_with_its_own_leave() {
 }
 
 #[test]
-fn user_with_only_void_grants_cannot_launder_messages_with_a_leave() {
+fn user_with_only_void_grants_cannot_unmark_messages_with_a_leave() {
     let [mut alice, mut bob] = create_members(["alice", "bob"]);
     promote(&mut alice, &mut bob);
     alice.remove(&bob).unwrap();

@@ -191,7 +191,7 @@ pub enum SealKind {
 /// The fixed-length start of a header, which is all that an expired event retains.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Preamble {
-    /// As in [`Header::topic`].
+    /// As in [`Envelope::topic`](super::Envelope::topic).
     pub topic: Topic,
     /// The priority.
     pub class: Class,

@@ -69,9 +69,9 @@ fn assemble_client_config(
     Arc::new(config)
 }
 
-/// Builds the configuration of a relay that accepts the ALPN names in `protocols`.
-pub fn build_server_config(relay_key: &SigningKey, protocols: &[&[u8]]) -> Arc<ServerConfig> {
-    let resolver = AlwaysResolvesServerRawPublicKeys::new(to_certified_key(relay_key));
+/// Builds the configuration of a relay or LAN peer that accepts the ALPN names in `protocols`.
+pub fn build_server_config(server_key: &SigningKey, protocols: &[&[u8]]) -> Arc<ServerConfig> {
+    let resolver = AlwaysResolvesServerRawPublicKeys::new(to_certified_key(server_key));
     let mut config = ServerConfig::builder_with_provider(PROVIDER.clone())
         .with_protocol_versions(&[&rustls::version::TLS13])
         .expect("the provider supports TLS 1.3")

@@ -24,29 +24,29 @@ enum Reach {
 }
 
 impl Transaction<'_> {
-    /// Notes a message by an author that is not live. Returns false if it exceeds the quota.
+    /// Tracks an author that is not live. Returns false if its message exceeds the quota.
     pub(super) fn admit_late_message(
         &mut self,
         topic: Topic,
         author: Author,
     ) -> Result<bool, Error> {
-        Ok(self.note_late_author(topic, author)? < MAX_MARKS_PER_AUTHOR)
+        Ok(self.track_late_author(topic, author)? < MAX_MARKS_PER_AUTHOR)
     }
 
-    /// Notes every author whose marks a change of `group` can affect.
-    pub(super) fn note_late_authors(&mut self, group: &Group) -> Result<(), Error> {
+    /// Tracks every author whose marks a change of `group` can affect.
+    pub(super) fn track_late_authors(&mut self, group: &Group) -> Result<(), Error> {
         let query = "SELECT DISTINCT user, device FROM late_messages WHERE topic = ?";
         let marked: Vec<([u8; 32], [u8; 32])> =
             self.gate.query_all(query, [group.id().0], |row| row.try_into())?;
         for author in self.list_authors(group.id())? {
             if !group.is_live(author) || marked.contains(&(author.user.0, author.device.0)) {
-                self.note_late_author(group.id(), author)?;
+                self.track_late_author(group.id(), author)?;
             }
         }
         Ok(())
     }
 
-    /// Brings the marks of the noted authors up to date, with a feed entry for each change.
+    /// Brings the marks of the tracked authors up to date, with a feed entry for each change.
     pub fn update_late_marks(&mut self) -> Result<(), Error> {
         while let Some(((topic, author), _)) = self.late_authors.pop_first() {
             let Some(group) = self.find_group(topic)? else { continue };
@@ -81,7 +81,7 @@ impl Transaction<'_> {
     }
 
     /// Returns the author's number of marks.
-    fn note_late_author(&mut self, topic: Topic, author: Author) -> Result<u64, Error> {
+    fn track_late_author(&mut self, topic: Topic, author: Author) -> Result<u64, Error> {
         if let Some(&mark_count) = self.late_authors.get(&(topic, author)) {
             return Ok(mark_count);
         }

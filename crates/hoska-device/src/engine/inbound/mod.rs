@@ -58,7 +58,7 @@ impl Transaction<'_> {
     pub fn admit(&mut self, envelope: Envelope, source: Source) -> Result<bool, Error> {
         let candidate = self.offer(&envelope, source)?;
         if envelope.key_seal().is_some() {
-            self.use_wraps(&envelope, candidate.is_none())?;
+            self.process_wraps(&envelope, candidate.is_none())?;
         }
         match candidate {
             Some(candidate) => self.process(candidate, envelope).map(|()| true),
@@ -118,7 +118,7 @@ impl Transaction<'_> {
     }
 
     /// Copies of one key event can carry different wraps, so even a duplicate can add something.
-    fn use_wraps(&mut self, envelope: &Envelope, is_duplicate: bool) -> Result<(), Error> {
+    fn process_wraps(&mut self, envelope: &Envelope, is_duplicate: bool) -> Result<(), Error> {
         let id = envelope.id();
         if self.find_verified_secret(id)?.is_none()
             && let Some(secret) = unwrap_secret(envelope, &self.memory.secrets)

@@ -10,8 +10,8 @@ use hoska_wire::{EventId, Topic, codec};
 use rand::RngExt;
 
 use crate::Error;
-use crate::engine::store::decode;
 use crate::engine::store::groups::Standing;
+use crate::engine::store::query_decoded;
 use crate::engine::transaction::{Facet, Transaction};
 
 /// The sibling that changed the log has usually rotated in every group. Its key events get this
@@ -27,7 +27,7 @@ impl Transaction<'_> {
             let Some(group) = self.find_group(topic)? else { continue };
             self.record_revocations(&group)?;
             self.update_standing(&group)?;
-            self.note_late_authors(&group)?;
+            self.track_late_authors(&group)?;
             self.gate.satisfy(Condition { id: EventId(topic.0), facet: Facet::MEMBERSHIP })?;
         }
         Ok(())
@@ -66,8 +66,7 @@ impl Transaction<'_> {
     /// Returns the user's log as merged from all groups, if it revokes a device.
     pub fn find_revoking_log(&self, user: UserId) -> Result<Option<UserLog>, Error> {
         let query = "SELECT log FROM revoking_users WHERE user = ?";
-        let log: Option<Vec<u8>> = self.gate.query_optional(query, [user.0], |row| row.get(0))?;
-        log.as_deref().map(decode).transpose()
+        query_decoded(&self.gate, query, [user.0])
     }
 
     /// A revocation that one group shows must bind what this device seals in every other.
@@ -114,8 +113,8 @@ impl Transaction<'_> {
         }
     }
 
-    /// After a grant of an outdated contact, members that know no better seal for the revoked device.
-    /// A device that does know therefore rotates without waiting for a message of its own.
+    /// After a grant of an outdated contact, members that lack the revocation seal for its device.
+    /// A device that has it therefore rotates without waiting for a message of its own.
     fn schedule_log_delivery(&mut self, group: &Group) -> Result<(), Error> {
         let delay = if group.lacks_log_entries(&self.get_signer()?.contact.log) {
             ROTATION_DELAY

@@ -21,7 +21,7 @@ impl Transaction<'_> {
         let query = "SELECT read_sequence FROM groups WHERE topic = ?";
         let read_sequence = self.gate.query_optional(query, [topic.0], |row| row.get(0))?;
         if message.sequence > read_sequence.unwrap_or(0)
-            && message.author.author.user != self.get_signer()?.contact.log.user_id()
+            && message.author.author.user != self.get_user_id()?
         {
             let bucket = self.edit_bucket(&message.envelope)?;
             bucket.incoming_count = bucket.incoming_count.saturating_add_signed(delta);

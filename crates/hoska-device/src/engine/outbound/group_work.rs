@@ -17,7 +17,7 @@ impl Transaction<'_> {
     pub fn run_group_work(&mut self) -> Result<(), Error> {
         let mut groups = self.memory.groups_with_work.iter().copied();
         match groups.find(|&topic| self.is_ready_to_seal(topic)) {
-            Some(topic) => self.run_work_of(topic),
+            Some(topic) => self.run_group_work_step(topic),
             None => Ok(()),
         }
     }
@@ -31,7 +31,7 @@ impl Transaction<'_> {
     }
 
     /// Does one bounded step of the work of a group, synced or not.
-    pub fn run_work_of(&mut self, topic: Topic) -> Result<(), Error> {
+    pub fn run_group_work_step(&mut self, topic: Topic) -> Result<(), Error> {
         self.update_changed_groups()?;
         self.rotate_if_due(topic)?;
         self.seal_drafts(topic)?;

@@ -84,8 +84,7 @@ impl Engine {
     /// Removes another user from every group in which this user may, and returns those groups.
     pub fn remove_user(&mut self, user_id: UserId) -> Result<Vec<GroupId>, Error> {
         self.transact(|transaction| {
-            let signer = transaction.get_signer()?;
-            if user_id == signer.contact.log.user_id() {
+            if user_id == transaction.get_user_id()? {
                 return Err(Error::from_argument("user_id", "it is the caller's own"));
             }
             let mut group_ids = Vec::new();
@@ -143,12 +142,12 @@ impl Transaction<'_> {
     fn parse_contacts(&self, texts: &[String]) -> Result<Vec<Contact>, Error> {
         check_length("contacts", texts.len(), hoska_group::MAX_MEMBERS)?;
         let parse_contact = |(index, text): (usize, &String)| {
-            let invalid = |error: &dyn std::fmt::Display| {
+            let build_error = |error: &dyn std::fmt::Display| {
                 Error::from_argument("contacts", format!("item {index}: {error}"))
             };
-            let mut contact: Contact = text.parse().map_err(|error| invalid(&error))?;
+            let mut contact: Contact = text.parse().map_err(|error| build_error(&error))?;
             if let Some(known) = self.find_revoking_log(contact.log.user_id())? {
-                contact.log.merge(&known).map_err(|error| invalid(&error))?;
+                contact.log.merge(&known).map_err(|error| build_error(&error))?;
             }
             Ok(contact)
         };

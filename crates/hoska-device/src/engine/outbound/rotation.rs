@@ -103,7 +103,7 @@ impl Transaction<'_> {
         &self,
         users: impl Iterator<Item = UserId>,
     ) -> Result<Vec<UserLog>, Error> {
-        let own_user = self.get_signer()?.contact.log.user_id();
+        let own_user = self.get_user_id()?;
         let others = users.filter(|&user| user != own_user);
         others.filter_map(|user| self.find_revoking_log(user).transpose()).collect()
     }

@@ -34,7 +34,7 @@ impl Engine {
                 for entry in page {
                     after = entry.sequence;
                     let is_duplicate = duplicates.binary_search(&after).is_ok();
-                    entries.push(transaction.present_entry(entry, is_duplicate)?);
+                    entries.push(transaction.build_feed_entry(entry, is_duplicate)?);
                 }
             }
             Ok(entries)
@@ -43,7 +43,7 @@ impl Engine {
 }
 
 impl Transaction<'_> {
-    fn present_entry(&self, entry: Entry, is_duplicate: bool) -> Result<FeedEntry, Error> {
+    fn build_feed_entry(&self, entry: Entry, is_duplicate: bool) -> Result<FeedEntry, Error> {
         let Entry { sequence, change, id, annotation, mut payload } = entry;
         let (mut dependencies, mut reason) = (Vec::new(), None);
         let change = match change {

@@ -59,7 +59,7 @@ impl Engine {
     pub fn get_message(&mut self, group_id: GroupId, event_id: EventId) -> Result<Message, Error> {
         self.transact(|transaction| {
             let message = transaction.get_stored_message(group_id, event_id)?;
-            transaction.present_message(message)
+            transaction.build_message(message)
         })
     }
 }
@@ -96,7 +96,7 @@ impl Transaction<'_> {
                     return Ok(page);
                 }
                 byte_count += stored.envelope.bytes().len();
-                page.messages.push(self.present_message(stored)?);
+                page.messages.push(self.build_message(stored)?);
                 last_position = Some(position);
             }
             bound = i64::from(epoch) + if is_ascending { 1 } else { -1 };
@@ -178,7 +178,7 @@ impl Transaction<'_> {
         message.ok_or_else(|| Error::from_unknown_id("message", id))
     }
 
-    fn present_message(&self, stored: StoredMessage) -> Result<Message, Error> {
+    fn build_message(&self, stored: StoredMessage) -> Result<Message, Error> {
         let StoredMessage { sequence, envelope, key, author, body } = stored;
         let member = key.view.view.find_member(author.author.user);
         let id = envelope.id();

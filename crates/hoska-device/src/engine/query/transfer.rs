@@ -38,7 +38,7 @@ impl Engine {
             return self.run_pending_work().map(|()| true);
         }
         let Some(&topic) = self.memory.groups_with_work.first() else { return Ok(false) };
-        self.transact(|transaction| transaction.run_work_of(topic)).map(|()| true)
+        self.transact(|transaction| transaction.run_group_work_step(topic)).map(|()| true)
     }
 
     /// Seals every queued draft, and starts an export of held events and of the feed after `after`.

@@ -139,7 +139,7 @@ pub fn create_file(path: &Path) -> Result<(), Error> {
     match OpenOptions::new().write(true).create_new(true).mode(0o600).open(path) {
         Ok(_) => Ok(()),
         Err(error) if error.kind() == io::ErrorKind::AlreadyExists && path.exists() => Ok(()),
-        Err(source) => Err(Error::Io { path: path.to_owned(), source }),
+        Err(source) => Err(Error::from_io(path, source)),
     }
 }
 
@@ -160,8 +160,7 @@ pub fn open_file(directory: &Path, name: &str, page_size: usize) -> Result<Conne
 
 /// A file with version 0 is left over from an interrupted creation, and is reused.
 fn connect_to_empty(directory: &Path) -> Result<Connection, Error> {
-    create_directory(directory)
-        .map_err(|source| Error::Io { path: directory.to_owned(), source })?;
+    create_directory(directory).map_err(|source| Error::from_io(directory, source))?;
     create_file(&directory.join(FILE_NAME))?;
     match connect(directory) {
         Ok((connection, 0)) => Ok(connection),

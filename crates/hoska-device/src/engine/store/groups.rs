@@ -82,10 +82,10 @@ impl Transaction<'_> {
         let query = "SELECT sequence FROM control_events WHERE topic = ? ORDER BY sequence";
         let mut group: Option<Group> = None;
         for sequence in self.gate.query_all(query, [topic.0], |row| row.get(0))? {
-            let not_control = || Error::Corrupt(format!("entry {sequence} is not a control event"));
-            let entry = self.gate.get_entry(sequence)?.ok_or_else(not_control)?;
+            let build_error = || Error::Corrupt(format!("entry {sequence} is not a control event"));
+            let entry = self.gate.get_entry(sequence)?.ok_or_else(build_error)?;
             let Annotation::Control { control_key } = decode(&entry.annotation)? else {
-                return Err(not_control());
+                return Err(build_error());
             };
             let envelope = parse_envelope(entry.id, entry.payload)?;
             ControlEvent::open(&envelope, &control_key)

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use hoska_group::{Author, Contact, DeviceSecrets, LocalDevice, UserLog};
+use hoska_group::{Author, Contact, DeviceSecrets, LocalDevice, UserId, UserLog};
 use hoska_wire::codec;
 
 use crate::Error;
@@ -25,6 +25,10 @@ impl Transaction<'_> {
     pub fn get_author(&self) -> Option<Author> {
         let user = self.memory.contact.as_ref()?.log.user_id();
         Some(Author { user, device: self.memory.secrets.id() })
+    }
+
+    pub fn get_user_id(&self) -> Result<UserId, Error> {
+        Ok(self.get_author().ok_or(Error::NotLinked)?.user)
     }
 
     pub fn get_signer(&self) -> Result<Signer, Error> {

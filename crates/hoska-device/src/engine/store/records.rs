@@ -66,12 +66,12 @@ impl Transaction<'_> {
         else {
             return Ok(None);
         };
-        let unreadable = || Error::Corrupt(format!("applied message {id} is unreadable"));
+        let build_error = || Error::Corrupt(format!("applied message {id} is unreadable"));
         let KeyAccess::Readable(key) = self.get_key_access(topic, key_id)? else {
-            return Err(unreadable());
+            return Err(build_error());
         };
-        let body = open_message(&envelope, &key.content_key).map_err(|_| unreadable())?;
-        let author = key.view.get_author(body.author_index).ok_or_else(unreadable)?;
+        let body = open_message(&envelope, &key.content_key).map_err(|_| build_error())?;
+        let author = key.view.get_author(body.author_index).ok_or_else(build_error)?;
         Ok(Some(StoredMessage { sequence, envelope, key, author, body }))
     }
 }
