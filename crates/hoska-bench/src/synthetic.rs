@@ -42,7 +42,7 @@ pub fn generate_orphans(mut rng: StdRng, count: usize) -> impl Iterator<Item = V
 }
 
 /// Returns an event with the key of `model` and a random ciphertext.
-pub fn forge_like(model: &Envelope, rng: &mut StdRng) -> Envelope {
+pub fn forge_event(model: &Envelope, rng: &mut StdRng) -> Envelope {
     let mut ciphertext = vec![0; model.ciphertext().len()];
     rng.fill_bytes(&mut ciphertext);
     assemble_envelope(&Header { nonce: rng.random(), ..model.header().clone() }, &ciphertext)

@@ -122,19 +122,19 @@ impl DeviceCheck<'_> {
     /// Returns the start of the first [`DELIVERY_LIMIT`] in which nothing keeps `send` from this
     /// device, and whether both ends were connected when it was sent.
     fn find_reachable_time(&self, send: &Send, outages: &[Range<Micros>]) -> (Micros, bool) {
-        let obstacles =
-            iter_obstacles(self.schedule, send, self.device).chain(outages.iter().cloned());
-        let find_obstacle = |range: Range<Micros>| {
-            obstacles
-                .clone()
-                .find(|obstacle| obstacle.start < range.end && range.start < obstacle.end)
+        let interruptions =
+            iter_interruptions(self.schedule, send, self.device).chain(outages.iter().cloned());
+        let find_interruption = |range: Range<Micros>| {
+            interruptions.clone().find(|interruption| {
+                interruption.start < range.end && range.start < interruption.end
+            })
         };
         let mut time = send.time;
-        while let Some(obstacle) = find_obstacle(time..time + DELIVERY_LIMIT) {
-            time = obstacle.end;
+        while let Some(interruption) = find_interruption(time..time + DELIVERY_LIMIT) {
+            time = interruption.end;
         }
-        let surroundings = send.time - RECONNECT_TIME..send.time + DELIVERY_LIMIT;
-        (time, send.time >= 0 && find_obstacle(surroundings).is_none())
+        let measured_interval = send.time - RECONNECT_TIME..send.time + DELIVERY_LIMIT;
+        (time, send.time >= 0 && find_interruption(measured_interval).is_none())
     }
 
     /// Measures the device's return from each outage, and returns the outages extended by the time
@@ -162,8 +162,10 @@ impl DeviceCheck<'_> {
             }
             // A message whose sender was cut off too was not reachable when this device returned.
             let waiting = backlog.filter(|(send, _)| {
-                let mut obstacles = iter_obstacles(schedule, send, self.device);
-                !obstacles.any(|obstacle| obstacle.start < deadline && send.time < obstacle.end)
+                let mut interruptions = iter_interruptions(schedule, send, self.device);
+                !interruptions.any(|interruption| {
+                    interruption.start < deadline && send.time < interruption.end
+                })
             });
             let Some(last_time) = waiting.clone().map(|&(_, time)| time).max() else { continue };
             let catch_ups = self.measurements.catch_ups.entry(device.link_class).or_default();
@@ -192,7 +194,7 @@ impl DeviceCheck<'_> {
 
 /// Iterates over the times in which `send` cannot leave its sender for `recipient`: partitions, and
 /// the sender's outages extended by the time that its link needs for its drafts.
-fn iter_obstacles<'a>(
+fn iter_interruptions<'a>(
     schedule: &'a Schedule,
     send: &Send,
     recipient: DeviceIndex,

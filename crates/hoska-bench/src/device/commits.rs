@@ -1,4 +1,4 @@
-//! Notes the time at which the device announces each commit. The feed is read later and in pages,
+//! Records when the device announces each commit. The feed is read later and in pages,
 //! because a call for each delivery would add a tenth to its cost.
 
 use std::collections::VecDeque;

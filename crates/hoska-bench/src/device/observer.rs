@@ -45,7 +45,7 @@ impl Application {
                 None => None,
             };
             if let Some(group) = group.filter(|_| message.is_some()) {
-                self.note_message(group, entry.event_id);
+                self.track_message(group, entry.event_id);
             }
             self.sequence.set(entry.sequence);
             self.append(&Entry::Feed(FeedRecord {
@@ -91,7 +91,7 @@ impl Application {
         Ok(())
     }
 
-    fn note_message(&self, group: GroupIndex, id: EventId) {
+    fn track_message(&self, group: GroupIndex, id: EventId) {
         self.progress.update(|it| Progress { message_count: it.message_count + 1, ..it });
         if let Some(known) = self.groups.borrow_mut().get_mut(&group) {
             if known.oldest_messages.len() < PARENT_CANDIDATE_COUNT {

@@ -162,7 +162,7 @@ impl Application {
             return Ok(());
         };
         let mut rng = derive_rng(self.plan.seed, "invalid events", get_event_key(model.id()));
-        let events: Vec<_> = (0..count).map(|_| synthetic::forge_like(model, &mut rng)).collect();
+        let events: Vec<_> = (0..count).map(|_| synthetic::forge_event(model, &mut rng)).collect();
         for envelope in &events {
             self.append(&Entry::InvalidEventImported { event: get_event_key(envelope.id()) })?;
         }

@@ -79,6 +79,10 @@ impl Layout {
         user as usize % self.shard_count
     }
 
+    pub fn is_local_user(&self, user: UserIndex) -> bool {
+        self.get_user_node(user) == self.index
+    }
+
     pub fn get_relay_node(&self, relay: usize) -> NodeIndex {
         let offset = relay.checked_rem(self.node_count - self.shard_count);
         offset.map_or(0, |offset| self.shard_count + offset)

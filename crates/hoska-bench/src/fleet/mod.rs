@@ -99,8 +99,7 @@ fn check_file_limit(Node { schedule, layout, .. }: &Node) -> Result<()> {
         false => 2 * device_count / (scenario.relays.count - 1),
     };
     let has_relays = !layout.list_local_relays(scenario.relays.count).is_empty();
-    let local_count =
-        schedule.devices.iter().filter(|it| layout.get_user_node(it.user) == layout.index).count();
+    let local_count = schedule.devices.iter().filter(|it| layout.is_local_user(it.user)).count();
     let per_shard = if is_light { local_count } else { 2 * local_count };
     let required = per_shard.max(if has_relays { per_relay } else { 0 }) * 21 / 20 + 100;
     let limit = crate::system::get_file_limit();

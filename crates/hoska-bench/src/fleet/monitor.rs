@@ -10,7 +10,7 @@ use anyhow::Result;
 use tokio::task::JoinHandle;
 
 use crate::clock::{RunClock, get_time, to_micros};
-use crate::report::Histogram;
+use crate::report::{Histogram, RelayUsage};
 use crate::system::{MachineTimes, read_cpu_seconds, read_peak_rss};
 use crate::worker::Process;
 
@@ -27,7 +27,7 @@ pub struct Monitor {
 #[derive(Clone, Copy, Debug, Default)]
 pub struct UsageMeter {
     pub cpu_seconds: f64,
-    pub peak_rss_bytes: u64,
+    peak_rss_bytes: u64,
 }
 
 impl Monitor {
@@ -62,6 +62,10 @@ impl Monitor {
 }
 
 impl UsageMeter {
+    pub fn to_relay_usage(self, index: usize) -> RelayUsage {
+        RelayUsage { index, cpu_seconds: self.cpu_seconds, peak_rss_bytes: self.peak_rss_bytes }
+    }
+
     /// Excludes what `process` has used so far.
     pub fn start(&mut self, process: &Process) {
         self.cpu_seconds -= read_cpu_seconds(process.get_pid()).unwrap_or(0.0);

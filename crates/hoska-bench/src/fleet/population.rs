@@ -1,4 +1,4 @@
-//! Creates the stores of a node's devices and the groups that they found, without a network, and
+//! Creates the stores of a node's devices and the groups that they create, without a network, and
 //! builds each device's plan.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -40,8 +40,8 @@ pub async fn provision_devices(
     tracker: &Tracker,
 ) -> Result<Vec<DevicePlan>> {
     let Node { schedule, layout, directory, hub } = node;
-    let is_local = |user| layout.get_user_node(user) == layout.index;
-    let users: Vec<_> = (0..schedule.users.len() as UserIndex).filter(|&it| is_local(it)).collect();
+    let users: Vec<_> =
+        (0..schedule.users.len() as UserIndex).filter(|&user| layout.is_local_user(user)).collect();
     let (identities, contacts) = (BTreeMap::new(), BTreeMap::new());
     let mut population = Population {
         schedule,
@@ -63,7 +63,7 @@ pub async fn provision_devices(
         let contact = population.identities[&schedule.get_user(user).devices.start].contact.clone();
         let contact = contact.context("a new user has no contact")?;
         let destinations: BTreeSet<_> =
-            list_inviters(schedule, user).map(|it| layout.get_user_node(it)).collect();
+            iter_inviters(schedule, user).map(|it| layout.get_user_node(it)).collect();
         outgoing.extend(destinations.into_iter().map(|node| (Some(node), (user, contact.clone()))));
     }
     population.contacts = hub.exchange(outgoing).await?.into_iter().collect();
@@ -76,7 +76,7 @@ pub async fn provision_devices(
 }
 
 /// Iterates over the users that add `user` to a group.
-fn list_inviters(schedule: &Schedule, user: UserIndex) -> impl Iterator<Item = UserIndex> {
+fn iter_inviters(schedule: &Schedule, user: UserIndex) -> impl Iterator<Item = UserIndex> {
     schedule.get_user(user).memberships.iter().map(|membership| match membership.grant {
         Some(grant) => schedule.get_device(schedule.get_change(grant).actor).user,
         None => schedule.get_group(membership.group).members[0],
@@ -121,7 +121,7 @@ impl Population<'_> {
         Ok(identities)
     }
 
-    /// Creates the groups that `user` founds. Its device uploads the invitations when it starts.
+    /// Creates the groups of the creator `user`. Its device uploads the invitations when it starts.
     fn create_groups(&self, user: UserIndex) -> Result<()> {
         let groups = self.schedule.get_user(user).memberships.iter().map(|it| it.group);
         let groups: Vec<_> =

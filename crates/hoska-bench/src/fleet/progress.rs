@@ -18,9 +18,8 @@ pub struct Tracker {
 
 impl Tracker {
     pub fn new(schedule: &Schedule, layout: &Layout) -> Self {
-        let is_local = |&device: &DeviceIndex| {
-            layout.get_user_node(schedule.get_device(device).user) == layout.index
-        };
+        let is_local =
+            |&device: &DeviceIndex| layout.is_local_user(schedule.get_device(device).user);
         let devices: Vec<_> = (0..schedule.devices.len() as DeviceIndex).filter(is_local).collect();
         let mut sends = vec![Vec::new(); devices.len()];
         for (index, send) in (0..).zip(&schedule.sends) {
@@ -69,10 +68,6 @@ impl Tracker {
 
 fn predict_counts(schedule: &Schedule, index: DeviceIndex) -> (u64, u64) {
     let device = schedule.get_device(index);
-    let is_away = |device| {
-        let outages = &schedule.get_device(device).outages;
-        outages.first().is_some_and(|outage| outage.interval.start < 0)
-    };
     let get_time = |change| schedule.get_change(change).time;
     let (mut history_count, mut total_count) = (0, 0);
     for membership in schedule.list_memberships(index) {
@@ -81,9 +76,10 @@ fn predict_counts(schedule: &Schedule, index: DeviceIndex) -> (u64, u64) {
         let start = membership.grant.map_or(HISTORY_TIME, get_time);
         let end = membership.removal.into_iter().chain(device.revocation).map(get_time).min();
         total_count += count_before(end.unwrap_or(Micros::MAX)).saturating_sub(count_before(start));
-        if membership.grant.is_none() && !is_away(index) {
+        if membership.grant.is_none() && !schedule.is_absent(index) {
             let history = sends[..count_before(0)].iter();
-            history_count += history.filter(|&&it| !is_away(schedule.get_send(it).device)).count();
+            history_count +=
+                history.filter(|&&it| !schedule.is_absent(schedule.get_send(it).device)).count();
         }
     }
     (history_count as u64, total_count as u64)

@@ -14,7 +14,7 @@ use super::layout::ServerAddress;
 use super::{Node, Servers, UsageMeter};
 use crate::clock::{Micros, RunClock};
 use crate::relay::{ProxyPlan, Relay, RelayBundle, get_loopback_ip};
-use crate::report::{Measurements, Promise, RelayUsage};
+use crate::report::{Measurements, Promise};
 use crate::scenario::{Action, Scenario};
 use crate::worker::{Role, WorkerOptions};
 
@@ -143,12 +143,7 @@ impl Servers for RelayHost {
                 measurements.add_violation(Promise::Integrity, || error.to_string());
             }
             hosted.relay.get_process().inspect(|process| hosted.meter.stop(process));
-            let UsageMeter { cpu_seconds, peak_rss_bytes } = hosted.meter;
-            measurements.relays.push(RelayUsage {
-                index: hosted.index,
-                cpu_seconds,
-                peak_rss_bytes,
-            });
+            measurements.relays.push(hosted.meter.to_relay_usage(hosted.index));
         }
         measurements
     }

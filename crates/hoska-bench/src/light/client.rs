@@ -133,7 +133,7 @@ impl Client {
                 tokio::select! {
                     biased;
                     () = &mut timer, if next.is_some() => break,
-                    notification = connection.receive() => self.handle(notification?, clock.get_time()),
+                    notification = connection.receive() => self.handle_notification(notification?, clock.get_time()),
                 }
             }
             if let Some((index, send)) = next {
@@ -147,7 +147,7 @@ impl Client {
         }
     }
 
-    fn handle(&mut self, notification: Notification, time: Micros) {
+    fn handle_notification(&mut self, notification: Notification, time: Micros) {
         match notification {
             Notification::Delivered(envelope) => self.handle_delivery(&envelope, time),
             Notification::Saved(send) => self.handle_answer(send, PublishState::Saved, time),

@@ -11,7 +11,7 @@ use tokio::time::timeout;
 use super::nats::{NatsConnection, STREAM_COUNT, find_api_error};
 use crate::clock::RunClock;
 use crate::fleet::{Node, Servers, UsageMeter};
-use crate::report::{Measurements, RelayUsage};
+use crate::report::Measurements;
 use crate::worker::Process;
 
 const MAX_REPLICA_COUNT: usize = 3;
@@ -70,11 +70,7 @@ impl Servers for NatsServers {
     fn read_usage(&mut self) -> Measurements {
         let relays = self.servers.iter_mut().map(|(index, process, meter)| {
             meter.stop(process);
-            RelayUsage {
-                index: *index,
-                cpu_seconds: meter.cpu_seconds,
-                peak_rss_bytes: meter.peak_rss_bytes,
-            }
+            meter.to_relay_usage(*index)
         });
         Measurements { relays: relays.collect(), ..Measurements::default() }
     }

@@ -25,7 +25,7 @@ pub struct RelayConnection {
     receipt_counts: HashMap<SendIndex, usize>,
 }
 
-/// Publishes the control events of the groups that this node's users found, because a relay
+/// Publishes the control events of the groups that this node's users create, because a relay
 /// acknowledges a message only if it has the message's key.
 pub async fn publish_keys(
     node: &Node<'_>,
@@ -33,8 +33,7 @@ pub async fn publish_keys(
     workload: &Arc<Workload>,
 ) -> Result<()> {
     let groups = (0..).zip(&node.schedule.groups);
-    let local =
-        groups.filter(|(_, it)| node.layout.get_user_node(it.members[0]) == node.layout.index);
+    let local = groups.filter(|(_, it)| node.layout.is_local_user(it.members[0]));
     let groups: Vec<GroupIndex> = local.map(|(index, _)| index).collect();
     let relays = network.verify_directory()?.relays.iter().cycle();
     let mut tasks = JoinSet::new();

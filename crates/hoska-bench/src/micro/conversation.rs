@@ -72,7 +72,9 @@ impl Conversation {
             };
             let messages = (start..end.min(start + TURN_LENGTH)).map(build_message).collect();
             let author = (start / TURN_LENGTH) as usize % AUTHOR_COUNT;
-            self.act_as(author, |engine| engine.send_messages(group_id, messages).map(drop))?;
+            self.run_as_author(author, |engine| {
+                engine.send_messages(group_id, messages).map(drop)
+            })?;
         }
         self.message_count = end;
         Ok(())
@@ -84,9 +86,9 @@ impl Conversation {
         let user_id = self.guest.get_identity()?.user_id.context("the guest has no user")?;
         self.is_guest_present = !self.is_guest_present;
         if self.is_guest_present {
-            self.act_as(0, |engine| engine.add_members(group_id, &[contact], Role::Member))
+            self.run_as_author(0, |engine| engine.add_members(group_id, &[contact], Role::Member))
         } else {
-            self.act_as(0, |engine| engine.remove_member(group_id, user_id, None))
+            self.run_as_author(0, |engine| engine.remove_member(group_id, user_id, None))
         }
     }
 
@@ -98,7 +100,7 @@ impl Conversation {
     }
 
     /// Brings an author up to date, runs `operation` and collects the events that it creates.
-    fn act_as(
+    fn run_as_author(
         &mut self,
         author: usize,
         operation: impl FnOnce(&mut Engine) -> Result<(), hoska_device::Error>,

@@ -56,7 +56,7 @@ impl Plot {
         };
         let mut elements = self.draw_axes(&x_axis, &y_axis);
         for (index, (interval, label)) in self.marks.iter().enumerate() {
-            let [left, right] = [interval.start, interval.end].map(|x| x_axis.locate(x));
+            let [left, right] = [interval.start, interval.end].map(|x| x_axis.compute_pixel(x));
             let (width, height) = ((right - left).max(2.0), BOTTOM - TOP);
             elements.push(format!(
                 r##"<rect x="{left:.1}" y="{TOP}" width="{width:.1}" height="{height}" fill="#e69f00" opacity=".2"/>"##
@@ -85,12 +85,12 @@ impl Plot {
         let mut elements =
             vec![format!(r#"<rect width="{WIDTH}" height="{HEIGHT}" fill="white"/>"#)];
         for &tick in &y_axis.ticks {
-            let y = y_axis.locate(tick);
+            let y = y_axis.compute_pixel(tick);
             elements.push(format!(r##"<path d="M{LEFT} {y:.1}H{RIGHT}" stroke="#e3e6ea"/>"##));
             elements.push(draw_text((LEFT - 6.0, y + 4.0), "end", "#555", &format_tick(tick)));
         }
         for &tick in &x_axis.ticks {
-            let position = (x_axis.locate(tick), BOTTOM + 18.0);
+            let position = (x_axis.compute_pixel(tick), BOTTOM + 18.0);
             elements.push(draw_text(position, "middle", "#555", &format_tick(tick)));
         }
         let [x_label, y_label] = self.axis_labels;
@@ -105,7 +105,7 @@ impl Series {
     fn draw(&self, x_axis: &Axis, y_axis: &Axis, color: &str) -> Vec<String> {
         let (mut elements, mut line) = (Vec::new(), Vec::new());
         for &(x, y) in self.points.iter().filter(|(_, y)| !y.is_nan()) {
-            let (left, top) = (x_axis.locate(x), y_axis.locate(y));
+            let (left, top) = (x_axis.compute_pixel(x), y_axis.compute_pixel(y));
             line.push(format!("{left:.1},{top:.1}"));
             elements.push(if y.is_finite() {
                 format!(r#"<circle cx="{left:.1}" cy="{top:.1}" r="2.5" fill="{color}"/>"#)
@@ -137,7 +137,7 @@ impl Axis {
     }
 
     /// Returns the pixel of `value`, or of the nearer end if it is outside the axis.
-    fn locate(&self, value: f64) -> f64 {
+    fn compute_pixel(&self, value: f64) -> f64 {
         let ends = [self.ticks[0], self.ticks[self.ticks.len() - 1], value];
         let [low, high, value] = if self.is_logarithmic { ends.map(f64::log10) } else { ends };
         let fraction = ((value - low) / (high - low)).clamp(0.0, 1.0);

@@ -179,8 +179,7 @@ fn summarize_windows(scenario: &Scenario, measurements: &Measurements) -> Vec<Wi
 fn summarize_devices(schedule: &Schedule, measurements: &Measurements) -> DeviceFigures {
     let totals = measurements.totals;
     let count_required_keys = |group: &Group| {
-        let sends = group.sends.iter().filter(|&&send| schedule.get_send(send).time >= 0);
-        group.changes.len() as f64 + sends.count() as f64 / MESSAGES_PER_KEY
+        group.changes.len() as f64 + schedule.count_live_sends(group) as f64 / MESSAGES_PER_KEY
     };
     let links = schedule.devices.iter().filter(|device| device.link.is_some());
     let link_key_count: usize = links.map(|it| schedule.get_user(it.user).memberships.len()).sum();

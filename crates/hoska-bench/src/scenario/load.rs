@@ -1,18 +1,12 @@
-//! Reads, overrides and validates a scenario.
+//! Reads a scenario and applies the overrides of the command line.
 
-use std::fmt::Debug;
-use std::ops::RangeBounds;
 use std::path::Path;
 
-use anyhow::{Context, Result, bail, ensure};
-use hoska_device::model::MAX_TEXT_LENGTH;
+use anyhow::{Context, Result, bail};
 use toml::{Table, Value};
 
-use super::{Action, ClientMode, Scenario, TimelineEntry};
-use crate::text::MIN_TEXT_LENGTH;
-
-const MAX_DURATION_S: f64 = 86_400.0;
-const MAX_SEND_COUNT: f64 = 1e9;
+use super::Scenario;
+use super::validation::check_range;
 
 /// Changes to a scenario from the command line.
 #[derive(Clone, Debug, Default, clap::Args)]
@@ -60,144 +54,6 @@ impl Scenario {
         self.churn.member_changes_per_second *= factor;
         self.churn.device_changes_per_second *= factor;
     }
-
-    fn validate(&self) -> Result<()> {
-        check_range("duration_s", self.duration_s, 0.1..=MAX_DURATION_S)?;
-        check_range("drain_s", self.drain_s, 0.0..=MAX_DURATION_S)?;
-        check_range("window_s", self.window_s, self.duration_s / 1e4..=MAX_DURATION_S)?;
-        check_range("relays.count", self.relays.count, 2..=1000)?;
-        check_range("relays.cores", self.relays.cores.unwrap_or(1), 1..=1024)?;
-        self.validate_population()?;
-        self.validate_traffic()?;
-        self.validate_links()?;
-        if let Some(history) = &self.history {
-            check_range("history.absent_share", history.absent_share, 0.0..=1.0)?;
-            check_range("history.return_at_s", history.return_at_s, 0.0..=self.duration_s)?;
-        }
-        for (index, entry) in self.timeline.iter().enumerate() {
-            self.validate_entry(entry).with_context(|| format!("timeline.{index} is invalid"))?;
-        }
-        if self.clients != ClientMode::Devices {
-            let churn = self.churn.member_changes_per_second + self.churn.device_changes_per_second;
-            ensure!(churn == 0.0, "churn needs clients = \"devices\"");
-            ensure!(self.history.is_none(), "history needs clients = \"devices\"");
-            ensure!(self.links.is_empty(), "links need clients = \"devices\"");
-        }
-        if let Some(count) = self.traffic.in_flight_per_sender {
-            check_range("traffic.in_flight_per_sender", count, 1..=10_000)?;
-            let is_light = self.clients != ClientMode::Devices;
-            ensure!(is_light, "traffic.in_flight_per_sender needs light clients");
-        }
-        Ok(())
-    }
-
-    fn validate_population(&self) -> Result<()> {
-        let population = &self.population;
-        check_range("population.users", population.users, 2..=10_000_000)?;
-        check_weights("population.device_count_weights", &population.device_count_weights)?;
-        check_range("population.regions", population.regions, 1..=population.users)?;
-        check_range("population.locality", population.locality, 0.0..1.0)?;
-        check_range("population.hub_share", population.hub_share, 0.0..=1.0)?;
-        check_range("population.join_ramp_s", population.join_ramp_s, 0.0..=1200.0)?;
-        let shares: Vec<f64> = self.groups.iter().map(|class| class.traffic_share).collect();
-        check_weights("groups.traffic_share", &shares)?;
-        for (index, class) in self.groups.iter().enumerate() {
-            let field = |name| format!("groups.{index}.{name}");
-            let [least, most] = class.members;
-            check_range(&field("count"), class.count, 1..=1_000_000)?;
-            check_range(&field("members.0"), least, 2..=most)?;
-            check_range(&field("members.1"), most, 2..=population.users)?;
-            check_range(&field("admins"), class.admins, 1..least)?;
-        }
-        Ok(())
-    }
-
-    fn validate_traffic(&self) -> Result<()> {
-        let traffic = &self.traffic;
-        let rates = 0.0..=MAX_SEND_COUNT / self.duration_s;
-        check_range("traffic.messages_per_second", traffic.messages_per_second, rates.clone())?;
-        let [least, most] = traffic.text_bytes.map(|length| length as usize);
-        check_range("traffic.text_bytes.0", least, MIN_TEXT_LENGTH..=most)?;
-        check_range("traffic.text_bytes.1", most, MIN_TEXT_LENGTH..=MAX_TEXT_LENGTH)?;
-        check_range("traffic.group_skew", traffic.group_skew, 0.0..=10.0)?;
-        check_range("traffic.sender_skew", traffic.sender_skew, 0.0..=10.0)?;
-        check_range("traffic.recent_reply_share", traffic.recent_reply_share, 0.0..=1.0)?;
-        let remaining_share = 1.0 - traffic.recent_reply_share;
-        check_range("traffic.old_reply_share", traffic.old_reply_share, 0.0..=remaining_share)?;
-        if let Some(hot) = &traffic.hot_group {
-            check_range("traffic.hot_group.share", hot.share, 0.0..=1.0)?;
-            check_range("traffic.hot_group.period_s", hot.period_s, 0.1..=MAX_DURATION_S)?;
-        }
-        if let Some(bursts) = &traffic.bursts {
-            check_range("traffic.bursts.period_s", bursts.period_s, 0.1..=MAX_DURATION_S)?;
-            check_range("traffic.bursts.duration_s", bursts.duration_s, 0.0..=bursts.period_s)?;
-            check_range("traffic.bursts.factor", bursts.factor, 0.0..=1e3)?;
-        }
-        let churn = &self.churn;
-        check_range("churn.member_changes_per_second", churn.member_changes_per_second, 0.0..=1e4)?;
-        check_range("churn.device_changes_per_second", churn.device_changes_per_second, 0.0..=1e4)
-    }
-
-    fn validate_links(&self) -> Result<()> {
-        if !self.links.is_empty() {
-            let shares: Vec<f64> = self.links.iter().map(|link| link.share).collect();
-            check_weights("links.share", &shares)?;
-        }
-        for (index, link) in self.links.iter().enumerate() {
-            let field = |name| format!("links.{index}.{name}");
-            check_range(&field("round_trip_ms"), link.round_trip_ms, 0.0..=60e3)?;
-            check_range(&field("jitter_ms"), link.jitter_ms, 0.0..=60e3)?;
-            check_range(&field("down_kbit_s"), link.down_kbit_s, 1.0..=1e8)?;
-            check_range(&field("up_kbit_s"), link.up_kbit_s, 1.0..=1e8)?;
-            check_range(&field("clock_offset_s"), link.clock_offset_s, 0.0..=1e9)?;
-            if let Some(periods) = &link.intermittent {
-                let durations = 0.1..=MAX_DURATION_S;
-                check_range(&field("intermittent.online_s"), periods.online_s, durations.clone())?;
-                check_range(&field("intermittent.offline_s"), periods.offline_s, durations)?;
-            }
-        }
-        Ok(())
-    }
-
-    fn validate_entry(&self, entry: &TimelineEntry) -> Result<()> {
-        let action = entry.action;
-        ensure!(
-            self.clients == ClientMode::Devices || action.supports_light_clients(),
-            "action needs clients = \"devices\""
-        );
-        check_range("at_s", entry.at_s, 0.0..=self.duration_s)?;
-        match entry.duration_s {
-            Some(value) => check_range("duration_s", value, 0.0..=self.duration_s - entry.at_s)?,
-            None => ensure!(!action.needs_duration(), "action needs duration_s"),
-        }
-        check_range("relay", action.get_relay().unwrap_or(0), 0..self.relays.count)?;
-        check_range("share", action.get_device_share().unwrap_or(0.0), 0.0..=1.0)?;
-        match action {
-            Action::OmitEvents { probability, .. } => {
-                check_range("probability", probability, 0.0..=1.0)
-            }
-            Action::Partition { region } | Action::ChangeMembers { region: Some(region), .. } => {
-                check_range("region", region, 0..self.population.regions)
-            }
-            Action::MultiplyRate { factor } => check_range("factor", factor, 0.0..=1e3),
-            _ => Ok(()),
-        }
-    }
-}
-
-fn check_range<T: PartialOrd + Debug>(
-    field: &str,
-    value: T,
-    range: impl RangeBounds<T> + Debug,
-) -> Result<()> {
-    ensure!(range.contains(&value), "{field} is {value:?}; expected a value in {range:?}");
-    Ok(())
-}
-
-fn check_weights(field: &str, weights: &[f64]) -> Result<()> {
-    weights.iter().try_for_each(|&weight| check_range(field, weight, 0.0..=1e9))?;
-    ensure!(weights.iter().sum::<f64>() > 0.0, "{field} needs at least one positive value");
-    Ok(())
 }
 
 /// Applies `path=value`. A value that is not TOML is a string.

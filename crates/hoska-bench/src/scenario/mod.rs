@@ -2,6 +2,7 @@
 
 mod load;
 mod timeline;
+mod validation;
 
 use hoska_relay::Limits;
 use serde::{Deserialize, Serialize};

@@ -91,7 +91,7 @@ impl Action {
         }
     }
 
-    /// Returns true if relays must run behind [`crate::proxy`] for the action.
+    /// Returns true if relays must run behind a proxy for the action.
     pub fn needs_proxy(&self) -> bool {
         matches!(
             self,

@@ -4,17 +4,19 @@
 mod churn;
 mod outages;
 mod population;
+mod random;
 mod traffic;
 
 use std::fmt;
 use std::ops::Range;
 
-use rand::rngs::StdRng;
-use rand::{RngExt, SeedableRng};
 use serde::{Deserialize, Serialize};
+
+pub use random::derive_rng;
 
 use crate::clock::{Micros, SECOND, to_seconds};
 use crate::scenario::Scenario;
+use random::{Weights, draw_arrivals, draw_exponential, iter_zipf_weights};
 
 pub type UserIndex = u32;
 pub type DeviceIndex = u32;
@@ -190,14 +192,18 @@ impl Schedule {
         window.min(self.scenario.get_window_count() - 1)
     }
 
+    /// Counts the sends of `group` that are not part of the history.
+    pub fn count_live_sends(&self, group: &Group) -> usize {
+        group.sends.iter().filter(|&&send| self.get_send(send).time >= 0).count()
+    }
+
     /// Returns the number of (message, other member device) pairs, ignoring membership changes.
     pub fn estimate_delivery_count(&self) -> u64 {
         let count_deliveries = |group: &Group| {
             let members = &group.members[..group.initial_member_count];
             let devices: usize =
                 members.iter().map(|&user| self.get_user(user).devices.len()).sum();
-            let sends = group.sends.iter().filter(|&&send| self.get_send(send).time >= 0);
-            (sends.count() * (devices - 1)) as u64
+            (self.count_live_sends(group) * (devices - 1)) as u64
         };
         self.groups.iter().map(count_deliveries).sum()
     }
@@ -207,56 +213,6 @@ impl Group {
     pub fn is_direct(&self) -> bool {
         self.initial_member_count == 2
     }
-}
-
-/// Returns a generator for one purpose, so that changing one part of a scenario keeps the others.
-pub fn derive_rng(seed: u64, purpose: &str, index: u64) -> StdRng {
-    let material = [seed.to_be_bytes(), index.to_be_bytes()];
-    StdRng::from_seed(blake3::derive_key(purpose, material.as_flattened()))
-}
-
-/// Draws from the exponential distribution with `mean`.
-fn draw_exponential(rng: &mut StdRng, mean: f64) -> f64 {
-    -(1.0 - rng.random::<f64>()).ln() * mean
-}
-
-/// Draws the times of a Poisson process with `rate` per second.
-fn draw_arrivals(rng: &mut StdRng, rate: f64, duration_s: f64) -> Vec<Micros> {
-    let times =
-        std::iter::repeat_with(|| draw_exponential(rng, 1.0 / rate)).scan(0.0, |sum, gap| {
-            *sum += gap;
-            Some(*sum)
-        });
-    times.take_while(|&time| time < duration_s).map(crate::clock::to_micros).collect()
-}
-
-/// Draws indexes with probabilities proportional to their weights.
-struct Weights {
-    cumulative: Vec<f64>,
-}
-
-impl Weights {
-    fn new(weights: impl IntoIterator<Item = f64>) -> Self {
-        let sums = weights.into_iter().scan(0.0, |sum, weight| {
-            *sum += weight;
-            Some(*sum)
-        });
-        Self { cumulative: sums.collect() }
-    }
-
-    fn draw(&self, rng: &mut StdRng) -> usize {
-        self.draw_below(rng, self.cumulative.len())
-    }
-
-    /// Draws one of the first `count` indexes.
-    fn draw_below(&self, rng: &mut StdRng, count: usize) -> usize {
-        let point = rng.random::<f64>() * self.cumulative[count - 1];
-        self.cumulative[..count - 1].partition_point(|&sum| sum <= point)
-    }
-}
-
-fn iter_zipf_weights(count: usize, exponent: f64) -> impl Iterator<Item = f64> + Clone {
-    (1..=count).map(move |rank| (rank as f64).powf(-exponent))
 }
 
 #[cfg(test)]

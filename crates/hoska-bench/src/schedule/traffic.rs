@@ -67,7 +67,8 @@ impl Schedule {
         self.sends = sends;
     }
 
-    fn is_absent(&self, device: DeviceIndex) -> bool {
+    /// Returns whether `device` has an outage while the history is sent.
+    pub fn is_absent(&self, device: DeviceIndex) -> bool {
         self.get_device(device).outages.iter().any(|it| it.interval.contains(&HISTORY_TIME))
     }
 

@@ -1,7 +1,8 @@
 //! Lets the nodes of a run exchange data in rounds, through a server on node 0. Each round is also
 //! a barrier. Nodes only ever receive data; what they do follows from their own scenario file.
 
-use std::net::SocketAddr;
+mod server;
+
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
@@ -9,10 +10,10 @@ use bytes::Bytes;
 use hoska_wire::codec;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use tokio::net::{TcpListener, TcpStream};
-use tokio::sync::{mpsc, oneshot};
-use tokio::task::JoinHandle;
-use tokio::time::{Instant, timeout, timeout_at};
+use tokio::net::TcpStream;
+use tokio::time::{Instant, timeout};
+
+pub use server::start_server;
 
 use crate::channel::{read_message, write_message};
 use crate::clock::{Micros, get_time};
@@ -24,24 +25,18 @@ const CLOCK_SAMPLE_COUNT: usize = 32;
 pub type NodeIndex = usize;
 
 /// Data for one node, or for all.
-type Parcel = (Option<NodeIndex>, Bytes);
+type AddressedPayload = (Option<NodeIndex>, Bytes);
 
 #[derive(Serialize, Deserialize)]
 enum Request {
     GetTime,
-    Exchange(Vec<Parcel>, Duration),
+    Exchange(Vec<AddressedPayload>, Duration),
 }
 
 #[derive(Serialize, Deserialize)]
 struct Delivery {
-    parcels: Vec<Bytes>,
+    payloads: Vec<Bytes>,
     lost_nodes: Vec<NodeIndex>,
-}
-
-/// What a connection's task tells the router.
-enum NodeEvent {
-    Arrived(Vec<Parcel>, Duration, oneshot::Sender<Delivery>),
-    Lost,
 }
 
 /// A node's connection to the hub.
@@ -59,88 +54,6 @@ pub struct ClockOffset {
     pub offset: Micros,
     /// Half of the round trip in which `offset` was measured.
     pub uncertainty: Micros,
-}
-
-/// Starts the server. Its task ends when every node has disconnected.
-pub async fn start_server(
-    address: SocketAddr,
-    node_count: usize,
-) -> Result<(SocketAddr, JoinHandle<()>)> {
-    let listener = TcpListener::bind(address).await;
-    let listener = listener.with_context(|| format!("cannot listen on {address}"))?;
-    let address = listener.local_addr()?;
-    let (sender, events) = mpsc::channel(node_count);
-    let accept = async move {
-        while let Ok((stream, _)) = listener.accept().await {
-            tokio::spawn(serve_node(stream, node_count, sender.clone()));
-        }
-    };
-    let server = async move {
-        tokio::select! {
-            () = accept => {}
-            () = route_rounds(events, node_count) => {}
-        }
-    };
-    Ok((address, tokio::spawn(server)))
-}
-
-async fn serve_node(
-    mut stream: TcpStream,
-    node_count: usize,
-    events: mpsc::Sender<(NodeIndex, NodeEvent)>,
-) -> Result<()> {
-    stream.set_nodelay(true)?;
-    let index: NodeIndex = read_message(&mut stream).await?;
-    ensure!(index < node_count, "node index {index} is not below {node_count}");
-    let result: Result<()> = async {
-        loop {
-            match read_message(&mut stream).await? {
-                Request::GetTime => write_message(&mut stream, &get_time()).await?,
-                Request::Exchange(parcels, timeout) => {
-                    let (reply, delivery) = oneshot::channel();
-                    events.send((index, NodeEvent::Arrived(parcels, timeout, reply))).await?;
-                    write_message(&mut stream, &delivery.await?).await?;
-                }
-            }
-        }
-    }
-    .await;
-    events.send((index, NodeEvent::Lost)).await?;
-    result
-}
-
-async fn route_rounds(mut events: mpsc::Receiver<(NodeIndex, NodeEvent)>, node_count: usize) {
-    let mut is_lost = vec![false; node_count];
-    while is_lost.contains(&false) {
-        let mut arrivals: Vec<_> = (0..node_count).map(|_| None).collect();
-        let mut deadline = None;
-        while (0..node_count).any(|index| arrivals[index].is_none() && !is_lost[index]) {
-            let event = match deadline {
-                Some(deadline) => timeout_at(deadline, events.recv()).await.ok().flatten(),
-                None => events.recv().await,
-            };
-            match event {
-                Some((index, NodeEvent::Arrived(parcels, timeout, reply))) if !is_lost[index] => {
-                    arrivals[index] = Some((parcels, reply));
-                    deadline.get_or_insert(Instant::now() + timeout);
-                }
-                Some((index, _)) => is_lost[index] = true,
-                None => is_lost = arrivals.iter().map(Option::is_none).collect(),
-            }
-        }
-        let mut inboxes = vec![Vec::new(); node_count];
-        for (destination, bytes) in arrivals.iter().flatten().flat_map(|(parcels, _)| parcels) {
-            let range = destination.map_or(0..node_count, |index| index..index + 1);
-            inboxes.get_mut(range).into_iter().flatten().for_each(|it| it.push(bytes.clone()));
-        }
-        let lost_nodes: Vec<_> = (0..node_count).filter(|&index| is_lost[index]).collect();
-        for (arrival, parcels) in arrivals.into_iter().zip(inboxes) {
-            if let Some((_, reply)) = arrival {
-                // A node that has gone meanwhile is reported by its own task.
-                let _ = reply.send(Delivery { parcels, lost_nodes: lost_nodes.clone() });
-            }
-        }
-    }
 }
 
 impl Hub {
@@ -173,9 +86,9 @@ impl Hub {
         write_message(&mut self.stream, &request).await.context("node 0 has failed")?;
         let delivery: Delivery =
             read_message(&mut self.stream).await.context("node 0 has failed")?;
-        let Delivery { parcels, lost_nodes } = delivery;
+        let Delivery { payloads, lost_nodes } = delivery;
         ensure!(self.tolerates_lost_nodes || lost_nodes.is_empty(), "nodes {lost_nodes:?} failed");
-        Ok(parcels.iter().map(|bytes| codec::decode(bytes)).collect::<Result<_, _>>()?)
+        Ok(payloads.iter().map(|bytes| codec::decode(bytes)).collect::<Result<_, _>>()?)
     }
 
     /// Returns the `value` of every node.
