@@ -64,14 +64,14 @@ pub struct KeySeal {
     pub control_commitment: [u8; 32],
     /// The hash of the content key.
     pub content_commitment: [u8; 32],
-    /// [`hash_wraps`] of all wraps, through which the event ID covers them.
+    /// [`super::hash_wraps`] of all wraps, through which the event ID covers them.
     pub wraps_hash: [u8; 32],
 }
 
 /// The part of an event that relays can read.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Header {
-    /// All zero on a create event, whose topic is its own ID. Prefer [`Envelope::topic`].
+    /// All zero on a create event, whose topic is its own ID. Prefer [`super::Envelope::topic`].
     pub topic: Topic,
     /// The priority.
     pub class: Class,
