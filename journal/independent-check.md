@@ -11,13 +11,14 @@ the HTTP API, and keeps its record outside every store.
 | Promise | Source | Rules |
 |---|---|---|
 | Saved means two distinct relays after fsync; a saved event and what is needed to read it are never lost | Requirements, README | `receipts`, `no-loss` |
-| A write returns once it is durable on the device | api.md | `no-loss`, `append-only` |
+| Nothing is shown or reported before it is durable on the device | api.md, architecture.md | `durability`, `no-loss`, `append-only` |
+| A restored device catches up, and shows a resealed draft once | api.md, protocol.md | `ten-seconds`, `no-loss`, `at-most-once` |
 | Dependencies apply first; an unreadable parent is opaque | Requirements, api.md | `dependencies-first`, `removal` |
 | Held events survive restarts, and every event has a state | Requirements | `event-states` |
 | At most once, also with a repeated idempotency key or a restored store | Requirements, api.md, protocol.md | `at-most-once` |
 | Removed members and revoked devices read nothing later; joiners nothing earlier | Requirements, threat-model.md | `removal`, `revocation` |
 | Delivery within 10 s once dependencies are reachable | Requirements | `ten-seconds` |
-| A side with one relay delivers and does not save; a side with two saves | relays.md, sync.md | `ten-seconds`, `receipts` (saving is timed only by the end of the run) |
+| A side with one relay delivers and does not save; a side with two saves | relays.md, sync.md | `ten-seconds`, `receipts`, `saving` |
 | The same members and messages in the same order | Requirements, README | `convergence` |
 | The feed is append-only and resumable; messages are not altered | api.md | `append-only`, `integrity` |
 | A relay loses nothing in a power loss, and catches up from an old or empty disk | operations.md | `no-loss` |
@@ -31,8 +32,53 @@ the HTTP API, and keeps its record outside every store.
 - **A witness tests durability.** Devices upload again what relays lose, which would hide a missing fsync. The load ends
   with a power loss everywhere. All relays but one return, and a member that has never connected must read every saved
   message before any other device starts.
+- **A crashed store is read offline.** The reverse also hides a missing fsync: relays supply what a device lost, possibly
+  in the same order. The first version could not see that. Now a copy of the store is opened without a connection before
+  every start, and compared with what the device had reported.
 
-## Separate machines
+## Separate machines, with the redo log
+
+Each run has three independent networks with different seeds, under the same faults at the same time. A network has five
+relay machines in three zones and three device machines, with 24 devices, four groups and about 395 s of load. The machines are
+virtual, with 2 cores and a round trip of about 2 ms. Waits exclude the time in which delivery or saving was impossible.
+One network replaces its destroyed relay after about 40 s with the old key and address. The others do so after 17 s with a
+new key, address and directory, on a machine with one core.
+
+| Sum of three networks | 134b278 |
+|---|---|
+| Saved messages; key events; membership events | 81,497; 1,699; 1,481 |
+| Stores read offline after a kill or power loss | 378 |
+| Device rollbacks and wipes | 21 |
+| Timed saves | 43,843 |
+| Timed deliveries | 1,157,775 |
+| Violations | 0 |
+
+| Fault; longest delivery and longest save, in seconds | 134b278 |
+|---|---|
+| Four power losses of each device machine in 41 s | 0.3; 0.1 |
+| One relay paused, 14 s | 1.3; 1.4 |
+| Two relays paused, 15 s | 1.9; 2.1 |
+| Partition with two and three relays, 18 s | 2.8; 2.9 |
+| Partition with one and four relays, 18 s | 4.7; 2.9 |
+| Partition with two, two and one relays, 18 s | 3.9; 3.9 |
+| One relay cannot send; another cannot receive; 15 s each | 4.6; 4.7 |
+| Power loss of all relays | 1.2; 1.1 |
+| Relays split three ways while devices reach all, 18 s | 5.2; 2.5 |
+| One device machine cannot receive from the relays, 15 s | 1.2; 1.7 |
+| One device machine paused, 8 s | 0.5; 0.3 |
+| Devices killed, paused, rolled back and wiped, while one relay is rolled back and another wiped | 1.8; 0.9 |
+| Partition with two and three relays, 28 s, with a device power loss on the smaller side | 3.9; 3.4 |
+| A relay destroyed and replaced | 1.9; 1.8 |
+| Power loss of every machine, then the witness with four relays | 1.6; 0.1 |
+
+**A control shows that the power losses drop data and that the check notices.** On another machine, devices ran with `fsync`
+and `fdatasync` replaced by empty functions through `LD_PRELOAD`. One power loss at 134b278 gave 423 violations of
+`durability`; one store came back at sequence 13 after reporting 525.
+
+The injected power loss kills the processes and then drops unsynced writes. It tears no 4 KiB block, and any fsync saves all
+creations and renames. An fsync takes under a millisecond, so a report that precedes its fsync only briefly would pass.
+
+## Separate machines, before the redo log
 
 Five relay machines with 2 cores and two device machines with 4 cores, all virtual, with a round trip of about 2 ms; their
 speed varies between runs. 22 devices, four groups, 318 s of load. Waits exclude the time in which delivery was impossible.
@@ -80,9 +126,7 @@ rules in a network namespace. Only `ten-seconds` ever failed.
 | 2b1c1df | Three rounds with each of seeds 1 and 3 | 22,718 | 258,884 | 4.7 s | 0 |
 | 2b1c1df | Five partitions among relays | 7,429 | 90,121 | 5.9 s | 0 |
 | d6ea7a6 | One round with a debug build, as in CI | 950 | 12,106 | 3.7 s | 0 |
-
-Relay links, failover and signature verification changed after 2b1c1df. Only the last row covers those changes; they were
-not checked on separate machines.
+| e1cce56 | One round, with 24 devices and a wiped device as a ninth fault | 5,956 | 88,927 | 4.5 s | 0 |
 
 ## Findings
 
