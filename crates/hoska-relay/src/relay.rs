@@ -177,6 +177,19 @@ impl Relay {
             Connection::Relay(key) => take_chunk(&mut self.router, key, buffer, now),
         }
     }
+
+    /// Like [`Self::take_output`], for an uplink that has no room for backlog.
+    pub fn take_live_output(
+        &mut self,
+        connection: Connection,
+        buffer: &mut Vec<u8>,
+        now: Time,
+    ) -> OutputState {
+        match connection {
+            Connection::Device(key) => self.shard.take_output(key, buffer, now),
+            Connection::Relay(key) => self.router.take_output(key, buffer, now),
+        }
+    }
 }
 
 /// Takes live output, and fills the rest of the chunk with backlog.

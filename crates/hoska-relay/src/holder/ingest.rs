@@ -25,9 +25,14 @@ use crate::store::Bucket;
 const PARK_TIMEOUT: Duration = Duration::from_secs(3);
 const MAX_PARKED_COST: usize = 32 << 20;
 const MAX_REPORTED_DEPENDENCIES: usize = 256;
+/// Members fill an empty stand-in with history that most subscribers have. So the messages of a
+/// publish with this many events are not pushed there, and subscribers compare instead.
+const MIN_BACKFILL_COUNT: usize = 8;
 
 #[derive(Default)]
 pub(super) struct Ingest {
+    /// The topics with messages that were stored without a push in this maintenance interval.
+    pub backfilled_topics: BTreeSet<Topic>,
     /// By the dependency that each waits for, and a serial number.
     parked: BTreeMap<(EventId, u64), Publish>,
     parked_cost: usize,
@@ -47,6 +52,7 @@ struct Publish {
     /// What the receipt covers.
     ids: Vec<EventId>,
     unstaged: VecDeque<Envelope>,
+    is_backfill: bool,
     cost: usize,
     expires_at: Time,
 }
@@ -74,9 +80,21 @@ impl Holder {
         self.send_to_router(RouterInput::Ingested { topic, cost });
         match parse_publish(encodings) {
             Ok((topic, envelopes)) => {
+                let partitions = self.substitutes.get(&self.context.id);
+                let is_backfill = envelopes.len() >= MIN_BACKFILL_COUNT
+                    && partitions.is_some_and(|it| it.contains(get_partition(&topic)));
                 let (ids, unstaged) = (Receipt::list_covered_ids(&envelopes), envelopes.into());
                 let expires_at = now + PARK_TIMEOUT;
-                let publish = Publish { peer, request_id, topic, ids, unstaged, cost, expires_at };
+                let publish = Publish {
+                    peer,
+                    request_id,
+                    topic,
+                    ids,
+                    unstaged,
+                    is_backfill,
+                    cost,
+                    expires_at,
+                };
                 self.ingest.ready.push_back(publish);
             }
             Err(refusal) => {
@@ -93,7 +111,12 @@ impl Holder {
                     self.ingest.uncommitted.push(publish);
                     break;
                 };
-                match self.stage_event(envelope, true)? {
+                let is_live = !publish.is_backfill || envelope.header().class != Class::Message;
+                let staging = self.stage_event(envelope, is_live)?;
+                if !is_live && matches!(staging, Staging::New) {
+                    self.ingest.backfilled_topics.insert(publish.topic);
+                }
+                match staging {
                     Staging::New | Staging::Known => drop(publish.unstaged.pop_front()),
                     Staging::MissingDependency(id) => break self.park_publish(publish, id, now)?,
                     Staging::Refused(refusal) => break self.respond(&publish, Err(refusal)),

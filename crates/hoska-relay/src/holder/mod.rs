@@ -194,6 +194,7 @@ impl Holder {
             self.next_maintenance = now + MAINTENANCE_INTERVAL;
             self.measure_free_space()?;
             self.expire_parked(now);
+            self.changed_topics.extend(std::mem::take(&mut self.ingest.backfilled_topics));
             self.interrupt_expired_pulls(now)?;
             self.offer_changes()?;
             self.repair_and_scrub(now)?;

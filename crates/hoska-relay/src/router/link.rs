@@ -10,8 +10,8 @@ use hoska_wire::codec::{self, DecodeError};
 
 use super::Router;
 use crate::endpoint::{ConnectionKey, OUTPUT_CHUNK_LENGTH, OutputState, Time, is_backlog};
-use crate::message::{HolderInput, Message, Peer};
-use crate::protocol::{HolderState, MAX_PEER_FRAME_LENGTH, PeerFrame};
+use crate::message::{HolderInput, Message, OVERLOADED, Peer};
+use crate::protocol::{HolderState, MAX_PEER_FRAME_LENGTH, PeerFrame, PeerRequestId};
 
 const DIAL_INTERVAL: Duration = Duration::from_millis(250);
 /// The interval at which a relay dials the ones that should dial it, but may not know of it.
@@ -36,8 +36,12 @@ const MAX_OUTPUT_LENGTH: usize = 128 << 20;
 /// have timed out, and waste the bandwidth that the retries need.
 const MAX_BACKLOG_LENGTH: usize = 2 << 20;
 const MAX_BACKLOG_AGE: Duration = Duration::from_secs(1);
+/// An answer that is still unsent is replaced by a refusal, before the edge gives up on it.
+const ANSWER_TIMEOUT: Duration = Duration::from_millis(2500);
 /// A link whose live output has been queued for this long is slower than what is sent over it.
 const MAX_LIVE_AGE: Duration = Duration::from_millis(200);
+/// A link that is behind by this much gets no publishes of any class.
+const MAX_LIVE_LENGTH: usize = 1 << 20;
 /// The most links of keys that are not in the directory, each of which may buffer one frame.
 const MAX_UNKNOWN_LINKS: usize = 16;
 
@@ -52,15 +56,21 @@ pub(super) struct Link {
     /// The last chunk of `live` may have ended inside a frame.
     is_within_frame: bool,
     /// Answers and anti-entropy, which wait while there is live output.
-    backlog: VecDeque<Vec<u8>>,
+    backlog: VecDeque<BacklogFrame>,
     backlog_length: usize,
-    /// The first tick since the backlog was last empty.
-    backlog_since: Option<Time>,
     is_responsive: bool,
     is_write_due: bool,
     has_paced_push: bool,
     last_received: Time,
     last_sent: Time,
+}
+
+struct BacklogFrame {
+    bytes: Vec<u8>,
+    /// The query that it answers, unless it is anti-entropy.
+    request_id: Option<PeerRequestId>,
+    /// The first tick since it was queued.
+    queued_at: Option<Time>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -122,11 +132,23 @@ impl Link {
             && !self.is_within_frame
             && let Some(frame) = self.backlog.pop_front()
         {
-            self.backlog_length -= frame.len();
+            self.backlog_length -= frame.bytes.len();
             self.last_sent = now;
-            buffer.extend_from_slice(&frame);
+            buffer.extend_from_slice(&frame.bytes);
         }
-        self.backlog_since = self.backlog_since.filter(|_| self.has_backlog());
+    }
+
+    /// Removes the answers that have waited for [`ANSWER_TIMEOUT`], and returns their requests.
+    fn expire_answers(&mut self, now: Time) -> Vec<PeerRequestId> {
+        let mut request_ids = Vec::new();
+        self.backlog.retain_mut(|frame| {
+            let is_expired = now >= *frame.queued_at.get_or_insert(now) + ANSWER_TIMEOUT;
+            let Some(request_id) = frame.request_id.filter(|_| is_expired) else { return true };
+            request_ids.push(request_id);
+            self.backlog_length -= frame.bytes.len();
+            false
+        });
+        request_ids
     }
 }
 
@@ -142,7 +164,6 @@ impl Router {
             is_within_frame: false,
             backlog: VecDeque::new(),
             backlog_length: 0,
-            backlog_since: None,
             is_responsive: true,
             is_write_due: false,
             has_paced_push: false,
@@ -252,11 +273,20 @@ impl Router {
             && self.is_responsive(peer)
     }
 
+    pub(super) fn is_link_full(&self, peer: Peer, now: Time) -> bool {
+        let link = peer.link.and_then(|connection| self.links.get(connection));
+        link.is_some_and(|link| link.live.len() > MAX_LIVE_LENGTH) && self.is_link_behind(peer, now)
+    }
+
     pub(super) fn is_congested(&self, peer: Peer, now: Time) -> bool {
         let link = peer.link.and_then(|connection| self.links.get(connection));
         link.is_some_and(|link| {
             link.backlog_length > MAX_BACKLOG_LENGTH
-                || link.backlog_since.is_some_and(|since| now > since + MAX_BACKLOG_AGE)
+                || link
+                    .backlog
+                    .front()
+                    .and_then(|frame| frame.queued_at)
+                    .is_some_and(|since| now > since + MAX_BACKLOG_AGE)
         })
     }
 
@@ -295,7 +325,12 @@ impl Router {
             };
             if is_backlog {
                 link.backlog_length += encoding.len();
-                link.backlog.push_back(std::mem::take(&mut encoding));
+                let request_id = match frame {
+                    PeerFrame::Answer { request_id, .. } => Some(request_id),
+                    _ => None,
+                };
+                let bytes = std::mem::take(&mut encoding);
+                link.backlog.push_back(BacklogFrame { bytes, request_id, queued_at: None });
             } else {
                 link.live.extend_from_slice(&encoding);
             }
@@ -330,14 +365,14 @@ impl Router {
 
     pub(super) fn maintain_links(&mut self, now: Time) {
         let (mut silent, mut idle, mut connected) = (Vec::new(), Vec::new(), Vec::new());
+        let mut expired = Vec::new();
         for (connection, link) in self.links.iter_mut().filter(|(_, link)| !link.is_closing()) {
             connected.push(link.id);
             if !link.live.is_empty() {
                 link.live_since.get_or_insert(now);
             }
-            if !link.backlog.is_empty() {
-                link.backlog_since.get_or_insert(now);
-            }
+            let peer = Peer { id: link.id, link: Some(connection) };
+            expired.extend(link.expire_answers(now).into_iter().map(|id| (peer, id)));
             let is_responsive = now <= link.last_received + RESPONSE_TIMEOUT;
             if std::mem::replace(&mut link.is_responsive, is_responsive) != is_responsive {
                 tracing::debug!(relay = %link.id, is_responsive, "link changed state");
@@ -351,10 +386,13 @@ impl Router {
                 && !link.is_write_due
                 && now >= link.last_sent + HEARTBEAT_INTERVAL
             {
-                idle.push(Peer { id: link.id, link: Some(connection) });
+                idle.push(peer);
             }
         }
         silent.into_iter().for_each(|connection| self.begin_close(connection, "timeout"));
+        for (peer, request_id) in expired {
+            self.send(peer, PeerFrame::Answer { request_id, result: Err(OVERLOADED) });
+        }
         self.send_to_all(idle, PeerFrame::Heartbeat);
         if now >= self.next_dial && !self.is_shutting_down {
             self.next_dial = now + DIAL_INTERVAL;

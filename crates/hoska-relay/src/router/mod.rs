@@ -7,6 +7,7 @@
 mod admission;
 mod delivery;
 mod link;
+mod outages;
 mod probe;
 mod publish;
 mod query;
@@ -23,6 +24,7 @@ use hoska_wire::{RelayId, SignedDirectory};
 
 use self::delivery::Deliveries;
 use self::link::Link;
+use self::outages::Outages;
 use self::probe::Probes;
 use self::publish::Publishes;
 use self::query::PendingQuery;
@@ -59,6 +61,7 @@ pub(crate) struct Router {
     advertised_state: HolderState,
     routes: Vec<Route>,
     are_routes_stale: bool,
+    outages: Outages,
     /// What devices have been told.
     unreachable_relays: Vec<RelayId>,
     /// What the holder has been told.
@@ -96,6 +99,7 @@ impl Router {
             advertised_state: HolderState { is_available: true, ..HolderState::default() },
             routes: routes::create_routes(),
             are_routes_stale: true,
+            outages: Outages::default(),
             unreachable_relays: Vec::new(),
             substitutes: Substitutes::new(),
             deliveries: Deliveries::default(),
@@ -286,6 +290,7 @@ impl Endpoint for Router {
         let is_available = !self.is_shutting_down && !self.probes.is_holder_stalled(now);
         self.set_state(HolderState { is_available, ..self.state });
         self.finish_step(now);
+        self.report_unreachable_relays(now);
         self.expire_deliveries(now);
         self.advance_publishes(now);
         self.advance_queries(now);

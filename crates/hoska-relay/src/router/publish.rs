@@ -174,8 +174,13 @@ impl Router {
             peers.extend(stand_ins);
         }
         if !peers.is_empty() {
-            let to_attempt = |peer: &Peer| Attempt { peer: *peer, started_at: now, result: None };
-            publish.attempts.extend(peers.iter().map(to_attempt));
+            // A copy would expire in the queue of a full link, and its retries would follow it.
+            peers.retain(|&peer| {
+                let is_full = self.is_link_full(peer, now);
+                let result = is_full.then_some(Err(OVERLOADED));
+                publish.attempts.push(Attempt { peer, started_at: now, result });
+                !is_full
+            });
             let envelopes = publish.request.envelopes.clone();
             self.send_to_all(peers, PeerFrame::Publish { request_id, topic, class, envelopes });
         }

@@ -161,12 +161,13 @@ impl Router {
         }
         self.send_topics(added, PeerFrame::Subscribe);
         self.send_topics(removed, PeerFrame::Unsubscribe);
+        // Devices choose the holders for a `Resync` by this report.
+        self.report_unreachable_relays(now);
         self.resync_topics(resynced_topics);
         self.advance_publishes(now);
         self.advance_queries(now);
         self.advertise_state();
         self.report_readiness();
-        self.report_unreachable_relays();
         self.report_substitutes();
     }
 
@@ -204,12 +205,10 @@ impl Router {
 
     /// Names the relays that do not respond, which may save events that this edge would never see.
     /// A device that reaches one of them can listen there too.
-    fn report_unreachable_relays(&mut self) {
+    pub(super) fn report_unreachable_relays(&mut self, now: Time) {
         let relays = self.topology.directory().relays.iter().map(|relay| relay.id);
-        let mut relays: Vec<_> = relays.filter(|id| !self.is_reachable(id)).collect();
-        if self.is_starting {
-            relays.clear();
-        }
+        let relays = relays.filter(|id| !self.is_starting && !self.is_reachable(id)).collect();
+        let relays = self.outages.select_reported(relays, now);
         if relays != self.unreachable_relays {
             for shard in 0..self.context.shard_count {
                 self.send_to_shard(shard, ShardInput::Unreachable(relays.clone()));

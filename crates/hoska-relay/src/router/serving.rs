@@ -7,7 +7,7 @@ use std::collections::HashMap;
 
 use hoska_wire::frame::{EnvelopeBatch, Refusal};
 use hoska_wire::placement::get_partition;
-use hoska_wire::query::{MAX_PAGE_BYTES, Query};
+use hoska_wire::query::{Answer, MAX_PAGE_BYTES, Query};
 use hoska_wire::{Class, Envelope, Topic, WrapHint};
 
 use super::Router;
@@ -97,7 +97,9 @@ impl Router {
         query: Query,
         now: Time,
     ) {
-        if self.try_admit_read(peer, get_query_cost(&query), now) {
+        // Most comparisons have short answers, which do not wait for the backlog.
+        let has_room = matches!(query, Query::Compare(_)) || !self.is_congested(peer, now);
+        if has_room && self.try_admit_read(get_query_cost(&query)) {
             let is_complete = self.is_complete(get_partition(&topic));
             let job = ReadJob::Query { peer, request_id, topic, wrap_hint, query, is_complete };
             self.messages.push(Message::Reader(job));
@@ -114,7 +116,7 @@ impl Router {
         request: PullRequest,
         now: Time,
     ) {
-        if self.try_admit_read(peer, request.get_cost(), now) {
+        if !self.is_congested(peer, now) && self.try_admit_read(request.get_cost()) {
             self.messages.push(Message::Reader(ReadJob::Pull { peer, request_id, topic, request }));
         } else {
             let frame = ReplicationFrame::Pulled { request_id, result: Err(OVERLOADED) };
@@ -122,8 +124,8 @@ impl Router {
         }
     }
 
-    fn try_admit_read(&mut self, peer: Peer, cost: usize, now: Time) -> bool {
-        let is_admitted = self.serving.read_cost < MAX_READ_COST && !self.is_congested(peer, now);
+    fn try_admit_read(&mut self, cost: usize) -> bool {
+        let is_admitted = self.serving.read_cost < MAX_READ_COST;
         if is_admitted {
             self.serving.read_cost += cost;
         }
@@ -134,6 +136,7 @@ impl Router {
     pub(super) fn finish_read(&mut self, peer: Peer, mut frame: PeerFrame, cost: usize, now: Time) {
         self.serving.read_cost -= cost;
         if let PeerFrame::Answer { result, .. } = &mut frame
+            && !result.as_ref().is_ok_and(|it| matches!(it.answer, Answer::Compare(_)))
             && self.is_congested(peer, now)
         {
             *result = Err(OVERLOADED);

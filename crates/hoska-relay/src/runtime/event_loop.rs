@@ -239,7 +239,10 @@ impl<E: Endpoint> EventLoop<E> {
 
     fn fail(&mut self, key: ConnectionKey, error: &io::Error, now: Time) {
         tracing::debug!(%error, "connection ended");
-        self.sockets[key.index as usize] = None;
+        if let Some(socket) = self.sockets[key.index as usize].take() {
+            // Otherwise the kernel retransmits its unsent output, outside the uplink's windows.
+            _ = socket2::SockRef::from(&socket.stream.socket).set_linger(Some(Duration::ZERO));
+        }
         self.endpoint.close(key, now);
     }
 }

@@ -16,7 +16,7 @@ use super::Shard;
 use super::outbox::{Generation, SharedFrame};
 use super::requests::to_limit_error;
 use crate::endpoint::{ConnectionKey, Time};
-use crate::message::RouterInput;
+use crate::message::{OVERLOADED, RouterInput};
 use crate::rate_limit::RateLimit;
 
 /// Waiting for more than one full TLS record saves little.
@@ -114,6 +114,13 @@ impl Shard {
         // A device ignores what a demoted edge delivers, and compares again.
         if mode == SubscriptionMode::Audit && self.delivery_delay.is_some() {
             session.outbox.discard_live(&changed_handles);
+        }
+        // It also ignores the answers to the queries of its previous role.
+        if !changed_handles.is_empty() {
+            let (request_ids, length) = session.outbox.discard_backlog();
+            self.query_memory -= length;
+            request_ids.into_iter().for_each(|id| self.refuse(connection, id, OVERLOADED, now));
+            self.dispatch_queries(connection, now);
         }
         if !new_topics.is_empty() {
             self.send_to_router(RouterInput::Subscribe { shard: self.index, topics: new_topics });

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use hoska_wire::frame::{FrontCoded, Handle, RelayFrame};
+use hoska_wire::frame::{FrontCoded, Handle, RelayFrame, RequestId};
 use hoska_wire::query::Answer;
 use hoska_wire::{ShortId, codec};
 
@@ -75,7 +75,7 @@ pub(super) struct Outbox {
     skipped_handles: BTreeSet<Handle>,
     responses: Vec<u8>,
     short_answers: Vec<u8>,
-    long_answers: VecDeque<Vec<u8>>,
+    long_answers: VecDeque<(RequestId, Vec<u8>)>,
     answers_length: usize,
 }
 
@@ -122,13 +122,18 @@ impl Outbox {
     }
 
     /// Queues the `frame` that contains `answer`, and returns the length that it occupies.
-    pub fn push_answer(&mut self, frame: &RelayFrame, answer: &Answer) -> usize {
+    pub fn push_answer(
+        &mut self,
+        request_id: RequestId,
+        frame: &RelayFrame,
+        answer: &Answer,
+    ) -> usize {
         let mut bytes = Vec::new();
         codec::write_frame(frame, &mut bytes);
         let length = bytes.len();
         self.answers_length += length;
         if is_backlog(answer, length) {
-            self.long_answers.push_back(bytes);
+            self.long_answers.push_back((request_id, bytes));
         } else {
             self.short_answers.append(&mut bytes);
         }
@@ -156,6 +161,13 @@ impl Outbox {
     pub fn discard_live(&mut self, handles: &BTreeSet<Handle>) {
         self.live.retain(|(handle, _)| !handles.contains(handle));
         self.live_length = self.live.iter().map(|(_, frame)| frame.0.len()).sum();
+    }
+
+    /// Drops the long answers. Returns their requests and their total length.
+    pub fn discard_backlog(&mut self) -> (Vec<RequestId>, usize) {
+        let length = self.long_answers.iter().map(|(_, answer)| answer.len()).sum();
+        self.answers_length -= length;
+        (self.long_answers.drain(..).map(|(request_id, _)| request_id).collect(), length)
     }
 
     /// Appends the responses to `buffer`. Returns the number of subscriptions told to resync.
@@ -193,7 +205,7 @@ impl Outbox {
     pub fn take_backlog(&mut self, buffer: &mut Vec<u8>, max_length: usize) -> usize {
         let (end, answer_count) = (buffer.len() + max_length, self.long_answers.len());
         while buffer.len() < end
-            && let Some(answer) = self.long_answers.pop_front()
+            && let Some((_, answer)) = self.long_answers.pop_front()
         {
             self.answers_length -= answer.len();
             buffer.extend_from_slice(&answer);

@@ -6,6 +6,9 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use hoska_wire::Class;
+use hoska_wire::query::Query;
+
 use super::quota::Quota;
 use crate::endpoint::{ConnectionKey, Time};
 use crate::message::DeviceQuery;
@@ -22,6 +25,8 @@ const ENTRY_OVERHEAD: usize = 256;
 const RANK_COST_PER_SECOND: u32 = 16 << 10;
 /// Bounds how long a finished download counts against its credential.
 const MAX_RANK_LEAD: Duration = Duration::from_secs(2);
+/// A device sends nothing to a group until it has the control events.
+const MAX_CONTROL_RANK_LEAD: Duration = Duration::from_millis(250);
 const MIN_RELEASE_COUNT: usize = 1;
 
 #[derive(Default)]
@@ -47,7 +52,12 @@ pub(super) fn assign_rank(quota: &mut Quota, query: &DeviceQuery, now: Time) -> 
     let rank = quota.page_rank.max(now);
     let charge = Duration::from_secs(query.cost as u64) / RANK_COST_PER_SECOND;
     quota.page_rank = (rank + charge).min(now + MAX_RANK_LEAD);
-    rank
+    match query.query {
+        Query::Read { range, .. } if range.class == Class::Control => {
+            rank.min(now + MAX_CONTROL_RANK_LEAD)
+        }
+        _ => rank,
+    }
 }
 
 impl PageQueue {
@@ -110,7 +120,6 @@ impl PageQueue {
 #[cfg(test)]
 mod tests {
     use hoska_wire::frame::{Holder, RequestId};
-    use hoska_wire::query::Query;
     use hoska_wire::{Topic, WrapHint};
 
     use super::*;

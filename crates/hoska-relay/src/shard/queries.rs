@@ -90,8 +90,8 @@ impl Shard {
             return;
         };
         session.requests.query_cost -= released_cost;
-        if let RelayFrame::Answer { answer, .. } = frame {
-            self.query_memory += session.outbox.push_answer(frame, answer);
+        if let RelayFrame::Answer { request_id, answer, .. } = frame {
+            self.query_memory += session.outbox.push_answer(*request_id, frame, answer);
             self.scheduler.write_now(connection, &mut session.write_state, now);
         } else {
             self.respond(connection, frame, now);

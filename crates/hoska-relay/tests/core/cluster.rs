@@ -29,6 +29,7 @@ pub struct Node {
     pub storage: Arc<MemoryStorage>,
     pub relay: Option<Relay>,
     pub is_paused: bool,
+    pub is_backlog_paused: bool,
     ends: BTreeMap<Connection, End>,
     writable: BTreeSet<Connection>,
 }
@@ -55,6 +56,8 @@ pub struct Cluster {
     pub directory: Directory,
     /// Nothing passes from the first relay to the second.
     pub cuts: BTreeSet<(RelayIndex, RelayIndex)>,
+    /// The socket from the first relay to the second accepts no output.
+    pub blocked_links: BTreeSet<(RelayIndex, RelayIndex)>,
     /// The bytes that relays have sent to each other.
     pub link_bytes: usize,
     operator_key: SigningKey,
@@ -77,6 +80,7 @@ impl Cluster {
             devices: Vec::new(),
             directory: Directory { version: 1, ..Directory::default() },
             cuts: BTreeSet::new(),
+            blocked_links: BTreeSet::new(),
             link_bytes: 0,
             operator_key: derive_key(255),
         };
@@ -102,8 +106,16 @@ impl Cluster {
             let (key, topology, limits) =
                 (derive_key(index as u8), topology.clone(), limits.clone());
             let options = RelayOptions { key, topology, limits, omission_filter: None };
-            let (storage, relay, is_paused, ends, writable) = Default::default();
-            self.nodes.push(Node { options, storage, relay, is_paused, ends, writable });
+            let (storage, relay, is_paused, is_backlog_paused, ends, writable) = Default::default();
+            self.nodes.push(Node {
+                options,
+                storage,
+                relay,
+                is_paused,
+                is_backlog_paused,
+                ends,
+                writable,
+            });
             self.restart(index);
         }
     }
@@ -368,13 +380,18 @@ impl Cluster {
         let (Some(relay), Some(end)) = (&mut node.relay, node.ends.get(&connection)) else {
             return;
         };
-        if matches!(end.remote, Remote::Device(device) if self.devices[device].is_reading_paused) {
+        if matches!(end.remote, Remote::Device(device) if self.devices[device].is_reading_paused)
+            || matches!(end.remote, Remote::Relay(other, _) if self.blocked_links.contains(&(index, other)))
+        {
             node.writable.insert(connection);
             return;
         }
         let (mut bytes, mut state) = (Vec::new(), OutputState::More);
         while state == OutputState::More {
-            state = relay.take_output(connection, &mut bytes, self.now);
+            state = match node.is_backlog_paused {
+                true => relay.take_live_output(connection, &mut bytes, self.now),
+                false => relay.take_output(connection, &mut bytes, self.now),
+            };
         }
         match end.remote {
             Remote::Device(device) => self.devices[device].receive(&bytes),

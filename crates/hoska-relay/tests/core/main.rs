@@ -8,6 +8,7 @@ mod delivery;
 mod device;
 mod directory;
 mod failures;
+mod overload;
 mod random_faults;
 mod retention;
 mod saving;
