@@ -38,6 +38,9 @@ const REPLACEMENT_DELAY: Range<Duration> = Duration::from_secs(1)..Duration::fro
 const MAX_FIRST_STANDBY_DELAY: Duration = Duration::from_secs(2);
 /// An attempt that takes longer than this is joined by one to the next relay.
 const ATTEMPT_STAGGER: Duration = Duration::from_secs(1);
+/// The whole fleet dials the relays that are reported unreachable. This leaves time to catch up
+/// within ten seconds at one that returns on another side of a partition.
+const LISTENER_ATTEMPT_INTERVAL: Duration = Duration::from_secs(6);
 
 /// A paused relay accepts connections too, so a device without an edge tries this many at the full
 /// rate before it concludes that they are busy.
@@ -50,12 +53,16 @@ pub(super) enum Need {
     Urgent,
     /// Only the standby is missing.
     Relaxed,
+    /// The edge or the standby does not reach some relays, which have probably failed.
+    Listener,
 }
 
 struct Candidate {
     entry: RelayEntry,
     failure_count: u32,
     retry_time: Time,
+    /// Replaces `retry_time` for [`Need::Listener`], if it is later.
+    listener_retry_time: Time,
 }
 
 pub(super) struct Dialer {
@@ -96,7 +103,12 @@ impl Dialer {
         entries.sort_by_cached_key(|entry| {
             blake3::derive_key(RANK_CONTEXT, &[self.inbox.0, entry.id.0].concat())
         });
-        let to_candidate = |entry| Candidate { entry, failure_count: 0, retry_time: Time::ZERO };
+        let to_candidate = |entry| Candidate {
+            entry,
+            failure_count: 0,
+            retry_time: Time::ZERO,
+            listener_retry_time: Time::ZERO,
+        };
         self.candidates = entries.into_iter().map(to_candidate).collect();
     }
 
@@ -113,21 +125,23 @@ impl Dialer {
         now: Time,
     ) -> Option<(&RelayEntry, Time)> {
         let (time, doubling_count) = match need {
-            Need::Urgent => (self.urgent_time, queued_count.saturating_sub(URGENT_QUEUED_COUNT)),
+            Need::Urgent | Need::Listener => {
+                (self.urgent_time, queued_count.saturating_sub(URGENT_QUEUED_COUNT))
+            }
             Need::Relaxed => (self.urgent_time.max(self.relaxed_time), 2 * queued_count),
         };
         let stagger = ATTEMPT_STAGGER * (1 << doubling_count.min(6));
         let earliest =
             now.max(time).max(self.last_attempt_time.map_or(now, |start| start + stagger));
         let candidates = self.candidates.iter().filter(|candidate| is_usable(&candidate.entry));
+        let get_time = |candidate: &Candidate| match need {
+            Need::Listener => earliest.max(candidate.retry_time).max(candidate.listener_retry_time),
+            _ => earliest.max(candidate.retry_time),
+        };
         let best = candidates.min_by_key(|candidate| {
-            (
-                candidate.retry_time.max(earliest),
-                candidate.entry.is_draining,
-                candidate.failure_count,
-            )
+            (get_time(candidate), candidate.entry.is_draining, candidate.failure_count)
         })?;
-        Some((&best.entry, best.retry_time.max(earliest)))
+        Some((&best.entry, get_time(best)))
     }
 
     pub fn record_attempt(&mut self, now: Time) {
@@ -149,7 +163,16 @@ impl Dialer {
     }
 
     /// Records an attempt that was never welcomed.
-    pub fn record_failure(&mut self, started_at: Time, was_accepted: bool, now: Time) {
+    pub fn record_failure(
+        &mut self,
+        relay: RelayId,
+        started_at: Time,
+        was_accepted: bool,
+        now: Time,
+    ) {
+        if let Some(candidate) = self.candidates.iter_mut().find(|it| it.entry.id == relay) {
+            candidate.listener_retry_time = started_at + LISTENER_ATTEMPT_INTERVAL;
+        }
         self.last_attempt_time.take_if(|time| *time == started_at);
         self.urgent_time = self
             .urgent_time

@@ -33,6 +33,9 @@ const MIN_REQUEST_GAP: Duration = Duration::from_millis(60);
 const CONTROL_ONLY: Epoch = Epoch::MAX;
 const MAX_RANGE_COUNT: usize = 16;
 const MAX_OFFER_DELAY: Duration = Duration::from_millis(1500);
+/// Under live traffic most requests differ by a message in flight. A member that has just found no
+/// gap at the stand-in waits this long before it compares the same epochs again.
+const EMPTY_OFFER_INTERVAL: Duration = Duration::from_secs(4);
 /// The number of members that have started an offer doubles this often within the delay. The first
 /// one has usually filled the gap before most others compare.
 const OFFER_DOUBLING_COUNT: f64 = 10.0;
@@ -60,6 +63,8 @@ struct Outage {
     recent_epoch: Epoch,
     request_time: Time,
     offer: Option<Offer>,
+    /// The first epoch and the end time of the last offer that found no gap.
+    last_empty_offer: Option<(Epoch, Time)>,
 }
 
 /// The answer to the requests of other members.
@@ -122,8 +127,16 @@ impl History {
             // The members that were connected all get here at once, and lack little.
             let max_delay = if is_caught_up { REQUEST_INTERVAL } else { Duration::ZERO };
             let request_time = now + self.rng.random_range(Duration::ZERO..=max_delay);
-            self.outages
-                .insert(topic, Outage { first_epoch, recent_epoch, request_time, offer: None });
+            self.outages.insert(
+                topic,
+                Outage {
+                    first_epoch,
+                    recent_epoch,
+                    request_time,
+                    offer: None,
+                    last_empty_offer: None,
+                },
+            );
         }
         self.unreachable_relays = Some(unreachable.clone());
         Ok(())
@@ -231,8 +244,10 @@ impl History {
                 && offer.open_classes.remove(&class)
                 && offer.open_classes.is_empty()
         };
-        let offer = self.outages.get_mut(&topic).and_then(|it| it.offer.take_if(is_finished));
+        let Some(outage) = self.outages.get_mut(&topic) else { return Ok(()) };
+        let offer = outage.offer.take_if(is_finished);
         let Some(Offer { first_epoch, gaps, .. }) = offer else { return Ok(()) };
+        outage.last_empty_offer = gaps.is_empty().then_some((first_epoch, now));
         let (digests, mut gaps) = (sum_classes(replica, topic)?, Vec::from_iter(gaps));
         gaps.shuffle(&mut self.rng);
         let mut offered_count = 0;
@@ -254,9 +269,15 @@ impl History {
 
     fn schedule_offer(&mut self, topic: Topic, first_epoch: Epoch, now: Time) {
         let Some(outage) = self.outages.get_mut(&topic) else { return };
+        if outage.last_empty_offer.take_if(|(epoch, _)| first_epoch < *epoch).is_some() {
+            outage.offer.take_if(|offer| offer.start_time.is_some());
+        }
         let offer = outage.offer.get_or_insert_with(|| {
             let fraction = 1.0 + self.rng.random::<f64>().log2() / OFFER_DOUBLING_COUNT;
-            let start_time = Some(now + MAX_OFFER_DELAY.mul_f64(fraction.max(0.0)));
+            let min_time = outage
+                .last_empty_offer
+                .map_or(now, |(_, time)| now.max(time + EMPTY_OFFER_INTERVAL));
+            let start_time = Some(min_time + MAX_OFFER_DELAY.mul_f64(fraction.max(0.0)));
             Offer {
                 first_epoch,
                 start_time,

@@ -17,6 +17,8 @@ const MAX_TOLERANCE: Duration = Duration::from_secs(3);
 const LATENESS_MEMORY: Duration = Duration::from_secs(60);
 /// Pages take less than this. A single large event on a slow link can take any time.
 const LONG_FRAME_TIME: Duration = Duration::from_secs(2);
+/// A link with a shorter round trip is not 2G.
+const SLOW_ROUND_TRIP: Duration = Duration::from_millis(150);
 /// A drained input buffer above this capacity is freed, so that an idle device stays small.
 const MAX_IDLE_CAPACITY: usize = 16 << 10;
 
@@ -175,6 +177,10 @@ impl Link {
     pub fn get_heartbeat_time(&self) -> Time {
         self.response_time
             .unwrap_or(self.last_progress + self.heartbeat_interval.unwrap_or_default())
+    }
+
+    pub fn is_fast(&self) -> bool {
+        self.round_trip < SLOW_ROUND_TRIP
     }
 
     pub fn is_established(&self) -> bool {

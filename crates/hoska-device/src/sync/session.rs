@@ -68,6 +68,7 @@ impl Session {
     }
 
     pub fn dispatch_queries(&mut self, link: &mut Link, now: Time) {
+        let is_link_fast = link.is_fast();
         let send = |OutgoingQuery { topic, wrap_hint, holder, query }| {
             link.send_request(|request_id| DeviceFrame::Query {
                 request_id,
@@ -77,7 +78,7 @@ impl Session {
                 query,
             })
         };
-        self.reconciler.dispatch_queries(send, now);
+        self.reconciler.dispatch_queries(send, is_link_fast, now);
     }
 
     /// Returns `None` if the delivery is corrupt.
@@ -93,7 +94,7 @@ impl Session {
         let link = links.get(self.connection)?;
         let start = self.reconciler.get_stall_start()?.max(link.last_long_frame_progress);
         let timeout = if self.mode == SubscriptionMode::Deliver && links.has_working_standby(now) {
-            QUERY_TIMEOUT * links.get_timeout_factor(now)
+            QUERY_TIMEOUT * links.get_stall_factor(now)
         } else {
             CLOSING_QUERY_TIMEOUT
         };

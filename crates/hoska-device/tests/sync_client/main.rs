@@ -6,6 +6,7 @@ mod catch_up;
 mod failover;
 mod faulty_relays;
 mod history;
+mod overload;
 mod publishing;
 mod replica;
 mod world;

@@ -11,6 +11,7 @@ use hoska_relay::storage::MemoryStorage;
 use hoska_relay::{Action, Connection, Limits, OutputState, Relay, RelayOptions, Topology};
 use hoska_wire::frame::{DeviceFrame, RelayFrame};
 use hoska_wire::network::NETWORK_FORMAT_VERSION;
+use hoska_wire::placement::{get_partition, rank_relays};
 use hoska_wire::signature::SigningKey;
 use hoska_wire::{Credential, Directory, Network, RelayEntry, RelayId, Topic, codec};
 
@@ -56,6 +57,8 @@ pub struct TestDevice {
 pub struct TestRelay {
     /// Drops all traffic without closing any connection.
     pub is_silent: bool,
+    /// Resets the devices' connection attempts.
+    pub is_port_closed: bool,
     /// Only relays on the same side reach each other.
     pub side: usize,
     /// Replaces each frame that the relay sends to devices.
@@ -107,10 +110,14 @@ impl Transport for RecordedCalls {
     }
 }
 
+type Traffic = BTreeMap<&'static str, (usize, usize)>;
+
 pub struct World {
     pub now: Time,
     pub devices: Vec<TestDevice>,
     pub relays: Vec<TestRelay>,
+    /// The number and the bytes of the devices' frames by kind, and of their attempts as `Connect`.
+    pub traffic: Traffic,
     /// What new devices start with.
     network: Network,
     operator_key: SigningKey,
@@ -144,6 +151,7 @@ impl World {
             now: Time::ZERO,
             devices: Vec::new(),
             relays: Vec::new(),
+            traffic: BTreeMap::new(),
             network,
             operator_key,
             directory,
@@ -243,6 +251,12 @@ impl World {
         self.relays.iter().position(|relay| relay.key.public_key() == id).unwrap()
     }
 
+    /// Returns the indices of the homes of `topic`, then those of its stand-ins.
+    pub fn rank_holders(&self, topic: Topic) -> Vec<usize> {
+        let ids = rank_relays(&self.directory, get_partition(&topic));
+        ids.into_iter().map(|id| self.find_relay(id)).collect()
+    }
+
     pub fn set_offline(&mut self, device: usize, is_offline: bool) {
         self.devices[device].client.set_offline(is_offline);
         self.devices[device].has_input = true;
@@ -304,6 +318,7 @@ impl World {
         let options = RelayOptions { key: key.clone(), topology, limits, omission_filter: None };
         TestRelay {
             is_silent: false,
+            is_port_closed: false,
             side: 0,
             tamper: Box::new(|frame| vec![frame]),
             ignore: |_| false,
@@ -345,6 +360,9 @@ impl World {
     fn handle_event(&mut self, event: Event) {
         let now = self.now;
         match event {
+            Event::Handshake { device, connection, relay } if self.relays[relay].is_port_closed => {
+                self.handle_event(Event::Closed(Endpoint::Device(device, connection)));
+            }
             Event::Handshake { device, connection, relay } if !self.relays[relay].is_silent => {
                 let node = &mut self.relays[relay];
                 node.handshake_count += 1;
@@ -383,6 +401,7 @@ impl World {
         device.client.step(&mut device.replica, &mut calls, self.now);
         let handshake_time = self.now.max(device.idle_times[1]) + 2 * device.profile.round_trip;
         for (connection, relay) in calls.connects {
+            count_traffic(&mut self.traffic, "Connect", 0);
             let relay = self.find_relay(relay);
             let (node, mut time) = (&mut self.relays[relay], handshake_time);
             if !node.is_silent && !node.handshake_cost.is_zero() {
@@ -400,6 +419,13 @@ impl World {
             let (mut input, mut output) = (BytesMut::from(&bytes[..]), Vec::new());
             while let Some(payload) = codec::split_frame(&mut input).unwrap() {
                 let frame = codec::decode(&payload).unwrap();
+                let kind = match frame {
+                    DeviceFrame::Query { .. } => "Query",
+                    DeviceFrame::Publish { .. } => "Publish",
+                    DeviceFrame::Broadcast { .. } => "Request",
+                    _ => "Other",
+                };
+                count_traffic(&mut self.traffic, kind, payload.len());
                 if !(self.relays[relay].ignore)(&frame) {
                     codec::write_frame(&frame, &mut output);
                 }
@@ -460,6 +486,16 @@ impl World {
                 input.extend_from_slice(&std::mem::take(&mut bytes));
                 while let Some(payload) = codec::split_frame(input).unwrap() {
                     for frame in (node.tamper)(codec::decode(&payload).unwrap()) {
+                        let kind = match frame {
+                            RelayFrame::Deliver { .. } => "Deliver",
+                            RelayFrame::Announce(_) => "Announce",
+                            RelayFrame::Answer { .. } => "Answer",
+                            RelayFrame::Refused { .. } => "Refused",
+                            RelayFrame::Broadcast { .. } => "Broadcast",
+                            RelayFrame::Resync(_) => "Resync",
+                            _ => "Other",
+                        };
+                        count_traffic(&mut self.traffic, kind, payload.len());
                         codec::write_frame(&frame, &mut bytes);
                     }
                 }
@@ -508,4 +544,9 @@ impl World {
         self.events.insert((time, self.next_sequence), event);
         self.next_sequence += 1;
     }
+}
+
+fn count_traffic(traffic: &mut Traffic, kind: &'static str, length: usize) {
+    let (count, total_length) = traffic.entry(kind).or_default();
+    (*count, *total_length) = (*count + 1, *total_length + length);
 }

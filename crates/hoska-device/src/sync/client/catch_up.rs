@@ -161,7 +161,8 @@ impl Client {
                 edge.reconciler.schedule_rounds(topic, &[class], policy, now);
             }
         }
-        let mut homes = self.links.list_homes(topic);
+        let mut homes = self.links.list_reachable_homes(auditor.connection, topic);
+        auditor.reconciler.set_polled(topic, homes.is_empty());
         homes.retain(|home| *home != edge_relay);
         homes.sort_by_key(|home| (Some(*home) == first_holder, *home != auditor_relay));
         let preferred = homes.into_iter().map(Holder::Exactly).collect();

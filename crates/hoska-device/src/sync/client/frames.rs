@@ -117,6 +117,8 @@ impl Client {
     fn handle_resync(&mut self, connection: ConnectionId, topic: Topic, now: Time) {
         match &mut self.edge {
             Some(edge) if edge.connection == connection => {
+                let homes = self.links.list_reachable_homes(connection, topic);
+                edge.reconciler.set_polled(topic, homes.is_empty());
                 edge.reconciler.schedule_rounds(topic, &SYNCED_CLASSES, UploadPolicy::Confirm, now);
             }
             _ => self.schedule_audits(connection, topic, now),

@@ -12,7 +12,8 @@ use super::Client;
 use crate::Error;
 use crate::replica::{Replica, Request};
 use crate::sync::audit::Omission;
-use crate::sync::reconciler::Fetch;
+use crate::sync::reconciler::{Fetch, SYNCED_CLASSES};
+use crate::sync::session::Session;
 use crate::sync::{ConnectionId, Time};
 
 /// Bounds the polling rate if the replica has more due requests than it returns at once.
@@ -52,15 +53,22 @@ impl Client {
         Ok(())
     }
 
-    /// Members are not asked for events that a running download may still bring. After an outage
-    /// every device would ask, and the members' uploads would displace the downloads.
+    /// Returns whether a running round may still bring the events. After an outage every device
+    /// would ask, and the copies and the members' uploads would displace the downloads. Only a first
+    /// fetch overtakes a backlog of messages.
     fn is_premature(&self, request: &Request, now: Time) -> bool {
-        let (Request::Broadcast { topic, payload }, Some(edge)) = (request, &self.edge) else {
-            return false;
-        };
-        edge.reconciler.is_comparing(*topic, Class::Message, now)
-            && hoska_group::Request::decode(payload)
-                .is_ok_and(|it| it.kind == RequestKind::LostEvents)
+        let Some(Session { reconciler, .. }) = &self.edge else { return false };
+        match request {
+            Request::Fetch { topic, attempt, .. } => {
+                reconciler.is_downloading(*topic, Class::Control)
+                    || (*attempt > 0 && reconciler.is_downloading(*topic, Class::Message))
+            }
+            Request::Broadcast { topic, payload } => {
+                SYNCED_CLASSES.iter().any(|class| reconciler.is_comparing(*topic, *class, now))
+                    && hoska_group::Request::decode(payload)
+                        .is_ok_and(|it| it.kind == RequestKind::LostEvents)
+            }
+        }
     }
 
     /// Attempts alternate between the edge and the standby, so neither can withhold an event.

@@ -257,7 +257,7 @@ impl Peer {
             codec::write_frame(&PeerFrame::Query { request_id, topic, query }, &mut self.output);
             request_id
         };
-        self.reconciler.dispatch_queries(send, now);
+        self.reconciler.dispatch_queries(send, true, now);
         Ok(())
     }
 

@@ -12,6 +12,8 @@ const MIN_PROBE_GRACE: Duration = Duration::from_millis(100);
 const WELCOME_TIMEOUT: Duration = Duration::from_secs(3);
 /// Failovers from an edge that still responds are this far apart, so that they cannot oscillate.
 const SUSPICION_INTERVAL: Duration = Duration::from_secs(10);
+const STALL_MEMORY: Duration = Duration::from_secs(60);
+const REPEATED_STALL_FACTOR: u32 = 4;
 
 /// A test of whether the edge is silent or the device's own link is.
 #[derive(Clone, Copy)]
@@ -34,9 +36,21 @@ impl Links {
         }
     }
 
+    /// Returns by how much to multiply the edge's query timeout. If the standby has stalled too,
+    /// both are probably overloaded, and each swap discards the answers in flight.
+    pub fn get_stall_factor(&self, now: Time) -> u32 {
+        match self.last_stall {
+            Some((id, time)) if Some(id) == self.standby && now < time + STALL_MEMORY => {
+                REPEATED_STALL_FACTOR
+            }
+            _ => self.dialer.get_timeout_factor(now),
+        }
+    }
+
     /// Reacts to a relay that has stopped answering queries.
     pub fn handle_stall(&mut self, connection: ConnectionId, now: Time) {
         if self.edge == Some(connection) && self.is_healthy(self.standby, now) {
+            self.last_stall = Some((connection, now));
             self.swap_roles("edge does not answer queries", now);
         } else {
             self.fail_link(connection, "query timed out", now);

@@ -48,6 +48,8 @@ pub(super) struct Links {
     credential_signature: Signature,
 
     next_suspicion_time: Time,
+    /// The edge that was last demoted for not answering queries, and when.
+    last_stall: Option<(ConnectionId, Time)>,
     next_id: u64,
     opened: Vec<(ConnectionId, RelayEntry)>,
     closed: Vec<ConnectionId>,
@@ -75,6 +77,7 @@ impl Links {
             credential_signature: network.credential.signature,
 
             next_suspicion_time: Time::ZERO,
+            last_stall: None,
             next_id: 0,
             opened: Vec::new(),
             closed: Vec::new(),
@@ -111,10 +114,6 @@ impl Links {
             + self.links.get(&connection).map_or(Duration::ZERO, |link| link.round_trip)
     }
 
-    pub fn get_timeout_factor(&self, now: Time) -> u32 {
-        self.dialer.get_timeout_factor(now)
-    }
-
     pub fn directory(&self) -> &Directory {
         &self.directory
     }
@@ -130,6 +129,15 @@ impl Links {
 
     pub fn list_homes(&self, topic: Topic) -> Vec<RelayId> {
         self.rank_holders(topic).iter().take(HOME_COUNT).copied().collect()
+    }
+
+    /// Lists the homes that the relay of `connection` has not reported as unreachable.
+    pub fn list_reachable_homes(&self, connection: ConnectionId, topic: Topic) -> Vec<RelayId> {
+        let mut homes = self.list_homes(topic);
+        if let Some(link) = self.links.get(&connection) {
+            homes.retain(|home| !link.unreachable_relays.contains(home));
+        }
+        homes
     }
 
     pub fn adopt_directory(&mut self, network: &Network) {
@@ -290,7 +298,7 @@ impl Links {
     }
 
     fn iter_expiries(&self, now: Time) -> impl Iterator<Item = (ConnectionId, Time)> {
-        let factor = self.get_timeout_factor(now);
+        let factor = self.dialer.get_timeout_factor(now);
         self.links.iter().map(move |(connection, link)| {
             let timeout = match link.phase {
                 Phase::Connecting => link.started_at + ABANDON_TIMEOUT,
@@ -313,7 +321,7 @@ impl Links {
     /// standby is replaced in two steps.
     fn find_need(&self, now: Time) -> Option<Need> {
         if self.has_working_standby(now) {
-            self.needs_listener(now).then_some(Need::Urgent)
+            self.needs_listener(now).then_some(Need::Listener)
         } else if self.is_healthy(self.edge, now) && !self.is_partitioned(self.edge) {
             Some(Need::Relaxed)
         } else {
@@ -372,7 +380,7 @@ impl Links {
             _ if self.direct_expiries.contains_key(&connection) => {}
             Phase::Welcomed if self.listener_expiries.contains_key(&connection) => {}
             Phase::Welcomed => self.dialer.record_loss(now),
-            _ => self.dialer.record_failure(started_at, phase != Phase::Connecting, now),
+            _ => self.dialer.record_failure(relay, started_at, phase != Phase::Connecting, now),
         }
         self.remove_link(connection);
         if self.edge.is_none()

@@ -24,10 +24,9 @@ use crate::replica::{Replica, UploadPosition, UploadReport};
 
 /// About half a second of a 2G uplink.
 const MIN_WINDOW: usize = 3 << 10;
-/// A link with a round trip below [`SLOW_ROUND_TRIP`] is not 2G. There, late receipts more often
-/// mean a busy device than a full uplink, and a smaller window would only starve its sends.
+/// On a fast link, late receipts more often mean a busy device than a full uplink, and a smaller
+/// window would only starve its sends.
 const MIN_FAST_WINDOW: usize = 32 << 10;
-const SLOW_ROUND_TRIP: Duration = Duration::from_millis(150);
 /// A longer round trip was measured across a stall, and must not extend the timeouts.
 const MAX_ROUND_TRIP: Duration = Duration::from_secs(1);
 const MAX_WINDOW: usize = 1 << 20;
@@ -155,7 +154,7 @@ impl Publisher {
         now: Time,
     ) -> Result<(), Error> {
         let edge = links.edge().and_then(|edge| links.get(edge));
-        let is_fast = edge.is_some_and(|link| link.round_trip < SLOW_ROUND_TRIP);
+        let is_fast = edge.is_some_and(|link| link.is_fast());
         self.window.set_min_size(if is_fast { MIN_FAST_WINDOW } else { MIN_WINDOW });
         self.loaded_key_length = 0;
         let result = self.use_store(now, |publisher| {

@@ -5,7 +5,9 @@ use hoska_wire::frame::RequestId;
 use hoska_wire::query::MAX_PAGE_BYTES;
 
 use super::task::{PageSize, Task};
-use super::{InFlight, OutgoingQuery, Reconciler};
+use super::{
+    InFlight, MAX_COUNTED_ROUNDS, MIN_WINDOW, MIN_WINDOW_PER_ROUND, OutgoingQuery, Reconciler,
+};
 use crate::sync::Time;
 
 /// Several pages share the window, so that the link is busy while the next request travels.
@@ -16,11 +18,14 @@ impl Reconciler {
     pub fn dispatch_queries(
         &mut self,
         mut send: impl FnMut(OutgoingQuery) -> RequestId,
+        is_link_fast: bool,
         now: Time,
     ) {
-        self.paused_until = self.paused_until.filter(|time| *time > now);
-        while self.paused_until.is_none()
-            && self.in_flight.len() < self.max_in_flight
+        let round_count =
+            if is_link_fast { self.unsettled.len().min(MAX_COUNTED_ROUNDS) } else { 0 };
+        self.window.set_min_size(MIN_WINDOW + round_count * MIN_WINDOW_PER_ROUND);
+        self.paused_until = self.paused_until.map(|pause| pause.filter(|time| *time > now));
+        while self.in_flight.len() < self.max_in_flight
             && let Some(mut task) = self.take_next_task()
         {
             if let Some(rest) = task.split_off_rest(self.get_page_size(PAGES_PER_WINDOW)) {
@@ -51,12 +56,12 @@ impl Reconciler {
     fn take_next_task(&mut self) -> Option<Task> {
         // Messages that arrive before their keys would take the gate's slow path.
         let is_blocked = |task: &Task| {
-            let control = self.topics.get(&task.topic).map(|state| &state.rounds[0]);
-            task.get_priority() == Class::Message
-                && control
-                    .is_some_and(|round| round.task_count > 0 && round.findings.has_differences)
+            task.get_priority() == Class::Message && self.is_downloading(task.topic, Class::Control)
         };
         let (&key, task) = self.queue.iter().find(|(_, task)| !is_blocked(task))?;
+        if self.paused_until[task.get_priority() as usize].is_some() {
+            return None;
+        }
         // Requests of lower priority do not count, so they cannot delay this one.
         let requests = self.in_flight.values();
         let reserved_length: usize = requests

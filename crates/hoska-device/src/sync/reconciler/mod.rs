@@ -34,6 +34,11 @@ use crate::replica::{Replica, TopicInterest};
 const INITIAL_WINDOW: usize = 32 << 10;
 /// Enough to fill a 2G link, whatever the measurements say.
 const MIN_WINDOW: usize = 12 << 10;
+/// On a fast link, late answers mean a busy relay. Equal windows would then make a device in many
+/// groups finish last, so each unsettled round raises the minimum by this much.
+const MIN_WINDOW_PER_ROUND: usize = 2 << 10;
+/// Bounds that increase to one second of a link with 1 Mbit/s.
+const MAX_COUNTED_ROUNDS: usize = 56;
 /// Bounds the memory of a catch-up, and the size of its commits.
 const MAX_WINDOW: usize = 4 << 20;
 const INITIAL_EVENT_LENGTH: usize = 400;
@@ -101,7 +106,8 @@ pub(super) struct Reconciler {
     window: Window,
     /// A moving average. The window would be underused if reservations exceeded the answers.
     event_length: usize,
-    paused_until: Option<Time>,
+    /// Indexed by priority. A refusal pauses its own priority and the lower ones.
+    paused_until: [Option<Time>; Class::ALL.len()],
     stall_start: Option<Time>,
     /// The last ID of each page that is not committed yet.
     page_samples: Vec<ShortId>,
@@ -124,7 +130,7 @@ impl Reconciler {
             max_in_flight,
             window: Window::new(INITIAL_WINDOW, MIN_WINDOW..=MAX_WINDOW),
             event_length: INITIAL_EVENT_LENGTH,
-            paused_until: None,
+            paused_until: Default::default(),
             stall_start: None,
             page_samples: Vec::new(),
             deferred: Vec::new(),
@@ -160,10 +166,30 @@ impl Reconciler {
         })
     }
 
-    /// Fetches events outside any round, starting at the last of `fetch.fallbacks`.
+    /// While a topic is polled by `Resync`, incomplete answers cause no prompt repetitions.
+    pub fn set_polled(&mut self, topic: Topic, is_polled: bool) {
+        if let Some(state) = self.topics.get_mut(&topic) {
+            state.rounds.iter_mut().for_each(|round| round.is_polled = is_polled);
+        }
+    }
+
+    /// Fetches events outside any round, starting at the last of `fetch.fallbacks`. It omits the IDs
+    /// of unfinished fetches, because the replica repeats a request faster than a busy relay answers.
     pub fn fetch_events(&mut self, topic: Topic, wrap_hint: WrapHint, mut fetch: Fetch) {
         let max_count = MAX_QUEUED_FETCHES / if fetch.is_repeated { 2 } else { 1 };
-        if self.queue.len() < max_count && !fetch.ids.is_empty() {
+        if self.queue.len() >= max_count {
+            return;
+        }
+        let mut pending_ids = BTreeSet::<ShortId>::new();
+        for task in self.iter_tasks().filter(|it| it.topic == topic && it.classes.is_empty()) {
+            if let Work::Fetch(pending) = &task.work
+                && (fetch.is_repeated || !pending.is_repeated)
+            {
+                pending_ids.extend(&pending.ids);
+            }
+        }
+        fetch.ids.retain(|id| !pending_ids.contains(id));
+        if !fetch.ids.is_empty() {
             let holder = fetch.fallbacks.pop().unwrap_or(Holder::Any);
             let (classes, work) = (Vec::new(), Work::Fetch(fetch));
             self.enqueue_task(Task { topic, wrap_hint, holder, classes, rank: 0, work });
@@ -175,6 +201,12 @@ impl Reconciler {
         self.topics.get(&topic).map(|state| &state.rounds[class as usize]).is_some_and(|round| {
             round.task_count > 0 || round.next.is_some_and(|(time, _)| time <= now)
         })
+    }
+
+    /// Returns whether a running round is past its first comparison.
+    pub fn is_downloading(&self, topic: Topic, class: Class) -> bool {
+        let round = self.topics.get(&topic).map(|state| &state.rounds[class as usize]);
+        round.is_some_and(|round| round.task_count > 0 && round.findings.has_differences)
     }
 
     /// Returns whether the latest rounds found all of the device's events at complete holders.
@@ -197,11 +229,14 @@ impl Reconciler {
     }
 
     pub fn count_remaining_events(&self) -> u64 {
-        let tasks = self.queue.values().chain(self.in_flight.values().map(|request| &request.task));
-        tasks
+        self.iter_tasks()
             .filter(|task| !task.classes.is_empty())
             .map(Task::count_events)
             .fold(0, u64::saturating_add)
+    }
+
+    fn iter_tasks(&self) -> impl Iterator<Item = &Task> {
+        self.queue.values().chain(self.in_flight.values().map(|request| &request.task))
     }
 
     /// Returns since when work has been outstanding without progress. Refusals for overload and
@@ -238,7 +273,7 @@ impl Reconciler {
     }
 
     pub fn get_deadline(&self) -> Option<Time> {
-        self.next_round_time.into_iter().chain(self.paused_until).min()
+        self.next_round_time.into_iter().chain(self.paused_until.into_iter().flatten()).min()
     }
 
     /// Processes an answer and appends its events to `arrivals`.
@@ -289,7 +324,8 @@ impl Reconciler {
         };
         if let Refusal::Overloaded { retry_after_ms } = refusal {
             self.window.record_overload(departure);
-            self.paused_until = Some(now + draw_retry_delay(*retry_after_ms, &mut self.rng));
+            let retry_time = now + draw_retry_delay(*retry_after_ms, &mut self.rng);
+            self.paused_until[task.get_priority() as usize..].fill(Some(retry_time));
             self.insert_task(task);
         } else {
             self.record_progress(now);

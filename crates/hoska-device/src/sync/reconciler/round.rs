@@ -76,6 +76,8 @@ pub(super) struct Round {
     /// The holder that answered last.
     pub last_holder: Option<RelayId>,
     pub holders: HolderPreference,
+    /// Whether the relay reaches no home, and therefore asks for a round every few seconds.
+    pub is_polled: bool,
     /// Like `failure_count`, since a round was last asked for. It selects the backoff.
     retry_count: u32,
     upload_count: u32,
@@ -118,7 +120,14 @@ impl Round {
         if has_failed || is_holder_incomplete || is_avoided {
             let backoff = if has_failed { FAILURE_BACKOFF } else { INCOMPLETE_BACKOFF };
             // The delay grows only once every holder has been asked.
-            let exponent = self.retry_count.saturating_add(2).saturating_sub(self.count_holders());
+            let exponent = match self.is_polled
+                && self.failure_count >= self.count_holders()
+                && !has_failed
+                && !is_avoided
+            {
+                true => u32::MAX,
+                false => self.retry_count.saturating_add(2).saturating_sub(self.count_holders()),
+            };
             let needs_upload =
                 has_surplus && self.findings.is_best_holder && upload_policy != UploadPolicy::Never;
             let min_policy = match (needs_upload, is_holder_incomplete) {

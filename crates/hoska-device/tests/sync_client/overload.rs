@@ -1,0 +1,127 @@
+//! Failures and overload must not make devices ask more of the remaining relays.
+
+use std::time::Duration;
+
+use hoska_device::replica::Request;
+use hoska_wire::frame::{DeviceFrame, RelayFrame};
+use hoska_wire::query::{Answer, Query};
+use hoska_wire::{EventId, Topic};
+
+use crate::history::History;
+use crate::world::{LinkProfile, PROMISE, World};
+
+#[test]
+fn outage_of_all_homes_adds_little_traffic() {
+    const MEMBER_COUNT: usize = 20;
+    let (mut world, mut history) = (World::new(8), History::new(1, 1100));
+    let sender = world.add_sender(&history);
+    let mut members = Vec::new();
+    for _ in 1..MEMBER_COUNT {
+        let member = world.add_device(LinkProfile::REFERENCE, &[history.topic]);
+        world.get_replica(member).store_events(&history.events);
+        members.push(member);
+    }
+    world.run_for(PROMISE);
+    let holders = world.rank_holders(history.topic);
+    // Three periods of 20 s. Four relays stop after the first.
+    let [healthy, failover, outage] = std::array::from_fn(|_| {
+        world.traffic.clear();
+        assert!(world.measure_stream(sender, &members, &mut history) < PROMISE);
+        println!("{:?}", world.traffic);
+        [0, 1, 2, 5].iter().for_each(|rank| world.relays[holders[*rank]].is_silent = true);
+        world.traffic.clone()
+    });
+    assert!(failover["Deliver"].1 < healthy["Deliver"].1 * 3 / 2, "history was delivered again");
+    assert!(outage["Query"].0 < 3 * 20 * MEMBER_COUNT, "a member sent 3 queries per second");
+    assert_eq!(outage.get("Refused"), None);
+}
+
+#[test]
+fn relay_that_refuses_connections_is_dialed_every_six_seconds() {
+    let (mut world, history) = (World::new(5), History::new(1, 10));
+    world.add_sender(&history);
+    for relay in &mut world.relays[..2] {
+        (relay.is_silent, relay.is_port_closed) = (true, true);
+    }
+    world.run_for(2 * PROMISE);
+    world.traffic.clear();
+    world.run_for(Duration::from_secs(60));
+    assert_eq!(world.traffic["Connect"].0, 2 * 10);
+}
+
+/// Repeats the requests for a missing event as the engine does.
+fn request_event(world: &mut World, device: usize, topic: Topic, id: EventId) {
+    for attempt in 0..6 {
+        world.get_replica(device).requests.push(Request::Fetch { topic, ids: vec![id], attempt });
+        world.run_for(Duration::from_millis(600));
+    }
+}
+
+#[test]
+fn unanswered_fetch_is_sent_once_on_each_connection() {
+    let (mut world, mut history) = (World::new(3), History::new(1, 10));
+    world.add_sender(&history);
+    let member = world.add_member(LinkProfile::REFERENCE, &history);
+    world.run_for(PROMISE);
+    for relay in &mut world.relays {
+        relay.ignore = |frame| matches!(frame, DeviceFrame::Query { .. });
+    }
+    world.traffic.clear();
+    request_event(&mut world, member, history.topic, history.add_messages(1)[0].id());
+    assert_eq!(world.traffic["Query"].0, 2);
+}
+
+#[test]
+fn control_event_is_not_fetched_while_a_round_reads_it() {
+    let (mut world, history) = (World::new(3), History::new(1, 10));
+    world.add_sender(&history);
+    world.run_for(PROMISE);
+    for relay in &mut world.relays {
+        relay.ignore =
+            |frame| matches!(frame, DeviceFrame::Query { query: Query::Read { .. }, .. });
+    }
+    let joiner = world.add_device(LinkProfile::REFERENCE, &[history.topic]);
+    world.run_for(Duration::from_secs(1));
+    world.traffic.clear();
+    request_event(&mut world, joiner, history.topic, history.events[0].id());
+    assert_eq!(world.traffic.get("Query"), None);
+}
+
+#[test]
+fn roles_are_rarely_swapped_while_every_relay_stalls() {
+    let (mut world, history) = (World::new(3), History::new(1, 10));
+    for relay in &mut world.relays {
+        relay.ignore = |frame| matches!(frame, DeviceFrame::Query { .. });
+    }
+    let joiner = world.add_device(LinkProfile::REFERENCE, &[history.topic]);
+    world.run_for(4 * PROMISE);
+    assert_eq!(world.get_connectivity(joiner).failover_count, 2);
+}
+
+#[test]
+fn device_in_many_groups_catches_up_through_relays_that_queue_pages() {
+    let mut world = World::new(3);
+    let histories: Vec<_> = (0..120).map(|seed| History::new(seed, 10)).collect();
+    let topics: Vec<_> = histories.iter().map(|history| history.topic).collect();
+    let events: Vec<_> = histories.into_iter().flat_map(|history| history.events).collect();
+    let sender = world.add_device(LinkProfile::FAST, &[]);
+    world.get_replica(sender).queue_uploads(&events);
+    world.wait_until_saved(sender, PROMISE);
+    for relay in &mut world.relays {
+        // A page waits for the next heartbeat, which takes 0.8 s.
+        let mut pages = Vec::new();
+        relay.tamper = Box::new(move |frame| match frame {
+            RelayFrame::Answer { answer: Answer::Read { .. }, .. } => {
+                pages.push(frame);
+                Vec::new()
+            }
+            RelayFrame::Heartbeat => pages.drain(..).chain([frame]).collect(),
+            _ => vec![frame],
+        });
+    }
+    let member = world.add_device(LinkProfile::REFERENCE, &topics);
+    let duration =
+        world.run_until(10 * PROMISE, |world| world.devices[member].replica.has_events(&events));
+    println!("catch-up: {duration:?}");
+    assert!(duration < PROMISE);
+}
