@@ -140,6 +140,10 @@ pub trait Replica {
     /// Returns those of `ids` that the device has in no state.
     fn filter_unknown(&mut self, ids: Vec<ShortId>) -> Result<Vec<ShortId>, Error>;
 
+    /// Returns `ids` without the events that came from a relay and are still held. Those are
+    /// unverified, and a relay that corrupts each uploaded copy would multiply them without bound.
+    fn filter_uploadable(&mut self, ids: &[EventId]) -> Result<Vec<EventId>, Error>;
+
     /// Loads those of `ids` that are stored and not rejected, in the order given. A key event has
     /// all its wraps if the device can recompute them; see [`Envelope::is_complete`].
     fn load_envelopes(&mut self, ids: &[EventId]) -> Result<Vec<Envelope>, Error>;

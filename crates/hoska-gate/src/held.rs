@@ -136,6 +136,11 @@ impl Batch<'_> {
         Ok(expired_count)
     }
 
+    /// Returns whether `id` is held or expired, and not pinned.
+    pub fn is_unpinned_waiter(&self, id: EventId) -> Result<bool, Error> {
+        self.has_row("SELECT 1 FROM gate_held WHERE id = ? AND NOT is_pinned", [id.0])
+    }
+
     pub(crate) fn get_held_state(&self, id: EventId) -> Result<Option<State>, Error> {
         if self.counters.held + self.counters.expired == 0 {
             return Ok(None);

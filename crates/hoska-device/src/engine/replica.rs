@@ -99,6 +99,18 @@ impl Replica for Engine {
         })
     }
 
+    fn filter_uploadable(&mut self, ids: &[EventId]) -> Result<Vec<EventId>, Error> {
+        self.transact(|transaction| {
+            let mut uploadable_ids = Vec::with_capacity(ids.len());
+            for &id in ids {
+                if !transaction.gate.is_unpinned_waiter(id)? {
+                    uploadable_ids.push(id);
+                }
+            }
+            Ok(uploadable_ids)
+        })
+    }
+
     fn load_envelopes(&mut self, ids: &[EventId]) -> Result<Vec<Envelope>, Error> {
         self.transact(|transaction| {
             let mut envelopes = Vec::with_capacity(ids.len());

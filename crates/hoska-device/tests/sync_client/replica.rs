@@ -178,6 +178,10 @@ impl Replica for MemoryReplica {
         Ok(ids)
     }
 
+    fn filter_uploadable(&mut self, ids: &[EventId]) -> Result<Vec<EventId>, Error> {
+        Ok(ids.to_vec())
+    }
+
     fn load_envelopes(&mut self, ids: &[EventId]) -> Result<Vec<Envelope>, Error> {
         Ok(ids.iter().filter_map(|id| Some(self.events.get(id)?.0.clone())).collect())
     }

@@ -50,7 +50,8 @@ impl Publisher {
         };
         let count =
             ids.len().min(if class == Class::Bulk { MAX_BULK_COUNT } else { MAX_BATCH_COUNT });
-        let mut envelopes = replica.load_envelopes(&ids[..count])?;
+        let uploadable_ids = replica.filter_uploadable(&ids[..count])?;
+        let mut envelopes = replica.load_envelopes(&uploadable_ids)?;
         ids.drain(..count);
         if ids.is_empty() {
             entry.remove();
