@@ -97,6 +97,7 @@ quota cases were not only slow: the backoff could reach an hour. And no event wa
 | 3 | 1000140995 | A dropping edge kept its role in a partition, and one stuck publish postponed the repairs of every topic. | A swap within one side; postponement per topic; listeners and new standbys as routes. |
 | 3 | 1000023461, with the steps of 1000023433 | Only the edge had the event, the standby had no link to it, and audits avoid the edge. **Unbounded.** | The device compares with the edge's store. |
 | 3 | 1000701134, a fresh seed | Members that were readmitted in the same transaction read a stale standing, and did not invite a concurrently linked device. **Unbounded.** | They read the group's current view. |
+| 4 | 1000000171, 1000000073 | The run never ended. The fix for 1000302994 applied only without a home, so a corrupting relay could still multiply held copies through members' uploads. | No round uploads a held event that came from a relay. Both scenarios pass with 40 seeds. |
 
 A scenario can pass by chance after any change, so each of the 19 ran with 40 seeds after each step:
 
@@ -120,5 +121,8 @@ None of the fixes sends anything without a fault. Their cost under overload was 
 
 ## Open
 
-Two scenarios still fail with some seeds ([docs/testing.md](../docs/testing.md#results)). Each adds up delays that protect
+Three scenarios still fail ([docs/testing.md](../docs/testing.md#results)). Two add up delays that protect
 overloaded relays: up to 4 s to dial, up to 3 s to confirm a gap, and 2 to 5 s for a publish timeout. We did not shorten them.
+
+In the third, 1000733723, two homes stay linked and both lack the event, so no edge sends `Resync`. An edge could send it for
+topics whose last events came only from a holder that has become silent. That was not built.
