@@ -161,6 +161,9 @@ impl Error {
             | Self::StoreExists(_)
             | Self::StoreLocked(_) => ErrorCategory::Conflict,
             Self::QuotaExceeded { .. } => ErrorCategory::StorageFull,
+            Self::Io { source, .. } if source.kind() == std::io::ErrorKind::StorageFull => {
+                ErrorCategory::StorageFull
+            }
             Self::Store(error)
                 if error.sqlite_error_code() == Some(rusqlite::ErrorCode::DiskFull) =>
             {

@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use rusqlite::Connection;
 
 use super::Engine;
-use super::store::database::WAL_FILE_NAME;
+use super::store::database::FILE_NAME;
 use crate::Error;
 
 /// Tracks whether SQLite or [`Engine::commit_together`] syncs the commits of an engine.
@@ -17,7 +17,7 @@ pub(super) struct SyncState {
     is_sync_disabled: bool,
     has_unsynced_commit: bool,
     pub has_failed: bool,
-    wal_path: PathBuf,
+    database_path: PathBuf,
     /// SQLite has no call that only syncs the WAL. This is opened before the writes that it syncs,
     /// so that the kernel reports their errors to it.
     wal: Option<File>,
@@ -25,7 +25,7 @@ pub(super) struct SyncState {
 
 impl SyncState {
     pub fn new(directory: &Path) -> Self {
-        Self { wal_path: directory.join(WAL_FILE_NAME), ..Self::default() }
+        Self { database_path: directory.join(FILE_NAME), ..Self::default() }
     }
 
     /// Must precede each `BEGIN`. Without a WAL, SQLite syncs every commit.
@@ -36,10 +36,8 @@ impl SyncState {
     ) -> Result<(), Error> {
         let is_sync_disabled = self.is_grouping && has_wal;
         if is_sync_disabled && self.wal.is_none() {
-            self.wal = Some(
-                File::open(&self.wal_path)
-                    .map_err(|source| Error::from_io(&self.wal_path, source))?,
-            );
+            let wal = open_wal(&self.database_path);
+            self.wal = Some(wal.map_err(|source| Error::from_io(&self.database_path, source))?);
         }
         if self.is_sync_disabled != is_sync_disabled {
             // Checkpoints still sync, so a power loss can only remove the last transactions.
@@ -62,7 +60,7 @@ impl SyncState {
             && let Some(Err(source)) = self.wal.as_ref().map(File::sync_data)
         {
             self.has_failed = true;
-            return Err(Error::from_io(&self.wal_path, source));
+            return Err(Error::from_io(&self.database_path, source));
         }
         Ok(())
     }
@@ -72,6 +70,13 @@ impl SyncState {
         self.has_unsynced_commit = self.is_sync_disabled;
         if self.is_grouping { Ok(()) } else { self.sync_wal() }
     }
+}
+
+/// SQLite follows symbolic links, and names the WAL after their target.
+fn open_wal(database_path: &Path) -> std::io::Result<File> {
+    let mut path = database_path.canonicalize()?.into_os_string();
+    path.push("-wal");
+    File::open(path)
 }
 
 impl Engine {

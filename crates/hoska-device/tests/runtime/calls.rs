@@ -24,6 +24,22 @@ async fn failed_call_rolls_back_alone_among_concurrent_ones() {
     assert_eq!(engine.get_status().unwrap().unsaved, unsaved_count + 300);
 }
 
+#[tokio::test]
+async fn calls_commit_if_the_database_is_a_symbolic_link() {
+    let fixture = Fixture::new();
+    drop(fixture.create_engine("ana"));
+    let directory = fixture.get_store_directory("ana");
+    let (link, target) = (directory.join("device.db"), directory.with_file_name("moved.db"));
+    std::fs::rename(&link, &target).unwrap();
+    std::os::unix::fs::symlink(target, link).unwrap();
+
+    let engine = Engine::open(&directory, Environment::default()).unwrap();
+    let options = DeviceOptions { offline: true, ..DeviceOptions::default() };
+    let device = Device::start(engine, options).unwrap();
+    create_group(&device, &[]).await;
+    assert_eq!(device.call(Engine::list_groups).await.unwrap().len(), 1);
+}
+
 /// Sends two messages in one call. If `is_invalid`, the second fails after the first is written.
 async fn send_pair(device: Device, group: GroupId, is_invalid: bool) -> Result<(), Error> {
     let first = NewMessage { text: "Bridge is closed".to_owned(), ..NewMessage::default() };
