@@ -20,6 +20,8 @@ carried about 35 MB/s from one machine before dropping packets. Each row is one 
 | `e1cce56` | 27,746 / 8 / 448, on 112 machines of 4 cores | Clean. Only one slow disk, but p50 168 ms; max 6.5 s. |
 | `e1cce56` | 11,170 / 8 / 260, on 260 machines of 1 core; two relays killed, then two more | Void. p50 94 ms with eight relays and 113 ms with six. With four, deliveries collapsed and had not recovered 45 s later. |
 | `917a70c` | **110,428 / 72 / 1,760**, on 352 machines of 5 cores, 300 s | **Clean.** None of 434M missing, p50 131 ms, p99 287 ms, max 3.2 s. |
+| `e815924` | As at `41dc773`, after the changes in `overload-feedback.md` | Void. Joining took 11 s instead of 80, and connected devices were at most 10.6 s late instead of 24. But catch-up p99 rose from 7.9 to 28 s, and 93,861 deliveries took over 10 s. |
+| `e815924` | The same with 16 relays | Clean. Joining took 7.5 s, catch-up p99 3.8 s, max 8.5 s for a delivery. |
 
 ## What they found
 
@@ -77,3 +79,11 @@ Hence 352 machines of 5 cores and 72 relays. The four relays that were sampled h
 the emulated 40 ms, and a message crosses that network four times. That probably accounts for the p50 of 131 ms against 86 ms in the
 lightest run. The p50 also fell steadily from 150 to 123 ms during the run, for no reason that we know. The failure is not visible in
 the p99, because it affects one device in 72; with three relays its window had a p99 of 1.3 s.
+
+## Catch-up on a nearly full uplink
+
+With eight relays, the overload changes made joining seven times faster and the slow catch-ups over three times slower. Each is one run
+on other machines, so the second may be a regression or a slower relay machine. The suspect is the pacer: backlog yields at 25 ms of
+queue, which live traffic alone nearly causes in this network at 45,000 deliveries/s, and its window then stays at the minimum of 8 KiB.
+Doubling the relays removed the effect. That agrees with the guess and does not fix it: backlog has no guaranteed share of the uplink.
+The collapse with four of eight relays dead was not run again on many machines.
