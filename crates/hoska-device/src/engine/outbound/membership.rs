@@ -51,6 +51,12 @@ impl Engine {
             transaction.rotate_before_membership_event(group_id)?;
             let (signer, group) =
                 (transaction.get_signer()?, transaction.get_joined_group(group_id)?);
+            let lacks_role = |group: &hoska_group::Group, user| {
+                group.get_current_view().find_member(user).is_none_or(|member| member.role < role)
+            };
+            let mut new_users: Vec<_> =
+                contacts.iter().map(|contact| contact.log.user_id()).collect();
+            new_users.retain(|&user| lacks_role(&group, user));
             let (local, rng) = (signer.as_local(), &mut transaction.memory.environment.rng);
             let authored = match group.grant(local, &contacts, role, rng) {
                 Err(AuthorError::Invalid(Rejection::NotAdmin))
@@ -58,13 +64,22 @@ impl Engine {
                         && !contacts.is_empty()
                         && contacts.iter().all(|contact| group.lacks_log_entries(&contact.log)) =>
                 {
+                    new_users.clear();
                     let logs: Vec<_> = contacts.into_iter().map(|contact| contact.log).collect();
                     group.rotate_key(local, &logs, None, rng)?
                 }
                 result => result?,
             };
             drop(group);
-            transaction.submit(authored)
+            transaction.submit(authored)?;
+            let group = transaction.get_joined_group(group_id)?;
+            match new_users.into_iter().find(|&user| lacks_role(&group, user)) {
+                Some(user) => Err(Error::NotPermitted(format!(
+                    "the grant to user {user} would be void, because a revocation in its contacts \
+                     voids this user's admin grant"
+                ))),
+                None => Ok(()),
+            }
         })
     }
 
