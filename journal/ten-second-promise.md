@@ -119,9 +119,18 @@ that relay to be the three homes of one topic, which with 32 relays is one topic
 
 None of the fixes sends anything without a fault. Their cost under overload was not measured separately.
 
+## The last run
+
+At `aed4ce3`, 5 of 100,032 ordinary seeds and none of 10,048 overlapping ones failed. Three are late, which is no lower a rate
+than ordinary seeds had before these fixes. They were classified from the ends of their traces only.
+
+In 591944, a granted contact carried a revocation that voided the granter's own admin grant, and `add_members` returned success.
+It now rolls back and refuses. 557862 fails the removal check: the admin forgets a revocation through a restore, and a joiner gets
+every control key. Both scenarios also fail without the changes above.
+
 ## Open
 
-Three scenarios still fail ([docs/testing.md](../docs/testing.md#results)). Two add up delays that protect
+Besides four seeds of the last run, three scenarios still fail ([docs/testing.md](../docs/testing.md#results)). Two add up delays that protect
 overloaded relays: up to 4 s to dial, up to 3 s to confirm a gap, and 2 to 5 s for a publish timeout. We did not shorten them.
 
 In the third, 1000733723, two homes stay linked and both lack the event, so no edge sends `Resync`. An edge could send it for

@@ -50,7 +50,7 @@ fn scenarios_that_have_failed_before_keep_every_promise() {
 }
 
 #[test]
-#[ignore = "these violate the ten-second promise; see docs/testing.md"]
+#[ignore = "these fail a checker; see docs/testing.md"]
 fn known_failures_keep_every_promise() {
     run_directory("known-failures");
 }
