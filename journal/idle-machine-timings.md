@@ -1,10 +1,10 @@
 # Timings on idle machines
 
 Most earlier figures for T4, T5 and T9 came from a machine that was also compiling, where one binary varied by a factor of two.
-We repeated them on three fresh 32-core AMD EPYC virtual machines with ext4 that ran nothing else, one for each heading below.
+We repeated them on four fresh 32-core AMD EPYC virtual machines with ext4 that ran nothing else, one for each heading below.
 Builds are the default release build. Every run on those machines is listed, in order, and every check was clean.
 
-All of them precede the overload fixes `4572dc4` and `e815924`, which change relays and sync. Their cost is not in these figures.
+Only the last section includes the overload fixes `4572dc4` and `e815924`, which change relays and sync.
 
 ## `66b279a` against `9566640`
 
@@ -91,3 +91,22 @@ The closest was 13.5 s against a bound of 14.0. These reports also say "12 key e
 
 **T7.** Three `start-up` commands side by side, with 2M held events and a warm page cache: 5.8, 6.1 and 15.4 ms, with a peak RSS of
 16.3, 16.3 and 16.2 MiB. A cold cache was not measured.
+
+## After the overload fixes, at `94616b3`
+
+Three rounds, to look for a regression. T2, T4, T7 and T5 at reference rates were not repeated.
+
+| | Runs |
+|---|---|
+| T5 saturated, Hoska, deliveries per CPU-second | 797,823; 798,176; 825,977, none refused |
+| The same, NATS | 292,531; 258,651; 317,192, so the ratios are 2.7, 3.1 and 2.6 |
+| T6 on loopback, p99 / worst 2 s window / max, ms | 96.3 / 258 / 510; 63.5 / 244 / 417; 64.5 / 205 / 364, none refused or missing |
+| T9 capacity, with 26,000/s offered only | 20,077; 17,963; 21,045 |
+| T9 goodput with 82,000, 72,000 and 86,000/s offered | 18,008 (89.7%); 18,864 (105%); 19,831 (94%) |
+| T9 peak RSS, MiB | 135; 134; 137. Recovery took 1 s in each |
+| `catch-up --cores 4,4,1` on 4 cores, events/s | 106,925, 114,302; 84,212, 107,022; 109,582, 98,767 |
+| The same on 1 core | 51,561; 48,929; 50,650 |
+
+Every range overlaps the earlier one and the machine differs, so this shows neither a regression nor a gain. It does change two
+verdicts. One T9 run is just under the goal, while another at 105% shows that one capacity run is uncertain by 5% or more. Catch-up of
+100,000 events has medians on both sides of its goal, depending on the machine.
