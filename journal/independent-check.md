@@ -44,32 +44,37 @@ virtual, with 2 cores and a round trip of about 2 ms. Waits exclude the time in 
 One network replaces its destroyed relay after about 40 s with the old key and address. The others do so after 17 s with a
 new key, address and directory, on a machine with one core.
 
-| Sum of three networks | 134b278 |
-|---|---|
-| Saved messages; key events; membership events | 81,497; 1,699; 1,481 |
-| Stores read offline after a kill or power loss | 378 |
-| Device rollbacks and wipes | 21 |
-| Timed saves | 43,843 |
-| Timed deliveries | 1,157,775 |
-| Violations | 0 |
+| Sum of three networks | 134b278 | aed4ce3 |
+|---|---|---|
+| Saved messages; key events; membership events | 81,497; 1,699; 1,481 | 80,730; 1,713; 1,480 |
+| Stores read offline after a kill or power loss | 378 | 378 |
+| Device rollbacks and wipes | 21 | 21 |
+| Timed saves | 43,843 | 43,491 |
+| Timed deliveries | 1,157,775 | 1,109,885 |
+| Violations | 0 | 0 |
 
-| Fault; longest delivery and longest save, in seconds | 134b278 |
-|---|---|
-| Four power losses of each device machine in 41 s | 0.3; 0.1 |
-| One relay paused, 14 s | 1.3; 1.4 |
-| Two relays paused, 15 s | 1.9; 2.1 |
-| Partition with two and three relays, 18 s | 2.8; 2.9 |
-| Partition with one and four relays, 18 s | 4.7; 2.9 |
-| Partition with two, two and one relays, 18 s | 3.9; 3.9 |
-| One relay cannot send; another cannot receive; 15 s each | 4.6; 4.7 |
-| Power loss of all relays | 1.2; 1.1 |
-| Relays split three ways while devices reach all, 18 s | 5.2; 2.5 |
-| One device machine cannot receive from the relays, 15 s | 1.2; 1.7 |
-| One device machine paused, 8 s | 0.5; 0.3 |
-| Devices killed, paused, rolled back and wiped, while one relay is rolled back and another wiped | 1.8; 0.9 |
-| Partition with two and three relays, 28 s, with a device power loss on the smaller side | 3.9; 3.4 |
-| A relay destroyed and replaced | 1.9; 1.8 |
-| Power loss of every machine, then the witness with four relays | 1.6; 0.1 |
+| Fault; longest delivery and longest save, in seconds | 134b278 | aed4ce3 |
+|---|---|---|
+| Four power losses of each device machine in 41 s | 0.3; 0.1 | 0.4; 0.1 |
+| One relay paused, 14 s | 1.3; 1.4 | 1.4; 1.4 |
+| Two relays paused, 15 s | 1.9; 2.1 | 1.8; 2.1 |
+| Partition with two and three relays, 18 s | 2.8; 2.9 | 2.8; 2.8 |
+| Partition with one and four relays, 18 s | 4.7; 2.9 | 7.4; 2.0 |
+| Partition with two, two and one relays, 18 s | 3.9; 3.9 | 5.8; 3.9 |
+| One relay cannot send; another cannot receive; 15 s each | 4.6; 4.7 | 4.6; 3.9 |
+| Power loss of all relays | 1.2; 1.1 | 1.4; 1.3 |
+| Relays split three ways while devices reach all, 18 s | 5.2; 2.5 | 4.6; 3.7 |
+| One device machine cannot receive from the relays, 15 s | 1.2; 1.7 | 1.1; 1.4 |
+| One device machine paused, 8 s | 0.5; 0.3 | 0.3; 0.2 |
+| Devices killed, paused, rolled back and wiped, while one relay is rolled back and another wiped | 1.8; 0.9 | 1.4; 1.1 |
+| Partition with two and three relays, 28 s, with a device power loss on the smaller side | 3.9; 3.4 | 4.0; 3.8 |
+| A relay destroyed and replaced | 1.9; 1.8 | 1.8; 1.7 |
+| Power loss of every machine, then the witness with four relays | 1.6; 0.1 | 2.2; 0.1 |
+
+**The side with one relay became slower.** In the partition with one and four relays, the three networks' longest
+deliveries rose from 2.9, 4.7 and 3.0 s to 5.9, 7.4 and 6.8 s. Those over 5 s were all on the side with one relay, and
+ended 5 to 8 s after the partition began. The [overload fixes](overload-feedback.md) lie between the two commits, but the cause
+was not isolated. Each commit ran once. Commits after aed4ce3 were not checked on separate machines.
 
 **A control shows that the power losses drop data and that the check notices.** On another machine, devices ran with `fsync`
 and `fdatasync` replaced by empty functions through `LD_PRELOAD`. One power loss at 134b278 gave 423 violations of
