@@ -135,3 +135,6 @@ overloaded relays: up to 4 s to dial, up to 3 s to confirm a gap, and 2 to 5 s f
 
 In the third, 1000733723, two homes stay linked and both lack the event, so no edge sends `Resync`. An edge could send it for
 topics whose last events came only from a holder that has become silent. That was not built.
+
+The check stops at the first violation, so 557862 was run once more with control events left out of it. It then passes: the
+revoked device decrypts no message that it should not. That change to the checker was not kept.
