@@ -51,9 +51,6 @@ pub enum StartError {
     /// The operating system refused a thread or an event queue.
     #[error("cannot start the device's writer thread: {0}")]
     Thread(#[source] io::Error),
-    /// A file of the store cannot be opened.
-    #[error(transparent)]
-    Store(#[from] Error),
     /// [`LanOptions::listen_address`] is in use or is not an address of this machine.
     #[error("cannot listen on {address}: {source}")]
     Listen {
