@@ -7,8 +7,9 @@ use anyhow::{Context, Result, ensure};
 use clap::Parser;
 
 use crate::clock::to_seconds;
-use crate::fleet::{Layout, Node, Placement, run_node};
+use crate::fleet::run_node;
 use crate::micro::{catch_up, unblock};
+use crate::node::{Layout, Node, Placement};
 use crate::report::{Measurements, Report};
 use crate::scenario::{Overrides, Scenario};
 use crate::schedule::{Change, DeviceIndex, Outage, Schedule};

@@ -1,9 +1,9 @@
 //! Load generator, history checker and benchmarks. `docs/benchmarks.md` is the manual.
 //!
-//! A [`scenario`] determines a [`schedule`]. The [`fleet`] runs it with [`relay`] processes and
-//! either [`device`] processes or [`light`] clients. Each device writes a [`record`], which
-//! [`check`] compares with the schedule, and [`report`] presents the result. [`micro`] has the
-//! benchmarks of a single device.
+//! A [`scenario`] determines a [`schedule`]. The [`fleet`] runs it on each [`node`] with
+//! [`relay`] processes and either [`device`] processes or [`light`] clients. Each device writes a
+//! [`record`], which [`check`] compares with the schedule, and [`report`] presents the result.
+//! [`micro`] has the benchmarks of a single device.
 
 mod channel;
 mod check;
@@ -13,6 +13,7 @@ mod device;
 mod fleet;
 mod light;
 mod micro;
+mod node;
 mod provision;
 mod record;
 mod relay;

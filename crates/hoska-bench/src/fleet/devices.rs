@@ -9,13 +9,11 @@ use tokio::net::unix::OwnedWriteHalf;
 use tokio::task::{JoinHandle, block_in_place};
 
 use super::population::provision_devices;
-use super::progress::Tracker;
-use super::relays::NetworkAccess;
-use super::{Clients, Node, UsageMeter};
 use crate::channel::{read_message, write_message};
 use crate::check::{Checker, Outcomes};
 use crate::clock::RunClock;
 use crate::device::plan::{DevicePlan, Phase, Progress};
+use crate::node::{Clients, NetworkAccess, Node, Tracker, UsageMeter};
 use crate::record::{Record, read_record};
 use crate::report::{Measurements, Promise};
 use crate::schedule::{OutageKind, Schedule};

@@ -1,32 +1,21 @@
 //! Runs a scenario on one or many nodes. Every node runs the same sequence of phases.
 
 mod devices;
-pub mod hub;
-mod layout;
-mod monitor;
 mod population;
-pub mod progress;
 mod relays;
 
-use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
 
-pub use layout::{Layout, Placement};
-pub use monitor::UsageMeter;
-pub use relays::NetworkAccess;
-
 use crate::clock::{Micros, RunClock, SECOND, get_time, to_micros, to_seconds};
 use crate::light::{LightClients, NatsServers};
+use crate::node::hub::DEFAULT_ROUND_TIMEOUT;
+use crate::node::{Clients, Monitor, Node, Servers, Tracker};
 use crate::report::{Measurements, NodeUsage};
 use crate::scenario::ClientMode;
-use crate::schedule::Schedule;
 use devices::DeviceShard;
-use hub::{DEFAULT_ROUND_TIMEOUT, Hub};
-use monitor::Monitor;
-use progress::Tracker;
 use relays::RelayHost;
 
 /// The time between choosing the start of the run and that start, in which every process learns it.
@@ -37,33 +26,6 @@ const SETTLE_TIME: Micros = 2 * SECOND;
 const IDLE_TIMEOUT: Micros = 15 * SECOND;
 const DRAIN_ROUND_TIMEOUT: Duration = Duration::from_secs(60);
 const PROGRESS_INTERVAL: Micros = 10 * SECOND;
-
-/// What the phases of one node share.
-pub struct Node<'a> {
-    pub schedule: Arc<Schedule>,
-    pub layout: &'a Layout,
-    /// Holds the stores, records and logs.
-    pub directory: &'a Path,
-    pub hub: Hub,
-}
-
-/// The relays or NATS servers of a node, once they are ready.
-pub trait Servers {
-    /// Follows the timeline. It may be cancelled after the run's end.
-    async fn run(&mut self, clock: RunClock) -> Result<()>;
-
-    /// Returns the resources used since the start of the run.
-    fn read_usage(&mut self) -> Measurements;
-}
-
-/// The devices or light clients of a node, once they are ready.
-pub trait Clients {
-    /// Follows the schedule from the start of the run. It may be cancelled after the run's end.
-    async fn run(&mut self, clock: RunClock) -> Result<()>;
-
-    /// Stops, checks what happened and returns this node's share of the measurements.
-    async fn finish(self, node: &mut Node, clock: RunClock) -> Result<Measurements>;
-}
 
 /// Runs this node's part of `schedule`. Returns its own measurements.
 pub async fn run_node(node: &mut Node<'_>) -> Result<Measurements> {

@@ -10,12 +10,10 @@ use hoska_device::{Engine, Environment};
 use hoska_wire::Network;
 use rayon::prelude::*;
 
-use super::Node;
-use super::progress::Tracker;
-use super::relays::NetworkAccess;
 use crate::clock::Micros;
 use crate::device::LinkProfile;
 use crate::device::plan::{ChangeRequest, DevicePlan, Operation, format_name, get_store_directory};
+use crate::node::{NetworkAccess, Node, Tracker};
 use crate::provision::{export_events, import_events};
 use crate::scenario::Action;
 use crate::schedule::{

@@ -6,13 +6,12 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result};
 use hoska_relay::files::read_key;
 use hoska_relay::provision::{Operator, RelaySpec};
+use hoska_wire::Network;
 use hoska_wire::signature::SigningKey;
-use hoska_wire::{Credential, Network};
 use serde::{Deserialize, Serialize};
 
-use super::layout::ServerAddress;
-use super::{Node, Servers, UsageMeter};
 use crate::clock::{Micros, RunClock};
+use crate::node::{NetworkAccess, Node, ServerAddress, Servers, UsageMeter};
 use crate::relay::{ProxyPlan, Relay, RelayBundle, get_loopback_ip};
 use crate::report::{Measurements, Promise};
 use crate::scenario::{Action, Scenario};
@@ -21,28 +20,6 @@ use crate::worker::{Role, WorkerOptions};
 /// The relays of one node.
 pub struct RelayHost {
     relays: Vec<HostedRelay>,
-}
-
-/// How devices reach the relays of all nodes.
-pub struct NetworkAccess {
-    /// The network file of each region.
-    networks: Vec<Network>,
-    /// `None` if the relays have proxies, which know only the regions' credentials.
-    operator_key: Option<SigningKey>,
-    /// By the index of the relay, including those that the timeline adds.
-    pub addresses: Vec<String>,
-}
-
-impl NetworkAccess {
-    /// Returns the network file for one user or light client. Relays keep quotas by credential.
-    pub fn issue_network(&self, region: u32) -> Network {
-        let mut network = self.networks[region as usize].clone();
-        if let Some(operator_key) = &self.operator_key {
-            let key = SigningKey::generate(&mut rand::rng());
-            network.credential = Credential::issue(operator_key, key);
-        }
-        network
-    }
 }
 
 struct HostedRelay {

@@ -10,7 +10,7 @@ use super::workload::Workload;
 use super::{Connection, Notification};
 use crate::clock::{Micros, RunClock};
 use crate::device::plan::{Phase, Progress};
-use crate::fleet::progress::Tracker;
+use crate::node::Tracker;
 use crate::report::{Measurements, Promise};
 use crate::schedule::{DeviceIndex, GroupIndex, SendIndex};
 

@@ -21,8 +21,7 @@ pub use nats_servers::NatsServers;
 
 use crate::clock::RunClock;
 use crate::device::plan::Phase;
-use crate::fleet::progress::Tracker;
-use crate::fleet::{Clients, NetworkAccess, Node};
+use crate::node::{Clients, NetworkAccess, Node, Tracker};
 use crate::report::Measurements;
 use crate::schedule::{DeviceIndex, GroupIndex, SendIndex};
 use client::{Client, SharedState};

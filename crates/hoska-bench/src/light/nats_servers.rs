@@ -10,7 +10,7 @@ use tokio::time::timeout;
 
 use super::nats::{NatsConnection, STREAM_COUNT, find_api_error};
 use crate::clock::RunClock;
-use crate::fleet::{Node, Servers, UsageMeter};
+use crate::node::{Node, Servers, UsageMeter};
 use crate::report::Measurements;
 use crate::worker::Process;
 

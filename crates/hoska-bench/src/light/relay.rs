@@ -12,7 +12,7 @@ use tokio::task::JoinSet;
 
 use super::workload::Workload;
 use super::{Connection, Notification};
-use crate::fleet::Node;
+use crate::node::Node;
 use crate::relay::connection::{FrameStream, Publisher, connect};
 use crate::schedule::{DeviceIndex, GroupIndex, SendIndex};
 
