@@ -1,13 +1,17 @@
 //! The append-only feed, which also stores every settled event.
 
 use bytes::Bytes;
+use const_format::formatcp;
 use hoska_wire::EventId;
 use rusqlite::Row;
 use rusqlite::types::{FromSql, FromSqlError, FromSqlResult, ValueRef};
 
 use crate::{Batch, Error, Outcome, PAYLOAD_HEAD_LENGTH};
 
-/// What a feed entry records. The values are stored, and those below 3 are outcomes.
+/// The condition of the partial index `gate_log_by_id`, which a query must repeat to use it.
+pub(crate) const IS_OUTCOME: &str = "change < 3";
+
+/// What a feed entry records. The values are stored.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Change {
     /// [`Outcome::Applied`].
@@ -104,7 +108,7 @@ impl Batch<'_> {
     /// Returns the entry that records the outcome of an event.
     pub fn find_entry(&self, id: EventId) -> Result<Option<Entry>, Error> {
         self.query_optional(
-            "SELECT * FROM gate_entries WHERE id = ? AND change < 3",
+            formatcp!("SELECT * FROM gate_entries WHERE id = ? AND {IS_OUTCOME}"),
             [id.0],
             Entry::read,
         )
@@ -117,8 +121,11 @@ impl Batch<'_> {
         mut visit: impl FnMut(EventId, &[u8]) -> Result<(), E>,
     ) -> Result<(), E> {
         let (first, last) = EventId::bound_prefix(prefix);
-        let query = "SELECT id, annotation FROM gate_log
-                     WHERE id BETWEEN ? AND ? AND change < 3 AND change = 0";
+        let query = formatcp!(
+            "SELECT id, annotation FROM gate_log
+             WHERE id BETWEEN ? AND ? AND {IS_OUTCOME} AND change = {}",
+            Change::Applied as u8
+        );
         let mut statement = self.connection.prepare_cached(query).map_err(Error::from)?;
         let mut rows = statement.query([first.0, last.0]).map_err(Error::from)?;
         while let Some(row) = rows.next().map_err(Error::from)? {
@@ -133,18 +140,22 @@ impl Batch<'_> {
     /// state, whose ID starts with `prefix`.
     pub fn list_by_prefix(&self, prefix: &[u8]) -> Result<Vec<(EventId, Vec<u8>)>, Error> {
         let (first, last) = EventId::bound_prefix(prefix);
-        let query = "SELECT id, substr(payload, 1, ?3) FROM gate_entries
-                     WHERE id BETWEEN ?1 AND ?2 AND change < 3
-                     UNION ALL
-                     SELECT id, substr(payload, 1, ?3) FROM gate_waiters WHERE id BETWEEN ?1 AND ?2";
+        let query = formatcp!(
+            "SELECT id, substr(payload, 1, ?3) FROM gate_entries
+             WHERE id BETWEEN ?1 AND ?2 AND {IS_OUTCOME}
+             UNION ALL SELECT id, substr(payload, 1, ?3) FROM gate_waiters
+             WHERE id BETWEEN ?1 AND ?2"
+        );
         let parameters = (first.0, last.0, PAYLOAD_HEAD_LENGTH);
         self.query_all(query, parameters, |row| Ok((EventId(row.get(0)?), row.get(1)?)))
     }
 
     /// Returns the payload of a settled or held event.
     pub fn find_payload(&self, id: EventId) -> Result<Option<Bytes>, Error> {
-        let query = "SELECT payload FROM gate_entries WHERE id = ?1 AND change < 3
-                     UNION ALL SELECT payload FROM gate_waiters WHERE id = ?1 AND NOT is_expired";
+        let query = formatcp!(
+            "SELECT payload FROM gate_entries WHERE id = ?1 AND {IS_OUTCOME}
+             UNION ALL SELECT payload FROM gate_waiters WHERE id = ?1 AND NOT is_expired"
+        );
         self.query_optional(query, [id.0], |row| row.get::<_, Vec<u8>>(0).map(Bytes::from))
     }
 
@@ -152,20 +163,24 @@ impl Batch<'_> {
     pub fn replace_payload(&mut self, id: EventId, payload: &[u8]) -> Result<(), Error> {
         let parameters = (payload, id.0);
         self.execute(
-            "UPDATE gate_log SET payload = ? WHERE id = ? AND change < 3 AND position IS NULL",
+            formatcp!(
+                "UPDATE gate_log SET payload = ? WHERE id = ? AND {IS_OUTCOME} AND position IS NULL"
+            ),
             parameters,
         )?;
         self.execute(
-            "UPDATE gate_payloads SET payload = ?1 WHERE position =
-             (SELECT position FROM gate_log WHERE id = ?2 AND change < 3
-              UNION ALL SELECT position FROM gate_held WHERE id = ?2 AND NOT is_expired)",
+            formatcp!(
+                "UPDATE gate_payloads SET payload = ?1 WHERE position =
+                 (SELECT position FROM gate_log WHERE id = ?2 AND {IS_OUTCOME}
+                 UNION ALL SELECT position FROM gate_held WHERE id = ?2 AND NOT is_expired)"
+            ),
             parameters,
         )?;
         Ok(())
     }
 
     pub(crate) fn get_outcome(&self, id: EventId) -> Result<Option<Outcome>, Error> {
-        let query = "SELECT change FROM gate_log WHERE id = ? AND change < 3";
+        let query = formatcp!("SELECT change FROM gate_log WHERE id = ? AND {IS_OUTCOME}");
         Ok(self.query_optional(query, [id.0], |row| row.get(0))?.map(|change| match change {
             Change::Applied => Outcome::Applied,
             Change::Opaque => Outcome::Opaque,

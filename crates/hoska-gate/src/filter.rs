@@ -3,9 +3,11 @@
 //! Almost every lookup for a duplicate or a waiter finds nothing. A large batch has hundreds of
 //! events per key prefix, so one range scan per prefix answers all of those lookups.
 
+use const_format::formatcp;
 use foldhash::{HashMap, HashSet};
 use hoska_wire::{EventId, KeyPrefix};
 
+use crate::feed::IS_OUTCOME;
 use crate::{Batch, Error};
 
 /// A prefix is scanned at its lookup with this number, so that small batches scan nothing.
@@ -58,8 +60,10 @@ impl Batch<'_> {
         }
         let query = match index {
             Index::Events => {
-                "SELECT id FROM gate_log WHERE id BETWEEN ?1 AND ?2 AND change < 3
-                 UNION ALL SELECT id FROM gate_held WHERE id BETWEEN ?1 AND ?2 LIMIT ?3"
+                formatcp!(
+                    "SELECT id FROM gate_log WHERE id BETWEEN ?1 AND ?2 AND {IS_OUTCOME}
+                     UNION ALL SELECT id FROM gate_held WHERE id BETWEEN ?1 AND ?2 LIMIT ?3"
+                )
             }
             Index::Conditions => "SELECT id FROM gate_conditions WHERE id BETWEEN ? AND ? LIMIT ?",
         };

@@ -1,9 +1,11 @@
 //! Holding events and releasing them.
 
 use bytes::Bytes;
+use const_format::formatcp;
 use hoska_wire::{EventId, Topic};
 use rusqlite::{Row, params};
 
+use crate::condition_state::{HELD, ROOT, SATISFIED};
 use crate::feed::Change;
 use crate::filter::Index;
 use crate::{Batch, Candidate, Condition, Error, Event, Origin, PAYLOAD_HEAD_LENGTH, State};
@@ -40,8 +42,9 @@ impl Batch<'_> {
         self.counters.held += 1;
         *self.get_held_count(event.topic)? += 1;
         if self.may_contain(Index::Conditions, event.id)? {
-            let update =
-                "UPDATE OR ROLLBACK gate_conditions SET state = 1 WHERE id = ? AND facet = 0";
+            let update = formatcp!(
+                "UPDATE OR ROLLBACK gate_conditions SET state = {HELD} WHERE id = ? AND facet = 0"
+            );
             self.execute(update, [event.id.0])?;
         }
         Ok(())
@@ -53,8 +56,8 @@ impl Batch<'_> {
             && self.may_contain(Index::Conditions, condition.id)?
         {
             self.counters.satisfied += self.execute(
-                "UPDATE OR ROLLBACK gate_conditions SET id = NULL, state = 2, due_ms = 0
-                 WHERE id = ? AND facet = ?",
+                formatcp!("UPDATE OR ROLLBACK gate_conditions SET id = NULL, state = {SATISFIED}, due_ms = 0
+@WHERE id = ? AND facet = ?"),
                 (condition.id.0, condition.facet),
             )? as u64;
         }
@@ -68,7 +71,9 @@ impl Batch<'_> {
         max_count: usize,
         max_bytes: usize,
     ) -> Result<Vec<Candidate>, Error> {
-        let query = "SELECT number FROM gate_conditions WHERE state = 2 ORDER BY due_ms LIMIT 1";
+        let query = formatcp!(
+            "SELECT number FROM gate_conditions WHERE state = {SATISFIED} ORDER BY due_ms LIMIT 1"
+        );
         let Some(number) = self.query_optional(query, [], |row| row.get::<_, i64>(0))? else {
             return Ok(Vec::new());
         };
@@ -128,7 +133,10 @@ impl Batch<'_> {
             self.record_expiry(&waiter.event)?;
             // Whatever waited for this event is an orphan of its own now.
             self.execute(
-                "UPDATE gate_conditions SET state = 0, due_ms = ? WHERE id = ? AND facet = 0",
+                formatcp!(
+                    "UPDATE gate_conditions SET state = {ROOT}, due_ms = ?
+                     WHERE id = ? AND facet = 0"
+                ),
                 (self.counters.connected_ms + 1, waiter.event.id.0),
             )?;
             self.insert_expired(&waiter.event, number)?;

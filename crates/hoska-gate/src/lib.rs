@@ -9,6 +9,7 @@
 //! Satisfied conditions are committed with the batch, so a cascade resumes after a crash.
 
 mod batch;
+mod condition_state;
 mod counters;
 mod feed;
 mod filter;

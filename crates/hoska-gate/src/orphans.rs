@@ -4,9 +4,11 @@
 
 use std::time::Duration;
 
+use const_format::formatcp;
 use hoska_wire::{EventId, Topic};
 use rusqlite::{Row, params};
 
+use crate::condition_state::{ABANDONED, HELD, ROOT};
 use crate::filter::Index;
 use crate::{Batch, Condition, Error, State};
 
@@ -70,10 +72,12 @@ impl Batch<'_> {
     /// Lists up to `max_count` roots that held events wait for, each with the number of those.
     pub fn list_roots(&self, max_count: usize) -> Result<Vec<(Root, u64)>, Error> {
         self.query_all(
-            "SELECT *, (SELECT count(*) FROM gate_held WHERE condition = number AND is_expired = 0)
-             FROM gate_conditions WHERE state = 0
-             AND EXISTS (SELECT 1 FROM gate_held WHERE condition = number AND is_expired = 0)
-             ORDER BY due_ms LIMIT ?",
+            formatcp!(
+                "SELECT *, (SELECT count(*) FROM gate_held
+                 WHERE condition = number AND is_expired = 0) FROM gate_conditions
+                 WHERE state = {ROOT} AND EXISTS (SELECT 1 FROM gate_held
+                 WHERE condition = number AND is_expired = 0) ORDER BY due_ms LIMIT ?"
+            ),
             [max_count],
             |row| Ok((Root::read(row)?, row.get(8)?)),
         )
@@ -84,7 +88,9 @@ impl Batch<'_> {
         if self.counters.conditions == 0 {
             return Ok(None);
         }
-        let query = "SELECT due_ms FROM gate_conditions WHERE state = 0 ORDER BY due_ms LIMIT 1";
+        let query = formatcp!(
+            "SELECT due_ms FROM gate_conditions WHERE state = {ROOT} ORDER BY due_ms LIMIT 1"
+        );
         let due_ms = self.query_optional(query, [], |row| row.get::<_, u64>(0))?;
         Ok(due_ms.map(|due| Duration::from_millis(due.saturating_sub(self.counters.connected_ms))))
     }
@@ -95,8 +101,10 @@ impl Batch<'_> {
         let previous_ms = self.counters.connected_ms;
         let now_ms = previous_ms + elapsed.as_millis() as u64;
         self.counters.connected_ms = now_ms;
-        let query = "SELECT * FROM gate_conditions WHERE state = 0 AND due_ms BETWEEN ? AND ?
-                     ORDER BY due_ms DESC LIMIT ?";
+        let query = formatcp!(
+            "SELECT * FROM gate_conditions WHERE state = {ROOT} AND due_ms BETWEEN ? AND ?
+             ORDER BY due_ms DESC LIMIT ?"
+        );
         let mut roots =
             self.query_all(query, (previous_ms + 1, now_ms, MAX_TIMELY_ROOTS), Root::read)?;
         // Every member receives the requests, so the backlog yields to the series that it has started.
@@ -137,8 +145,10 @@ impl Batch<'_> {
     pub fn resume_requests(&mut self, topic: Topic) -> Result<(), Error> {
         let due_ms = self.compute_due_ms(FIRST_REQUEST_DELAY);
         self.execute(
-            "UPDATE gate_conditions SET due_ms = ?1
-             WHERE topic = ?2 AND facet > 0 AND state = 0 AND +due_ms > ?1",
+            formatcp!(
+                "UPDATE gate_conditions SET due_ms = ?1
+                 WHERE topic = ?2 AND facet > 0 AND state = {ROOT} AND +due_ms > ?1"
+            ),
             (due_ms, topic.0),
         )?;
         Ok(())
@@ -167,16 +177,20 @@ impl Batch<'_> {
     ) -> Result<i64, Error> {
         let Condition { id, facet } = condition;
         let (now_ms, due_ms) = (self.counters.connected_ms, self.compute_due_ms(delay));
-        let query = "SELECT number, state = 3 OR (state = 0 AND request_count = 0 AND due_ms > ?)
-                     FROM gate_conditions WHERE id = ? AND facet = ?";
+        let query = formatcp!("SELECT number, state = {ABANDONED} OR (state = {ROOT} AND request_count = 0 AND due_ms > ?)
+@FROM gate_conditions WHERE id = ? AND facet = ?"
+        );
         let read_row = |row: &Row<'_>| Ok((row.get(0)?, row.get(1)?));
         match self.query_optional(query, (due_ms, id.0, facet), read_row)? {
             Some((number, false)) => Ok(number),
             // The root was given up, or its first request is due later than this caller needs.
             Some((number, true)) => {
                 self.execute(
-                    "UPDATE gate_conditions SET state = 0, request_count = 0, since_ms = ?, due_ms = ?
-                     WHERE number = ?",
+                    formatcp!(
+                        "UPDATE gate_conditions
+                         SET state = {ROOT}, request_count = 0, since_ms = ?, due_ms = ?
+                         WHERE number = ?"
+                    ),
                     (now_ms, due_ms, number),
                 )?;
                 Ok(number)
@@ -184,9 +198,10 @@ impl Batch<'_> {
             None => {
                 let is_held =
                     facet == Condition::SETTLED && self.get_held_state(id)? == Some(State::Held);
+                let state = if is_held { HELD } else { ROOT };
                 self.execute(
                     "INSERT OR ROLLBACK INTO gate_conditions VALUES (NULL, ?, ?, ?, ?, 0, ?, ?)",
-                    params![id.0, facet, topic.0, is_held, now_ms, due_ms],
+                    params![id.0, facet, topic.0, state, now_ms, due_ms],
                 )?;
                 self.counters.conditions += 1;
                 self.filter.insert(Index::Conditions, id);
@@ -202,8 +217,10 @@ impl Batch<'_> {
 
     /// Stops requesting a root unless pinned events still wait for it; returns whether it did.
     fn abandon_if_unused(&self, root: &Root) -> Result<bool, Error> {
-        let update = "UPDATE gate_conditions SET state = 3 WHERE number = ?1 AND NOT EXISTS
-                      (SELECT 1 FROM gate_held WHERE condition = ?1 AND is_expired = 0)";
+        let update = formatcp!(
+            "UPDATE gate_conditions SET state = {ABANDONED} WHERE number = ?1 AND NOT EXISTS
+             (SELECT 1 FROM gate_held WHERE condition = ?1 AND is_expired = 0)"
+        );
         Ok(self.execute(update, [root.number])? > 0)
     }
 }

@@ -2,6 +2,7 @@
 
 use std::time::UNIX_EPOCH;
 
+use const_format::formatcp;
 use hoska_gate::{Outcome, State};
 use hoska_group::MAX_NAME_LENGTH;
 use hoska_wire::{Class, EventId, Topic, codec};
@@ -11,6 +12,7 @@ use serde::{Deserialize, Serialize};
 use super::sealing::Sealer;
 use crate::Error;
 use crate::engine::store::buckets::MESSAGE_CLASSES;
+use crate::engine::store::operations::QUEUED;
 use crate::engine::transaction::Transaction;
 use crate::engine::{Engine, check_length};
 use crate::model::{
@@ -32,16 +34,6 @@ pub struct Draft {
     pub location: Option<Location>,
     pub file: Option<NewFile>,
     pub sent_at_seconds: u64,
-}
-
-/// Decodes the `state` column of `operations`.
-pub fn decode_state(state: u8) -> OperationState {
-    match state {
-        0 => OperationState::Queued,
-        1 => OperationState::Sealed,
-        2 => OperationState::Failed,
-        _ => OperationState::Saved,
-    }
 }
 
 fn hash_operation_id(context: &str, input: &[u8]) -> OperationId {
@@ -124,7 +116,9 @@ impl Transaction<'_> {
             let draft = self.build_draft(topic, message, file)?;
             let stored_draft = (!can_seal).then(|| codec::encode(&draft));
             let position = self.gate.insert(
-                "INSERT INTO operations (id, topic, state, draft) VALUES (?, ?, 0, ?)",
+                formatcp!(
+                    "INSERT INTO operations (id, topic, state, draft) VALUES (?, ?, {QUEUED}, ?)"
+                ),
                 (id.0, topic.0, stored_draft),
             )?;
             if can_seal {

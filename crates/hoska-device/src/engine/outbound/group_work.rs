@@ -1,10 +1,12 @@
 //! What a group defers until it is synced: sealing its queued drafts, and a due rotation.
 
+use const_format::formatcp;
 use hoska_wire::Topic;
 
 use super::sealing::Sealer;
 use crate::Error;
 use crate::engine::store::decode;
+use crate::engine::store::operations::{FAILED, IS_QUEUED};
 use crate::engine::transaction::Transaction;
 use crate::model::OperationId;
 
@@ -43,8 +45,10 @@ impl Transaction<'_> {
 
     /// Marks the groups that have drafts or need a rotation as having work.
     pub fn load_group_work(&mut self) -> Result<(), Error> {
-        let query = "SELECT topic FROM groups WHERE needs_rotation OR EXISTS
-                     (SELECT 1 FROM operations WHERE topic = groups.topic AND state < 3 AND state = 0)";
+        let query = formatcp!(
+            "SELECT topic FROM groups WHERE needs_rotation OR EXISTS
+             (SELECT 1 FROM operations WHERE topic = groups.topic AND {IS_QUEUED})"
+        );
         self.memory
             .groups_with_work
             .extend(self.gate.query_all(query, [], |row| row.get(0).map(Topic))?);
@@ -53,7 +57,9 @@ impl Transaction<'_> {
 
     /// Fails the group's drafts. They keep their text.
     pub fn fail_drafts(&mut self, topic: Topic, cause: &str) -> Result<(), Error> {
-        let update = "UPDATE operations SET state = 2, error = ? WHERE topic = ? AND state < 3 AND state = 0";
+        let update = formatcp!(
+            "UPDATE operations SET state = {FAILED}, error = ? WHERE topic = ? AND {IS_QUEUED}"
+        );
         self.gate.execute(update, (cause, topic.0))?;
         self.memory.groups_with_work.remove(&topic);
         Ok(())
@@ -65,7 +71,7 @@ impl Transaction<'_> {
     }
 
     pub(super) fn has_drafts(&self, topic: Topic) -> Result<bool, Error> {
-        let query = "SELECT 1 FROM operations WHERE topic = ? AND state < 3 AND state = 0";
+        let query = formatcp!("SELECT 1 FROM operations WHERE topic = ? AND {IS_QUEUED}");
         Ok(self.gate.has_row(query, [topic.0])?)
     }
 
@@ -73,8 +79,10 @@ impl Transaction<'_> {
         let mut sealer = Sealer::new(topic);
         let mut byte_count = 0;
         for _ in 0..MAX_SEALED_COUNT {
-            let query = "SELECT position, id, draft FROM operations
-                         WHERE topic = ? AND state < 3 AND state = 0 ORDER BY position";
+            let query = formatcp!(
+                "SELECT position, id, draft FROM operations
+                 WHERE topic = ? AND {IS_QUEUED} ORDER BY position"
+            );
             let next: Option<(i64, [u8; 16], Vec<u8>)> =
                 self.gate.query_optional(query, [topic.0], |row| row.try_into())?;
             let Some((position, id, draft)) = next.filter(|_| byte_count < MAX_SEALED_BYTES) else {

@@ -9,4 +9,4 @@ mod rotation;
 mod sealing;
 mod uploads;
 
-pub use drafts::{Draft, decode_state};
+pub use drafts::Draft;

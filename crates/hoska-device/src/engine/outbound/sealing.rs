@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use const_format::formatcp;
 use hoska_group::{
     Attachment, Content, Group, KeySelection, KeyUsage, Location, MessageDraft, OperationId,
     open_message, seal_message,
@@ -13,6 +14,7 @@ use crate::Error;
 use crate::engine::inbound::Source;
 use crate::engine::store::buckets::MESSAGE_CLASSES;
 use crate::engine::store::keyring::{KeyAccess, ReadKey};
+use crate::engine::store::operations::SEALED;
 use crate::engine::transaction::Transaction;
 
 /// On a 2G uplink, a chunk delays the text behind it by less than three seconds.
@@ -84,7 +86,10 @@ impl Transaction<'_> {
         };
         let event_id = self.submit_message(&current.key, position, &message)?;
         self.gate.execute(
-            "UPDATE operations SET state = 1, event_id = ?, draft = NULL WHERE position = ?",
+            formatcp!(
+                "UPDATE operations SET state = {SEALED}, event_id = ?, draft = NULL
+                 WHERE position = ?"
+            ),
             (event_id.0, position),
         )?;
         current.message_count += 1;

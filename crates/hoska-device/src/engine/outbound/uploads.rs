@@ -2,12 +2,14 @@
 
 use std::collections::BTreeSet;
 
+use const_format::formatcp;
 use hoska_group::rebuild_wraps;
 use hoska_wire::placement::SAVED_RECEIPT_COUNT;
 use hoska_wire::{Class, Envelope, EventId, RelayId, codec};
 
 use crate::Error;
 use crate::engine::store::decode;
+use crate::engine::store::operations::{SAVED, SEALED};
 use crate::engine::transaction::Transaction;
 use crate::replica::{Upload, UploadPosition, UploadReport};
 
@@ -100,9 +102,12 @@ impl Transaction<'_> {
         let Some(operation) = operation else { return Ok(()) };
         // An operation with a file is saved only when all its chunks are.
         self.gate.execute(
-            "UPDATE operations SET relays = ?2, error = CASE WHEN ?3 THEN NULL ELSE ifnull(?4, error) END,
-             state = CASE WHEN EXISTS (SELECT 1 FROM uploads WHERE operation = ?1) THEN 1 ELSE 3 END
-             WHERE position = ?1",
+            formatcp!(
+                "UPDATE operations SET relays = ?2,
+                 error = CASE WHEN ?3 THEN NULL ELSE ifnull(?4, error) END,
+                 state = CASE WHEN EXISTS (SELECT 1 FROM uploads WHERE operation = ?1)
+                 THEN {SEALED} ELSE {SAVED} END WHERE position = ?1"
+            ),
             (operation, encoded_relays, is_saved, report.refusal.as_ref().map(ToString::to_string)),
         )?;
         Ok(())

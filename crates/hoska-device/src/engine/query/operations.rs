@@ -1,13 +1,15 @@
 //! The progress of sends.
 
+use const_format::formatcp;
 use hoska_wire::{EventId, Topic};
 use rusqlite::Params;
 
 use super::check_limit;
 use crate::Error;
 use crate::engine::Engine;
-use crate::engine::outbound::{Draft, decode_state};
+use crate::engine::outbound::Draft;
 use crate::engine::store::decode;
+use crate::engine::store::operations::{IS_UNSAVED, decode_state};
 use crate::engine::transaction::Transaction;
 use crate::model::{GroupId, Operation, OperationId};
 
@@ -27,8 +29,10 @@ impl Engine {
         limit: usize,
     ) -> Result<Vec<Operation>, Error> {
         check_limit(limit)?;
-        let query = "SELECT * FROM operations WHERE position IN
-                     (SELECT position FROM operations WHERE topic = ? AND state < 3 ORDER BY position LIMIT ?)";
+        let query = formatcp!(
+            "SELECT * FROM operations WHERE position IN (SELECT position FROM operations
+             WHERE topic = ? AND {IS_UNSAVED} ORDER BY position LIMIT ?)"
+        );
         self.transact(|transaction| {
             transaction.get_joined_group(group_id)?;
             transaction.read_operations(query, (group_id.0, limit))

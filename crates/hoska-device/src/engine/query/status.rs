@@ -1,11 +1,13 @@
 //! The states of events, and what held events wait for.
 
+use const_format::formatcp;
 use hoska_gate::{Condition, Outcome, State};
 use hoska_wire::EventId;
 
 use super::check_limit;
 use crate::Error;
 use crate::engine::Engine;
+use crate::engine::store::operations::IS_QUEUED;
 use crate::engine::transaction::Facet;
 use crate::model::{EventState, Missing, MissingReason, Status};
 
@@ -24,8 +26,10 @@ impl Engine {
 
     /// Returns the counts of events by state and of outstanding work.
     pub fn get_status(&mut self) -> Result<Status, Error> {
-        let query = "SELECT (SELECT count(*) FROM uploads WHERE is_own)
-                     + (SELECT count(*) FROM operations WHERE state < 3 AND state = 0)";
+        let query = formatcp!(
+            "SELECT (SELECT count(*) FROM uploads WHERE is_own)
+             + (SELECT count(*) FROM operations WHERE {IS_QUEUED})"
+        );
         let counts = self.gate.get_counts();
         Ok(Status {
             applied: counts.applied,

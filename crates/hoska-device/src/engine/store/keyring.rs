@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use const_format::formatcp;
 use hoska_gate::Condition;
 use hoska_group::{ContentKey, ControlKey, KeyView, Secret, SharedKey};
 use hoska_wire::{Envelope, Epoch, EventId, Topic};
@@ -80,7 +81,9 @@ impl Transaction<'_> {
     /// Returns whether the keyring has a secret for the key that the event `id` is under.
     pub fn has_secret_for(&self, id: EventId) -> Result<bool, Error> {
         let (first, last) = EventId::bound_prefix(&id.key_prefix().0);
-        let query = "SELECT 1 FROM keyring WHERE key_id BETWEEN ? AND ? AND kind > 0";
+        let query = formatcp!(
+            "SELECT 1 FROM keyring WHERE key_id BETWEEN ? AND ? AND kind >= {CANDIDATE_SECRET}"
+        );
         Ok(self.gate.has_row(query, [first.0, last.0])?)
     }
 

@@ -5,6 +5,7 @@ pub(super) mod chains;
 pub(super) mod database;
 pub(super) mod groups;
 pub(super) mod keyring;
+pub(super) mod operations;
 mod profile;
 pub(super) mod records;
 pub(super) mod redo_log;

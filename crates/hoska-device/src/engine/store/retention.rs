@@ -18,10 +18,10 @@ impl Transaction<'_> {
     /// Stores a relay's counts. Ignoring unknown epochs bounds what a dishonest relay can add.
     pub fn record_expired(&self, topic: Topic, counts: &[(Epoch, u32)]) -> Result<(), Error> {
         let upsert = "INSERT INTO expired_epochs SELECT topic, epoch, ?3 FROM buckets
-                      WHERE topic = ?1 AND class = 0 AND epoch = ?2
+                      WHERE topic = ?1 AND class = ?4 AND epoch = ?2
                       ON CONFLICT DO UPDATE SET message_count = ?3 WHERE message_count < ?3";
         for &(epoch, message_count) in counts {
-            self.gate.execute(upsert, (topic.0, epoch, message_count))?;
+            self.gate.execute(upsert, (topic.0, epoch, message_count, Class::Control as u8))?;
         }
         Ok(())
     }
@@ -30,9 +30,10 @@ impl Transaction<'_> {
     pub fn count_missed_messages(&self, topic: Topic) -> Result<u64, Error> {
         let query = "SELECT sum(max(0, message_count - (
                          SELECT coalesce(sum(event_count), 0) FROM buckets
-                         WHERE topic = ?1 AND class IN (1, 2) AND epoch = expired_epochs.epoch
+                         WHERE topic = ?1 AND class IN (?2, ?3) AND epoch = expired_epochs.epoch
                      ))) FROM expired_epochs WHERE topic = ?1 GROUP BY topic";
-        Ok(self.gate.query_optional(query, [topic.0], |row| row.get(0))?.unwrap_or(0))
+        let parameters = (topic.0, Class::Urgent as u8, Class::Message as u8);
+        Ok(self.gate.query_optional(query, parameters, |row| row.get(0))?.unwrap_or(0))
     }
 
     /// Returns the lowest epoch of each topic in which `envelopes` has a new message or chunk.
