@@ -56,8 +56,10 @@ impl Batch<'_> {
             && self.may_contain(Index::Conditions, condition.id)?
         {
             self.counters.satisfied += self.execute(
-                formatcp!("UPDATE OR ROLLBACK gate_conditions SET id = NULL, state = {SATISFIED}, due_ms = 0
-@WHERE id = ? AND facet = ?"),
+                formatcp!(
+                    "UPDATE OR ROLLBACK gate_conditions
+                     SET id = NULL, state = {SATISFIED}, due_ms = 0 WHERE id = ? AND facet = ?"
+                ),
                 (condition.id.0, condition.facet),
             )? as u64;
         }

@@ -177,8 +177,10 @@ impl Batch<'_> {
     ) -> Result<i64, Error> {
         let Condition { id, facet } = condition;
         let (now_ms, due_ms) = (self.counters.connected_ms, self.compute_due_ms(delay));
-        let query = formatcp!("SELECT number, state = {ABANDONED} OR (state = {ROOT} AND request_count = 0 AND due_ms > ?)
-@FROM gate_conditions WHERE id = ? AND facet = ?"
+        let query = formatcp!(
+            "SELECT number,
+                    state = {ABANDONED} OR (state = {ROOT} AND request_count = 0 AND due_ms > ?)
+             FROM gate_conditions WHERE id = ? AND facet = ?"
         );
         let read_row = |row: &Row<'_>| Ok((row.get(0)?, row.get(1)?));
         match self.query_optional(query, (due_ms, id.0, facet), read_row)? {
