@@ -8,9 +8,9 @@ use rand::CryptoRng;
 use zeroize::Zeroizing;
 
 use super::ParseTextError;
-use crate::crypto::{derive_hash, derive_prefix};
+use super::text::{decode_payload, encode_payload};
+use crate::crypto::derive_hash;
 
-const CHECKSUM_LENGTH: usize = 4;
 const DIGITS_PER_BLOCK: usize = 8;
 
 define_id!(
@@ -40,14 +40,12 @@ impl RecoveryKey {
         UserId::from_recovery_key(&self.0.public_key())
     }
 
-    /// Returns the secret as nine blocks of hexadecimal digits, of which the last is a checksum.
+    /// Returns hexadecimal digits: the format version, eight blocks of secret, and a checksum.
     pub fn to_text(&self) -> String {
-        let bytes = Zeroizing::new([&self.0.seed()[..], &compute_checksum(self.0.seed())].concat());
-        let blocks = bytes.as_chunks::<{ DIGITS_PER_BLOCK / 2 }>().0.iter();
-        blocks
-            .map(|block| format!("{:08x}", u32::from_be_bytes(*block)))
-            .collect::<Vec<_>>()
-            .join("-")
+        let bytes = encode_payload(self.0.seed());
+        let (version, rest) = bytes.split_at(1);
+        let blocks = [version].into_iter().chain(rest.chunks(DIGITS_PER_BLOCK / 2));
+        blocks.map(hex::encode).collect::<Vec<_>>().join("-")
     }
 }
 
@@ -57,18 +55,8 @@ impl FromStr for RecoveryKey {
     /// Parses [`RecoveryKey::to_text`] in either letter case, ignoring hyphens and white space.
     fn from_str(text: &str) -> Result<Self, Self::Err> {
         let digits = Zeroizing::new(text.replace(|c: char| c == '-' || c.is_whitespace(), ""));
-        let bytes: Zeroizing<[u8; 32 + CHECKSUM_LENGTH]> = Zeroizing::new(
-            hoska_wire::id::parse_hex(&digits).map_err(|_| ParseTextError::RecoveryKeyLength)?,
-        );
-        match bytes.split_first_chunk() {
-            Some((seed, checksum)) if checksum == compute_checksum(seed) => {
-                Ok(Self(SigningKey::from_seed(seed)))
-            }
-            _ => Err(ParseTextError::Corrupt("recovery key")),
-        }
+        let bytes = hex::decode(&*digits).map_err(|_| ParseTextError::RecoveryKeyLength)?;
+        let seed = Zeroizing::new(decode_payload("recovery key", &Zeroizing::new(bytes))?);
+        Ok(Self(SigningKey::from_seed(&seed)))
     }
-}
-
-fn compute_checksum(seed: &[u8; 32]) -> [u8; CHECKSUM_LENGTH] {
-    derive_prefix("hoska v1 recovery key checksum", &[seed])
 }

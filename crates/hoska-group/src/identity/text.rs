@@ -8,6 +8,7 @@ use base64::engine::general_purpose::URL_SAFE_NO_PAD;
 use hoska_wire::codec;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
+use zeroize::Zeroizing;
 
 use super::{DeviceKeys, LinkToken, UserLog};
 use crate::crypto::derive_prefix;
@@ -51,7 +52,7 @@ pub enum ParseTextError {
     #[error("contact has an invalid signature")]
     InvalidSignature,
     /// The recovery key has the wrong length or alphabet.
-    #[error("invalid recovery key: expected 72 hexadecimal digits")]
+    #[error("invalid recovery key: expected 74 hexadecimal digits")]
     RecoveryKeyLength,
 }
 
@@ -86,9 +87,7 @@ impl FromStr for LinkRequest {
 }
 
 fn encode_text(prefix: &str, value: &impl Serialize) -> String {
-    let mut bytes = codec::encode(&(FORMAT_VERSION, value));
-    bytes.extend(compute_checksum(&bytes));
-    format!("{prefix}{}", URL_SAFE_NO_PAD.encode(bytes))
+    format!("{prefix}{}", URL_SAFE_NO_PAD.encode(encode_payload(value)))
 }
 
 /// Ignores white space anywhere, because mail and chat programs wrap long lines.
@@ -100,6 +99,19 @@ fn decode_text<T: DeserializeOwned>(
     let text = text.replace(char::is_whitespace, "");
     let payload = text.strip_prefix(prefix).ok_or(ParseTextError::Prefix(prefix))?;
     let bytes = URL_SAFE_NO_PAD.decode(payload).map_err(|_| ParseTextError::Corrupt(kind))?;
+    decode_payload(kind, &bytes)
+}
+
+/// Returns the format version, `value` and a checksum, which every text form contains.
+pub(super) fn encode_payload(value: &impl Serialize) -> Zeroizing<Vec<u8>> {
+    let encoding = Zeroizing::new(codec::encode(&(FORMAT_VERSION, value)));
+    Zeroizing::new([&encoding[..], &compute_checksum(&encoding)].concat())
+}
+
+pub(super) fn decode_payload<T: DeserializeOwned>(
+    kind: &'static str,
+    bytes: &[u8],
+) -> Result<T, ParseTextError> {
     let (&version, encoding) = bytes
         .split_last_chunk()
         .filter(|(encoding, checksum)| **checksum == compute_checksum(encoding))
@@ -118,11 +130,21 @@ fn compute_checksum(encoding: &[u8]) -> [u8; CHECKSUM_LENGTH] {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::RecoveryKey;
 
     #[test]
     fn text_of_a_later_version_is_refused_as_such() {
-        let payload = URL_SAFE_NO_PAD.encode([&[2][..], &compute_checksum(&[2])].concat());
-        let result = format!("{CONTACT_PREFIX}{payload}").parse::<Contact>();
-        assert_eq!(result, Err(ParseTextError::UnsupportedVersion("contact", 2)));
+        let bytes = [&[2][..], &compute_checksum(&[2])].concat();
+        let payload = URL_SAFE_NO_PAD.encode(&bytes);
+        for (kind, error) in [
+            ("contact", format!("{CONTACT_PREFIX}{payload}").parse::<Contact>().err()),
+            (
+                "link request",
+                format!("{LINK_REQUEST_PREFIX}{payload}").parse::<LinkRequest>().err(),
+            ),
+            ("recovery key", hex::encode(&bytes).parse::<RecoveryKey>().err()),
+        ] {
+            assert_eq!(error, Some(ParseTextError::UnsupportedVersion(kind, 2)));
+        }
     }
 }

@@ -110,7 +110,7 @@ fn device_secrets_survive_serialization_and_stay_out_of_debug_output() {
     let restored: DeviceSecrets = codec::decode(&codec::encode(&alice.secrets)).unwrap();
     assert_eq!(restored.to_link_request(), alice.secrets.to_link_request());
     assert_eq!(format!("{restored:?}"), format!("DeviceSecrets({:?})", restored.id()));
-    assert!(!format!("{:?}", alice.recovery_key).contains(&alice.recovery_key.to_text()[..8]));
+    assert!(!format!("{:?}", alice.recovery_key).contains(&alice.recovery_key.to_text()[3..11]));
 }
 
 #[test]
