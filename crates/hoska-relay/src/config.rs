@@ -5,14 +5,20 @@ use std::num::{NonZeroU32, NonZeroUsize};
 use std::path::{Path, PathBuf};
 
 use hoska_wire::signature::PublicKey;
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::files::{self, FileError};
+
+/// The version of the configuration file's format.
+pub(crate) const FORMAT_VERSION: u32 = 1;
 
 /// What a relay process needs to start.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct RelayConfig {
+    /// The version of the file's format.
+    pub format_version: u32,
     /// The relay's secret key. It is outside `data_dir`, so that the relay survives losing that.
     pub key_file: PathBuf,
     /// Verifies directories and credentials.
@@ -75,13 +81,15 @@ impl Default for Limits {
 impl RelayConfig {
     /// Reads a TOML file. Relative paths in it are relative to the directory that contains it.
     pub fn load(path: &Path) -> Result<Self, FileError> {
+        #[derive(Deserialize)]
+        struct Versioned {
+            format_version: u32,
+        }
         let text = files::read_text(path)?;
-        // The library's own message has several lines, and errors are printed on one.
-        let mut config: Self = toml::from_str(&text).map_err(|error| {
-            let preceding = text.bytes().take(error.span().map_or(0, |span| span.start));
-            let line_number = 1 + preceding.filter(|&byte| byte == b'\n').count();
-            FileError::invalid(path, format!("line {line_number}: {}", error.message()))
-        })?;
+        // Another version may have other fields, so this one is read by itself.
+        let Versioned { format_version } = parse_toml(path, &text)?;
+        files::check_version(path, format_version, FORMAT_VERSION)?;
+        let mut config: Self = parse_toml(path, &text)?;
         let base = path.parent().unwrap_or(Path::new(""));
         for path in [&mut config.key_file, &mut config.directory_file, &mut config.data_dir] {
             *path = base.join(&*path);
@@ -94,4 +102,13 @@ impl RelayConfig {
         let text = toml::to_string(self).map_err(|error| FileError::invalid(path, error))?;
         files::write_atomically(path, text.as_bytes())
     }
+}
+
+/// Reports an error on one line. The library's own message has several.
+fn parse_toml<T: DeserializeOwned>(path: &Path, text: &str) -> Result<T, FileError> {
+    toml::from_str(text).map_err(|error| {
+        let preceding = text.bytes().take(error.span().map_or(0, |span| span.start));
+        let line_number = 1 + preceding.filter(|&byte| byte == b'\n').count();
+        FileError::invalid(path, format!("line {line_number}: {}", error.message()))
+    })
 }

@@ -8,6 +8,10 @@ use hoska_wire::signature::SigningKey;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
+/// A key file is one line: this prefix, the format version, a colon and the seed in hexadecimal.
+const KEY_PREFIX: &str = "hoska-secret-key-v";
+const KEY_FORMAT_VERSION: u32 = 1;
+
 /// A file that cannot be read or written.
 #[derive(Debug, thiserror::Error)]
 pub enum FileError {
@@ -39,15 +43,31 @@ impl FileError {
     }
 }
 
-/// Reads a key file, which holds a seed as 64 hexadecimal digits.
+/// Refuses the file at `path` unless its format version is `expected`.
+pub(crate) fn check_version(path: &Path, found: u32, expected: u32) -> Result<(), FileError> {
+    if found == expected {
+        return Ok(());
+    }
+    Err(FileError::invalid(path, format!("it has format version {found}; expected {expected}")))
+}
+
+/// Reads the key file of an operator or a relay. No error quotes its contents.
 pub fn read_key(path: &Path) -> Result<SigningKey, FileError> {
-    let seed = hoska_wire::id::parse_hex(read_text(path)?.trim())
-        .map_err(|_| FileError::invalid(path, "expected a key of 64 hexadecimal digits"))?;
-    Ok(SigningKey::from_seed(&seed))
+    let to_error = || {
+        let reason =
+            format!("expected {KEY_PREFIX}{KEY_FORMAT_VERSION}: and 64 hexadecimal digits");
+        FileError::invalid(path, reason)
+    };
+    let text = read_text(path)?;
+    let fields = text.trim().strip_prefix(KEY_PREFIX).and_then(|rest| rest.split_once(':'));
+    let (version, seed) = fields.ok_or_else(to_error)?;
+    check_version(path, version.parse().map_err(|_| to_error())?, KEY_FORMAT_VERSION)?;
+    Ok(SigningKey::from_seed(&hoska_wire::id::parse_hex(seed).map_err(|_| to_error())?))
 }
 
 pub(crate) fn write_key(path: &Path, key: &SigningKey) -> Result<(), FileError> {
-    write_atomically(path, format!("{}\n", hex::encode(key.seed())).as_bytes())
+    let line = format!("{KEY_PREFIX}{KEY_FORMAT_VERSION}:{}\n", hex::encode(key.seed()));
+    write_atomically(path, line.as_bytes())
 }
 
 pub(crate) fn read_text(path: &Path) -> Result<String, FileError> {

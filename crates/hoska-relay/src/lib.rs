@@ -36,5 +36,5 @@ pub use config::{Limits, RelayConfig};
 pub use endpoint::{ConnectionKey, OutputState, Time};
 pub use message::OmissionFilter;
 pub use relay::{Action, Connection, Relay, RelayOptions};
-pub use runtime::{ServeError, serve, serve_with_omissions};
+pub use runtime::{ServeError, serve};
 pub use topology::Topology;

@@ -18,7 +18,7 @@ use hoska_wire::placement::SAVED_RECEIPT_COUNT;
 use hoska_wire::signature::{PublicKey, SigningKey};
 use hoska_wire::{Credential, Directory, Network, RelayEntry, RelayId, SignedDirectory};
 
-use crate::config::{Limits, RelayConfig};
+use crate::config::{self, Limits, RelayConfig};
 use crate::files::{self, FileError};
 
 const OPERATOR_KEY_FILE: &str = "operator.key";
@@ -99,6 +99,20 @@ impl RelaySpec {
         Self { address, zone, listen_address: None, metrics_address: None }
     }
 
+    fn build_config(&self, operator_key: PublicKey) -> Result<RelayConfig, ProvisionError> {
+        Ok(RelayConfig {
+            format_version: config::FORMAT_VERSION,
+            key_file: RELAY_KEY_FILE.into(),
+            operator_key,
+            directory_file: DIRECTORY_FILE.into(),
+            data_dir: DATA_DIRECTORY.into(),
+            listen_address: self.resolve_listen_address()?,
+            metrics_address: self.metrics_address,
+            shard_count: None,
+            limits: Limits::default(),
+        })
+    }
+
     fn resolve_listen_address(&self) -> Result<SocketAddr, ProvisionError> {
         let port = check_address(&self.address)?;
         Ok(self.listen_address.unwrap_or(match self.address.parse::<SocketAddr>() {
@@ -139,7 +153,9 @@ impl Operator {
         let signed: SignedDirectory = files::read_json(&path)?;
         let directory = signed.verify(&key.public_key());
         let directory = directory.map_err(|error| FileError::invalid(&path, error))?.clone();
-        let Network { credential, .. } = files::read_json(&root.join(NETWORK_FILE))?;
+        let path = root.join(NETWORK_FILE);
+        let Network { credential, .. } = Network::from_json(files::read_text(&path)?.as_bytes())
+            .map_err(|error| FileError::invalid(&path, error))?;
         Ok(Self { root, key, directory, credential })
     }
 
@@ -195,23 +211,12 @@ impl Operator {
         let mut directory = self.directory.clone();
         let mut relays = Vec::new();
         for spec in specs {
-            if directory
-                .relays
-                .iter()
-                .any(|relay| relay.address.eq_ignore_ascii_case(&spec.address))
-            {
+            let has_address =
+                |relay: &RelayEntry| relay.address.eq_ignore_ascii_case(&spec.address);
+            if directory.relays.iter().any(has_address) {
                 return Err(ProvisionError::DuplicateAddress(spec.address.clone()));
             }
-            let config = RelayConfig {
-                key_file: RELAY_KEY_FILE.into(),
-                operator_key: self.key.public_key(),
-                directory_file: DIRECTORY_FILE.into(),
-                data_dir: DATA_DIRECTORY.into(),
-                listen_address: spec.resolve_listen_address()?,
-                metrics_address: spec.metrics_address,
-                shard_count: None,
-                limits: Limits::default(),
-            };
+            let config = spec.build_config(self.key.public_key())?;
             let (key, RelaySpec { address, zone, .. }) = (generate_key(), spec.clone());
             let id = key.public_key();
             directory.relays.push(RelayEntry { id, address, zone, is_draining: false });

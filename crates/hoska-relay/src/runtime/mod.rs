@@ -29,7 +29,7 @@ use crate::config::{Limits, RelayConfig};
 use crate::endpoint::Time;
 use crate::files::{self, FileError};
 use crate::holder::Holder;
-use crate::message::{Context, OmissionFilter};
+use crate::message::Context;
 use crate::storage::{DiskStorage, StorageError};
 use crate::store::Store;
 use crate::topology::Topology;
@@ -76,24 +76,7 @@ pub enum ServeError {
 /// The relay starts its own threads, and uses the caller's tokio runtime only to dial relays and for
 /// the operator's requests. It raises the process's soft limit on open files to the hard limit.
 pub async fn serve(
-    config: RelayConfig,
-    shutdown: impl Future<Output = ()>,
-) -> Result<(), ServeError> {
-    run(config, None, shutdown).await
-}
-
-/// Like [`serve`], for a dishonest relay that omits the events that `filter` selects.
-pub async fn serve_with_omissions(
-    config: RelayConfig,
-    filter: OmissionFilter,
-    shutdown: impl Future<Output = ()>,
-) -> Result<(), ServeError> {
-    run(config, Some(filter), shutdown).await
-}
-
-async fn run(
     mut config: RelayConfig,
-    omission_filter: Option<OmissionFilter>,
     shutdown: impl Future<Output = ()>,
 ) -> Result<(), ServeError> {
     let key = files::read_key(&config.key_file)?;
@@ -105,8 +88,7 @@ async fn run(
     let core_count = std::thread::available_parallelism().map_or(1, NonZeroUsize::get);
     let shard_count =
         config.shard_count.map_or(core_count.min(MAX_DEFAULT_SHARD_COUNT), NonZeroUsize::get);
-    let context =
-        Context::new(key, config.limits, shard_count.min(MAX_SHARD_COUNT), omission_filter);
+    let context = Context::new(key, config.limits, shard_count.min(MAX_SHARD_COUNT), None);
 
     let arguments = (context.clone(), topology.clone(), config.data_dir.clone());
     let recovery = tokio::task::spawn_blocking(move || {

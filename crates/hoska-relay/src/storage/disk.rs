@@ -45,8 +45,9 @@ pub struct DiskStorage {
 impl DiskStorage {
     /// Opens or creates the storage in `root`, and locks it against other processes.
     pub fn open(root: &Path) -> Result<Self, StorageError> {
-        let log = SegmentedLog::open(root)?;
+        // Opening the log writes to it, which must not happen to a store of another format.
         check_version(&root.join(VERSION_FILE))?;
+        let log = SegmentedLog::open(root)?;
         let (database, index) = open_or_replace_index(root)?;
         Ok(Self { root: root.to_owned(), database, index, buffered_rows: RwLock::default(), log })
     }

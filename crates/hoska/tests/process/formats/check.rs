@@ -13,6 +13,7 @@ use serde::{Deserialize, Serialize};
 use serde_json::Value;
 
 use super::snapshot::{assert_includes, read_attachment, read_conversation, read_store};
+use super::texts::IdentityTexts;
 use crate::support::command::{format_path, run_json};
 use crate::support::{DeviceExt, OFFLINE, ONLINE, copy_directory, get_binary, wait_until};
 
@@ -45,6 +46,9 @@ pub struct Expected {
     pub exported: Value,
     /// The conversation on the relay.
     pub relayed: Value,
+    /// The `next_cursor` after the first message that Bao shows.
+    pub cursor: String,
+    pub identity_texts: IdentityTexts,
 }
 
 pub fn check_fixtures(source: &Path) {
@@ -60,6 +64,7 @@ pub fn check_fixtures(source: &Path) {
     }
     let unclean = start_device(&root.join("unclean"), OFFLINE);
     check_conversation(&unclean, expected.group_id, &TEXTS, &expected.exported);
+    expected.identity_texts.check(&root, &root.join("operator/network.json"), &unclean);
     check_export(&root, &expected);
     check_relay(&root, &expected);
 }
@@ -70,6 +75,8 @@ fn check_store(device: &DeviceProcess, expected: &Expected) {
     assert_includes(&read_store(device, operation_ids), store, "store");
     assert_eq!(device.list_texts(group_id), [&TEXTS[1..RELAYED_COUNT], &["sealed"]].concat());
     assert_eq!(read_attachment(device, group_id), ATTACHMENT);
+    let page = device.list_messages(group_id, Some(&expected.cursor), Order::Ascending, 1).unwrap();
+    assert_eq!(page.messages[0].text.as_deref(), Some(TEXTS[2]));
     let Status { opaque, held, expired, .. } = device.get_status().unwrap();
     assert!(opaque > 0 && held > 0 && expired > 0, "{opaque} {held} {expired}");
     let states = operation_ids.iter().map(|&id| device.get_operation(id).unwrap().state);

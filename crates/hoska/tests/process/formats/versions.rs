@@ -2,7 +2,6 @@
 
 use std::fs;
 use std::os::unix::fs::FileExt;
-use std::path::Path;
 
 use base64::Engine as _;
 use base64::engine::general_purpose::STANDARD as BASE64;
@@ -13,10 +12,9 @@ use crate::support::{DeviceExt, Fixture, OFFLINE};
 
 /// SQLite's file header has `user_version` at this offset.
 const USER_VERSION_OFFSET: u64 = 60;
-
-fn write_later_json_format(path: &Path) {
-    fs::write(path, r#"{"format_version": 99, "other_fields": []}"#).unwrap();
-}
+const LATER_JSON: &str = r#"{"format_version": 99, "other_fields": []}"#;
+const LATER_TOML: &str = "other_fields = []\nformat_version = 99";
+const LATER_KEY: &str = "hoska-secret-key-v99:other-encoding";
 
 #[test]
 fn device_refuses_a_store_an_event_and_a_network_file_of_a_later_version() {
@@ -32,7 +30,7 @@ fn device_refuses_a_store_an_event_and_a_network_file_of_a_later_version() {
 
     device.process.stop().unwrap();
     let (store, network_file) = (&device.data_directory, fixture.get_path("later.json"));
-    write_later_json_format(&network_file);
+    fs::write(&network_file, LATER_JSON).unwrap();
     run_command(store, &["set-network", format_path(&network_file)])
         .expect_failure(2, "version 99");
 
@@ -42,15 +40,31 @@ fn device_refuses_a_store_an_event_and_a_network_file_of_a_later_version() {
 }
 
 #[test]
-fn relay_refuses_a_store_and_a_directory_of_a_later_version() {
+fn relay_and_operator_refuse_each_file_of_a_later_version_and_leave_it_unchanged() {
     let mut fixture = Fixture::start(2);
     fixture.cluster.stop().unwrap();
-    let files = &fixture.cluster.relays[0].files;
-    let run_relay =
-        || run_command(&files.data_dir, &["relay", "--config", format_path(&files.config_file)]);
-    fs::write(files.data_dir.join("format-version"), "99").unwrap();
-    run_relay().expect_failure(1, "version \"99\"");
-    fs::remove_dir_all(&files.data_dir).unwrap();
-    write_later_json_format(&files.config_file.with_file_name("directory.json"));
-    run_relay().expect_failure(2, "version 99");
+    let root = fixture.get_path("network");
+    let config_file = &fixture.cluster.relays[0].files.config_file;
+    let relay =
+        (config_file.parent().unwrap(), &["relay", "--config", format_path(config_file)][..]);
+    let operator = (
+        &*root,
+        &["network", "set-retention", "--unlimited", "--data-dir", format_path(&root)][..],
+    );
+    for ((directory, arguments), name, contents, exit_code, cause) in [
+        (relay, "relay.toml", LATER_TOML, 2, "version 99"),
+        (relay, "relay.key", LATER_KEY, 2, "version 99"),
+        (relay, "directory.json", LATER_JSON, 2, "version 99"),
+        (relay, "data/format-version", "99", 1, "version \"99\""),
+        (operator, "operator.key", LATER_KEY, 2, "version 99"),
+        (operator, "directory.json", LATER_JSON, 2, "version 99"),
+        (operator, "network.json", LATER_JSON, 2, "version 99"),
+    ] {
+        let path = directory.join(name);
+        let original = fs::read(&path).unwrap();
+        fs::write(&path, contents).unwrap();
+        run_command(&root, arguments).expect_failure(exit_code, cause);
+        assert_eq!(fs::read_to_string(&path).unwrap(), contents);
+        fs::write(&path, original).unwrap();
+    }
 }

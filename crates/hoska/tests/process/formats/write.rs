@@ -14,6 +14,7 @@ use serde_json::json;
 
 use super::check::{ATTACHMENT, Expected};
 use super::snapshot::{read_attachment, read_conversation, read_store};
+use super::texts::IdentityTexts;
 use crate::support::device::{build_message, get_line_id};
 use crate::support::{DeviceExt, Fixture, OFFLINE, ONLINE, copy_directory, wait_until};
 
@@ -50,12 +51,14 @@ pub fn write_fixtures(output_directory: &Path) {
 
     let failed = scenario.fail_draft();
     scenario.create_orphans();
-    let Scenario { amina, bao, .. } = &mut scenario;
+    let Scenario { amina, bao, fixture, .. } = &mut scenario;
     let sealed = bao.send_text(group_id, "sealed");
     bao.seal_drafts();
     let operation_ids = vec![bao.send_text(group_id, "queued"), sealed, saved, failed];
     bao.create_backup(&get_output("backup")).unwrap();
     let store = read_store(bao, &operation_ids);
+    let cursor =
+        bao.list_messages(group_id, None, Order::Ascending, 1).unwrap().next_cursor.unwrap();
     bao.process.kill().unwrap();
     copy_without_logs(&bao.data_directory, &get_output("device"));
 
@@ -63,8 +66,18 @@ pub fn write_fixtures(output_directory: &Path) {
     std::io::copy(&mut amina.export_events(0).unwrap().reader, &mut export).unwrap();
     write_unclean_store(&reader.data_directory, amina, &get_output("unclean"));
     let exported = read_conversation(amina, group_id);
-    let expected =
-        Expected { group_id, operation_ids, relay_event_count, store, exported, relayed };
+    let network_file = fixture.cluster.operator.get_network_file();
+    let identity_texts = IdentityTexts::create(&fixture.get_path("texts"), &network_file);
+    let expected = Expected {
+        group_id,
+        operation_ids,
+        relay_event_count,
+        store,
+        exported,
+        relayed,
+        cursor,
+        identity_texts,
+    };
     hoska_relay::files::write_json(&get_output("expected.json"), &json!(expected)).unwrap();
 }
 
