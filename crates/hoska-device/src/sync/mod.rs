@@ -6,7 +6,6 @@
 
 mod audit;
 mod backoff;
-
 mod client;
 mod connectivity;
 mod dialer;

@@ -1,4 +1,4 @@
-//! What the device does on the edge's connection or on the standby's.
+//! What the device does on the edge's connection or on an auditor's.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -23,6 +23,28 @@ const QUERY_TIMEOUT: Duration = Duration::from_millis(4500);
 /// For the standby, and for an edge that no standby can replace. Closing either costs a handshake,
 /// and closing the edge stops deliveries and sends that still work.
 const CLOSING_QUERY_TIMEOUT: Duration = Duration::from_secs(15);
+
+/// The sessions of all connections that have a role.
+#[derive(Default)]
+pub(super) struct Sessions {
+    pub edge: Option<Session>,
+    /// Those of the standby and of the listeners.
+    pub auditors: Vec<Session>,
+}
+
+impl Sessions {
+    pub fn iter(&self) -> impl Iterator<Item = &Session> {
+        self.edge.iter().chain(&self.auditors)
+    }
+
+    pub fn iter_mut(&mut self) -> impl Iterator<Item = &mut Session> {
+        self.edge.iter_mut().chain(&mut self.auditors)
+    }
+
+    pub fn find_mut(&mut self, connection: ConnectionId) -> Option<&mut Session> {
+        self.iter_mut().find(|session| session.connection == connection)
+    }
+}
 
 pub(super) struct Session {
     pub connection: ConnectionId,

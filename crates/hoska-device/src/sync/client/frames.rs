@@ -25,9 +25,7 @@ impl Client {
     }
 
     fn handle_frame(&mut self, connection: ConnectionId, frame: RelayFrame, now: Time) {
-        let mut sessions = self.edge.iter_mut().chain(&mut self.auditors);
-        let session = sessions.find(|session| session.connection == connection);
-        match (frame, session) {
+        match (frame, self.sessions.find_mut(connection)) {
             (RelayFrame::Welcome, _) => self.links.handle_welcome(connection, now),
             (RelayFrame::Unreachable(relays), _) => {
                 if let Some(link) = self.links.get_mut(connection) {
@@ -115,7 +113,7 @@ impl Client {
     }
 
     fn handle_resync(&mut self, connection: ConnectionId, topic: Topic, now: Time) {
-        match &mut self.edge {
+        match &mut self.sessions.edge {
             Some(edge) if edge.connection == connection => {
                 let homes = self.links.list_reachable_homes(connection, topic);
                 edge.reconciler.set_polled(topic, homes.is_empty());

@@ -1,15 +1,17 @@
 //! The sync client: connects the links, the sessions, the publisher and the replica.
 
+mod audits;
 mod catch_up;
 mod frames;
 mod recheck;
 mod requests;
+mod sessions;
 
 use std::time::Duration;
 
 use bytes::Bytes;
-use hoska_wire::frame::{DeviceFrame, SubscriptionMode};
-use hoska_wire::{Class, Envelope, SignedDirectory, Topic};
+use hoska_wire::frame::DeviceFrame;
+use hoska_wire::{Envelope, SignedDirectory, Topic};
 use rand::SeedableRng;
 use rand::rngs::StdRng;
 
@@ -18,8 +20,7 @@ use super::audit::Audit;
 use super::history::History;
 use super::links::Links;
 use super::publisher::Publisher;
-use super::reconciler::UploadPolicy;
-use super::session::Session;
+use super::session::Sessions;
 use super::subscriptions::Subscriptions;
 use super::{ConnectionId, Connectivity, Time, Transport};
 use crate::Error;
@@ -35,9 +36,7 @@ const MAX_LOCAL_DELAY: Duration = Duration::from_secs(2);
 pub struct Client {
     links: Links,
     subscriptions: Subscriptions,
-    edge: Option<Session>,
-    /// The sessions of the standby and of the listeners.
-    auditors: Vec<Session>,
+    sessions: Sessions,
     recheck: Recheck,
     publisher: Publisher,
     audit: Audit,
@@ -69,8 +68,7 @@ impl Client {
                 StdRng::from_rng(&mut rng),
             ),
             subscriptions: Subscriptions::default(),
-            edge: None,
-            auditors: Vec::new(),
+            sessions: Sessions::default(),
             recheck: Recheck::default(),
             publisher: Publisher::new(StdRng::from_rng(&mut rng)),
             audit: Audit::default(),
@@ -109,7 +107,7 @@ impl Client {
     /// membership stale, so it reconnects and seals nothing until it has caught up.
     pub fn handle_suspension(&mut self, replica: &mut impl Replica) {
         self.links.close_all();
-        self.edge = None;
+        self.sessions.edge = None;
         self.mark_unsynced(replica);
     }
 
@@ -126,7 +124,7 @@ impl Client {
     /// downloads it again. The error appears in [`Connectivity::last_error`].
     pub fn step(&mut self, replica: &mut impl Replica, transport: &mut impl Transport, now: Time) {
         let elapsed = now.saturating_sub(self.last_step_time.replace(now).unwrap_or(now));
-        if self.edge.is_some() {
+        if self.sessions.edge.is_some() {
             self.unreported_time += elapsed;
         }
         self.store_retry_time = self.store_retry_time.filter(|time| *time > now);
@@ -150,11 +148,10 @@ impl Client {
     /// Returns the latest time for the next [`Client::step`], or `None` if only input needs one.
     pub fn get_deadline(&self) -> Option<Time> {
         let Some(now) = self.last_step_time else { return Some(Time::ZERO) };
-        let sessions = self.edge.iter().chain(&self.auditors);
-        let session_deadlines = sessions.flat_map(|session| {
+        let session_deadlines = self.sessions.iter().flat_map(|session| {
             [session.reconciler.get_deadline(), session.get_query_timeout(&self.links, now)]
         });
-        let history_deadline = self.edge.as_ref().and(self.history.get_deadline());
+        let history_deadline = self.sessions.edge.as_ref().and(self.history.get_deadline());
         // Nothing that reads the store runs before the retry time.
         let store_deadlines = session_deadlines.chain([
             self.audit.get_deadline(),
@@ -172,7 +169,7 @@ impl Client {
     pub fn get_connectivity(&self) -> Connectivity {
         let edge = self.links.edge().and_then(|connection| self.links.get(connection));
         let standby = self.links.standby().and_then(|connection| self.links.get(connection));
-        let reconciler = self.edge.as_ref().map(|session| &session.reconciler);
+        let reconciler = self.sessions.edge.as_ref().map(|session| &session.reconciler);
         Connectivity {
             edge: edge.map(|link| link.relay),
             standby: standby.map(|link| link.relay),
@@ -198,7 +195,7 @@ impl Client {
         )?;
         if !self.arrivals.is_empty() {
             let arrivals = std::mem::take(&mut self.arrivals);
-            for session in self.edge.iter_mut().chain(&mut self.auditors) {
+            for session in self.sessions.iter_mut() {
                 session.reconciler.check_page_progress(replica, now)?;
             }
             let ids = self.audit.select_ids(&arrivals);
@@ -240,7 +237,7 @@ impl Client {
         if let Err(error) = self.publisher.dispatch(replica, &mut self.links, now) {
             self.record_store_error(&error);
         }
-        for session in self.edge.iter_mut().chain(&mut self.auditors) {
+        for session in self.sessions.iter_mut() {
             if let Some(link) = self.links.get_mut(session.connection) {
                 session.dispatch_queries(link, now);
             }
@@ -253,101 +250,6 @@ impl Client {
         self.links.flush(transport, now);
     }
 
-    fn collect_changes(&mut self, replica: &mut impl Replica, now: Time) {
-        let changes = replica.take_changes();
-        self.has_new_interests |= changes.has_new_interests;
-        if changes.has_new_uploads {
-            self.publisher.notice_new_uploads();
-        }
-        if let Some(edge) = &mut self.edge {
-            for topic in changes.imported_topics {
-                edge.reconciler.schedule_rounds(topic, &Class::ALL, UploadPolicy::Always, now);
-            }
-        }
-    }
-
-    /// Makes the subscriptions and the rounds follow the replica's topics.
-    fn follow_changes(&mut self, replica: &mut impl Replica, now: Time) -> Result<(), Error> {
-        self.follow_roles(replica, now);
-        self.collect_changes(replica, now);
-        if !self.has_new_interests || self.links.is_offline {
-            return Ok(());
-        }
-        let changes = self.subscriptions.replace_interests(replica.list_topics()?);
-        self.has_new_interests = false;
-        self.recheck.link_failure = None;
-        self.history.invalidate_outages();
-        for old in changes.iter().filter_map(|(old, _)| old.as_ref()) {
-            if !self.subscriptions.is_subscribed(old.topic) {
-                replica.set_control_synced(old.topic, false);
-            }
-        }
-        for session in self.edge.iter_mut().chain(&mut self.auditors) {
-            session.update_topics(&changes, now);
-            if let Some(link) = self.links.get_mut(session.connection) {
-                self.subscriptions
-                    .build_frames(&changes, session.mode)
-                    .iter()
-                    .for_each(|it| link.send(it));
-            }
-        }
-        Ok(())
-    }
-
-    /// Starts a session for each connection that has a new role.
-    fn follow_roles(&mut self, replica: &mut impl Replica, now: Time) {
-        for connection in self.links.take_failures() {
-            self.publisher.handle_closed(connection, now);
-        }
-        if self.edge.as_ref().map(|session| session.connection) != self.links.edge() {
-            // An auditor has been subscribed all along, so its promotion leaves the device synced.
-            if self.auditors.iter().all(|session| Some(session.connection) != self.links.edge()) {
-                self.mark_unsynced(replica);
-            }
-            self.is_caught_up = false;
-            self.edge =
-                self.links.edge().map(|id| self.start_session(id, SubscriptionMode::Deliver, now));
-            self.publisher.handle_new_edge(&self.links);
-            self.recheck.last_audit_time = now;
-        }
-        self.auditors
-            .retain(|session| self.links.iter_auditors().any(|id| id == session.connection));
-        let is_new =
-            |id: &ConnectionId| self.auditors.iter().all(|session| session.connection != *id);
-        for connection in self.links.iter_auditors().filter(is_new).collect::<Vec<_>>() {
-            let session = self.start_session(connection, SubscriptionMode::Audit, now);
-            self.auditors.push(session);
-            if Some(connection) == self.links.standby() {
-                self.publisher.handle_new_standby();
-            }
-            for topic in self.subscriptions.list_topics() {
-                self.schedule_audits(connection, topic, now);
-            }
-        }
-    }
-
-    fn find_session(&mut self, connection: ConnectionId) -> Option<&mut Session> {
-        self.edge.iter_mut().chain(&mut self.auditors).find(|it| it.connection == connection)
-    }
-
-    fn start_session(
-        &mut self,
-        connection: ConnectionId,
-        mode: SubscriptionMode,
-        now: Time,
-    ) -> Session {
-        let mut session = Session::new(connection, mode, StdRng::from_rng(&mut self.rng));
-        let changes = self.subscriptions.list_as_changes();
-        session.update_topics(&changes, now);
-        if let Some(link) = self.links.get_mut(connection) {
-            self.subscriptions
-                .build_frames(&changes, mode)
-                .iter()
-                .for_each(|frame| link.send(frame));
-        }
-        session
-    }
-
     fn mark_unsynced(&mut self, replica: &mut impl Replica) {
         self.is_caught_up = false;
         self.subscriptions
@@ -356,7 +258,7 @@ impl Client {
     }
 
     fn expire_queries(&mut self, now: Time) {
-        for session in self.edge.iter().chain(&self.auditors) {
+        for session in self.sessions.iter() {
             if session.get_query_timeout(&self.links, now).is_some_and(|time| now >= time) {
                 self.links.handle_stall(session.connection, now);
             }
@@ -367,7 +269,7 @@ impl Client {
         self.record_store_error(error);
         self.mark_unsynced(replica);
         let start_time = *self.store_retry_time.get_or_insert(now + STORE_RETRY_DELAY);
-        for session in self.edge.iter_mut().chain(&mut self.auditors) {
+        for session in self.sessions.iter_mut() {
             session.restart_rounds(
                 &self.subscriptions,
                 StdRng::from_rng(&mut self.rng),

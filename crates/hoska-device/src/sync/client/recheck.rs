@@ -60,7 +60,9 @@ impl Client {
     fn recheck_at_edge(&mut self, now: Time) {
         let relays = self.links.find_separated_relays();
         let is_new = std::mem::replace(&mut self.recheck.separated_relays, relays) != relays;
-        let (Some(relays), Some(edge), true) = (relays, &mut self.edge, is_new) else { return };
+        let (Some(relays), Some(edge), true) = (relays, &mut self.sessions.edge, is_new) else {
+            return;
+        };
         for topic in self.subscriptions.iter_subscribed() {
             let homes = self.links.list_homes(topic);
             if relays.iter().all(|relay| homes.contains(relay)) {
@@ -75,7 +77,7 @@ impl Client {
     }
 
     fn recheck_next_topic(&mut self, now: Time) {
-        let (Some(edge), recheck) = (&mut self.edge, &mut self.recheck) else { return };
+        let (Some(edge), recheck) = (&mut self.sessions.edge, &mut self.recheck) else { return };
         let draw_start = || now + self.rng.random_range(RECHECK_PERIOD / 2..RECHECK_PERIOD);
         if now < *recheck.next_time.get_or_insert_with(draw_start) {
             return;
@@ -90,7 +92,7 @@ impl Client {
 
     /// Without an auditor, the second comparison goes through the edge, preferably to another holder.
     fn replace_audits(&mut self, now: Time) {
-        let (Some(edge), recheck) = (&mut self.edge, &mut self.recheck) else { return };
+        let (Some(edge), recheck) = (&mut self.sessions.edge, &mut self.recheck) else { return };
         for link in self.links.iter_auditors().filter_map(|id| self.links.get(id)) {
             if link.has_answered_after(recheck.last_audit_time) {
                 recheck.last_audit_time = link.last_progress;

@@ -36,7 +36,8 @@ impl Client {
             self.fetch_omitted(omission, grace_period <= MAX_GRACE_PERIOD, now);
         }
 
-        let Some(delay) = replica.get_request_delay().filter(|_| self.edge.is_some()) else {
+        let Some(delay) = replica.get_request_delay().filter(|_| self.sessions.edge.is_some())
+        else {
             (self.unreported_time, self.request_time) = (Duration::ZERO, None);
             return Ok(());
         };
@@ -57,7 +58,7 @@ impl Client {
     /// would ask, and the copies and the members' uploads would displace the downloads. Only a first
     /// fetch overtakes a backlog of messages.
     fn is_premature(&self, request: &Request, now: Time) -> bool {
-        let Some(Session { reconciler, .. }) = &self.edge else { return false };
+        let Some(Session { reconciler, .. }) = &self.sessions.edge else { return false };
         match request {
             Request::Fetch { topic, attempt, .. } => {
                 reconciler.is_downloading(*topic, Class::Control)
@@ -80,9 +81,8 @@ impl Client {
             Request::Broadcast { .. } => self.rng.random(),
         };
         let first_route = standby.filter(|_| uses_standby).or(self.links.edge());
-        let mut routes = self.list_auditors();
-        routes.retain(|connection| Some(*connection) != self.links.standby());
-        for connection in first_route.into_iter().chain(routes) {
+        let routes = Vec::from_iter(first_route.into_iter().chain(self.links.iter_listeners()));
+        for connection in routes {
             match request.clone() {
                 Request::Fetch { topic, ids, attempt } => {
                     let fetch = Fetch {
@@ -120,7 +120,7 @@ impl Client {
 
     pub(super) fn start_fetch(&mut self, connection: ConnectionId, topic: Topic, fetch: Fetch) {
         let wrap_hint = self.subscriptions.get_wrap_hint(topic);
-        if let Some(session) = self.find_session(connection) {
+        if let Some(session) = self.sessions.find_mut(connection) {
             session.reconciler.fetch_events(topic, wrap_hint, fetch);
         }
     }

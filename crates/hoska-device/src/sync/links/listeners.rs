@@ -19,7 +19,11 @@ const LISTENER_LINGER: Duration = Duration::from_secs(30);
 impl Links {
     /// Iterates over the standby and then the listeners.
     pub fn iter_auditors(&self) -> impl Iterator<Item = ConnectionId> {
-        self.standby.into_iter().chain(self.listener_expiries.keys().copied())
+        self.standby.into_iter().chain(self.iter_listeners())
+    }
+
+    pub fn iter_listeners(&self) -> impl Iterator<Item = ConnectionId> {
+        self.listener_expiries.keys().copied()
     }
 
     /// Returns the edge, the standby and a third relay, if only one of the two reaches that.
@@ -86,18 +90,5 @@ impl Links {
                 self.remove_link(connection);
             }
         }
-    }
-
-    /// Returns whether fewer than two responsive connections other than `excluded` reach `relay`.
-    pub(super) fn lacks_two_routes(
-        &self,
-        relay: &RelayId,
-        excluded: Option<ConnectionId>,
-        now: Time,
-    ) -> bool {
-        let connections = self.edge.into_iter().chain(self.iter_auditors());
-        let links = connections.filter(|id| Some(*id) != excluded).map(|id| &self.links[&id]);
-        links.filter(|it| it.is_responsive(now) && !it.unreachable_relays.contains(relay)).count()
-            < 2
     }
 }

@@ -1,20 +1,20 @@
 //! Keeps an edge and a standby connected.
 
+mod attempts;
 mod failover;
 mod listeners;
+mod routes;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use hoska_wire::frame::{DeviceFrame, PROTOCOL_VERSION, Refusal};
-use hoska_wire::placement::{HOME_COUNT, SAVED_RECEIPT_COUNT, get_partition, rank_relays};
 use hoska_wire::signature::Signature;
 use hoska_wire::{Directory, Network, RelayEntry, RelayId, Topic, codec};
-
 use rand::rngs::StdRng;
 
 use self::failover::Probe;
-use super::dialer::{Dialer, Need};
+use super::dialer::Dialer;
 use super::link::{Link, Phase};
 use super::{ConnectionId, Time, Transport};
 
@@ -46,7 +46,6 @@ pub(super) struct Links {
     directory: Directory,
     dialer: Dialer,
     credential_signature: Signature,
-
     next_suspicion_time: Time,
     /// The edge that was last demoted for not answering queries, and when.
     last_stall: Option<(ConnectionId, Time)>,
@@ -75,7 +74,6 @@ impl Links {
             directory: Directory::default(),
             dialer: Dialer::new(inbox, rng),
             credential_signature: network.credential.signature,
-
             next_suspicion_time: Time::ZERO,
             last_stall: None,
             next_id: 0,
@@ -122,24 +120,6 @@ impl Links {
         self.directory.find_relay(relay).is_some()
     }
 
-    /// Returns the homes of `topic`, then its stand-ins.
-    pub fn rank_holders(&self, topic: Topic) -> Vec<RelayId> {
-        rank_relays(&self.directory, get_partition(&topic))
-    }
-
-    pub fn list_homes(&self, topic: Topic) -> Vec<RelayId> {
-        self.rank_holders(topic).iter().take(HOME_COUNT).copied().collect()
-    }
-
-    /// Lists the homes that the relay of `connection` has not reported as unreachable.
-    pub fn list_reachable_homes(&self, connection: ConnectionId, topic: Topic) -> Vec<RelayId> {
-        let mut homes = self.list_homes(topic);
-        if let Some(link) = self.links.get(&connection) {
-            homes.retain(|home| !link.unreachable_relays.contains(home));
-        }
-        homes
-    }
-
     pub fn adopt_directory(&mut self, network: &Network) {
         match network.verify_directory() {
             Ok(directory) => {
@@ -151,51 +131,6 @@ impl Links {
                 }
             }
             Err(error) => self.last_error = Some(format!("relay directory is invalid: {error}")),
-        }
-    }
-
-    /// Returns a connection to `relay` for one request, unless it is the edge or the standby.
-    pub fn connect_directly(&mut self, relay: RelayId, now: Time) -> Option<ConnectionId> {
-        let is_usable = |connection: &&ConnectionId| self.links[connection].relay == relay;
-        if self.edge.iter().chain(&self.standby).any(|connection| is_usable(&connection)) {
-            return None;
-        }
-        if let Some(listener) = self.listener_expiries.keys().find(is_usable) {
-            return Some(*listener);
-        }
-        let connection = match self.direct_expiries.keys().find(is_usable) {
-            Some(connection) => *connection,
-            None => self.open_link(self.directory.find_relay(&relay)?.clone(), now),
-        };
-        self.direct_expiries.insert(connection, now + 2 * ABANDON_TIMEOUT);
-        Some(connection)
-    }
-
-    pub fn handle_connected(&mut self, connection: ConnectionId, now: Time) {
-        let Some(link) = self.links.get_mut(&connection) else { return };
-        link.handle_connected(now);
-        if self.direct_expiries.contains_key(&connection) {
-            return link.request_heartbeats(STANDBY_HEARTBEAT_INTERVAL, now);
-        }
-        self.dialer.record_handshake(link.round_trip, now);
-        if self.edge.is_none() {
-            link.request_heartbeats(EDGE_HEARTBEAT_INTERVAL, now);
-            self.edge = Some(connection);
-            return;
-        }
-        link.request_heartbeats(STANDBY_HEARTBEAT_INTERVAL, now);
-        if self.has_working_standby(now) {
-            self.add_listener(connection, now);
-        } else {
-            self.replace_standby(connection, now);
-        }
-    }
-
-    fn replace_standby(&mut self, connection: ConnectionId, now: Time) {
-        self.probe = None;
-        if let Some(replaced) = self.standby.replace(connection) {
-            self.dialer.exclude_relay(self.links[&replaced].relay, None, now);
-            self.remove_link(replaced);
         }
     }
 
@@ -244,16 +179,7 @@ impl Links {
                 self.fail_link(connection, "timed out", now);
             }
         }
-        if self.find_need(now).is_none() {
-            while let Some(connection) = self.find_attempt() {
-                self.remove_link(connection);
-            }
-        } else if let Some((entry, time)) = self.select_attempt(now)
-            && time <= now
-        {
-            self.open_link(entry.clone(), now);
-            self.dialer.record_attempt(now);
-        }
+        self.supervise_attempts(now);
     }
 
     /// Returns the next time at which [`Self::advance`] has work, given that it last ran at `now`.
@@ -315,52 +241,6 @@ impl Links {
     fn is_healthy(&self, connection: Option<ConnectionId>, now: Time) -> bool {
         let link = connection.map(|id| &self.links[&id]);
         link.is_some_and(|link| link.is_serving && now < link.get_silence_time())
-    }
-
-    /// A new connection becomes the standby unless there is no edge, so a silent edge without a
-    /// standby is replaced in two steps.
-    fn find_need(&self, now: Time) -> Option<Need> {
-        if self.has_working_standby(now) {
-            self.needs_listener(now).then_some(Need::Listener)
-        } else if self.is_healthy(self.edge, now) && !self.is_partitioned(self.edge) {
-            Some(Need::Relaxed)
-        } else {
-            Some(Need::Urgent)
-        }
-    }
-
-    fn is_partitioned(&self, connection: Option<ConnectionId>) -> bool {
-        connection.is_some_and(|id| self.links[&id].unreachable_relays.len() >= SAVED_RECEIPT_COUNT)
-    }
-
-    /// Counts the handshakes that relays have accepted and not finished, which suggest overload.
-    pub fn count_queued_handshakes(&self) -> usize {
-        self.links.values().filter(|link| link.phase == Phase::Accepted).count()
-    }
-
-    fn find_attempt(&self) -> Option<ConnectionId> {
-        let mut links = self.links.iter().filter(|(id, _)| !self.direct_expiries.contains_key(id));
-        links.find(|(_, link)| !link.is_established()).map(|(id, _)| *id)
-    }
-
-    fn select_attempt(&self, now: Time) -> Option<(&RelayEntry, Time)> {
-        let has_edge = self.edge.is_some_and(|edge| self.links[&edge].is_responsive(now));
-        let is_usable = |entry: &RelayEntry| {
-            let mut links = self.links.iter().filter(|(_, link)| link.relay == entry.id);
-            links.all(|(connection, _)| self.direct_expiries.contains_key(connection))
-                && (!entry.is_draining || !has_edge)
-                && (self.lacks_two_routes(&entry.id, None, now) || !self.has_working_standby(now))
-        };
-        let queued_count = self.count_queued_handshakes();
-        self.dialer.select_relay(self.find_need(now)?, queued_count, is_usable, now)
-    }
-
-    fn open_link(&mut self, entry: RelayEntry, now: Time) -> ConnectionId {
-        let connection = ConnectionId(self.next_id);
-        self.next_id += 1;
-        self.links.insert(connection, Link::new(&entry, now));
-        self.opened.push((connection, entry));
-        connection
     }
 
     fn fail_link_for(

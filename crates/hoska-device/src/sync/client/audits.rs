@@ -1,0 +1,65 @@
+//! Follows each round of the edge with an independent one through every auditor.
+
+use hoska_wire::frame::Holder;
+use hoska_wire::{Class, Topic};
+
+use super::Client;
+use crate::sync::reconciler::{HolderPreference, UploadPolicy};
+use crate::sync::{ConnectionId, Time};
+
+impl Client {
+    /// Skips the classes that the edge is still downloading, which are audited when it finishes.
+    pub(super) fn schedule_audits(&mut self, auditor: ConnectionId, topic: Topic, now: Time) {
+        for class in Class::ALL {
+            if self
+                .sessions
+                .edge
+                .as_ref()
+                .is_some_and(|it| !it.reconciler.is_comparing(topic, class, now))
+            {
+                self.start_audit(auditor, topic, class, now);
+            }
+        }
+    }
+
+    /// Compares through `auditor` so that no relay takes part in both comparisons, as forwarder
+    /// or as holder. An edge that lies about which holder answered only changes the order.
+    pub(super) fn start_audit(
+        &mut self,
+        auditor: ConnectionId,
+        topic: Topic,
+        class: Class,
+        now: Time,
+    ) {
+        let auditor =
+            self.sessions.auditors.iter_mut().find(|session| session.connection == auditor);
+        let (Some(edge), Some(auditor)) = (&mut self.sessions.edge, auditor) else { return };
+        let get_relay = |connection| self.links.get(connection).map(|link| link.relay);
+        let relays = get_relay(edge.connection).zip(get_relay(auditor.connection));
+        let Some((edge_relay, auditor_relay)) = relays else { return };
+        let policy = if self.subscriptions.has_imports(topic) {
+            UploadPolicy::Always
+        } else if class != Class::Bulk && self.subscriptions.is_subscribed(topic) {
+            UploadPolicy::Confirm
+        } else {
+            return;
+        };
+        let first_holder = edge.reconciler.get_last_holder(topic, class);
+        if first_holder == Some(auditor_relay) && self.links.standby() == Some(auditor.connection) {
+            let preferred = vec![Holder::Except(auditor_relay)];
+            let holders = HolderPreference { preferred, avoided: vec![auditor_relay] };
+            if edge.reconciler.prefer_holders(topic, class, holders) {
+                edge.reconciler.schedule_rounds(topic, &[class], policy, now);
+            }
+        }
+        let mut homes = self.links.list_reachable_homes(auditor.connection, topic);
+        auditor.reconciler.set_polled(topic, homes.is_empty());
+        homes.retain(|home| *home != edge_relay);
+        homes.sort_by_key(|home| (Some(*home) == first_holder, *home != auditor_relay));
+        let preferred = homes.into_iter().map(Holder::Exactly).collect();
+        let avoided = first_holder.into_iter().chain([edge_relay]).collect();
+        let holders = HolderPreference { preferred, avoided };
+        auditor.reconciler.prefer_holders(topic, class, holders);
+        auditor.reconciler.schedule_rounds(topic, &[class], policy, now);
+    }
+}

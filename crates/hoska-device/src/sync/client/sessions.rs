@@ -1,0 +1,117 @@
+//! Keeps the sessions in step with the roles of the connections and with the replica's topics.
+
+use hoska_wire::Class;
+use hoska_wire::frame::SubscriptionMode;
+use rand::SeedableRng;
+use rand::rngs::StdRng;
+
+use super::Client;
+use crate::Error;
+use crate::replica::Replica;
+use crate::sync::reconciler::UploadPolicy;
+use crate::sync::session::Session;
+use crate::sync::{ConnectionId, Time};
+
+impl Client {
+    pub(super) fn collect_changes(&mut self, replica: &mut impl Replica, now: Time) {
+        let changes = replica.take_changes();
+        self.has_new_interests |= changes.has_new_interests;
+        if changes.has_new_uploads {
+            self.publisher.notice_new_uploads();
+        }
+        if let Some(edge) = &mut self.sessions.edge {
+            for topic in changes.imported_topics {
+                edge.reconciler.schedule_rounds(topic, &Class::ALL, UploadPolicy::Always, now);
+            }
+        }
+    }
+
+    /// Makes the subscriptions and the rounds follow the replica's topics.
+    pub(super) fn follow_changes(
+        &mut self,
+        replica: &mut impl Replica,
+        now: Time,
+    ) -> Result<(), Error> {
+        self.follow_roles(replica, now);
+        self.collect_changes(replica, now);
+        if !self.has_new_interests || self.links.is_offline {
+            return Ok(());
+        }
+        let changes = self.subscriptions.replace_interests(replica.list_topics()?);
+        self.has_new_interests = false;
+        self.recheck.link_failure = None;
+        self.history.invalidate_outages();
+        for old in changes.iter().filter_map(|(old, _)| old.as_ref()) {
+            if !self.subscriptions.is_subscribed(old.topic) {
+                replica.set_control_synced(old.topic, false);
+            }
+        }
+        for session in self.sessions.iter_mut() {
+            session.update_topics(&changes, now);
+            if let Some(link) = self.links.get_mut(session.connection) {
+                self.subscriptions
+                    .build_frames(&changes, session.mode)
+                    .iter()
+                    .for_each(|it| link.send(it));
+            }
+        }
+        Ok(())
+    }
+
+    /// Starts a session for each connection that has a new role.
+    pub(super) fn follow_roles(&mut self, replica: &mut impl Replica, now: Time) {
+        for connection in self.links.take_failures() {
+            self.publisher.handle_closed(connection, now);
+        }
+        if self.sessions.edge.as_ref().map(|session| session.connection) != self.links.edge() {
+            // An auditor has been subscribed all along, so its promotion leaves the device synced.
+            if self
+                .sessions
+                .auditors
+                .iter()
+                .all(|session| Some(session.connection) != self.links.edge())
+            {
+                self.mark_unsynced(replica);
+            }
+            self.is_caught_up = false;
+            self.sessions.edge =
+                self.links.edge().map(|id| self.start_session(id, SubscriptionMode::Deliver, now));
+            self.publisher.handle_new_edge(&self.links);
+            self.recheck.last_audit_time = now;
+        }
+        self.sessions
+            .auditors
+            .retain(|session| self.links.iter_auditors().any(|id| id == session.connection));
+        let is_new = |id: &ConnectionId| {
+            self.sessions.auditors.iter().all(|session| session.connection != *id)
+        };
+        for connection in self.links.iter_auditors().filter(is_new).collect::<Vec<_>>() {
+            let session = self.start_session(connection, SubscriptionMode::Audit, now);
+            self.sessions.auditors.push(session);
+            if Some(connection) == self.links.standby() {
+                self.publisher.handle_new_standby();
+            }
+            for topic in self.subscriptions.list_topics() {
+                self.schedule_audits(connection, topic, now);
+            }
+        }
+    }
+
+    fn start_session(
+        &mut self,
+        connection: ConnectionId,
+        mode: SubscriptionMode,
+        now: Time,
+    ) -> Session {
+        let mut session = Session::new(connection, mode, StdRng::from_rng(&mut self.rng));
+        let changes = self.subscriptions.list_as_changes();
+        session.update_topics(&changes, now);
+        if let Some(link) = self.links.get_mut(connection) {
+            self.subscriptions
+                .build_frames(&changes, mode)
+                .iter()
+                .for_each(|frame| link.send(frame));
+        }
+        session
+    }
+}

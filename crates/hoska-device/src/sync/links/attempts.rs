@@ -1,0 +1,111 @@
+//! Opens the connections that the device lacks, and gives each its first role.
+
+use hoska_wire::{RelayEntry, RelayId};
+
+use super::{ABANDON_TIMEOUT, EDGE_HEARTBEAT_INTERVAL, Links, STANDBY_HEARTBEAT_INTERVAL};
+use crate::sync::dialer::Need;
+use crate::sync::link::{Link, Phase};
+use crate::sync::{ConnectionId, Time};
+
+impl Links {
+    /// Returns a connection to `relay` for one request, unless it is the edge or the standby.
+    pub fn connect_directly(&mut self, relay: RelayId, now: Time) -> Option<ConnectionId> {
+        let is_usable = |connection: &&ConnectionId| self.links[connection].relay == relay;
+        if self.edge.iter().chain(&self.standby).any(|connection| is_usable(&connection)) {
+            return None;
+        }
+        if let Some(listener) = self.listener_expiries.keys().find(is_usable) {
+            return Some(*listener);
+        }
+        let connection = match self.direct_expiries.keys().find(is_usable) {
+            Some(connection) => *connection,
+            None => self.open_link(self.directory.find_relay(&relay)?.clone(), now),
+        };
+        self.direct_expiries.insert(connection, now + 2 * ABANDON_TIMEOUT);
+        Some(connection)
+    }
+
+    pub fn handle_connected(&mut self, connection: ConnectionId, now: Time) {
+        let Some(link) = self.links.get_mut(&connection) else { return };
+        link.handle_connected(now);
+        if self.direct_expiries.contains_key(&connection) {
+            return link.request_heartbeats(STANDBY_HEARTBEAT_INTERVAL, now);
+        }
+        self.dialer.record_handshake(link.round_trip, now);
+        if self.edge.is_none() {
+            link.request_heartbeats(EDGE_HEARTBEAT_INTERVAL, now);
+            self.edge = Some(connection);
+            return;
+        }
+        link.request_heartbeats(STANDBY_HEARTBEAT_INTERVAL, now);
+        if self.has_working_standby(now) {
+            self.add_listener(connection, now);
+        } else {
+            self.replace_standby(connection, now);
+        }
+    }
+
+    /// Counts the handshakes that relays have accepted and not finished, which suggest overload.
+    pub fn count_queued_handshakes(&self) -> usize {
+        self.links.values().filter(|link| link.phase == Phase::Accepted).count()
+    }
+
+    /// Starts an attempt that is due, or abandons all if none is needed.
+    pub(super) fn supervise_attempts(&mut self, now: Time) {
+        if self.find_need(now).is_none() {
+            while let Some(connection) = self.find_attempt() {
+                self.remove_link(connection);
+            }
+        } else if let Some((entry, time)) = self.select_attempt(now)
+            && time <= now
+        {
+            self.open_link(entry.clone(), now);
+            self.dialer.record_attempt(now);
+        }
+    }
+
+    pub(super) fn select_attempt(&self, now: Time) -> Option<(&RelayEntry, Time)> {
+        let has_edge = self.edge.is_some_and(|edge| self.links[&edge].is_responsive(now));
+        let is_usable = |entry: &RelayEntry| {
+            let mut links = self.links.iter().filter(|(_, link)| link.relay == entry.id);
+            links.all(|(connection, _)| self.direct_expiries.contains_key(connection))
+                && (!entry.is_draining || !has_edge)
+                && (self.lacks_two_routes(&entry.id, None, now) || !self.has_working_standby(now))
+        };
+        let queued_count = self.count_queued_handshakes();
+        self.dialer.select_relay(self.find_need(now)?, queued_count, is_usable, now)
+    }
+
+    pub(super) fn replace_standby(&mut self, connection: ConnectionId, now: Time) {
+        self.probe = None;
+        if let Some(replaced) = self.standby.replace(connection) {
+            self.dialer.exclude_relay(self.links[&replaced].relay, None, now);
+            self.remove_link(replaced);
+        }
+    }
+
+    /// A new connection becomes the standby unless there is no edge, so a silent edge without a
+    /// standby is replaced in two steps.
+    fn find_need(&self, now: Time) -> Option<Need> {
+        if self.has_working_standby(now) {
+            self.needs_listener(now).then_some(Need::Listener)
+        } else if self.is_healthy(self.edge, now) && !self.is_partitioned(self.edge) {
+            Some(Need::Relaxed)
+        } else {
+            Some(Need::Urgent)
+        }
+    }
+
+    fn find_attempt(&self) -> Option<ConnectionId> {
+        let mut links = self.links.iter().filter(|(id, _)| !self.direct_expiries.contains_key(id));
+        links.find(|(_, link)| !link.is_established()).map(|(id, _)| *id)
+    }
+
+    fn open_link(&mut self, entry: RelayEntry, now: Time) -> ConnectionId {
+        let connection = ConnectionId(self.next_id);
+        self.next_id += 1;
+        self.links.insert(connection, Link::new(&entry, now));
+        self.opened.push((connection, entry));
+        connection
+    }
+}
