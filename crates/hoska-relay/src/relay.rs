@@ -2,6 +2,7 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
+use std::time::Duration;
 
 use hoska_wire::signature::{PublicKey, SigningKey};
 use hoska_wire::{RelayId, SignedDirectory};
@@ -10,7 +11,7 @@ use crate::admin::RelayStatus;
 use crate::config::Limits;
 use crate::endpoint::{ConnectionKey, Endpoint, OUTPUT_CHUNK_LENGTH, OutputState, Time, Traffic};
 use crate::holder::Holder;
-use crate::message::{Context, Message, OmissionFilter, RouterInput};
+use crate::message::{Context, HolderInput, Message, OmissionFilter, RouterInput};
 use crate::reader;
 use crate::router::Router;
 use crate::shard::Shard;
@@ -29,6 +30,11 @@ pub struct Relay {
     shard: Shard,
     router: Router,
     holder: Holder,
+    /// Inputs wait here during a commit, as they do in the mailbox of the holder's thread.
+    holder_inputs: Vec<HolderInput>,
+    commit_duration: Duration,
+    /// When the commit in progress ends.
+    commit_end_time: Option<Time>,
     dials: VecDeque<RelayId>,
 }
 
@@ -76,6 +82,9 @@ impl Relay {
             holder: Holder::open(context.clone(), topology.clone(), store.clone(), now)?,
             shard: Shard::new(context.clone(), 0, topology.clone(), now),
             router: Router::new(context.clone(), topology.clone(), now),
+            holder_inputs: Vec::new(),
+            commit_duration: Duration::ZERO,
+            commit_end_time: None,
             dials: VecDeque::new(),
             context,
             topology,
@@ -91,6 +100,16 @@ impl Relay {
     /// Returns what `hoska cluster status` would show.
     pub fn get_status(&self) -> RelayStatus {
         self.context.metrics.get_status(self.context.id)
+    }
+
+    /// Returns the most bytes that are queued for one device connection.
+    pub fn get_max_queue_length(&mut self) -> usize {
+        self.shard.get_max_queue_length()
+    }
+
+    /// Makes each further commit block the holder for `duration`, as a slow disk does.
+    pub fn set_commit_duration(&mut self, duration: Duration) {
+        self.commit_duration = duration;
     }
 
     /// Accepts a connection from a device whose credential has `client_key`.
@@ -129,10 +148,9 @@ impl Relay {
     pub fn advance(&mut self, now: Time) -> Result<(), StorageError> {
         self.shard.advance(now);
         self.router.advance(now);
-        self.holder.advance(now)?;
         let mut messages = Vec::new();
         loop {
-            self.holder.commit(now)?;
+            self.run_holder(now)?;
             messages.append(&mut self.holder.messages);
             messages.append(self.shard.messages());
             messages.append(self.router.messages());
@@ -143,7 +161,7 @@ impl Relay {
                 match message {
                     Message::Router(input) => self.router.handle_input(input, now),
                     Message::Shard(_, input) => self.shard.handle_input(input, now),
-                    Message::Holder(input) => self.holder.handle_input(input, now)?,
+                    Message::Holder(input) => self.holder_inputs.push(input),
                     Message::Reader(job) => reader::run_job(&self.store, job, &mut messages)?,
                     Message::Topology(topology) => self.topology = topology,
                     Message::Dial(id) => self.dials.push_back(id),
@@ -152,9 +170,26 @@ impl Relay {
         }
     }
 
+    fn run_holder(&mut self, now: Time) -> Result<(), StorageError> {
+        if self.commit_end_time.take_if(|time| *time <= now).is_some() {
+            self.holder.commit(now)?;
+        }
+        if self.commit_end_time.is_some() {
+            return Ok(());
+        }
+        self.holder_inputs.drain(..).try_for_each(|input| self.holder.handle_input(input, now))?;
+        self.holder.advance(now)?;
+        if self.commit_duration.is_zero() || !self.holder.has_staged_events() {
+            return self.holder.commit(now);
+        }
+        self.commit_end_time = Some(now + self.commit_duration);
+        Ok(())
+    }
+
     /// Returns when to call [`Relay::advance`] and [`Relay::poll_action`] if nothing is received.
     pub fn get_deadline(&self) -> Time {
-        self.shard.get_deadline().min(self.router.get_deadline()).min(self.holder.get_deadline())
+        let holder_deadline = self.commit_end_time.unwrap_or_else(|| self.holder.get_deadline());
+        self.shard.get_deadline().min(self.router.get_deadline()).min(holder_deadline)
     }
 
     /// Returns the next thing to do.
@@ -163,6 +198,14 @@ impl Relay {
             .or_else(|| self.shard.poll_output(now).map(Connection::Device))
             .map(Action::Write)
             .or_else(|| self.dials.pop_front().map(Action::Dial))
+    }
+
+    /// Returns true if [`Self::take_output`] should be called although the connection has no room.
+    pub fn is_closing(&self, connection: Connection) -> bool {
+        match connection {
+            Connection::Device(key) => self.shard.is_closing(key),
+            Connection::Relay(key) => self.router.is_closing(key),
+        }
     }
 
     /// Appends the next chunk of a connection's output to `buffer`.

@@ -147,6 +147,10 @@ impl Holder {
         self.stage_publishes(now)
     }
 
+    pub fn has_staged_events(&self) -> bool {
+        self.writer.staged_length() > 0
+    }
+
     /// Returns true if further inputs should not delay the events that are staged.
     pub fn is_commit_due(&self) -> bool {
         self.writer.staged_length() >= MAX_COMMIT_LENGTH

@@ -256,6 +256,14 @@ impl Shard {
         }
     }
 
+    /// Returns the length of the longest outbox.
+    pub fn get_max_queue_length(&mut self) -> usize {
+        let outboxes = self.sessions.iter_mut().map(|(_, session)| &session.outbox);
+        let lengths =
+            outboxes.map(|it| it.live_length() + it.responses_length() + it.answers_length());
+        lengths.max().unwrap_or(0)
+    }
+
     /// Queues announcements without scheduling writes, which the sweep spreads over time.
     pub(super) fn queue_announcements(&mut self, now: Time) {
         for topic in std::mem::take(&mut self.unannounced_topics) {
