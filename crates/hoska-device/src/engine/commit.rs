@@ -139,7 +139,7 @@ impl Engine {
                 if cause.sqlite_extended_error_code() == Some(SQLITE_IOERR_FSYNC));
             return self.check_sync().and(Err(error));
         }
-        self.sync_state.finish_commit()?;
+        self.sync_state.finish_commit(&self.connection)?;
         self.redo_log.reset();
         Ok(())
     }

@@ -1,15 +1,32 @@
 //! Lets several transactions share one fsync. See `journal/device-runtime.md`.
 
-use std::fs::File;
-use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use rusqlite::Connection;
 
 use super::Engine;
-use super::store::database::FILE_NAME;
+use super::store::sqlite;
 use crate::Error;
 
-/// Tracks whether SQLite or [`Engine::commit_together`] syncs the commits of an engine.
+/// The delay before pending work is repeated after a store error, such as a full disk.
+const WORK_RETRY_DELAY: Duration = Duration::from_secs(1);
+
+/// Commits calls and pending work under one fsync, so that the cost of a slow disk does not grow
+/// with their number. [`crate::Device`] and the simulator both drive their engine with it.
+#[derive(Default)]
+pub struct GroupCommitter {
+    work_retry_time: Duration,
+}
+
+/// The results of a group whose transactions are durable.
+pub struct Committed<T> {
+    /// What the calls have returned.
+    pub value: T,
+    /// Why pending work has failed. A later group repeats it.
+    pub work_error: Option<Error>,
+}
+
+/// Tracks whether SQLite or [`GroupCommitter`] syncs the commits of an engine.
 #[derive(Default)]
 pub(super) struct SyncState {
     pub is_grouping: bool,
@@ -17,17 +34,45 @@ pub(super) struct SyncState {
     is_sync_disabled: bool,
     has_unsynced_commit: bool,
     pub has_failed: bool,
-    database_path: PathBuf,
-    /// SQLite has no call that only syncs the WAL. This is opened before the writes that it syncs,
-    /// so that the kernel reports their errors to it.
-    wal: Option<File>,
+}
+
+impl GroupCommitter {
+    /// Returns the monotonic time from which pending work may run, if there is any.
+    pub fn get_work_time(&self, engine: &Engine) -> Option<Duration> {
+        engine.has_pending_work().then_some(self.work_retry_time)
+    }
+
+    /// Returns whether a group without calls would have work at `now`.
+    pub fn is_work_due(&self, engine: &Engine, now: Duration) -> bool {
+        self.get_work_time(engine).is_some_and(|time| time <= now)
+    }
+
+    /// Runs `calls`, then batches of pending work while `has_budget` returns true, and then syncs.
+    /// Each transaction is atomic by itself, but `calls` must not show or send what it reads.
+    ///
+    /// After an error the memory of `engine` may be ahead of the disk, so it must be dropped.
+    pub fn commit<T>(
+        &mut self,
+        engine: &mut Engine,
+        now: Duration,
+        calls: impl FnOnce(&mut Engine) -> T,
+        mut has_budget: impl FnMut(&Engine) -> bool,
+    ) -> Result<Committed<T>, Error> {
+        engine.sync_state.is_grouping = true;
+        let (value, mut work_error) = (calls(engine), None);
+        while self.is_work_due(engine, now) && has_budget(engine) {
+            if let Err(error) = engine.run_pending_work() {
+                (self.work_retry_time, work_error) = (now + WORK_RETRY_DELAY, Some(error));
+            }
+        }
+        engine.sync_state.is_grouping = false;
+        engine.check_sync()?;
+        engine.sync_state.sync_wal(&engine.connection)?;
+        Ok(Committed { value, work_error })
+    }
 }
 
 impl SyncState {
-    pub fn new(directory: &Path) -> Self {
-        Self { database_path: directory.join(FILE_NAME), ..Self::default() }
-    }
-
     /// Must precede each `BEGIN`. Without a WAL, SQLite syncs every commit.
     pub fn configure_transaction(
         &mut self,
@@ -35,10 +80,6 @@ impl SyncState {
         has_wal: bool,
     ) -> Result<(), Error> {
         let is_sync_disabled = self.is_grouping && has_wal;
-        if is_sync_disabled && self.wal.is_none() {
-            let wal = open_wal(&self.database_path);
-            self.wal = Some(wal.map_err(|source| Error::from_io(&self.database_path, source))?);
-        }
         if self.is_sync_disabled != is_sync_disabled {
             // Checkpoints still sync, so a power loss can only remove the last transactions.
             let level = if is_sync_disabled { "NORMAL" } else { "FULL" };
@@ -49,56 +90,30 @@ impl SyncState {
     }
 
     /// Must precede a change of the journal mode, which deletes or creates the WAL.
-    pub fn close_wal(&mut self, connection: &Connection) -> Result<(), Error> {
-        self.sync_wal()?;
-        self.wal = None;
+    pub fn prepare_journal_change(&mut self, connection: &Connection) -> Result<(), Error> {
+        self.sync_wal(connection)?;
         self.configure_transaction(connection, false)
     }
 
-    fn sync_wal(&mut self) -> Result<(), Error> {
-        if std::mem::take(&mut self.has_unsynced_commit)
-            && let Some(Err(source)) = self.wal.as_ref().map(File::sync_data)
-        {
+    /// Syncs a transaction that began in a group and has outlasted it, as one with a replay does.
+    pub fn finish_commit(&mut self, connection: &Connection) -> Result<(), Error> {
+        self.has_unsynced_commit = self.is_sync_disabled;
+        if self.is_grouping { Ok(()) } else { self.sync_wal(connection) }
+    }
+
+    fn sync_wal(&mut self, connection: &Connection) -> Result<(), Error> {
+        if std::mem::take(&mut self.has_unsynced_commit) && !sqlite::try_sync_wal(connection) {
             self.has_failed = true;
-            return Err(Error::from_io(&self.database_path, source));
+            return Err(Error::SyncFailed);
         }
         Ok(())
     }
-
-    /// Syncs a transaction that began in a group and has outlasted it, as one with a replay does.
-    pub fn finish_commit(&mut self) -> Result<(), Error> {
-        self.has_unsynced_commit = self.is_sync_disabled;
-        if self.is_grouping { Ok(()) } else { self.sync_wal() }
-    }
-}
-
-/// SQLite follows symbolic links, and names the WAL after their target.
-fn open_wal(database_path: &Path) -> std::io::Result<File> {
-    let mut path = database_path.canonicalize()?.into_os_string();
-    path.push("-wal");
-    File::open(path)
 }
 
 impl Engine {
     /// Fails once an fsync has: the disk may then have a transaction that the engine has undone.
     pub(crate) fn check_sync(&self) -> Result<(), Error> {
         if self.sync_state.has_failed { Err(Error::SyncFailed) } else { Ok(()) }
-    }
-
-    /// Runs `operations` and then makes their transactions durable. Each is atomic by itself, but
-    /// nothing that it returns may be shown or sent before this succeeds.
-    ///
-    /// After an error the engine's memory may be ahead of the disk, so it must be dropped.
-    pub(crate) fn commit_together<T>(
-        &mut self,
-        operations: impl FnOnce(&mut Self) -> T,
-    ) -> Result<T, Error> {
-        self.sync_state.is_grouping = true;
-        let value = operations(self);
-        self.sync_state.is_grouping = false;
-        self.check_sync()?;
-        self.sync_state.sync_wal()?;
-        Ok(value)
     }
 }
 
@@ -131,7 +146,7 @@ mod tests {
             engine.send_messages(group, vec![large]).unwrap_err();
             engine.list_groups().unwrap();
         };
-        engine.commit_together(replay).unwrap();
+        GroupCommitter::default().commit(&mut engine, Duration::ZERO, replay, |_| false).unwrap();
         assert!(engine.sync_state.is_sync_disabled && !engine.connection.is_autocommit());
 
         engine.set_storage_limit(None).unwrap();

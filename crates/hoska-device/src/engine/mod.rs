@@ -41,6 +41,7 @@ use rusqlite::Connection;
 
 use self::backup::BackupSource;
 use self::group_commit::SyncState;
+pub use self::group_commit::{Committed, GroupCommitter};
 use self::memory::Memory;
 use self::store::database::{self, Workload};
 use self::store::decode;
@@ -216,7 +217,7 @@ impl Engine {
         let mut engine = Self {
             redo_log: RedoLog::open(directory, secrets.id(), gate.get_counts().last_sequence)?,
             gate,
-            sync_state: SyncState::new(directory),
+            sync_state: SyncState::default(),
             connection,
             backup_source: BackupSource::new(directory),
             network: decode(&network)?,

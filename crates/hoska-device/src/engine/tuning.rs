@@ -21,7 +21,7 @@ impl Engine {
         if [workload, self.workload].contains(&Workload::Append) {
             self.check_sync()?;
             self.commit_deferred()?;
-            self.sync_state.close_wal(&self.connection)?;
+            self.sync_state.prepare_journal_change(&self.connection)?;
             // A failure can leave either journal in use, and only this workload is safe with both.
             self.workload = Workload::Append;
             database::select_journal(&self.connection, workload)?;

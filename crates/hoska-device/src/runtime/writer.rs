@@ -15,8 +15,8 @@ use super::sockets::{SocketEvent, Sockets};
 use super::{Device, DeviceOptions, StartError};
 use crate::model::Sequence;
 use crate::replica::Replica;
-use crate::sync::{Client, Connectivity, Time};
-use crate::{Engine, Error};
+use crate::sync::{Client, Connectivity};
+use crate::{Committed, Engine, Error, GroupCommitter};
 
 /// The number of calls that may wait for the writer before further callers are suspended.
 const COMMAND_QUEUE_LENGTH: usize = 256;
@@ -26,9 +26,6 @@ const MIN_BUDGET: Duration = Duration::from_millis(20);
 
 /// Every kind of work is meant to be bounded far below this.
 const SLOW_ITERATION: Duration = Duration::from_secs(1);
-
-/// The delay before pending work is repeated after a store error, such as a full disk.
-const WORK_RETRY_DELAY: Duration = Duration::from_secs(1);
 
 /// Passes the result of a call to its caller.
 pub(super) type Reply = Box<dyn FnOnce()>;
@@ -54,7 +51,7 @@ pub(super) struct Writer {
     sockets: Sockets,
     lan: Option<Lan>,
     clock: Clock,
-    work_retry_time: Time,
+    committer: GroupCommitter,
     /// What the last iteration spent outside calls. Calls get as much, so a backlog or a slow disk
     /// cannot starve them.
     call_budget: Duration,
@@ -103,7 +100,7 @@ impl Writer {
             sockets: Sockets::new(connector.clone(), key.clone()),
             lan: Lan::start(lan, connector, key.clone())?,
             clock: Clock::new(),
-            work_retry_time: Time::ZERO,
+            committer: GroupCommitter::default(),
             call_budget: Duration::ZERO,
             commands,
             connectivity: watch::Sender::default(),
@@ -133,8 +130,7 @@ impl Writer {
             let start = Instant::now();
             let (mut queue_state, mut call_time) = (QueueState::Drained, Duration::ZERO);
             let command = self.commands.poll_recv(context);
-            if command.is_ready()
-                || self.get_work_time().is_some_and(|time| time <= self.clock.get_time())
+            if command.is_ready() || self.committer.is_work_due(&self.engine, self.clock.get_time())
             {
                 (queue_state, call_time) = self.commit_local_work(context, command)?;
                 if queue_state == QueueState::Stopped {
@@ -165,19 +161,18 @@ impl Writer {
         }
     }
 
-    /// Runs the queued calls and the pending work under one fsync, so that the cost of a slow disk
-    /// does not grow with their number. Also returns the time that the calls took.
+    /// Commits the queued calls and the pending work. Also returns the time that the calls took.
     fn commit_local_work(
         &mut self,
         context: &mut Context<'_>,
         mut command: Poll<Option<Command>>,
     ) -> Result<(QueueState, Duration), Error> {
         let (start, now, mut replies) = (Instant::now(), self.clock.get_time(), Vec::new());
-        let outcome = self.engine.commit_together(|engine| {
+        let run_calls = |engine: &mut Engine| {
             let queue_state = loop {
                 match command {
                     Poll::Ready(Some(Command::Call(call))) => replies.push(call(engine)),
-                    Poll::Ready(_) => return (QueueState::Stopped, start.elapsed()),
+                    Poll::Ready(_) => break QueueState::Stopped,
                     Poll::Pending => break QueueState::Drained,
                 }
                 if start.elapsed() >= self.call_budget.max(MIN_BUDGET) {
@@ -185,18 +180,19 @@ impl Writer {
                 }
                 command = self.commands.poll_recv(context);
             };
-            let call_time = start.elapsed();
-            if now >= self.work_retry_time
-                && let Err(error) = run_pending_work(engine)
-            {
-                tracing::warn!(%error, "pending work failed and will be retried");
-                self.work_retry_time = now + WORK_RETRY_DELAY;
-            }
-            (queue_state, call_time)
-        })?;
+            (queue_state, start.elapsed())
+        };
+        let mut work_start = None;
+        let has_budget =
+            |_: &Engine| work_start.get_or_insert_with(Instant::now).elapsed() < MIN_BUDGET;
+        let Committed { value, work_error } =
+            self.committer.commit(&mut self.engine, now, run_calls, has_budget)?;
+        if let Some(error) = work_error {
+            tracing::warn!(%error, "pending work failed and will be retried");
+        }
         self.publish_feed_sequence();
         replies.into_iter().for_each(|reply| reply());
-        Ok(outcome)
+        Ok(value)
     }
 
     /// Serves the peers and the relays, and sets `timer`. Returns whether more work is due at once.
@@ -214,7 +210,8 @@ impl Writer {
         self.publish_connectivity();
 
         let lan_deadline = self.lan.as_ref().and_then(Lan::get_deadline);
-        let deadlines = [self.client.get_deadline(), lan_deadline, self.get_work_time()];
+        let work_time = self.committer.get_work_time(&self.engine);
+        let deadlines = [self.client.get_deadline(), lan_deadline, work_time];
         let deadline = deadlines.into_iter().flatten().min();
         // The timer rounds up to the next millisecond.
         is_busy |= deadline.is_some_and(|deadline| deadline <= self.clock.get_time());
@@ -224,11 +221,6 @@ impl Writer {
             is_busy |= timer.poll(context).is_ready();
         }
         is_busy
-    }
-
-    /// Returns the time from which pending work may run, if there is any.
-    fn get_work_time(&self) -> Option<Time> {
-        self.engine.has_pending_work().then_some(self.work_retry_time)
     }
 
     /// Steps the client, and returns whether more input is available.
@@ -256,15 +248,6 @@ impl Writer {
         let sequence = self.engine.get_feed_sequence();
         self.feed_sequence.send_if_modified(|old| std::mem::replace(old, sequence) != sequence);
     }
-}
-
-/// Runs batches of pending work until none is left or [`MIN_BUDGET`] is spent.
-fn run_pending_work(engine: &mut Engine) -> Result<(), Error> {
-    let start = Instant::now();
-    while engine.has_pending_work() && start.elapsed() < MIN_BUDGET {
-        engine.run_pending_work()?;
-    }
-    Ok(())
 }
 
 /// Suspends the task until anything that holds its waker uses it.

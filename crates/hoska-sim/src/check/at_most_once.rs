@@ -57,7 +57,7 @@ pub fn find_send_call(
         Some((message, *parent))
     };
     let found = get_message(event.id).and_then(|(message, parent)| {
-        let index: usize = message.text.parse().ok()?;
+        let index: usize = message.text.trim_end().parse().ok()?;
         let call = simulation.sends.get(index)?;
         let is_match = call.group == event.topic
             && call.message.parent.map(|id| Id(id.0)) == parent

@@ -43,7 +43,7 @@ const RELAY_DRAWERS: [(Drawer, u32); 6] = [
     (Generator::draw_long_wait, 2),
 ];
 
-/// Seeds from this one on enable all of [`RELAY_DRAWERS`], so that relay faults overlap.
+/// Seeds from this one on enable every kind of relay fault, so that those overlap.
 pub const FIRST_RELAY_FAULT_SEED: u64 = 1_000_000_000;
 
 pub struct Generator {

@@ -111,6 +111,8 @@ pub enum Step {
     Remove { device: usize, group: usize, target: usize },
     /// Sends `count` messages in one call, as replies if there is a `parent` message.
     Send { device: usize, group: usize, count: usize, parent: Option<usize>, is_urgent: bool },
+    /// Sends `count` messages of `text_length` bytes in concurrent calls, which share one fsync.
+    Flood { device: usize, group: usize, count: usize, text_length: usize },
     /// Repeats the call for a message. Those with an even number have an idempotency key.
     Resend(usize),
     /// Imports `percent` of an export, shuffled, partly duplicated and in several calls.

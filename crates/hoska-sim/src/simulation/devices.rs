@@ -46,10 +46,12 @@ impl Simulation {
 
     pub(super) fn back_up_device(&mut self, device: usize) -> Result<(), Violation> {
         let disk = Disk::mount(self.world.allocate_directory());
+        // Pending work may follow the backup in the same commit.
+        let record = self.records[device].clone();
         if let Outcome::Accepted(()) =
             self.call_engine(device, |engine| engine.create_backup(disk.directory()))?
         {
-            self.backups.insert(device, (disk, self.records[device].clone()));
+            self.backups.insert(device, (disk, record));
         }
         Ok(())
     }

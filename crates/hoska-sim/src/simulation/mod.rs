@@ -6,6 +6,7 @@ mod observe;
 mod operations;
 mod queries;
 mod record;
+mod sends;
 mod summary;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -81,7 +82,8 @@ impl Simulation {
     /// Performs one step.
     pub fn perform(&mut self, step: Step) -> Result<(), Violation> {
         self.world.trace.print(self.get_time(), || format!("{step:?}"));
-        if !matches!(step, Step::Wait(_) | Step::Send { .. } | Step::Resend(_)) {
+        if !matches!(step, Step::Wait(_) | Step::Send { .. } | Step::Flood { .. } | Step::Resend(_))
+        {
             self.last_change_time = self.get_time();
         }
         match step {
@@ -99,6 +101,9 @@ impl Simulation {
             Step::Remove { device, group, target } => self.remove(device, group, target),
             Step::Send { device, group, count, parent, is_urgent } => {
                 self.send_messages(device, group, count, parent, is_urgent)
+            }
+            Step::Flood { device, group, count, text_length } => {
+                self.flood_group(device, group, count, text_length)
             }
             Step::Resend(message) => self.resend_message(message),
             Step::Transfer { from, to, percent, is_corrupted } => {
@@ -139,7 +144,7 @@ impl Simulation {
         let deadline = deadline.filter(|time| (self.get_time()..end_time).contains(time));
         for time in deadline.into_iter().chain([end_time]) {
             while let Some((device, result)) = self.world.advance(time) {
-                self.observe_result(device, result)?;
+                self.observe_commit(device, result)?;
             }
             check::ten_seconds::check_deadlines(self)?;
         }

@@ -2,7 +2,7 @@
 
 use hoska_device::model::{Change, EventId, FeedEntry, MAX_PAGE_LENGTH, OperationState};
 use hoska_device::replica::Replica;
-use hoska_device::{Engine, Error};
+use hoska_device::{Committed, Engine, Error};
 
 use super::Simulation;
 use crate::check::{at_most_once, dependencies, held, refusal, removal, saved};
@@ -26,29 +26,52 @@ impl Simulation {
         device: usize,
         call: impl FnOnce(&mut Engine) -> Result<T, Error>,
     ) -> Result<Outcome<T>, Violation> {
-        if !self.is_running(device) {
-            return Ok(Outcome::Refused);
-        }
-        let result = call(self.world.devices[device].prepare_call(&mut self.world.network));
-        self.observe_result(device, result)
+        Ok(self.call_engine_concurrently(device, vec![call])?.remove(0))
     }
 
-    pub(super) fn observe_result<T>(
+    /// Like [`Self::call_engine`], for calls that queue up and so share one fsync.
+    pub(super) fn call_engine_concurrently<T>(
         &mut self,
         device: usize,
-        result: Result<T, Error>,
-    ) -> Result<Outcome<T>, Violation> {
+        calls: Vec<impl FnOnce(&mut Engine) -> Result<T, Error>>,
+    ) -> Result<Vec<Outcome<T>>, Violation> {
+        let indexes = 0..calls.len();
+        if !self.is_running(device) {
+            return Ok(indexes.map(|_| Outcome::Refused).collect());
+        }
+        let result = self.world.devices[device].call(&mut self.world.network, |engine| {
+            calls.into_iter().map(|call| call(engine)).collect::<Vec<_>>()
+        });
+        let Some(results) = self.observe_commit(device, result)? else {
+            return Ok(indexes.map(|_| Outcome::Unknown).collect());
+        };
+        let observe_result = |result| match result {
+            Ok(value) => Ok(Outcome::Accepted(value)),
+            Err(error) => self.observe_error(device, &error).map(|()| Outcome::Refused),
+        };
+        results.into_iter().map(observe_result).collect()
+    }
+
+    /// Returns the value of a group commit, or `None` if the device has crashed meanwhile.
+    pub(super) fn observe_commit<T>(
+        &mut self,
+        device: usize,
+        result: Result<Committed<T>, Error>,
+    ) -> Result<Option<T>, Violation> {
         let node = &self.world.devices[device];
         if let Some(kind) = node.pending_crash.filter(|_| node.disk.has_halted()) {
             self.summary.count("device crashes during a commit", 1);
-            return self.crash_device(device, kind).map(|()| Outcome::Unknown);
+            return self.crash_device(device, kind).map(|()| None);
         }
-        if let Err(error) = &result {
-            self.world.trace.print(self.get_time(), || format!("  device {device}: {error}"));
-            refusal::check_error(self, device, error)?;
-        }
+        let Committed { value, work_error } = result?;
+        work_error.iter().try_for_each(|error| self.observe_error(device, error))?;
         self.observe_device(device)?;
-        Ok(result.map_or(Outcome::Refused, Outcome::Accepted))
+        Ok(Some(value))
+    }
+
+    fn observe_error(&mut self, device: usize, error: &Error) -> Result<(), Violation> {
+        self.world.trace.print(self.get_time(), || format!("  device {device}: {error}"));
+        refusal::check_error(self, device, error)
     }
 
     /// Ends a device's process, and checks what its store has after recovery.

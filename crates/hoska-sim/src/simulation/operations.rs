@@ -1,13 +1,13 @@
-//! What users do: manage groups, send messages, and carry events in files.
+//! What users do: manage groups and carry events in files.
 
 use hoska_device::Error;
-use hoska_device::model::{DeviceId, NewGroup, NewMessage, OperationState, Role, UserId};
+use hoska_device::model::{DeviceId, NewGroup, Role, UserId};
 use hoska_wire::{Envelope, Topic};
 use rand::RngExt;
 use rand::seq::{IndexedRandom, SliceRandom};
 
+use super::Simulation;
 use super::observe::Outcome;
-use super::{SendCall, Simulation};
 use crate::Violation;
 use crate::check::ensure;
 use crate::model::Id;
@@ -153,62 +153,6 @@ impl Simulation {
             self.records[device].revoked_devices.insert(target);
         }
         Ok(())
-    }
-
-    pub(super) fn send_messages(
-        &mut self,
-        device: usize,
-        group: usize,
-        count: usize,
-        parent: Option<usize>,
-        urgent: bool,
-    ) -> Result<(), Violation> {
-        let Some(&group) = self.groups.get(group).filter(|_| self.is_running(device)) else {
-            return Ok(());
-        };
-        let (parent, time) =
-            (parent.and_then(|parent| self.find_message_id(parent)), self.get_time());
-        let indexes = self.sends.len()..self.sends.len() + count;
-        self.sends.extend(indexes.clone().map(|index| {
-            let (text, idempotency_key) =
-                (index.to_string(), (index % 2 == 0).then(|| index.to_string()));
-            let message = NewMessage { text, parent, idempotency_key, urgent, location: None };
-            SendCall { device, group, message, time, is_refused: true, events: Vec::new() }
-        }));
-        self.submit_calls(device, group, indexes.collect())
-    }
-
-    pub(super) fn resend_message(&mut self, index: usize) -> Result<(), Violation> {
-        match self.sends.get(index) {
-            Some(call) if call.message.idempotency_key.is_some() => {
-                self.submit_calls(call.device, call.group, vec![index])
-            }
-            _ => Ok(()),
-        }
-    }
-
-    fn submit_calls(
-        &mut self,
-        device: usize,
-        group: Id,
-        indexes: Vec<usize>,
-    ) -> Result<(), Violation> {
-        let messages = indexes.iter().map(|&index| self.sends[index].message.clone()).collect();
-        let outcome =
-            self.call_engine(device, |engine| engine.send_messages(Topic(group.0), messages))?;
-        for &index in &indexes {
-            self.sends[index].is_refused &= matches!(outcome, Outcome::Refused);
-        }
-        let Outcome::Accepted(operation_ids) = outcome else { return Ok(()) };
-        for (index, id) in indexes.into_iter().zip(operation_ids) {
-            let (first_id, _) =
-                *self.records[device].operations.entry(index).or_insert_with(|| {
-                    self.sends[index].time = self.world.network.now;
-                    (id, OperationState::Queued)
-                });
-            ensure!(first_id == id, AtMostOnce, "a retry of message {index} has a new operation");
-        }
-        self.observe_operations(device)
     }
 
     fn find_contact(&mut self, device: usize) -> Result<Option<String>, Violation> {

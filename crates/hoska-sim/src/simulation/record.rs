@@ -35,7 +35,7 @@ pub struct Record {
 pub struct SendCall {
     pub device: usize,
     pub group: Id,
-    /// Its text is its index among the calls.
+    /// Its text is its index among the calls, padded with spaces.
     pub message: NewMessage,
     pub time: Duration,
     /// True if every attempt has returned an error, without a crash that leaves the result open.

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use hoska_device::sync::{Client, ConnectionId, Transport};
-use hoska_device::{Engine, Environment, Error, Limits};
+use hoska_device::{Committed, Engine, Environment, Error, GroupCommitter, Limits};
 use hoska_wire::{RelayEntry, RelayId};
 use parking_lot::Mutex;
 use rand::rngs::StdRng;
@@ -16,8 +16,9 @@ use super::network::{Network, Segment, Socket};
 use super::{MIN_RUN_INTERVAL, ProcessState};
 use crate::scenario::{CrashKind, Node};
 
-/// The same as in the runtime's writer thread.
-const WORK_RETRY_DELAY: Duration = Duration::from_secs(1);
+/// The writer's time budget for pending work, in batches and in feed entries.
+const MAX_BATCHES_PER_GROUP: u32 = 4;
+const MAX_ENTRIES_PER_GROUP: u64 = 2000;
 /// The runtime reports a suspension when its process has not run for about this long.
 const MIN_SUSPENSION: Duration = Duration::from_secs(3);
 /// The wall time at which every simulation starts.
@@ -39,7 +40,7 @@ pub struct DeviceNode {
     client: Option<Client>,
     sockets: BTreeMap<Socket, ConnectionId>,
     last_run_time: Duration,
-    work_retry_time: Duration,
+    committer: GroupCommitter,
 }
 
 /// What a device's engine gets from outside, besides randomness.
@@ -91,7 +92,7 @@ impl DeviceNode {
             client: None,
             sockets: BTreeMap::new(),
             last_run_time: Duration::ZERO,
-            work_retry_time: Duration::ZERO,
+            committer: GroupCommitter::default(),
         }
     }
 
@@ -103,11 +104,15 @@ impl DeviceNode {
         self.client.as_ref()
     }
 
-    /// Returns the engine for a call that may write, and lets the client follow up on it.
-    pub fn prepare_call(&mut self, network: &mut Network) -> &mut Engine {
+    /// Commits `calls` and the pending work as one group, and lets the client follow up on it.
+    pub fn call<T>(
+        &mut self,
+        network: &mut Network,
+        calls: impl FnOnce(&mut Engine) -> T,
+    ) -> Result<Committed<T>, Error> {
         self.settings.set_time(network.now);
         network.schedule_run(self.node, network.now);
-        self.engine()
+        self.commit_group(network.now, calls)
     }
 
     pub fn start(&mut self, network: &mut Network) {
@@ -127,6 +132,7 @@ impl DeviceNode {
     pub fn crash(&mut self, kind: CrashKind, network: &mut Network) {
         self.disk.halt_after(Some(0));
         (self.engine, self.client, self.pending_crash) = (None, None, None);
+        self.committer = GroupCommitter::default();
         self.disk.halt_after(None);
         if kind == CrashKind::PowerLoss {
             self.disk.lose_unsynced_writes(&mut network.rng);
@@ -169,30 +175,38 @@ impl DeviceNode {
     }
 
     /// Does what one iteration of the runtime's writer thread does.
-    pub fn run(&mut self, network: &mut Network, relays: &[RelayId]) -> Result<(), Error> {
-        let (Some(client), Some(engine), now) = (&mut self.client, &mut self.engine, network.now)
-        else {
-            return Ok(());
-        };
+    pub fn run(
+        &mut self,
+        network: &mut Network,
+        relays: &[RelayId],
+    ) -> Result<Committed<()>, Error> {
+        let now = network.now;
         self.settings.set_time(now);
         self.last_run_time = now;
-        client.set_offline(self.is_offline);
-        let (node, disk, sockets) = (self.node, &self.disk, &mut self.sockets);
-        client.step(engine, &mut Connector { node, disk, sockets, network, relays }, now);
-
-        let mut result = Ok(());
-        let mut deadline = client.get_deadline();
-        if engine.has_pending_work() {
-            if now >= self.work_retry_time {
-                result = engine.run_pending_work();
-                self.work_retry_time = if result.is_ok() { now } else { now + WORK_RETRY_DELAY };
+        let committed = self.commit_group(now, |_| ())?;
+        if let (Some(client), Some(engine)) = (&mut self.client, &mut self.engine) {
+            client.set_offline(self.is_offline);
+            let (node, disk, sockets) = (self.node, &self.disk, &mut self.sockets);
+            client.step(engine, &mut Connector { node, disk, sockets, network, relays }, now);
+            let deadlines = [client.get_deadline(), self.committer.get_work_time(engine)];
+            if let Some(deadline) = deadlines.into_iter().flatten().min() {
+                network.schedule_run(node, deadline.max(now + MIN_RUN_INTERVAL));
             }
-            deadline = deadline.into_iter().chain([self.work_retry_time]).min();
         }
-        if let Some(deadline) = deadline {
-            network.schedule_run(node, deadline.max(now + MIN_RUN_INTERVAL));
-        }
-        result
+        Ok(committed)
+    }
+
+    fn commit_group<T>(
+        &mut self,
+        now: Duration,
+        calls: impl FnOnce(&mut Engine) -> T,
+    ) -> Result<Committed<T>, Error> {
+        let engine = self.engine.as_mut().expect("the store is open between steps");
+        let end_sequence = engine.get_feed_sequence() + MAX_ENTRIES_PER_GROUP;
+        let mut batches = 0..MAX_BATCHES_PER_GROUP;
+        self.committer.commit(engine, now, calls, |engine| {
+            batches.next().is_some() && engine.get_feed_sequence() < end_sequence
+        })
     }
 }
 

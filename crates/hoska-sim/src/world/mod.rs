@@ -15,7 +15,7 @@ use std::time::Duration;
 use bytes::BytesMut;
 pub use device::{DeviceNode, Settings};
 pub use disk::Disk;
-use hoska_device::Error;
+use hoska_device::{Committed, Error};
 use hoska_wire::RelayId;
 use hoska_wire::frame::{DeviceFrame, RelayFrame};
 use hoska_wire::signature::SigningKey;
@@ -117,7 +117,7 @@ impl World {
 
     /// Runs until a device has run, and returns it with the result of its pending work. Returns
     /// `None` when the clock reaches `limit`.
-    pub fn advance(&mut self, limit: Duration) -> Option<(usize, Result<(), Error>)> {
+    pub fn advance(&mut self, limit: Duration) -> Option<(usize, Result<Committed<()>, Error>)> {
         loop {
             match self.network.pop_timer(limit)? {
                 Timer::Arrival(socket) => self.deliver_segments(socket),

@@ -87,6 +87,32 @@ fn live_messages_survive_a_crash_at_every_write_of_the_redo_log_and_of_its_commi
 }
 
 #[test]
+fn power_loss_at_every_write_of_a_group_commit_keeps_a_prefix_of_its_calls() {
+    const CALL_COUNT: usize = 4;
+    let mut partial_count = 0;
+    for change_count in 0.. {
+        let setup = Setup { seed: change_count.into(), relay_count: 3, ..Setup::default() };
+        let mut run = Run::start_with(&setup, 2, 2);
+        // The group's first transaction also commits this message, which is only in the redo log.
+        run.send(1);
+        run.wait(500);
+        run.apply(Step::CrashAfter(Device(0), CrashKind::PowerLoss, change_count));
+        run.flood(0, CALL_COUNT, 100);
+        let is_confirmed = run.is_running(0);
+        run.cycle_power(Device(0));
+        let shown = run.list_shown(0);
+        assert_eq!(shown, Vec::from_iter(0..shown.len()));
+        run.finish();
+        assert_eq!(run.list_shown(1), shown);
+        if is_confirmed {
+            assert_eq!(shown.len(), 1 + CALL_COUNT);
+            return assert!(partial_count > 0);
+        }
+        partial_count += u32::from((2..=CALL_COUNT).contains(&shown.len()));
+    }
+}
+
+#[test]
 fn live_messages_stay_visible_when_a_full_disk_fails_their_commit() {
     let mut run = Run::start(2, 2);
     let message = run.send(0);

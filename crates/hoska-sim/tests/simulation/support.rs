@@ -65,6 +65,12 @@ impl Run {
         self.count_messages() - count..self.count_messages()
     }
 
+    /// Returns the numbers of the messages.
+    pub fn flood(&mut self, device: usize, count: usize, text_length: usize) -> Range<usize> {
+        self.apply(Step::Flood { device, group: 0, count, text_length });
+        self.count_messages() - count..self.count_messages()
+    }
+
     pub fn reply(&mut self, device: usize, parent: usize) -> usize {
         self.apply(Step::Send {
             device,
@@ -151,7 +157,7 @@ impl Run {
     pub fn list_shown(&mut self, device: usize) -> Vec<usize> {
         self.list_messages(device)
             .into_iter()
-            .map(|message| message.text.unwrap().parse().unwrap())
+            .map(|message| message.text.unwrap().trim_end().parse().unwrap())
             .collect()
     }
 

@@ -11,7 +11,7 @@ pub(super) mod records;
 pub(super) mod redo_log;
 mod retention;
 pub(super) mod row_cache;
-mod sqlite;
+pub mod sqlite;
 
 use hoska_gate::Batch;
 use hoska_wire::codec;

@@ -1,7 +1,7 @@
-//! Two settings of SQLite that are otherwise compiler flags, which neither `cargo install` nor an
-//! embedding application would pass. See `journal/packaging.md`.
+//! What needs SQLite's C interface: syncing only the WAL, and two settings that are otherwise compiler
+//! flags, which neither `cargo install` nor an embedding application would pass. See
+//! `journal/packaging.md`.
 
-// Both need SQLite's C interface.
 #![allow(unsafe_code)]
 
 use std::cell::Cell;
@@ -57,6 +57,17 @@ pub fn enable_fdatasync(connection: &Connection) {
         ffi::sqlite3_io_methods { xSync: Some(sync_wal), xClose: Some(CLOSE_WAL), ..*original };
     let methods = WalMethods { methods, original, file, has_synced: Cell::new(false) };
     wal.pMethods = Box::into_raw(Box::new(methods)).cast();
+}
+
+/// Syncs the open WAL of `connection` as a commit does, and returns whether that has succeeded.
+pub fn try_sync_wal(connection: &Connection) -> bool {
+    let wal = get_pointer::<ffi::sqlite3_file>(connection, ffi::SQLITE_FCNTL_JOURNAL_POINTER);
+    // SAFETY: `wal` is null or valid while `connection` is, and no other thread uses it. It has
+    // methods only while it is open.
+    unsafe {
+        let sync = wal.as_ref().and_then(|file| file.pMethods.as_ref()?.xSync);
+        sync.is_some_and(|sync| sync(wal, ffi::SQLITE_SYNC_FULL) == ffi::SQLITE_OK)
+    }
 }
 
 fn is_wrapped(methods: &ffi::sqlite3_io_methods) -> bool {
