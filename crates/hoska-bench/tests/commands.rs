@@ -30,6 +30,17 @@ fn read_report(directory: &Path) -> Value {
     serde_json::from_slice(&json).expect("the report is JSON")
 }
 
+/// Runs `scenarios/NAME.toml`, expects every message on every device, and returns the report.
+fn run_fault_scenario(name: &str) -> Value {
+    let output = tempfile::tempdir().expect("a temporary directory is created");
+    finish_command(start_command(&format!("run ../../scenarios/{name}.toml"), Some(output.path())));
+    let report = read_report(output.path());
+    assert_eq!(report["is_clean"], true);
+    assert_eq!(report["latency_ms"]["missing_count"], 0);
+    assert!(report["totals"]["delivery_count"].as_u64() > Some(1000));
+    report
+}
+
 #[test]
 fn smoke_scenario_is_clean_on_two_shards_and_a_relay_node() {
     let output = tempfile::tempdir().unwrap();
@@ -55,11 +66,29 @@ fn smoke_scenario_is_clean_on_two_shards_and_a_relay_node() {
 
 #[test]
 fn relay_outages_violate_no_promise() {
-    let output = tempfile::tempdir().unwrap();
-    finish_command(start_command("run ../../scenarios/relay-outages.toml", Some(output.path())));
-    let report = read_report(output.path());
-    assert_eq!(report["is_clean"], true);
-    assert!(report["totals"]["delivery_count"].as_u64().unwrap() > 1000);
+    run_fault_scenario("relay-outages");
+}
+
+#[test]
+fn partitions_violate_no_promise() {
+    run_fault_scenario("partitions");
+}
+
+#[test]
+fn lost_disks_and_replaced_relays_violate_no_promise() {
+    run_fault_scenario("relay-replacement");
+}
+
+#[test]
+fn dishonest_relay_violates_no_promise() {
+    let report = run_fault_scenario("dishonest-relay");
+    assert!(report["totals"]["rejected_event_count"].as_u64().unwrap() > 0);
+}
+
+#[test]
+fn sends_over_the_quota_are_refused_and_then_delivered() {
+    let report = run_fault_scenario("overload");
+    assert!(report["refused_count"].as_u64().unwrap() > 0);
 }
 
 #[test]

@@ -17,6 +17,7 @@ impl DeviceCheck<'_> {
             return self.add_violation(Promise::Integrity, format_args!("exited before the end"));
         };
         self.measurements.totals.received_bytes = state.received_bytes;
+        self.measurements.totals.rejected_event_count = state.status.rejected;
         let snapshot_length = feed.partition_point(|(_, it)| it.sequence <= state.status.sequence);
         self.check_counts(state, &feed[..snapshot_length]);
         if self.schedule.get_device(self.device).revocation.is_none() {

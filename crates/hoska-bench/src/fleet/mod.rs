@@ -2,6 +2,7 @@
 
 mod devices;
 mod population;
+mod relay_steps;
 mod relays;
 
 use std::sync::Arc;

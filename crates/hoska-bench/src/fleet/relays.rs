@@ -1,44 +1,38 @@
 //! Runs a node's relays, and their part of the timeline.
 
+use std::collections::VecDeque;
 use std::fs;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
+use hoska_relay::RelayConfig;
 use hoska_relay::files::read_key;
-use hoska_relay::provision::{Operator, RelaySpec};
+use hoska_relay::provision::{Operator, RelayFiles, RelaySpec};
 use hoska_wire::Network;
 use hoska_wire::signature::SigningKey;
 use serde::{Deserialize, Serialize};
 
+use super::relay_steps::{DirectoryChange, Step, plan_steps};
 use crate::clock::{Micros, RunClock};
 use crate::node::{NetworkAccess, Node, ServerAddress, Servers, UsageMeter};
-use crate::relay::{ProxyPlan, Relay, RelayBundle, get_loopback_ip};
+use crate::relay::{ProxyPlan, Relay, RelayBundle, get_loopback_ip, publish_directory};
 use crate::report::{Measurements, Promise};
-use crate::scenario::{Action, Scenario};
+use crate::scenario::Scenario;
 use crate::worker::{Role, WorkerOptions};
 
 /// The relays of one node.
 pub struct RelayHost {
     relays: Vec<HostedRelay>,
+    steps: Vec<(Micros, usize, Step)>,
 }
 
 struct HostedRelay {
     index: usize,
     relay: Relay,
-    steps: Vec<(Micros, Step)>,
+    /// The result of each remaining [`Step::Publish`].
+    directories: VecDeque<Network>,
     snapshot_directory: PathBuf,
     meter: UsageMeter,
-}
-
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum Step {
-    Pause,
-    Resume,
-    Kill,
-    Wipe,
-    RollBack,
-    Start,
-    PublishDirectory,
 }
 
 /// What node 0 generates for all nodes.
@@ -47,7 +41,14 @@ struct NetworkFiles {
     /// One for each region, with its own credential.
     networks: Vec<Network>,
     operator_key: SigningKey,
-    relays: Vec<(RelayBundle, SigningKey)>,
+    relays: Vec<PlannedRelay>,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+struct PlannedRelay {
+    bundle: RelayBundle,
+    key: SigningKey,
+    directories: VecDeque<Network>,
 }
 
 impl RelayHost {
@@ -68,47 +69,52 @@ impl RelayHost {
             let proxy = plan_proxy(scenario, &files, index, &addresses[index])?;
             let worker =
                 WorkerOptions { role: Role::Relay, core_count: scenario.relays.cores, core_set };
-            let mut relay =
-                Relay::install(files.relays[index].0.clone(), &directory, proxy, worker)?;
+            let PlannedRelay { bundle, directories, .. } = files.relays[index].clone();
+            let mut relay = Relay::install(bundle, &directory, proxy, worker)?;
             if index < scenario.relays.count {
                 relay.start().await?;
             }
-            let (steps, snapshot_directory) =
-                (plan_steps(scenario, index), directory.join("snapshot"));
+            let snapshot_directory = directory.join("snapshot");
             relays.push(HostedRelay {
                 index,
                 relay,
-                steps,
+                directories,
                 snapshot_directory,
                 meter: UsageMeter::default(),
             });
         }
+        let steps = plan_steps(scenario);
         for hosted in relays.iter_mut().filter(|hosted| hosted.index < scenario.relays.count) {
             hosted.relay.wait_until_ready().await?;
-            hosted.take_snapshot()?;
+            if steps.iter().any(|&(_, index, step)| (index, step) == (hosted.index, Step::RollBack))
+            {
+                hosted.take_snapshot()?;
+            }
         }
         node.hub.synchronize().await?;
         let addresses = addresses.iter().map(ServerAddress::format_public_address).collect();
         let operator_key = Some(files.operator_key).filter(|_| !needs_proxy(scenario));
-        Ok((Self { relays }, NetworkAccess { networks: files.networks, operator_key, addresses }))
+        Ok((
+            Self { relays, steps },
+            NetworkAccess { networks: files.networks, operator_key, addresses },
+        ))
     }
 }
 
 impl Servers for RelayHost {
     async fn run(&mut self, clock: RunClock) -> Result<()> {
-        let mut steps = Vec::new();
-        for (slot, hosted) in self.relays.iter_mut().enumerate() {
+        for hosted in &mut self.relays {
             hosted.relay.set_clock(clock).await?;
-            steps.extend(hosted.steps.iter().map(|&(time, step)| (time, slot, step)));
         }
-        steps.sort_by_key(|&(time, ..)| time);
         clock.sleep_until(0).await;
         for hosted in &mut self.relays {
             hosted.relay.get_process().inspect(|process| hosted.meter.start(process));
         }
-        for (time, slot, step) in steps {
-            clock.sleep_until(time).await;
-            self.relays[slot].perform_step(step, clock).await?;
+        for &(time, index, step) in &self.steps {
+            if let Some(hosted) = self.relays.iter_mut().find(|hosted| hosted.index == index) {
+                clock.sleep_until(time).await;
+                hosted.perform_step(step, clock).await?;
+            }
         }
         Ok(())
     }
@@ -141,7 +147,12 @@ impl HostedRelay {
                 self.relay.start().await?;
                 self.relay.set_clock(clock).await?;
             }
-            (Step::PublishDirectory, _) => self.relay.publish_directory()?,
+            (Step::CheckDrained, _) => self.relay.check_drained().await?,
+            (Step::Publish(_), _) => {
+                publish_directory(
+                    &self.directories.pop_front().context("no directory is planned")?,
+                )?;
+            }
             (Step::Pause | Step::Resume, None) | (Step::Start, Some(_)) => {}
         }
         Ok(())
@@ -152,11 +163,9 @@ impl HostedRelay {
         self.relay.kill().await
     }
 
-    /// Copies the store of the paused relay, if the timeline rolls it back.
+    /// Copies the store of the paused relay.
     fn take_snapshot(&self) -> Result<()> {
-        if let Some(process) = self.relay.get_process()
-            && self.steps.iter().any(|&(_, step)| step == Step::RollBack)
-        {
+        if let Some(process) = self.relay.get_process() {
             process.set_paused(true)?;
             copy_directory(self.relay.get_data_directory(), &self.snapshot_directory)?;
             process.set_paused(false)?;
@@ -176,24 +185,40 @@ fn create_network(
         ..RelaySpec::new(address.format_public_address())
     };
     let specs: Vec<_> = (0..).zip(addresses).map(build_spec).collect();
-    let (initial_specs, added_specs) = specs.split_at(scenario.relays.count);
-    let mut operator = Operator::create(root, initial_specs)?;
-    let networks = (0..scenario.population.regions).map(|_| operator.issue_credential()).collect();
-    let operator_key = read_key(&root.join("operator.key"))?;
-    let mut files = NetworkFiles { networks, operator_key, relays: Vec::new() };
-    let mut relays: Vec<_> =
-        operator.list_relays().into_iter().map(|it| (it, operator.get_network())).collect();
-    for spec in added_specs {
-        let added = operator.add_relays(std::slice::from_ref(spec))?;
-        relays.extend(added.into_iter().map(|it| (it, operator.get_network())));
+    let mut operator = Operator::create(root, &specs[..scenario.relays.count])?;
+    let networks: Vec<_> =
+        (0..scenario.population.regions).map(|_| operator.issue_credential()).collect();
+    // Operator requests pass the proxy too, which knows only the regions' credentials.
+    let get_network = |operator: &Operator, index: usize| Network {
+        credential: networks[scenario.get_region(index as u32) as usize].credential.clone(),
+        ..operator.get_network()
+    };
+    let plan_relay = |files: &RelayFiles, network| -> Result<PlannedRelay> {
+        let key = read_key(&RelayConfig::load(&files.config_file)?.key_file)?;
+        let bundle = RelayBundle::read(files, network, &scenario.relays.limits)?;
+        Ok(PlannedRelay { bundle, key, directories: VecDeque::new() })
+    };
+    let mut relays = Vec::new();
+    for (index, files) in operator.list_relays().iter().enumerate() {
+        relays.push(plan_relay(files, get_network(&operator, index))?);
     }
-    for (index, (relay, mut network)) in (0..).zip(relays) {
-        // Status requests pass the proxy too, which knows only the regions' credentials.
-        network.credential = files.networks[scenario.get_region(index) as usize].credential.clone();
-        let key = read_key(&hoska_relay::RelayConfig::load(&relay.config_file)?.key_file)?;
-        files.relays.push((RelayBundle::read(&relay, network, &scenario.relays.limits)?, key));
+    for (_, index, step) in plan_steps(scenario) {
+        match step {
+            Step::Publish(DirectoryChange::Add) => {
+                let added = operator.add_relays(&specs[index..=index])?;
+                relays.push(plan_relay(&added[0], get_network(&operator, index))?);
+            }
+            Step::Publish(DirectoryChange::Drain) => {
+                operator.drain_relay(relays[index].bundle.id)?
+            }
+            Step::Publish(DirectoryChange::Remove) => {
+                operator.remove_relay(relays[index].bundle.id)?
+            }
+            _ => continue,
+        }
+        relays[index].directories.push_back(get_network(&operator, index));
     }
-    Ok(files)
+    Ok(NetworkFiles { networks, operator_key: read_key(&root.join("operator.key"))?, relays })
 }
 
 fn needs_proxy(scenario: &Scenario) -> bool {
@@ -210,7 +235,7 @@ fn plan_proxy(
         return Ok(None);
     }
     let relays =
-        (0..).zip(&files.relays).map(|(index, (_, key))| (key, scenario.get_region(index)));
+        (0..).zip(&files.relays).map(|(index, relay)| (&relay.key, scenario.get_region(index)));
     let credentials = files.networks.iter().map(|network| &network.credential.key).zip(0..);
     Ok(Some(ProxyPlan {
         relay_address: (get_loopback_ip(), address.second_port).into(),
@@ -218,31 +243,6 @@ fn plan_proxy(
         identities: relays.chain(credentials).map(|(key, region)| (key.clone(), region)).collect(),
         timeline: serde_json::to_string(&scenario.timeline)?,
     }))
-}
-
-fn plan_steps(scenario: &Scenario, relay: usize) -> Vec<(Micros, Step)> {
-    let (mut steps, mut next_added_relay) = (Vec::new(), scenario.relays.count);
-    for entry in &scenario.timeline {
-        let (first_steps, last_steps): (&[Step], &[Step]) = match entry.action {
-            Action::AddRelay {} => {
-                next_added_relay += 1;
-                let is_added = relay + 1 == next_added_relay;
-                (if is_added { &[Step::Start, Step::PublishDirectory] } else { &[] }, &[])
-            }
-            action if action.get_relay() != Some(relay) => continue,
-            Action::PauseRelay { .. } => (&[Step::Pause], &[Step::Resume]),
-            Action::KillRelay { .. } => (&[Step::Kill], &[Step::Start]),
-            Action::WipeRelay { .. } => (&[Step::Kill, Step::Wipe], &[Step::Start]),
-            Action::RollBackRelay { .. } => {
-                (&[Step::Kill, Step::Wipe, Step::RollBack], &[Step::Start])
-            }
-            _ => continue,
-        };
-        let interval = entry.get_interval();
-        steps.extend(first_steps.iter().map(|&step| (interval.start, step)));
-        steps.extend(last_steps.iter().map(|&step| (interval.end, step)));
-    }
-    steps
 }
 
 fn copy_directory(source: &Path, destination: &Path) -> Result<()> {

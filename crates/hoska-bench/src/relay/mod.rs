@@ -2,6 +2,7 @@
 
 pub mod connection;
 mod proxy;
+mod tamper;
 
 use std::net::{Ipv4Addr, SocketAddr, TcpListener};
 use std::path::{Path, PathBuf};
@@ -196,13 +197,21 @@ impl Relay {
         }
     }
 
-    /// Sends the directory that first lists this relay to every relay that answers.
-    pub fn publish_directory(&self) -> Result<()> {
-        for entry in self.bundle.network.verify_directory()?.relays.clone() {
-            let network = self.bundle.network.clone();
-            // Relays pass the directory on, so one that is down needs no retry.
-            tokio::spawn(async move { admin::publish_directory(&network, &entry).await });
-        }
+    /// Fails unless the relay is draining and has nothing left to hand over.
+    pub async fn check_drained(&self) -> Result<()> {
+        let status = admin::get_status(&self.bundle.network, self.bundle.get_entry()?).await?;
+        let is_drained = status.is_draining && status.under_replicated_partition_count == 0;
+        ensure!(is_drained, "relay is not drained at the end of drain_relay: {status:?}");
         Ok(())
     }
+}
+
+/// Sends the directory of `network` to every relay that answers.
+pub fn publish_directory(network: &Network) -> Result<()> {
+    for entry in network.verify_directory()?.relays.clone() {
+        let network = network.clone();
+        // Relays pass the directory on, so one that is down needs no retry.
+        tokio::spawn(async move { admin::publish_directory(&network, &entry).await });
+    }
+    Ok(())
 }

@@ -1,25 +1,23 @@
-//! Puts faults between an unmodified relay and its peers: partitions, hangs, omissions and withheld keys.
+//! Puts faults between an unmodified relay and its peers: partitions, hangs and rewritten frames.
 //!
 //! The benchmark generates every key of its network, so the proxy can terminate TLS as the relay,
 //! learn who is connecting, and connect to the relay as that peer.
 
-use std::collections::HashMap;
 use std::net::SocketAddr;
 use std::sync::{Arc, OnceLock};
 
 use anyhow::{Context, Result};
-use bytes::Bytes;
-use hoska_wire::frame::{FrontCoded, RelayFrame};
 use hoska_wire::signature::SigningKey;
-use hoska_wire::{Envelope, tls};
+use hoska_wire::tls;
 use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 use tokio_rustls::{LazyConfigAcceptor, TlsConnector};
 
 use super::connection::{FrameStream, write_frame};
-use crate::clock::{Micros, RunClock};
-use crate::scenario::Action;
+use super::tamper::Tamperer;
+use crate::clock::RunClock;
+use crate::scenario::{Action, TimelineEntry};
 
 /// The configuration of one relay's proxy.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -35,8 +33,15 @@ pub struct ProxyPlan {
 
 struct Proxy {
     plan: ProxyPlan,
-    timeline: Vec<crate::scenario::TimelineEntry>,
+    timeline: Vec<TimelineEntry>,
     clock: Arc<OnceLock<RunClock>>,
+}
+
+/// The regions at the ends of one direction of a connection.
+#[derive(Clone, Copy)]
+struct Direction {
+    source: u32,
+    destination: u32,
 }
 
 pub async fn serve(
@@ -54,7 +59,7 @@ pub async fn serve(
 
 impl Proxy {
     async fn forward_connection(&self, socket: TcpStream) -> Result<()> {
-        let (relay_key, _) = &self.plan.identities[self.plan.relay_index];
+        let (relay_key, relay_region) = &self.plan.identities[self.plan.relay_index];
         socket.set_nodelay(true)?;
         let handshake = LazyConfigAcceptor::new(Default::default(), socket).await?;
         let protocol = handshake.client_hello().alpn().and_then(|mut names| names.next());
@@ -65,7 +70,9 @@ impl Proxy {
             self.plan.identities.iter().find(|(key, _)| Some(key.public_key()) == peer_id);
         let (peer_key, peer_region) = identity.context("the peer has an unknown key")?;
 
-        self.wait_for_heal(*peer_region).await;
+        let inbound = Direction { source: *peer_region, destination: *relay_region };
+        let outbound = Direction { source: *relay_region, destination: *peer_region };
+        self.wait_until_unblocked(&[inbound, outbound]).await;
         let socket = TcpStream::connect(self.plan.relay_address).await?;
         socket.set_nodelay(true)?;
         let config = tls::build_client_config_for(&protocol, peer_key, relay_key.public_key());
@@ -75,13 +82,13 @@ impl Proxy {
             (tokio::io::split(peer), tokio::io::split(relay));
         let downstream = async {
             if protocol == tls::DEVICE_PROTOCOL {
-                self.forward_frames(from_relay, to_peer, *peer_region).await
+                self.forward_frames(from_relay, to_peer, outbound).await
             } else {
-                self.forward_bytes(from_relay, to_peer, *peer_region).await
+                self.forward_bytes(from_relay, to_peer, outbound).await
             }
         };
         tokio::select! {
-            result = self.forward_bytes(from_peer, to_relay, *peer_region) => result,
+            result = self.forward_bytes(from_peer, to_relay, inbound) => result,
             result = downstream => result,
         }
     }
@@ -90,12 +97,12 @@ impl Proxy {
         &self,
         mut source: impl AsyncRead + Unpin,
         mut destination: impl AsyncWrite + Unpin,
-        peer_region: u32,
+        direction: Direction,
     ) -> Result<()> {
         let mut buffer = vec![0; 16 << 10];
         loop {
             let length = source.read(&mut buffer).await?;
-            self.wait_for_heal(peer_region).await;
+            self.wait_until_unblocked(&[direction]).await;
             if length == 0 {
                 return Ok(());
             }
@@ -104,73 +111,62 @@ impl Proxy {
         }
     }
 
-    /// Forwards what the relay sends to a device, without the deliveries that a fault removes.
+    /// Forwards what the relay sends to a device, as the active faults rewrite it.
     async fn forward_frames(
         &self,
         source: impl AsyncRead + Unpin,
         mut device: impl AsyncWrite + Unpin,
-        peer_region: u32,
+        direction: Direction,
     ) -> Result<()> {
         let mut frames = FrameStream::new(source);
-        let mut previous_envelopes = HashMap::<_, Bytes>::new();
-        let (mut withheld, mut release_time) = (Vec::new(), Micros::MAX);
+        let mut tamperer = Tamperer::new(rand::make_rng());
         loop {
-            let mut frame = tokio::select! {
-                frame = frames.read_frame() => frame?,
-                () = self.sleep_until(release_time), if !withheld.is_empty() => {
-                    for frame in withheld.drain(..) {
-                        write_frame(&mut device, &frame).await?;
-                    }
-                    continue;
+            let keys_released = self.wait_while_active(|action| action == Action::WithholdKeys {});
+            let rewritten_frames = tokio::select! {
+                frame = frames.read_frame() => {
+                    self.wait_until_unblocked(&[direction]).await;
+                    let faults = Vec::from_iter(self.iter_active_entries().map(|entry| entry.action));
+                    tamperer.rewrite_frame(frame?, &faults)?
+                }
+                () = keys_released, if !tamperer.withheld_frames.is_empty() => {
+                    std::mem::take(&mut tamperer.withheld_frames)
                 }
             };
-            self.wait_for_heal(peer_region).await;
-            if let RelayFrame::Deliver { handle, envelope } = &mut frame {
-                let previous = previous_envelopes.entry(*handle).or_default();
-                *previous = envelope.expand(previous)?;
-                // The device may not get the previous envelope, so this one cannot refer to it.
-                *envelope = FrontCoded::compress(&[], previous);
-                if self.find_active_fault(|action| self.draw_omission(action)).is_some() {
-                    continue;
-                }
-                if let Some(end) = self.find_active_fault(|it| it == Action::WithholdKeys {})
-                    && Envelope::parse(previous.clone())?.key_seal().is_some()
-                {
-                    release_time = end;
-                    withheld.push(frame);
-                    continue;
-                }
+            for frame in rewritten_frames {
+                write_frame(&mut device, &frame).await?;
             }
-            write_frame(&mut device, &frame).await?;
         }
     }
 
-    fn draw_omission(&self, action: Action) -> bool {
-        matches!(action, Action::OmitEvents { relay, probability }
-            if relay == self.plan.relay_index && rand::random_bool(probability))
+    async fn wait_until_unblocked(&self, directions: &[Direction]) {
+        self.wait_while_active(|action| directions.iter().any(|it| it.is_blocked_by(action))).await;
     }
 
-    async fn wait_for_heal(&self, peer_region: u32) {
-        let (_, own_region) = self.plan.identities[self.plan.relay_index];
-        let is_separating = |action| match action {
-            Action::Partition { region } => (region == own_region) != (region == peer_region),
-            action => action == Action::HangRelay { relay: self.plan.relay_index },
-        };
-        while let Some(end) = self.find_active_fault(is_separating) {
-            self.sleep_until(end).await;
+    async fn wait_while_active(&self, is_selected: impl Fn(Action) -> bool) {
+        let find_entry = || self.iter_active_entries().find(|entry| is_selected(entry.action));
+        while let Some((clock, entry)) = self.clock.get().zip(find_entry()) {
+            clock.sleep_until(entry.get_interval().end).await;
         }
     }
 
-    /// Returns the end of a timeline entry that is in effect and satisfies `predicate`.
-    fn find_active_fault(&self, predicate: impl Fn(Action) -> bool) -> Option<Micros> {
-        let time = self.clock.get()?.get_time();
-        let mut active = self.timeline.iter().filter(|entry| entry.get_interval().contains(&time));
-        active.find(|entry| predicate(entry.action)).map(|entry| entry.get_interval().end)
+    /// Iterates over the timeline entries that are in effect, except those for other relays.
+    fn iter_active_entries(&self) -> impl Iterator<Item = &TimelineEntry> {
+        let time = self.clock.get().map(|clock| clock.get_time());
+        self.timeline.iter().filter(move |entry| {
+            time.is_some_and(|time| entry.get_interval().contains(&time))
+                && entry.action.get_relay().is_none_or(|relay| relay == self.plan.relay_index)
+        })
     }
+}
 
-    async fn sleep_until(&self, time: Micros) {
-        if let Some(clock) = self.clock.get() {
-            clock.sleep_until(time).await;
+impl Direction {
+    fn is_blocked_by(self, action: Action) -> bool {
+        match action {
+            Action::HangRelay { .. } => true,
+            Action::Partition { region, one_way } if self.source != self.destination => {
+                self.source == region || (self.destination == region && !one_way)
+            }
+            _ => false,
         }
     }
 }

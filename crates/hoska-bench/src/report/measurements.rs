@@ -77,6 +77,8 @@ pub struct Totals {
     /// The texts and parent IDs of the messages applied during the run, own ones included.
     pub payload_bytes: u64,
     pub applied_message_count: u64,
+    /// Events that devices recorded as invalid.
+    pub rejected_event_count: u64,
     pub received_bytes: u64,
     pub device_cpu_seconds: f64,
 }
@@ -194,6 +196,7 @@ impl Totals {
         self.delivery_count += other.delivery_count;
         self.payload_bytes += other.payload_bytes;
         self.applied_message_count += other.applied_message_count;
+        self.rejected_event_count += other.rejected_event_count;
         self.received_bytes += other.received_bytes;
         self.device_cpu_seconds += other.device_cpu_seconds;
     }

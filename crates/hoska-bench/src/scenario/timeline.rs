@@ -32,8 +32,14 @@ pub enum Action {
     RollBackRelay { relay: usize },
     /// Starts another relay and publishes a directory that lists it.
     AddRelay {},
+    /// Publishes a directory that drains the relay. At the end, one without it follows, and SIGKILL.
+    DrainRelay { relay: usize },
     /// The relay silently drops `probability` of its live deliveries.
     OmitEvents { relay: usize, probability: f64 },
+    /// The relay mixes earlier events into its deliveries and pages, and repeats its receipts.
+    ReplayDeliveries { relay: usize },
+    /// The relay inverts one bit in `probability` of the events in its deliveries and pages.
+    CorruptEvents { relay: usize, probability: f64 },
     /// Every relay holds back its live deliveries of key events, and releases them at the end.
     WithholdKeys {},
     /// The devices lose their connections.
@@ -43,7 +49,12 @@ pub enum Action {
     /// SIGSTOP.
     StallDevices { share: f64 },
     /// Silently separates the region's devices and relays from all others.
-    Partition { region: u32 },
+    Partition {
+        region: u32,
+        /// The region still receives on its open connections.
+        #[serde(default)]
+        one_way: bool,
+    },
     /// Admins in `region`, or anywhere, grant and remove members.
     ChangeMembers { count: u32, region: Option<u32> },
     /// The devices import `count` events whose keys do not exist.
@@ -73,7 +84,10 @@ impl Action {
             | Self::KillRelay { relay }
             | Self::WipeRelay { relay }
             | Self::RollBackRelay { relay }
-            | Self::OmitEvents { relay, .. } => Some(relay),
+            | Self::DrainRelay { relay }
+            | Self::OmitEvents { relay, .. }
+            | Self::ReplayDeliveries { relay }
+            | Self::CorruptEvents { relay, .. } => Some(relay),
             _ => None,
         }
     }
@@ -97,6 +111,8 @@ impl Action {
             self,
             Self::HangRelay { .. }
                 | Self::OmitEvents { .. }
+                | Self::ReplayDeliveries { .. }
+                | Self::CorruptEvents { .. }
                 | Self::WithholdKeys {}
                 | Self::Partition { .. }
         )

@@ -125,10 +125,11 @@ impl Scenario {
         check_range("relay", action.get_relay().unwrap_or(0), 0..self.relays.count)?;
         check_range("share", action.get_device_share().unwrap_or(0.0), 0.0..=1.0)?;
         match action {
-            Action::OmitEvents { probability, .. } => {
+            Action::OmitEvents { probability, .. } | Action::CorruptEvents { probability, .. } => {
                 check_range("probability", probability, 0.0..=1.0)
             }
-            Action::Partition { region } | Action::ChangeMembers { region: Some(region), .. } => {
+            Action::Partition { region, .. }
+            | Action::ChangeMembers { region: Some(region), .. } => {
                 check_range("region", region, 0..self.population.regions)
             }
             Action::MultiplyRate { factor } => check_range("factor", factor, 0.0..=1e3),

@@ -53,7 +53,9 @@ impl Schedule {
     ) -> impl Iterator<Item = Range<Micros>> + Clone + '_ {
         let regions = indexes.map(|index| self.scenario.get_region(index));
         self.scenario.timeline.iter().filter_map(move |entry| match entry.action {
-            Action::Partition { region } if (regions[0] == region) != (regions[1] == region) => {
+            Action::Partition { region, .. }
+                if (regions[0] == region) != (regions[1] == region) =>
+            {
                 Some(entry.get_interval())
             }
             _ => None,
