@@ -14,6 +14,8 @@
 
 pub mod admin;
 pub mod config;
+mod context;
+mod cost;
 mod endpoint;
 pub mod files;
 mod holder;
@@ -24,6 +26,7 @@ mod protocol;
 pub mod provision;
 mod rate_limit;
 mod reader;
+mod refusal;
 mod relay;
 mod router;
 mod runtime;
@@ -33,8 +36,8 @@ mod store;
 mod topology;
 
 pub use config::{Limits, RelayConfig};
+pub use context::OmissionFilter;
 pub use endpoint::{ConnectionKey, OutputState, Time};
-pub use message::OmissionFilter;
 pub use relay::{Action, Connection, Relay, RelayOptions};
 pub use runtime::{ServeError, serve};
 pub use topology::Topology;

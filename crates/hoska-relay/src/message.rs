@@ -4,49 +4,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use hoska_wire::frame::{EnvelopeBatch, Holder, Refusal, RelayFrame, RequestId};
+use hoska_wire::frame::{EnvelopeBatch, Holder, RelayFrame, RequestId};
 use hoska_wire::query::Query;
-use hoska_wire::signature::SigningKey;
 use hoska_wire::{Class, Envelope, EventId, RelayId, SignedDirectory, Topic, WrapHint};
 
-use crate::config::Limits;
 use crate::endpoint::{ConnectionKey, Time};
-use crate::metrics::Metrics;
 use crate::protocol::{PeerFrame, PeerRequestId, PullRequest, ReplicationFrame};
-use crate::shard::Quotas;
-use crate::store::EventCursor;
+use crate::store::ScrubCursor;
 use crate::topology::{PartitionSet, Substitutes, Topology};
-
-/// Selects events that a relay acknowledges but neither stores nor delivers, so that tests and
-/// benchmarks can check that devices tolerate a dishonest relay. No configuration file sets it.
-pub type OmissionFilter = Arc<dyn Fn(&Envelope) -> bool + Send + Sync>;
-
-/// What all components of a relay share.
-pub(crate) struct Context {
-    pub id: RelayId,
-    pub key: SigningKey,
-    pub limits: Limits,
-    pub shard_count: usize,
-    pub metrics: Metrics,
-    pub quotas: Quotas,
-    pub omission_filter: Option<OmissionFilter>,
-}
-
-impl Context {
-    pub fn new(
-        key: SigningKey,
-        limits: Limits,
-        shard_count: usize,
-        omission_filter: Option<OmissionFilter>,
-    ) -> Arc<Self> {
-        let (id, metrics, quotas) = (key.public_key(), Metrics::default(), Quotas::default());
-        Arc::new(Self { id, key, limits, shard_count, metrics, quotas, omission_filter })
-    }
-
-    pub fn is_omitted(&self, envelope: &Envelope) -> bool {
-        self.omission_filter.as_ref().is_some_and(|filter| filter(envelope))
-    }
-}
 
 /// A device's connection.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -61,6 +26,14 @@ pub(crate) struct Peer {
     pub id: RelayId,
     /// `None` for this relay itself.
     pub link: Option<ConnectionKey>,
+}
+
+/// Who has made a request to the holder or a reader, and about which topic.
+#[derive(Clone, Copy)]
+pub(crate) struct PeerRequest {
+    pub peer: Peer,
+    pub request_id: PeerRequestId,
+    pub topic: Topic,
 }
 
 /// A message with its destination.
@@ -183,12 +156,7 @@ impl ShardInput {
 }
 
 pub(crate) enum HolderInput {
-    Publish {
-        peer: Peer,
-        request_id: PeerRequestId,
-        topic: Topic,
-        envelopes: Vec<Bytes>,
-    },
+    Publish(PeerRequest, Vec<Bytes>),
     Replication(Peer, ReplicationFrame),
     LinkUp(Peer),
     LinkDown(RelayId),
@@ -196,67 +164,20 @@ pub(crate) enum HolderInput {
     Topology(Arc<Topology>),
     /// A reader found records that fail their checksums.
     Damaged(Vec<(Topic, EventId)>),
-    /// The position at which the next scrub starts.
-    Scrubbed(EventCursor),
+    /// Where the scrub continues, or `None` at the end of a pass.
+    Scrubbed(Option<ScrubCursor>),
     /// Measures how long the holder's queue is.
     Probe,
 }
 
 pub(crate) enum ReadJob {
     Query {
-        peer: Peer,
-        request_id: PeerRequestId,
-        topic: Topic,
+        request: PeerRequest,
         wrap_hint: WrapHint,
         query: Query,
         is_complete: bool,
     },
-    Pull {
-        peer: Peer,
-        request_id: PeerRequestId,
-        topic: Topic,
-        request: PullRequest,
-    },
-    /// Verifies the checksums of some records.
-    Scrub(EventCursor),
+    Pull(PeerRequest, PullRequest),
+    /// One step of the scrub.
+    Scrub,
 }
-
-/// Returns the load that one publish causes, in bytes. Receipts and indexing make a small publish
-/// cost far more than its length.
-pub(crate) fn get_publish_cost(envelopes: &[Bytes]) -> usize {
-    const COST_PER_PUBLISH: usize = 8 << 10;
-    const COST_PER_EVENT: usize = 1 << 10;
-    COST_PER_PUBLISH + envelopes.iter().map(|bytes| bytes.len() + COST_PER_EVENT).sum::<usize>()
-}
-
-/// Returns the memory to reserve for the answer to `query`.
-pub(crate) fn get_query_cost(query: &Query) -> usize {
-    const BASE_COST: usize = 16 << 10;
-    match query {
-        Query::Read { max_bytes, .. } | Query::Fetch { max_bytes, .. } => {
-            BASE_COST + *max_bytes.min(&hoska_wire::query::MAX_PAGE_BYTES) as usize
-        }
-        Query::Compare(_) | Query::List { .. } | Query::ListExpired { .. } => BASE_COST,
-    }
-}
-
-/// Parses the events of a publish, which must belong to one topic.
-pub(crate) fn parse_publish(envelopes: &[Bytes]) -> Result<(Topic, Vec<Envelope>), Refusal> {
-    let parse = |bytes: &Bytes| {
-        Envelope::parse(bytes.clone()).map_err(|error| Refusal::Invalid(error.to_string()))
-    };
-    let envelopes: Vec<Envelope> = envelopes.iter().map(parse).collect::<Result<_, _>>()?;
-    match envelopes.first().map(Envelope::topic) {
-        Some(topic) if envelopes.iter().all(|envelope| envelope.topic() == topic) => {
-            Ok((topic, envelopes))
-        }
-        _ => Err(Refusal::Invalid("a publish needs one or more events of one topic".into())),
-    }
-}
-
-/// The refusal when a queue is full.
-pub(crate) const OVERLOADED: Refusal = Refusal::Overloaded { retry_after_ms: 250 };
-/// The refusal when too few holders are reachable.
-pub(crate) const UNAVAILABLE: Refusal = Refusal::Unavailable { retry_after_ms: 1000 };
-/// The refusal when there is no space.
-pub(crate) const FULL: Refusal = Refusal::Full { retry_after_ms: 2000 };

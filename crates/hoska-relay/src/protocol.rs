@@ -4,10 +4,10 @@ use bytes::Bytes;
 use hoska_wire::frame::{EnvelopeBatch, Receipt, Refusal};
 use hoska_wire::placement::Partition;
 use hoska_wire::query::{Answer, Query};
-use hoska_wire::{Class, Epoch, EventId, Fingerprint, SignedDirectory, Topic, WrapHint};
+use hoska_wire::{Class, Envelope, Epoch, EventId, Fingerprint, SignedDirectory, Topic, WrapHint};
 use serde::{Deserialize, Serialize};
 
-use crate::store::{Bucket, StoreTime};
+use crate::store::{Bucket, ExpiryFilter, Listing};
 use crate::topology::PartitionSet;
 
 /// The ALPN name of these frames. It changes when they change incompatibly.
@@ -152,21 +152,6 @@ pub(crate) enum PullRequest {
     Events(Vec<EventId>),
 }
 
-/// The events in an inclusive range of buckets, without the first `skip` of the first bucket.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(crate) struct Listing {
-    pub first: Bucket,
-    pub skip: u64,
-    pub last: Bucket,
-}
-
-/// Leaves out the messages and chunks below `horizon` that have been stored for over `max_age`.
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
-pub(crate) struct ExpiryFilter {
-    pub horizon: Epoch,
-    pub max_age: StoreTime,
-}
-
 /// One page of the response to the [`PullRequest`] of the same name.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum PullResponse {
@@ -175,15 +160,16 @@ pub(crate) enum PullResponse {
     Events { envelopes: EnvelopeBatch, searched_count: u32 },
 }
 
-/// The size of a page of [`PullResponse::Events`].
-pub(crate) const PULL_PAGE_BYTES: u32 = 512 << 10;
-
-impl PullRequest {
-    /// Returns the memory to reserve for the response.
-    pub fn get_cost(&self) -> usize {
-        match self {
-            Self::Events(_) => PULL_PAGE_BYTES as usize,
-            Self::Buckets(_) | Self::Ids(..) => 16 << 10,
+/// Parses the events of a publish, which must belong to one topic.
+pub(crate) fn parse_publish(envelopes: &[Bytes]) -> Result<(Topic, Vec<Envelope>), Refusal> {
+    let parse = |bytes: &Bytes| {
+        Envelope::parse(bytes.clone()).map_err(|error| Refusal::Invalid(error.to_string()))
+    };
+    let envelopes: Vec<Envelope> = envelopes.iter().map(parse).collect::<Result<_, _>>()?;
+    match envelopes.first().map(Envelope::topic) {
+        Some(topic) if envelopes.iter().all(|envelope| envelope.topic() == topic) => {
+            Ok((topic, envelopes))
         }
+        _ => Err(Refusal::Invalid("a publish needs one or more events of one topic".into())),
     }
 }

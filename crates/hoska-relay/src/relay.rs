@@ -9,9 +9,10 @@ use hoska_wire::{RelayId, SignedDirectory};
 
 use crate::admin::RelayStatus;
 use crate::config::Limits;
+use crate::context::{Context, OmissionFilter};
 use crate::endpoint::{ConnectionKey, Endpoint, OUTPUT_CHUNK_LENGTH, OutputState, Time, Traffic};
 use crate::holder::Holder;
-use crate::message::{Context, HolderInput, Message, OmissionFilter, RouterInput};
+use crate::message::{HolderInput, Message, RouterInput};
 use crate::reader;
 use crate::router::Router;
 use crate::shard::Shard;

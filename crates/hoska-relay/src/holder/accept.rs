@@ -1,16 +1,19 @@
 //! The receiving side of anti-entropy: pulls the items of an offer that differ, and confirms it.
 
+use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, VecDeque};
 
 use hoska_wire::placement::get_partition;
 use hoska_wire::{RelayId, Topic};
 
+use super::Holder;
 use super::offer::MAX_OFFER_ITEMS;
-use super::pull::{Outcome, Purpose, Work};
-use super::{Holder, Result};
+use super::pull::{Outcome, Purpose};
+use super::pull_work::PullWork;
 use crate::endpoint::Time;
 use crate::message::Peer;
 use crate::protocol::{Lane, OfferItem, PeerFrame, ReplicationFrame};
+use crate::storage::Result;
 
 const MAX_PULLS_PER_OFFER: usize = 32;
 
@@ -23,6 +26,14 @@ struct AcceptedOffer {
     queued: VecDeque<OfferItem>,
     pull_count: usize,
     outcomes: Vec<(Topic, Outcome)>,
+}
+
+impl AcceptedOffer {
+    /// Lists the topics whose pulls have gone no better than `threshold`.
+    fn list_topics(&self, threshold: Outcome) -> Vec<Topic> {
+        let outcomes = self.outcomes.iter().filter(|(_, outcome)| *outcome >= threshold);
+        outcomes.map(|&(topic, _)| topic).collect()
+    }
 }
 
 impl AcceptedOffers {
@@ -58,7 +69,7 @@ impl Holder {
             if digest.to_fingerprint() != item.fingerprint {
                 offer.queued.push_back(item);
             } else if item.bucket.is_none() {
-                self.progress.note_pulled(peer.id, item.topic);
+                self.progress.record_pull(peer.id, item.topic);
             }
         }
         self.accepted.0.insert((peer, lane), offer);
@@ -80,41 +91,37 @@ impl Holder {
         self.continue_offer(peer, lane, now)
     }
 
+    /// Starts further pulls of an offer, and confirms it once none is left.
     fn continue_offer(&mut self, peer: Peer, lane: Lane, now: Time) -> Result<()> {
-        let is_full = self.is_full();
-        while let Some(offer) = self.accepted.0.get_mut(&(peer, lane)) {
+        let (key, is_full) = ((peer, lane), self.is_full());
+        while let Some(offer) = self.accepted.0.get_mut(&key)
+            && (is_full || offer.pull_count < MAX_PULLS_PER_OFFER)
+            && let Some(item) = offer.queued.pop_front()
+        {
             if is_full {
-                offer
-                    .outcomes
-                    .extend(offer.queued.drain(..).map(|item| (item.topic, Outcome::Interrupted)));
-            }
-            if offer.pull_count == 0 && offer.queued.is_empty() {
-                let select_topics = |threshold: Outcome| -> Vec<Topic> {
-                    offer
-                        .outcomes
-                        .iter()
-                        .filter(|entry| entry.1 >= threshold)
-                        .map(|entry| entry.0)
-                        .collect()
-                };
-                let [failed_topics, interrupted_topics] =
-                    [Outcome::Partial, Outcome::Interrupted].map(select_topics);
-                self.accepted.0.remove(&(peer, lane));
-                if let Lane::Scan(progress) = lane {
-                    self.progress.note_scan(peer.id, progress, &interrupted_topics, now);
-                }
-                let frame = ReplicationFrame::OfferDone { lane, failed_topics };
-                self.send(peer, PeerFrame::Replication(frame));
-            } else if offer.pull_count < MAX_PULLS_PER_OFFER
-                && let Some(item) = offer.queued.pop_front()
-            {
+                offer.outcomes.push((item.topic, Outcome::Interrupted));
+            } else {
                 offer.pull_count += 1;
                 let purpose = Purpose::Offer { lane, is_whole_topic: item.bucket.is_none() };
-                self.start_pull(peer, item.topic, purpose, Work::for_offer(&item), now)?;
-            } else {
-                break;
+                self.start_pull(peer, item.topic, purpose, PullWork::for_offer(&item), now)?;
             }
         }
+        if let Entry::Occupied(entry) = self.accepted.0.entry(key)
+            && entry.get().pull_count == 0
+        {
+            let offer = entry.remove();
+            self.confirm_offer(peer, lane, &offer, now);
+        }
         Ok(())
+    }
+
+    fn confirm_offer(&mut self, peer: Peer, lane: Lane, offer: &AcceptedOffer, now: Time) {
+        if let Lane::Scan(progress) = lane {
+            let interrupted_topics = offer.list_topics(Outcome::Interrupted);
+            self.progress.record_scan(peer.id, progress, &interrupted_topics, now);
+        }
+        let failed_topics = offer.list_topics(Outcome::Partial);
+        let frame = ReplicationFrame::OfferDone { lane, failed_topics };
+        self.send_frame(peer, PeerFrame::Replication(frame));
     }
 }

@@ -1,10 +1,5 @@
-//! Stages events whose dependencies are stored. A publish that lacks one is parked for a short
-//! time, because the dependency is usually on its way from another edge.
-//!
-//! A member cannot recompute the wraps of key events that precede its grant, and a stand-in may have
-//! no other source. So a key event is stored even without all its wraps, which suffices for the
-//! control events that depend on it. No receipt covers such a copy and no message is stored under
-//! it, or an edge could strip the wraps and have unreadable events reported as saved.
+//! Takes each publish from its arrival to its receipt. One that lacks a dependency is parked for a
+//! short time, because the dependency is usually in transit from another edge.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
@@ -12,14 +7,16 @@ use std::time::Duration;
 use bytes::Bytes;
 use hoska_wire::frame::{Receipt, Refusal};
 use hoska_wire::placement::get_partition;
-use hoska_wire::{Class, Envelope, EventId, Seal, Topic};
+use hoska_wire::{Class, Envelope, EventId, Topic};
 
-use super::offer::record_change;
-use super::{Holder, Result};
+use super::Holder;
+use super::staging::Staging;
+use crate::cost::get_publish_cost;
 use crate::endpoint::Time;
-use crate::message::{FULL, Peer, RouterInput, get_publish_cost, parse_publish};
-use crate::protocol::{PeerFrame, PeerRequestId};
-use crate::store::Bucket;
+use crate::message::{PeerRequest, RouterInput};
+use crate::protocol::{PeerFrame, parse_publish};
+use crate::refusal::FULL;
+use crate::storage::Result;
 
 /// As long as the edge waits for receipts.
 const PARK_TIMEOUT: Duration = Duration::from_secs(3);
@@ -46,9 +43,7 @@ pub(super) struct Ingest {
 }
 
 struct Publish {
-    peer: Peer,
-    request_id: PeerRequestId,
-    topic: Topic,
+    request: PeerRequest,
     /// What the receipt covers.
     ids: Vec<EventId>,
     unstaged: VecDeque<Envelope>,
@@ -57,164 +52,81 @@ struct Publish {
     expires_at: Time,
 }
 
-/// The result of [`Holder::stage_event`].
-pub(super) enum Staging {
-    /// The event is part of the next commit.
-    New,
-    /// The event was staged or stored before.
-    Known,
-    MissingDependency(EventId),
-    Refused(Refusal),
+impl Ingest {
+    /// Resumes the publishes that wait for `dependency`.
+    pub fn release_parked(&mut self, dependency: EventId) {
+        for (_, publish) in
+            self.parked.extract_if((dependency, 0)..=(dependency, u64::MAX), |_, _| true)
+        {
+            self.parked_cost -= publish.cost;
+            self.ready.push_back(publish);
+        }
+    }
 }
 
 impl Holder {
-    pub(super) fn ingest_publish(
-        &mut self,
-        peer: Peer,
-        request_id: PeerRequestId,
-        topic: Topic,
-        encodings: &[Bytes],
-        now: Time,
-    ) {
+    pub(super) fn ingest_publish(&mut self, request: PeerRequest, encodings: &[Bytes], now: Time) {
         let cost = get_publish_cost(encodings);
-        self.send_to_router(RouterInput::Ingested { topic, cost });
-        match parse_publish(encodings) {
-            Ok((topic, envelopes)) => {
-                let partitions = self.substitutes.get(&self.context.id);
-                let is_backfill = envelopes.len() >= MIN_BACKFILL_COUNT
-                    && partitions.is_some_and(|it| it.contains(get_partition(&topic)));
-                let (ids, unstaged) = (Receipt::list_covered_ids(&envelopes), envelopes.into());
-                let expires_at = now + PARK_TIMEOUT;
-                let publish = Publish {
-                    peer,
-                    request_id,
-                    topic,
-                    ids,
-                    unstaged,
-                    is_backfill,
-                    cost,
-                    expires_at,
-                };
-                self.ingest.ready.push_back(publish);
-            }
-            Err(refusal) => {
-                self.send(peer, PeerFrame::Published { request_id, result: Err(refusal) })
-            }
-        }
+        self.send_to_router(RouterInput::Ingested { topic: request.topic, cost });
+        let (topic, envelopes) = match parse_publish(encodings) {
+            Ok(parsed) => parsed,
+            Err(refusal) => return self.respond_to_publish(request, Err(refusal)),
+        };
+        let partitions = self.substitutes.get(&self.context.id);
+        let is_substitute = partitions.is_some_and(|set| set.contains(get_partition(&topic)));
+        self.ingest.ready.push_back(Publish {
+            // The edge may have named another topic than that of the events.
+            request: PeerRequest { topic, ..request },
+            ids: Receipt::list_covered_ids(&envelopes),
+            is_backfill: is_substitute && envelopes.len() >= MIN_BACKFILL_COUNT,
+            unstaged: envelopes.into(),
+            cost,
+            expires_at: now + PARK_TIMEOUT,
+        });
     }
 
     /// Stages the new publishes, and the parked ones whose dependency has been staged.
     pub(super) fn stage_publishes(&mut self, now: Time) -> Result<()> {
-        while let Some(mut publish) = self.ingest.ready.pop_front() {
-            loop {
-                let Some(envelope) = publish.unstaged.front() else {
-                    self.ingest.uncommitted.push(publish);
-                    break;
-                };
-                let is_live = !publish.is_backfill || envelope.header().class != Class::Message;
-                let staging = self.stage_event(envelope, is_live)?;
-                if !is_live && matches!(staging, Staging::New) {
-                    self.ingest.backfilled_topics.insert(publish.topic);
-                }
-                match staging {
-                    Staging::New | Staging::Known => drop(publish.unstaged.pop_front()),
-                    Staging::MissingDependency(id) => break self.park_publish(publish, id, now)?,
-                    Staging::Refused(refusal) => break self.respond(&publish, Err(refusal)),
-                }
-            }
+        while let Some(publish) = self.ingest.ready.pop_front() {
+            self.stage_publish(publish, now)?;
         }
         Ok(())
     }
 
-    /// Adds an event to the next commit. With `is_live`, subscribers receive it after that.
-    pub(super) fn stage_event(&mut self, envelope: &Envelope, is_live: bool) -> Result<Staging> {
-        let (topic, id) = (envelope.topic(), envelope.id());
-        let is_complete = envelope.is_complete();
-        let is_redundant = self.writer.find_entry(&topic, id)?.is_some_and(|stored| {
-            match stored.is_complete == is_complete {
-                true => !self.writer.store().damaged.contains(topic, id),
-                false => stored.is_complete,
-            }
-        });
-        if is_redundant || self.context.is_omitted(envelope) {
-            return Ok(Staging::Known);
-        }
-        if let Some(obstacle) = self.find_obstacle(envelope)? {
-            return Ok(obstacle);
-        }
-        let position = self.writer.stage(envelope)?;
-        record_change(&mut self.staged_changes, (topic, Some(Bucket::of(envelope))), position);
-        self.note_replaced(topic, id);
-        if !is_complete {
-            self.repairs.note_missing_wraps(topic, id);
-        } else if is_live && envelope.header().class != Class::Bulk {
-            self.staged_pushes.push(envelope.clone());
-        }
-        for (_, publish) in self.ingest.parked.extract_if((id, 0)..=(id, u64::MAX), |_, _| true) {
-            self.ingest.parked_cost -= publish.cost;
-            self.ingest.ready.push_back(publish);
-        }
-        Ok(Staging::New)
-    }
-
-    /// Checks only what every device also requires, or devices could hold an event that no relay
-    /// accepts. The epoch matters because it decides which devices download the event.
-    fn find_obstacle(&self, envelope: &Envelope) -> Result<Option<Staging>> {
-        if self.is_full() {
-            return Ok(Some(Staging::Refused(FULL)));
-        }
-        let header = envelope.header();
-        let mut epochs = Vec::new();
-        for id in header.iter_dependencies() {
-            match self.find_dependency(envelope, id)? {
-                // Retention keeps a message only for the replies to it.
-                Some(bucket)
-                    if bucket.class != Class::Control
-                        && (header.class == Class::Control || header.key_id() == Some(id)) =>
-                {
-                    let reason = format!(
-                        "dependency {id} of event {} is not a control event",
-                        envelope.id()
-                    );
-                    return Ok(Some(Staging::Refused(Refusal::Invalid(reason))));
+    fn stage_publish(&mut self, mut publish: Publish, now: Time) -> Result<()> {
+        while let Some(envelope) = publish.unstaged.front() {
+            let is_live = !publish.is_backfill || envelope.header().class != Class::Message;
+            match self.stage_event(envelope, is_live)? {
+                Staging::New if !is_live => {
+                    self.ingest.backfilled_topics.insert(publish.request.topic);
                 }
-                Some(bucket) => epochs.push(u64::from(bucket.epoch)),
-                None => return Ok(Some(Staging::MissingDependency(id))),
+                Staging::New | Staging::Known => {}
+                Staging::MissingDependency(id) => return self.park_publish(publish, id, now),
+                Staging::Refused(refusal) => {
+                    self.respond_to_publish(publish.request, Err(refusal));
+                    return Ok(());
+                }
             }
+            publish.unstaged.pop_front();
         }
-        let expected_epoch = match header.seal {
-            Seal::Root { .. } | Seal::Inbox { .. } => 0,
-            Seal::Key(_) => epochs.iter().max().map_or(0, |deepest| deepest + 1),
-            Seal::Member { .. } => epochs[0],
-        };
-        Ok((u64::from(header.epoch) != expected_epoch).then(|| {
-            let (id, epoch) = (envelope.id(), header.epoch);
-            let reason = format!("event {id} has epoch {epoch}; expected {expected_epoch}");
-            Staging::Refused(Refusal::Invalid(reason))
-        }))
-    }
-
-    /// Returns the bucket of the event `id`, if the stored copy satisfies `dependent`.
-    fn find_dependency(&self, dependent: &Envelope, id: EventId) -> Result<Option<Bucket>> {
-        let needs_wraps = dependent.header().class != Class::Control;
-        let entry = self.writer.find_entry(&dependent.topic(), id)?;
-        Ok(entry.filter(|entry| entry.is_complete || !needs_wraps).map(|entry| entry.bucket))
+        self.ingest.uncommitted.push(publish);
+        Ok(())
     }
 
     fn park_publish(&mut self, publish: Publish, dependency: EventId, now: Time) -> Result<()> {
         let missing = self.list_missing_dependencies(&publish)?;
-        let is_home = self.topology.is_home(&self.context.id, get_partition(&publish.topic));
-        if !is_home {
+        let topic = publish.request.topic;
+        if !self.topology.is_home(&self.context.id, get_partition(&topic)) {
             // A stand-in starts without the group's keys, and copying them takes time or is
             // impossible. Connected members have them, so it delivers what it cannot save yet.
             let live = publish.unstaged.iter().filter(|event| event.header().class != Class::Bulk);
             self.staged_pushes.extend(live.cloned());
-            self.pull_control_history(publish.topic, now)?;
+            self.pull_control_history(topic, now)?;
         }
         if self.ingest.requested_ids.insert(dependency) {
-            self.pull_events(publish.topic, &missing, now)?;
+            self.pull_events(topic, &missing, now)?;
         }
-        self.respond(&publish, Err(Refusal::MissingDependencies(missing)));
+        self.respond_to_publish(publish.request, Err(Refusal::MissingDependencies(missing)));
         if self.ingest.parked_cost < MAX_PARKED_COST {
             self.ingest.parked_cost += publish.cost;
             self.ingest.park_count += 1;
@@ -242,7 +154,8 @@ impl Holder {
 
     pub(super) fn acknowledge_publishes(&mut self) {
         for publish in std::mem::take(&mut self.ingest.uncommitted) {
-            self.respond(&publish, Ok(Receipt::sign(&self.context.key, &publish.ids)));
+            let receipt = Receipt::sign(&self.context.key, &publish.ids);
+            self.respond_to_publish(publish.request, Ok(receipt));
         }
     }
 
@@ -251,18 +164,22 @@ impl Holder {
     pub(super) fn refuse_uncommitted_publishes(&mut self) {
         let Ingest { parked, ready, uncommitted, .. } = std::mem::take(&mut self.ingest);
         for publish in uncommitted.into_iter().chain(ready).chain(parked.into_values()) {
-            self.respond(&publish, Err(FULL));
+            self.respond_to_publish(publish.request, Err(FULL));
         }
     }
 
     /// Forgets the parked publishes that have timed out. They have been refused already.
-    pub(super) fn expire_parked(&mut self, now: Time) {
+    pub(super) fn expire_parked_publishes(&mut self, now: Time) {
         self.ingest.requested_ids.clear();
         let expired = self.ingest.parked.extract_if(.., |_, publish| publish.expires_at <= now);
         self.ingest.parked_cost -= expired.map(|(_, publish)| publish.cost).sum::<usize>();
     }
 
-    fn respond(&mut self, publish: &Publish, result: std::result::Result<Receipt, Refusal>) {
-        self.send(publish.peer, PeerFrame::Published { request_id: publish.request_id, result });
+    fn respond_to_publish(
+        &mut self,
+        PeerRequest { peer, request_id, .. }: PeerRequest,
+        result: std::result::Result<Receipt, Refusal>,
+    ) {
+        self.send_frame(peer, PeerFrame::Published { request_id, result });
     }
 }

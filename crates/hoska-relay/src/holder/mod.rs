@@ -9,8 +9,11 @@ mod ingest;
 mod offer;
 mod progress;
 mod pull;
+mod pull_work;
 mod repair;
 mod retention;
+mod space;
+mod staging;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -26,14 +29,14 @@ use self::progress::Progress;
 use self::pull::Pulls;
 use self::repair::Repairs;
 use self::retention::Retention;
+use self::space::Space;
+use crate::context::Context;
 use crate::endpoint::{TICK_INTERVAL, Time};
-use crate::message::{Context, HolderInput, Message, Peer, RouterInput};
+use crate::message::{HolderInput, Message, Peer, RouterInput};
 use crate::protocol::{PeerFrame, ReplicationFrame};
-use crate::storage::StorageError;
+use crate::storage::{Result, StorageError};
 use crate::store::{Store, StoreWriter};
 use crate::topology::{Substitutes, Topology};
-
-type Result<T> = std::result::Result<T, StorageError>;
 
 /// The period of anti-entropy, scrubbing and the check for free space.
 const MAINTENANCE_INTERVAL: Duration = Duration::from_secs(1);
@@ -57,10 +60,7 @@ pub(crate) struct Holder {
     staged_pushes: Vec<Envelope>,
     /// The topics with staged or committed events that were too many to push.
     changed_topics: Vec<Topic>,
-    /// The log may grow to this length. Measured once per maintenance interval.
-    max_log_length: u64,
-    /// The length of a commit that did not fit, until there is that much space.
-    refused_length: u64,
+    space: Space,
     next_tick: Time,
     next_maintenance: Time,
     pub messages: Vec<Message>,
@@ -90,8 +90,7 @@ impl Holder {
             staged_changes: Changes::new(),
             staged_pushes: Vec::new(),
             changed_topics: Vec::new(),
-            max_log_length: 0,
-            refused_length: 0,
+            space: Space::default(),
             next_tick: now,
             next_maintenance: now,
             messages: Vec::new(),
@@ -104,44 +103,18 @@ impl Holder {
     pub fn handle_input(&mut self, input: HolderInput, now: Time) -> Result<()> {
         self.writer.set_time(self.retention.get_store_time(now));
         match input {
-            HolderInput::Publish { peer, request_id, topic, envelopes } => {
-                self.ingest_publish(peer, request_id, topic, &envelopes, now);
+            HolderInput::Publish(request, envelopes) => {
+                self.ingest_publish(request, &envelopes, now)
             }
-            HolderInput::Replication(peer, frame) => match frame {
-                ReplicationFrame::Offer { lane, items } => {
-                    self.accept_offer(peer, lane, items, now)?
-                }
-                ReplicationFrame::OfferDone { lane, failed_topics } => {
-                    self.finish_offer(peer, lane, failed_topics)?;
-                }
-                ReplicationFrame::Pulled { request_id, result } => {
-                    self.handle_pulled(peer, request_id, result, now)?;
-                }
-            },
-            HolderInput::LinkUp(peer) => {
-                self.progress.add_peer(peer.id, now);
-                self.peers.insert(peer.id, Offers::new(peer));
-                self.continue_scan(peer.id)?;
-                self.update_progress(now);
+            HolderInput::Replication(peer, frame) => {
+                self.handle_replication_frame(peer, frame, now)?
             }
-            HolderInput::LinkDown(id) => {
-                self.peers.remove(&id);
-                self.progress.remove_peer(id);
-                self.accepted.remove_peer(id);
-                self.interrupt_pulls_from(id, now)?;
-                self.update_progress(now);
-            }
+            HolderInput::LinkUp(peer) => self.add_peer(peer, now)?,
+            HolderInput::LinkDown(id) => self.remove_peer(id, now)?,
             HolderInput::Substitutes(substitutes) => self.set_substitutes(substitutes)?,
-            HolderInput::Topology(topology) => {
-                self.topology = topology;
-                self.progress.restart(now);
-                for id in self.peers.keys().copied().collect::<Vec<_>>() {
-                    self.restart_scan(id)?;
-                }
-                self.update_progress(now);
-            }
-            HolderInput::Damaged(events) => self.note_damaged(events)?,
-            HolderInput::Scrubbed(cursor) => self.repairs.finish_scrub(cursor),
+            HolderInput::Topology(topology) => self.set_topology(topology, now)?,
+            HolderInput::Damaged(events) => self.record_damage(events)?,
+            HolderInput::Scrubbed(cursor) => self.finish_scrub(cursor)?,
             HolderInput::Probe => self.send_to_router(RouterInput::HolderProbed),
         }
         self.stage_publishes(now)
@@ -158,13 +131,13 @@ impl Holder {
 
     /// Syncs the staged events to disk, and then sends everything that waited for that.
     pub fn commit(&mut self, now: Time) -> Result<()> {
-        let staged_length = self.writer.staged_length() as u64;
-        let (changes, pushes) =
-            (std::mem::take(&mut self.staged_changes), std::mem::take(&mut self.staged_pushes));
+        let staged_length = self.writer.staged_length();
+        let changes = std::mem::take(&mut self.staged_changes);
+        let pushes = std::mem::take(&mut self.staged_pushes);
         match self.writer.commit() {
             Ok(()) => {}
             Err(StorageError::Full) => {
-                (self.max_log_length, self.refused_length) = (0, staged_length);
+                self.space.record_failed_commit(staged_length);
                 self.refuse_uncommitted_publishes();
                 return self.interrupt_uncommitted_pulls(now);
             }
@@ -174,8 +147,8 @@ impl Holder {
             self.send_to_router(RouterInput::Stored(pushes));
         }
         for (change, position) in changes {
-            self.progress.note_events(get_partition(&change.0));
-            self.note_change(change, position);
+            self.progress.mark_nonempty(get_partition(&change.topic));
+            self.queue_change(change, position);
         }
         if staged_length > 0 {
             self.context.metrics.commits.inc();
@@ -197,11 +170,12 @@ impl Holder {
         if is_maintenance_due {
             self.next_maintenance = now + MAINTENANCE_INTERVAL;
             self.measure_free_space()?;
-            self.expire_parked(now);
+            self.expire_parked_publishes(now);
             self.changed_topics.extend(std::mem::take(&mut self.ingest.backfilled_topics));
             self.interrupt_expired_pulls(now)?;
             self.offer_changes()?;
-            self.repair_and_scrub(now)?;
+            self.request_repairs(now)?;
+            self.start_scrub();
         }
         if is_maintenance_due || self.progress.is_stale() {
             self.update_progress(now);
@@ -218,25 +192,50 @@ impl Holder {
         }
     }
 
-    fn is_full(&self) -> bool {
-        self.writer.log_length() + self.writer.staged_length() as u64 >= self.max_log_length
+    fn handle_replication_frame(
+        &mut self,
+        peer: Peer,
+        frame: ReplicationFrame,
+        now: Time,
+    ) -> Result<()> {
+        match frame {
+            ReplicationFrame::Offer { lane, items } => self.accept_offer(peer, lane, items, now),
+            ReplicationFrame::OfferDone { lane, failed_topics } => {
+                self.finish_offer(peer, lane, failed_topics)
+            }
+            ReplicationFrame::Pulled { request_id, result } => {
+                self.handle_pull_response(peer, request_id, result.ok(), now)
+            }
+        }
     }
 
-    fn measure_free_space(&mut self) -> Result<()> {
-        let limits = &self.context.limits;
-        let usable_bytes = self.writer.get_free_bytes()?.saturating_sub(limits.min_free_bytes);
-        if usable_bytes >= self.refused_length {
-            self.refused_length = 0;
-        }
-        let usable_bytes = if self.refused_length > 0 { 0 } else { usable_bytes };
-        let max_log_length = self.writer.log_length().saturating_add(usable_bytes);
-        let max_stored_bytes = limits.max_stored_bytes.unwrap_or(u64::MAX);
-        self.max_log_length =
-            max_log_length.min(max_stored_bytes.saturating_add(self.writer.log_start()));
-        if self.context.metrics.full.set(self.is_full().into()) == 0 && self.is_full() {
-            tracing::error!(stored_bytes = self.writer.get_stored_length(), "storage is full");
-        }
+    fn add_peer(&mut self, peer: Peer, now: Time) -> Result<()> {
+        self.progress.add_peer(peer.id, now);
+        self.peers.insert(peer.id, Offers::new(peer));
+        self.continue_scan(peer.id)?;
+        self.update_progress(now);
         Ok(())
+    }
+
+    fn remove_peer(&mut self, id: RelayId, now: Time) -> Result<()> {
+        self.peers.remove(&id);
+        self.progress.remove_peer(id);
+        self.accepted.remove_peer(id);
+        self.interrupt_pulls_from(id, now)?;
+        self.update_progress(now);
+        Ok(())
+    }
+
+    fn set_topology(&mut self, topology: Arc<Topology>, now: Time) -> Result<()> {
+        self.topology = topology;
+        self.progress.expect_new_scans(now);
+        self.list_peer_ids().into_iter().try_for_each(|id| self.restart_scan(id))?;
+        self.update_progress(now);
+        Ok(())
+    }
+
+    fn list_peer_ids(&self) -> Vec<RelayId> {
+        self.peers.keys().copied().collect()
     }
 
     fn report_size(&self) {
@@ -245,7 +244,7 @@ impl Holder {
     }
 
     /// Returns the other homes of `topic` that have a link.
-    fn get_linked_homes(&self, topic: &Topic) -> Vec<Peer> {
+    fn list_linked_homes(&self, topic: &Topic) -> Vec<Peer> {
         let homes = self.topology.get_homes(get_partition(topic)).iter();
         homes.filter_map(|id| self.peers.get(id)).map(Offers::peer).collect()
     }
@@ -254,7 +253,7 @@ impl Holder {
         self.messages.push(Message::Router(input));
     }
 
-    fn send(&mut self, peer: Peer, frame: PeerFrame) {
+    fn send_frame(&mut self, peer: Peer, frame: PeerFrame) {
         self.send_to_router(RouterInput::Send(peer, frame));
     }
 }

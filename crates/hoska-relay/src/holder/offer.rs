@@ -10,22 +10,36 @@ use std::collections::BTreeMap;
 use hoska_wire::placement::{PARTITION_COUNT, Partition, get_partition};
 use hoska_wire::{RelayId, Topic};
 
-use super::{Holder, Result};
+use super::Holder;
 use crate::message::Peer;
 use crate::protocol::{Lane, OfferItem, PeerFrame, ReplicationFrame, ScanProgress};
+use crate::storage::Result;
 use crate::store::{Bucket, FIRST_TOPIC, TopicCursor};
 use crate::topology::{Substitutes, iter_partitions};
 
 pub(super) const MAX_OFFER_ITEMS: usize = 1024;
 /// A peer that falls further behind gets a new scan, which needs no memory.
 const MAX_CHANGES: usize = 65_536;
+const SCAN_START: TopicCursor = (0, FIRST_TOPIC);
 
-/// A bucket with new events, or with `None` a whole topic that a peer failed to pull.
-pub(super) type Change = (Topic, Option<Bucket>);
+/// Events that a peer may lack.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct Change {
+    pub topic: Topic,
+    /// The bucket with new events, or `None` for the whole topic.
+    pub bucket: Option<Bucket>,
+}
+
+impl Change {
+    fn for_topic(topic: Topic) -> Self {
+        Self { topic, bucket: None }
+    }
+}
+
 /// The position of the first new event of each change.
 pub(super) type Changes = BTreeMap<Change, u64>;
 
-pub(super) fn record_change(changes: &mut Changes, change: Change, position: u64) {
+pub(super) fn merge_change(changes: &mut Changes, change: Change, position: u64) {
     let first_position = changes.entry(change).or_insert(position);
     *first_position = position.min(*first_position);
 }
@@ -48,11 +62,11 @@ impl Offers {
     pub fn new(peer: Peer) -> Self {
         Self {
             peer,
-            scan_cursor: Some((0, FIRST_TOPIC)),
+            scan_cursor: Some(SCAN_START),
             is_scan_offer_outstanding: false,
             scanned_partitions: 0,
             changes: Changes::new(),
-            last_change: (FIRST_TOPIC, None),
+            last_change: Change::for_topic(FIRST_TOPIC),
             outstanding_changes: Vec::new(),
         }
     }
@@ -70,29 +84,34 @@ impl Offers {
     }
 
     fn reset_scan(&mut self) {
-        (self.scan_cursor, self.scanned_partitions) = (Some((0, FIRST_TOPIC)), 0);
+        (self.scan_cursor, self.scanned_partitions) = (Some(SCAN_START), 0);
         self.changes.clear();
     }
 
-    fn take_changes(&mut self) {
-        let later = self.changes.extract_if(self.last_change.., |_, _| true);
-        self.outstanding_changes.extend(later.take(MAX_OFFER_ITEMS));
-        let earlier = self.changes.extract_if(.., |_, _| true);
-        self.outstanding_changes
-            .extend(earlier.take(MAX_OFFER_ITEMS - self.outstanding_changes.len()));
-        self.last_change =
-            self.outstanding_changes.last().map_or(self.last_change, |entry| entry.0);
+    fn add_topics(&mut self, topics: impl Iterator<Item = Topic>) {
+        self.changes.extend(topics.map(|topic| (Change::for_topic(topic), 0)));
+    }
+
+    /// Moves the changes of the next offer to `outstanding_changes`.
+    fn select_changes(&mut self) {
+        for start in [self.last_change, Change::for_topic(FIRST_TOPIC)] {
+            let free_count = MAX_OFFER_ITEMS - self.outstanding_changes.len();
+            let changes = self.changes.extract_if(start.., |_, _| true);
+            self.outstanding_changes.extend(changes.take(free_count));
+        }
+        if let Some(&(change, _)) = self.outstanding_changes.last() {
+            self.last_change = change;
+        }
     }
 }
 
 impl Holder {
-    pub(super) fn note_change(&mut self, change: Change, position: u64) {
-        let partition = get_partition(&change.0);
-        let substitutes = self.substitutes.iter().filter(|entry| entry.1.contains(partition));
-        for id in self.topology.get_homes(partition).iter().chain(substitutes.map(|entry| entry.0))
-        {
+    pub(super) fn queue_change(&mut self, change: Change, position: u64) {
+        let partition = get_partition(&change.topic);
+        let substitutes = self.substitutes.iter().filter(|(_, set)| set.contains(partition));
+        for id in self.topology.get_homes(partition).iter().chain(substitutes.map(|(id, _)| id)) {
             if let Some(offers) = self.peers.get_mut(id) {
-                record_change(&mut offers.changes, change, position);
+                merge_change(&mut offers.changes, change, position);
             }
         }
     }
@@ -110,8 +129,9 @@ impl Holder {
             };
             for partition in iter_partitions().filter(is_gained) {
                 let limit = (MAX_CHANGES + 1).saturating_sub(offers.changes.len());
-                let topics = self.writer.store().list_topics((partition, FIRST_TOPIC), limit)?;
-                offers.changes.extend(topics.into_iter().map(|(topic, _)| ((topic, None), 0)));
+                let (topics, _) =
+                    self.writer.store().list_topics((partition, FIRST_TOPIC), limit)?;
+                offers.add_topics(topics.into_iter().map(|(topic, _)| topic));
             }
         }
         self.substitutes = substitutes;
@@ -119,10 +139,7 @@ impl Holder {
     }
 
     pub(super) fn offer_changes(&mut self) -> Result<()> {
-        for id in self.peers.keys().copied().collect::<Vec<_>>() {
-            self.offer_changes_to(id)?;
-        }
-        Ok(())
+        self.list_peer_ids().into_iter().try_for_each(|id| self.offer_changes_to(id))
     }
 
     fn offer_changes_to(&mut self, id: RelayId) -> Result<()> {
@@ -133,18 +150,15 @@ impl Holder {
         if offers.changes.is_empty() || !offers.outstanding_changes.is_empty() {
             return Ok(());
         }
-        offers.take_changes();
+        offers.select_changes();
         let store = self.writer.store();
-        let to_item = |&((topic, bucket), skip): &(Change, u64)| {
+        let to_item = |&(Change { topic, bucket }, skip): &(Change, u64)| {
             let fingerprint = store.get_digest(topic, bucket)?.to_fingerprint();
             Ok(OfferItem { topic, bucket, skip, fingerprint, horizon: 0 })
         };
         let items = offers.outstanding_changes.iter().map(to_item).collect::<Result<_>>()?;
         let peer = offers.peer;
-        self.send(
-            peer,
-            PeerFrame::Replication(ReplicationFrame::Offer { lane: Lane::Recent, items }),
-        );
+        self.send_offer(peer, Lane::Recent, items);
         Ok(())
     }
 
@@ -156,40 +170,49 @@ impl Holder {
     }
 
     pub(super) fn continue_scan(&mut self, id: RelayId) -> Result<()> {
-        let offers = self.peers.get_mut(&id).filter(|offers| !offers.is_scan_offer_outstanding);
-        let Some(offers) = offers else { return Ok(()) };
-        let Some(mut cursor) = offers.scan_cursor else { return Ok(()) };
-        let substituted = self.substitutes.get(&id).copied().unwrap_or_default();
-        let mut items = Vec::new();
-        while cursor.0 < PARTITION_COUNT && items.len() < MAX_OFFER_ITEMS {
-            let room = MAX_OFFER_ITEMS - items.len();
-            let is_offered = self.progress.has_events(cursor.0)
-                && (self.topology.is_home(&id, cursor.0) || substituted.contains(cursor.0));
-            let topics = if is_offered {
-                self.writer.store().list_topics(cursor, room + 1)?
-            } else {
-                Vec::new()
-            };
-            cursor =
-                topics.get(room).map_or((cursor.0 + 1, FIRST_TOPIC), |next| (cursor.0, next.0));
-            items.extend(topics.iter().take(room).map(|&(topic, digest)| OfferItem {
-                topic,
-                bucket: None,
-                skip: 0,
-                horizon: 0,
-                fingerprint: digest.to_fingerprint(),
-            }));
-        }
-        offers.scan_cursor = Some(cursor).filter(|cursor| cursor.0 < PARTITION_COUNT);
-        offers.is_scan_offer_outstanding = true;
+        let offers = self.peers.get(&id).filter(|offers| !offers.is_scan_offer_outstanding);
+        let Some(&Offers { peer, scan_cursor: Some(start), .. }) = offers else { return Ok(()) };
+        let (items, next @ (next_partition, _)) = self.list_scan_items(&id, start)?;
+        self.peers.entry(id).and_modify(|offers| {
+            offers.scan_cursor = (next_partition < PARTITION_COUNT).then_some(next);
+            offers.is_scan_offer_outstanding = true;
+        });
         let directory_version = self.topology.directory().version;
-        let lane = Lane::Scan(ScanProgress { directory_version, next_partition: cursor.0 });
-        let peer = offers.peer;
-        for item in &mut items {
-            item.horizon = self.get_expiry_filter(&id, &item.topic)?.horizon;
-        }
-        self.send(peer, PeerFrame::Replication(ReplicationFrame::Offer { lane, items }));
+        let lane = Lane::Scan(ScanProgress { directory_version, next_partition });
+        self.send_offer(peer, lane, items);
         Ok(())
+    }
+
+    /// Lists one offer's topics for the relay `id` from `cursor` on, and returns where to continue.
+    fn list_scan_items(
+        &self,
+        id: &RelayId,
+        mut cursor: TopicCursor,
+    ) -> Result<(Vec<OfferItem>, TopicCursor)> {
+        let substituted = self.substitutes.get(id).copied().unwrap_or_default();
+        let mut items = Vec::new();
+        while let (partition @ ..PARTITION_COUNT, _) = cursor
+            && items.len() < MAX_OFFER_ITEMS
+        {
+            let is_holder = self.topology.is_home(id, partition) || substituted.contains(partition);
+            if !is_holder || !self.progress.has_events(partition) {
+                cursor = (partition + 1, FIRST_TOPIC);
+                continue;
+            }
+            let (topics, next) =
+                self.writer.store().list_topics(cursor, MAX_OFFER_ITEMS - items.len())?;
+            for (topic, digest) in topics {
+                let fingerprint = digest.to_fingerprint();
+                let horizon = self.get_expiry_filter(id, &topic)?.horizon;
+                items.push(OfferItem { topic, bucket: None, skip: 0, fingerprint, horizon });
+            }
+            cursor = next;
+        }
+        Ok((items, cursor))
+    }
+
+    fn send_offer(&mut self, peer: Peer, lane: Lane, items: Vec<OfferItem>) {
+        self.send_frame(peer, PeerFrame::Replication(ReplicationFrame::Offer { lane, items }));
     }
 
     pub(super) fn finish_offer(
@@ -200,9 +223,7 @@ impl Holder {
     ) -> Result<()> {
         let Some(offers) = self.peers.get_mut(&peer.id) else { return Ok(()) };
         let has_failures = !failed_topics.is_empty();
-        offers.changes.extend(
-            failed_topics.into_iter().take(MAX_OFFER_ITEMS).map(|topic| ((topic, None), 0)),
-        );
+        offers.add_topics(failed_topics.into_iter().take(MAX_OFFER_ITEMS));
         match lane {
             Lane::Recent => {
                 let was_truncated = offers.outstanding_changes.len() == MAX_OFFER_ITEMS;
@@ -212,7 +233,7 @@ impl Holder {
             Lane::Scan(progress) => {
                 offers.is_scan_offer_outstanding = false;
                 // After a reset, this confirms an offer of the previous scan.
-                if offers.scan_cursor != Some((0, FIRST_TOPIC)) {
+                if offers.scan_cursor != Some(SCAN_START) {
                     offers.scanned_partitions = progress.next_partition;
                 }
                 self.progress.mark_stale();

@@ -10,15 +10,17 @@ use std::time::Duration;
 use hoska_wire::placement::{Partition, get_partition};
 use hoska_wire::{RelayId, Topic};
 
-use super::{Holder, Result};
+use super::Holder;
+use super::offer::Offers;
 use crate::endpoint::Time;
 use crate::message::RouterInput;
 use crate::protocol::ScanProgress;
+use crate::storage::Result;
 use crate::store::Store;
 use crate::topology::{PartitionSet, iter_partitions};
 
 /// How long catching up waits for the relays that have no link yet.
-const LINK_GRACE: Duration = Duration::from_millis(1500);
+const LINK_TIMEOUT: Duration = Duration::from_millis(1500);
 /// How long catching up waits for a peer that stops its scan, or from which pulls keep failing.
 const PEER_TIMEOUT: Duration = Duration::from_secs(10);
 
@@ -49,7 +51,7 @@ impl Progress {
             nonempty,
             complete: PartitionSet::default(),
             scans: BTreeMap::new(),
-            links_expected_until: now + LINK_GRACE,
+            links_expected_until: now + LINK_TIMEOUT,
             is_stale: true,
         })
     }
@@ -70,13 +72,13 @@ impl Progress {
         self.is_stale = true;
     }
 
-    pub fn note_events(&mut self, partition: Partition) {
+    pub fn mark_nonempty(&mut self, partition: Partition) {
         self.nonempty.insert(partition);
     }
 
     pub fn add_peer(&mut self, id: RelayId, now: Time) {
         if self.scans.is_empty() {
-            self.links_expected_until = now + LINK_GRACE;
+            self.links_expected_until = now + LINK_TIMEOUT;
         }
         let (progress, interrupted_topics) = Default::default();
         self.scans.insert(id, Scan { progress, last_progress: now, interrupted_topics });
@@ -86,13 +88,12 @@ impl Progress {
         self.scans.remove(&id);
     }
 
-    /// Expects a new scan from every peer.
-    pub fn restart(&mut self, now: Time) {
-        self.links_expected_until = now + LINK_GRACE;
+    pub fn expect_new_scans(&mut self, now: Time) {
+        self.links_expected_until = now + LINK_TIMEOUT;
         self.scans.values_mut().for_each(|scan| scan.last_progress = now);
     }
 
-    pub fn note_scan(
+    pub fn record_scan(
         &mut self,
         id: RelayId,
         progress: ScanProgress,
@@ -107,7 +108,7 @@ impl Progress {
     }
 
     /// Notes that this relay has everything of `topic` that a peer offered.
-    pub fn note_pulled(&mut self, id: RelayId, topic: Topic) {
+    pub fn record_pull(&mut self, id: RelayId, topic: Topic) {
         if let Some(scan) = self.scans.get_mut(&id) {
             self.is_stale |= scan.interrupted_topics.remove(&topic).is_some();
         }
@@ -120,29 +121,24 @@ impl Holder {
         for scan in self.progress.scans.values_mut() {
             scan.interrupted_topics.retain(|_, failed_at| now < *failed_at + PEER_TIMEOUT);
         }
-        let (id, pulled) = (self.context.id, self.find_pulled_partitions(now));
-        let (mut complete, mut incomplete_count) = (PartitionSet::default(), 0);
-        for partition in
-            iter_partitions().filter(|partition| self.topology.is_home(&id, *partition))
-        {
+        let pulled = self.find_pulled_partitions(now);
+        let is_complete = |&partition: &Partition| {
             let homes = self.topology.get_homes(partition);
             // Cut off from the other homes, or full, a relay misses events that are being saved.
-            let is_current = !self.is_full()
-                && (homes.len() == 1 || homes.iter().any(|home| self.peers.contains_key(home)));
-            if is_current
+            !self.is_full()
+                && (homes.len() == 1 || homes.iter().any(|home| self.peers.contains_key(home)))
                 && (self.progress.complete.contains(partition) || pulled.contains(partition))
-            {
-                complete.insert(partition);
-            } else {
-                incomplete_count += 1;
-            }
-        }
+        };
+        let is_home = |&partition: &Partition| self.topology.is_home(&self.context.id, partition);
+        let (complete, incomplete): (Vec<_>, Vec<_>) =
+            iter_partitions().filter(is_home).partition(is_complete);
+        let complete = PartitionSet::from_iter(complete);
         if std::mem::replace(&mut self.progress.complete, complete) != complete {
             self.send_to_router(RouterInput::Complete(complete));
         }
         let metrics = &self.context.metrics;
-        metrics.catching_up_partitions.set(incomplete_count);
-        metrics.under_replicated_partitions.set(self.count_under_replicated() as i64);
+        metrics.catching_up_partitions.set(incomplete.len() as i64);
+        metrics.under_replicated_partitions.set(self.count_under_replicated_partitions() as i64);
         // Set last: a status that shows this version has been computed for it.
         metrics.directory_version.set(self.topology.directory().version as i64);
     }
@@ -171,16 +167,15 @@ impl Holder {
             .collect()
     }
 
-    fn count_under_replicated(&self) -> usize {
+    fn count_under_replicated_partitions(&self) -> usize {
         let id = self.context.id;
         // A home's recent changes were published to the other homes too, so they do not count.
-        let changes = self.peers.values().flat_map(|offers| offers.iter_unconfirmed());
-        let unconfirmed: PartitionSet = changes
-            .map(|(topic, bucket)| (get_partition(topic), bucket))
-            .filter(|(partition, bucket)| {
-                bucket.is_none() || !self.topology.is_home(&id, *partition)
+        let unconfirmed: PartitionSet = (self.peers.values().flat_map(Offers::iter_unconfirmed))
+            .filter_map(|change| {
+                let partition = get_partition(&change.topic);
+                let is_recent = change.bucket.is_some() && self.topology.is_home(&id, partition);
+                (!is_recent).then_some(partition)
             })
-            .map(|(partition, _)| partition)
             .collect();
         let is_under_replicated = |&partition: &Partition| {
             let has_confirmed = |home: &RelayId| {

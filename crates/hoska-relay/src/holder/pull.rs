@@ -1,29 +1,26 @@
 //! Copies the events of one topic that a peer has.
 //!
-//! A pull narrows from a range of buckets to the buckets that differ, to their IDs, to the missing
-//! events. It has one request outstanding, and continues after each page is committed.
+//! A pull has one request outstanding, and continues after each page is committed.
 
 use std::collections::{BTreeMap, BTreeSet, HashSet, VecDeque};
 use std::time::Duration;
 
 use hoska_wire::frame::{EnvelopeBatch, Refusal};
 use hoska_wire::placement::get_partition;
-use hoska_wire::{Envelope, EventId, Fingerprint, RelayId, Topic};
+use hoska_wire::{Envelope, EventId, RelayId, Topic};
 
-use super::ingest::Staging;
-use super::{Holder, Result};
+use super::Holder;
+use super::pull_work::PullWork;
+use super::staging::Staging;
 use crate::endpoint::Time;
-use crate::message::{Peer, parse_publish};
-use crate::protocol::{
-    ExpiryFilter, Lane, Listing, OfferItem, PeerFrame, PullRequest, PullResponse,
-};
-use crate::reader::list_page;
-use crate::store::Bucket;
+use crate::message::Peer;
+use crate::protocol::{Lane, PeerFrame, PullResponse, parse_publish};
+use crate::storage::Result;
+use crate::store::{Bucket, ExpiryFilter};
 
 const PULL_TIMEOUT: Duration = Duration::from_secs(10);
 /// Further dependencies are not requested; anti-entropy or the publishing device supplies them.
 const MAX_PULL_COUNT: usize = 1024;
-const MAX_REQUESTED_IDS: usize = 2048;
 /// The most bytes of events that one pull keeps while it fetches their dependencies.
 const MAX_DEFERRED_LENGTH: usize = 2 << 20;
 /// A pull pushes this many events, and then has subscribers compare instead. Edges discard recent
@@ -66,33 +63,11 @@ pub(super) enum Outcome {
     Interrupted,
 }
 
-/// What a pull has left to do. It takes the first field that is not empty.
-#[derive(Default)]
-pub(super) struct Work {
-    ids: VecDeque<EventId>,
-    listing: Option<Listing>,
-    buckets: VecDeque<(Bucket, Fingerprint)>,
-    bucket_range: Option<[Bucket; 2]>,
-}
-
-impl Work {
-    /// Pulls what `item` describes.
-    pub fn for_offer(item: &OfferItem) -> Self {
-        match item.bucket {
-            Some(bucket) => {
-                let listing = Listing { first: bucket, skip: item.skip, last: bucket };
-                Self { listing: Some(listing), ..Self::default() }
-            }
-            None => Self { bucket_range: Some([Bucket::FIRST, Bucket::LAST]), ..Self::default() },
-        }
-    }
-}
-
 struct Pull {
     peer: Peer,
     topic: Topic,
     purpose: Purpose,
-    work: Work,
+    work: PullWork,
     expiry_filter: ExpiryFilter,
     /// Events by a dependency that is in another bucket. They do not hold up the other events.
     deferred: BTreeMap<EventId, BTreeMap<EventId, Envelope>>,
@@ -107,7 +82,7 @@ struct Pull {
 }
 
 impl Pull {
-    fn defer(&mut self, envelope: Envelope, dependency: EventId) {
+    fn defer_event(&mut self, envelope: Envelope, dependency: EventId) {
         if self.deferred_length > MAX_DEFERRED_LENGTH {
             self.outcome = Outcome::Interrupted;
             return;
@@ -129,14 +104,23 @@ impl Pull {
         }
     }
 
+    fn get_final_outcome(&self) -> Outcome {
+        // A peer that has rebuilt its index lists expired replies whose parents no relay has.
+        let mut deferred = self.deferred.values().flat_map(BTreeMap::values);
+        let is_partial = deferred.any(|event| event.header().epoch >= self.expiry_filter.horizon);
+        self.outcome.max(if is_partial { Outcome::Partial } else { Outcome::Complete })
+    }
+
     /// Returns the valid, requested events of a page.
     fn parse_page(&mut self, page: &EnvelopeBatch, searched_count: usize) -> VecDeque<Envelope> {
         let searched_count = searched_count.max(1).min(self.work.ids.len());
         let mut requested: HashSet<EventId> = self.work.ids.drain(..searched_count).collect();
-        let parsed = parse_publish(&page.expand().unwrap_or_default()).ok();
+        let envelopes = match parse_publish(&page.expand().unwrap_or_default()) {
+            Ok((topic, envelopes)) if topic == self.topic => envelopes,
+            _ => Vec::new(),
+        };
         let envelopes =
-            parsed.filter(|page| page.0 == self.topic).into_iter().flat_map(|page| page.1);
-        let envelopes = envelopes.filter(|envelope| requested.remove(&envelope.id())).collect();
+            envelopes.into_iter().filter(|event| requested.remove(&event.id())).collect();
         // The events that wait for a dependency decide the outcome at the end.
         if requested.iter().any(|id| !self.deferred.contains_key(id)) {
             self.outcome = self.outcome.max(Outcome::Partial);
@@ -148,10 +132,9 @@ impl Pull {
 impl Holder {
     /// Asks the other homes for events.
     pub(super) fn pull_events(&mut self, topic: Topic, ids: &[EventId], now: Time) -> Result<()> {
-        let room = MAX_PULL_COUNT.saturating_sub(self.pulls.active.len());
-        for peer in self.get_linked_homes(&topic).into_iter().take(room) {
-            let work = Work { ids: ids.iter().copied().collect(), ..Work::default() };
-            self.start_pull(peer, topic, Purpose::Events, work, now)?;
+        let free_count = MAX_PULL_COUNT.saturating_sub(self.pulls.active.len());
+        for peer in self.list_linked_homes(&topic).into_iter().take(free_count) {
+            self.start_pull(peer, topic, Purpose::Events, PullWork::for_events(ids), now)?;
         }
         Ok(())
     }
@@ -159,11 +142,10 @@ impl Holder {
     /// Copies all control events from a home. By ID, a chain of keys takes a round trip for each.
     pub(super) fn pull_control_history(&mut self, topic: Topic, now: Time) -> Result<()> {
         if self.pulls.active.len() < MAX_PULL_COUNT
-            && let Some(&peer) = self.get_linked_homes(&topic).first()
+            && let Some(&peer) = self.list_linked_homes(&topic).first()
             && self.pulls.copied_topics.insert(topic)
         {
-            let bucket_range = Some([Bucket::FIRST, Bucket::LAST_CONTROL]);
-            let work = Work { bucket_range, ..Work::default() };
+            let work = PullWork::for_buckets(Bucket::LAST_CONTROL);
             self.start_pull(peer, topic, Purpose::ControlHistory, work, now)?;
         }
         Ok(())
@@ -174,7 +156,7 @@ impl Holder {
         peer: Peer,
         topic: Topic,
         purpose: Purpose,
-        work: Work,
+        work: PullWork,
         now: Time,
     ) -> Result<()> {
         let push_quota = match purpose {
@@ -203,43 +185,23 @@ impl Holder {
 
     /// Sends the next request of a pull, or finishes it.
     fn continue_pull(&mut self, request_id: PullId, mut pull: Pull, now: Time) -> Result<()> {
-        let (work, topic) = (&mut pull.work, pull.topic);
-        // Consecutive buckets that differ share one listing.
-        let needs_listing = work.ids.is_empty() && work.listing.is_none();
-        while needs_listing && let Some((bucket, fingerprint)) = work.buckets.pop_front() {
-            if self.writer.store().get_digest(topic, Some(bucket))?.to_fingerprint() != fingerprint
-            {
-                work.listing.get_or_insert(Listing { first: bucket, skip: 0, last: bucket }).last =
-                    bucket;
-            } else if work.listing.is_some() {
-                break;
-            }
-        }
-        let request = if !work.ids.is_empty() {
-            PullRequest::Events(work.ids.iter().take(MAX_REQUESTED_IDS).copied().collect())
-        } else if let Some(listing) = work.listing {
-            PullRequest::Ids(listing, pull.expiry_filter)
-        } else if let Some(range) = work.bucket_range {
-            PullRequest::Buckets(range)
-        } else {
-            // A peer that has rebuilt its index lists expired replies whose parents no relay has.
-            let mut deferred = pull.deferred.values().flat_map(BTreeMap::values);
-            let is_partial =
-                deferred.any(|event| event.header().epoch >= pull.expiry_filter.horizon);
-            let outcome = if is_partial { Outcome::Partial } else { Outcome::Complete };
-            return self.finish_pull(&pull, outcome, now);
+        let Pull { topic, expiry_filter, .. } = pull;
+        let Some(request) = pull.work.build_request(self.writer.store(), topic, expiry_filter)?
+        else {
+            return self.finish_pull(&pull, pull.get_final_outcome(), now);
         };
         pull.deadline = Some(now + PULL_TIMEOUT);
-        self.send(pull.peer, PeerFrame::Pull { request_id, topic, request });
+        self.send_frame(pull.peer, PeerFrame::Pull { request_id, topic, request });
         self.pulls.active.insert(request_id, pull);
         Ok(())
     }
 
-    pub(super) fn handle_pulled(
+    /// `response` is `None` if the peer has refused.
+    pub(super) fn handle_pull_response(
         &mut self,
         peer: Peer,
         id: PullId,
-        result: std::result::Result<PullResponse, Refusal>,
+        response: Option<PullResponse>,
         now: Time,
     ) -> Result<()> {
         let is_expected =
@@ -247,24 +209,16 @@ impl Holder {
         let Some((_, mut pull)) = self.pulls.active.extract_if(id..=id, is_expected).next() else {
             return Ok(());
         };
-        match (result, pull.work.listing, pull.work.bucket_range) {
-            (Ok(PullResponse::Events { envelopes, searched_count }), ..) => {
+        match (response, pull.work.listing, pull.work.bucket_range) {
+            (Some(PullResponse::Events { envelopes, searched_count }), ..) => {
                 let envelopes = pull.parse_page(&envelopes, searched_count as usize);
                 self.stage_page(&mut pull, envelopes)?;
             }
-            (Ok(PullResponse::Ids { ids, next }), Some(listing), _) => {
+            (Some(PullResponse::Ids { ids, next }), Some(listing), _) => {
                 pull.work.listing = next.filter(|next| *next > listing);
-                // Most of the peer's page is in the same page here, and a scan beats lookups.
-                let (known, _) =
-                    list_page(self.writer.store(), pull.topic, listing, ExpiryFilter::default())?;
-                let known: HashSet<EventId> = known.into_iter().collect();
-                for id in ids.into_iter().filter(|id| !known.contains(id)) {
-                    if self.writer.find_entry(&pull.topic, id)?.is_none() {
-                        pull.work.ids.push_back(id);
-                    }
-                }
+                pull.work.add_missing_ids(&self.writer, pull.topic, listing, ids)?;
             }
-            (Ok(PullResponse::Buckets { buckets, next }), None, Some([first, last])) => {
+            (Some(PullResponse::Buckets { buckets, next }), None, Some([first, last])) => {
                 pull.work.bucket_range = next.filter(|next| *next > first).map(|next| [next, last]);
                 pull.work.buckets = buckets.into();
             }
@@ -291,13 +245,13 @@ impl Holder {
                 }
                 Staging::Known => pull.release_deferred(envelope.id(), &mut queue),
                 Staging::MissingDependency(id) if !trimmed_ids.contains(&id) => {
-                    pull.defer(envelope, id)
+                    pull.defer_event(envelope, id)
                 }
                 Staging::MissingDependency(_) | Staging::Refused(Refusal::Invalid(_)) => {
                     pull.outcome = pull.outcome.max(Outcome::Partial)
                 }
                 Staging::Refused(_) => {
-                    (pull.work, pull.outcome) = (Work::default(), Outcome::Interrupted)
+                    (pull.work, pull.outcome) = (PullWork::default(), Outcome::Interrupted)
                 }
             }
         }
@@ -320,9 +274,8 @@ impl Holder {
             self.changed_topics.push(pull.topic);
         }
         let Purpose::Offer { lane, is_whole_topic } = pull.purpose else { return Ok(()) };
-        let outcome = outcome.max(pull.outcome);
         if is_whole_topic && outcome != Outcome::Interrupted {
-            self.progress.note_pulled(pull.peer.id, pull.topic);
+            self.progress.record_pull(pull.peer.id, pull.topic);
         }
         self.finish_offered_pull(pull.peer, lane, pull.topic, outcome, now)
     }

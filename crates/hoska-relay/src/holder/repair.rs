@@ -1,47 +1,35 @@
 //! Replaces records that fail their checksums or lack wraps with copies from other homes or
 //! from members.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use hoska_wire::{EventId, Topic};
 
-use super::{Holder, Result};
+use super::Holder;
 use crate::endpoint::Time;
 use crate::message::{Message, ReadJob, RouterInput};
-use crate::store::EventCursor;
+use crate::storage::Result;
+use crate::store::ScrubCursor;
 
+#[derive(Default)]
 pub(super) struct Repairs {
     /// The topics in which damage was found since the last maintenance.
     damaged_topics: BTreeSet<Topic>,
     /// Key events to request once. Complete copies may not exist, and the first message under such
     /// a key requests it again.
-    missing_wraps: BTreeSet<(Topic, EventId)>,
-    /// Where the next scrub starts, or `None` while one is running.
-    scrub_cursor: Option<EventCursor>,
-}
-
-impl Default for Repairs {
-    fn default() -> Self {
-        Self {
-            damaged_topics: BTreeSet::new(),
-            missing_wraps: BTreeSet::new(),
-            scrub_cursor: Some(EventCursor::FIRST),
-        }
-    }
+    missing_wraps: BTreeMap<Topic, BTreeSet<EventId>>,
+    /// True while a reader runs a step of the scrub.
+    is_scrubbing: bool,
 }
 
 impl Repairs {
-    pub fn note_missing_wraps(&mut self, topic: Topic, id: EventId) {
-        self.missing_wraps.insert((topic, id));
-    }
-
-    pub fn finish_scrub(&mut self, cursor: EventCursor) {
-        self.scrub_cursor = Some(cursor);
+    pub fn record_missing_wraps(&mut self, topic: Topic, id: EventId) {
+        self.missing_wraps.entry(topic).or_default().insert(id);
     }
 }
 
 impl Holder {
-    pub(super) fn note_damaged(&mut self, events: Vec<(Topic, EventId)>) -> Result<()> {
+    pub(super) fn record_damage(&mut self, events: Vec<(Topic, EventId)>) -> Result<()> {
         for (topic, id) in events {
             if let Some(entry) = self.writer.find_entry(&topic, id)?
                 && self.writer.store().damaged.insert(topic, id, entry.bucket)
@@ -54,37 +42,44 @@ impl Holder {
     }
 
     /// Subscribers compare again after a repair, because edges drop a second push as a duplicate.
-    pub(super) fn note_replaced(&mut self, topic: Topic, id: EventId) {
+    pub(super) fn record_replacement(&mut self, topic: Topic, id: EventId) {
         if self.writer.store().damaged.remove(topic, id) && !self.changed_topics.contains(&topic) {
             self.changed_topics.push(topic);
         }
     }
 
-    pub(super) fn repair_and_scrub(&mut self, now: Time) -> Result<()> {
+    pub(super) fn request_repairs(&mut self, now: Time) -> Result<()> {
         // Members compare again and upload the event, which no reachable home may have.
         for topic in std::mem::take(&mut self.repairs.damaged_topics) {
             self.send_to_router(RouterInput::Changed(topic));
         }
         let damaged = &self.writer.store().damaged;
-        let mut defective = BTreeSet::new();
+        let mut requested_ids = std::mem::take(&mut self.repairs.missing_wraps);
+        let mut damaged_count = 0;
         for (topic, id) in damaged.list_events() {
             let has_expired = self.writer.find_entry(&topic, id)?.is_none();
             if has_expired {
                 damaged.remove(topic, id);
             } else {
-                defective.insert((topic, id));
+                requested_ids.entry(topic).or_default().insert(id);
+                damaged_count += 1;
             }
         }
-        self.context.metrics.damaged_events.set(defective.len() as i64);
-        defective.append(&mut self.repairs.missing_wraps);
-        let defective = Vec::from_iter(defective);
-        for events in defective.chunk_by(|left, right| left.0 == right.0) {
-            let (topic, ids): (_, Vec<_>) =
-                (events[0].0, events.iter().map(|event| event.1).collect());
-            self.pull_events(topic, &ids, now)?;
+        self.context.metrics.damaged_events.set(damaged_count);
+        for (topic, ids) in requested_ids {
+            self.pull_events(topic, &Vec::from_iter(ids), now)?;
         }
-        let job = self.repairs.scrub_cursor.take().map(ReadJob::Scrub);
-        self.messages.extend(job.map(Message::Reader));
         Ok(())
+    }
+
+    pub(super) fn start_scrub(&mut self) {
+        if !std::mem::replace(&mut self.repairs.is_scrubbing, true) {
+            self.messages.push(Message::Reader(ReadJob::Scrub));
+        }
+    }
+
+    pub(super) fn finish_scrub(&mut self, next_cursor: Option<ScrubCursor>) -> Result<()> {
+        self.repairs.is_scrubbing = false;
+        self.writer.set_scrub_cursor(next_cursor)
     }
 }

@@ -9,14 +9,14 @@ use std::time::Duration;
 use hoska_wire::placement::{PARTITION_COUNT, get_partition};
 use hoska_wire::{Class, Epoch, RelayId, Topic};
 
-use super::{Holder, Result};
+use super::Holder;
 use crate::endpoint::Time;
-use crate::protocol::ExpiryFilter;
-use crate::store::{Bucket, EventCursor, FIRST_TOPIC, StoreTime, TopicCursor};
+use crate::storage::Result;
+use crate::store::{Bucket, EventCursor, ExpiryFilter, FIRST_TOPIC, StoreTime, TopicCursor};
 
 const MAX_SWEEP_INTERVAL: Duration = Duration::from_hours(1);
 /// The events and topics that one step visits. Commits wait for it.
-const STEP_COUNT: usize = 512;
+const STEP_LENGTH: usize = 512;
 /// The log is compacted until at most this fraction of it is garbage.
 const GARBAGE_DIVISOR: u64 = 5;
 /// The same while the relay is full.
@@ -50,12 +50,11 @@ struct Sweep {
 
 impl Retention {
     pub fn new(initial_store_time: StoreTime, now: Time) -> Self {
-        let (started_at, next_sweep) = (now, now);
         Self {
-            started_at,
+            started_at: now,
             initial_store_time,
             phase: Phase::Idle,
-            next_sweep,
+            next_sweep: now,
             unreadable_offset: None,
         }
     }
@@ -112,7 +111,7 @@ impl Holder {
 
     /// Deletes expired events that were stored before `cutoff`.
     fn delete_events(&mut self, mut sweep: Sweep, cutoff: StoreTime) -> Result<Phase> {
-        for _ in 0..STEP_COUNT {
+        for _ in 0..STEP_LENGTH {
             if let Some(cursor) = sweep.cursors.pop() {
                 if let Some(row) = self.writer.find_event(cursor)?
                     && row.stored_at < cutoff
@@ -125,12 +124,11 @@ impl Holder {
                 sweep.cursors.extend(position.map(|position| EventCursor { position, ..cursor }));
             } else if let Some(topic) = sweep.topics.pop() {
                 sweep.cursors = self.expire_buckets(topic, cutoff)?;
-            } else if let (partition @ ..PARTITION_COUNT, _) = sweep.next_topic {
-                let topics = self.writer.store().list_topics(sweep.next_topic, STEP_COUNT + 1)?;
-                sweep.next_topic = topics
-                    .get(STEP_COUNT)
-                    .map_or((partition + 1, FIRST_TOPIC), |next| (partition, next.0));
-                sweep.topics.extend(topics.iter().take(STEP_COUNT).map(|(topic, _)| topic));
+            } else if let (..PARTITION_COUNT, _) = sweep.next_topic {
+                let (topics, next) =
+                    self.writer.store().list_topics(sweep.next_topic, STEP_LENGTH)?;
+                sweep.topics.extend(topics.into_iter().map(|(topic, _)| topic));
+                sweep.next_topic = next;
             } else {
                 return Ok(Phase::Compacting { freed_offset: self.writer.log_start() });
             }

@@ -4,7 +4,7 @@ use std::collections::HashMap;
 
 use hoska_wire::{Class, Topic};
 
-/// The capacity of an edge, in the units of [`crate::message::get_publish_cost`]. It must take the
+/// The capacity of an edge, in the units of [`crate::cost::get_publish_cost`]. It must take the
 /// holders much less than the publish timeout, or an overload turns all work into timeouts.
 pub(super) const EDGE_CAPACITY: usize = 32 << 20;
 /// A holder has room for several edges. It is better that an edge refuses, before any work is done.

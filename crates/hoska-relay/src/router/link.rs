@@ -10,8 +10,9 @@ use hoska_wire::codec::{self, DecodeError};
 
 use super::Router;
 use crate::endpoint::{ConnectionKey, OUTPUT_CHUNK_LENGTH, OutputState, Time, is_backlog};
-use crate::message::{HolderInput, Message, OVERLOADED, Peer};
+use crate::message::{HolderInput, Message, Peer};
 use crate::protocol::{HolderState, MAX_PEER_FRAME_LENGTH, PeerFrame, PeerRequestId};
+use crate::refusal::OVERLOADED;
 
 const DIAL_INTERVAL: Duration = Duration::from_millis(250);
 /// The interval at which a relay dials the ones that should dial it, but may not know of it.

@@ -31,13 +31,13 @@ use self::query::PendingQuery;
 use self::root_cache::RootCache;
 use self::routes::Route;
 use self::serving::Serving;
+use crate::context::Context;
 use crate::endpoint::{
     ConnectionKey, ConnectionTable, Endpoint, OutputState, TICK_INTERVAL, Time, Traffic,
 };
-use crate::message::{Context, HolderInput, Message, Peer, RouterInput, ShardInput};
+use crate::message::{HolderInput, Message, Peer, PeerRequest, RouterInput, ShardInput};
 use crate::protocol::{HolderState, PeerFrame, PeerRequestId};
-use crate::topology::iter_partitions;
-use crate::topology::{Substitutes, Topology};
+use crate::topology::{Substitutes, Topology, iter_partitions};
 
 /// For this long after a start, a missing link is more likely late than failed.
 const STARTUP_GRACE: Duration = Duration::from_millis(1500);
@@ -158,10 +158,10 @@ impl Router {
             PeerFrame::Subscribe(topics) => self.serving.subscribe(peer, topics),
             PeerFrame::Unsubscribe(topics) => self.serving.unsubscribe(peer, topics),
             PeerFrame::Publish { request_id, topic, class, envelopes } => {
-                self.serve_publish(peer, request_id, topic, class, &envelopes);
+                self.serve_publish(PeerRequest { peer, request_id, topic }, class, &envelopes);
             }
             PeerFrame::Query { request_id, topic, wrap_hint, query } => {
-                self.serve_query(peer, request_id, topic, wrap_hint, query, now);
+                self.serve_query(PeerRequest { peer, request_id, topic }, wrap_hint, query, now);
             }
             PeerFrame::Broadcast { topic, payload } => {
                 self.send_to_subscribers(&topic, PeerFrame::PushBroadcast { topic, payload });
@@ -178,7 +178,7 @@ impl Router {
                 self.fan_out_broadcast(topic, payload, now)
             }
             PeerFrame::Pull { request_id, topic, request } => {
-                self.serve_pull(peer, request_id, topic, request, now);
+                self.serve_pull(PeerRequest { peer, request_id, topic }, request, now);
             }
             PeerFrame::Replication(frame) => {
                 self.send_to_holder(HolderInput::Replication(peer, frame));

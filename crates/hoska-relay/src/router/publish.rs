@@ -10,8 +10,9 @@ use hoska_wire::placement::{SAVED_RECEIPT_COUNT, get_partition};
 use super::Router;
 use super::admission::{Admission, EDGE_CAPACITY};
 use crate::endpoint::Time;
-use crate::message::{DevicePublish, OVERLOADED, Peer, ShardInput, UNAVAILABLE};
+use crate::message::{DevicePublish, Peer, ShardInput};
 use crate::protocol::{PeerFrame, PeerRequestId};
+use crate::refusal::{OVERLOADED, UNAVAILABLE};
 
 /// After this long, stand-ins are asked in place of the holders that have not answered.
 const STAND_IN_TIMEOUT: Duration = Duration::from_millis(1500);

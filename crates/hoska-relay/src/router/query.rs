@@ -9,8 +9,9 @@ use hoska_wire::query::Query;
 use super::Router;
 use super::routes::RouteHolder;
 use crate::endpoint::Time;
-use crate::message::{DeviceQuery, Peer, ShardInput, UNAVAILABLE};
+use crate::message::{DeviceQuery, Peer, ShardInput};
 use crate::protocol::{HolderAnswer, PeerFrame, PeerRequestId};
+use crate::refusal::UNAVAILABLE;
 
 /// After this long, another holder is asked as well. A silent link is bypassed sooner.
 const RETRY_TIMEOUT: Duration = Duration::from_millis(1500);

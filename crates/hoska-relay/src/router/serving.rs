@@ -12,11 +12,11 @@ use hoska_wire::{Class, Envelope, Topic, WrapHint};
 
 use super::Router;
 use super::admission::{Admission, HOLDER_CAPACITY};
+use crate::cost::{get_publish_cost, get_pull_cost, get_query_cost};
 use crate::endpoint::Time;
-use crate::message::{
-    HolderInput, Message, OVERLOADED, Peer, ReadJob, get_publish_cost, get_query_cost,
-};
-use crate::protocol::{PeerFrame, PeerRequestId, PullRequest, ReplicationFrame};
+use crate::message::{HolderInput, Message, Peer, PeerRequest, ReadJob};
+use crate::protocol::{PeerFrame, PullRequest, ReplicationFrame};
+use crate::refusal::OVERLOADED;
 
 /// The most memory that the answers of queued reads may need.
 const MAX_READ_COST: usize = 64 << 20;
@@ -69,17 +69,14 @@ fn remove_edge(edges: &mut Vec<Peer>, edge: Peer) -> bool {
 impl Router {
     pub(super) fn serve_publish(
         &mut self,
-        peer: Peer,
-        request_id: PeerRequestId,
-        topic: Topic,
+        request @ PeerRequest { peer, request_id, topic }: PeerRequest,
         class: Class,
         envelopes: &EnvelopeBatch,
     ) {
         let refusal = match envelopes.expand() {
             Ok(envelopes) => {
                 if self.serving.admission.try_admit(topic, class, get_publish_cost(&envelopes)) {
-                    let input = HolderInput::Publish { peer, request_id, topic, envelopes };
-                    return self.send_to_holder(input);
+                    return self.send_to_holder(HolderInput::Publish(request, envelopes));
                 }
                 OVERLOADED
             }
@@ -90,18 +87,16 @@ impl Router {
 
     pub(super) fn serve_query(
         &mut self,
-        peer: Peer,
-        request_id: PeerRequestId,
-        topic: Topic,
+        request @ PeerRequest { peer, request_id, topic }: PeerRequest,
         wrap_hint: WrapHint,
         query: Query,
         now: Time,
     ) {
         // Most comparisons have short answers, which do not wait for the backlog.
-        let has_room = matches!(query, Query::Compare(_)) || !self.is_congested(peer, now);
-        if has_room && self.try_admit_read(get_query_cost(&query)) {
+        let has_capacity = matches!(query, Query::Compare(_)) || !self.is_congested(peer, now);
+        if has_capacity && self.try_admit_read(get_query_cost(&query)) {
             let is_complete = self.is_complete(get_partition(&topic));
-            let job = ReadJob::Query { peer, request_id, topic, wrap_hint, query, is_complete };
+            let job = ReadJob::Query { request, wrap_hint, query, is_complete };
             self.messages.push(Message::Reader(job));
         } else {
             self.send(peer, PeerFrame::Answer { request_id, result: Err(OVERLOADED) });
@@ -110,14 +105,12 @@ impl Router {
 
     pub(super) fn serve_pull(
         &mut self,
-        peer: Peer,
-        request_id: PeerRequestId,
-        topic: Topic,
-        request: PullRequest,
+        request @ PeerRequest { peer, request_id, .. }: PeerRequest,
+        pull: PullRequest,
         now: Time,
     ) {
-        if !self.is_congested(peer, now) && self.try_admit_read(request.get_cost()) {
-            self.messages.push(Message::Reader(ReadJob::Pull { peer, request_id, topic, request }));
+        if !self.is_congested(peer, now) && self.try_admit_read(get_pull_cost(&pull)) {
+            self.messages.push(Message::Reader(ReadJob::Pull(request, pull)));
         } else {
             let frame = ReplicationFrame::Pulled { request_id, result: Err(OVERLOADED) };
             self.send(peer, PeerFrame::Replication(frame));

@@ -23,7 +23,7 @@ use super::dispatch::Mailboxes;
 use super::event_loop::Command;
 use super::stream::TlsStream;
 use crate::admin::{self, ADMIN_PROTOCOL};
-use crate::message::Context;
+use crate::context::Context;
 use crate::protocol::PEER_PROTOCOL;
 
 /// Long enough for a 2G link that loses packets.

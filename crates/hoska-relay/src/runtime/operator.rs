@@ -17,8 +17,9 @@ use tokio_rustls::server::TlsStream;
 use super::connect::Connector;
 use super::event_loop::Command;
 use crate::admin;
+use crate::context::Context;
 use crate::files;
-use crate::message::{Context, RouterInput};
+use crate::message::RouterInput;
 
 const RELOAD_INTERVAL: Duration = Duration::from_secs(1);
 const STATUS_POLL_INTERVAL: Duration = Duration::from_millis(10);

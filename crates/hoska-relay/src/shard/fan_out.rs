@@ -16,8 +16,9 @@ use super::Shard;
 use super::outbox::{Generation, SharedFrame};
 use super::requests::to_limit_error;
 use crate::endpoint::{ConnectionKey, Time};
-use crate::message::{OVERLOADED, RouterInput};
+use crate::message::RouterInput;
 use crate::rate_limit::RateLimit;
+use crate::refusal::OVERLOADED;
 
 /// Waiting for more than one full TLS record saves little.
 const COALESCING_LENGTH: usize = 32 << 10;

@@ -23,13 +23,13 @@ use self::page_queue::PageQueue;
 pub(crate) use self::quota::Quotas;
 use self::quota::SharedQuota;
 use self::scheduler::{Scheduler, WriteState};
+use crate::context::Context;
 use crate::endpoint::{
     ConnectionKey, ConnectionTable, Endpoint, OUTPUT_CHUNK_LENGTH, OutputState, TICK_INTERVAL,
     Time, Traffic, UplinkDelays,
 };
-use crate::message::{
-    Context, DeviceQuery, Message, OVERLOADED, RouterInput, ShardInput, UNAVAILABLE,
-};
+use crate::message::{DeviceQuery, Message, RouterInput, ShardInput};
+use crate::refusal::{OVERLOADED, UNAVAILABLE};
 use crate::topology::Topology;
 
 const HELLO_TIMEOUT: Duration = Duration::from_secs(15);

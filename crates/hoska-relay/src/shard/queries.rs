@@ -6,8 +6,10 @@ use hoska_wire::query::{MAX_COMPARE_RANGES, MAX_LISTED_IDS, Query};
 use super::page_queue::assign_rank;
 use super::requests::to_limit_error;
 use super::{Phase, RequestState, Shard};
+use crate::cost::get_query_cost;
 use crate::endpoint::{ConnectionKey, Time};
-use crate::message::{DeviceQuery, OVERLOADED, RouterInput, get_query_cost};
+use crate::message::{DeviceQuery, RouterInput};
+use crate::refusal::OVERLOADED;
 
 /// A connection's further queries wait while its answers may occupy this much memory.
 const QUERY_WINDOW: usize = 1 << 20;

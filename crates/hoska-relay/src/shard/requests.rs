@@ -10,12 +10,11 @@ use hoska_wire::signature::Signature;
 use hoska_wire::{Class, Envelope};
 
 use super::{DEFAULT_HEARTBEAT_INTERVAL, Phase, Shard, TOO_MANY_CONNECTIONS};
+use crate::cost::get_publish_cost;
 use crate::endpoint::{ConnectionKey, OUTPUT_CHUNK_LENGTH, Time};
-use crate::message::{
-    Client, DevicePublish, DeviceQuery, OVERLOADED, RouterInput, UNAVAILABLE, get_publish_cost,
-    parse_publish,
-};
-use crate::protocol::MAX_PEER_FRAME_LENGTH;
+use crate::message::{Client, DevicePublish, DeviceQuery, RouterInput};
+use crate::protocol::{MAX_PEER_FRAME_LENGTH, parse_publish};
+use crate::refusal::{OVERLOADED, UNAVAILABLE};
 
 const MIN_HEARTBEAT_INTERVAL: Duration = Duration::from_millis(100);
 /// Leaves room for the fields that the edge adds when it forwards the events.

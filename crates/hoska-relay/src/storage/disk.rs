@@ -14,7 +14,7 @@ use fjall::{Database, Keyspace, KeyspaceCreateOptions, PersistMode};
 use parking_lot::RwLock;
 
 use super::segments::SegmentedLog;
-use super::{Storage, StorageError, Visitor};
+use super::{Result, Storage, StorageError, Visitor};
 use crate::files;
 
 const FORMAT_VERSION: u32 = 1;
@@ -44,7 +44,7 @@ pub struct DiskStorage {
 
 impl DiskStorage {
     /// Opens or creates the storage in `root`, and locks it against other processes.
-    pub fn open(root: &Path) -> Result<Self, StorageError> {
+    pub fn open(root: &Path) -> Result<Self> {
         // Opening the log writes to it, which must not happen to a store of another format.
         check_version(&root.join(VERSION_FILE))?;
         let log = SegmentedLog::open(root)?;
@@ -52,7 +52,7 @@ impl DiskStorage {
         Ok(Self { root: root.to_owned(), database, index, buffered_rows: RwLock::default(), log })
     }
 
-    fn flush_buffered_rows(&self) -> Result<(), StorageError> {
+    fn flush_buffered_rows(&self) -> Result<()> {
         let mut batch = self.database.batch().durability(Some(PersistMode::Buffer));
         for (key, value) in self.buffered_rows.read().iter() {
             match value {
@@ -73,7 +73,7 @@ impl DiskStorage {
     }
 }
 
-fn check_version(path: &Path) -> Result<(), StorageError> {
+fn check_version(path: &Path) -> Result<()> {
     match fs::read_to_string(path) {
         Ok(text) if text.trim().parse() == Ok(FORMAT_VERSION) => Ok(()),
         Ok(text) => Err(StorageError::UnsupportedVersion {
@@ -88,7 +88,7 @@ fn check_version(path: &Path) -> Result<(), StorageError> {
     }
 }
 
-fn open_or_replace_index(root: &Path) -> Result<(Database, Keyspace), StorageError> {
+fn open_or_replace_index(root: &Path) -> Result<(Database, Keyspace)> {
     let (path, rebuild_file) = (root.join(INDEX_DIRECTORY), root.join(REBUILD_FILE));
     if !rebuild_file.exists() {
         match open_index(&path) {
@@ -137,7 +137,7 @@ impl Storage for DiskStorage {
         self.log.get_length()
     }
 
-    fn append_log(&self, bytes: &[u8]) -> Result<(), StorageError> {
+    fn append_log(&self, bytes: &[u8]) -> Result<()> {
         self.log.append(bytes)
     }
 
@@ -152,11 +152,11 @@ impl Storage for DiskStorage {
         let _ = self.log.prefetch(offset, length);
     }
 
-    fn discard_log(&self, offset: u64) -> Result<(), StorageError> {
+    fn discard_log(&self, offset: u64) -> Result<()> {
         self.log.discard(offset).map_err(StorageError::io("delete a file of the log"))
     }
 
-    fn write_index(&self, rows: Vec<(Vec<u8>, Option<Bytes>)>) -> Result<(), StorageError> {
+    fn write_index(&self, rows: Vec<(Vec<u8>, Option<Bytes>)>) -> Result<()> {
         let row_count = {
             let mut buffered_rows = self.buffered_rows.write();
             buffered_rows.extend(rows);
@@ -165,12 +165,12 @@ impl Storage for DiskStorage {
         if row_count >= MAX_BUFFERED_ROWS { self.flush_buffered_rows() } else { Ok(()) }
     }
 
-    fn sync_index(&self) -> Result<(), StorageError> {
+    fn sync_index(&self) -> Result<()> {
         self.flush_buffered_rows()?;
         self.database.persist(PersistMode::SyncAll).map_err(|error| self.invalidate_index(error))
     }
 
-    fn get_index(&self, key: &[u8]) -> Result<Option<Bytes>, StorageError> {
+    fn get_index(&self, key: &[u8]) -> Result<Option<Bytes>> {
         if let Some(value) = self.buffered_rows.read().get(key) {
             return Ok(value.clone());
         }
@@ -178,7 +178,7 @@ impl Storage for DiskStorage {
         Ok(value.map(|value| Bytes::copy_from_slice(&value)))
     }
 
-    fn scan_index(&self, first: &[u8], last: &[u8], visit: Visitor) -> Result<(), StorageError> {
+    fn scan_index(&self, first: &[u8], last: &[u8], visit: Visitor) -> Result<()> {
         // The iterator is a snapshot. Taking it under the lock makes both sources agree.
         let (buffered, stored) = {
             let rows = self.buffered_rows.read();
@@ -207,14 +207,14 @@ impl Storage for DiskStorage {
         Ok(())
     }
 
-    fn clear_index(&self) -> Result<(), StorageError> {
+    fn clear_index(&self) -> Result<()> {
         self.buffered_rows.write().clear();
         self.index.clear().map_err(|error| self.invalidate_index(error))?;
         // The old rows must not return after a crash, when the log may have grown past them.
         self.sync_index()
     }
 
-    fn get_free_bytes(&self) -> Result<u64, StorageError> {
+    fn get_free_bytes(&self) -> Result<u64> {
         let statistics = rustix::fs::statvfs(&self.root)
             .map_err(|error| StorageError::io("read the free space")(error.into()))?;
         Ok(statistics.f_bavail.saturating_mul(statistics.f_frsize))

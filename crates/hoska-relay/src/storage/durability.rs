@@ -8,7 +8,7 @@ use std::fs::File;
 use std::io::{self, ErrorKind};
 use std::os::unix::fs::FileExt;
 
-use super::StorageError;
+use super::{Result, StorageError};
 
 /// The most bytes that one fsync covers, and so the most that a failed one leaves in doubt.
 const MAX_UNSYNCED_LENGTH: usize = 4 << 20;
@@ -27,11 +27,7 @@ impl LogFile for File {
 }
 
 /// Durably writes `bytes` after the first `log_length` bytes of `file`.
-pub(super) fn append_bytes(
-    file: &impl LogFile,
-    log_length: u64,
-    bytes: &[u8],
-) -> Result<(), StorageError> {
+pub(super) fn append_bytes(file: &impl LogFile, log_length: u64, bytes: &[u8]) -> Result<()> {
     let offsets = (log_length..).step_by(MAX_UNSYNCED_LENGTH);
     for (offset, chunk) in offsets.zip(bytes.chunks(MAX_UNSYNCED_LENGTH)) {
         file.write_all_at(chunk, offset).map_err(to_append_error)?;

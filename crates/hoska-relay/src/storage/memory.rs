@@ -7,7 +7,7 @@ use std::ops::Bound::Included;
 use bytes::Bytes;
 use parking_lot::RwLock;
 
-use super::{Storage, StorageError, Visitor};
+use super::{Result, Storage, StorageError, Visitor};
 
 /// A [`Storage`] for tests and simulation. It outlives the relays that use it, like a disk.
 /// A clone is a backup, from which a relay can be started to simulate a rollback.
@@ -86,7 +86,7 @@ impl Storage for MemoryStorage {
         self.0.read().log.len() as u64
     }
 
-    fn append_log(&self, bytes: &[u8]) -> Result<(), StorageError> {
+    fn append_log(&self, bytes: &[u8]) -> Result<()> {
         if bytes.len() as u64 > self.get_free_bytes()? {
             return Err(StorageError::Full);
         }
@@ -108,14 +108,14 @@ impl Storage for MemoryStorage {
         state.log.get(offset as usize..)?.get(..length).map(Bytes::copy_from_slice)
     }
 
-    fn discard_log(&self, offset: u64) -> Result<(), StorageError> {
+    fn discard_log(&self, offset: u64) -> Result<()> {
         let state = &mut *self.0.write();
         state.log[state.log_start..offset as usize].fill(0);
         state.log_start = offset as usize;
         Ok(())
     }
 
-    fn write_index(&self, rows: Vec<(Vec<u8>, Option<Bytes>)>) -> Result<(), StorageError> {
+    fn write_index(&self, rows: Vec<(Vec<u8>, Option<Bytes>)>) -> Result<()> {
         let state = &mut *self.0.write();
         let replace = |(key, value): (Vec<u8>, _)| (key.clone(), state.replace_row(key, value));
         let undo_record = rows.into_iter().map(replace).collect();
@@ -123,34 +123,32 @@ impl Storage for MemoryStorage {
         Ok(())
     }
 
-    fn sync_index(&self) -> Result<(), StorageError> {
+    fn sync_index(&self) -> Result<()> {
         self.0.write().undo_records.clear();
         Ok(())
     }
 
-    fn get_index(&self, key: &[u8]) -> Result<Option<Bytes>, StorageError> {
+    fn get_index(&self, key: &[u8]) -> Result<Option<Bytes>> {
         Ok(self.0.read().index.get(key).cloned())
     }
 
-    fn scan_index(&self, first: &[u8], last: &[u8], visit: Visitor) -> Result<(), StorageError> {
+    fn scan_index(&self, first: &[u8], last: &[u8], visit: Visitor) -> Result<()> {
         let state = self.0.read();
         let mut rows = state.index.range::<[u8], _>((Included(first), Included(last)));
         let _ = rows.try_for_each(|(key, value)| visit(key, value));
         Ok(())
     }
 
-    fn clear_index(&self) -> Result<(), StorageError> {
+    fn clear_index(&self) -> Result<()> {
         let mut state = self.0.write();
         state.index.clear();
         state.undo_records.clear();
         Ok(())
     }
 
-    fn get_free_bytes(&self) -> Result<u64, StorageError> {
+    fn get_free_bytes(&self) -> Result<u64> {
         let state = self.0.read();
-        Ok(state
-            .capacity
-            .unwrap_or(u64::MAX)
-            .saturating_sub((state.log.len() - state.log_start) as u64))
+        let used_bytes = (state.log.len() - state.log_start) as u64;
+        Ok(state.capacity.unwrap_or(u64::MAX).saturating_sub(used_bytes))
     }
 }

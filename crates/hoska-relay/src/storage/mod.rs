@@ -1,4 +1,4 @@
-//! The I/O beneath a relay's store: an append-only log, which is the truth, and an ordered index,
+//! The I/O beneath a relay's store: an append-only log, which is authoritative, and an ordered index,
 //! which the store can rebuild from the log.
 
 mod disk;
@@ -14,6 +14,9 @@ use bytes::Bytes;
 
 pub use disk::DiskStorage;
 pub use memory::MemoryStorage;
+
+/// The result of an operation on the storage.
+pub type Result<T> = std::result::Result<T, StorageError>;
 
 /// A failure of the storage. All but [`StorageError::Full`] stop the relay.
 #[derive(Debug, thiserror::Error)]
@@ -64,7 +67,7 @@ pub trait Storage: Send + Sync {
     fn get_log_length(&self) -> u64;
 
     /// Appends `bytes` to the log, and returns once they are durable.
-    fn append_log(&self, bytes: &[u8]) -> Result<(), StorageError>;
+    fn append_log(&self, bytes: &[u8]) -> Result<()>;
 
     /// Reads `length` bytes at `offset`, or returns `None` if the medium cannot provide them.
     fn read_log(&self, offset: u64, length: usize) -> Option<Bytes>;
@@ -73,24 +76,24 @@ pub trait Storage: Send + Sync {
     fn prefetch_log(&self, _offset: u64, _length: usize) {}
 
     /// Frees the space of some or all of the log before `offset`.
-    fn discard_log(&self, offset: u64) -> Result<(), StorageError>;
+    fn discard_log(&self, offset: u64) -> Result<()>;
 
     /// Writes `rows` atomically, and removes those without a value. A crash may lose any number of
     /// the latest writes.
-    fn write_index(&self, rows: Vec<(Vec<u8>, Option<Bytes>)>) -> Result<(), StorageError>;
+    fn write_index(&self, rows: Vec<(Vec<u8>, Option<Bytes>)>) -> Result<()>;
 
     /// Makes the writes to the index durable.
-    fn sync_index(&self) -> Result<(), StorageError>;
+    fn sync_index(&self) -> Result<()>;
 
     /// Returns the value of `key`.
-    fn get_index(&self, key: &[u8]) -> Result<Option<Bytes>, StorageError>;
+    fn get_index(&self, key: &[u8]) -> Result<Option<Bytes>>;
 
     /// Visits the rows with keys in `first..=last`, in ascending order.
-    fn scan_index(&self, first: &[u8], last: &[u8], visit: Visitor) -> Result<(), StorageError>;
+    fn scan_index(&self, first: &[u8], last: &[u8], visit: Visitor) -> Result<()>;
 
     /// Removes every row.
-    fn clear_index(&self) -> Result<(), StorageError>;
+    fn clear_index(&self) -> Result<()>;
 
     /// Returns the space that is left for the log and the index.
-    fn get_free_bytes(&self) -> Result<u64, StorageError>;
+    fn get_free_bytes(&self) -> Result<u64>;
 }

@@ -9,9 +9,9 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 
-use super::{StorageError, durability};
+use super::{Result, StorageError, durability};
 use crate::files;
 
 const LOG_DIRECTORY: &str = "log";
@@ -52,7 +52,7 @@ fn split_range(offset: u64, length: usize) -> impl Iterator<Item = Part> {
 
 impl SegmentedLog {
     /// Opens or creates the log in `root`, and locks it against other processes.
-    pub fn open(root: &Path) -> Result<Self, StorageError> {
+    pub fn open(root: &Path) -> Result<Self> {
         let path = root.join(LOG_DIRECTORY);
         let to_error = || StorageError::io(format!("open the store in {}", root.display()));
         files::create_directory(&path).map_err(to_error())?;
@@ -85,7 +85,7 @@ impl SegmentedLog {
         self.length.load(Ordering::Acquire)
     }
 
-    pub fn append(&self, bytes: &[u8]) -> Result<(), StorageError> {
+    pub fn append(&self, bytes: &[u8]) -> Result<()> {
         let length = self.get_length();
         for Part { index, offset, range } in split_range(length, bytes.len()) {
             let file = self.open_segment(index, offset == 0).map_err(durability::to_append_error);
@@ -116,8 +116,8 @@ impl SegmentedLog {
     #[cfg(target_os = "linux")]
     pub fn prefetch(&self, offset: u64, length: usize) -> io::Result<()> {
         for Part { index, offset, range } in split_range(offset, length) {
-            let (file, length) =
-                (self.open_segment(index, false)?, (range.len() as u64).try_into().ok());
+            let file = self.open_segment(index, false)?;
+            let length = (range.len() as u64).try_into().ok();
             rustix::fs::fadvise(&file, offset, length, rustix::fs::Advice::WillNeed)?;
         }
         Ok(())
@@ -144,17 +144,13 @@ impl SegmentedLog {
     }
 
     fn open_segment(&self, index: u64, is_new: bool) -> io::Result<Arc<File>> {
-        let mut slot = self.open_segments[index as usize % MAX_OPEN_SEGMENTS].lock();
+        let mut slot = self.lock_slot(index);
         if let Some((_, file)) = slot.as_ref().filter(|(open_index, _)| *open_index == index) {
             return Ok(file.clone());
         }
         let mut options = File::options();
-        let file = options
-            .read(true)
-            .write(true)
-            .create(is_new)
-            .mode(0o600)
-            .open(self.locate_segment(index))?;
+        options.read(true).write(true).create(is_new).mode(0o600);
+        let file = options.open(self.locate_segment(index))?;
         if is_new {
             self.directory.sync_all()?;
         }
@@ -163,12 +159,16 @@ impl SegmentedLog {
 
     fn remove_segment(&self, index: u64) -> io::Result<()> {
         // An open file would keep its space.
-        let mut slot = self.open_segments[index as usize % MAX_OPEN_SEGMENTS].lock();
+        let mut slot = self.lock_slot(index);
         *slot = None;
         match fs::remove_file(self.locate_segment(index)) {
             Err(error) if error.kind() != ErrorKind::NotFound => Err(error),
             _ => self.directory.sync_all(),
         }
+    }
+
+    fn lock_slot(&self, index: u64) -> MutexGuard<'_, Option<OpenSegment>> {
+        self.open_segments[index as usize % MAX_OPEN_SEGMENTS].lock()
     }
 
     fn locate_segment(&self, index: u64) -> PathBuf {

@@ -8,7 +8,8 @@ use std::cmp::Reverse;
 use hoska_wire::{Class, Digest, Envelope, Epoch, RelayId, ShortId, Topic};
 
 use super::schema::{self, Bucket, EventRow, Horizon, IdEntry};
-use super::{EventCursor, Result, StoreWriter, record};
+use super::{EventCursor, StoreWriter, record};
+use crate::storage::Result;
 
 /// The bytes of the log that one step of compaction covers. Commits wait for it.
 const COMPACTION_STEP_LENGTH: u64 = 512 << 10;
@@ -36,13 +37,13 @@ impl StoreWriter {
         let last_position = self.change_digests(topic, bucket, |digest| *digest -= row.id)?;
         let last = EventCursor { position: last_position, ..cursor };
         if let Some(moved) = self.find_event(last)?.filter(|_| last != cursor) {
-            self.put_row(cursor.encode(), &moved);
+            self.put_row(schema::encode_event_key(cursor), &moved);
             self.change_entries(&topic, moved.id.to_short(), |entries| {
                 let moved_entries = entries.iter_mut().filter(|entry| entry.id == moved.id);
                 moved_entries.for_each(|entry| entry.position = position);
             })?;
         }
-        self.replace_row(last.encode(), None::<&EventRow>);
+        self.replace_row(schema::encode_event_key(last), None::<&EventRow>);
         self.change_entries(&topic, row.id.to_short(), |entries| {
             entries.retain(|entry| entry.id != row.id);
         })?;
@@ -71,10 +72,8 @@ impl StoreWriter {
             let key = schema::encode_digest_key(topic, Bucket { class, epoch });
             message_count += self.get_row::<Digest>(&key)?.count;
         }
-        let (key, message_count) = (
-            schema::encode_expired_key(topic, epoch),
-            message_count.try_into().unwrap_or(u32::MAX),
-        );
+        let message_count = u32::try_from(message_count).unwrap_or(u32::MAX);
+        let key = schema::encode_expired_key(topic, epoch);
         if message_count > self.get_row(&key)? {
             self.put_row(key, &message_count);
         }
@@ -125,7 +124,7 @@ impl StoreWriter {
                 && let Some(row) = self.find_event(EventCursor { topic, bucket, position })?
                 && row.location == location
             {
-                self.stage(&envelope)?;
+                self.stage_event(&envelope)?;
             }
         }
         self.staged_checkpoint.log_start = end;

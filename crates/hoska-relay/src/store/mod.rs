@@ -2,8 +2,11 @@
 
 mod damage;
 mod deletion;
+mod envelopes;
+mod listing;
 mod record;
 mod schema;
+mod scrub;
 #[cfg(test)]
 mod tests;
 mod writer;
@@ -11,48 +14,20 @@ mod writer;
 use std::ops::ControlFlow;
 use std::sync::Arc;
 
-use bytes::Bytes;
 use hoska_wire::placement::Partition;
 use hoska_wire::{Digest, Epoch, EventId, ShortId, Topic, codec};
 use serde::de::DeserializeOwned;
 
+pub(crate) use listing::{ExpiryFilter, Listing};
 pub(crate) use schema::{
-    Bucket, EventRow, FIRST_TOPIC, LAST_TOPIC, StoreTime, TopicCursor, to_cursor,
+    Bucket, EventCursor, EventRow, FIRST_TOPIC, LAST_TOPIC, StoreTime, TopicCursor, to_cursor,
 };
+pub(crate) use scrub::ScrubCursor;
 pub(crate) use writer::StoreWriter;
 
 use self::damage::DamagedEvents;
-use self::record::Location;
 use self::schema::{CHECKPOINT_KEY, Checkpoint, Horizon, IdEntry};
-use crate::storage::{Storage, StorageError};
-
-type Result<T> = std::result::Result<T, StorageError>;
-
-/// The most bytes of other records that one read spans to join two requested ones.
-const MAX_READ_GAP: u64 = 4096;
-const MAX_READ_LENGTH: usize = 1 << 20;
-
-/// The position of an event in the order of the whole store.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) struct EventCursor {
-    pub topic: Topic,
-    pub bucket: Bucket,
-    pub position: u64,
-}
-
-impl EventCursor {
-    pub const FIRST: Self = Self { topic: FIRST_TOPIC, bucket: Bucket::FIRST, position: 0 };
-    pub const LAST: Self = Self { topic: LAST_TOPIC, bucket: Bucket::LAST, position: u64::MAX };
-
-    /// Returns the position after every event of `bucket`.
-    pub fn at_end(topic: Topic, bucket: Bucket) -> Self {
-        Self { topic, bucket, position: u64::MAX }
-    }
-
-    fn encode(self) -> Vec<u8> {
-        schema::encode_event_key(&self.topic, self.bucket, self.position)
-    }
-}
+use crate::storage::{Result, Storage, StorageError};
 
 /// Reads the store, concurrently with its [`StoreWriter`].
 #[derive(Clone)]
@@ -74,40 +49,45 @@ impl Store {
         })
     }
 
-    /// Lists up to `limit` topics of one partition, starting at `first`.
-    pub fn list_topics(&self, first: TopicCursor, limit: usize) -> Result<Vec<(Topic, Digest)>> {
-        let [first, last] = [first, (first.0, LAST_TOPIC)].map(schema::encode_topic_key);
-        self.collect_rows(&first, &last, schema::decode_topic_key, |count, _| count < limit)
+    /// Lists up to `limit` topics of one partition, starting at `first`. Also returns where to
+    /// continue, which is the next partition once this one has no more.
+    pub fn list_topics(
+        &self,
+        first @ (partition, _): TopicCursor,
+        limit: usize,
+    ) -> Result<(Vec<(Topic, Digest)>, TopicCursor)> {
+        let bounds = [first, (partition, LAST_TOPIC)].map(schema::encode_topic_key);
+        let mut topics =
+            self.collect_rows(bounds, schema::decode_topic_key, |count, _| count <= limit)?;
+        let next = topics.get(limit).map(|&(topic, _)| (partition, topic));
+        topics.truncate(limit);
+        Ok((topics, next.unwrap_or((partition + 1, FIRST_TOPIC))))
     }
 
     pub fn has_events(&self, partition: Partition) -> Result<bool> {
-        Ok(!self.list_topics((partition, FIRST_TOPIC), 1)?.is_empty())
+        let (topics, _) = self.list_topics((partition, FIRST_TOPIC), 1)?;
+        Ok(!topics.is_empty())
     }
 
-    /// Lists up to `limit` buckets of `topic` in `first..=last`.
+    /// Lists up to `limit` buckets of `topic` within the inclusive `bounds`.
     pub fn list_buckets(
         &self,
         topic: &Topic,
-        [first, last]: [Bucket; 2],
+        bounds: [Bucket; 2],
         limit: usize,
     ) -> Result<Vec<(Bucket, Digest)>> {
-        let [first, last] = [first, last].map(|bucket| schema::encode_digest_key(topic, bucket));
-        let decode_key = |key: &[u8]| Some(schema::decode_bucket_key(key)?.1);
-        self.collect_rows(&first, &last, decode_key, |count, _| count < limit)
+        let bounds = bounds.map(|bucket| schema::encode_digest_key(topic, bucket));
+        self.collect_rows(bounds, schema::decode_digest_key, |count, _| count < limit)
     }
 
-    /// Lists the events in `first..=last` for as long as `accept`, which also receives the number
+    /// Lists the events within `bounds` for as long as `accept`, which also receives the number
     /// of events listed so far, returns true.
     pub fn list_events(
         &self,
-        [first, last]: [EventCursor; 2],
+        bounds: [EventCursor; 2],
         accept: impl FnMut(usize, &EventRow) -> bool,
     ) -> Result<Vec<(EventCursor, EventRow)>> {
-        let decode_key = |key: &[u8]| {
-            let (topic, bucket, rest) = schema::decode_bucket_key(key)?;
-            Some(EventCursor { topic, bucket, position: u64::from_be_bytes(rest.try_into().ok()?) })
-        };
-        self.collect_rows(&first.encode(), &last.encode(), decode_key, accept)
+        self.collect_rows(bounds.map(schema::encode_event_key), schema::decode_event_key, accept)
     }
 
     /// Lists up to `limit` IDs of one bucket in arrival order, omitting the first `skip`.
@@ -128,10 +108,10 @@ impl Store {
     pub fn find_events(&self, topic: &Topic, id: ShortId) -> Result<Vec<EventRow>> {
         let entries: Vec<IdEntry> = self.get_row(&schema::encode_id_key(topic, id))?;
         let mut rows = Vec::new();
-        for entry in entries {
-            let key = schema::encode_event_key(topic, entry.bucket, entry.position);
+        for IdEntry { id, bucket, position, .. } in entries {
+            let key = schema::encode_event_key(EventCursor { topic: *topic, bucket, position });
             // The writer may have deleted or moved the row since the entry was read.
-            rows.extend(self.find_row(&key)?.filter(|row: &EventRow| row.id == entry.id));
+            rows.extend(self.find_row(&key)?.filter(|row: &EventRow| row.id == id));
         }
         Ok(rows)
     }
@@ -154,26 +134,8 @@ impl Store {
         first: Epoch,
         limit: usize,
     ) -> Result<Vec<(Epoch, u32)>> {
-        let [first, last] =
-            [first, Epoch::MAX].map(|epoch| schema::encode_expired_key(topic, epoch));
-        self.collect_rows(&first, &last, schema::decode_expired_key, |count, _| count < limit)
-    }
-
-    /// Reads the envelope of each row, or `None` where the record is damaged.
-    pub fn read_envelopes(&self, rows: &[EventRow]) -> Vec<Option<Bytes>> {
-        let spans = join_adjacent_records(rows);
-        if spans.len() > 1 {
-            spans.iter().for_each(|span| self.storage.prefetch_log(span.offset, span.length));
-        }
-        let (mut envelopes, mut rows) = (Vec::with_capacity(rows.len()), rows.iter());
-        for span in spans {
-            let bytes = self.storage.read_log(span.offset, span.length);
-            envelopes.extend(rows.by_ref().take(span.record_count).map(|row| {
-                let record = bytes.as_ref()?.slice((row.location.offset - span.offset) as usize..);
-                row.location.extract_envelope(&record)
-            }));
-        }
-        envelopes
+        let bounds = [first, Epoch::MAX].map(|epoch| schema::encode_expired_key(topic, epoch));
+        self.collect_rows(bounds, schema::decode_expired_key, |count, _| count < limit)
     }
 
     fn get_row<T: DeserializeOwned + Default>(&self, key: &[u8]) -> Result<T> {
@@ -186,8 +148,7 @@ impl Store {
 
     fn collect_rows<K, V: DeserializeOwned>(
         &self,
-        first: &[u8],
-        last: &[u8],
+        [first, last]: [Vec<u8>; 2],
         decode_key: impl Fn(&[u8]) -> Option<K>,
         mut accept: impl FnMut(usize, &V) -> bool,
     ) -> Result<Vec<(K, V)>> {
@@ -195,7 +156,7 @@ impl Store {
         if first > last {
             return Ok(rows);
         }
-        self.storage.scan_index(first, last, &mut |key, value| {
+        self.storage.scan_index(&first, &last, &mut |key, value| {
             match (decode_key(key), codec::decode(value)) {
                 (Some(key), Ok(value)) if accept(rows.len(), &value) => {
                     rows.push((key, value));
@@ -212,30 +173,4 @@ impl Store {
 
 fn decode_row<T: DeserializeOwned>(value: &[u8]) -> Result<T> {
     codec::decode(value).map_err(|error| StorageError::Index(error.to_string()))
-}
-
-/// One read of the log that covers consecutive rows.
-struct Span {
-    offset: u64,
-    length: usize,
-    record_count: usize,
-}
-
-fn join_adjacent_records(rows: &[EventRow]) -> Vec<Span> {
-    let mut spans: Vec<Span> = Vec::new();
-    for &EventRow { location: location @ Location { offset, .. }, .. } in rows {
-        let is_adjacent = |span: &&mut Span| {
-            let gap = offset.checked_sub(span.offset + span.length as u64);
-            span.length < MAX_READ_LENGTH && gap.is_some_and(|gap| gap <= MAX_READ_GAP)
-        };
-        let length = location.get_record_length();
-        match spans.last_mut().filter(is_adjacent) {
-            Some(span) => {
-                span.length = (offset - span.offset) as usize + length;
-                span.record_count += 1;
-            }
-            None => spans.push(Span { offset, length, record_count: 1 }),
-        }
-    }
-    spans
 }

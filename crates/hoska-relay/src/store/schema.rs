@@ -3,6 +3,7 @@
 //! | Key | Value |
 //! |---|---|
 //! | `c` | [`Checkpoint`] |
+//! | `s` | the [`super::ScrubCursor`] of an unfinished pass |
 //! | `t`, partition, topic | the digest of the topic |
 //! | `d`, topic, class, epoch | the digest of the epoch |
 //! | `e`, topic, class, epoch, position | [`EventRow`] |
@@ -18,6 +19,7 @@ use serde::{Deserialize, Serialize};
 use super::record::Location;
 
 pub(super) const CHECKPOINT_KEY: &[u8] = b"c";
+pub(super) const SCRUB_KEY: &[u8] = b"s";
 
 /// The events of one class and epoch within a topic: the smallest set that has a digest.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -31,7 +33,7 @@ impl Bucket {
     pub const LAST_CONTROL: Self = Self { class: Class::Control, epoch: Epoch::MAX };
     pub const LAST: Self = Self { class: Class::Bulk, epoch: Epoch::MAX };
 
-    pub fn of(envelope: &Envelope) -> Self {
+    pub fn from_envelope(envelope: &Envelope) -> Self {
         Self { class: envelope.header().class, epoch: envelope.header().epoch }
     }
 }
@@ -79,6 +81,29 @@ pub(crate) struct IdEntry {
     pub is_complete: bool,
 }
 
+/// The position of an event in the order of the whole store.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct EventCursor {
+    pub topic: Topic,
+    pub bucket: Bucket,
+    pub position: u64,
+}
+
+impl EventCursor {
+    pub const FIRST: Self = Self { topic: FIRST_TOPIC, bucket: Bucket::FIRST, position: 0 };
+    pub const LAST: Self = Self { topic: LAST_TOPIC, bucket: Bucket::LAST, position: u64::MAX };
+
+    /// Returns the position after every event of `bucket`.
+    pub fn at_end(topic: Topic, bucket: Bucket) -> Self {
+        Self { topic, bucket, position: u64::MAX }
+    }
+
+    /// Returns the following position in the same bucket.
+    pub fn to_next(self) -> Self {
+        Self { position: self.position + 1, ..self }
+    }
+}
+
 /// A position in the order of all topics, which is by partition first.
 pub(crate) type TopicCursor = (Partition, Topic);
 
@@ -101,13 +126,22 @@ pub(super) fn encode_digest_key(topic: &Topic, bucket: Bucket) -> Vec<u8> {
     [b"d", &topic.0[..], &[bucket.class as u8], &bucket.epoch.to_be_bytes()].concat()
 }
 
-pub(super) fn encode_event_key(topic: &Topic, bucket: Bucket, position: u64) -> Vec<u8> {
+pub(super) fn decode_digest_key(key: &[u8]) -> Option<Bucket> {
+    decode_bucket_key(key).map(|(_, bucket, _)| bucket)
+}
+
+pub(super) fn encode_event_key(EventCursor { topic, bucket, position }: EventCursor) -> Vec<u8> {
     let (class, epoch) = ([bucket.class as u8], bucket.epoch.to_be_bytes());
     [b"e", &topic.0[..], &class, &epoch, &position.to_be_bytes()].concat()
 }
 
+pub(super) fn decode_event_key(key: &[u8]) -> Option<EventCursor> {
+    let (topic, bucket, position) = decode_bucket_key(key)?;
+    Some(EventCursor { topic, bucket, position: u64::from_be_bytes(position.try_into().ok()?) })
+}
+
 /// Decodes the start of a digest key or an event key, and returns the rest.
-pub(super) fn decode_bucket_key(key: &[u8]) -> Option<(Topic, Bucket, &[u8])> {
+fn decode_bucket_key(key: &[u8]) -> Option<(Topic, Bucket, &[u8])> {
     let (topic, rest) = key.get(1..)?.split_first_chunk()?;
     let (&class, rest) = rest.split_first()?;
     let (epoch, rest) = rest.split_first_chunk()?;

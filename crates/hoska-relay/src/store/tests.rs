@@ -32,7 +32,7 @@ fn open_writer(root: &Path) -> StoreWriter {
 fn populate(root: &Path) -> StoreWriter {
     let mut writer = open_writer(root);
     for index in 0..3000 {
-        writer.stage(&create_event(index)).unwrap();
+        writer.stage_event(&create_event(index)).unwrap();
         if index % 100 == 99 {
             writer.commit().unwrap();
         }
@@ -43,14 +43,14 @@ fn populate(root: &Path) -> StoreWriter {
 #[track_caller]
 fn check_contents(writer: &StoreWriter, indexes: impl Iterator<Item = u32>) {
     let mut expected: Vec<Envelope> = indexes.map(create_event).collect();
-    expected.sort_by_key(Bucket::of);
+    expected.sort_by_key(Bucket::from_envelope);
     let store = writer.store();
     let rows = store.list_events([EventCursor::FIRST, EventCursor::LAST], |_, _| true).unwrap();
-    let envelopes = store.read_envelopes(&rows.iter().map(|row| row.1).collect::<Vec<_>>());
+    let envelopes = store.read_envelopes(&rows.iter().map(|&(_, row)| row).collect::<Vec<_>>());
     assert!(envelopes.into_iter().eq(expected.iter().map(|event| Some(event.bytes().clone()))));
     let digest: Digest = expected.iter().map(Envelope::id).sum();
     let buckets = store.list_buckets(&TOPIC, [Bucket::FIRST, Bucket::LAST], usize::MAX).unwrap();
-    assert_eq!(buckets.iter().map(|bucket| bucket.1).sum::<Digest>(), digest);
+    assert_eq!(buckets.iter().map(|&(_, digest)| digest).sum::<Digest>(), digest);
     assert_eq!(store.get_digest(TOPIC, None).unwrap(), digest);
     assert_eq!(writer.event_count(), digest.count);
 }
@@ -63,7 +63,7 @@ fn open_log(root: &Path) -> File {
 fn committed_events_are_read_in_order_before_and_after_reopening() {
     let root = tempfile::tempdir().unwrap();
     let mut writer = populate(root.path());
-    writer.stage(&create_event(3000)).unwrap();
+    writer.stage_event(&create_event(3000)).unwrap();
     check_contents(&writer, 0..3000);
     drop(writer);
     check_contents(&open_writer(root.path()), 0..3000);
@@ -88,7 +88,7 @@ fn missing_or_damaged_index_is_rebuilt_around_a_corrupt_record() {
 fn rebuild_loses_only_the_records_that_overlap_an_unreadable_block() {
     let storage = Arc::new(MemoryStorage::default());
     let mut writer = StoreWriter::open(Store::new(storage.clone())).unwrap();
-    (0..3000).for_each(|index| _ = writer.stage(&create_event(index)).unwrap());
+    (0..3000).for_each(|index| _ = writer.stage_event(&create_event(index)).unwrap());
     writer.commit().unwrap();
     let record_length = writer.log_length() as u32 / 3000;
     storage.clear_index().unwrap();
@@ -108,7 +108,7 @@ fn index_that_is_ahead_of_the_log_is_rebuilt() {
     let record_length = populate(root.path()).log_length() / 3000;
     open_log(root.path()).set_len(50 * record_length + 20).unwrap();
     let mut writer = open_writer(root.path());
-    writer.stage(&create_event(50)).unwrap();
+    writer.stage_event(&create_event(50)).unwrap();
     writer.commit().unwrap();
     drop(writer);
     check_contents(&open_writer(root.path()), 0..51);
@@ -174,9 +174,37 @@ fn step_of_compaction_is_postponed_if_the_end_of_its_last_record_is_unreadable()
     let storage = Arc::new(MemoryStorage::default());
     let mut writer = StoreWriter::open(Store::new(storage.clone())).unwrap();
     let event = Envelope::assemble(create_event(0).header(), &vec![1; 600 << 10]).unwrap();
-    writer.stage(&event).unwrap();
+    writer.stage_event(&event).unwrap();
     writer.commit().unwrap();
     assert!(writer.can_compact());
     storage.fail_reads_at(writer.log_length() - 1);
     assert!(!writer.can_compact());
+}
+
+#[test]
+fn scrub_passes_a_growing_topic_and_continues_after_each_restart() {
+    let storage = Arc::new(MemoryStorage::default());
+    let mut indexes = 0..;
+    let mut run_step = |time| {
+        let mut writer = StoreWriter::open(Store::new(storage.clone())).unwrap();
+        writer.set_time(time);
+        for index in indexes.by_ref().take(1000) {
+            writer.stage_event(&create_event(index)).unwrap();
+        }
+        writer.commit().unwrap();
+        if time == 0 {
+            storage.corrupt_log(writer.log_length() - 1);
+        }
+        let step = writer.store().scrub_events().unwrap();
+        writer.set_scrub_cursor(step.next_cursor).unwrap();
+        writer.commit().unwrap();
+        step
+    };
+    // 1,000 events take four steps.
+    let steps = [0, 1, 2, 3].map(&mut run_step);
+    assert_eq!(
+        steps.each_ref().map(|step| step.next_cursor.is_none()),
+        [false, false, false, true]
+    );
+    assert_eq!(steps.map(|step| step.damaged_events).concat(), [(TOPIC, create_event(999).id())]);
 }

@@ -9,7 +9,8 @@ use serde::de::DeserializeOwned;
 
 use super::record::{self, Location};
 use super::schema::{self, Bucket, CHECKPOINT_KEY, Checkpoint, EventRow, IdEntry, StoreTime};
-use super::{EventCursor, Result, Store, decode_row};
+use super::{EventCursor, Store, decode_row};
+use crate::storage::Result;
 
 /// The bytes of the log that recovery indexes at once.
 const RECOVERY_WINDOW_LENGTH: u64 = 4 << 20;
@@ -97,12 +98,12 @@ impl StoreWriter {
     }
 
     pub fn find_event(&self, cursor: EventCursor) -> Result<Option<EventRow>> {
-        self.find_row(&cursor.encode())
+        self.find_row(&schema::encode_event_key(cursor))
     }
 
     /// Adds an event to the next commit, and returns its position in its bucket. If it is stored
     /// already, this copy replaces the old one.
-    pub fn stage(&mut self, envelope: &Envelope) -> Result<u64> {
+    pub fn stage_event(&mut self, envelope: &Envelope) -> Result<u64> {
         let log_length = self.checkpoint.log_length;
         let location =
             record::append_record(&mut self.staged_records, log_length, envelope.bytes());
@@ -128,11 +129,13 @@ impl StoreWriter {
 
     /// Makes the next commit write the checkpoint, even if nothing else has changed.
     pub fn stage_checkpoint(&mut self) {
-        self.put_row(CHECKPOINT_KEY.to_vec(), &{ self.staged_checkpoint });
+        let checkpoint = self.staged_checkpoint;
+        self.put_row(CHECKPOINT_KEY.to_vec(), &checkpoint);
     }
 
     fn stage_rows(&mut self, envelope: &Envelope, location: Location) -> Result<u64> {
-        let (topic, id, bucket) = (envelope.topic(), envelope.id(), Bucket::of(envelope));
+        let (topic, id, bucket) =
+            (envelope.topic(), envelope.id(), Bucket::from_envelope(envelope));
         let parent = envelope.header().dependencies.first().map(EventId::to_short);
         let parent = parent.filter(|_| bucket.class != Class::Control);
         let mut row = EventRow { id, location, stored_at: self.time(), parent };
@@ -155,7 +158,7 @@ impl StoreWriter {
         self.staged_checkpoint.live_length += location.get_record_length() as u64;
         entries.push(IdEntry { id, bucket, position, is_complete: envelope.is_complete() });
         self.put_row(id_key, &entries);
-        self.put_row(schema::encode_event_key(&topic, bucket, position), &row);
+        self.put_row(schema::encode_event_key(EventCursor { topic, bucket, position }), &row);
         Ok(position)
     }
 
@@ -189,7 +192,7 @@ impl StoreWriter {
         Ok(self.find_row(key)?.unwrap_or_default())
     }
 
-    fn find_row<T: DeserializeOwned>(&self, key: &[u8]) -> Result<Option<T>> {
+    pub(super) fn find_row<T: DeserializeOwned>(&self, key: &[u8]) -> Result<Option<T>> {
         match self.staged_rows.get(key) {
             Some(value) => value.as_deref().map(decode_row).transpose(),
             None => self.store.find_row(key),

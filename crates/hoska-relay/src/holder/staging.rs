@@ -1,0 +1,104 @@
+//! Validates an event against the store, and adds it to the next commit.
+//!
+//! A member cannot recompute the wraps of key events that precede its grant, and a stand-in may have
+//! no other source. So a key event is stored even without all its wraps, which suffices for the
+//! control events that depend on it. No receipt covers such a copy and no message is stored under
+//! it, or an edge could strip the wraps and have unreadable events reported as saved.
+
+use hoska_wire::frame::Refusal;
+use hoska_wire::{Class, Envelope, EventId, Seal};
+
+use super::Holder;
+use super::offer::{Change, merge_change};
+use crate::refusal::FULL;
+use crate::storage::Result;
+use crate::store::Bucket;
+
+/// The result of [`Holder::stage_event`].
+pub(super) enum Staging {
+    /// The event is part of the next commit.
+    New,
+    /// The event was staged or stored before.
+    Known,
+    MissingDependency(EventId),
+    Refused(Refusal),
+}
+
+impl Holder {
+    /// Adds an event to the next commit. With `is_live`, subscribers receive it after that.
+    pub(super) fn stage_event(&mut self, envelope: &Envelope, is_live: bool) -> Result<Staging> {
+        let (topic, id) = (envelope.topic(), envelope.id());
+        if self.is_redundant(envelope)? || self.context.is_omitted(envelope) {
+            return Ok(Staging::Known);
+        }
+        if let Some(rejection) = self.find_rejection(envelope)? {
+            return Ok(rejection);
+        }
+        let position = self.writer.stage_event(envelope)?;
+        let change = Change { topic, bucket: Some(Bucket::from_envelope(envelope)) };
+        merge_change(&mut self.staged_changes, change, position);
+        self.record_replacement(topic, id);
+        if !envelope.is_complete() {
+            self.repairs.record_missing_wraps(topic, id);
+        } else if is_live && envelope.header().class != Class::Bulk {
+            self.staged_pushes.push(envelope.clone());
+        }
+        self.ingest.release_parked(id);
+        Ok(Staging::New)
+    }
+
+    /// Returns true unless `envelope` is new, has wraps that the stored copy lacks, or can replace
+    /// a damaged copy.
+    fn is_redundant(&self, envelope: &Envelope) -> Result<bool> {
+        let (topic, id) = (envelope.topic(), envelope.id());
+        Ok(match self.writer.find_entry(&topic, id)? {
+            None => false,
+            Some(stored) if stored.is_complete != envelope.is_complete() => stored.is_complete,
+            Some(_) => !self.writer.store().damaged.contains(topic, id),
+        })
+    }
+
+    /// Checks only what every device also requires, or devices could hold an event that no relay
+    /// accepts. The epoch matters because it decides which devices download the event.
+    fn find_rejection(&self, envelope: &Envelope) -> Result<Option<Staging>> {
+        if self.is_full() {
+            return Ok(Some(Staging::Refused(FULL)));
+        }
+        let (id, header) = (envelope.id(), envelope.header());
+        let refuse = |reason| Ok(Some(Staging::Refused(Refusal::Invalid(reason))));
+        let mut epochs = Vec::new();
+        for dependency in header.iter_dependencies() {
+            let Some(bucket) = self.find_dependency(envelope, dependency)? else {
+                return Ok(Some(Staging::MissingDependency(dependency)));
+            };
+            // Retention keeps a message only for the replies to it.
+            let is_parent = header.class != Class::Control && header.key_id() != Some(dependency);
+            if bucket.class != Class::Control && !is_parent {
+                return refuse(format!(
+                    "dependency {dependency} of event {id} is not a control event"
+                ));
+            }
+            epochs.push(u64::from(bucket.epoch));
+        }
+        let expected_epoch = match header.seal {
+            Seal::Root { .. } | Seal::Inbox { .. } => 0,
+            Seal::Key(_) => epochs.iter().max().map_or(0, |deepest| deepest + 1),
+            Seal::Member { .. } => epochs[0],
+        };
+        match u64::from(header.epoch) {
+            epoch if epoch == expected_epoch => Ok(None),
+            epoch => refuse(format!("event {id} has epoch {epoch}; expected {expected_epoch}")),
+        }
+    }
+
+    /// Returns the bucket of the event `id`, if the stored copy satisfies `dependent`.
+    pub(super) fn find_dependency(
+        &self,
+        dependent: &Envelope,
+        id: EventId,
+    ) -> Result<Option<Bucket>> {
+        let needs_wraps = dependent.header().class != Class::Control;
+        let entry = self.writer.find_entry(&dependent.topic(), id)?;
+        Ok(entry.filter(|entry| entry.is_complete || !needs_wraps).map(|entry| entry.bucket))
+    }
+}
