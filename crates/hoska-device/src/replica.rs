@@ -55,6 +55,19 @@ pub struct Changes {
     pub imported_topics: BTreeSet<Topic>,
 }
 
+/// Whether and how a device stores an event.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Presence {
+    /// Unknown, expired or rejected.
+    Absent,
+    /// Held, and therefore unverified.
+    HeldFromRelay,
+    /// Held, and from a file or another device, so it may be the only copy.
+    HeldImport,
+    /// Applied or opaque.
+    Settled,
+}
+
 /// Orders the upload queue: an event follows its dependencies. Positions are never reused.
 pub type UploadPosition = u64;
 
@@ -140,9 +153,8 @@ pub trait Replica {
     /// Returns those of `ids` that the device has in no state.
     fn filter_unknown(&mut self, ids: Vec<ShortId>) -> Result<Vec<ShortId>, Error>;
 
-    /// Returns `ids` without the events that came from a relay and are still held. Those are
-    /// unverified, and a relay that corrupts each uploaded copy would multiply them without bound.
-    fn filter_uploadable(&mut self, ids: &[EventId]) -> Result<Vec<EventId>, Error>;
+    /// Returns the presence of each of `ids`, without loading the events.
+    fn list_presences(&mut self, ids: &[EventId]) -> Result<Vec<Presence>, Error>;
 
     /// Loads those of `ids` that are stored and not rejected, in the order given. A key event has
     /// all its wraps if the device can recompute them; see [`Envelope::is_complete`].
@@ -175,4 +187,19 @@ pub trait Replica {
 
     /// Answers another subscriber's request, if it is this device's turn, by queuing uploads.
     fn handle_broadcast(&mut self, topic: Topic, payload: &[u8]) -> Result<(), Error>;
+}
+
+/// What a device needs, beyond [`Replica`], to synchronize with another.
+pub trait PeerReplica: Replica {
+    /// Returns a number that changes whenever an event is settled. It does no I/O.
+    fn get_revision(&self) -> u64;
+
+    /// Lists the IDs that start with `id`.
+    fn expand_id(&mut self, id: ShortId) -> Result<Vec<EventId>, Error>;
+
+    /// Like [`Replica::receive`], for events that relays may lack.
+    fn receive_from_peer(&mut self, envelopes: Vec<Envelope>) -> Result<(), Error>;
+
+    /// Like [`Replica::set_control_synced`], for all topics that are up to date with some peer.
+    fn set_peer_synced_topics(&mut self, topics: BTreeSet<Topic>);
 }

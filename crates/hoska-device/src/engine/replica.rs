@@ -14,9 +14,9 @@ use super::store::groups::Standing;
 use super::transaction::Transaction;
 use crate::Error;
 use crate::replica::{
-    Changes, Replica, Request, TopicInterest, TopicMode, Upload, UploadPosition, UploadReport,
+    Changes, PeerReplica, Presence, Replica, Request, TopicInterest, TopicMode, Upload,
+    UploadPosition, UploadReport,
 };
-use crate::sync::lan::PeerReplica;
 
 impl Replica for Engine {
     fn get_network(&self) -> &Network {
@@ -99,16 +99,8 @@ impl Replica for Engine {
         })
     }
 
-    fn filter_uploadable(&mut self, ids: &[EventId]) -> Result<Vec<EventId>, Error> {
-        self.transact(|transaction| {
-            let mut uploadable_ids = Vec::with_capacity(ids.len());
-            for &id in ids {
-                if !transaction.gate.is_unpinned_waiter(id)? {
-                    uploadable_ids.push(id);
-                }
-            }
-            Ok(uploadable_ids)
-        })
+    fn list_presences(&mut self, ids: &[EventId]) -> Result<Vec<Presence>, Error> {
+        self.transact(|transaction| ids.iter().map(|id| transaction.get_presence(*id)).collect())
     }
 
     fn load_envelopes(&mut self, ids: &[EventId]) -> Result<Vec<Envelope>, Error> {
@@ -192,6 +184,15 @@ impl PeerReplica for Engine {
 }
 
 impl Transaction<'_> {
+    fn get_presence(&self, id: EventId) -> Result<Presence, Error> {
+        Ok(match self.gate.get_state(id)? {
+            None | Some(State::Expired | State::Settled(Outcome::Rejected)) => Presence::Absent,
+            Some(State::Settled(_)) => Presence::Settled,
+            Some(State::Held) if self.gate.is_unpinned_waiter(id)? => Presence::HeldFromRelay,
+            Some(State::Held) => Presence::HeldImport,
+        })
+    }
+
     fn list_topics(&self) -> Result<Vec<TopicInterest>, Error> {
         let read_topics = |query| self.gate.query_all(query, [], |row| row.get(0).map(Topic));
         let carried_topics = BTreeSet::from_iter(read_topics("SELECT topic FROM carried_topics")?);

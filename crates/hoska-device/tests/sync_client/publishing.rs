@@ -190,3 +190,39 @@ fn carried_topic_is_uploaded_and_released_without_a_download() {
     world.run_until(PROMISE, |world| world.devices[carrier].replica.topics.is_empty());
     assert_eq!(world.devices[carrier].replica.events.len(), history.events.len() - 5);
 }
+
+#[test]
+fn dependencies_that_alternate_between_two_batches_are_supplied() {
+    // The order within a batch depends on the IDs.
+    for seed in 0..8 {
+        let (mut world, mut history) = (World::new(3), History::new(seed, 0));
+        let sender = world.add_sender(&history);
+        let mut thread = Vec::new();
+        for _ in 0..5 {
+            thread.push(history.add_message(Class::Message, thread.last().copied()).id());
+        }
+        world.get_replica(sender).store_events(&history.events);
+        let replies = [0, 2, 4].map(|it| history.add_message(Class::Message, Some(thread[it])));
+        world.get_replica(sender).queue_uploads(&replies);
+        world.wait_until_saved(sender, Duration::from_secs(1));
+    }
+}
+
+#[test]
+fn imported_orphans_are_offered_slowly_and_starve_no_other_import() {
+    const ORPHAN_COUNT: usize = 30_000;
+    let (mut world, mut history) = (World::new(3), History::new(1, 10));
+    let member = world.add_sender(&history);
+    let messages = history.add_messages(10);
+    history.rotate_key();
+    let orphans =
+        Vec::from_iter((0..ORPHAN_COUNT).map(|_| history.add_message(Class::Urgent, None)));
+    let carrier = world.add_device(LinkProfile::REFERENCE, &[]);
+    world.get_replica(carrier).store_events(&[orphans, messages.clone()].concat());
+    world.get_replica(carrier).set_topic(history.topic, TopicMode::Carried);
+    world.run_for(Duration::from_secs(300));
+    let sent_bytes = world.get_connectivity(carrier).sent_bytes;
+    println!("sent {sent_bytes} bytes");
+    assert!(world.devices[member].replica.has_events(&messages));
+    assert!(sent_bytes < 300 * 20_000);
+}

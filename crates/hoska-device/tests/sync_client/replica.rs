@@ -5,7 +5,8 @@ use std::time::Duration;
 
 use hoska_device::Error;
 use hoska_device::replica::{
-    Changes, Replica, Request, TopicInterest, TopicMode, Upload, UploadPosition, UploadReport,
+    Changes, Presence, Replica, Request, TopicInterest, TopicMode, Upload, UploadPosition,
+    UploadReport,
 };
 use hoska_device::sync::Time;
 use hoska_wire::frame::Refusal;
@@ -178,8 +179,17 @@ impl Replica for MemoryReplica {
         Ok(ids)
     }
 
-    fn filter_uploadable(&mut self, ids: &[EventId]) -> Result<Vec<EventId>, Error> {
-        Ok(ids.to_vec())
+    fn list_presences(&mut self, ids: &[EventId]) -> Result<Vec<Presence>, Error> {
+        let is_held = |envelope: &Envelope| {
+            self.topics.get(&envelope.topic()) == Some(&TopicMode::Carried)
+                || envelope.header().iter_dependencies().any(|id| !self.events.contains_key(&id))
+        };
+        let get_presence = |id| match self.events.get(id) {
+            None => Presence::Absent,
+            Some((envelope, _)) if is_held(envelope) => Presence::HeldImport,
+            Some(_) => Presence::Settled,
+        };
+        Ok(ids.iter().map(get_presence).collect())
     }
 
     fn load_envelopes(&mut self, ids: &[EventId]) -> Result<Vec<Envelope>, Error> {

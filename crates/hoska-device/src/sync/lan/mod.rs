@@ -10,16 +10,15 @@ mod responder;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use hoska_wire::Topic;
 use hoska_wire::signature::PublicKey;
-use hoska_wire::{Envelope, EventId, ShortId, Topic};
 use rand::SeedableRng;
 use rand::rngs::StdRng;
 
 use self::peer::Peer;
 use super::backoff::Backoff;
 use super::{ConnectionId, Time, Transport};
-use crate::Error;
-use crate::replica::{Replica, TopicInterest, TopicMode};
+use crate::replica::{PeerReplica, Replica, TopicInterest, TopicMode};
 
 /// The ALPN name of the protocol between devices.
 pub const LAN_PROTOCOL: &[u8] = b"hoska-lan/1";
@@ -30,21 +29,6 @@ const MAX_CONNECTIONS: usize = 64;
 const TIMEOUT: Duration = Duration::from_secs(10);
 const REDIAL_BACKOFF: Backoff =
     Backoff { initial: Duration::from_millis(250), max: Duration::from_secs(5) };
-
-/// What a device needs, beyond [`Replica`], to synchronize with another.
-pub trait PeerReplica: Replica {
-    /// Returns a number that changes whenever an event is settled. It does no I/O.
-    fn get_revision(&self) -> u64;
-
-    /// Lists the IDs that start with `id`.
-    fn expand_id(&mut self, id: ShortId) -> Result<Vec<EventId>, Error>;
-
-    /// Like [`Replica::receive`], for events that relays may lack.
-    fn receive_from_peer(&mut self, envelopes: Vec<Envelope>) -> Result<(), Error>;
-
-    /// Like [`Replica::set_control_synced`], for all topics that are up to date with some peer.
-    fn set_peer_synced_topics(&mut self, topics: BTreeSet<Topic>);
-}
 
 /// What the handshake of a connection has established.
 #[derive(Clone, Copy)]
@@ -71,7 +55,6 @@ struct Dial {
 /// The connections to other devices. It is driven like [`super::Client`].
 pub struct Peers {
     connections: BTreeMap<ConnectionId, Connection>,
-
     dials: BTreeMap<String, Dial>,
     interests: Vec<TopicInterest>,
     /// The revision for which `interests` were listed.
@@ -86,7 +69,6 @@ impl Peers {
     pub fn new(seed: u64) -> Self {
         Self {
             connections: BTreeMap::new(),
-
             dials: BTreeMap::new(),
             interests: Vec::new(),
             revision: None,

@@ -9,11 +9,11 @@ use hoska_wire::query::Query;
 use hoska_wire::{Class, Credential, Directory, Envelope, Network, Topic, codec};
 use rand::rngs::StdRng;
 
+use super::PeerIdentity;
 use super::frame::{PeerFrame, TopicTag, compute_tag};
 use super::responder::answer_query;
-use super::{PeerIdentity, PeerReplica};
 use crate::Error;
-use crate::replica::TopicInterest;
+use crate::replica::{PeerReplica, TopicInterest};
 use crate::sync::Time;
 use crate::sync::reconciler::{
     OutgoingQuery, Reconciler, Report, Response, SYNCED_CLASSES, UploadPolicy,

@@ -7,8 +7,8 @@ use hoska_wire::query::{Answer, MAX_COMPARE_RANGES, MAX_LISTED_IDS, MAX_PAGE_BYT
 use hoska_wire::reconcile::{compare_range, select_digests};
 use hoska_wire::{Epoch, EventId, Topic};
 
-use super::PeerReplica;
 use crate::Error;
+use crate::replica::PeerReplica;
 
 /// Events are loaded this many at a time, which bounds what is loaded and does not fit.
 const LOAD_COUNT: usize = 16;

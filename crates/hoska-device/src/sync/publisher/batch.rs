@@ -44,11 +44,18 @@ pub(super) enum BatchState {
         departure: Departure,
         timeout: Time,
     },
-    /// Until this time, or until another batch of the topic is saved.
+    /// Until this time, or until another batch of the topic gets a receipt.
     Waiting(Option<Time>),
 }
 
 impl BatchState {
+    pub fn get_connection(self) -> Option<ConnectionId> {
+        match self {
+            Self::InFlight { connection, .. } => Some(connection),
+            Self::Ready | Self::Waiting(_) => None,
+        }
+    }
+
     pub fn get_deadline(self) -> Option<Time> {
         match self {
             Self::Ready => None,
@@ -97,13 +104,31 @@ impl Batch {
         }
     }
 
+    /// Returns a batch of the selected events that is ready, and keeps the receipts and the route.
+    pub fn select_events(&self, is_selected: impl Fn(&EventId) -> bool) -> Self {
+        let indices = (0..self.envelopes.len()).filter(|it| is_selected(&self.envelopes[*it].id()));
+        let envelopes = indices.clone().map(|index| self.envelopes[index].clone()).collect();
+        let positions = indices.filter_map(|index| self.positions.get(index).copied()).collect();
+        Self {
+            attempt: self.attempt,
+            receipts: self.receipts.clone(),
+            missing_dependency_refusal_count: self.missing_dependency_refusal_count,
+            ..Self::new(self.topic, envelopes, positions)
+        }
+    }
+
+    /// Returns whether the events are not from the upload queue, so that they may be dropped.
+    pub fn is_repair(&self) -> bool {
+        self.positions.is_empty()
+    }
+
     pub fn list_ids(&self) -> Vec<EventId> {
         self.envelopes.iter().map(Envelope::id).collect()
     }
 }
 
 /// Orders `envelopes` so that each follows those of its dependencies that are among them.
-pub(in crate::sync) fn sort_topologically(envelopes: Vec<Envelope>) -> Vec<Envelope> {
+pub(super) fn sort_topologically(envelopes: Vec<Envelope>) -> Vec<Envelope> {
     let mut remaining: BTreeMap<EventId, Envelope> =
         envelopes.into_iter().map(|envelope| (envelope.id(), envelope)).collect();
     let (mut sorted, mut stack) = (Vec::with_capacity(remaining.len()), Vec::new());

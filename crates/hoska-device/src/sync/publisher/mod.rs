@@ -1,6 +1,8 @@
 //! Publishes events until two relays have signed receipts for them.
 
 mod batch;
+mod dependencies;
+mod held_imports;
 mod repair;
 mod responses;
 mod table;
@@ -10,10 +12,12 @@ use std::time::Duration;
 
 use hoska_wire::frame::DeviceFrame;
 use hoska_wire::placement::HOME_COUNT;
-use hoska_wire::{Class, Epoch, EventId, Topic};
+use hoska_wire::{Class, EventId, Topic};
 use rand::rngs::StdRng;
 
 use self::batch::{Batch, BatchKey, BatchState, Lane};
+use self::held_imports::HeldImports;
+use self::repair::Bucket;
 pub(super) use self::repair::Repair;
 use self::table::BatchTable;
 use super::links::Links;
@@ -54,7 +58,8 @@ pub(super) struct Publisher {
     table: BatchTable,
     /// Indexed by class.
     cursors: [QueueCursor; 4],
-    repairs: BTreeMap<(Class, Topic, Epoch), Repair>,
+    repairs: BTreeMap<Bucket, Repair>,
+    held_imports: HeldImports,
     /// Refusals for missing dependencies, which need the replica.
     missing_dependencies: Vec<(BatchKey, Vec<EventId>)>,
     /// The bytes of key events that this dispatch has loaded for repairs and dependencies.
@@ -76,6 +81,7 @@ impl Publisher {
             table: BatchTable::default(),
             cursors: [QueueCursor { after: 0, has_more: true }; 4],
             repairs: BTreeMap::new(),
+            held_imports: HeldImports::default(),
             missing_dependencies: Vec::new(),
             loaded_key_length: 0,
             resume_time: None,
@@ -101,11 +107,10 @@ impl Publisher {
     /// Starts every batch again at a new edge, which may reach other holders than the last one.
     pub fn handle_new_edge(&mut self, links: &Links) {
         self.paused_until = Default::default();
-        for key in self.table.iter().map(|(key, _)| key).collect::<Vec<_>>() {
+        for key in self.table.list_keys(|_| true) {
             let Some(batch) = self.table.get_mut(key) else { continue };
             batch.attempt = 0;
-            let is_at_edge = matches!(batch.state, BatchState::InFlight { connection, .. } if Some(connection) == links.edge());
-            if !is_at_edge {
+            if batch.state.get_connection().is_none_or(|id| Some(id) != links.edge()) {
                 self.table.set_state(key, BatchState::Ready);
             }
         }
@@ -113,22 +118,19 @@ impl Publisher {
 
     /// Moves the batches that have returned to a failed edge, for lack of another route, to the standby.
     pub fn handle_new_standby(&mut self) {
-        for key in self.table.iter().map(|(key, _)| key).collect::<Vec<_>>() {
+        let is_at_failed_edge = |batch: &Batch| {
+            batch.failed_edge.is_some() && batch.failed_edge == batch.state.get_connection()
+        };
+        for key in self.table.list_keys(is_at_failed_edge) {
             let Some(batch) = self.table.get_mut(key) else { continue };
-            if let BatchState::InFlight { connection, .. } = batch.state
-                && batch.failed_edge == Some(connection)
-            {
-                batch.attempt += 1;
-                self.table.set_state(key, BatchState::Ready);
-            }
+            batch.attempt += 1;
+            self.table.set_state(key, BatchState::Ready);
         }
     }
 
     /// Retries what was in flight on a connection that has failed.
     pub fn handle_closed(&mut self, closed: ConnectionId, now: Time) {
-        let is_affected = |batch: &Batch| matches!(batch.state, BatchState::InFlight { connection, .. } if connection == closed);
-        let affected = self.table.iter().filter(|(_, batch)| is_affected(batch));
-        for key in affected.map(|(key, _)| key).collect::<Vec<_>>() {
+        for key in self.table.list_keys(|batch| batch.state.get_connection() == Some(closed)) {
             self.retry_on_next_route(key, None, now);
         }
     }
@@ -142,6 +144,7 @@ impl Publisher {
                 .chain(batch_deadline)
                 .chain(self.first_report_time)
                 .chain(self.resume_time)
+                .chain(self.held_imports.get_deadline())
                 .min()
         })
     }
@@ -157,12 +160,13 @@ impl Publisher {
         let is_fast = edge.is_some_and(|link| link.is_fast());
         self.window.set_min_size(if is_fast { MIN_FAST_WINDOW } else { MIN_WINDOW });
         self.loaded_key_length = 0;
+        self.held_imports.advance(now);
         let result = self.use_store(now, |publisher| {
             publisher.expire_batches(links, now);
             while publisher.may_load_keys()
                 && let Some((key, ids)) = publisher.missing_dependencies.pop()
             {
-                publisher.supply_dependencies(replica, key, &ids)?;
+                publisher.supply_dependencies(replica, key, &ids, now)?;
             }
             Lane::ALL
                 .into_iter()

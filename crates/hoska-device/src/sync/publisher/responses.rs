@@ -43,11 +43,12 @@ impl Publisher {
             if let BatchState::Waiting(_) = batch.state {
                 self.reports.extend(build_report(batch, None));
             }
-            if key.depth < 0 {
-                // A single relay never saves the dependencies, but can now deliver what needs them.
-                let (topic, route) = (batch.topic, batch.attempt % ROUTE_COUNT);
-                self.wake_topic(topic, route, |other| other.receipts.is_empty());
-            }
+            // A single relay never saves a dependency, but can now store what needs it.
+            let (topic, route) = (batch.topic, batch.attempt % ROUTE_COUNT);
+            self.wake_topic(topic, route, |other| {
+                other.missing_dependency_refusal_count > 0
+                    && !other.receipts.contains(&receipt.relay)
+            });
             return;
         }
         if let BatchState::InFlight { departure, .. } = batch.state
@@ -116,10 +117,10 @@ impl Publisher {
                 batch.missing_dependency_refusal_count += 1;
                 self.reports.extend(build_report(batch, Some(refusal)));
                 self.delay_batch(key, Some(now + delay));
-                // A dependency may be in a batch that waits for this one to be saved. It takes the
+                // A dependency may be in a batch that waits for a second relay. It takes the
                 // route that has answered, because on an unavailable one it would wait again.
                 self.wake_topic(topic, route, |other| {
-                    other.state.get_deadline().is_none()
+                    (other.missing_dependency_refusal_count == 0 || !other.receipts.is_empty())
                         && other.envelopes.iter().any(|envelope| missing.contains(&envelope.id()))
                 });
             }
@@ -157,12 +158,12 @@ impl Publisher {
     /// relay, so that the retries do not grow with the length of an outage.
     fn is_probing(&self, topic: Topic) -> bool {
         let mut waiting = self.table.iter_waiting(topic);
-        waiting.any(|(_, it)| !it.positions.is_empty() && it.state.get_deadline().is_some())
+        waiting.any(|(_, it)| !it.is_repair() && it.state.get_deadline().is_some())
     }
 
     fn delay_batch(&mut self, key: BatchKey, until: Option<Time>) {
         let is_abandoned = |batch: &mut Batch| {
-            batch.positions.is_empty() && (until.is_none() || batch.attempt >= MAX_REPAIR_ATTEMPTS)
+            batch.is_repair() && (until.is_none() || batch.attempt >= MAX_REPAIR_ATTEMPTS)
         };
         if self.table.get_mut(key).is_some_and(is_abandoned) {
             self.table.remove(key);
@@ -193,7 +194,7 @@ fn build_report(batch: &mut Batch, refusal: Option<Refusal>) -> Option<UploadRep
     let (old_receipt_count, old_kind) = batch.reported;
     let kind = refusal.as_ref().map(std::mem::discriminant).or(old_kind);
     batch.reported = (batch.receipts.len(), kind);
-    (!batch.positions.is_empty() && batch.reported != (old_receipt_count, old_kind)).then(|| {
+    (!batch.is_repair() && batch.reported != (old_receipt_count, old_kind)).then(|| {
         let relays = batch.receipts.iter().copied().collect();
         UploadReport { positions: batch.positions.clone(), relays, refusal }
     })

@@ -29,9 +29,12 @@ pub(super) struct BatchTable {
 
 impl BatchTable {
     pub fn insert(&mut self, lane: Lane, depth: i32, batch: Batch) {
-        let key = BatchKey { lane, depth, sequence: self.next_sequence };
+        self.insert_at(BatchKey { lane, depth, sequence: self.next_sequence }, batch);
         self.next_sequence += 1;
-        self.retained_lengths[lane as usize] += batch.length;
+    }
+
+    fn insert_at(&mut self, key: BatchKey, batch: Batch) {
+        self.retained_lengths[key.lane as usize] += batch.length;
         self.event_ids.extend(batch.list_ids());
         self.ready.insert(key);
         self.batches.insert(key, batch);
@@ -49,6 +52,27 @@ impl BatchTable {
             self.requests.remove(request);
         }
         Some(batch)
+    }
+
+    /// Removes the selected events from a batch, and returns them as a batch that is ready. A batch
+    /// without events is removed.
+    pub fn split_off(
+        &mut self,
+        key: BatchKey,
+        is_selected: impl Fn(&EventId) -> bool,
+    ) -> Option<Batch> {
+        let state = self.get(key).filter(|it| it.list_ids().iter().any(&is_selected))?.state;
+        let batch = self.remove(key)?;
+        let rest = batch.select_events(|id| !is_selected(id));
+        if !rest.envelopes.is_empty() {
+            self.insert_at(key, rest);
+            self.set_state(key, state);
+        }
+        Some(batch.select_events(is_selected))
+    }
+
+    pub fn get(&self, key: BatchKey) -> Option<&Batch> {
+        self.batches.get(&key)
     }
 
     /// Change [`Batch::state`] only through [`Self::set_state`].
@@ -101,8 +125,8 @@ impl BatchTable {
             .copied()
     }
 
-    pub fn iter(&self) -> impl Iterator<Item = (BatchKey, &Batch)> {
-        self.batches.iter().map(|(key, batch)| (*key, batch))
+    pub fn list_keys(&self, is_selected: impl Fn(&Batch) -> bool) -> Vec<BatchKey> {
+        self.batches.iter().filter(|(_, batch)| is_selected(batch)).map(|(key, _)| *key).collect()
     }
 
     pub fn iter_waiting(&self, topic: Topic) -> impl Iterator<Item = (BatchKey, &Batch)> {

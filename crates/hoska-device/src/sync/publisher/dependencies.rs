@@ -1,0 +1,96 @@
+//! Resolves refusals for missing dependencies.
+
+use std::collections::BTreeSet;
+
+use hoska_wire::{Envelope, EventId, Topic};
+
+use super::batch::{Batch, BatchKey};
+use super::{MAX_BATCH_COUNT, Publisher};
+use crate::Error;
+use crate::replica::Replica;
+use crate::sync::Time;
+
+/// The most ancestors that one refusal makes the device load.
+const MAX_ANCESTOR_COUNT: usize = 64;
+/// A repair with more refusals probably descends from an event that nobody has.
+const TOLERATED_REFUSAL_COUNT: u32 = 2;
+
+impl Publisher {
+    /// Publishes the dependencies that a holder lacks ahead of the batch that it refused.
+    pub(super) fn supply_dependencies(
+        &mut self,
+        replica: &mut impl Replica,
+        key: BatchKey,
+        missing_ids: &[EventId],
+        now: Time,
+    ) -> Result<(), Error> {
+        let Some(batch) = self.table.get_mut(key) else { return Ok(()) };
+        let Batch { topic, attempt, length, missing_dependency_refusal_count, .. } = *batch;
+        let is_repair = batch.is_repair();
+        let missing_ids = &missing_ids[..missing_ids.len().min(MAX_BATCH_COUNT)];
+        let mut envelopes = self.load_unbatched(replica, topic, missing_ids)?;
+        // A holder that lacks one generation probably lacks more, so each refusal in a chain
+        // doubles the number of ancestors that are sent without being asked for.
+        let ancestor_count = MAX_ANCESTOR_COUNT.min((1 << key.depth.unsigned_abs().min(16)) - 1);
+        self.add_ancestors(replica, topic, &mut envelopes, ancestor_count)?;
+        self.insert_batches(topic, key.lane, key.depth - 1, attempt, envelopes);
+
+        // A holder stops at the first event that it cannot store. The later ones must not wait with
+        // that event, because its dependency may in turn depend on them.
+        let blocked_ids = self.find_dependents(key, missing_ids.iter().copied());
+        if !blocked_ids.is_empty()
+            && let Some(unblocked) = self.table.split_off(key, |id| !blocked_ids.contains(id))
+        {
+            self.table.insert(key.lane, key.depth - 1, unblocked);
+        }
+
+        if is_repair {
+            let absent_ids = missing_ids.iter().filter(|id| !self.table.contains_event(id));
+            let orphan_ids = self.find_dependents(key, absent_ids.copied());
+            if self.table.split_off(key, |id| orphan_ids.contains(id)).is_some()
+                || missing_dependency_refusal_count > TOLERATED_REFUSAL_COUNT
+            {
+                self.held_imports.record_refusal(length, now);
+            }
+        }
+        Ok(())
+    }
+
+    /// Appends about `ancestor_count` of the nearest ancestors of `envelopes`.
+    fn add_ancestors(
+        &mut self,
+        replica: &mut impl Replica,
+        topic: Topic,
+        envelopes: &mut Vec<Envelope>,
+        ancestor_count: usize,
+    ) -> Result<(), Error> {
+        let mut seen_ids: BTreeSet<EventId> = envelopes.iter().map(Envelope::id).collect();
+        let (max_count, mut index) = (envelopes.len() + ancestor_count, 0);
+        while envelopes.len() < max_count
+            && self.may_load_keys()
+            && let Some(envelope) = envelopes.get(index)
+        {
+            let ids = envelope.header().iter_dependencies().filter(|id| seen_ids.insert(*id));
+            let ids: Vec<_> = ids.collect();
+            envelopes.extend(self.load_unbatched(replica, topic, &ids)?);
+            index += 1;
+        }
+        Ok(())
+    }
+
+    /// Returns the events of a batch that depend on `ids`, directly or through earlier ones of it.
+    fn find_dependents(
+        &self,
+        key: BatchKey,
+        ids: impl Iterator<Item = EventId>,
+    ) -> BTreeSet<EventId> {
+        let (ids, mut dependent_ids) = (BTreeSet::from_iter(ids), BTreeSet::new());
+        for envelope in self.table.get(key).into_iter().flat_map(|batch| &batch.envelopes) {
+            let mut dependencies = envelope.header().iter_dependencies();
+            if dependencies.any(|id| ids.contains(&id) || dependent_ids.contains(&id)) {
+                dependent_ids.insert(envelope.id());
+            }
+        }
+        dependent_ids
+    }
+}
