@@ -98,6 +98,10 @@ impl Deliveries {
         self.topics.keys().map(|(_, topic)| *topic)
     }
 
+    pub fn has_topic(&self, topic: Topic) -> bool {
+        self.topics.contains_key(&to_cursor(topic))
+    }
+
     pub fn iter_partition(&self, partition: Partition) -> impl Iterator<Item = Topic> {
         let range = (partition, FIRST_TOPIC)..=(partition, LAST_TOPIC);
         self.topics.range(range).map(|((_, topic), _)| *topic)
@@ -154,6 +158,7 @@ impl Router {
             state.shards &= !(1 << shard);
             state.shards == 0 && self.deliveries.topics.remove(&cursor).is_some()
         });
+        topics.iter().for_each(|topic| self.under_replication.remove_topic(*topic));
         self.send_to_holders(&topics, PeerFrame::Unsubscribe);
     }
 
@@ -164,6 +169,7 @@ impl Router {
         events: Vec<(EventId, Bytes)>,
         now: Time,
     ) {
+        self.record_push(peer.id, topic, events.iter().map(|(id, _)| *id));
         for (id, bytes) in events {
             let first_sequence = self.deliveries.recent_events.get(&id);
             let comparers = first_sequence.map(|sequence| {

@@ -14,6 +14,7 @@ mod query;
 mod root_cache;
 mod routes;
 mod serving;
+mod under_replication;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
@@ -31,6 +32,7 @@ use self::query::PendingQuery;
 use self::root_cache::RootCache;
 use self::routes::Route;
 use self::serving::Serving;
+use self::under_replication::UnderReplication;
 use crate::context::Context;
 use crate::endpoint::{
     ConnectionKey, ConnectionTable, Endpoint, OutputState, TICK_INTERVAL, Time, Traffic,
@@ -67,6 +69,7 @@ pub(crate) struct Router {
     /// What the holder has been told.
     substitutes: Substitutes,
     deliveries: Deliveries,
+    under_replication: UnderReplication,
     publishes: Publishes,
     queries: BTreeMap<PeerRequestId, PendingQuery>,
     root_cache: RootCache,
@@ -103,6 +106,7 @@ impl Router {
             unreachable_relays: Vec::new(),
             substitutes: Substitutes::new(),
             deliveries: Deliveries::default(),
+            under_replication: UnderReplication::default(),
             publishes: Publishes::default(),
             queries: BTreeMap::new(),
             root_cache: RootCache::default(),
@@ -191,6 +195,7 @@ impl Router {
         let Some(topology) = self.topology.try_update(signed).map(Arc::new) else { return };
         tracing::info!(version = topology.directory().version, "adopting a directory");
         self.topology = topology.clone();
+        self.under_replication.forget_sources();
         self.send_to_links(PeerFrame::Directory(topology.signed().clone()));
         self.informed_relays = self.peers.keys().copied().collect();
         for (id, connection) in self.peers.clone() {

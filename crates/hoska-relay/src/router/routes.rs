@@ -128,7 +128,8 @@ impl Router {
 
     pub(super) fn update_routes(&mut self, now: Time) {
         let (mut added, mut removed) = (TopicsByPeer::default(), TopicsByPeer::default());
-        let (mut resynced_topics, mut old_route) = (Vec::new(), Route::default());
+        let (mut resynced_topics, mut old_route) =
+            (self.take_under_replicated_topics(), Route::default());
         for partition in iter_partitions() {
             self.choose_holders(partition, now, &mut old_route.holders);
             let route = &mut self.routes[usize::from(partition)];

@@ -351,3 +351,23 @@ fn links_that_stall_for_seconds_stay_open_and_lose_nothing() {
         (&messages, 0)
     );
 }
+
+#[test]
+fn failure_of_a_home_causes_a_resync_only_if_another_lacks_an_event() {
+    for is_omitted in [false, true] {
+        let mut cluster = Cluster::start(4);
+        let group = cluster.create_group(1);
+        let [source, omitter, _, edge] = cluster.rank(group.topic)[..] else { unreachable!() };
+        let messages = group.create_messages(2);
+        if is_omitted {
+            cluster.make_omit(omitter, messages[0].id());
+        }
+        let device = connect_follower(&mut cluster, edge, group.topic);
+        cluster.save(source, &messages);
+        cluster.run_for(60);
+        let resync_count = cluster.devices[device].resync_count;
+        cluster.kill(source);
+        cluster.run_for(15);
+        assert_eq!(cluster.devices[device].resync_count - resync_count, usize::from(is_omitted));
+    }
+}
