@@ -105,8 +105,9 @@ impl Client {
                 if self.broadcasts.len() < MAX_PENDING_NOTICES
                     && payload.len() <= MAX_BROADCAST_LENGTH =>
             {
-                self.broadcasts
-                    .extend(self.subscriptions.find_topic(handle).map(|it| (it, payload)));
+                self.broadcasts.extend(
+                    self.subscriptions.find_topic(handle).map(|it| (connection, it, payload)),
+                );
             }
             _ => {}
         }

@@ -43,7 +43,7 @@ pub struct Client {
     history: History,
     /// Input that waits for the next step.
     arrivals: Vec<Envelope>,
-    broadcasts: Vec<(Topic, Bytes)>,
+    broadcasts: Vec<(ConnectionId, Topic, Bytes)>,
     directories: Vec<SignedDirectory>,
     directory_requests: Vec<ConnectionId>,
     has_new_interests: bool,
@@ -213,8 +213,9 @@ impl Client {
             }
             self.directories.pop();
         }
-        for (topic, payload) in std::mem::take(&mut self.broadcasts) {
-            if !self.history.handle_broadcast(replica, topic, &payload, now)? {
+        for (connection, topic, payload) in std::mem::take(&mut self.broadcasts) {
+            let is_from_edge = Some(connection) == self.links.edge();
+            if !self.history.handle_broadcast(replica, topic, &payload, is_from_edge, now)? {
                 replica.handle_broadcast(topic, &payload)?;
             }
         }
