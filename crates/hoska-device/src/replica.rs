@@ -143,6 +143,9 @@ pub trait Replica {
     /// while that holds for their group and for the inbox. It is false when the engine opens.
     fn set_control_synced(&mut self, topic: Topic, is_synced: bool);
 
+    /// Returns the groups with drafts or a rotation that wait for [`Replica::set_control_synced`].
+    fn get_groups_with_drafts(&self) -> &BTreeSet<Topic>;
+
     /// Lists the digest of each nonempty epoch, ascending. Digests cover events in every state.
     fn list_digests(&mut self, topic: Topic, class: Class) -> Result<Vec<(Epoch, Digest)>, Error>;
 

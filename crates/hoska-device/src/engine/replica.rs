@@ -74,6 +74,10 @@ impl Replica for Engine {
         }
     }
 
+    fn get_groups_with_drafts(&self) -> &BTreeSet<Topic> {
+        &self.memory.groups_with_work
+    }
+
     fn list_digests(&mut self, topic: Topic, class: Class) -> Result<Vec<(Epoch, Digest)>, Error> {
         self.transact(|transaction| transaction.list_digests(topic, class))
     }

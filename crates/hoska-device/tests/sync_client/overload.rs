@@ -5,7 +5,7 @@ use std::time::Duration;
 use hoska_device::replica::Request;
 use hoska_wire::frame::{DeviceFrame, RelayFrame};
 use hoska_wire::query::{Answer, Query};
-use hoska_wire::{EventId, Topic};
+use hoska_wire::{Envelope, EventId, Topic};
 
 use crate::history::History;
 use crate::world::{LinkProfile, PROMISE, World};
@@ -33,6 +33,7 @@ fn outage_of_all_homes_adds_little_traffic() {
     });
     assert!(failover["Deliver"].1 < healthy["Deliver"].1 * 3 / 2, "history was delivered again");
     assert!(outage["Query"].0 < 3 * 20 * MEMBER_COUNT, "a member sent 3 queries per second");
+    assert!(outage["Request"].0 < 2 * 20, "the group sent 2 history requests per second");
     assert_eq!(outage.get("Refused"), None);
 }
 
@@ -98,15 +99,25 @@ fn roles_are_rarely_swapped_while_every_relay_stalls() {
     assert_eq!(world.get_connectivity(joiner).failover_count, 2);
 }
 
-#[test]
-fn device_in_many_groups_catches_up_through_relays_that_queue_pages() {
-    let mut world = World::new(3);
-    let histories: Vec<_> = (0..120).map(|seed| History::new(seed, 10)).collect();
+/// Saves 120 groups with the events that `extend_history` adds, and returns their topics and events.
+fn publish_groups(
+    world: &mut World,
+    extend_history: fn(&mut History),
+) -> (Vec<Topic>, Vec<Envelope>) {
+    let mut histories: Vec<_> = (0..120).map(|seed| History::new(seed, 0)).collect();
+    histories.iter_mut().for_each(extend_history);
     let topics: Vec<_> = histories.iter().map(|history| history.topic).collect();
     let events: Vec<_> = histories.into_iter().flat_map(|history| history.events).collect();
     let sender = world.add_device(LinkProfile::FAST, &[]);
     world.get_replica(sender).queue_uploads(&events);
     world.wait_until_saved(sender, PROMISE);
+    (topics, events)
+}
+
+#[test]
+fn device_in_many_groups_catches_up_through_relays_that_queue_pages() {
+    let mut world = World::new(3);
+    let (topics, events) = publish_groups(&mut world, |history| drop(history.add_messages(10)));
     for relay in &mut world.relays {
         // A page waits for the next heartbeat, which takes 0.8 s.
         let mut pages = Vec::new();
@@ -124,4 +135,20 @@ fn device_in_many_groups_catches_up_through_relays_that_queue_pages() {
         world.run_until(10 * PROMISE, |world| world.devices[member].replica.has_events(&events));
     println!("catch-up: {duration:?}");
     assert!(duration < PROMISE);
+}
+
+#[test]
+fn group_with_drafts_is_synced_before_the_others() {
+    for (profile, timeout_ms) in [(LinkProfile::REFERENCE, 300), (LinkProfile::SLOW, 5000)] {
+        let mut world = World::new(3);
+        let (topics, _) =
+            publish_groups(&mut world, |history| (0..20).for_each(|_| history.rotate_key()));
+        let (member, topic) = (world.add_device(profile, &topics), *topics.iter().max().unwrap());
+        world.get_replica(member).groups_with_drafts.insert(topic);
+        let duration = world.run_until(10 * PROMISE, |world| {
+            world.devices[member].replica.synced_topics.contains(&topic)
+        });
+        println!("{profile:?}: {duration:?}");
+        assert!(duration < Duration::from_millis(timeout_ms));
+    }
 }

@@ -24,6 +24,7 @@ pub struct MemoryReplica {
     pub unsaved: BTreeMap<UploadPosition, Envelope>,
     pub last_refusal: Option<Refusal>,
     pub synced_topics: BTreeSet<Topic>,
+    pub groups_with_drafts: BTreeSet<Topic>,
     pub topics: BTreeMap<Topic, TopicMode>,
     pub requests: Vec<Request>,
     pub broadcasts: Vec<Vec<u8>>,
@@ -44,6 +45,7 @@ impl MemoryReplica {
             unsaved: BTreeMap::new(),
             last_refusal: None,
             synced_topics: BTreeSet::new(),
+            groups_with_drafts: BTreeSet::new(),
             topics: BTreeMap::new(),
             requests: Vec::new(),
             broadcasts: Vec::new(),
@@ -154,6 +156,10 @@ impl Replica for MemoryReplica {
     fn set_control_synced(&mut self, topic: Topic, is_synced: bool) {
         self.synced_topics.remove(&topic);
         self.synced_topics.extend(is_synced.then_some(topic));
+    }
+
+    fn get_groups_with_drafts(&self) -> &BTreeSet<Topic> {
+        &self.groups_with_drafts
     }
 
     fn list_digests(&mut self, topic: Topic, class: Class) -> Result<Vec<(Epoch, Digest)>, Error> {

@@ -12,6 +12,9 @@ use crate::sync::Time;
 
 /// Several pages share the window, so that the link is busy while the next request travels.
 const PAGES_PER_WINDOW: usize = 4;
+/// While drafts wait on a slow link. Their queries and publishes queue behind this many comparisons,
+/// which is half a second of a 2G uplink.
+const MAX_QUERIES_WITH_DRAFTS: usize = 16;
 
 impl Reconciler {
     /// Sends the queries that fit into the window. `send` returns the request ID that it assigned.
@@ -25,7 +28,11 @@ impl Reconciler {
             if is_link_fast { self.unsettled.len().min(MAX_COUNTED_ROUNDS) } else { 0 };
         self.window.set_min_size(MIN_WINDOW + round_count * MIN_WINDOW_PER_ROUND);
         self.paused_until = self.paused_until.map(|pause| pause.filter(|time| *time > now));
-        while self.in_flight.len() < self.max_in_flight
+        let max_in_flight = match is_link_fast || self.preferred_topics.is_empty() {
+            true => self.max_in_flight,
+            false => self.max_in_flight.min(MAX_QUERIES_WITH_DRAFTS),
+        };
+        while self.in_flight.len() < max_in_flight
             && let Some(mut task) = self.take_next_task()
         {
             if let Some(rest) = task.split_off_rest(self.get_page_size(PAGES_PER_WINDOW)) {
@@ -58,14 +65,24 @@ impl Reconciler {
         let is_blocked = |task: &Task| {
             task.get_priority() == Class::Message && self.is_downloading(task.topic, Class::Control)
         };
-        let (&key, task) = self.queue.iter().find(|(_, task)| !is_blocked(task))?;
+        let get_precedence = |task: &Task| {
+            let priority = task.get_priority();
+            (priority, priority != Class::Control || !self.preferred_topics.contains(&task.topic))
+        };
+        let control_tasks = self
+            .queue
+            .iter()
+            .take_while(|(key, _)| key.0 == Class::Control && !self.preferred_topics.is_empty());
+        let (&key, task) = control_tasks
+            .min_by_key(|(_, task)| get_precedence(task))
+            .or_else(|| self.queue.iter().find(|(_, task)| !is_blocked(task)))?;
         if self.paused_until[task.get_priority() as usize].is_some() {
             return None;
         }
-        // Requests of lower priority do not count, so they cannot delay this one.
+        // Requests of lower precedence do not count, so they cannot delay this one.
         let requests = self.in_flight.values();
         let reserved_length: usize = requests
-            .filter(|request| request.task.get_priority() <= task.get_priority())
+            .filter(|request| get_precedence(&request.task) <= get_precedence(task))
             .map(|request| request.reserved_length)
             .sum();
         (reserved_length < self.window.size()).then(|| self.queue.remove(&key)).flatten()

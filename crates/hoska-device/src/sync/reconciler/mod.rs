@@ -96,6 +96,8 @@ pub(super) struct Reconciler {
     topics: BTreeMap<Topic, TopicRounds>,
     /// The rounds that were asked for and have not succeeded since.
     unsettled: BTreeSet<(Topic, Class)>,
+    /// The topics whose control events drafts wait for.
+    preferred_topics: BTreeSet<Topic>,
     /// No round starts before this time.
     next_round_time: Option<Time>,
     /// Ordered by priority, rank and age.
@@ -123,6 +125,7 @@ impl Reconciler {
             downloaded_count: 0,
             topics: BTreeMap::new(),
             unsettled: BTreeSet::new(),
+            preferred_topics: BTreeSet::new(),
             next_round_time: None,
             queue: BTreeMap::new(),
             next_sequence: 0,
@@ -341,6 +344,9 @@ impl Reconciler {
         is_publishing: impl Fn(Topic) -> bool,
         now: Time,
     ) -> Result<Vec<Report>, Error> {
+        let groups = replica.get_groups_with_drafts();
+        let inbox = (!groups.is_empty()).then(|| replica.get_inbox());
+        self.preferred_topics = groups.iter().copied().chain(inbox).collect();
         for (mut task, response) in std::mem::take(&mut self.deferred) {
             let is_valid = self.process_difference(replica, &mut task, response)?;
             self.finish_task(task, !is_valid, now);
