@@ -85,6 +85,8 @@ pub(crate) struct HolderState {
     pub is_available: bool,
     /// The partitions that the relay is home to and has caught up on.
     pub complete: PartitionSet,
+    /// The partitions that the relay is home to and of which it does not hear every other home.
+    pub degraded: PartitionSet,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -66,6 +66,8 @@ pub(crate) struct Router {
     outages: Outages,
     /// What devices have been told.
     unreachable_relays: Vec<RelayId>,
+    /// When `state.degraded` next follows `unreachable_relays`.
+    degradation_time: Option<Time>,
     /// What the holder has been told.
     substitutes: Substitutes,
     deliveries: Deliveries,
@@ -104,6 +106,7 @@ impl Router {
             are_routes_stale: true,
             outages: Outages::default(),
             unreachable_relays: Vec::new(),
+            degradation_time: None,
             substitutes: Substitutes::new(),
             deliveries: Deliveries::default(),
             under_replication: UnderReplication::default(),
@@ -296,6 +299,7 @@ impl Endpoint for Router {
         self.set_state(HolderState { is_available, ..self.state });
         self.finish_step(now);
         self.report_unreachable_relays(now);
+        self.update_degradation(now);
         self.expire_deliveries(now);
         self.advance_publishes(now);
         self.advance_queries(now);

@@ -57,7 +57,7 @@ impl Router {
                 let frame = RelayFrame::Answer {
                     request_id,
                     holder: peer.id,
-                    is_complete,
+                    is_complete: is_complete && !self.get_route(&query.request.topic).is_split(),
                     horizon,
                     answer,
                 };
@@ -143,7 +143,14 @@ impl Router {
         // Reading locally saves a hop. Otherwise connections are spread over the homes.
         let to_preference = |(index, holder): &(usize, &RouteHolder)| {
             let rotation = (index + client.connection.index as usize) % holders.len();
-            (self.is_suspect(holder.peer, now), holder.role, holder.peer.link.is_some(), rotation)
+            let is_remote = holder.peer.link.is_some();
+            (
+                self.is_suspect(holder.peer, now),
+                holder.role,
+                !holder.lacks_link,
+                is_remote,
+                rotation,
+            )
         };
         let best = holders.iter().enumerate().filter(is_candidate).min_by_key(to_preference);
         best.map(|(_, holder)| holder.peer)

@@ -6,18 +6,20 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use hoska_wire::placement::{Partition, SAVED_RECEIPT_COUNT, get_partition};
+use hoska_wire::placement::{HOME_COUNT, Partition, SAVED_RECEIPT_COUNT, get_partition};
 use hoska_wire::{RelayId, Topic};
 
 use super::Router;
 use crate::endpoint::Time;
 use crate::message::{HolderInput, Peer, ShardInput};
-use crate::protocol::PeerFrame;
+use crate::protocol::{HolderState, PeerFrame};
 use crate::topology::{Substitutes, iter_partitions};
 
 /// After this long, the earlier sources have obtained and pushed whatever a new source had when it
 /// was subscribed to, so it can take over from them. Several rounds of anti-entropy.
 const HANDOVER_TIME: Duration = Duration::from_secs(5);
+/// Edges notice a failed home within this time of each other, so none takes it for a broken link.
+const DEGRADATION_DELAY: Duration = Duration::from_millis(500);
 const MAX_TOPICS_PER_FRAME: usize = 8192;
 
 #[derive(Debug, Default)]
@@ -31,6 +33,8 @@ pub(super) struct Route {
 pub(super) struct RouteHolder {
     pub peer: Peer,
     pub role: Role,
+    /// Whether it is one of two homes that this edge hears and that do not hear each other.
+    pub lacks_link: bool,
     is_responsive: bool,
     /// When the holder joined the route in this role.
     since: Time,
@@ -59,6 +63,12 @@ impl Route {
 
     pub fn reaches_home(&self) -> bool {
         self.holders.iter().any(|holder| holder.role != Role::StandIn && holder.is_responsive)
+    }
+
+    /// Returns true if two homes depend on the third for each other's events. That one may be
+    /// dishonest, so no holder's answer is complete.
+    pub fn is_split(&self) -> bool {
+        self.holders.iter().any(|holder| holder.lacks_link)
     }
 
     fn contains(&self, peer: Peer) -> bool {
@@ -111,7 +121,13 @@ impl Router {
         let keep_or_create = |peer, role| {
             let kept = previous.iter().find(|holder| (holder.peer, holder.role) == (peer, role));
             let since = kept.map_or(now, |holder| holder.since);
-            RouteHolder { peer, role, is_responsive: self.is_responsive(peer), since }
+            RouteHolder {
+                peer,
+                role,
+                lacks_link: false,
+                is_responsive: self.is_responsive(peer),
+                since,
+            }
         };
         holders.clear();
         holders.extend(homes.filter(|(_, state)| state.is_available).map(|(peer, state)| {
@@ -121,6 +137,14 @@ impl Router {
                 if is_complete { Role::CompleteHome } else { Role::IncompleteHome },
             )
         }));
+        let is_degraded = |holder: &RouteHolder| {
+            self.find_peer(&holder.peer.id).is_some_and(|(_, it)| it.degraded.contains(partition))
+        };
+        if count_responsive(holders) == HOME_COUNT
+            && holders.iter().filter(|it| is_degraded(it)).count() > 1
+        {
+            holders.iter_mut().for_each(|holder| holder.lacks_link = is_degraded(holder));
+        }
         let stand_in_count = SAVED_RECEIPT_COUNT.saturating_sub(count_responsive(holders));
         let stand_ins = self.iter_stand_ins(partition).take(stand_in_count);
         holders.extend(stand_ins.map(|peer| keep_or_create(peer, Role::StandIn)));
@@ -146,15 +170,15 @@ impl Router {
                 continue;
             }
             // A home that stops being complete or becomes silent may have missed events just before.
+            let has_split = route.is_split() && !old_route.is_split();
             let to_max_age = |old: &RouteHolder| match route
                 .holders
                 .iter()
                 .find(|new| (new.peer, new.role) == (old.peer, old.role))
             {
                 None => Some((old.peer, Duration::MAX)),
-                Some(new) => {
-                    (old.is_responsive && !new.is_responsive).then_some((old.peer, HANDOVER_TIME))
-                }
+                Some(new) => (has_split || (old.is_responsive && !new.is_responsive))
+                    .then_some((old.peer, HANDOVER_TIME)),
             };
             for (peer, max_age) in Vec::from_iter(old_route.holders.iter().filter_map(to_max_age)) {
                 self.resync_comparers(&topics, peer, max_age, now);
@@ -215,6 +239,19 @@ impl Router {
                 self.send_to_shard(shard, ShardInput::Unreachable(relays.clone()));
             }
             self.unreachable_relays = relays;
+            self.degradation_time.get_or_insert(now + DEGRADATION_DELAY);
+        }
+    }
+
+    pub(super) fn update_degradation(&mut self, now: Time) {
+        if self.degradation_time.take_if(|time| *time <= now).is_some() {
+            let is_degraded = |partition: &Partition| {
+                let homes = self.topology.get_homes(*partition);
+                homes.contains(&self.context.id)
+                    && homes.iter().any(|id| self.unreachable_relays.contains(id))
+            };
+            let degraded = iter_partitions().filter(is_degraded).collect();
+            self.set_state(HolderState { degraded, ..self.state });
         }
     }
 
