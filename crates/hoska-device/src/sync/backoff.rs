@@ -5,6 +5,33 @@ use std::time::Duration;
 use rand::RngExt;
 use rand::rngs::StdRng;
 
+use super::Time;
+
+/// Counts failures, and forgets them after a time without another.
+pub(super) struct RecentCount {
+    count: u32,
+    last_time: Time,
+    memory: Duration,
+}
+
+impl RecentCount {
+    pub fn new(memory: Duration) -> Self {
+        Self { count: 0, last_time: Time::ZERO, memory }
+    }
+
+    pub fn increment(&mut self, now: Time) {
+        (self.count, self.last_time) = (self.get(now).saturating_add(1), now);
+    }
+
+    pub fn get(&self, now: Time) -> u32 {
+        if self.has_increased_within(self.memory, now) { self.count } else { 0 }
+    }
+
+    pub fn has_increased_within(&self, duration: Duration, now: Time) -> bool {
+        self.count > 0 && now < self.last_time + duration
+    }
+}
+
 /// A delay that doubles with each failure.
 pub(super) struct Backoff {
     pub initial: Duration,

@@ -11,7 +11,7 @@ use rand::RngExt;
 use rand::rngs::StdRng;
 
 use super::Time;
-use super::backoff::{Backoff, draw_retry_delay};
+use super::backoff::{Backoff, RecentCount, draw_retry_delay};
 
 const RANK_CONTEXT: &str = "hoska v1 edge rank";
 
@@ -30,14 +30,16 @@ const CHURN_BACKOFF: Backoff =
 /// Losing the edge and the standby once is not churn.
 const TOLERATED_LOSS_COUNT: u32 = 2;
 /// Lost connections are forgotten after this long without another.
-const CALM_TIME: Duration = Duration::from_secs(30);
+const LOSS_MEMORY: Duration = Duration::from_secs(30);
 /// Spreads the handshakes of the devices that have lost the same relay and still have an edge. It
 /// leaves time to notice within ten seconds what that edge omits.
-const REPLACEMENT_DELAY: Range<Duration> = Duration::from_secs(1)..Duration::from_secs(4);
+const REPLACEMENT_DELAY: Range<Duration> = Duration::from_millis(500)..Duration::from_secs(3);
 /// The longest delay of the first standby, without which an edge's omissions go unnoticed.
 const MAX_FIRST_STANDBY_DELAY: Duration = Duration::from_secs(2);
 /// An attempt that takes longer than this is joined by one to the next relay.
-const ATTEMPT_STAGGER: Duration = Duration::from_secs(1);
+const ATTEMPT_STAGGER: Duration = Duration::from_millis(500);
+/// Replaces it once a relay has accepted an attempt, which then costs that relay a handshake.
+const QUEUED_ATTEMPT_STAGGER: Duration = Duration::from_secs(1);
 /// The whole fleet dials the relays that are reported unreachable. This leaves time to catch up
 /// within ten seconds at one that returns on another side of a partition.
 const LISTENER_ATTEMPT_INTERVAL: Duration = Duration::from_secs(6);
@@ -78,8 +80,8 @@ pub(super) struct Dialer {
     failure_count: u32,
     /// Those of them that a relay had accepted.
     shed_count: u32,
-    /// Connections lost or demoted recently, and when the last one was.
-    losses: (u32, Time),
+    /// Connections lost or demoted recently.
+    losses: RecentCount,
     rng: StdRng,
 }
 
@@ -93,7 +95,7 @@ impl Dialer {
             relaxed_time: Time::ZERO,
             failure_count: 0,
             shed_count: 0,
-            losses: (0, Time::ZERO),
+            losses: RecentCount::new(LOSS_MEMORY),
             rng,
         }
     }
@@ -130,7 +132,10 @@ impl Dialer {
             }
             Need::Relaxed => (self.urgent_time.max(self.relaxed_time), 2 * queued_count),
         };
-        let stagger = ATTEMPT_STAGGER * (1 << doubling_count.min(6));
+        let stagger = match queued_count {
+            0 => ATTEMPT_STAGGER,
+            _ => QUEUED_ATTEMPT_STAGGER * (1 << doubling_count.min(6)),
+        };
         let earliest =
             now.max(time).max(self.last_attempt_time.map_or(now, |start| start + stagger));
         let candidates = self.candidates.iter().filter(|candidate| is_usable(&candidate.entry));
@@ -187,23 +192,24 @@ impl Dialer {
 
     /// Records that a connection which had worked was lost or demoted.
     pub fn record_loss(&mut self, now: Time) {
-        self.losses = (self.count_losses(now).saturating_add(1), now);
+        self.losses.increment(now);
         if self.relaxed_time <= now {
             self.relaxed_time = now + self.rng.random_range(REPLACEMENT_DELAY);
         }
-        if let Some(excess_count) = self.losses.0.checked_sub(TOLERATED_LOSS_COUNT + 1) {
+        if let Some(excess_count) = self.losses.get(now).checked_sub(TOLERATED_LOSS_COUNT + 1) {
             self.urgent_time = now + CHURN_BACKOFF.draw_delay(excess_count, &mut self.rng);
         }
+    }
+
+    /// Returns whether relays have repeatedly accepted and dropped this device's latest attempts.
+    pub fn is_shed(&self) -> bool {
+        self.shed_count > 1
     }
 
     /// Returns by how much to multiply the timeouts that discard work: from 1, to 3 for a device
     /// that keeps losing connections.
     pub fn get_timeout_factor(&self, now: Time) -> u32 {
-        1 + self.count_losses(now).saturating_sub(1).min(4) / 2
-    }
-
-    fn count_losses(&self, now: Time) -> u32 {
-        if now < self.losses.1 + CALM_TIME { self.losses.0 } else { 0 }
+        1 + self.losses.get(now).saturating_sub(1).min(4) / 2
     }
 
     /// Excludes `relay` for its backoff, and for the delay that it has asked for.

@@ -13,6 +13,8 @@ use super::Time;
 const MIN_TOLERANCE: Duration = Duration::from_millis(500);
 /// Leaves time for a failover and a catch-up within the ten-second promise.
 const MAX_TOLERANCE: Duration = Duration::from_secs(3);
+/// The longest time from the last byte until a link counts as silent, apart from one round trip.
+const MAX_SILENCE: Duration = Duration::from_secs(5);
 /// A late heartbeat raises the tolerance for this long.
 const LATENESS_MEMORY: Duration = Duration::from_secs(60);
 /// Pages take less than this. A single large event on a slow link can take any time.
@@ -125,14 +127,20 @@ impl Link {
         self.send(&DeviceFrame::Heartbeat { interval_ms: interval.as_millis() as u32 });
     }
 
-    /// Sends one frame per silence. A relay that has restarted after a power loss answers it with a
-    /// reset, and can then be dialed again.
-    pub fn probe_if_silent(&mut self, now: Time) {
-        if let (Some(interval), None) = (self.heartbeat_interval, self.response_time)
-            && !self.is_responsive(now)
+    /// Sends one heartbeat request per silence. A relay that has restarted after a power loss answers
+    /// it with a reset, and can then be dialed again.
+    pub fn ping_if_due(&mut self, now: Time) {
+        if let Some((interval, time)) = self.heartbeat_interval.zip(self.get_ping_time())
+            && now >= time
         {
             self.request_heartbeats(interval, now);
         }
+    }
+
+    /// A high tolerance makes the request early, so that it overlaps a long heartbeat interval.
+    pub fn get_ping_time(&self) -> Option<Time> {
+        let latest_time = self.last_progress + MAX_SILENCE - self.get_tolerance();
+        self.response_time.is_none().then(|| self.get_silence_time().min(latest_time))
     }
 
     pub fn record_lateness(&mut self, lateness: Duration, now: Time) {
@@ -168,15 +176,24 @@ impl Link {
         Ok(frames)
     }
 
-    /// Returns by how much the relay may be late before it is presumed to have failed.
+    /// Returns the tolerance of a link whose heartbeats have been on time.
+    pub fn get_base_tolerance(&self) -> Duration {
+        (self.round_trip * 3).clamp(MIN_TOLERANCE, MAX_TOLERANCE)
+    }
+
+    /// Returns by how much a heartbeat may be late before the relay is presumed to have failed.
     pub fn get_tolerance(&self) -> Duration {
-        (self.round_trip * 3).max(self.peak_lateness.0 * 2).clamp(MIN_TOLERANCE, MAX_TOLERANCE)
+        (self.peak_lateness.0 * 2).clamp(self.get_base_tolerance(), MAX_TOLERANCE)
     }
 
     /// Returns when the next heartbeat is due if nothing else arrives.
     pub fn get_heartbeat_time(&self) -> Time {
         self.response_time
             .unwrap_or(self.last_progress + self.heartbeat_interval.unwrap_or_default())
+    }
+
+    pub fn reaches_relay(&self, relay: &RelayId) -> bool {
+        !self.unreachable_relays.contains(relay)
     }
 
     pub fn is_fast(&self) -> bool {

@@ -12,7 +12,7 @@ use crate::endpoint::Time;
 
 /// This many outages in a row are reported at once.
 const TOLERATED_OUTAGE_COUNT: u32 = 2;
-const FLAPPING_DELAY: Duration = Duration::from_secs(4);
+const FLAPPING_DELAY: Duration = Duration::from_secs(2);
 /// The outages of a relay are forgotten once it has been reachable for this long.
 const OUTAGE_MEMORY: Duration = Duration::from_secs(30);
 
@@ -56,11 +56,11 @@ mod tests {
     fn third_outage_in_a_row_is_reported_only_if_it_lasts() {
         let (mut outages, id) = (Outages::default(), SigningKey::from_seed(&[1; 32]).public_key());
         let is_reported = |second: &u64| {
-            let relays = matches!(second, 0 | 2 | 4 | 6..=11 | 50).then_some(id);
+            let relays = matches!(second, 0 | 2 | 4 | 6..=9 | 50).then_some(id);
             !outages
                 .select_reported(Vec::from_iter(relays), Duration::from_secs(*second))
                 .is_empty()
         };
-        assert_eq!(Vec::from_iter((0..60).filter(is_reported)), [0, 2, 10, 11, 50]);
+        assert_eq!(Vec::from_iter((0..60).filter(is_reported)), [0, 2, 8, 9, 50]);
     }
 }

@@ -1,9 +1,10 @@
 //! Follows each round of the edge with an independent one through every auditor.
 
 use hoska_wire::frame::Holder;
-use hoska_wire::{Class, Topic};
+use hoska_wire::{Class, RelayId, Topic};
 
 use super::Client;
+use crate::sync::links::Links;
 use crate::sync::reconciler::{HolderPreference, UploadPolicy};
 use crate::sync::{ConnectionId, Time};
 
@@ -45,21 +46,42 @@ impl Client {
             return;
         };
         let first_holder = edge.reconciler.get_last_holder(topic, class);
-        if first_holder == Some(auditor_relay) && self.links.standby() == Some(auditor.connection) {
-            let preferred = vec![Holder::Except(auditor_relay)];
-            let holders = HolderPreference { preferred, avoided: vec![auditor_relay] };
-            if edge.reconciler.prefer_holders(topic, class, holders) {
-                edge.reconciler.schedule_rounds(topic, &[class], policy, now);
-            }
+        if self.links.standby() == Some(auditor.connection)
+            && let Some(holder) = first_holder
+            && let Some(holders) = redirect_edge(&self.links, topic, holder, auditor_relay)
+            && edge.reconciler.prefer_holders(topic, class, holders)
+        {
+            edge.reconciler.schedule_rounds(topic, &[class], policy, now);
         }
         let mut homes = self.links.list_reachable_homes(auditor.connection, topic);
         auditor.reconciler.set_polled(topic, homes.is_empty());
         homes.retain(|home| *home != edge_relay);
-        homes.sort_by_key(|home| (Some(*home) == first_holder, *home != auditor_relay));
+        let is_cut = |home: &RelayId| self.links.is_cut_home(home);
+        homes.sort_by_key(|it| (!is_cut(it), Some(*it) == first_holder, *it != auditor_relay));
+        // One of two cut homes may be dishonest, so both are asked.
+        let insufficient_home = homes.get(1).is_some_and(is_cut).then(|| homes[0]);
         let preferred = homes.into_iter().map(Holder::Exactly).collect();
-        let avoided = first_holder.into_iter().chain([edge_relay]).collect();
+        let avoided =
+            [first_holder, Some(edge_relay), insufficient_home].into_iter().flatten().collect();
         let holders = HolderPreference { preferred, avoided };
         auditor.reconciler.prefer_holders(topic, class, holders);
         auditor.reconciler.schedule_rounds(topic, &[class], policy, now);
     }
+}
+
+/// Returns where the edge must compare instead, if its round at `holder` is not sufficient.
+fn redirect_edge(
+    links: &Links,
+    topic: Topic,
+    holder: RelayId,
+    standby: RelayId,
+) -> Option<HolderPreference> {
+    let mut cut_homes = links.list_reachable_homes(links.edge()?, topic);
+    cut_homes.retain(|home| links.is_cut_home(home) && *home != standby);
+    let preferred = match cut_homes.first() {
+        Some(home) if !cut_homes.contains(&holder) => Holder::Exactly(*home),
+        None if holder == standby => Holder::Except(standby),
+        _ => return None,
+    };
+    Some(HolderPreference { preferred: vec![preferred], avoided: vec![standby] })
 }

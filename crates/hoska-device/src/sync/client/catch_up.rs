@@ -114,7 +114,9 @@ impl Client {
                 let other = if is_edge { self.links.standby() } else { Some(edge.connection) };
                 other.into_iter().for_each(|other| self.start_fetch(other, topic, fetch.clone()));
             }
-            Report::Recovered if is_standby && self.is_caught_up => {
+            Report::Recovered
+                if is_standby && self.is_caught_up && !self.links.is_edge_late(now) =>
+            {
                 self.links.suspect_edge("edge did not deliver an announced event", now);
             }
             Report::Recovered => {}

@@ -129,7 +129,6 @@ impl Client {
         }
         self.store_retry_time = self.store_retry_time.filter(|time| *time > now);
         self.expire_queries(now);
-        self.follow_link_failure(now);
         self.links.advance(now);
         let is_receiving = !self.arrivals.is_empty();
         if is_receiving {
@@ -208,7 +207,6 @@ impl Client {
         while let Some(directory) = self.directories.last() {
             if replica.update_directory(directory.clone())? {
                 self.links.adopt_directory(replica.get_network());
-                self.recheck.link_failure = None;
                 self.history.invalidate_outages();
             }
             self.directories.pop();

@@ -28,8 +28,7 @@ impl Client {
         replica: &mut impl Replica,
         now: Time,
     ) -> Result<(), Error> {
-        let edge = self.links.edge().and_then(|connection| self.links.get(connection));
-        let grace_period = edge.map(|link| link.get_tolerance() * 3 / 2).unwrap_or_default();
+        let grace_period = self.links.get_request_tolerance(now) * 3 / 2;
         for omission in
             self.audit.find_omissions(replica, grace_period.min(MAX_GRACE_PERIOD), now)?
         {

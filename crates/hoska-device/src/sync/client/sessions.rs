@@ -39,7 +39,6 @@ impl Client {
         }
         let changes = self.subscriptions.replace_interests(replica.list_topics()?);
         self.has_new_interests = false;
-        self.recheck.link_failure = None;
         self.history.invalidate_outages();
         for old in changes.iter().filter_map(|(old, _)| old.as_ref()) {
             if !self.subscriptions.is_subscribed(old.topic) {
@@ -77,7 +76,7 @@ impl Client {
             self.sessions.edge =
                 self.links.edge().map(|id| self.start_session(id, SubscriptionMode::Deliver, now));
             self.publisher.handle_new_edge(&self.links);
-            self.recheck.last_audit_time = now;
+            self.recheck.extend_audit_deadline(now);
         }
         self.sessions
             .auditors

@@ -135,7 +135,7 @@ impl History {
             let has_retention = links.directory().retention_seconds.is_some();
             let first_requested_epoch = if has_retention { recent_epoch } else { first_epoch };
             // The members that were connected all get here at once, and lack little.
-            let max_delay = if is_caught_up { REQUEST_INTERVAL } else { Duration::ZERO };
+            let max_delay = if is_caught_up { MAX_REQUEST_JITTER } else { Duration::ZERO };
             let request_time = now + self.rng.random_range(Duration::ZERO..=max_delay);
             self.outages.insert(
                 topic,

@@ -45,8 +45,12 @@ impl Links {
         }
     }
 
-    /// Counts the handshakes that relays have accepted and not finished, which suggest overload.
-    pub fn count_queued_handshakes(&self) -> usize {
+    /// Returns whether relays delay or drop the handshakes that they have accepted.
+    pub fn are_relays_busy(&self) -> bool {
+        self.count_queued_handshakes() > 0 || self.dialer.is_shed()
+    }
+
+    fn count_queued_handshakes(&self) -> usize {
         self.links.values().filter(|link| link.phase == Phase::Accepted).count()
     }
 
@@ -65,15 +69,16 @@ impl Links {
     }
 
     pub(super) fn select_attempt(&self, now: Time) -> Option<(&RelayEntry, Time)> {
+        let need = self.find_need(now)?;
         let has_edge = self.edge.is_some_and(|edge| self.links[&edge].is_responsive(now));
         let is_usable = |entry: &RelayEntry| {
             let mut links = self.links.iter().filter(|(_, link)| link.relay == entry.id);
             links.all(|(connection, _)| self.direct_expiries.contains_key(connection))
                 && (!entry.is_draining || !has_edge)
-                && (self.lacks_two_routes(&entry.id, None, now) || !self.has_working_standby(now))
+                && (need != Need::Listener || self.needs_listener(&entry.id, now))
         };
         let queued_count = self.count_queued_handshakes();
-        self.dialer.select_relay(self.find_need(now)?, queued_count, is_usable, now)
+        self.dialer.select_relay(need, queued_count, is_usable, now)
     }
 
     pub(super) fn replace_standby(&mut self, connection: ConnectionId, now: Time) {
@@ -88,7 +93,10 @@ impl Links {
     /// standby is replaced in two steps.
     fn find_need(&self, now: Time) -> Option<Need> {
         if self.has_working_standby(now) {
-            self.needs_listener(now).then_some(Need::Listener)
+            let has_reports = self.iter_reported_relays().next().is_some();
+            let mut relays = self.directory.relays.iter();
+            (has_reports && relays.any(|entry| self.needs_listener(&entry.id, now)))
+                .then_some(Need::Listener)
         } else if self.is_healthy(self.edge, now) && !self.is_partitioned(self.edge) {
             Some(Need::Relaxed)
         } else {

@@ -12,7 +12,9 @@ const MIN_PROBE_GRACE: Duration = Duration::from_millis(100);
 const WELCOME_TIMEOUT: Duration = Duration::from_secs(3);
 /// Failovers from an edge that still responds are this far apart, so that they cannot oscillate.
 const SUSPICION_INTERVAL: Duration = Duration::from_secs(10);
-const STALL_MEMORY: Duration = Duration::from_secs(60);
+const MAX_REQUEST_TOLERANCE: Duration = Duration::from_secs(2);
+/// Failovers within this time suggest that every relay is overloaded, so they raise the timeouts.
+pub(super) const FAILOVER_MEMORY: Duration = Duration::from_secs(60);
 const REPEATED_STALL_FACTOR: u32 = 4;
 
 /// A test of whether the edge is silent or the device's own link is.
@@ -30,17 +32,31 @@ impl Links {
         let is_split = self.is_partitioned(self.edge)
             && self.is_partitioned(self.standby)
             && get_unreachable(self.edge) != get_unreachable(self.standby);
-        if !is_split && now >= self.next_suspicion_time && self.is_healthy(self.standby, now) {
-            self.next_suspicion_time = now + SUSPICION_INTERVAL;
+        let is_too_soon = self.suspicions.has_increased_within(SUSPICION_INTERVAL, now);
+        if !is_split && !is_too_soon && self.is_healthy(self.standby, now) {
+            self.suspicions.increment(now);
             self.swap_roles(reason, now);
         }
+    }
+
+    /// Returns by how much the edge may be late with a delivery or a receipt. Late heartbeats do not
+    /// raise it, because an earlier outage would then excuse an edge that omits events.
+    pub fn get_request_tolerance(&self, now: Time) -> Duration {
+        let tolerance = self.edge.map_or(Duration::ZERO, |id| self.links[&id].get_base_tolerance());
+        (tolerance * (1 << self.suspicions.get(now).min(2))).min(MAX_REQUEST_TOLERANCE)
+    }
+
+    /// Returns whether the edge's heartbeat is overdue, in which case its tolerance decides.
+    pub fn is_edge_late(&self, now: Time) -> bool {
+        let edge = self.edge.map(|id| &self.links[&id]);
+        edge.is_some_and(|it| now > it.get_heartbeat_time() + it.get_base_tolerance() / 2)
     }
 
     /// Returns by how much to multiply the edge's query timeout. If the standby has stalled too,
     /// both are probably overloaded, and each swap discards the answers in flight.
     pub fn get_stall_factor(&self, now: Time) -> u32 {
         match self.last_stall {
-            Some((id, time)) if Some(id) == self.standby && now < time + STALL_MEMORY => {
+            Some((id, time)) if Some(id) == self.standby && now < time + FAILOVER_MEMORY => {
                 REPEATED_STALL_FACTOR
             }
             _ => self.dialer.get_timeout_factor(now),

@@ -26,46 +26,19 @@ impl Links {
         self.listener_expiries.keys().copied()
     }
 
-    /// Returns the edge, the standby and a third relay, if only one of the two reaches that.
-    pub fn find_link_failure(&self, now: Time) -> Option<[RelayId; 3]> {
-        let [edge, standby] = [self.edge?, self.standby?].map(|id| &self.links[&id]);
-        let is_working =
-            [edge, standby].iter().all(|it| it.phase == Phase::Welcomed && it.is_responsive(now));
-        match (&edge.unreachable_relays[..], &standby.unreachable_relays[..]) {
-            (&[relay], []) | ([], &[relay]) if is_working => {
-                Some([edge.relay, standby.relay, relay])
-            }
-            _ => None,
-        }
-    }
-
-    /// Returns the edge and the standby, if each reports that it does not reach the other.
-    pub fn find_separated_relays(&self) -> Option<[RelayId; 2]> {
-        let [edge, standby] = [self.edge?, self.standby?].map(|id| &self.links[&id]);
-        (edge.unreachable_relays == [standby.relay] && standby.unreachable_relays == [edge.relay])
-            .then_some([edge.relay, standby.relay])
-    }
-
-    pub(super) fn needs_listener(&self, now: Time) -> bool {
-        let is_connected = |relay: &RelayId| {
-            self.edge
-                .into_iter()
-                .chain(self.iter_auditors())
-                .any(|id| self.links[&id].relay == *relay)
-        };
-        let mut relays = self.directory.relays.iter().map(|entry| &entry.id);
-        (self.needs_third_home
+    /// Returns whether `relay` may have events that fewer than two connections would hear of.
+    pub(super) fn needs_listener(&self, relay: &RelayId, now: Time) -> bool {
+        (self.is_cut_home(relay)
             || self.is_partitioned(self.edge)
             || self.is_partitioned(self.standby))
             && self.listener_expiries.len() < MAX_LISTENER_COUNT
-            && relays.any(|relay| !is_connected(relay) && self.lacks_two_routes(relay, None, now))
+            && self.iter_subscribed().all(|(_, link)| link.relay != *relay)
+            && self.lacks_two_routes(relay, None, now)
     }
 
     /// Makes a new connection a listener, or closes it if that is no longer needed.
     pub(super) fn add_listener(&mut self, connection: ConnectionId, now: Time) {
-        if self.needs_listener(now)
-            && self.lacks_two_routes(&self.links[&connection].relay, None, now)
-        {
+        if self.needs_listener(&self.links[&connection].relay, now) {
             self.listener_expiries.insert(connection, now + LISTENER_LINGER);
         } else {
             self.remove_link(connection);

@@ -13,7 +13,9 @@ use hoska_wire::signature::Signature;
 use hoska_wire::{Directory, Network, RelayEntry, RelayId, Topic, codec};
 use rand::rngs::StdRng;
 
-use self::failover::Probe;
+use self::failover::{FAILOVER_MEMORY, Probe};
+use self::routes::CutHomes;
+use super::backoff::RecentCount;
 use super::dialer::Dialer;
 use super::link::{Link, Phase};
 use super::{ConnectionId, Time, Transport};
@@ -28,8 +30,6 @@ const QUEUED_HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(40);
 
 pub(super) struct Links {
     pub is_offline: bool,
-    /// Whether the relays of [`Self::find_link_failure`] are the homes of a subscribed topic.
-    pub needs_third_home: bool,
     pub failover_count: u64,
     /// How long input has recently waited for this device to read it.
     pub local_delay: Duration,
@@ -43,10 +43,12 @@ pub(super) struct Links {
     /// Connections to a topic's homes for publishing, each with the time at which it is closed.
     direct_expiries: BTreeMap<ConnectionId, Time>,
     probe: Option<Probe>,
+    cut_homes: CutHomes,
     directory: Directory,
     dialer: Dialer,
     credential_signature: Signature,
-    next_suspicion_time: Time,
+    /// The failovers from an edge that still responded.
+    suspicions: RecentCount,
     /// The edge that was last demoted for not answering queries, and when.
     last_stall: Option<(ConnectionId, Time)>,
     next_id: u64,
@@ -60,7 +62,6 @@ impl Links {
     pub fn new(network: &Network, inbox: Topic, rng: StdRng) -> Self {
         let mut links = Self {
             is_offline: false,
-            needs_third_home: false,
             failover_count: 0,
             local_delay: Duration::ZERO,
             sent_bytes: 0,
@@ -71,10 +72,11 @@ impl Links {
             listener_expiries: BTreeMap::new(),
             direct_expiries: BTreeMap::new(),
             probe: None,
+            cut_homes: CutHomes::default(),
             directory: Directory::default(),
             dialer: Dialer::new(inbox, rng),
             credential_signature: network.credential.signature,
-            next_suspicion_time: Time::ZERO,
+            suspicions: RecentCount::new(FAILOVER_MEMORY),
             last_stall: None,
             next_id: 0,
             opened: Vec::new(),
@@ -170,7 +172,7 @@ impl Links {
         }
         self.supervise_listeners(now);
         self.supervise_edge(now);
-        self.links.values_mut().for_each(|link| link.probe_if_silent(now));
+        self.links.values_mut().for_each(|link| link.ping_if_due(now));
         let expired: Vec<_> = self.iter_expiries(now).filter(|(_, time)| now >= *time).collect();
         for (connection, _) in expired {
             if self.direct_expiries.contains_key(&connection) {
@@ -187,12 +189,16 @@ impl Links {
         if self.is_offline {
             return None;
         }
-        let roles = self.edge.iter().chain(&self.standby);
-        let silences = roles.map(|connection| self.links[connection].get_silence_time());
-        let supervision =
-            [self.get_probe_time(), self.get_failover_time(), self.get_welcome_deadline()];
+        let links = self.edge.iter().chain(&self.standby).map(|id| &self.links[id]);
+        let silences = links.flat_map(|link| [link.get_ping_time(), Some(link.get_silence_time())]);
+        let supervision = [
+            self.get_probe_time(),
+            self.get_failover_time(),
+            self.get_welcome_deadline(),
+            self.cut_homes.update_time,
+        ];
         let attempt = self.select_attempt(now);
-        (silences.chain(supervision.into_iter().flatten()).filter(|time| *time > now))
+        (silences.chain(supervision).flatten().filter(|time| *time > now))
             .chain(self.iter_expiries(now).map(|(_, time)| time))
             .chain(attempt.map(|(_, time)| time))
             .min()

@@ -287,11 +287,9 @@ impl Publisher {
     fn send_batch(&mut self, links: &mut Links, key: BatchKey, now: Time) {
         let queued_length = self.table.sum_in_flight(Lane::Bulk);
         let edge = links.edge().and_then(|edge| links.get(edge));
-        let (round_trip, tolerance) = edge
-            .map(|link| {
-                (link.round_trip.min(MAX_ROUND_TRIP) + links.local_delay, link.get_tolerance())
-            })
-            .unwrap_or_default();
+        let round_trip = edge
+            .map_or(Duration::ZERO, |link| link.round_trip.min(MAX_ROUND_TRIP) + links.local_delay);
+        let tolerance = links.get_request_tolerance(now);
         let Some(batch) = self.table.get_mut(key) else { return };
         let connection = match batch.attempt % ROUTE_COUNT {
             0 => links.edge(),
