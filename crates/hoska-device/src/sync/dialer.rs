@@ -190,12 +190,16 @@ impl Dialer {
         self.failure_count = self.failure_count.saturating_add(1);
     }
 
-    /// Records that a connection which had worked was lost or demoted.
-    pub fn record_loss(&mut self, now: Time) {
-        self.losses.increment(now);
+    /// Delays the next standby after a failure that other devices have noticed at the same time.
+    pub fn delay_replacement(&mut self, now: Time) {
         if self.relaxed_time <= now {
             self.relaxed_time = now + self.rng.random_range(REPLACEMENT_DELAY);
         }
+    }
+
+    /// Records that a connection which had worked was lost or demoted.
+    pub fn record_loss(&mut self, now: Time) {
+        self.losses.increment(now);
         if let Some(excess_count) = self.losses.get(now).checked_sub(TOLERATED_LOSS_COUNT + 1) {
             self.urgent_time = now + CHURN_BACKOFF.draw_delay(excess_count, &mut self.rng);
         }

@@ -129,18 +129,21 @@ impl Link {
 
     /// Sends one heartbeat request per silence. A relay that has restarted after a power loss answers
     /// it with a reset, and can then be dialed again.
-    pub fn ping_if_due(&mut self, now: Time) {
-        if let Some((interval, time)) = self.heartbeat_interval.zip(self.get_ping_time())
-            && now >= time
-        {
+    pub fn send_ping(&mut self, now: Time) {
+        if let Some(interval) = self.heartbeat_interval.filter(|_| !self.is_pinged()) {
             self.request_heartbeats(interval, now);
         }
+    }
+
+    /// Returns whether nothing has arrived since a heartbeat was requested.
+    pub fn is_pinged(&self) -> bool {
+        self.response_time.is_some()
     }
 
     /// A high tolerance makes the request early, so that it overlaps a long heartbeat interval.
     pub fn get_ping_time(&self) -> Option<Time> {
         let latest_time = self.last_progress + MAX_SILENCE - self.get_tolerance();
-        self.response_time.is_none().then(|| self.get_silence_time().min(latest_time))
+        (!self.is_pinged()).then(|| self.get_silence_time().min(latest_time))
     }
 
     pub fn record_lateness(&mut self, lateness: Duration, now: Time) {

@@ -41,6 +41,10 @@ impl Sessions {
         self.edge.iter_mut().chain(&mut self.auditors)
     }
 
+    pub fn has_auditor(&self, connection: ConnectionId) -> bool {
+        self.auditors.iter().any(|session| session.connection == connection)
+    }
+
     pub fn find_mut(&mut self, connection: ConnectionId) -> Option<&mut Session> {
         self.iter_mut().find(|session| session.connection == connection)
     }

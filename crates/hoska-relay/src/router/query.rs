@@ -57,7 +57,8 @@ impl Router {
                 let frame = RelayFrame::Answer {
                     request_id,
                     holder: peer.id,
-                    is_complete: is_complete && !self.get_route(&query.request.topic).is_split(),
+                    is_complete: is_complete
+                        && !self.get_route(&query.request.topic).depends_on_one_home(),
                     horizon,
                     answer,
                 };

@@ -65,9 +65,13 @@ impl Route {
         self.holders.iter().any(|holder| holder.role != Role::StandIn && holder.is_responsive)
     }
 
-    /// Returns true if two homes depend on the third for each other's events. That one may be
-    /// dishonest, so no holder's answer is complete.
-    pub fn is_split(&self) -> bool {
+    /// Returns true if the other holders depend on one home for each other's events. That one may
+    /// be dishonest, so no answer counts as complete.
+    pub fn depends_on_one_home(&self) -> bool {
+        self.is_split() || self.holders.iter().any(|holder| holder.role == Role::StandIn)
+    }
+
+    fn is_split(&self) -> bool {
         self.holders.iter().any(|holder| holder.lacks_link)
     }
 

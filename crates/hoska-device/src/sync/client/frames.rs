@@ -28,9 +28,7 @@ impl Client {
         match (frame, self.sessions.find_mut(connection)) {
             (RelayFrame::Welcome, _) => self.links.handle_welcome(connection, now),
             (RelayFrame::Unreachable(relays), _) => {
-                if let Some(link) = self.links.get_mut(connection) {
-                    link.unreachable_relays = relays;
-                }
+                self.links.handle_unreachable(connection, relays, now)
             }
             (RelayFrame::DirectoryRequest, _) => {
                 if let Some(link) = self.links.get_mut(connection)

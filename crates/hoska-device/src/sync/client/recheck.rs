@@ -75,8 +75,10 @@ impl Client {
         let topic_count = self.subscriptions.iter_subscribed().count() as u32;
         recheck.audit_deadline = now + AUDIT_TIMEOUT.max(MIN_INTERVAL_PER_TOPIC * topic_count);
         for topic in self.subscriptions.iter_subscribed() {
+            let has_choice = self.links.list_reachable_homes(edge.connection, topic).len() > 1;
             for class in SYNCED_CLASSES {
-                let first_holder = edge.reconciler.get_last_holder(topic, class);
+                let first_holder =
+                    edge.reconciler.get_last_holder(topic, class).filter(|_| has_choice);
                 let preferred = first_holder.map(Holder::Except).into_iter().collect();
                 let holders = HolderPreference { preferred, avoided: Vec::new() };
                 edge.reconciler.prefer_holders(topic, class, holders);

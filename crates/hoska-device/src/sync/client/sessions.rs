@@ -63,28 +63,12 @@ impl Client {
             self.publisher.handle_closed(connection, now);
         }
         if self.sessions.edge.as_ref().map(|session| session.connection) != self.links.edge() {
-            // An auditor has been subscribed all along, so its promotion leaves the device synced.
-            if self
-                .sessions
-                .auditors
-                .iter()
-                .all(|session| Some(session.connection) != self.links.edge())
-            {
-                self.mark_unsynced(replica);
-            }
-            self.is_caught_up = false;
-            self.sessions.edge =
-                self.links.edge().map(|id| self.start_session(id, SubscriptionMode::Deliver, now));
-            self.publisher.handle_new_edge(&self.links);
-            self.recheck.extend_audit_deadline(now);
+            self.replace_edge_session(replica, now);
         }
-        self.sessions
-            .auditors
-            .retain(|session| self.links.iter_auditors().any(|id| id == session.connection));
-        let is_new = |id: &ConnectionId| {
-            self.sessions.auditors.iter().all(|session| session.connection != *id)
-        };
-        for connection in self.links.iter_auditors().filter(is_new).collect::<Vec<_>>() {
+        let (links, sessions) = (&self.links, &mut self.sessions);
+        sessions.auditors.retain(|it| links.iter_auditors().any(|id| id == it.connection));
+        let new_auditors = links.iter_auditors().filter(|id| !sessions.has_auditor(*id));
+        for connection in Vec::from_iter(new_auditors) {
             let session = self.start_session(connection, SubscriptionMode::Audit, now);
             self.sessions.auditors.push(session);
             if Some(connection) == self.links.standby() {
@@ -94,6 +78,25 @@ impl Client {
                 self.schedule_audits(connection, topic, now);
             }
         }
+    }
+
+    fn replace_edge_session(&mut self, replica: &mut impl Replica, now: Time) {
+        // An auditor has been subscribed all along, so its promotion leaves the device synced.
+        if !self.links.edge().is_some_and(|edge| self.sessions.has_auditor(edge)) {
+            self.mark_unsynced(replica);
+        }
+        self.is_caught_up = false;
+        self.sessions.edge = self.links.edge().map(|connection| {
+            let mut edge = self.start_session(connection, SubscriptionMode::Deliver, now);
+            // Its first round confirms the gaps that earlier sessions have found at their holders.
+            for (topic, class) in self.sessions.iter().flat_map(|it| it.reconciler.iter_surpluses())
+            {
+                edge.reconciler.schedule_rounds(topic, &[class], UploadPolicy::IfComplete, now);
+            }
+            edge
+        });
+        self.publisher.handle_new_edge(&self.links);
+        self.recheck.extend_audit_deadline(now);
     }
 
     fn start_session(

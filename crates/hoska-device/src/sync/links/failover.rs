@@ -143,6 +143,7 @@ impl Links {
         (self.standby, self.probe) = (Some(edge), None);
         self.promote_link(standby, now);
         self.dialer.record_loss(now);
+        self.dialer.delay_replacement(now);
     }
 
     pub(super) fn promote_link(&mut self, connection: ConnectionId, now: Time) {

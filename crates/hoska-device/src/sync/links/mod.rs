@@ -172,7 +172,8 @@ impl Links {
         }
         self.supervise_listeners(now);
         self.supervise_edge(now);
-        self.links.values_mut().for_each(|link| link.ping_if_due(now));
+        let is_ping_due = |link: &&mut Link| link.get_ping_time().is_some_and(|time| now >= time);
+        self.links.values_mut().filter(is_ping_due).for_each(|link| link.send_ping(now));
         let expired: Vec<_> = self.iter_expiries(now).filter(|(_, time)| now >= *time).collect();
         for (connection, _) in expired {
             if self.direct_expiries.contains_key(&connection) {
@@ -256,16 +257,21 @@ impl Links {
         retry_after_ms: Option<u32>,
         now: Time,
     ) {
-        let Some(&Link { relay, phase, started_at, .. }) = self.links.get(&connection) else {
-            return;
-        };
+        let Some(link) = self.links.get(&connection) else { return };
+        let (&Link { relay, phase, started_at, .. }, is_pinged) = (link, link.is_pinged());
         tracing::debug!(%relay, reason, "closing a relay connection");
         self.last_error = Some(format!("relay {relay}: {reason}"));
         self.dialer.exclude_relay(relay, retry_after_ms, now);
         match phase {
             _ if self.direct_expiries.contains_key(&connection) => {}
             Phase::Welcomed if self.listener_expiries.contains_key(&connection) => {}
-            Phase::Welcomed => self.dialer.record_loss(now),
+            Phase::Welcomed => {
+                self.dialer.record_loss(now);
+                // The phases of their heartbeats have already spread the devices that had to ask.
+                if !is_pinged {
+                    self.dialer.delay_replacement(now);
+                }
+            }
             _ => self.dialer.record_failure(relay, started_at, phase != Phase::Connecting, now),
         }
         self.remove_link(connection);

@@ -23,6 +23,23 @@ pub(super) struct CutHomes {
 }
 
 impl Links {
+    /// Records a report. In a partition it pings the connections to `relays`, which would otherwise
+    /// count as routes until their next heartbeat is overdue.
+    pub fn handle_unreachable(
+        &mut self,
+        connection: ConnectionId,
+        relays: Vec<RelayId>,
+        now: Time,
+    ) {
+        if relays.len() >= SAVED_RECEIPT_COUNT {
+            let links = self.links.values_mut().filter(|link| relays.contains(&link.relay));
+            links.for_each(|link| link.send_ping(now));
+        }
+        if let Some(link) = self.links.get_mut(&connection) {
+            link.unreachable_relays = relays;
+        }
+    }
+
     /// Returns the homes of `topic`, then its stand-ins.
     pub fn rank_holders(&self, topic: Topic) -> Vec<RelayId> {
         rank_relays(&self.directory, get_partition(&topic))

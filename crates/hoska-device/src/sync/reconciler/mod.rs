@@ -217,6 +217,14 @@ impl Reconciler {
         self.topics.get(&topic).is_some_and(|state| state.rounds.iter().all(|it| it.is_uploaded))
     }
 
+    /// Iterates over the classes of which the latest round found events missing at the holder.
+    pub fn iter_surpluses(&self) -> impl Iterator<Item = (Topic, Class)> {
+        self.topics.iter().flat_map(|(topic, state)| {
+            let rounds = Class::ALL.into_iter().zip(&state.rounds);
+            rounds.filter(|(_, round)| round.findings.has_surplus).map(|(class, _)| (*topic, class))
+        })
+    }
+
     pub fn get_last_holder(&self, topic: Topic, class: Class) -> Option<RelayId> {
         self.topics.get(&topic)?.rounds[class as usize].last_holder
     }
