@@ -26,6 +26,8 @@ pub(super) struct Omission {
     pub ids: Vec<ShortId>,
     /// The number of earlier attempts to fetch them.
     pub attempt: u32,
+    /// Whether the edge has had its grace period.
+    pub is_overdue: bool,
 }
 
 #[derive(Default)]
@@ -63,7 +65,7 @@ impl Audit {
         let has_room = self.id_count + ids.len() <= MAX_PENDING_IDS;
         if has_room && !ids.is_empty() {
             self.id_count += ids.len();
-            self.unchecked.push(Omission { announcer, topic, ids, attempt: 0 });
+            self.unchecked.push(Omission { announcer, topic, ids, attempt: 0, is_overdue: false });
         }
         has_room
     }
@@ -74,6 +76,8 @@ impl Audit {
 
     /// Returns the announced events that the edge has not delivered within `grace_period`.
     /// Normally the first check finds every event, so an audit costs no timer.
+    ///
+    /// Notices are also returned at once, because they are rare and other events wait for them.
     pub fn find_omissions(
         &mut self,
         replica: &mut impl Replica,
@@ -90,7 +94,8 @@ impl Audit {
         }
         while let Some(omission) = self.unchecked.pop() {
             if let Some(omission) = self.remove_known(replica, omission)? {
-                self.schedule_check(now + grace_period, omission);
+                omissions.extend((omission.topic == replica.get_inbox()).then(|| omission.clone()));
+                self.schedule_check(now + grace_period, Omission { is_overdue: true, ..omission });
             }
         }
         Ok(omissions)

@@ -6,7 +6,7 @@ use hoska_wire::{Class, Topic};
 use super::Client;
 use crate::Error;
 use crate::replica::Replica;
-use crate::sync::publisher::Repair;
+use crate::sync::publisher::{Repair, select_route};
 use crate::sync::reconciler::{Fetch, Report, UploadPolicy};
 use crate::sync::session::Session;
 use crate::sync::{ConnectionId, Time};
@@ -97,12 +97,14 @@ impl Client {
                         now,
                     );
                 }
-                self.publisher.queue_repair(
-                    topic,
-                    class,
-                    epoch,
-                    Repair { ids, includes_orphans: !self.history.has_outage(topic) },
-                );
+                let holder = self
+                    .sessions
+                    .find_mut(connection)
+                    .and_then(|session| session.reconciler.get_last_holder(topic, class));
+                let route = holder.map_or(0, |holder| select_route(&self.links, topic, holder));
+                let repair =
+                    Repair { ids, includes_orphans: !self.history.has_outage(topic), route };
+                self.publisher.queue_repair(topic, class, epoch, repair);
             }
             Report::Gap { topic, class, epoch, ids } if is_edge => {
                 self.history.record_gap(topic, class, epoch, ids);

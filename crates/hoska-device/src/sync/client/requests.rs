@@ -32,7 +32,8 @@ impl Client {
         for omission in
             self.audit.find_omissions(replica, grace_period.min(MAX_GRACE_PERIOD), now)?
         {
-            self.fetch_omitted(omission, grace_period <= MAX_GRACE_PERIOD, now);
+            let is_audit = omission.is_overdue && grace_period <= MAX_GRACE_PERIOD;
+            self.fetch_omitted(omission, is_audit, now);
         }
 
         let Some(delay) = replica.get_request_delay().filter(|_| self.sessions.edge.is_some())
@@ -104,7 +105,7 @@ impl Client {
 
     /// Asks the relay that announced the events, and the edge if that one has not supplied them.
     fn fetch_omitted(&mut self, omission: Omission, is_audit: bool, now: Time) {
-        let Omission { announcer, topic, ids, attempt } = omission;
+        let Omission { announcer, topic, ids, attempt, .. } = omission;
         let announcer = Some(announcer).filter(|id| attempt == 0 && self.is_responsive(*id, now));
         let (fallbacks, has_second_route) =
             (self.list_holders(topic, attempt), announcer.is_some());

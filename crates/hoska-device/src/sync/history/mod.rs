@@ -270,7 +270,8 @@ impl History {
                 Some(ids) => ids.len() as u64,
                 None => epoch_count,
             };
-            publisher.queue_repair(topic, class, epoch, Repair { ids, includes_orphans: false });
+            let repair = Repair { ids, includes_orphans: false, route: 0 };
+            publisher.queue_repair(topic, class, epoch, repair);
         }
         Ok(())
     }

@@ -18,7 +18,7 @@ use rand::rngs::StdRng;
 use self::batch::{Batch, BatchKey, BatchState, Lane};
 use self::held_imports::HeldImports;
 use self::repair::Bucket;
-pub(super) use self::repair::Repair;
+pub(super) use self::repair::{Repair, select_route};
 use self::table::BatchTable;
 use super::links::Links;
 use super::window::Window;

@@ -2,12 +2,13 @@
 
 use std::collections::BTreeSet;
 
-use hoska_wire::{Class, Envelope, Epoch, EventId, Topic};
+use hoska_wire::{Class, Envelope, Epoch, EventId, RelayId, Topic};
 
 use super::batch::{Batch, Lane, sort_topologically, split_envelopes};
 use super::{MAX_BATCH_COUNT, Publisher};
 use crate::Error;
 use crate::replica::{Presence, Replica};
+use crate::sync::links::Links;
 
 /// Chunks of attachments are large, so few are loaded at once.
 const MAX_BULK_COUNT: usize = 8;
@@ -27,11 +28,15 @@ pub(in crate::sync) struct Repair {
     /// Whether to include events with a dependency that the device lacks. Those may be corrupted
     /// copies, which a stand-in would deliver again for a dishonest edge to multiply.
     pub includes_orphans: bool,
+    /// The first route to try; see [`select_route`].
+    pub route: u32,
 }
 
 impl Publisher {
     pub fn queue_repair(&mut self, topic: Topic, class: Class, epoch: Epoch, repair: Repair) {
-        self.repairs.insert((class, topic, epoch), repair);
+        let bucket = (class, topic, epoch);
+        let route = self.repairs.get(&bucket).map_or(0, |queued| queued.route).max(repair.route);
+        self.repairs.insert(bucket, Repair { route, ..repair });
     }
 
     /// Returns whether repairs are queued that have not been loaded.
@@ -44,6 +49,7 @@ impl Publisher {
         if !self.may_load_keys() {
             return Ok(false);
         }
+        let route = self.repairs.first_key_value().map_or(0, |(_, repair)| repair.route);
         let next = self.take_repair(replica)?;
         let next = next.or_else(|| self.held_imports.take_ids().map(|it| (it.0, it.1, true)));
         let Some((topic, ids, includes_orphans)) = next else { return Ok(false) };
@@ -54,7 +60,7 @@ impl Publisher {
         // A key event that lacks wraps would hide the gap from the members that have them all, so it
         // is uploaded only as a dependency.
         envelopes.retain(Envelope::is_complete);
-        self.insert_batches(topic, Lane::Repair, 0, 0, envelopes);
+        self.insert_batches(topic, Lane::Repair, 0, route, envelopes);
         Ok(true)
     }
 
@@ -120,6 +126,15 @@ impl Publisher {
             self.table.insert(lane, depth, batch);
         }
     }
+}
+
+/// Returns the first route of a publish that reaches `holder`. An edge that does not reach it would
+/// have the events saved elsewhere again.
+pub(in crate::sync) fn select_route(links: &Links, topic: Topic, holder: RelayId) -> u32 {
+    let relayed = [links.edge(), links.standby()]
+        .map(|role| role.and_then(|id| links.get(id)).is_some_and(|it| it.reaches_relay(&holder)));
+    let direct = links.list_homes(topic).into_iter().map(|home| home == holder);
+    relayed.into_iter().chain(direct).position(|is_usable| is_usable).unwrap_or(0) as u32
 }
 
 /// Returns how many events of `class` are loaded at once.
