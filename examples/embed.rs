@@ -26,7 +26,7 @@ async fn main() -> Result<(), Box<dyn Error>> {
     // People exchange contacts out of band, as text or as a QR code.
     let contacts = bao.call(Engine::get_identity).await?.contact.into_iter().collect();
     let group = NewGroup { name: "Water".to_owned(), contacts, ..NewGroup::default() };
-    let group_id = amina.call(move |engine| engine.create_group(&group)).await?;
+    let group_id = amina.create_group(group).await?;
 
     // The message is durable when the call returns, with or without a connection.
     let text = "The truck arrives at noon.".to_owned();

@@ -12,7 +12,7 @@ pub mod sync;
 mod thread_pool;
 pub mod transfer;
 
-pub use engine::{Committed, Engine, Environment, ExportCursor, GroupCommitter, Limits};
+pub use engine::{Admission, Committed, Engine, Environment, ExportCursor, GroupCommitter, Limits};
 pub use error::{Error, ErrorCategory};
 pub use runtime::{
     ConnectFuture, Connector, Device, DeviceOptions, LanOptions, StartError, Stream, TcpConnector,

@@ -1,11 +1,12 @@
 //! The interface between the store and the network. Every method that writes commits durably
 //! before it returns, and changes nothing if it fails.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use bytes::Bytes;
+use hoska_group::{RevocationInbox, UserId, UserLog};
 use hoska_wire::frame::Refusal;
 use hoska_wire::{
     Class, Digest, Envelope, Epoch, EventId, Network, RelayId, ShortId, SignedDirectory, Topic,
@@ -51,6 +52,8 @@ pub struct Changes {
     pub has_new_interests: bool,
     /// [`Replica::list_uploads`] may return something new.
     pub has_new_uploads: bool,
+    /// [`Replica::list_unchecked_users`] may return something new.
+    pub has_unchecked_grants: bool,
     /// Topics that gained events from a file or another device. Relays may lack those events.
     pub imported_topics: BTreeSet<Topic>,
 }
@@ -111,6 +114,18 @@ pub enum Request {
         payload: Bytes,
     },
 }
+
+/// How the lookup of a user's revocations has ended.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum LookupOutcome {
+    /// Two complete holders have answered, over paths without a common relay.
+    Complete,
+    /// The reachable relays could not provide that in time.
+    Partial,
+}
+
+/// The lookups that have ended.
+pub type LookupOutcomes = BTreeMap<UserId, LookupOutcome>;
 
 /// A device's events, as the sync protocol sees them.
 pub trait Replica {
@@ -187,6 +202,15 @@ pub trait Replica {
     /// Advances the connected-time clock by `elapsed`, expires orphans and returns a bounded
     /// number of due requests. Time without a connection must not be included in `elapsed`.
     fn poll_requests(&mut self, elapsed: Duration) -> Result<Vec<Request>, Error>;
+
+    /// Lists the users that this device has granted without a complete lookup.
+    fn list_unchecked_users(&mut self) -> Result<Vec<RevocationInbox>, Error>;
+
+    /// Stores the revocations in the verified logs that lookups have found.
+    fn record_revocations(&mut self, logs: &[UserLog]) -> Result<(), Error>;
+
+    /// Releases the drafts and invitations that wait for these lookups.
+    fn finish_lookups(&mut self, outcomes: &LookupOutcomes) -> Result<(), Error>;
 
     /// Answers another subscriber's request, if it is this device's turn, by queuing uploads.
     fn handle_broadcast(&mut self, topic: Topic, payload: &[u8]) -> Result<(), Error>;

@@ -68,7 +68,7 @@ impl Device {
 
     /// Creates a group. The invited devices join without further calls.
     async fn create_group(&self, group: NewGroup) -> Result<GroupId, HoskaError> {
-        self.call(move |engine| engine.create_group(&group)).await
+        Ok(self.0.create_group(group).await?)
     }
 
     /// Lists the groups in which the user is or was a member.
@@ -88,7 +88,7 @@ impl Device {
         contacts: Vec<String>,
         role: Role,
     ) -> Result<(), HoskaError> {
-        self.call(move |engine| engine.add_members(group_id, &contacts, role)).await
+        Ok(self.0.add_members(group_id, contacts, role).await?)
     }
 
     /// Removes a member or leaves. Only a group's creator needs `recovery_key`, to leave.

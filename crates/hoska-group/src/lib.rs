@@ -10,6 +10,7 @@
 //! | Receive messages | [`Group::get_key_view`], [`MessageBatch`], [`Group::check_parent`] |
 //! | Send a message | [`Group::select_key`], [`Group::rotate_key`], [`seal_message`] |
 //! | Change membership | [`create_group`], [`Group::grant`], [`Group::remove`], [`Group::leave`] |
+//! | Update an old contact | [`RevocationInbox`], [`UserLog::merge`] |
 //! | Mark late messages | [`Group::find_cutoffs`] |
 //! | Repair | [`Request`], [`Group::is_responder`], [`Group::share_keys`], [`Notice`] |
 
@@ -23,6 +24,7 @@ mod membership;
 mod message;
 mod notice;
 mod request;
+mod revocation_inbox;
 #[cfg(test)]
 mod tests;
 
@@ -42,3 +44,4 @@ pub use message::{
 };
 pub use notice::{MAX_SHARED_KEYS, Notice, ReceivedNotice, SharedKey, open_notice, seal_notice};
 pub use request::{MAX_REQUESTED_IDS, Request, RequestKind};
+pub use revocation_inbox::RevocationInbox;

@@ -31,6 +31,8 @@ pub struct Memory {
     pub groups_with_current_logs: BTreeSet<Topic>,
     /// Groups that may have drafts to seal or a rotation to make once they are synced.
     pub groups_with_work: BTreeSet<Topic>,
+    /// Groups with a grant of this device for which no lookup has ended.
+    pub groups_awaiting_lookups: BTreeSet<Topic>,
     pub synced_topics: BTreeSet<Topic>,
     /// Like `synced_topics`, for other devices on a LAN instead of relays.
     pub peer_synced_topics: BTreeSet<Topic>,
@@ -56,6 +58,7 @@ impl Memory {
             key_accesses: LruCache::new(CACHED_KEY_COUNT),
             groups_with_current_logs: BTreeSet::new(),
             groups_with_work: BTreeSet::new(),
+            groups_awaiting_lookups: BTreeSet::new(),
             synced_topics: BTreeSet::new(),
             peer_synced_topics: BTreeSet::new(),
             rotation_delay: None,
@@ -80,8 +83,10 @@ impl Memory {
 
     /// Returns whether a message sealed now would reflect every reachable removal in `topic`.
     pub fn is_synced(&self, topic: Topic) -> bool {
-        [&self.synced_topics, &self.peer_synced_topics]
-            .iter()
-            .any(|topics| topics.contains(&topic) && topics.contains(&self.get_inbox()))
+        let covers_group = |topics: &BTreeSet<Topic>| {
+            topics.contains(&topic) && topics.contains(&self.get_inbox())
+        };
+        (covers_group(&self.synced_topics) && !self.groups_awaiting_lookups.contains(&topic))
+            || covers_group(&self.peer_synced_topics)
     }
 }

@@ -35,6 +35,7 @@ use hoska_gate::Gate;
 pub use hoska_gate::Limits;
 use hoska_group::{Contact, DeviceSecrets, LogSigner, MAX_NAME_LENGTH, RecoveryKey, UserLog};
 use hoska_wire::{Network, codec};
+pub use outbound::Admission;
 pub use query::ExportCursor;
 use rand::rngs::StdRng;
 use rusqlite::Connection;
@@ -227,6 +228,7 @@ impl Engine {
         };
         engine.transact(|transaction| {
             transaction.load_upload_number()?;
+            transaction.load_blocked_groups()?;
             transaction.load_group_work()
         })?;
         match engine.commit_deferred() {

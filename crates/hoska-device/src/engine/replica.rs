@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use hoska_gate::{Outcome, State};
+use hoska_group::{RevocationInbox, UserLog};
 use hoska_wire::{
     Class, Digest, Envelope, Epoch, EventId, Network, ShortId, SignedDirectory, Topic,
 };
@@ -14,8 +15,8 @@ use super::store::groups::Standing;
 use super::transaction::Transaction;
 use crate::Error;
 use crate::replica::{
-    Changes, PeerReplica, Presence, Replica, Request, TopicInterest, TopicMode, Upload,
-    UploadPosition, UploadReport,
+    Changes, LookupOutcomes, PeerReplica, Presence, Replica, Request, TopicInterest, TopicMode,
+    Upload, UploadPosition, UploadReport,
 };
 
 impl Replica for Engine {
@@ -161,6 +162,24 @@ impl Replica for Engine {
         })?;
         self.memory.rotation_delay = rotation_delay.filter(|delay| !delay.is_zero());
         Ok(requests)
+    }
+
+    fn list_unchecked_users(&mut self) -> Result<Vec<RevocationInbox>, Error> {
+        self.transact(|transaction| {
+            // A grant that was rolled back has blocked its group in memory only.
+            transaction.load_blocked_groups()?;
+            transaction.list_unchecked_users()
+        })
+    }
+
+    fn record_revocations(&mut self, logs: &[UserLog]) -> Result<(), Error> {
+        self.transact(|transaction| {
+            logs.iter().try_for_each(|log| transaction.record_revocations(log))
+        })
+    }
+
+    fn finish_lookups(&mut self, outcomes: &LookupOutcomes) -> Result<(), Error> {
+        self.transact(|transaction| transaction.finish_lookups(outcomes))
     }
 
     fn handle_broadcast(&mut self, topic: Topic, payload: &[u8]) -> Result<(), Error> {

@@ -12,7 +12,6 @@ use std::io;
 use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
 
 use tokio::sync::{mpsc, oneshot, watch};
 
@@ -20,12 +19,10 @@ pub use self::connector::{ConnectFuture, Connector, Stream, TcpConnector};
 pub use self::lan::LanOptions;
 use self::writer::{Command, Reply, Writer};
 use crate::engine::backup::write_backup;
-use crate::model::{DeviceId, Sequence};
-use crate::sync::Connectivity;
-use crate::{Engine, Error};
-
-/// Bounds how long a relay, or the stolen device with a backlog, can delay a revocation.
-const REVOCATION_CATCH_UP_TIMEOUT: Duration = Duration::from_secs(5);
+use crate::model::{DeviceId, GroupId, NewGroup, Role, Sequence};
+use crate::replica::LookupOutcomes;
+use crate::sync::{Connectivity, Precondition};
+use crate::{Admission, Engine, Error};
 
 /// How a [`Device`] uses the network.
 #[derive(Clone)]
@@ -73,7 +70,6 @@ pub struct Device {
     commands: mpsc::Sender<Command>,
     feed_sequence: watch::Receiver<Sequence>,
     connectivity: watch::Receiver<Connectivity>,
-    is_offline: bool,
 }
 
 impl Device {
@@ -100,19 +96,32 @@ impl Device {
         receiver.await.map_err(|_| Error::Stopped)?
     }
 
-    /// Calls [`Engine::revoke_device`] once the device has caught up, has failed to connect, or has
-    /// waited about five seconds.
+    /// Calls [`Engine::revoke_device`] after a catch-up. Like the next two methods, it waits at most
+    /// five seconds for relays, and not at all if it has been without one for that long.
     pub async fn revoke_device(&self, device_id: DeviceId) -> Result<(), Error> {
-        let (start, mut connectivity) = (Instant::now(), self.connectivity.clone());
-        // The writer publishes its state at every heartbeat and dial, so this needs no timer.
-        let is_ready = |state: &Connectivity| {
-            self.is_offline
-                || state.is_caught_up
-                || (state.edge.is_none() && state.last_error.is_some())
-                || start.elapsed() >= REVOCATION_CATCH_UP_TIMEOUT
-        };
-        connectivity.wait_for(is_ready).await.map(drop).map_err(|_| Error::Stopped)?;
+        self.wait_for_precondition(Precondition::CatchUp).await?;
         self.call(move |engine| engine.revoke_device(device_id)).await
+    }
+
+    /// Like [`Engine::create_group`], after a lookup of the contacts' revocations.
+    pub async fn create_group(&self, group: NewGroup) -> Result<GroupId, Error> {
+        let (mut admission, group) =
+            self.call(move |engine| Ok((engine.prepare_group(&group)?, group))).await?;
+        admission.lookups = self.wait_for_precondition(admission.to_precondition()).await?;
+        self.call(move |engine| engine.create_prepared_group(&group, &admission)).await
+    }
+
+    /// Like [`Engine::add_members`], after a lookup of the contacts' revocations.
+    pub async fn add_members(
+        &self,
+        group_id: GroupId,
+        contacts: Vec<String>,
+        role: Role,
+    ) -> Result<(), Error> {
+        // Verifying the signatures would block the caller's executor.
+        let mut admission = self.call(move |_| Admission::parse(&contacts)).await?;
+        admission.lookups = self.wait_for_precondition(admission.to_precondition()).await?;
+        self.call(move |engine| engine.admit_members(group_id, &admission, role)).await
     }
 
     /// Copies the store into `directory` as it is now, while deliveries and other calls continue.
@@ -154,5 +163,15 @@ impl Device {
         self.commands.closed().await;
         let mut feed_sequence = self.watch_feed();
         while feed_sequence.changed().await.is_ok() {}
+    }
+
+    async fn wait_for_precondition(
+        &self,
+        precondition: Precondition,
+    ) -> Result<LookupOutcomes, Error> {
+        let (sender, receiver) = oneshot::channel();
+        let wait = Command::Wait(precondition, Box::new(|outcomes| drop(sender.send(outcomes))));
+        self.commands.send(wait).await.map_err(|_| Error::Stopped)?;
+        receiver.await.map_err(|_| Error::Stopped)
     }
 }

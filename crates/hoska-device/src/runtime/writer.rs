@@ -15,7 +15,7 @@ use super::sockets::{SocketEvent, Sockets};
 use super::{Device, DeviceOptions, StartError};
 use crate::model::Sequence;
 use crate::replica::Replica;
-use crate::sync::{Client, Connectivity};
+use crate::sync::{Client, Connectivity, Precondition, WaitCallback};
 use crate::{Committed, Engine, Error, GroupCommitter};
 
 /// The number of calls that may wait for the writer before further callers are suspended.
@@ -32,6 +32,7 @@ pub(super) type Reply = Box<dyn FnOnce()>;
 
 pub(super) enum Command {
     Call(Box<dyn FnOnce(&mut Engine) -> Reply + Send>),
+    Wait(Precondition, WaitCallback),
     Stop,
 }
 
@@ -112,7 +113,6 @@ impl Writer {
             commands: command_sender,
             feed_sequence: writer.feed_sequence.subscribe(),
             connectivity: writer.connectivity.subscribe(),
-            is_offline: offline,
         };
         Ok((writer, device))
     }
@@ -172,6 +172,9 @@ impl Writer {
             let queue_state = loop {
                 match command {
                     Poll::Ready(Some(Command::Call(call))) => replies.push(call(engine)),
+                    Poll::Ready(Some(Command::Wait(precondition, callback))) => {
+                        self.client.start_wait(precondition, callback, now);
+                    }
                     Poll::Ready(_) => break QueueState::Stopped,
                     Poll::Pending => break QueueState::Drained,
                 }

@@ -13,10 +13,12 @@ mod history;
 pub mod lan;
 mod link;
 mod links;
+mod lookups;
 mod publisher;
 mod reconciler;
 mod session;
 mod subscriptions;
+mod waits;
 mod window;
 
 use std::time::Duration;
@@ -25,6 +27,7 @@ use hoska_wire::RelayEntry;
 
 pub use self::client::Client;
 pub use self::connectivity::Connectivity;
+pub use self::waits::{Precondition, WaitCallback};
 
 /// Monotonic time since an arbitrary origin.
 pub type Time = Duration;

@@ -7,6 +7,7 @@ mod late_messages;
 mod live_commits;
 mod messages;
 mod outbox;
+mod outdated_contacts;
 mod repair;
 mod store;
 mod support;

@@ -4,7 +4,7 @@ use std::ops::{Deref, DerefMut};
 use std::time::UNIX_EPOCH;
 
 use hoska_device::model::*;
-use hoska_device::replica::Replica;
+use hoska_device::replica::{LookupOutcome, Replica};
 use hoska_device::{Engine, Environment, Limits};
 use hoska_wire::network::NETWORK_FORMAT_VERSION;
 use hoska_wire::signature::SigningKey;
@@ -139,6 +139,8 @@ impl Peer {
         let inbox = self.get_inbox();
         self.set_control_synced(inbox, true);
         self.set_control_synced(group_id, true);
+        let users = self.list_unchecked_users().unwrap().into_iter().map(|it| it.user_id());
+        self.finish_lookups(&users.map(|user| (user, LookupOutcome::Complete)).collect()).unwrap();
     }
 
     pub fn export(&mut self) -> Vec<Envelope> {

@@ -70,7 +70,7 @@ pub async fn create_group(creator: &Device, members: &[&Device]) -> GroupId {
         contacts.extend(member.call(Engine::get_identity).await.unwrap().contact);
     }
     let group = NewGroup { name: "Shelter".to_owned(), contacts, ..NewGroup::default() };
-    creator.call(move |engine| engine.create_group(&group)).await.unwrap()
+    creator.create_group(group).await.unwrap()
 }
 
 pub async fn send_messages(device: &Device, group: GroupId, count: usize) {

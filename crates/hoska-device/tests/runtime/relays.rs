@@ -4,10 +4,15 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
-use hoska_device::model::Order;
+use hoska_device::model::{NewGroup, Order};
+use hoska_device::replica::Replica;
 use hoska_device::{
     ConnectFuture, Connector, Device, DeviceOptions, Engine, Environment, Error, TcpConnector,
 };
+use hoska_group::{Contact, DeviceSecrets, Notice, RevocationInbox, seal_notice};
+use hoska_wire::EventId;
+use rand::SeedableRng;
+use rand::rngs::StdRng;
 
 use crate::fixture::*;
 
@@ -135,6 +140,36 @@ async fn revocation_right_after_the_start_covers_the_messages_at_relays() {
     let page = laptop.call(move |engine| engine.list_messages(group, None, Order::Ascending, 10));
     let marks = page.await.unwrap().messages.into_iter().map(|message| message.after_removal);
     assert_eq!(Vec::from_iter(marks), [false; 3]);
+}
+
+#[tokio::test]
+async fn lookup_finds_a_revocation_behind_many_pages_of_other_notices() {
+    let mut fixture = Fixture::new();
+    fixture.start_relays();
+    let [admin, laptop] =
+        ["admin", "ana"].map(|it| fixture.start_device(it, DeviceOptions::default()));
+    let phone_id = link_sibling(&fixture, &laptop).await.get_identity().unwrap().device_id;
+    let get_contact = async || laptop.call(Engine::get_identity).await.unwrap().contact.unwrap();
+    let old_contact = get_contact().await;
+
+    let inbox = RevocationInbox::new(&old_contact.parse::<Contact>().unwrap().log);
+    let (sender, rng) = (DeviceSecrets::from_seed(&[0; 32]), &mut StdRng::seed_from_u64(0));
+    let notice = Notice::Acknowledgment { group: inbox.topic(), ids: vec![EventId([0; 32]); 100] };
+    let notices =
+        (0..200).map(|_| seal_notice(&sender, &inbox.public_keys(), &notice, rng).unwrap());
+    let notices = notices.collect();
+    laptop.call(|engine| engine.import(notices)).await.unwrap();
+    let list_topics = async || laptop.call(Engine::list_topics).await.unwrap();
+    wait_until(async || list_topics().await.iter().all(|topic| !topic.has_imports)).await;
+    laptop.revoke_device(phone_id).await.unwrap();
+    wait_until_saved(&laptop).await;
+    let new_contact = get_contact().await;
+    laptop.shutdown().await;
+
+    let group = NewGroup { contacts: vec![old_contact], ..NewGroup::default() };
+    let group = admin.create_group(group).await.unwrap();
+    let members = admin.call(move |engine| engine.get_group(group)).await.unwrap().members;
+    assert!(members.iter().any(|member| member.contact == new_contact));
 }
 
 struct PendingConnector;

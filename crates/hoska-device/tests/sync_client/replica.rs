@@ -5,10 +5,11 @@ use std::time::Duration;
 
 use hoska_device::Error;
 use hoska_device::replica::{
-    Changes, Presence, Replica, Request, TopicInterest, TopicMode, Upload, UploadPosition,
-    UploadReport,
+    Changes, LookupOutcomes, Presence, Replica, Request, TopicInterest, TopicMode, Upload,
+    UploadPosition, UploadReport,
 };
 use hoska_device::sync::Time;
+use hoska_group::{RevocationInbox, UserLog};
 use hoska_wire::frame::Refusal;
 use hoska_wire::{
     Class, Digest, Envelope, Epoch, EventId, Network, ShortId, SignedDirectory, Topic, WrapHint,
@@ -246,6 +247,18 @@ impl Replica for MemoryReplica {
 
     fn poll_requests(&mut self, _elapsed: Duration) -> Result<Vec<Request>, Error> {
         Ok(std::mem::take(&mut self.requests))
+    }
+
+    fn list_unchecked_users(&mut self) -> Result<Vec<RevocationInbox>, Error> {
+        Ok(Vec::new())
+    }
+
+    fn record_revocations(&mut self, _: &[UserLog]) -> Result<(), Error> {
+        self.check_space()
+    }
+
+    fn finish_lookups(&mut self, _: &LookupOutcomes) -> Result<(), Error> {
+        self.check_space()
     }
 
     fn handle_broadcast(&mut self, _topic: Topic, payload: &[u8]) -> Result<(), Error> {

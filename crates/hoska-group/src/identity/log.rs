@@ -109,6 +109,14 @@ impl UserLog {
         self.devices().iter().filter(|device| !device.is_revoked).take(MAX_LIVE_DEVICES)
     }
 
+    /// Iterates over the target of each revocation.
+    pub fn iter_revoked_devices(&self) -> impl Iterator<Item = DeviceId> {
+        self.0.entries.iter().filter_map(|(_, entry)| match entry.statement.action {
+            Action::Revoke { device, .. } => Some(device),
+            Action::Link(_) => None,
+        })
+    }
+
     /// Returns a device whose link is not void.
     pub fn find_device(&self, id: DeviceId) -> Option<&LinkedDevice> {
         let index = self.devices().binary_search_by_key(&id, |device| device.id).ok()?;

@@ -45,3 +45,20 @@ fn log_notice_with_a_forged_entry_is_rejected() {
     let notice = Notice::UserLog(hoska_wire::codec::decode(&bytes).unwrap());
     assert_eq!(deliver(&mut laptop, &phone.secrets, &notice), Err(Rejection::InvalidSignature));
 }
+
+#[test]
+fn revocation_inbox_of_any_contact_opens_only_the_users_own_log() {
+    let [mut laptop, bob] = ["alice", "bob"].map(Device::new);
+    let (inbox, phone) = (RevocationInbox::new(&laptop.log), laptop.link_sibling());
+    laptop
+        .log
+        .revoke_device(LogSigner::Device(&laptop.secrets), phone.secrets.id(), vec![])
+        .unwrap();
+    let recipient = RevocationInbox::new(&laptop.log).public_keys();
+    let [own, foreign] = [laptop.log.clone(), bob.log.clone()].map(|log| {
+        seal_notice(&laptop.secrets, &recipient, &Notice::UserLog(log), &mut laptop.rng).unwrap()
+    });
+    assert_eq!((own.topic(), inbox.open_log(&own)), (inbox.topic(), Some(laptop.log)));
+    assert_eq!(inbox.open_log(&foreign), None);
+    assert_eq!(RevocationInbox::new(&bob.log).open_log(&own), None);
+}

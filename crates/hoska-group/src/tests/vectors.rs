@@ -20,6 +20,7 @@ fn describe_device(device: &Device) -> Value {
         "link_request": device.secrets.to_link_request().to_string(),
         "recovery_key": device.recovery_key.to_text(),
         "user_id": device.user(),
+        "revocation_inbox_topic": RevocationInbox::new(&device.log).topic(),
         "contact": device.to_contact().to_string(),
     })
 }

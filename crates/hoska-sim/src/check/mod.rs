@@ -1,5 +1,6 @@
 //! One checker per promise. Each compares what devices have reported with the reference model.
 
+pub(crate) mod admission;
 pub(crate) mod at_most_once;
 mod convergence;
 pub(crate) mod dependencies;

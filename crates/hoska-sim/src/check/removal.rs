@@ -64,9 +64,7 @@ pub fn check_ciphertexts(simulation: &mut Simulation) -> Result<(), Violation> {
     let mut adversary = Adversary::new(history);
     for (author, device) in authors {
         let decrypted = adversary.decrypt_all(author.device);
-        let mut log = Log::new(author.user);
-        history.iter_events().flat_map(Event::list_logs).for_each(|other| log.merge(other));
-        let links = log.select_links(author.device);
+        let links = history.merge_all_logs(author.user).select_links(author.device);
         for event in history.iter_events() {
             let seal = &simulation.seals[&event.id];
             let (is_excluded, key) = match event.body {

@@ -111,6 +111,18 @@ fn is_unacknowledged(simulation: &Simulation, side: &Side, event: &Event) -> boo
     side.devices.iter().any(|&sender| simulation.records[sender].is_applied(event.id))
         && can_publish(simulation, side, event)
         && acknowledgers.count() < SAVED_RECEIPT_COUNT
+        && !is_invitation_of_revoked_device(simulation, event)
+}
+
+/// The sender of such an invitation may have found the revocation, and then must not publish it.
+fn is_invitation_of_revoked_device(simulation: &Simulation, event: &Event) -> bool {
+    let Body::Notice { recipient, notice: Notice::Invitation { .. } } = event.body else {
+        return false;
+    };
+    let mut authors = simulation.records.iter().map(|record| record.author);
+    authors.any(|it| {
+        it.device == recipient && !simulation.history.merge_all_logs(it.user).is_live(recipient)
+    })
 }
 
 /// Lists the notices that relays or senders have for connected recipients, with those recipients.

@@ -15,6 +15,8 @@ pub type EventSet = BTreeSet<Id>;
 #[derive(Default)]
 pub struct History {
     pub(super) devices: BTreeMap<Id, DeviceKey>,
+    /// By user, for every log that an event has shown.
+    revocation_inboxes: BTreeMap<Id, Option<DeviceKey>>,
     events: BTreeMap<Id, Event>,
     control_keys: BTreeMap<Id, Key>,
     content_keys: BTreeMap<Id, Key>,
@@ -72,6 +74,11 @@ impl History {
                 format!("event {id:?} with dependencies {dependencies:?} cannot be decoded")
             })?;
             let event = Event { envelope, id, topic, epoch, key, dependencies, device, body };
+            for log in event.list_logs() {
+                self.revocation_inboxes
+                    .entry(log.user)
+                    .or_insert_with(|| log.derive_revocation_inbox());
+            }
             self.events.insert(id, event);
         }
         Ok(())
@@ -83,6 +90,19 @@ impl History {
 
     pub fn iter_events(&self) -> impl Iterator<Item = &Event> {
         self.events.values()
+    }
+
+    /// Returns the union of the logs of `user` in all events.
+    pub fn merge_all_logs(&self, user: Id) -> Log {
+        let mut log = Log::new(user);
+        self.iter_events().flat_map(Event::list_logs).for_each(|other| log.merge(other));
+        log
+    }
+
+    /// Iterates over the notices in the revocation inbox of `user`.
+    pub fn iter_revocation_notices(&self, user: Id) -> impl Iterator<Item = &Event> {
+        let topic = self.revocation_inboxes.get(&user).and_then(|key| Some(key.as_ref()?.inbox));
+        self.iter_events().filter(move |event| Some(event.topic) == topic)
     }
 
     /// Returns the create, key or membership event `id`, which must exist.
@@ -119,7 +139,8 @@ impl History {
         dependencies: &[Id],
     ) -> Option<Body> {
         if let Seal::Inbox { .. } = envelope.seal {
-            let recipient = self.devices.values().find(|device| device.inbox == envelope.topic)?;
+            let mut keys = self.devices.values().chain(self.revocation_inboxes.values().flatten());
+            let recipient = keys.find(|device| device.inbox == envelope.topic)?;
             let notice = Notice::parse(&recipient.decrypt_notice(envelope)?)?;
             return Some(Body::Notice { recipient: recipient.id, notice });
         }

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use super::Id;
 use super::body::LastSeen;
-use super::crypto::{Key, derive_device_id, derive_hash};
+use super::crypto::{DeviceKey, Key, derive_device_id, derive_hash};
 
 pub type Signature = [[u8; 32]; 2];
 
@@ -16,6 +16,8 @@ pub type Signature = [[u8; 32]; 2];
 #[serde(from = "(Key, Vec<(Entry, Signature)>)")]
 pub struct Log {
     pub user: Id,
+    /// Only a decoded log has it.
+    recovery_key: Option<Key>,
     entries: BTreeMap<Id, Entry>,
 }
 
@@ -43,7 +45,7 @@ pub struct Cutoff {
 
 impl Log {
     pub fn new(user: Id) -> Self {
-        Self { user, entries: BTreeMap::new() }
+        Self { user, recovery_key: None, entries: BTreeMap::new() }
     }
 
     /// Adds the entries of `other` if it belongs to the same user.
@@ -57,7 +59,11 @@ impl Log {
     pub fn select_links(&self, device: Id) -> Self {
         let is_needed = |id: Id| self.iter_links(device).any(|link| self.precedes(id, link));
         let entries = self.entries.iter().filter(|(id, _)| is_needed(**id));
-        Self { user: self.user, entries: entries.map(|(id, entry)| (*id, entry.clone())).collect() }
+        Self { entries: entries.map(|(id, entry)| (*id, entry.clone())).collect(), ..*self }
+    }
+
+    pub(super) fn derive_revocation_inbox(&self) -> Option<DeviceKey> {
+        DeviceKey::from_seed(&derive_hash("hoska v1 revocation inbox", &[&self.recovery_key?]))
     }
 
     pub fn list_live_devices(&self) -> Vec<Id> {
@@ -134,7 +140,11 @@ impl From<(Key, Vec<(Entry, Signature)>)> for Log {
             postcard::to_extend(&entry, &mut encoding).expect("writing to a Vec cannot fail");
             (Id(derive_hash("hoska v1 log entry id", &[&user.0, &encoding])), entry)
         };
-        Self { user, entries: entries.into_iter().map(identify).collect() }
+        Self {
+            user,
+            recovery_key: Some(recovery_key),
+            entries: entries.into_iter().map(identify).collect(),
+        }
     }
 }
 

@@ -1,17 +1,26 @@
 //! What users do: manage groups and carry events in files.
 
-use hoska_device::Error;
+use std::sync::mpsc::{self, TryRecvError};
+use std::time::Duration;
+
 use hoska_device::model::{DeviceId, NewGroup, Role, UserId};
+use hoska_device::replica::LookupOutcomes;
+use hoska_device::sync::Precondition;
+use hoska_device::{Admission, Error};
 use hoska_wire::{Envelope, Topic};
 use rand::RngExt;
 use rand::seq::{IndexedRandom, SliceRandom};
 
 use super::Simulation;
 use super::observe::Outcome;
-use crate::Violation;
+use crate::check::admission::{check_roster, list_reachable_revocations};
 use crate::check::ensure;
 use crate::model::Id;
 use crate::world::corrupt_envelope;
+use crate::{Promise, Violation};
+
+/// A little more than the time for which a device may delay a call.
+const CALL_TIMEOUT: Duration = Duration::from_secs(6);
 
 impl Simulation {
     /// Seals a device's drafts and returns all its events, or nothing if the export fails.
@@ -77,9 +86,23 @@ impl Simulation {
     ) -> Result<(), Violation> {
         let contacts: Result<Vec<_>, _> =
             targets.iter().map(|&target| self.find_contact(target)).collect();
-        let contacts = contacts?.into_iter().flatten().collect();
+        let contacts = targets.iter().zip(contacts?);
+        let (mut users, contacts): (Vec<_>, _) = contacts
+            .filter_map(|(&target, contact)| {
+                contact.map(|it| (self.records[target].author.user, it))
+            })
+            .unzip();
+        users.extend(self.records.get(device).map(|record| record.author.user));
         let group = NewGroup { name: "group".into(), contacts, direct, predecessor: None };
-        self.call_engine(device, |engine| engine.create_group(&group))?;
+        let Outcome::Accepted(mut admission) =
+            self.call_engine(device, |engine| engine.prepare_group(&group))?
+        else {
+            return Ok(());
+        };
+        let (revoked, index) =
+            (list_reachable_revocations(self, device, &users), self.groups.len());
+        admission.lookups = self.wait_for_precondition(device, admission.to_precondition())?;
+        self.call_engine(device, |engine| engine.create_prepared_group(&group, &admission))?;
         // A call that a crash has interrupted may have created the group too.
         for topic in self.records.get(device).iter().flat_map(|record| record.control_events.keys())
         {
@@ -87,7 +110,7 @@ impl Simulation {
                 self.groups.push(*topic);
             }
         }
-        Ok(())
+        check_roster(self, device, index, &revoked)
     }
 
     pub(super) fn grant(
@@ -102,9 +125,12 @@ impl Simulation {
             return Ok(());
         };
         let role = if is_admin { Role::Admin } else { Role::Member };
+        let (user, mut admission) =
+            (self.records[target].author.user, Admission::parse(&[contact])?);
+        let revoked = list_reachable_revocations(self, device, &[user]);
+        admission.lookups = self.wait_for_precondition(device, admission.to_precondition())?;
         let outcome = self
-            .call_engine(device, |engine| engine.add_members(Topic(topic.0), &[contact], role))?;
-        let user = self.records[target].author.user;
+            .call_engine(device, |engine| engine.admit_members(Topic(topic.0), &admission, role))?;
         if let (Outcome::Accepted(()), Some(view)) = (outcome, self.find_view(device, group)) {
             let users = if is_admin { &view.admins } else { &view.members };
             ensure!(
@@ -112,6 +138,7 @@ impl Simulation {
                 Soundness,
                 "the grant of {user:?} by device {device} had no effect"
             );
+            check_roster(self, device, group, &revoked)?;
         }
         Ok(())
     }
@@ -146,6 +173,7 @@ impl Simulation {
         let Some(target) = self.records.get(target).map(|record| record.author.device) else {
             return Ok(());
         };
+        self.wait_for_precondition(device, Precondition::CatchUp)?;
         if let Outcome::Accepted(()) =
             self.call_engine(device, |engine| engine.revoke_device(DeviceId(target.0)))?
         {
@@ -153,6 +181,31 @@ impl Simulation {
             self.records[device].revoked_devices.insert(target);
         }
         Ok(())
+    }
+
+    /// Lets time pass until the device's client ends the wait, or the device is not running.
+    fn wait_for_precondition(
+        &mut self,
+        device: usize,
+        precondition: Precondition,
+    ) -> Result<LookupOutcomes, Violation> {
+        if !self.is_running(device) {
+            return Ok(LookupOutcomes::new());
+        }
+        let ((sender, receiver), deadline) = (mpsc::channel(), self.get_time() + CALL_TIMEOUT);
+        let callback = Box::new(move |outcomes| drop(sender.send(outcomes)));
+        self.world.devices[device].start_wait(precondition, callback, &mut self.world.network);
+        loop {
+            let result = receiver.try_recv();
+            if result != Err(TryRecvError::Empty) {
+                self.last_change_time = self.get_time();
+                return Ok(result.unwrap_or_default());
+            }
+            let (device, result) = self.world.advance(deadline).ok_or_else(|| {
+                Promise::Soundness.report(format!("device {device} delays a call past its timeout"))
+            })?;
+            self.observe_commit(device, result)?;
+        }
     }
 
     fn find_contact(&mut self, device: usize) -> Result<Option<String>, Violation> {

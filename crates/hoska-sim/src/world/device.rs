@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
-use hoska_device::sync::{Client, ConnectionId, Transport};
+use hoska_device::sync::{Client, ConnectionId, Precondition, Transport, WaitCallback};
 use hoska_device::{Committed, Engine, Environment, Error, GroupCommitter, Limits};
 use hoska_wire::{RelayEntry, RelayId};
 use parking_lot::Mutex;
@@ -113,6 +113,18 @@ impl DeviceNode {
         self.settings.set_time(network.now);
         network.schedule_run(self.node, network.now);
         self.commit_group(network.now, calls)
+    }
+
+    pub fn start_wait(
+        &mut self,
+        precondition: Precondition,
+        callback: WaitCallback,
+        network: &mut Network,
+    ) {
+        if let Some(client) = &mut self.client {
+            client.start_wait(precondition, callback, network.now);
+            network.schedule_run(self.node, network.now);
+        }
     }
 
     pub fn start(&mut self, network: &mut Network) {

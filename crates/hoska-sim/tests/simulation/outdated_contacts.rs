@@ -1,6 +1,6 @@
 //! Grants with a contact from before a revocation. The removal check decides what can be decrypted.
 
-use hoska_sim::scenario::{Node, Setup, Step};
+use hoska_sim::scenario::{CrashKind, Direction, Misbehavior, Node, Setup, Step};
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
@@ -16,7 +16,8 @@ const PHONE: usize = 3;
 
 /// Puts the creator and the user of the laptop and the phone in two groups.
 fn start_run(seed: u64) -> Run {
-    let mut run = Run::start_with(&Setup { seed, ..Setup::default() }, 3, 3);
+    let setup = Setup { seed, untrusted_relay: Some(0), ..Setup::default() };
+    let mut run = Run::start_with(&setup, 3, 3);
     run.promote(ADMIN);
     run.apply(Step::LinkDevice(LAPTOP));
     run.apply(Step::CreateGroup { device: CREATOR, targets: vec![LAPTOP], is_direct: false });
@@ -33,6 +34,7 @@ fn revoke_phone(run: &mut Run) {
 fn seal_and_readmit(run: &mut Run) {
     run.rotate(CREATOR);
     run.send(CREATOR);
+    run.export_events(CREATOR).unwrap();
     run.wait(1000);
     run.grant(ADMIN, PHONE);
     let message = run.send(ADMIN);
@@ -83,22 +85,113 @@ fn leave_after_a_revocation_is_under_no_key_that_an_unaware_admin_has() {
     run.finish();
 }
 
-#[test]
-fn member_that_knows_the_revocation_excludes_a_readmitted_device_without_sending() {
-    let mut run = start_run(0);
+/// Leaves the revocation only at the relays and at the creator, and the admin free to readmit.
+fn start_with_unaware_admin(seed: u64) -> Run {
+    let mut run = start_run(seed);
     run.remove(CREATOR, LAPTOP);
     run.wait(1000);
     revoke_phone(&mut run);
     run.wait(1000);
     run.apply(Step::Destroy(LAPTOP));
+    run
+}
+
+/// Returns whether the phone shows `message` once it has all of the admin's events.
+fn is_exposed(run: &mut Run, message: usize) -> bool {
+    run.transfer(ADMIN, PHONE);
+    run.wait(100);
+    run.is_applied(PHONE, message)
+}
+
+#[test]
+fn member_that_knows_the_revocation_excludes_a_readmitted_device_without_sending() {
+    let mut run = start_with_unaware_admin(0);
+    run.set_offline(&[ADMIN], true);
     run.grant(ADMIN, PHONE);
     let exposed = run.send(ADMIN);
+    run.transfer(ADMIN, CREATOR);
     run.wait(4000);
+    let events = run.export_missing(CREATOR, ADMIN);
+    run.import(ADMIN, &events);
     let protected = run.send(ADMIN);
-    let events = run.export_missing(ADMIN, PHONE);
-    run.import(PHONE, &events);
-    assert!(run.is_applied(PHONE, exposed) && !run.is_applied(PHONE, protected));
+    assert!(is_exposed(&mut run, exposed) && !is_exposed(&mut run, protected));
     run.finish();
+}
+
+#[test]
+fn connected_admin_finds_the_revocation_despite_one_fault() {
+    let faults = [
+        Step::SetMisbehavior(Some(Misbehavior::Omit)),
+        Step::SetMisbehavior(Some(Misbehavior::Corrupt)),
+        Step::Pause(Node::Relay(0)),
+        Step::Crash(Node::Relay(0), CrashKind::Kill),
+        Step::WipeRelay(0),
+    ];
+    // The seed decides the faulty relay's roles.
+    for (seed, fault) in (0..40).zip(faults.into_iter().cycle()) {
+        let mut run = start_with_unaware_admin(seed);
+        run.apply(fault);
+        if seed % 4 < 2 {
+            run.cycle_power(Node::Device(ADMIN));
+        }
+        run.apply(match seed % 2 {
+            0 => Step::Grant { device: ADMIN, group: 0, target: PHONE, is_admin: false },
+            _ => Step::CreateGroup { device: ADMIN, targets: vec![PHONE], is_direct: true },
+        });
+        assert_eq!(run.finish().get_count("revoked devices that a grant must exclude"), 1);
+    }
+}
+
+#[test]
+fn admin_that_granted_offline_rotates_before_sealing_and_does_not_invite_the_revoked_device() {
+    for seed in 0..8 {
+        let mut run = start_with_unaware_admin(seed);
+        run.apply(Step::SetMisbehavior(Some(Misbehavior::Omit)));
+        run.set_offline(&[PHONE], false);
+        run.set_offline(&[CREATOR, ADMIN], true);
+        run.wait(10_000);
+        let phone_status = run.get_status(PHONE);
+        run.grant(ADMIN, PHONE);
+        let message = run.send(ADMIN);
+        run.cycle_power(Node::Device(ADMIN));
+        run.set_offline(&[ADMIN], false);
+        run.wait(10_000);
+        assert_eq!((run.get_status(ADMIN).unsaved, run.get_status(PHONE)), (0, phone_status));
+        assert!(!is_exposed(&mut run, message));
+        run.finish();
+    }
+}
+
+#[test]
+fn lookup_is_repeated_after_a_partition_has_hidden_the_revocation() {
+    let mut run = start_run(0);
+    run.remove(CREATOR, LAPTOP);
+    run.wait(1000);
+    run.apply(Step::Destroy(CREATOR));
+    run.apply(Step::Partition([Node::Device(ADMIN), Node::Relay(0)].into(), Direction::Both));
+    run.wait(10_000);
+    revoke_phone(&mut run);
+    run.wait(3000);
+    run.apply(Step::Destroy(LAPTOP));
+    run.grant(ADMIN, PHONE);
+    let exposed = run.send(ADMIN);
+    run.wait(1000);
+    run.apply(Step::Heal);
+    run.wait(30_000);
+    let protected = run.send(ADMIN);
+    assert!(is_exposed(&mut run, exposed) && !is_exposed(&mut run, protected));
+    run.finish();
+}
+
+#[test]
+fn creator_that_has_not_synced_excludes_its_own_revoked_sibling() {
+    let mut run = start_run(0);
+    run.apply(Step::BackUp(Node::Device(LAPTOP)));
+    revoke_phone(&mut run);
+    run.wait(1000);
+    run.apply(Step::RollBack(Node::Device(LAPTOP)));
+    run.apply(Step::CreateGroup { device: LAPTOP, targets: Vec::new(), is_direct: false });
+    assert_eq!(run.finish().get_count("revoked devices that a grant must exclude"), 1);
 }
 
 #[test]

@@ -26,6 +26,7 @@ fn fixed_seeds_keep_every_promise_and_exercise_every_checker() {
         "messages saved",
         "messages shown as after removal",
         "relays drained and removed",
+        "revoked devices that a grant must exclude",
     ] {
         assert!(total.get_count(name) > 0, "no seed has exercised `{name}`");
     }

@@ -78,7 +78,7 @@ async fn create_group(
     State(device): State<Device>,
     JsonBody(group): JsonBody<NewGroup>,
 ) -> Result<Json<CreatedGroup>, Error> {
-    let group_id = device.call(move |engine| engine.create_group(&group)).await?;
+    let group_id = device.create_group(group).await?;
     Ok(Json(CreatedGroup { group_id }))
 }
 
@@ -109,8 +109,7 @@ async fn add_members(
     Path(group_id): Path<GroupId>,
     JsonBody(NewMembers { contacts, role }): JsonBody<NewMembers>,
 ) -> Result<NoContent, Error> {
-    let role = role.unwrap_or_default();
-    device.call(move |engine| engine.add_members(group_id, &contacts, role)).await?;
+    device.add_members(group_id, contacts, role.unwrap_or_default()).await?;
     Ok(NoContent)
 }
 

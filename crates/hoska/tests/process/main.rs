@@ -12,6 +12,7 @@ mod content;
 mod delivery;
 mod formats;
 mod malformed;
+mod membership;
 mod operator;
 mod relay_faults;
 mod roster;

@@ -5,13 +5,12 @@
 use std::time::Duration;
 
 use hoska_gate::Condition;
-use hoska_group::{Contact, Group, UserId, UserLog};
-use hoska_wire::{EventId, Topic, codec};
+use hoska_group::{Contact, Group, UserLog};
+use hoska_wire::{EventId, Topic};
 use rand::RngExt;
 
 use crate::Error;
 use crate::engine::store::groups::Standing;
-use crate::engine::store::query_decoded;
 use crate::engine::transaction::{Facet, Transaction};
 
 /// The sibling that changed the log has usually rotated in every group. Its key events get this
@@ -25,7 +24,7 @@ impl Transaction<'_> {
     pub fn update_changed_groups(&mut self) -> Result<(), Error> {
         while let Some(topic) = self.changed_groups.pop_first() {
             let Some(group) = self.find_group(topic)? else { continue };
-            self.record_revocations(&group)?;
+            group.list_revoking_logs().iter().try_for_each(|log| self.record_revocations(log))?;
             self.update_standing(&group)?;
             self.track_late_authors(&group)?;
             self.gate.satisfy(Condition { id: EventId(topic.0), facet: Facet::MEMBERSHIP })?;
@@ -51,37 +50,18 @@ impl Transaction<'_> {
     /// Adds the entries of `log` to the user's own, and schedules their entry into every group.
     pub(super) fn merge_own_log(&mut self, log: &UserLog) -> Result<(), Error> {
         let mut merged = self.get_signer()?.contact.log.clone();
+        let revocation_count = merged.iter_revoked_devices().count();
         // Anyone can send another user's log, which is not an error of this device.
         if merged.merge(log) == Ok(true) {
             if !merged.is_live(self.memory.secrets.id()) {
                 self.changed_groups.extend(self.list_live_groups()?);
+            } else if merged.iter_revoked_devices().count() > revocation_count {
+                // The sibling that revoked may never reach a relay.
+                self.publish_revocations(&merged)?;
             }
             self.store_own_log(merged)?;
             self.gate.execute("UPDATE groups SET needs_rotation = last_epoch IS NULL", [])?;
             self.limit_rotation_delay(ROTATION_DELAY);
-        }
-        Ok(())
-    }
-
-    /// Returns the user's log as merged from all groups, if it revokes a device.
-    pub fn find_revoking_log(&self, user: UserId) -> Result<Option<UserLog>, Error> {
-        let query = "SELECT log FROM revoking_users WHERE user = ?";
-        query_decoded(&self.gate, query, [user.0])
-    }
-
-    /// A revocation that one group shows must bind what this device seals in every other.
-    fn record_revocations(&mut self, group: &Group) -> Result<(), Error> {
-        for log in group.list_revoking_logs() {
-            let log = match self.find_revoking_log(log.user_id())? {
-                None => log,
-                Some(mut known) => match known.merge(&log) {
-                    Ok(true) => known,
-                    _ => continue,
-                },
-            };
-            let replace = "REPLACE INTO revoking_users VALUES (?, ?)";
-            self.gate.execute(replace, (log.user_id().0, codec::encode(&log)))?;
-            self.memory.groups_with_current_logs.clear();
         }
         Ok(())
     }
@@ -125,8 +105,7 @@ impl Transaction<'_> {
         } else {
             return Ok(());
         };
-        self.gate
-            .execute("UPDATE groups SET needs_rotation = 1 WHERE topic = ?", [group.id().0])?;
+        self.require_rotation(group.id())?;
         self.limit_rotation_delay(delay);
         Ok(())
     }

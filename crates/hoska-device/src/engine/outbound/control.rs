@@ -77,8 +77,12 @@ impl Transaction<'_> {
         }
     }
 
-    fn submit_notice(&mut self, envelope: &Envelope) -> Result<(), Error> {
+    pub(super) fn submit_notice(&mut self, envelope: &Envelope) -> Result<(), Error> {
         self.queue_own_upload(envelope, None)?;
+        self.store_own_notice(envelope)
+    }
+
+    pub(super) fn store_own_notice(&mut self, envelope: &Envelope) -> Result<(), Error> {
         if let Some(candidate) = self.offer(envelope, Source::Local)?
             && let Some(ready) = self.gate.check(candidate, [])?
         {

@@ -1,6 +1,6 @@
 //! Linking and revoking the user's devices.
 
-use hoska_group::{Author, LinkRequest, LogError, LogSigner, Notice, UserLog};
+use hoska_group::{Author, LinkRequest, LogError, LogSigner, Notice, RevocationInbox, UserLog};
 
 use crate::Error;
 use crate::engine::Engine;
@@ -48,12 +48,18 @@ impl Engine {
             }
             log.revoke_device(LogSigner::Device(&signer.secrets), device_id, cutoffs)
                 .map_err(convert_log_error)?;
+            transaction.publish_revocations(&log)?;
             transaction.publish_log(log)
         })
     }
 }
 
 impl Transaction<'_> {
+    /// Sends the user's log to its revocation inbox, where admins with an older contact find it.
+    pub fn publish_revocations(&mut self, log: &UserLog) -> Result<(), Error> {
+        self.send_notice(&RevocationInbox::new(log).public_keys(), &Notice::UserLog(log.clone()))
+    }
+
     /// Stores the user's new log, and takes it to every group and to every sibling that was live
     /// before. A revoked one then stops accepting sends that nobody would see.
     fn publish_log(&mut self, log: UserLog) -> Result<(), Error> {

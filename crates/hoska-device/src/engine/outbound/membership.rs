@@ -1,17 +1,27 @@
 //! Creating groups, and adding and removing members.
 
-use hoska_group::{
-    AuthorError, Contact, GroupInfo, Notice, RecoveryKey, Rejection, Removal, create_group,
-};
+use hoska_group::{AuthorError, GroupInfo, Notice, RecoveryKey, Rejection, Removal, create_group};
 
+use super::Admission;
 use crate::Error;
 use crate::engine::transaction::Transaction;
-use crate::engine::{Engine, check_length, parse_recovery_key};
+use crate::engine::{Engine, parse_recovery_key};
 use crate::model::{GroupId, NewGroup, Role, UserId};
 
 impl Engine {
     /// Creates a group with this user as its admin, and invites the contacts' devices.
+    ///
+    /// It knows only the revocations in this store. [`crate::Device::create_group`] asks relays first.
     pub fn create_group(&mut self, group: &NewGroup) -> Result<GroupId, Error> {
+        self.create_prepared_group(group, &self.prepare_group(group)?)
+    }
+
+    /// Like [`Self::create_group`], with the result of [`Self::prepare_group`].
+    pub fn create_prepared_group(
+        &mut self,
+        group: &NewGroup,
+        admission: &Admission,
+    ) -> Result<GroupId, Error> {
         let info = GroupInfo {
             name: group.name.clone(),
             is_direct: group.direct,
@@ -19,12 +29,12 @@ impl Engine {
         };
         self.transact(|transaction| {
             let (signer, contacts) =
-                (transaction.get_signer()?, transaction.parse_contacts(&group.contacts)?);
+                (transaction.get_signer()?, transaction.update_contacts(admission)?);
             let rng = &mut transaction.memory.environment.rng;
             let authored =
                 create_group(signer.as_local(), &signer.contact.name, info, &contacts, rng)?;
             let (group_id, key_id) = (authored.group, authored.secrets[0].0);
-            transaction.submit(authored)?;
+            transaction.submit_admission(authored, admission)?;
             // Only its inbox can tell this device of the group after a restore from an older backup.
             let invitation = Notice::Invitation { group: group_id, key_id };
             transaction.send_notice(&signer.secrets.public_keys(), &invitation)?;
@@ -36,10 +46,22 @@ impl Engine {
     ///
     /// Any member may update the devices of current members, because their logs are signed. A group's
     /// only admin can therefore return with the recovery key.
+    ///
+    /// It knows only the revocations in this store. [`crate::Device::add_members`] asks relays first.
     pub fn add_members(
         &mut self,
         group_id: GroupId,
         contacts: &[String],
+        role: Role,
+    ) -> Result<(), Error> {
+        self.admit_members(group_id, &Admission::parse(contacts)?, role)
+    }
+
+    /// Like [`Self::add_members`], with parsed contacts.
+    pub fn admit_members(
+        &mut self,
+        group_id: GroupId,
+        admission: &Admission,
         role: Role,
     ) -> Result<(), Error> {
         let role = match role {
@@ -47,7 +69,7 @@ impl Engine {
             Role::Admin => hoska_group::Role::Admin,
         };
         self.transact(|transaction| {
-            let contacts = transaction.parse_contacts(contacts)?;
+            let contacts = transaction.update_contacts(admission)?;
             transaction.rotate_before_membership_event(group_id)?;
             let (signer, group) =
                 (transaction.get_signer()?, transaction.get_joined_group(group_id)?);
@@ -71,7 +93,7 @@ impl Engine {
                 result => result?,
             };
             drop(group);
-            transaction.submit(authored)?;
+            transaction.submit_admission(authored, admission)?;
             let group = transaction.get_joined_group(group_id)?;
             match new_users.into_iter().find(|&user| lacks_role(&group, user)) {
                 Some(user) => Err(Error::NotPermitted(format!(
@@ -151,21 +173,5 @@ impl Transaction<'_> {
         };
         drop(group);
         self.submit(authored)
-    }
-
-    /// Parses contacts and adds the revocations that this device knows, since a contact can be old.
-    fn parse_contacts(&self, texts: &[String]) -> Result<Vec<Contact>, Error> {
-        check_length("contacts", texts.len(), hoska_group::MAX_MEMBERS)?;
-        let parse_contact = |(index, text): (usize, &String)| {
-            let build_error = |error: &dyn std::fmt::Display| {
-                Error::from_argument("contacts", format!("item {index}: {error}"))
-            };
-            let mut contact: Contact = text.parse().map_err(|error| build_error(&error))?;
-            if let Some(known) = self.find_revoking_log(contact.log.user_id())? {
-                contact.log.merge(&known).map_err(|error| build_error(&error))?;
-            }
-            Ok(contact)
-        };
-        texts.iter().enumerate().map(parse_contact).collect()
     }
 }

@@ -1,5 +1,6 @@
 //! From a call to signed events that are applied locally and queued for upload.
 
+mod admission;
 mod control;
 mod devices;
 mod drafts;
@@ -7,6 +8,8 @@ mod group_work;
 mod membership;
 mod rotation;
 mod sealing;
+mod unchecked_grants;
 mod uploads;
 
+pub use admission::Admission;
 pub use drafts::Draft;

@@ -28,6 +28,7 @@ impl Engine {
     pub fn get_status(&mut self) -> Result<Status, Error> {
         let query = formatcp!(
             "SELECT (SELECT count(*) FROM uploads WHERE is_own)
+             + (SELECT count(*) FROM withheld_invitations)
              + (SELECT count(*) FROM operations WHERE {IS_QUEUED})"
         );
         let counts = self.gate.get_counts();

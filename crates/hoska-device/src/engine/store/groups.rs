@@ -78,6 +78,12 @@ impl Transaction<'_> {
         Ok(())
     }
 
+    /// Records durably that the group may lack log entries that this device has.
+    pub fn require_rotation(&mut self, topic: Topic) -> Result<(), Error> {
+        self.gate.execute("UPDATE groups SET needs_rotation = 1 WHERE topic = ?", [topic.0])?;
+        Ok(())
+    }
+
     fn replay_group(&self, topic: Topic) -> Result<Option<Group>, Error> {
         let query = "SELECT sequence FROM control_events WHERE topic = ? ORDER BY sequence";
         let mut group: Option<Group> = None;

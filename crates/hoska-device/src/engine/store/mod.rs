@@ -10,6 +10,7 @@ mod profile;
 pub(super) mod records;
 pub(super) mod redo_log;
 mod retention;
+mod revocations;
 pub(super) mod row_cache;
 pub mod sqlite;
 

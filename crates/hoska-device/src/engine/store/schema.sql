@@ -69,11 +69,36 @@ CREATE TABLE expired_epochs (
     PRIMARY KEY (topic, epoch)
 ) STRICT, WITHOUT ROWID;
 
--- The logs of users who have revoked a device, merged across groups.
+-- The logs of users who have revoked a device, merged across groups and lookups.
 CREATE TABLE revoking_users (
     user BLOB PRIMARY KEY,
     log  BLOB NOT NULL
 ) STRICT;
+
+-- Unlike a log, this has no size limit that a stolen device could exhaust.
+CREATE TABLE revoked_devices (
+    user   BLOB NOT NULL,
+    device BLOB NOT NULL,
+    PRIMARY KEY (user, device)
+) STRICT, WITHOUT ROWID;
+
+-- This device's grants that no complete lookup of the user's revocations has preceded or followed.
+CREATE TABLE unchecked_grants (
+    user        BLOB NOT NULL,
+    topic       BLOB NOT NULL,
+    inbox       BLOB NOT NULL,
+    is_blocking INTEGER NOT NULL,  -- not even a partial lookup has ended
+    PRIMARY KEY (user, topic)
+) STRICT, WITHOUT ROWID;
+
+-- The invitations of blocking grants.
+CREATE TABLE withheld_invitations (
+    user   BLOB NOT NULL,
+    topic  BLOB NOT NULL,
+    id     BLOB NOT NULL,
+    device BLOB NOT NULL,
+    PRIMARY KEY (user, topic, id)
+) STRICT, WITHOUT ROWID;
 
 CREATE TABLE chains (
     topic  BLOB NOT NULL,

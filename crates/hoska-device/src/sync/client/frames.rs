@@ -25,6 +25,7 @@ impl Client {
     }
 
     fn handle_frame(&mut self, connection: ConnectionId, frame: RelayFrame, now: Time) {
+        let Some(frame) = self.lookups.filter_frame(connection, frame, now) else { return };
         match (frame, self.sessions.find_mut(connection)) {
             (RelayFrame::Welcome, _) => self.links.handle_welcome(connection, now),
             (RelayFrame::Unreachable(relays), _) => {

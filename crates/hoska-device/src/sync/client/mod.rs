@@ -3,6 +3,7 @@
 mod audits;
 mod catch_up;
 mod frames;
+mod preconditions;
 mod recheck;
 mod requests;
 mod sessions;
@@ -19,9 +20,11 @@ use self::recheck::Recheck;
 use super::audit::Audit;
 use super::history::History;
 use super::links::Links;
+use super::lookups::Lookups;
 use super::publisher::Publisher;
 use super::session::Sessions;
 use super::subscriptions::Subscriptions;
+use super::waits::Waits;
 use super::{ConnectionId, Connectivity, Time, Transport};
 use crate::Error;
 use crate::replica::Replica;
@@ -41,6 +44,8 @@ pub struct Client {
     publisher: Publisher,
     audit: Audit,
     history: History,
+    lookups: Lookups,
+    waits: Waits,
     /// Input that waits for the next step.
     arrivals: Vec<Envelope>,
     broadcasts: Vec<(ConnectionId, Topic, Bytes)>,
@@ -73,6 +78,8 @@ impl Client {
             publisher: Publisher::new(StdRng::from_rng(&mut rng)),
             audit: Audit::default(),
             history: History::new(StdRng::seed_from_u64(!seed)),
+            lookups: Lookups::new(StdRng::seed_from_u64(seed.reverse_bits())),
+            waits: Waits::default(),
             arrivals: Vec::new(),
             broadcasts: Vec::new(),
             directories: Vec::new(),
@@ -142,6 +149,7 @@ impl Client {
         if let Err(error) = self.publisher.commit_reports(replica, is_receiving, now) {
             self.record_store_error(&error);
         }
+        self.advance_waits(now);
     }
 
     /// Returns the latest time for the next [`Client::step`], or `None` if only input needs one.
@@ -155,13 +163,19 @@ impl Client {
         let store_deadlines = session_deadlines.chain([
             self.audit.get_deadline(),
             self.request_time,
+            self.lookups.get_deadline(),
             history_deadline,
         ]);
         let store_deadline = self.store_retry_time.or_else(|| store_deadlines.flatten().min());
-        [self.links.get_deadline(now), self.publisher.get_deadline(), store_deadline]
-            .into_iter()
-            .flatten()
-            .min()
+        [
+            self.links.get_deadline(now),
+            self.publisher.get_deadline(),
+            self.waits.get_deadline(),
+            store_deadline,
+        ]
+        .into_iter()
+        .flatten()
+        .min()
     }
 
     /// Returns the state of the connections and of the catch-up.
@@ -221,6 +235,7 @@ impl Client {
         self.schedule_rechecks(now);
         self.advance_catch_up(replica, now)?;
         self.request_missing(replica, now)?;
+        self.advance_lookups(replica, now)?;
         // Finishing a carried topic or expiring orphans may have changed the topics again.
         self.follow_changes(replica, now)
     }

@@ -16,6 +16,9 @@ impl Client {
     pub(super) fn collect_changes(&mut self, replica: &mut impl Replica, now: Time) {
         let changes = replica.take_changes();
         self.has_new_interests |= changes.has_new_interests;
+        if changes.has_unchecked_grants {
+            self.lookups.notice_unchecked_grants();
+        }
         if changes.has_new_uploads {
             self.publisher.notice_new_uploads();
         }

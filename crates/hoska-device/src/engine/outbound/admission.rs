@@ -1,0 +1,112 @@
+//! Keeps a revoked device out of a create or grant whose contact predates the revocation.
+
+use std::collections::BTreeMap;
+
+use hoska_group::{Authored, Contact, MAX_MEMBERS, RevocationInbox, RosterEntry};
+use hoska_wire::Class;
+
+use crate::Error;
+use crate::engine::transaction::Transaction;
+use crate::engine::{Engine, check_length};
+use crate::model::NewGroup;
+use crate::replica::LookupOutcomes;
+use crate::sync::Precondition;
+
+/// The verified contacts of one create or grant.
+#[derive(Clone, Debug)]
+pub struct Admission {
+    contacts: Vec<(Contact, RevocationInbox)>,
+    /// The result of [`Self::to_precondition`]. Users without an outcome are looked up afterwards.
+    pub lookups: LookupOutcomes,
+}
+
+impl Admission {
+    /// Parses the contacts of a grant.
+    pub fn parse(texts: &[String]) -> Result<Self, Error> {
+        check_length("contacts", texts.len(), MAX_MEMBERS)?;
+        let mut admission = Self { contacts: Vec::new(), lookups: LookupOutcomes::new() };
+        for (index, text) in texts.iter().enumerate() {
+            let build_error =
+                |error| Error::from_argument("contacts", format!("item {index}: {error}"));
+            admission.add_contact(text.parse().map_err(build_error)?);
+        }
+        Ok(admission)
+    }
+
+    /// Returns the lookups that should precede the create or grant.
+    pub fn to_precondition(&self) -> Precondition {
+        Precondition::Lookups(self.contacts.iter().map(|(_, inbox)| inbox.clone()).collect())
+    }
+
+    fn add_contact(&mut self, contact: Contact) {
+        let inbox = RevocationInbox::new(&contact.log);
+        self.contacts.push((contact, inbox));
+    }
+}
+
+impl Engine {
+    /// Parses the contacts of a new group. That also admits this device's siblings.
+    pub fn prepare_group(&self, group: &NewGroup) -> Result<Admission, Error> {
+        let own = self.memory.contact.as_deref().ok_or(Error::NotLinked)?;
+        let mut admission = Admission::parse(&group.contacts)?;
+        if own.log.iter_live_devices().count() > 1 {
+            admission.add_contact(own.clone());
+        }
+        Ok(admission)
+    }
+}
+
+impl Transaction<'_> {
+    /// Returns the contacts with the revocations that this device knows or has imported.
+    pub(super) fn update_contacts(&mut self, admission: &Admission) -> Result<Vec<Contact>, Error> {
+        let mut contacts = Vec::new();
+        for (mut contact, inbox) in admission.contacts.iter().cloned() {
+            for id in self.list_ids(inbox.topic(), Class::Control, 0)? {
+                if let Some(log) = self.find_envelope(id)?.and_then(|it| inbox.open_log(&it)) {
+                    self.record_revocations(&log)?;
+                }
+            }
+            if let Some(known) = self.find_revoking_log(inbox.user_id())? {
+                // If the result is too large, `submit_admission` refuses a revoked device.
+                let _ = contact.log.merge(&known);
+            }
+            contacts.push(contact);
+        }
+        Ok(contacts)
+    }
+
+    /// Like [`Self::submit`], for the events that grant the contacts of `admission`.
+    pub(super) fn submit_admission(
+        &mut self,
+        mut authored: Authored,
+        admission: &Admission,
+    ) -> Result<(), Error> {
+        let (topic, invitations) = (authored.group, std::mem::take(&mut authored.invitations));
+        self.submit(authored)?;
+        let group = self.get_joined_group(topic)?;
+        let mut roster = Vec::from_iter(group.get_current_view().iter_roster());
+        roster.retain(|entry| {
+            admission.contacts.iter().any(|(_, inbox)| inbox.user_id() == entry.author.user)
+        });
+        for &RosterEntry { author, .. } in &roster {
+            if self.is_revoked(author)? {
+                return Err(Error::NotPermitted(format!(
+                    "device {} of user {} is revoked, and the user's log has no room for that",
+                    author.device, author.user
+                )));
+            }
+        }
+        for (_, inbox) in &admission.contacts {
+            self.track_grant(topic, inbox, admission.lookups.get(&inbox.user_id()).copied())?;
+        }
+        let authors = roster.iter().map(|entry| entry.author);
+        let unchecked: BTreeMap<_, _> = authors
+            .filter(|author| !admission.lookups.contains_key(&author.user))
+            .map(|author| (author.device.derive_inbox_topic(), author))
+            .collect();
+        invitations.iter().try_for_each(|invitation| match unchecked.get(&invitation.topic()) {
+            Some(&recipient) => self.withhold_invitation(topic, recipient, invitation),
+            None => self.submit_notice(invitation),
+        })
+    }
+}

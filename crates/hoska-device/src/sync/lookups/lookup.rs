@@ -1,0 +1,171 @@
+//! Reads one revocation inbox over several paths. A path is a relay and the holder that it asks.
+
+use std::collections::BTreeMap;
+
+use hoska_group::{RevocationInbox, UserLog};
+use hoska_wire::frame::{DeviceFrame, Holder, RequestId};
+use hoska_wire::placement::HOME_COUNT;
+use hoska_wire::query::{Answer, Query, Range};
+use hoska_wire::{Class, Envelope, RelayId, WrapHint};
+
+use crate::replica::LookupOutcome;
+use crate::sync::links::Links;
+use crate::sync::{ConnectionId, Time};
+
+/// Most inboxes are empty, and a relay forwards more queries at once if their pages are small.
+const FIRST_PAGE_BYTES: u32 = 4 << 10;
+const PAGE_BYTES: u32 = 32 << 10;
+
+pub(super) struct Lookup {
+    inbox: RevocationInbox,
+    reads: BTreeMap<ConnectionId, Read>,
+    /// Runs from the end of the first read, so one relay cannot prolong the lookup.
+    pub deadline: Option<Time>,
+}
+
+/// Asks one holder after another through one relay, until a complete one has sent everything.
+struct Read {
+    relay: RelayId,
+    /// The current holder is last.
+    holders: Vec<RelayId>,
+    /// The current holder's position.
+    skip: u64,
+    state: ReadState,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum ReadState {
+    NeedsHolder,
+    NeedsPage,
+    InFlight(RequestId),
+    Complete,
+    Exhausted,
+}
+
+/// What a relay has responded to a query.
+pub(super) enum Response {
+    Answer { answer: Answer, is_complete: bool },
+    Overloaded,
+    Refused,
+}
+
+impl Lookup {
+    pub fn new(inbox: RevocationInbox) -> Self {
+        Self { inbox, reads: BTreeMap::new(), deadline: None }
+    }
+
+    /// Sends the next query through `connection`, if one is due.
+    pub fn send_query(
+        &mut self,
+        connection: ConnectionId,
+        route_relays: &[RelayId],
+        links: &mut Links,
+    ) -> Option<RequestId> {
+        self.reads.retain(|id, read| read.has_ended() || links.get(*id).is_some());
+        let relay = links.get(connection)?.relay;
+        if self.reads.values().all(|read| read.relay != relay) {
+            let read = Read { relay, holders: Vec::new(), skip: 0, state: ReadState::NeedsHolder };
+            self.reads.insert(connection, read);
+        }
+        if self.reads.get(&connection)?.state == ReadState::NeedsHolder {
+            let holder = self.select_holder(connection, route_relays, links);
+            let read = self.reads.get_mut(&connection)?;
+            read.holders.extend(holder);
+            read.skip = 0;
+            read.state = holder.map_or(ReadState::Exhausted, |_| ReadState::NeedsPage);
+        }
+        let read = self.reads.get_mut(&connection).filter(|it| it.state == ReadState::NeedsPage)?;
+        let holder = Holder::Exactly(*read.holders.last()?);
+        let request_id = links.get_mut(connection)?.send_request(|request_id| DeviceFrame::Query {
+            request_id,
+            topic: self.inbox.topic(),
+            wrap_hint: WrapHint([0; 4]),
+            holder,
+            query: Query::Read {
+                range: Range { class: Class::Control, first: 0, last: 0 },
+                skip: read.skip,
+                max_bytes: if read.skip == 0 { FIRST_PAGE_BYTES } else { PAGE_BYTES },
+            },
+        });
+        read.state = ReadState::InFlight(request_id);
+        Some(request_id)
+    }
+
+    /// Advances the read that sent `request`, and appends the logs in `response` to `logs`.
+    pub fn handle_response(
+        &mut self,
+        (connection, request_id): (ConnectionId, RequestId),
+        response: Response,
+        logs: &mut Vec<UserLog>,
+    ) {
+        let read = self.reads.get_mut(&connection);
+        let Some(read) = read.filter(|it| it.state == ReadState::InFlight(request_id)) else {
+            return;
+        };
+        read.state = match response {
+            Response::Answer { answer: Answer::Read { envelopes, next }, is_complete } => {
+                let encodings = envelopes.expand().unwrap_or_default().into_iter();
+                let envelopes = encodings.filter_map(|bytes| Envelope::parse(bytes).ok());
+                logs.extend(envelopes.filter_map(|envelope| self.inbox.open_log(&envelope)));
+                match next {
+                    Some((_, skip)) if skip > read.skip => {
+                        read.skip = skip;
+                        ReadState::NeedsPage
+                    }
+                    None if is_complete => ReadState::Complete,
+                    _ => ReadState::NeedsHolder,
+                }
+            }
+            Response::Overloaded => ReadState::NeedsPage,
+            Response::Answer { .. } | Response::Refused => ReadState::NeedsHolder,
+        };
+    }
+
+    pub fn count_ended_reads(&self) -> usize {
+        self.reads.values().filter(|read| read.has_ended()).count()
+    }
+
+    /// Returns the outcome once there is one. A network with a single relay has only one path.
+    pub fn get_outcome(&self, has_single_relay: bool, now: Time) -> Option<LookupOutcome> {
+        let paths = self.reads.values().filter_map(|read| match read.state {
+            ReadState::Complete => Some([read.relay, *read.holders.last()?]),
+            _ => None,
+        });
+        let is_confirmed = |path: [RelayId; 2]| {
+            has_single_relay || paths.clone().any(|other| other.iter().all(|id| !path.contains(id)))
+        };
+        if paths.clone().any(is_confirmed) {
+            return Some(LookupOutcome::Complete);
+        }
+        let has_ended = self.count_ended_reads() == self.reads.len().max(2)
+            || self.deadline.is_some_and(|deadline| now >= deadline);
+        has_ended.then_some(LookupOutcome::Partial)
+    }
+
+    /// Prefers homes to stand-ins, and then a holder that is on no other path.
+    fn select_holder(
+        &self,
+        connection: ConnectionId,
+        route_relays: &[RelayId],
+        links: &Links,
+    ) -> Option<RelayId> {
+        let (read, link) = (self.reads.get(&connection)?, links.get(connection)?);
+        let is_shared = |holder: &RelayId| {
+            (*holder != read.relay && route_relays.contains(holder))
+                || self.reads.values().any(|other| other.holders.last() == Some(holder))
+        };
+        let holders = links.rank_holders(self.inbox.topic()).into_iter().enumerate();
+        let best = holders
+            .filter(|(_, holder)| !link.unreachable_relays.contains(holder))
+            .take(HOME_COUNT)
+            .filter(|(_, holder)| !read.holders.contains(holder))
+            .min_by_key(|(rank, id)| (*rank >= HOME_COUNT, is_shared(id), *id != read.relay));
+        best.map(|(_, holder)| holder)
+    }
+}
+
+impl Read {
+    fn has_ended(&self) -> bool {
+        matches!(self.state, ReadState::Complete | ReadState::Exhausted)
+    }
+}

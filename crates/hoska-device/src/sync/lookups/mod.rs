@@ -1,0 +1,230 @@
+//! Looks up users' revocations for calls that wait, and for the replica's unchecked grants.
+//!
+//! A lookup subscribes to nothing and stores no event, because anyone with a contact can fill the inbox.
+
+mod lookup;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use hoska_group::{RevocationInbox, UserId, UserLog};
+use hoska_wire::RelayId;
+use hoska_wire::frame::{Refusal, RelayFrame, RequestId};
+use rand::rngs::StdRng;
+
+use self::lookup::{Lookup, Response};
+use super::backoff::{Backoff, draw_retry_delay};
+use super::links::Links;
+use super::{ConnectionId, Time};
+use crate::Error;
+use crate::replica::{LookupOutcome, LookupOutcomes, Replica};
+
+/// The queries in flight on one connection: a full group, or about a second of a 2G uplink.
+const MAX_FAST_QUERIES: usize = 256;
+const MAX_SLOW_QUERIES: usize = 64;
+/// How long other paths may take after the first has ended, on top of the edge's tolerance.
+const SECOND_PATH_TIMEOUT: Duration = Duration::from_secs(1);
+const RETRY_BACKOFF: Backoff =
+    Backoff { initial: Duration::from_secs(2), max: Duration::from_mins(2) };
+
+pub(super) struct Lookups {
+    running: BTreeMap<UserId, Lookup>,
+    routes: BTreeMap<ConnectionId, Route>,
+    /// Stands in for a missing standby.
+    direct_connection: Option<ConnectionId>,
+    /// The relays that have been tried for that since no lookup was running.
+    dialed_relays: BTreeSet<RelayId>,
+    /// Logs that are not committed yet.
+    logs: Vec<UserLog>,
+    /// The users whose outcomes the replica waits for.
+    unchecked_users: BTreeSet<UserId>,
+    /// When to ask the replica for those again.
+    listing_time: Option<Time>,
+    retry_count: u32,
+    rng: StdRng,
+}
+
+#[derive(Default)]
+struct Route {
+    in_flight: BTreeMap<RequestId, UserId>,
+    paused_until: Option<Time>,
+}
+
+impl Lookups {
+    pub fn new(rng: StdRng) -> Self {
+        Self {
+            running: BTreeMap::new(),
+            routes: BTreeMap::new(),
+            direct_connection: None,
+            dialed_relays: BTreeSet::new(),
+            logs: Vec::new(),
+            unchecked_users: BTreeSet::new(),
+            listing_time: Some(Time::ZERO),
+            retry_count: 0,
+            rng,
+        }
+    }
+
+    /// Replaces a running lookup, whose answers may be older than a revocation.
+    pub fn start_lookup(&mut self, inbox: RevocationInbox) {
+        self.running.insert(inbox.user_id(), Lookup::new(inbox));
+    }
+
+    /// Stops the lookups that neither the replica nor `is_awaited` needs.
+    pub fn retain_lookups(&mut self, is_awaited: impl Fn(&UserId) -> bool) {
+        self.running.retain(|user, _| self.unchecked_users.contains(user) || is_awaited(user));
+    }
+
+    pub fn notice_unchecked_grants(&mut self) {
+        (self.listing_time, self.retry_count) = (Some(Time::ZERO), 0);
+    }
+
+    /// Consumes `frame` if it responds to a lookup, and otherwise returns it.
+    pub fn filter_frame(
+        &mut self,
+        connection: ConnectionId,
+        frame: RelayFrame,
+        now: Time,
+    ) -> Option<RelayFrame> {
+        let (
+            &(RelayFrame::Answer { request_id, .. } | RelayFrame::Refused { request_id, .. }),
+            Some(route),
+        ) = (&frame, self.routes.get_mut(&connection))
+        else {
+            return Some(frame);
+        };
+        let Some(user) = route.in_flight.remove(&request_id) else { return Some(frame) };
+        let response = match frame {
+            RelayFrame::Answer { answer, is_complete, .. } => {
+                Response::Answer { answer, is_complete }
+            }
+            RelayFrame::Refused { refusal: Refusal::Overloaded { retry_after_ms }, .. } => {
+                route.paused_until = Some(now + draw_retry_delay(retry_after_ms, &mut self.rng));
+                Response::Overloaded
+            }
+            _ => Response::Refused,
+        };
+        let lookup = self.running.get_mut(&user)?;
+        lookup.handle_response((connection, request_id), response, &mut self.logs);
+        None
+    }
+
+    pub fn get_deadline(&self) -> Option<Time> {
+        let deadlines = self.running.values().map(|lookup| lookup.deadline);
+        let pauses = self.routes.values().map(|route| route.paused_until);
+        deadlines.chain(pauses).chain([self.listing_time]).flatten().min()
+    }
+
+    /// Commits the logs that have arrived, sends queries, and returns the lookups that have ended.
+    pub fn advance(
+        &mut self,
+        replica: &mut impl Replica,
+        links: &mut Links,
+        now: Time,
+    ) -> Result<LookupOutcomes, Error> {
+        if !self.logs.is_empty() {
+            replica.record_revocations(&self.logs)?;
+            self.logs = Vec::new();
+        }
+        if self.listing_time.is_some_and(|time| now >= time) {
+            for inbox in replica.list_unchecked_users()? {
+                self.unchecked_users.insert(inbox.user_id());
+                self.running.entry(inbox.user_id()).or_insert_with(|| Lookup::new(inbox));
+            }
+            self.listing_time = None;
+        }
+        self.routes.retain(|connection, route| {
+            route.paused_until.take_if(|time| now >= *time);
+            let is_idle = route.in_flight.is_empty() && route.paused_until.is_none();
+            links.get(*connection).is_some() && !is_idle
+        });
+        if self.running.is_empty() || links.edge().is_none() {
+            (self.direct_connection, self.dialed_relays) = (None, BTreeSet::new());
+        } else {
+            let connections = self.select_connections(replica, links, now);
+            self.send_queries(&connections, links, now);
+        }
+        self.finish_lookups(replica, links, now)
+    }
+
+    /// Returns a responsive connection for each relay that has one. Waiting for a missing standby
+    /// could take seconds, so another relay is dialed at once.
+    fn select_connections(
+        &mut self,
+        replica: &impl Replica,
+        links: &mut Links,
+        now: Time,
+    ) -> BTreeMap<RelayId, ConnectionId> {
+        let mut connections: BTreeMap<_, _> = (links.edge().into_iter())
+            .chain(links.iter_auditors())
+            .filter_map(|id| Some((links.get(id).filter(|it| it.is_responsive(now))?.relay, id)))
+            .collect();
+        self.direct_connection.take_if(|id| links.get(*id).is_none());
+        if connections.len() == 1 && self.direct_connection.is_none() {
+            let mut relays = links.rank_holders(replica.get_inbox());
+            if let Some(link) = connections.values().find_map(|id| links.get(*id)) {
+                relays.sort_by_key(|relay| link.unreachable_relays.contains(relay));
+            }
+            let mut relays = relays.into_iter().filter(|relay| self.dialed_relays.insert(*relay));
+            self.direct_connection = relays.find_map(|relay| links.connect_directly(relay, now));
+        }
+        if let Some((id, link)) = self.direct_connection.and_then(|id| Some((id, links.get(id)?))) {
+            connections.entry(link.relay).or_insert(id);
+        }
+        connections
+    }
+
+    fn send_queries(
+        &mut self,
+        connections: &BTreeMap<RelayId, ConnectionId>,
+        links: &mut Links,
+        now: Time,
+    ) {
+        let relays = Vec::from_iter(connections.keys().copied());
+        for &connection in connections.values() {
+            let Some(link) = links.get(connection).filter(|link| link.is_responsive(now)) else {
+                continue;
+            };
+            let max_count = if link.is_fast() { MAX_FAST_QUERIES } else { MAX_SLOW_QUERIES };
+            let deadline = now + SECOND_PATH_TIMEOUT + link.get_tolerance();
+            let route = self.routes.entry(connection).or_default();
+            for (&user, lookup) in &mut self.running {
+                if route.paused_until.is_none() && route.in_flight.len() < max_count {
+                    let request_id = lookup.send_query(connection, &relays, links);
+                    route.in_flight.extend(request_id.map(|request_id| (request_id, user)));
+                }
+                if lookup.count_ended_reads() > 0 {
+                    lookup.deadline.get_or_insert(deadline);
+                }
+            }
+        }
+    }
+
+    fn finish_lookups(
+        &mut self,
+        replica: &mut impl Replica,
+        links: &Links,
+        now: Time,
+    ) -> Result<LookupOutcomes, Error> {
+        let has_single_relay = links.directory().relays.len() == 1;
+        let outcomes: LookupOutcomes = (self.running.iter())
+            .filter_map(|(user, lookup)| Some((*user, lookup.get_outcome(has_single_relay, now)?)))
+            .collect();
+        let mut reported = outcomes.clone();
+        reported.retain(|user, _| self.unchecked_users.contains(user));
+        if !reported.is_empty() {
+            replica.finish_lookups(&reported)?;
+        }
+        if self.listing_time.is_none() && reported.values().any(|it| *it == LookupOutcome::Partial)
+        {
+            self.listing_time =
+                Some(now + RETRY_BACKOFF.draw_delay(self.retry_count, &mut self.rng));
+            self.retry_count += 1;
+        }
+        for user in outcomes.keys() {
+            self.running.remove(user);
+            self.unchecked_users.remove(user);
+        }
+        Ok(outcomes)
+    }
+}

@@ -1,0 +1,93 @@
+use hoska_device::Error;
+use hoska_device::model::*;
+use hoska_device::replica::Replica;
+use hoska_group::{Contact, DeviceSecrets, MAX_LOG_ENTRIES, UserLog};
+use hoska_wire::Class;
+use rand::SeedableRng;
+use rand::rngs::StdRng;
+
+use crate::support::{Peer, build_message};
+
+/// Returns an admin, a laptop, the phone that it has revoked, and a group with the older contact.
+fn revoke_phone() -> (Peer, Peer, Peer, NewGroup) {
+    let [admin, mut laptop] = ["admin", "laptop"].map(Peer::create_user);
+    let mut phone = laptop.link_sibling("phone");
+    phone.pull(&mut laptop);
+    laptop.revoke_device(phone.get_device_id()).unwrap();
+    let group = NewGroup { contacts: vec![phone.get_contact()], ..NewGroup::default() };
+    (admin, laptop, phone, group)
+}
+
+fn get_log(peer: &mut Peer) -> UserLog {
+    peer.get_contact().parse::<Contact>().unwrap().log
+}
+
+#[test]
+fn imported_revocation_of_a_stranger_updates_its_contact() {
+    let (mut admin, mut laptop, mut phone, group) = revoke_phone();
+    admin.import(laptop.export()).unwrap();
+    admin.create_group(&group).unwrap();
+    for (peer, expected_count) in [(&mut laptop, 1), (&mut phone, 0)] {
+        peer.pull(&mut admin);
+        assert_eq!(peer.list_groups().unwrap().len(), expected_count);
+    }
+}
+
+#[test]
+fn drafts_and_invitations_wait_for_the_lookup_across_a_restart() {
+    let (mut admin, mut laptop, mut phone, group) = revoke_phone();
+    let group = admin.create_group(&group).unwrap();
+    let mut admin = admin.restart("restarted");
+    let inbox = admin.get_inbox();
+    [inbox, group].into_iter().for_each(|topic| admin.set_control_synced(topic, true));
+    let operation_id = admin.queue_draft(group, build_message("secret"));
+    let inboxes = [laptop.get_inbox(), phone.get_inbox()];
+    let get_progress = |admin: &mut Peer| {
+        admin.finish_work();
+        let uploads = admin.list_uploads(Class::Control, 0, 100, usize::MAX).unwrap();
+        let invited = inboxes.map(|topic| uploads.iter().any(|it| it.envelope.topic() == topic));
+        (admin.get_operation(operation_id).unwrap().state, invited)
+    };
+    assert_eq!(get_progress(&mut admin), (OperationState::Queued, [false, false]));
+    // Two control events, three invitations and the draft.
+    assert_eq!(admin.get_status().unwrap().unsaved, 6);
+
+    admin.record_revocations(&[get_log(&mut laptop)]).unwrap();
+    admin.mark_synced(group);
+    assert_eq!(get_progress(&mut admin), (OperationState::Sealed, [true, false]));
+    phone.pull(&mut admin);
+    assert!(phone.get_texts(group).is_empty());
+}
+
+#[test]
+fn device_that_fills_the_log_to_displace_its_revocation_is_not_admitted() {
+    let (mut admin, mut laptop, mut phone, group) = revoke_phone();
+    let mut rng = StdRng::seed_from_u64(0);
+    for _ in 1..MAX_LOG_ENTRIES / 2 {
+        let request = DeviceSecrets::generate(&mut rng).to_link_request().to_string();
+        let device_id = phone.link_device(&request).unwrap();
+        phone.revoke_device(device_id).unwrap();
+    }
+    admin.record_revocations(&[get_log(&mut phone), get_log(&mut laptop)]).unwrap();
+    let result = admin.create_group(&group);
+    assert!(matches!(result, Err(Error::NotPermitted(cause)) if cause.contains("is revoked")));
+    assert!(admin.list_groups().unwrap().is_empty());
+
+    let group = admin.create_group_with(&mut [&mut laptop]);
+    admin.send_text(group, "current contact");
+    laptop.pull(&mut admin);
+    assert_eq!(laptop.get_texts(group), ["current contact"]);
+}
+
+#[test]
+fn sibling_publishes_a_revocation_whose_author_reaches_no_relay() {
+    let (mut admin, mut laptop, _, _) = revoke_phone();
+    let [mut tablet, mut watch] = ["tablet", "watch"].map(|name| laptop.link_sibling(name));
+    [&mut tablet, &mut watch].into_iter().for_each(|peer| peer.pull(&mut laptop));
+    laptop.revoke_device(watch.get_device_id()).unwrap();
+    let inbox = tablet.get_inbox();
+    tablet.deliver(laptop.export().into_iter().filter(|it| it.topic() == inbox).collect());
+    admin.import(tablet.export()).unwrap();
+    admin.create_group_with(&mut [&mut watch]);
+    assert!(watch.list_groups().unwrap().is_empty());
+}
