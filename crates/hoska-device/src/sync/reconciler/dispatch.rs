@@ -5,11 +5,14 @@ use hoska_wire::frame::RequestId;
 use hoska_wire::query::MAX_PAGE_BYTES;
 
 use super::task::{PageSize, Task};
-use super::{
-    InFlight, MAX_COUNTED_ROUNDS, MIN_WINDOW, MIN_WINDOW_PER_ROUND, OutgoingQuery, Reconciler,
-};
+use super::{InFlight, MIN_WINDOW, OutgoingQuery, Reconciler};
 use crate::sync::Time;
 
+/// On a fast link, late answers mean a busy relay. Equal windows would then make a device in many
+/// groups finish last, so each unsettled round raises the minimum by this much.
+const MIN_WINDOW_PER_ROUND: usize = 2 << 10;
+/// Bounds that increase to one second of a link with 1 Mbit/s.
+const MAX_COUNTED_ROUNDS: usize = 56;
 /// Several pages share the window, so that the link is busy while the next request travels.
 const PAGES_PER_WINDOW: usize = 4;
 /// While drafts wait on a slow link. Their queries and publishes queue behind this many comparisons,

@@ -7,25 +7,25 @@
 mod differences;
 mod dispatch;
 mod expiry;
+mod fetches;
 mod pages;
+mod responses;
 mod round;
 mod schedule;
 mod task;
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::time::Duration;
 
-use hoska_wire::frame::{Holder, Refusal, RequestId};
+use hoska_wire::frame::{Holder, RequestId};
 use hoska_wire::query::{Answer, Query};
-use hoska_wire::{Class, Envelope, Epoch, EventId, RelayId, ShortId, Topic, WrapHint};
+use hoska_wire::{Class, Epoch, EventId, RelayId, ShortId, Topic, WrapHint};
 use rand::rngs::StdRng;
 
-use self::round::TopicRounds;
 pub(super) use self::round::{HolderPreference, UploadPolicy};
+use self::round::{Round, TopicRounds};
 pub(super) use self::task::Fetch;
-use self::task::{Task, Work};
+use self::task::Task;
 use super::Time;
-use super::backoff::draw_retry_delay;
 use super::window::{Departure, Window};
 use crate::Error;
 use crate::replica::{Replica, TopicInterest};
@@ -34,16 +34,9 @@ use crate::replica::{Replica, TopicInterest};
 const INITIAL_WINDOW: usize = 32 << 10;
 /// Enough to fill a 2G link, whatever the measurements say.
 const MIN_WINDOW: usize = 12 << 10;
-/// On a fast link, late answers mean a busy relay. Equal windows would then make a device in many
-/// groups finish last, so each unsettled round raises the minimum by this much.
-const MIN_WINDOW_PER_ROUND: usize = 2 << 10;
-/// Bounds that increase to one second of a link with 1 Mbit/s.
-const MAX_COUNTED_ROUNDS: usize = 56;
 /// Bounds the memory of a catch-up, and the size of its commits.
 const MAX_WINDOW: usize = 4 << 20;
 const INITIAL_EVENT_LENGTH: usize = 400;
-/// Single fetches are dropped above this many queued tasks. The replica repeats its requests.
-const MAX_QUEUED_FETCHES: usize = 4096;
 
 /// The classes that a device downloads without being asked.
 pub(super) const SYNCED_CLASSES: [Class; 3] = [Class::Control, Class::Urgent, Class::Message];
@@ -176,39 +169,16 @@ impl Reconciler {
         }
     }
 
-    /// Fetches events outside any round, starting at the last of `fetch.fallbacks`. It omits the IDs
-    /// of unfinished fetches, because the replica repeats a request faster than a busy relay answers.
-    pub fn fetch_events(&mut self, topic: Topic, wrap_hint: WrapHint, mut fetch: Fetch) {
-        let max_count = MAX_QUEUED_FETCHES / if fetch.is_repeated { 2 } else { 1 };
-        if self.queue.len() >= max_count {
-            return;
-        }
-        let mut pending_ids = BTreeSet::<ShortId>::new();
-        for task in self.iter_tasks().filter(|it| it.topic == topic && it.classes.is_empty()) {
-            if let Work::Fetch(pending) = &task.work
-                && (fetch.is_repeated || !pending.is_repeated)
-            {
-                pending_ids.extend(&pending.ids);
-            }
-        }
-        fetch.ids.retain(|id| !pending_ids.contains(id));
-        if !fetch.ids.is_empty() {
-            let holder = fetch.fallbacks.pop().unwrap_or(Holder::Any);
-            let (classes, work) = (Vec::new(), Work::Fetch(fetch));
-            self.enqueue_task(Task { topic, wrap_hint, holder, classes, rank: 0, work });
-        }
-    }
-
     /// Returns whether a round is running or due.
     pub fn is_comparing(&self, topic: Topic, class: Class, now: Time) -> bool {
-        self.topics.get(&topic).map(|state| &state.rounds[class as usize]).is_some_and(|round| {
+        self.find_round(topic, class).is_some_and(|round| {
             round.task_count > 0 || round.next.is_some_and(|(time, _)| time <= now)
         })
     }
 
     /// Returns whether a running round is past its first comparison.
     pub fn is_downloading(&self, topic: Topic, class: Class) -> bool {
-        let round = self.topics.get(&topic).map(|state| &state.rounds[class as usize]);
+        let round = self.find_round(topic, class);
         round.is_some_and(|round| round.task_count > 0 && round.findings.has_differences)
     }
 
@@ -226,11 +196,11 @@ impl Reconciler {
     }
 
     pub fn get_last_holder(&self, topic: Topic, class: Class) -> Option<RelayId> {
-        self.topics.get(&topic)?.rounds[class as usize].last_holder
+        self.find_round(topic, class)?.last_holder
     }
 
     pub fn count_failures(&self, topic: Topic, class: Class) -> u32 {
-        let round = self.topics.get(&topic).map(|state| &state.rounds[class as usize]);
+        let round = self.find_round(topic, class);
         round.filter(|round| round.findings.has_failed).map_or(0, |round| round.failure_count)
     }
 
@@ -246,102 +216,16 @@ impl Reconciler {
             .fold(0, u64::saturating_add)
     }
 
+    fn find_round(&self, topic: Topic, class: Class) -> Option<&Round> {
+        self.topics.get(&topic).map(|state| &state.rounds[class as usize])
+    }
+
     fn iter_tasks(&self) -> impl Iterator<Item = &Task> {
         self.queue.values().chain(self.in_flight.values().map(|request| &request.task))
     }
 
-    /// Returns since when work has been outstanding without progress. Refusals for overload and
-    /// pages of known events are not progress, because a faulty relay can send them forever.
-    pub fn get_stall_start(&self) -> Option<Time> {
-        self.stall_start
-    }
-
-    /// Call it before the commit of the pages that have arrived.
-    pub fn check_page_progress(
-        &mut self,
-        replica: &mut impl Replica,
-        now: Time,
-    ) -> Result<(), Error> {
-        if !self.page_samples.is_empty()
-            && !replica.filter_unknown(std::mem::take(&mut self.page_samples))?.is_empty()
-        {
-            self.record_progress(now);
-        }
-        Ok(())
-    }
-
-    /// Makes the rounds of `task` repeat later, at another holder if there is one.
-    fn record_incompleteness(&mut self, task: &Task) {
-        if let Some(state) = self.topics.get_mut(&task.topic) {
-            for class in &task.classes {
-                state.get_round(*class).findings.is_holder_incomplete = true;
-            }
-        }
-    }
-
-    fn record_progress(&mut self, now: Time) {
-        self.stall_start = self.stall_start.map(|_| now);
-    }
-
     pub fn get_deadline(&self) -> Option<Time> {
         self.next_round_time.into_iter().chain(self.paused_until.into_iter().flatten()).min()
-    }
-
-    /// Processes an answer and appends its events to `arrivals`.
-    pub fn handle_answer(
-        &mut self,
-        request_id: RequestId,
-        response: Response,
-        round_trip: Duration,
-        arrivals: &mut Vec<Envelope>,
-        now: Time,
-    ) {
-        let Some(InFlight { mut task, departure, .. }) = self.in_flight.remove(&request_id) else {
-            return;
-        };
-        if !response.is_complete {
-            self.record_incompleteness(&task);
-        }
-        // After a failover, lists are most of what a device in many busy groups downloads.
-        if let Answer::List(ids) = &response.answer {
-            self.window.record_completion(departure, size_of_val(&ids[..]), round_trip, now);
-        }
-        if let Answer::Compare(_) | Answer::List(_) | Answer::ListExpired(_) = response.answer {
-            task.holder = Holder::Exactly(response.holder);
-            self.record_progress(now);
-            return self.deferred.push((task, response));
-        }
-        let result = self.process_page(&task, response.answer);
-        let has_failed = result.is_err();
-        if let Ok(envelopes) = result {
-            let length: usize = envelopes.iter().map(|envelope| envelope.bytes().len()).sum();
-            self.window.record_completion(departure, length, round_trip, now);
-            if let Some(mean_length) = length.checked_div(envelopes.len()) {
-                self.event_length = (3 * self.event_length + mean_length) / 4;
-            }
-            self.downloaded_count += envelopes.len() as u64;
-            self.page_samples.extend(envelopes.last().map(|envelope| envelope.id().to_short()));
-            arrivals.extend(envelopes);
-        }
-        if task.classes.is_empty() {
-            self.record_progress(now);
-        }
-        self.finish_task(task, has_failed, now);
-    }
-
-    pub fn handle_refusal(&mut self, request_id: RequestId, refusal: &Refusal, now: Time) {
-        let Some(InFlight { task, departure, .. }) = self.in_flight.remove(&request_id) else {
-            return;
-        };
-        if let Refusal::Overloaded { retry_after_ms } = refusal {
-            self.window.record_overload(departure);
-            let retry_time = now + draw_retry_delay(*retry_after_ms, &mut self.rng);
-            self.paused_until[task.get_priority() as usize..].fill(Some(retry_time));
-            self.insert_task(task);
-        } else {
-            self.record_progress(now);
-            self.finish_task(task, true, now);
-        }
     }
 
     /// Processes comparisons and starts the rounds that are due. After an error the reconciler

@@ -66,17 +66,6 @@ impl Reconciler {
             _ => Err(InvalidPage),
         }
     }
-
-    /// Asks the next holder of a fetch, if it has one, for `ids`.
-    pub(super) fn fetch_from_fallback(&mut self, task: &Task, ids: Vec<ShortId>) {
-        let (topic, Work::Fetch(fetch)) = (task.topic, &task.work) else { return };
-        let fetch = Fetch { ids, fallbacks: fetch.fallbacks.clone(), ..*fetch };
-        if !fetch.fallbacks.is_empty() {
-            self.fetch_events(topic, task.wrap_hint, fetch);
-        } else if fetch.has_second_route && !fetch.ids.is_empty() {
-            self.reports.push(Report::Unfetched { topic, fetch });
-        }
-    }
 }
 
 fn parse_page(page: &EnvelopeBatch, topic: Topic) -> Result<Vec<Envelope>, InvalidPage> {

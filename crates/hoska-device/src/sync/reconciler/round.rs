@@ -53,6 +53,18 @@ pub(super) struct Findings {
     pub has_differences: bool,
 }
 
+impl Findings {
+    /// A retry confirms what the best holder has lacked in this round, and so may upload it.
+    fn get_retry_policy(&self) -> UploadPolicy {
+        match self.upload_policy {
+            UploadPolicy::Never => UploadPolicy::Never,
+            policy if !self.has_surplus || !self.is_best_holder => policy,
+            policy if self.is_holder_incomplete => policy.max(UploadPolicy::IfHome),
+            policy => policy.max(UploadPolicy::IfComplete),
+        }
+    }
+}
+
 /// Keeps the comparisons of two connections independent.
 #[derive(Clone, Default, PartialEq, Eq)]
 pub struct HolderPreference {
@@ -116,29 +128,8 @@ impl Round {
     pub fn finish(&mut self, interest: &TopicInterest, rng: &mut StdRng, now: Time) {
         let Findings { upload_policy, has_failed, is_holder_incomplete, has_surplus, .. } =
             self.findings;
-        let is_avoided = self.last_holder.is_some_and(|it| self.holders.avoided.contains(&it));
-        if has_failed || is_holder_incomplete || is_avoided {
-            let backoff = if has_failed { FAILURE_BACKOFF } else { INCOMPLETE_BACKOFF };
-            // The delay grows only once every holder has been asked.
-            let exponent = match self.is_polled
-                && self.failure_count >= self.count_holders()
-                && !has_failed
-                && !is_avoided
-            {
-                true => u32::MAX,
-                false => self.retry_count.saturating_add(2).saturating_sub(self.count_holders()),
-            };
-            let needs_upload =
-                has_surplus && self.findings.is_best_holder && upload_policy != UploadPolicy::Never;
-            let min_policy = match (needs_upload, is_holder_incomplete) {
-                (false, _) => UploadPolicy::Never,
-                (true, false) => UploadPolicy::IfComplete,
-                (true, true) => UploadPolicy::IfHome,
-            };
-            self.schedule(now + backoff.draw_delay(exponent, rng), upload_policy.max(min_policy));
-            self.failure_count = self.failure_count.saturating_add(1);
-            self.retry_count = self.retry_count.saturating_add(1);
-            return;
+        if has_failed || is_holder_incomplete || self.is_holder_avoided() {
+            return self.schedule_retry(rng, now);
         }
         (self.failure_count, self.retry_count) = (0, 0);
         if !has_surplus || upload_policy == UploadPolicy::Never {
@@ -153,6 +144,27 @@ impl Round {
             self.schedule(now + delay, upload_policy.max(UploadPolicy::IfComplete));
             self.upload_count = self.upload_count.saturating_add(1);
         }
+    }
+
+    fn is_holder_avoided(&self) -> bool {
+        self.last_holder.is_some_and(|holder| self.holders.avoided.contains(&holder))
+    }
+
+    fn schedule_retry(&mut self, rng: &mut StdRng, now: Time) {
+        let has_failed = self.findings.has_failed;
+        let backoff = if has_failed { FAILURE_BACKOFF } else { INCOMPLETE_BACKOFF };
+        let waits_for_resync = self.is_polled
+            && self.failure_count >= self.count_holders()
+            && !has_failed
+            && !self.is_holder_avoided();
+        let exponent = match waits_for_resync {
+            true => u32::MAX,
+            // The delay grows only once every holder has been asked.
+            false => self.retry_count.saturating_add(2).saturating_sub(self.count_holders()),
+        };
+        self.schedule(now + backoff.draw_delay(exponent, rng), self.findings.get_retry_policy());
+        self.failure_count = self.failure_count.saturating_add(1);
+        self.retry_count = self.retry_count.saturating_add(1);
     }
 }
 

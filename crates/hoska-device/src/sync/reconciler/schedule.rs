@@ -28,7 +28,7 @@ impl Reconciler {
         let Some(state) = self.topics.get_mut(&topic) else { return };
         classes.iter().for_each(|class| state.get_round(*class).request(time, policy));
         self.unsettled.extend(classes.iter().map(|class| (topic, *class)));
-        self.wake_at(time);
+        self.schedule_wakeup(time);
     }
 
     pub(super) fn start_rounds(
@@ -87,7 +87,7 @@ impl Reconciler {
                 self.insert_task(task);
             }
         }
-        next_time.into_iter().for_each(|time| self.wake_at(time));
+        next_time.into_iter().for_each(|time| self.schedule_wakeup(time));
         Ok(())
     }
 
@@ -123,11 +123,11 @@ impl Reconciler {
                 self.unsettled.remove(&(topic, class));
             }
             self.reports.push(Report::Finished { topic, class, has_failed });
-            next.into_iter().for_each(|(time, _)| self.wake_at(time));
+            next.into_iter().for_each(|(time, _)| self.schedule_wakeup(time));
         }
     }
 
-    fn wake_at(&mut self, time: Time) {
+    fn schedule_wakeup(&mut self, time: Time) {
         self.next_round_time = Some(self.next_round_time.map_or(time, |old| old.min(time)));
     }
 }
