@@ -86,4 +86,5 @@ the ten-second promise when it returns on another side of a partition.
 - A member with a long round trip starts with batches of fewer than eight events, which are still delivered again.
 - History requests still reach each member about six times a second, and a group with one home costs 1.5 MB of answers in
   the first 20 s of the case above.
+- [missing-uploads.md](missing-uploads.md) has since reduced the last two, and put groups with drafts first.
 - The refusals of `t5-saturated.toml` were not investigated.

@@ -1,0 +1,64 @@
+# Events that members have and relays lack
+
+Two simulator seeds of [ten-second-promise.md](ten-second-promise.md) were not slow but stuck: a connected member had the
+event, and no reachable relay ever got it. Unless stated, the figures are from `tests/sync_client`, on a virtual clock.
+
+## The only honest copy becomes unreachable
+
+Seed 1000733723. One home discards an event, a second has no link to the third, and the third fails, a second or an hour
+later. The other two hear each other and stay complete, so no edge sent `Resync` and no member compared for up to 30 minutes.
+
+| Option | Verdict |
+|---|---|
+| Compare every topic of a failed relay | By arithmetic, 110,000 devices with ten topics on 32 relays send 206,000 comparisons per failure, and again whenever congestion makes a link flap. |
+| Resync if the event is among those of the last 12 s, which the edge remembers anyway | The failure can come later. |
+| A count or a sum of the IDs that each home has pushed | Silence takes 2 s to detect, and the other homes push newer events meanwhile. Sums then always differ, and counts hide the gap. |
+| The edge keeps each ID until all three homes have pushed it | Chosen, and the only one built. |
+
+When a relay fails, the edge resyncs the topics with an event from it that a working home has not pushed. After an ordinary
+failure those are only the topics with an event in flight at that instant. A directory change loses the sources, and a home
+that copies a long backlog pushes none of it, so those topics cost one comparison per subscriber at the next failure.
+Otherwise the cost is one hash table operation per pushed copy, and about 4 MiB at most for the IDs.
+
+## Batches that depend on each other
+
+Seed 543716. We had suspected the wake-up of waiting batches, which had failed twice before. But a holder stops at the first
+event that it cannot store, and a batch was sorted only by the dependencies within it. With events 3 and 1 of a chain in one
+batch and event 2 in another, both were refused forever. Replies to an old thread suffice; a single relay is not needed.
+
+| Option | Verdict |
+|---|---|
+| Sort by the device's feed order | Held and opaque events have no such order. |
+| Let the holder skip what it cannot store | A parked publish would wait for many events, and be scanned again for each. |
+| Split a refused batch, and send at once what does not depend on the named events | Chosen. The first missing event of any chain is then never blocked. It replaced a special sort order for replies. |
+
+Any receipt now wakes the topic's refused batches, not only one for a supplied dependency.
+
+## Imported orphans
+
+They were offered at the speed of the link, in every round. Not offering them would break carriers, which often lack keys that
+relays have. Remembering the refused IDs would not limit the first pass over 2M. So only refused bytes are limited, to
+16 KiB/s, and epochs take turns. With 30,000 orphans, a carrier sends 4.4 MB in five minutes, and 110 MB without the limit.
+
+## Drafts in many groups
+
+120 groups each lack 22 control events, and the one with a draft is the last in the order of topics.
+
+| Until it is synced | Reference link | 2G link |
+|---|---|---|
+| Before | 0.70 s | 48 s |
+| Its control events first, with at most 16 queries in flight on a slow link | 0.18 s | 3.8 s |
+
+## History requests
+
+A member whose edge forwards a request equal to its own now restarts its timer. 20 members without a home, 10 messages a second:
+
+| In 20 s | Before | After |
+|---|---|---|
+| Requests at the start of the outage | 73 | 32 |
+| Requests later | 76 | 10 |
+| Broadcasts received later | 1,800 | 320 |
+| Deliveries at the start, beyond the 4,000 new messages | 131 | 71 |
+
+The last row includes a minimum of 4 KiB for repair batches, so that a slow member's are not taken for live messages. It was
+not measured separately. Messages above 512 bytes and the last few of an epoch can still be delivered again.
