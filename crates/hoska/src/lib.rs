@@ -3,10 +3,12 @@
 //! - [`api`] has the HTTP routes of a device, and [`server`] serves them and the web client.
 //! - [`endpoint`] finds a running device, and [`client`] calls its routes.
 //! - [`process`] starts relays and devices as child processes, and [`poll`] waits for them.
+//! - [`arguments`] parses the values that people type.
 //! - [`roster`] reads contacts from a spreadsheet's CSV file.
 //! - [`verify`] checks feeds and relay disks against the guarantees.
 
 pub mod api;
+pub mod arguments;
 pub mod client;
 pub mod endpoint;
 mod error;

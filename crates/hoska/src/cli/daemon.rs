@@ -6,10 +6,10 @@ use std::path::PathBuf;
 
 use clap::Args;
 use hoska::Error;
+use hoska::arguments::parse_peer_address;
 use hoska::server::{Server, build_runtime};
 use hoska_device::{Device, DeviceOptions, LanOptions};
 use hoska_relay::RelayConfig;
-use hoska_wire::address::{AddressError, check_address};
 use serde_json::json;
 use tokio::signal::unix::{SignalKind, signal};
 
@@ -100,10 +100,6 @@ impl RelayCommand {
         build_runtime()?
             .block_on(async { Ok(hoska_relay::serve(config, listen_for_termination()?).await?) })
     }
-}
-
-fn parse_peer_address(text: &str) -> Result<String, AddressError> {
-    check_address(text).map(|_| text.to_owned())
 }
 
 /// Installs the handlers now, and returns a future that completes on SIGINT or SIGTERM.

@@ -4,12 +4,13 @@ use std::path::PathBuf;
 
 use clap::{ArgGroup, Args, Subcommand};
 use hoska::api::groups::{AffectedGroups, CreatedGroup, GroupList};
+use hoska::arguments::parse_name;
 use hoska::roster::{MAX_ROSTER_SIZE, parse_roster};
 use hoska::{Error, ErrorCode};
 use hoska_device::model::{GroupDetails, GroupId, GroupSummary, NewGroup, Role, UserId};
 
 use super::connection::{Connection, DataDirectory};
-use super::input::{parse_name, read_file, read_recovery_key};
+use super::input::{read_file, read_recovery_key};
 use super::lookup::{find_group, find_member};
 use super::output::{Output, abbreviate_id, format_variant};
 

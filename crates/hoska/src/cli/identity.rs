@@ -5,13 +5,14 @@ use std::path::PathBuf;
 use clap::{ArgGroup, Args, Subcommand};
 use hoska::Error;
 use hoska::api::devices::{DeviceList, LinkResponse};
+use hoska::arguments::parse_name;
 use hoska_device::model::Identity;
 use hoska_device::{Engine, Environment};
 use serde::Serialize;
 use serde_json::json;
 
 use super::connection::DataDirectory;
-use super::input::{parse_name, read_network_file, read_recovery_key};
+use super::input::{read_network_file, read_recovery_key};
 use super::lookup::find_unique;
 use super::output::Output;
 

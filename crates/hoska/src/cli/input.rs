@@ -11,11 +11,6 @@ use super::output::Output;
 
 const MAX_NETWORK_FILE_SIZE: usize = 16 << 20;
 
-/// Parses a name by which commands can find a user or a group later.
-pub fn parse_name(text: &str) -> Result<String, &'static str> {
-    if text.trim().is_empty() { Err("a name must not be blank") } else { Ok(text.to_owned()) }
-}
-
 /// Reads and verifies a network file.
 pub fn read_network_file(path: &Path) -> Result<Network, Error> {
     Network::from_json(&read_file(path, MAX_NETWORK_FILE_SIZE)?)

@@ -8,6 +8,7 @@ use std::{io, thread};
 use clap::Args;
 use hoska::api::feed::FeedItem;
 use hoska::api::operations::OperationList;
+use hoska::arguments::parse_location;
 use hoska::client::Client;
 use hoska::{Error, ErrorCode};
 use hoska_device::model::*;
@@ -176,14 +177,6 @@ fn format_operation(operation: &Operation) -> String {
         operation.text.as_ref().map(|text| format!("{text:?}")),
     ];
     fields.into_iter().flatten().collect::<Vec<_>>().join("  ")
-}
-
-fn parse_location(text: &str) -> Result<Location, &'static str> {
-    let parse = |degrees: &str| degrees.trim().parse().ok();
-    let location = text.split_once(',').and_then(|(latitude, longitude)| {
-        Some(Location { latitude: parse(latitude)?, longitude: parse(longitude)? })
-    });
-    location.ok_or("expected two decimal numbers, such as -19.8333,34.85")
 }
 
 fn read_text_from_stdin() -> Result<String, Error> {

@@ -1,9 +1,9 @@
 //! `hoska network`: the operator's commands. Only `publish` connects to relays.
 
 use std::path::PathBuf;
-use std::str::FromStr;
 
 use clap::{Args, Subcommand};
+use hoska::arguments::parse_relay_spec;
 use hoska::{Error, ErrorCode};
 use hoska_relay::provision::{Operator, RelayFiles, RelaySpec};
 use hoska_relay::{admin, files};
@@ -196,23 +196,4 @@ fn print_new_version(operator: &Operator, output: Output) -> Result<(), Error> {
 
 fn note_unpublished_change(output: Output) {
     output.print_note("Run `hoska network publish` to send the directory to the relays.");
-}
-
-fn parse_relay_spec(text: &str) -> Result<RelaySpec, String> {
-    let mut parts = text.split(',').map(str::trim).filter(|part| !part.is_empty());
-    let mut spec = RelaySpec::new(parts.next().unwrap_or_default());
-    for part in parts {
-        let parse_address =
-            |value| FromStr::from_str(value).map_err(|_| format!("{part:?} has no valid IP:PORT"));
-        let (name, value) = part.split_once('=').unwrap_or_default();
-        match (name.trim().to_lowercase().as_str(), value.trim()) {
-            ("zone", "") => return Err(format!("{part:?} has no zone name")),
-            // Two spellings of one zone must not count as two failure domains.
-            ("zone", zone) => spec.zone = zone.to_lowercase(),
-            ("listen", value) => spec.listen_address = Some(parse_address(value)?),
-            ("metrics", value) => spec.metrics_address = Some(parse_address(value)?),
-            _ => return Err(format!("{part:?} is not zone=, listen= or metrics=")),
-        }
-    }
-    Ok(spec)
 }

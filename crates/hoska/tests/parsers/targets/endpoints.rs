@@ -7,7 +7,7 @@ use hoska_device::model::{NewGroup, NewMessage};
 use hoska_device::sync::lan::{PeerIdentity, Peers};
 use hoska_device::sync::{Client, ConnectionId, Transport};
 use hoska_device::{Engine, Environment};
-use hoska_relay::storage::MemoryStorage;
+use hoska_relay::storage::{self, MemoryStorage};
 use hoska_relay::{Action, Connection, Limits, OutputState, Relay, RelayOptions, Topology};
 use hoska_wire::RelayEntry;
 use rand::SeedableRng;
@@ -32,38 +32,50 @@ pub(super) struct RelayEndpoint {
 impl RelayEndpoint {
     /// Starts relay 0 with a connection from a device.
     pub(super) fn accept_device(storage: Arc<MemoryStorage>) -> Self {
-        let mut relay = start_relay(0, storage);
+        Self::try_accept_device(storage).unwrap()
+    }
+
+    pub(super) fn try_accept_device(storage: Arc<MemoryStorage>) -> storage::Result<Self> {
+        let mut relay = start_relay(0, storage)?;
         let connection = relay.open_device(NETWORK.credential.key.public_key(), Duration::ZERO);
-        Self { relay, connection }
+        Ok(Self { relay, connection })
     }
 
     /// Starts relay `index` with a link to the other one.
     pub(super) fn open_link(index: u8, storage: Arc<MemoryStorage>) -> Self {
-        let mut relay = start_relay(index, storage);
+        let mut relay = start_relay(index, storage).unwrap();
         let connection = relay.open_link(get_relay_key(1 - index).public_key(), Duration::ZERO);
         Self { relay, connection }
     }
+
+    pub(super) fn try_exchange_bytes(
+        &mut self,
+        input: &[u8],
+        now: Duration,
+    ) -> storage::Result<Vec<u8>> {
+        let mut output = Vec::new();
+        self.relay.receive(self.connection, input, now);
+        self.relay.advance(now)?;
+        while let Some(action) = self.relay.poll_action(now) {
+            let Action::Write(connection) = action else { continue };
+            while self.relay.take_output(connection, &mut output, now) == OutputState::More {}
+        }
+        Ok(output)
+    }
 }
 
-fn start_relay(index: u8, storage: Arc<MemoryStorage>) -> Relay {
+fn start_relay(index: u8, storage: Arc<MemoryStorage>) -> storage::Result<Relay> {
     static TOPOLOGY: LazyLock<Arc<Topology>> = LazyLock::new(|| {
         Arc::new(Topology::new(NETWORK.operator_key, NETWORK.directory.clone()).unwrap())
     });
     let (key, topology) = (get_relay_key(index), TOPOLOGY.clone());
     let options = RelayOptions { key, topology, limits: Limits::default(), omission_filter: None };
-    Relay::start(options, storage, Duration::ZERO).unwrap()
+    Relay::start(options, storage, Duration::ZERO)
 }
 
 impl Endpoint for RelayEndpoint {
     fn exchange_bytes(&mut self, input: &[u8], now: Duration) -> Vec<u8> {
-        let mut output = Vec::new();
-        self.relay.receive(self.connection, input, now);
-        self.relay.advance(now).unwrap();
-        while let Some(action) = self.relay.poll_action(now) {
-            let Action::Write(connection) = action else { continue };
-            while self.relay.take_output(connection, &mut output, now) == OutputState::More {}
-        }
-        output
+        self.try_exchange_bytes(input, now).unwrap()
     }
 
     fn count_events(&mut self) -> u64 {
@@ -73,7 +85,7 @@ impl Endpoint for RelayEndpoint {
 
 /// A device with its own store.
 pub(super) struct Store {
-    engine: Engine,
+    pub(super) engine: Engine,
     _directory: TempDir,
 }
 

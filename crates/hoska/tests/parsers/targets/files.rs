@@ -1,8 +1,12 @@
-//! The parsers of files: a relay's log, an export and a roster.
+//! The parsers of files: a relay's log, key and configuration, an export and a roster.
 
+use std::fs;
 use std::sync::{Arc, LazyLock};
 
 use hoska_device::transfer::{decode_line, encode_line};
+use hoska_relay::RelayConfig;
+use hoska_relay::files::read_key;
+use hoska_relay::provision::{Operator, RelaySpec};
 use hoska_relay::storage::{MemoryStorage, Storage};
 
 use super::endpoints::{Endpoint, RelayEndpoint};
@@ -31,6 +35,21 @@ pub(super) fn recover_relay_log(input: &[u8]) -> Option<()> {
     let (log, event_count) = &*RELAY_LOG;
     assert!(count_recovered_events(&[log, input].concat()) >= *event_count, "no event is lost");
     (count_recovered_events(input) > 0).then_some(())
+}
+
+pub(super) fn list_relay_files() -> Vec<Vec<u8>> {
+    let root = tempfile::tempdir().unwrap();
+    let operator = Operator::create(root.path(), &[RelaySpec::new("relay.example:7400")]).unwrap();
+    let config_file = &operator.list_relays()[0].config_file;
+    ["relay.toml", "relay.key"]
+        .map(|name| fs::read(config_file.with_file_name(name)).unwrap())
+        .into()
+}
+
+pub(super) fn parse_relay_file(input: &[u8]) -> Option<()> {
+    let path = tempfile::NamedTempFile::new().unwrap().into_temp_path();
+    fs::write(&path, input).unwrap();
+    (RelayConfig::load(&path).is_ok() || read_key(&path).is_ok()).then_some(())
 }
 
 pub(super) fn list_export_lines() -> Vec<Vec<u8>> {

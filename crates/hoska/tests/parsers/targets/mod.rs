@@ -2,10 +2,12 @@
 
 #![allow(clippy::unwrap_used, reason = "a panic is how a target reports a failure")]
 
+mod arguments;
 mod bodies;
 mod endpoints;
 mod files;
 mod fixture;
+mod relay_index;
 mod sessions;
 mod tls;
 mod wire;
@@ -21,7 +23,7 @@ pub struct Target {
 }
 
 /// The targets that take microseconds per input.
-pub const TARGETS: [Target; 12] = [
+pub const TARGETS: [Target; 15] = [
     Target { name: "envelope", run: wire::parse_envelope, list_seeds: wire::list_envelopes },
     Target { name: "frames", run: wire::parse_frames, list_seeds: wire::list_frames },
     Target { name: "network", run: wire::parse_network, list_seeds: wire::list_networks },
@@ -34,6 +36,17 @@ pub const TARGETS: [Target; 12] = [
     Target { name: "relay_log", run: files::recover_relay_log, list_seeds: files::list_relay_logs },
     Target { name: "export", run: files::parse_export_line, list_seeds: files::list_export_lines },
     Target { name: "roster", run: files::parse_roster, list_seeds: files::list_rosters },
+    Target {
+        name: "relay_file",
+        run: files::parse_relay_file,
+        list_seeds: files::list_relay_files,
+    },
+    Target {
+        name: "argument",
+        run: arguments::parse_argument,
+        list_seeds: arguments::list_arguments,
+    },
+    Target { name: "cursor", run: arguments::parse_cursor, list_seeds: arguments::list_cursors },
 ];
 
 macro_rules! define_session_target {
@@ -47,9 +60,14 @@ macro_rules! define_session_target {
 }
 
 /// The targets that start a relay or a device for each input.
-pub const SESSION_TARGETS: [Target; 4] = [
+pub const SESSION_TARGETS: [Target; 5] = [
     define_session_target!("device_to_relay", PUBLISHING),
     define_session_target!("relay_to_device", JOINING),
     define_session_target!("relay_to_relay", REPLICATION),
     define_session_target!("lan", LAN),
+    Target {
+        name: "relay_index",
+        run: relay_index::replace_row,
+        list_seeds: relay_index::list_rows,
+    },
 ];

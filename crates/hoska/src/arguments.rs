@@ -1,0 +1,44 @@
+//! The values of command-line arguments that have a syntax of their own.
+
+use hoska_device::model::Location;
+use hoska_relay::provision::RelaySpec;
+use hoska_wire::address::{AddressError, check_address};
+
+/// Parses a name by which commands can find a user or a group later.
+pub fn parse_name(text: &str) -> Result<String, &'static str> {
+    if text.trim().is_empty() { Err("a name must not be blank") } else { Ok(text.to_owned()) }
+}
+
+/// Parses `LATITUDE,LONGITUDE`.
+pub fn parse_location(text: &str) -> Result<Location, &'static str> {
+    let parse = |degrees: &str| degrees.trim().parse().ok();
+    let location = text.split_once(',').and_then(|(latitude, longitude)| {
+        Some(Location { latitude: parse(latitude)?, longitude: parse(longitude)? })
+    });
+    location.ok_or("expected two decimal numbers, such as -19.8333,34.85")
+}
+
+/// Parses `HOST:PORT`.
+pub fn parse_peer_address(text: &str) -> Result<String, AddressError> {
+    check_address(text).map(|_| text.to_owned())
+}
+
+/// Parses `HOST:PORT[,zone=NAME][,listen=IP:PORT][,metrics=IP:PORT]`.
+pub fn parse_relay_spec(text: &str) -> Result<RelaySpec, String> {
+    let mut parts = text.split(',').map(str::trim).filter(|part| !part.is_empty());
+    let mut spec = RelaySpec::new(parts.next().unwrap_or_default());
+    for part in parts {
+        let parse_address =
+            |value: &str| value.parse().map_err(|_| format!("{part:?} has no valid IP:PORT"));
+        let (name, value) = part.split_once('=').unwrap_or_default();
+        match (name.trim().to_lowercase().as_str(), value.trim()) {
+            ("zone", "") => return Err(format!("{part:?} has no zone name")),
+            // Two spellings of one zone must not count as two failure domains.
+            ("zone", zone) => spec.zone = zone.to_lowercase(),
+            ("listen", value) => spec.listen_address = Some(parse_address(value)?),
+            ("metrics", value) => spec.metrics_address = Some(parse_address(value)?),
+            _ => return Err(format!("{part:?} is not zone=, listen= or metrics=")),
+        }
+    }
+    Ok(spec)
+}
