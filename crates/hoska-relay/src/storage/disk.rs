@@ -2,6 +2,7 @@
 //! `journal/relay-storage.md` compares this with other engines.
 
 use std::collections::BTreeMap;
+use std::fmt::Display;
 use std::fs::{self, File};
 use std::io::{self, ErrorKind};
 use std::ops::Bound::Included;
@@ -60,16 +61,9 @@ impl DiskStorage {
                 None => batch.remove(&self.index, &key[..]),
             }
         }
-        batch.commit().map_err(|error| self.invalidate_index(error))?;
+        batch.commit().map_err(|error| self.invalidate_index(&error))?;
         self.buffered_rows.write().clear();
         Ok(())
-    }
-
-    fn invalidate_index(&self, error: fjall::Error) -> StorageError {
-        if let Err(error) = File::create(self.root.join(REBUILD_FILE)) {
-            tracing::error!(%error, "cannot mark the index for rebuilding");
-        }
-        StorageError::Index(error.to_string())
     }
 }
 
@@ -167,14 +161,14 @@ impl Storage for DiskStorage {
 
     fn sync_index(&self) -> Result<()> {
         self.flush_buffered_rows()?;
-        self.database.persist(PersistMode::SyncAll).map_err(|error| self.invalidate_index(error))
+        self.database.persist(PersistMode::SyncAll).map_err(|error| self.invalidate_index(&error))
     }
 
     fn get_index(&self, key: &[u8]) -> Result<Option<Bytes>> {
         if let Some(value) = self.buffered_rows.read().get(key) {
             return Ok(value.clone());
         }
-        let value = self.index.get(key).map_err(|error| self.invalidate_index(error))?;
+        let value = self.index.get(key).map_err(|error| self.invalidate_index(&error))?;
         Ok(value.map(|value| Bytes::copy_from_slice(&value)))
     }
 
@@ -191,7 +185,7 @@ impl Storage for DiskStorage {
             value.map_or(ControlFlow::Continue(()), |value| visit(key, value))
         };
         for row in stored {
-            let (key, value) = row.into_inner().map_err(|error| self.invalidate_index(error))?;
+            let (key, value) = row.into_inner().map_err(|error| self.invalidate_index(&error))?;
             let mut is_replaced = false;
             while let Some((new_key, new_value)) = buffered.next_if(|row| row.0[..] <= key[..]) {
                 is_replaced = new_key[..] == key[..];
@@ -209,9 +203,16 @@ impl Storage for DiskStorage {
 
     fn clear_index(&self) -> Result<()> {
         self.buffered_rows.write().clear();
-        self.index.clear().map_err(|error| self.invalidate_index(error))?;
+        self.index.clear().map_err(|error| self.invalidate_index(&error))?;
         // The old rows must not return after a crash, when the log may have grown past them.
         self.sync_index()
+    }
+
+    fn invalidate_index(&self, cause: &dyn Display) -> StorageError {
+        if let Err(error) = File::create(self.root.join(REBUILD_FILE)) {
+            tracing::error!(%error, "cannot mark the index for rebuilding");
+        }
+        StorageError::Index(cause.to_string())
     }
 
     fn get_free_bytes(&self) -> Result<u64> {

@@ -1,6 +1,7 @@
 //! Storage in memory, with the faults of a real disk on request.
 
 use std::collections::BTreeMap;
+use std::fmt::Display;
 use std::io;
 use std::ops::Bound::Included;
 
@@ -144,6 +145,10 @@ impl Storage for MemoryStorage {
         state.index.clear();
         state.undo_records.clear();
         Ok(())
+    }
+
+    fn invalidate_index(&self, cause: &dyn Display) -> StorageError {
+        self.clear_index().err().unwrap_or_else(|| StorageError::Index(cause.to_string()))
     }
 
     fn get_free_bytes(&self) -> Result<u64> {

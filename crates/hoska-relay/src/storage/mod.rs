@@ -6,6 +6,7 @@ mod durability;
 mod memory;
 mod segments;
 
+use std::fmt::Display;
 use std::io;
 use std::ops::ControlFlow;
 use std::path::PathBuf;
@@ -93,6 +94,9 @@ pub trait Storage: Send + Sync {
 
     /// Removes every row.
     fn clear_index(&self) -> Result<()>;
+
+    /// Makes the next start rebuild the index, and returns the error with which to stop.
+    fn invalidate_index(&self, cause: &dyn Display) -> StorageError;
 
     /// Returns the space that is left for the log and the index.
     fn get_free_bytes(&self) -> Result<u64>;

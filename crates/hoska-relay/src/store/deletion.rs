@@ -16,7 +16,7 @@ const COMPACTION_STEP_LENGTH: u64 = 512 << 10;
 
 impl StoreWriter {
     pub fn has_replies(&self, topic: &Topic, id: ShortId) -> Result<bool> {
-        Ok(self.get_row::<i64>(&schema::encode_reply_count_key(topic, id))? > 0)
+        Ok(self.get_row::<u64>(&schema::encode_reply_count_key(topic, id))? > 0)
     }
 
     pub(super) fn change_reply_count(
@@ -26,7 +26,7 @@ impl StoreWriter {
         change: i64,
     ) -> Result<()> {
         let key = schema::encode_reply_count_key(topic, parent);
-        let count = self.get_row::<i64>(&key)? + change;
+        let count = self.get_row::<u64>(&key)?.saturating_add_signed(change);
         self.replace_row(key, (count > 0).then_some(&count));
         Ok(())
     }
@@ -47,8 +47,8 @@ impl StoreWriter {
         self.change_entries(&topic, row.id.to_short(), |entries| {
             entries.retain(|entry| entry.id != row.id);
         })?;
-        self.staged_checkpoint.event_count -= 1;
-        self.staged_checkpoint.live_length -= row.location.get_record_length() as u64;
+        self.staged_checkpoint.event_count = self.staged_checkpoint.event_count.saturating_sub(1);
+        self.staged_checkpoint.release_record(row.location);
         row.parent.map_or(Ok(()), |parent| self.change_reply_count(&topic, parent, -1))
     }
 

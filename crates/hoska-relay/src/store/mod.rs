@@ -5,6 +5,7 @@ mod deletion;
 mod envelopes;
 mod listing;
 mod record;
+mod row;
 mod schema;
 mod scrub;
 #[cfg(test)]
@@ -15,8 +16,7 @@ use std::ops::ControlFlow;
 use std::sync::Arc;
 
 use hoska_wire::placement::Partition;
-use hoska_wire::{Digest, Epoch, EventId, ShortId, Topic, codec};
-use serde::de::DeserializeOwned;
+use hoska_wire::{Digest, Epoch, EventId, ShortId, Topic};
 
 pub(crate) use listing::{ExpiryFilter, Listing};
 pub(crate) use schema::{
@@ -26,8 +26,11 @@ pub(crate) use scrub::ScrubCursor;
 pub(crate) use writer::StoreWriter;
 
 use self::damage::DamagedEvents;
+use self::row::Row;
 use self::schema::{CHECKPOINT_KEY, Checkpoint, Horizon, IdEntry};
-use crate::storage::{Result, Storage, StorageError};
+use crate::storage::{Result, Storage};
+
+const MALFORMED_ROW: &str = "a row is malformed";
 
 /// Reads the store, concurrently with its [`StoreWriter`].
 #[derive(Clone)]
@@ -138,15 +141,15 @@ impl Store {
         self.collect_rows(bounds, schema::decode_expired_key, |count, _| count < limit)
     }
 
-    fn get_row<T: DeserializeOwned + Default>(&self, key: &[u8]) -> Result<T> {
+    fn get_row<T: Row + Default>(&self, key: &[u8]) -> Result<T> {
         Ok(self.find_row(key)?.unwrap_or_default())
     }
 
-    fn find_row<T: DeserializeOwned>(&self, key: &[u8]) -> Result<Option<T>> {
-        self.storage.get_index(key)?.as_deref().map(decode_row).transpose()
+    fn find_row<T: Row>(&self, key: &[u8]) -> Result<Option<T>> {
+        self.storage.get_index(key)?.map(|value| self.decode_row(&value)).transpose()
     }
 
-    fn collect_rows<K, V: DeserializeOwned>(
+    fn collect_rows<K, V: Row>(
         &self,
         [first, last]: [Vec<u8>; 2],
         decode_key: impl Fn(&[u8]) -> Option<K>,
@@ -157,20 +160,20 @@ impl Store {
             return Ok(rows);
         }
         self.storage.scan_index(&first, &last, &mut |key, value| {
-            match (decode_key(key), codec::decode(value)) {
-                (Some(key), Ok(value)) if accept(rows.len(), &value) => {
+            match (decode_key(key), V::decode(value)) {
+                (Some(key), Some(value)) if accept(rows.len(), &value) => {
                     rows.push((key, value));
                     return ControlFlow::Continue(());
                 }
-                (Some(_), Ok(_)) => {}
+                (Some(_), Some(_)) => {}
                 _ => is_malformed = true,
             }
             ControlFlow::Break(())
         })?;
-        if is_malformed { Err(StorageError::Index("malformed row".into())) } else { Ok(rows) }
+        if is_malformed { Err(self.storage.invalidate_index(&MALFORMED_ROW)) } else { Ok(rows) }
     }
-}
 
-fn decode_row<T: DeserializeOwned>(value: &[u8]) -> Result<T> {
-    codec::decode(value).map_err(|error| StorageError::Index(error.to_string()))
+    fn decode_row<T: Row>(&self, value: &[u8]) -> Result<T> {
+        T::decode(value).ok_or_else(|| self.storage.invalidate_index(&MALFORMED_ROW))
+    }
 }

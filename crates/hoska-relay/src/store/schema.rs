@@ -17,6 +17,7 @@ use hoska_wire::{Class, Envelope, Epoch, EventId, RelayId, ShortId, Topic};
 use serde::{Deserialize, Serialize};
 
 use super::record::Location;
+use super::row::Row;
 
 pub(super) const CHECKPOINT_KEY: &[u8] = b"c";
 pub(super) const SCRUB_KEY: &[u8] = b"s";
@@ -51,6 +52,13 @@ pub(super) struct Checkpoint {
     pub live_length: u64,
     pub event_count: u64,
     pub time: StoreTime,
+}
+
+impl Checkpoint {
+    /// Counts the record at `location` as garbage.
+    pub fn release_record(&mut self, location: Location) {
+        self.live_length = self.live_length.saturating_sub(location.get_record_length() as u64);
+    }
 }
 
 /// The epoch below which a topic's messages have expired.
@@ -137,7 +145,8 @@ pub(super) fn encode_event_key(EventCursor { topic, bucket, position }: EventCur
 
 pub(super) fn decode_event_key(key: &[u8]) -> Option<EventCursor> {
     let (topic, bucket, position) = decode_bucket_key(key)?;
-    Some(EventCursor { topic, bucket, position: u64::from_be_bytes(position.try_into().ok()?) })
+    let position = u64::from_be_bytes(position.try_into().ok()?);
+    position.is_valid().then_some(EventCursor { topic, bucket, position })
 }
 
 /// Decodes the start of a digest key or an event key, and returns the rest.

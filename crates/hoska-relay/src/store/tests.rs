@@ -7,7 +7,7 @@ use std::path::Path;
 use hoska_wire::{Class, Envelope, Header, Seal};
 
 use super::*;
-use crate::storage::{DiskStorage, MemoryStorage};
+use crate::storage::{DiskStorage, MemoryStorage, StorageError};
 
 const FIRST_SEGMENT: &str = "log/0000000000";
 const TOPIC: Topic = Topic([7; 32]);

@@ -5,11 +5,11 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use hoska_wire::{Class, Digest, Envelope, EventId, Topic, codec};
 use serde::Serialize;
-use serde::de::DeserializeOwned;
 
 use super::record::{self, Location};
+use super::row::Row;
 use super::schema::{self, Bucket, CHECKPOINT_KEY, Checkpoint, EventRow, IdEntry, StoreTime};
-use super::{EventCursor, Store, decode_row};
+use super::{EventCursor, Store};
 use crate::storage::Result;
 
 /// The bytes of the log that recovery indexes at once.
@@ -145,7 +145,7 @@ impl StoreWriter {
             let position = entries.remove(index).position;
             if let Some(replaced) = self.find_event(EventCursor { topic, bucket, position })? {
                 row.stored_at = replaced.stored_at;
-                self.staged_checkpoint.live_length -= replaced.location.get_record_length() as u64;
+                self.staged_checkpoint.release_record(replaced.location);
             }
             position
         } else {
@@ -188,13 +188,13 @@ impl StoreWriter {
         self.store.storage.write_index(std::mem::take(&mut self.staged_rows).into_iter().collect())
     }
 
-    pub(super) fn get_row<T: DeserializeOwned + Default>(&self, key: &[u8]) -> Result<T> {
+    pub(super) fn get_row<T: Row + Default>(&self, key: &[u8]) -> Result<T> {
         Ok(self.find_row(key)?.unwrap_or_default())
     }
 
-    pub(super) fn find_row<T: DeserializeOwned>(&self, key: &[u8]) -> Result<Option<T>> {
+    pub(super) fn find_row<T: Row>(&self, key: &[u8]) -> Result<Option<T>> {
         match self.staged_rows.get(key) {
-            Some(value) => value.as_deref().map(decode_row).transpose(),
+            Some(value) => value.as_deref().map(|value| self.store.decode_row(value)).transpose(),
             None => self.store.find_row(key),
         }
     }
