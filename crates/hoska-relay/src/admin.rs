@@ -3,19 +3,15 @@
 use std::io;
 use std::time::Duration;
 
-use bytes::BytesMut;
-use hoska_wire::signature::SigningKey;
-use hoska_wire::{Network, RelayEntry, RelayId, SignedDirectory, codec, tls};
-use serde::de::DeserializeOwned;
+use hoska_wire::{Network, RelayEntry, RelayId, SignedDirectory};
 use serde::{Deserialize, Serialize};
-use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
-use tokio::net::TcpStream;
-use tokio_rustls::TlsConnector;
-use tokio_rustls::client::TlsStream;
+use tokio::io::AsyncWriteExt;
+
+use crate::transport::{connect_to_relay, read_frame, write_frame};
 
 /// The ALPN name of one exchange. The client sends the 64 bytes of its credential's signature and
-/// a frame with an optional directory. The response is the status, or `None` for a stranger. Any
-/// credential will do, because a directory carries its own signature.
+/// a frame with an optional directory, and the relay sends an [`AdminResponse`]. Any
+/// credential suffices, because a directory carries its own signature.
 pub(crate) const ADMIN_PROTOCOL: &[u8] = b"hoska-admin/1";
 
 const STATUS_TIMEOUT: Duration = Duration::from_secs(3);
@@ -50,6 +46,13 @@ pub struct RelayStatus {
     pub under_replicated_partition_count: u64,
 }
 
+#[derive(Serialize, Deserialize)]
+pub(crate) enum AdminResponse {
+    Unauthorized,
+    Status(RelayStatus),
+    DirectoryConflict { version: u64 },
+}
+
 /// A failed request to a relay.
 #[derive(Debug, thiserror::Error)]
 pub enum AdminError {
@@ -66,6 +69,14 @@ pub enum AdminError {
     Unauthorized {
         /// The relay's address.
         address: String,
+    },
+    /// The published directory was signed with an outdated copy of the operator's files.
+    #[error("relay at {address} has directory version {version}, with changes that this one lacks")]
+    DirectoryConflict {
+        /// The relay's address.
+        address: String,
+        /// The version that the relay keeps.
+        version: u64,
     },
 }
 
@@ -89,7 +100,7 @@ async fn send_request(
 ) -> Result<RelayStatus, AdminError> {
     let timeout = if directory.is_some() { PUBLISH_TIMEOUT } else { STATUS_TIMEOUT };
     let exchange = async {
-        let mut stream = connect(relay, ADMIN_PROTOCOL, &network.credential.key).await?;
+        let mut stream = connect_to_relay(relay, ADMIN_PROTOCOL, &network.credential.key).await?;
         stream.write_all(&network.credential.signature.0).await?;
         write_frame(&mut stream, &directory).await?;
         read_frame(&mut stream).await
@@ -97,46 +108,11 @@ async fn send_request(
     let result = tokio::time::timeout(timeout, exchange).await;
     let address = relay.address.clone();
     match result.unwrap_or_else(|elapsed| Err(elapsed.into())) {
-        Ok(Some(status)) => Ok(status),
-        Ok(None) => Err(AdminError::Unauthorized { address }),
+        Ok(AdminResponse::Status(status)) => Ok(status),
+        Ok(AdminResponse::DirectoryConflict { version }) => {
+            Err(AdminError::DirectoryConflict { address, version })
+        }
+        Ok(AdminResponse::Unauthorized) => Err(AdminError::Unauthorized { address }),
         Err(source) => Err(AdminError::Unreachable { address, source }),
-    }
-}
-
-/// Opens a connection to `relay` for the ALPN name `protocol`.
-pub(crate) async fn connect(
-    relay: &RelayEntry,
-    protocol: &[u8],
-    client_key: &SigningKey,
-) -> io::Result<TlsStream<TcpStream>> {
-    let socket = TcpStream::connect(&relay.address).await?;
-    socket.set_nodelay(true)?;
-    let connector =
-        TlsConnector::from(tls::build_client_config_for(protocol, client_key, relay.id));
-    connector.connect(tls::get_server_name(), socket).await
-}
-
-pub(crate) async fn write_frame(
-    stream: &mut (impl AsyncWrite + Unpin),
-    frame: &impl Serialize,
-) -> io::Result<()> {
-    let mut bytes = Vec::new();
-    codec::write_frame(frame, &mut bytes);
-    stream.write_all(&bytes).await?;
-    stream.flush().await
-}
-
-/// Reads the only frame that the other side sends.
-pub(crate) async fn read_frame<T: DeserializeOwned>(
-    stream: &mut (impl AsyncRead + Unpin),
-) -> io::Result<T> {
-    let mut buffer = BytesMut::new();
-    loop {
-        if let Some(payload) = codec::split_frame(&mut buffer).map_err(io::Error::other)? {
-            return codec::decode(&payload).map_err(io::Error::other);
-        }
-        if stream.read_buf(&mut buffer).await? == 0 {
-            return Err(io::ErrorKind::UnexpectedEof.into());
-        }
     }
 }

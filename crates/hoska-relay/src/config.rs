@@ -8,7 +8,7 @@ use hoska_wire::signature::PublicKey;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use crate::files::{self, FileError};
+use crate::files::{self, FileError, Versioned};
 
 /// The version of the configuration file's format.
 pub(crate) const FORMAT_VERSION: u32 = 1;
@@ -81,12 +81,7 @@ impl Default for Limits {
 impl RelayConfig {
     /// Reads a TOML file. Relative paths in it are relative to the directory that contains it.
     pub fn load(path: &Path) -> Result<Self, FileError> {
-        #[derive(Deserialize)]
-        struct Versioned {
-            format_version: u32,
-        }
         let text = files::read_text(path)?;
-        // Another version may have other fields, so this one is read by itself.
         let Versioned { format_version } = parse_toml(path, &text)?;
         files::check_version(path, format_version, FORMAT_VERSION)?;
         let mut config: Self = parse_toml(path, &text)?;

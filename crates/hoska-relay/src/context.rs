@@ -5,6 +5,7 @@ use std::sync::Arc;
 use hoska_wire::signature::SigningKey;
 use hoska_wire::{Envelope, RelayId};
 
+use crate::admin::RelayStatus;
 use crate::config::Limits;
 use crate::metrics::Metrics;
 use crate::shard::Quotas;
@@ -32,6 +33,10 @@ impl Context {
     ) -> Arc<Self> {
         let (id, metrics, quotas) = (key.public_key(), Metrics::default(), Quotas::default());
         Arc::new(Self { id, key, limits, shard_count, metrics, quotas, omission_filter })
+    }
+
+    pub fn get_status(&self) -> RelayStatus {
+        self.metrics.get_status(self.id)
     }
 
     pub fn is_omitted(&self, envelope: &Envelope) -> bool {

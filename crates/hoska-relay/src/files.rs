@@ -5,8 +5,8 @@ use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 
 use hoska_wire::signature::SigningKey;
-use serde::Serialize;
 use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
 
 /// A key file is one line: this prefix, the format version, a colon and the seed in hexadecimal.
 const KEY_PREFIX: &str = "hoska-secret-key-v";
@@ -41,6 +41,12 @@ impl FileError {
     pub(crate) fn invalid(path: &Path, reason: impl ToString) -> Self {
         Self::Invalid { path: path.to_owned(), reason: reason.to_string() }
     }
+}
+
+/// The one field that every version of a file has. It is read before the others.
+#[derive(Deserialize)]
+pub(crate) struct Versioned {
+    pub format_version: u32,
 }
 
 /// Refuses the file at `path` unless its format version is `expected`.

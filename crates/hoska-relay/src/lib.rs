@@ -34,6 +34,7 @@ mod shard;
 pub mod storage;
 mod store;
 mod topology;
+mod transport;
 
 pub use config::{Limits, RelayConfig};
 pub use context::OmissionFilter;

@@ -100,7 +100,7 @@ impl Relay {
 
     /// Returns what `hoska cluster status` would show.
     pub fn get_status(&self) -> RelayStatus {
-        self.context.metrics.get_status(self.context.id)
+        self.context.get_status()
     }
 
     /// Returns the most bytes that are queued for one device connection.

@@ -43,6 +43,11 @@ impl Topology {
         is_newer.then(|| Self::new(self.operator_key, signed).ok())?
     }
 
+    /// Returns true if this directory keeps every revocation of `previous`.
+    pub(crate) fn has_revocations_of(&self, previous: &Self) -> bool {
+        self.revoked_credentials.is_superset(&previous.revoked_credentials)
+    }
+
     pub(crate) fn get_homes(&self, partition: Partition) -> &[RelayId] {
         self.split_ranking(partition).0
     }

@@ -4,29 +4,31 @@
 //! operator.key        signs directories and credentials
 //! directory.json      the current signed directory
 //! network.json        a network file with the current directory and a first credential
+//! credentials/        the ID and name of each issued credential
 //! relays/NAME/        everything that one relay needs; copy it to that relay's machine
 //!     relay.toml, relay.key, directory.json, data/
 //! ```
 
-use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
+mod credentials;
+mod relay;
+
+use std::fs::File;
 use std::ops::RangeInclusive;
 use std::path::{Path, PathBuf};
 
-use hoska_wire::address::{AddressError, check_address};
+use hoska_wire::address::AddressError;
 use hoska_wire::network::NETWORK_FORMAT_VERSION;
 use hoska_wire::placement::SAVED_RECEIPT_COUNT;
 use hoska_wire::signature::{PublicKey, SigningKey};
 use hoska_wire::{Credential, Directory, Network, RelayEntry, RelayId, SignedDirectory};
 
-use crate::config::{self, Limits, RelayConfig};
+pub use self::credentials::CredentialRecord;
+pub use self::relay::{RelayFiles, RelaySpec};
 use crate::files::{self, FileError};
 
 const OPERATOR_KEY_FILE: &str = "operator.key";
 const DIRECTORY_FILE: &str = "directory.json";
 const NETWORK_FILE: &str = "network.json";
-const RELAY_CONFIG_FILE: &str = "relay.toml";
-const RELAY_KEY_FILE: &str = "relay.key";
-const DATA_DIRECTORY: &str = "data";
 
 /// The retention periods that an operator may set.
 const RETENTION_DAYS: RangeInclusive<u32> = 30..=36_500;
@@ -58,30 +60,6 @@ pub enum ProvisionError {
     InvalidRetention(u32),
 }
 
-/// The description of a new relay.
-#[derive(Clone, Debug)]
-pub struct RelaySpec {
-    /// The `host:port` at which devices and other relays reach it.
-    pub address: String,
-    /// Its failure domain.
-    pub zone: String,
-    /// Defaults to `address` if that is on loopback, and otherwise to its port on every interface.
-    pub listen_address: Option<SocketAddr>,
-    /// See [`RelayConfig::metrics_address`].
-    pub metrics_address: Option<SocketAddr>,
-}
-
-/// The files of a provisioned relay.
-#[derive(Clone, Debug)]
-pub struct RelayFiles {
-    /// The relay.
-    pub id: RelayId,
-    /// The argument of [`RelayConfig::load`].
-    pub config_file: PathBuf,
-    /// The store, which may be emptied while the relay is stopped.
-    pub data_dir: PathBuf,
-}
-
 /// An open operator directory. Every change signs and writes a new version of the relay directory;
 /// [`crate::admin::publish_directory`] sends that to relays on other machines.
 #[derive(Debug)]
@@ -92,41 +70,12 @@ pub struct Operator {
     credential: Credential,
 }
 
-impl RelaySpec {
-    /// Describes a relay at `address` in the zone `default`, without a metrics socket.
-    pub fn new(address: impl ToString) -> Self {
-        let (address, zone) = (address.to_string(), "default".to_owned());
-        Self { address, zone, listen_address: None, metrics_address: None }
-    }
-
-    fn build_config(&self, operator_key: PublicKey) -> Result<RelayConfig, ProvisionError> {
-        Ok(RelayConfig {
-            format_version: config::FORMAT_VERSION,
-            key_file: RELAY_KEY_FILE.into(),
-            operator_key,
-            directory_file: DIRECTORY_FILE.into(),
-            data_dir: DATA_DIRECTORY.into(),
-            listen_address: self.resolve_listen_address()?,
-            metrics_address: self.metrics_address,
-            shard_count: None,
-            limits: Limits::default(),
-        })
-    }
-
-    fn resolve_listen_address(&self) -> Result<SocketAddr, ProvisionError> {
-        let port = check_address(&self.address)?;
-        Ok(self.listen_address.unwrap_or(match self.address.parse::<SocketAddr>() {
-            Ok(address) if address.ip().is_loopback() => address,
-            Ok(SocketAddr::V6(_)) => (Ipv6Addr::UNSPECIFIED, port).into(),
-            _ => (Ipv4Addr::UNSPECIFIED, port).into(),
-        }))
-    }
-}
-
 impl Operator {
     /// Creates a network of `relays` in `root`.
     pub fn create(root: &Path, relays: &[RelaySpec]) -> Result<Self, ProvisionError> {
         let root = std::path::absolute(root).map_err(FileError::io(root))?;
+        files::create_directory(&root).map_err(FileError::io(&root))?;
+        let _lock = lock_directory(&root)?;
         if Self::exists(&root) {
             return Err(ProvisionError::AlreadyExists(root));
         }
@@ -134,7 +83,7 @@ impl Operator {
         let credential = Credential::issue(&key, generate_key());
         let directory = Directory::default();
         let mut operator = Self { root, key, directory, credential };
-        operator.add_relays(relays)?;
+        operator.create_relays(relays)?;
         // The key marks the network as created, so a failure before this can be retried.
         files::write_key(&operator.root.join(OPERATOR_KEY_FILE), &operator.key)?;
         Ok(operator)
@@ -176,7 +125,7 @@ impl Operator {
 
     /// Returns the files of every relay, in the order of the directory.
     pub fn list_relays(&self) -> Vec<RelayFiles> {
-        self.directory.relays.iter().map(|relay| self.locate_relay(relay.id)).collect()
+        self.directory.relays.iter().map(|relay| RelayFiles::locate(&self.root, relay.id)).collect()
     }
 
     /// Returns a network file with a new credential. [`files::write_json`] writes it.
@@ -186,6 +135,7 @@ impl Operator {
 
     /// Makes relays refuse the credential whose public key is `credential_key`.
     pub fn revoke_credential(&mut self, credential_key: PublicKey) -> Result<(), ProvisionError> {
+        let _lock = self.lock_and_reload()?;
         let mut directory = self.directory.clone();
         if !directory.revoked_credentials.contains(&credential_key) {
             directory.revoked_credentials.push(credential_key);
@@ -194,7 +144,7 @@ impl Operator {
         if credential_key == self.credential.key.public_key() {
             self.credential = Credential::issue(&self.key, generate_key());
         }
-        self.commit(directory)
+        self.save_directory(directory)
     }
 
     /// Makes relays delete messages after `days`, or with `None` keep them.
@@ -202,12 +152,18 @@ impl Operator {
         if let Some(days) = days.filter(|days| !RETENTION_DAYS.contains(days)) {
             return Err(ProvisionError::InvalidRetention(days));
         }
+        let _lock = self.lock_and_reload()?;
         let retention_seconds = days.map(|days| days * SECONDS_PER_DAY);
-        self.commit(Directory { retention_seconds, ..self.directory.clone() })
+        self.save_directory(Directory { retention_seconds, ..self.directory.clone() })
     }
 
     /// Generates keys and configurations for new relays and adds them to the directory.
     pub fn add_relays(&mut self, specs: &[RelaySpec]) -> Result<Vec<RelayFiles>, ProvisionError> {
+        let _lock = self.lock_and_reload()?;
+        self.create_relays(specs)
+    }
+
+    fn create_relays(&mut self, specs: &[RelaySpec]) -> Result<Vec<RelayFiles>, ProvisionError> {
         let mut directory = self.directory.clone();
         let mut relays = Vec::new();
         for spec in specs {
@@ -220,32 +176,37 @@ impl Operator {
             let (key, RelaySpec { address, zone, .. }) = (generate_key(), spec.clone());
             let id = key.public_key();
             directory.relays.push(RelayEntry { id, address, zone, is_draining: false });
-            relays.push((self.locate_relay(id), key, config));
+            relays.push((RelayFiles::locate(&self.root, id), key, config));
         }
-        for (RelayFiles { config_file, data_dir, .. }, key, config) in &relays {
-            files::write_key(&config_file.with_file_name(RELAY_KEY_FILE), key)?;
-            config.save(config_file)?;
-            files::create_directory(data_dir).map_err(FileError::io(data_dir))?;
-        }
-        self.commit(directory)?;
+        relays.iter().try_for_each(|(files, key, config)| files.create(key, config))?;
+        self.save_directory(directory)?;
         Ok(relays.into_iter().map(|(files, ..)| files).collect())
     }
 
     /// Moves a relay's partitions to other relays. It keeps running to hand over its events.
     pub fn drain_relay(&mut self, id: RelayId) -> Result<(), ProvisionError> {
+        let _lock = self.lock_and_reload()?;
         let mut directory = self.directory.clone();
-        directory.relays[self.find_dispensable_relay(id)?].is_draining = true;
-        self.commit(directory)
+        directory.relays[self.find_removable_relay(id)?].is_draining = true;
+        self.save_directory(directory)
     }
 
     /// Removes a relay that has been drained or destroyed. Its files are left in place.
     pub fn remove_relay(&mut self, id: RelayId) -> Result<(), ProvisionError> {
+        let _lock = self.lock_and_reload()?;
         let mut directory = self.directory.clone();
-        directory.relays.remove(self.find_dispensable_relay(id)?);
-        self.commit(directory)
+        directory.relays.remove(self.find_removable_relay(id)?);
+        self.save_directory(directory)
     }
 
-    fn find_dispensable_relay(&self, id: RelayId) -> Result<usize, ProvisionError> {
+    /// Keeps concurrent commands from signing two directories with one version.
+    fn lock_and_reload(&mut self) -> Result<File, ProvisionError> {
+        let lock = lock_directory(&self.root)?;
+        *self = Self::open(&self.root)?;
+        Ok(lock)
+    }
+
+    fn find_removable_relay(&self, id: RelayId) -> Result<usize, ProvisionError> {
         let relays = &self.directory.relays;
         let index = relays.iter().position(|relay| relay.id == id);
         let index = index.ok_or(ProvisionError::UnknownRelay(id))?;
@@ -256,28 +217,13 @@ impl Operator {
         Ok(index)
     }
 
-    fn commit(&mut self, directory: Directory) -> Result<(), ProvisionError> {
+    fn save_directory(&mut self, directory: Directory) -> Result<(), ProvisionError> {
         let directory = Directory { version: self.directory.version + 1, ..directory };
         let signed = directory.clone().sign(&self.key);
         files::write_json(&self.root.join(DIRECTORY_FILE), &signed)?;
         self.directory = directory;
         files::write_json(&self.get_network_file(), &self.get_network())?;
-        for RelayFiles { config_file, .. } in self.list_relays() {
-            // The operator may have moved the relay's files to its machine.
-            if config_file.exists() {
-                files::write_json(&config_file.with_file_name(DIRECTORY_FILE), &signed)?;
-            }
-        }
-        Ok(())
-    }
-
-    fn locate_relay(&self, id: RelayId) -> RelayFiles {
-        let root = self.root.join("relays").join(hex::encode(&id.0[..6]));
-        RelayFiles {
-            id,
-            config_file: root.join(RELAY_CONFIG_FILE),
-            data_dir: root.join(DATA_DIRECTORY),
-        }
+        Ok(self.list_relays().iter().try_for_each(|files| files.write_directory(&signed))?)
     }
 
     fn build_network(&self, credential: Credential) -> Network {
@@ -288,6 +234,11 @@ impl Operator {
             credential,
         }
     }
+}
+
+/// Waits for an exclusive lock, which lasts until the result is dropped.
+fn lock_directory(root: &Path) -> Result<File, FileError> {
+    File::open(root).and_then(|file| file.lock().map(|()| file)).map_err(FileError::io(root))
 }
 
 fn generate_key() -> SigningKey {

@@ -22,9 +22,10 @@ use super::ServeError;
 use super::dispatch::Mailboxes;
 use super::event_loop::Command;
 use super::stream::TlsStream;
-use crate::admin::{self, ADMIN_PROTOCOL};
+use crate::admin::ADMIN_PROTOCOL;
 use crate::context::Context;
 use crate::protocol::PEER_PROTOCOL;
+use crate::transport::connect_to_relay;
 
 /// Long enough for a 2G link that loses packets.
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
@@ -167,7 +168,7 @@ impl Connector {
         let topology = self.mailboxes.topology.borrow().clone();
         let relay = topology.directory().find_relay(&id).ok_or(ErrorKind::NotFound)?;
         let (socket, session) =
-            admin::connect(relay, PEER_PROTOCOL, &self.context.key).await?.into_inner();
+            connect_to_relay(relay, PEER_PROTOCOL, &self.context.key).await?.into_inner();
         self.mailboxes.router.send(Command::Adopt(TlsStream::new(socket, session)?));
         Ok(())
     }

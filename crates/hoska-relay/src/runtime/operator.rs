@@ -16,10 +16,11 @@ use tokio_rustls::server::TlsStream;
 
 use super::connect::Connector;
 use super::event_loop::Command;
-use crate::admin;
+use crate::admin::AdminResponse;
 use crate::context::Context;
 use crate::files;
 use crate::message::RouterInput;
+use crate::transport::{read_frame, write_frame};
 
 const RELOAD_INTERVAL: Duration = Duration::from_secs(1);
 const STATUS_POLL_INTERVAL: Duration = Duration::from_millis(10);
@@ -32,20 +33,34 @@ impl Connector {
         let topology = self.mailboxes.topology.borrow().clone();
         let client_key = tls::get_peer_key(stream.get_ref().1);
         if !client_key.is_some_and(|key| topology.is_authorized(&key, &credential_signature)) {
-            admin::write_frame(&mut stream, &None::<admin::RelayStatus>).await?;
+            write_frame(&mut stream, &AdminResponse::Unauthorized).await?;
             // Closing with unread input would reset the connection before the response is read.
             return tokio::io::copy(&mut stream, &mut tokio::io::sink()).await.map(drop);
         }
-        let directory: Option<SignedDirectory> = admin::read_frame(&mut stream).await?;
-        if let Some(newer) = directory.and_then(|directory| topology.try_update(directory)) {
-            self.submit_directory(newer.signed().clone());
-            while (self.context.metrics.directory_version.get() as u64) < newer.directory().version
-            {
-                sleep(STATUS_POLL_INTERVAL).await;
+        let response = match read_frame(&mut stream).await? {
+            Some(directory) => self.adopt_directory(directory).await,
+            None => AdminResponse::Status(self.context.get_status()),
+        };
+        write_frame(&mut stream, &response).await
+    }
+
+    /// Completes once the relay uses `directory`, which it may already have from another relay.
+    async fn adopt_directory(&self, directory: SignedDirectory) -> AdminResponse {
+        let current = self.mailboxes.topology.borrow().clone();
+        let mut version = current.directory().version;
+        if directory != *current.signed() {
+            match current.try_update(directory.clone()) {
+                Some(newer) if newer.has_revocations_of(&current) => {
+                    version = newer.directory().version
+                }
+                _ => return AdminResponse::DirectoryConflict { version },
             }
+            self.submit_directory(directory);
         }
-        admin::write_frame(&mut stream, &Some(self.context.metrics.get_status(self.context.id)))
-            .await
+        while self.context.get_status().directory_version < version {
+            sleep(STATUS_POLL_INTERVAL).await;
+        }
+        AdminResponse::Status(self.context.get_status())
     }
 
     /// Submits the contents of `path` whenever they change.
@@ -95,7 +110,7 @@ pub(super) async fn serve_http(listener: TcpListener, context: Arc<Context>) {
             .map_err(|_| StatusCode::INTERNAL_SERVER_ERROR)
     };
     let get_readiness = async move || {
-        let status = context.metrics.get_status(context.id);
+        let status = context.get_status();
         let code = if status.is_ready { StatusCode::OK } else { StatusCode::SERVICE_UNAVAILABLE };
         (code, axum::Json(status))
     };

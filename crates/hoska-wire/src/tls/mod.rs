@@ -156,7 +156,9 @@ impl ServerCertVerifier for PinnedServerKey {
     ) -> Result<ServerCertVerified, Error> {
         let key = parse_public_key(key)?;
         if self.0.is_some_and(|expected| key != expected) {
-            return Err(CertificateError::ApplicationVerificationFailure.into());
+            return Err(Error::General(format!(
+                "another relay, with the ID {key}, has this address"
+            )));
         }
         Ok(ServerCertVerified::assertion())
     }
@@ -227,7 +229,7 @@ mod tests {
     #[test]
     fn client_refuses_a_relay_with_another_key() {
         let result = perform_handshake(build_client_config(&get_key(2), get_key(3).public_key()));
-        assert_eq!(result, Err(CertificateError::ApplicationVerificationFailure.into()));
+        assert!(result.unwrap_err().to_string().contains("another relay"));
     }
 
     #[test]

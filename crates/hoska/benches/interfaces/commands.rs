@@ -9,7 +9,6 @@ use std::{fs, thread};
 use hoska::poll::wait_until;
 use hoska::process::ChildProcess;
 use hoska_device::model::{Message, Sequence};
-use serde_json::Value;
 
 use crate::Result;
 use crate::fixture::{Fixture, build_message, run_to_completion};
@@ -98,10 +97,6 @@ pub fn time_restore(timer: &Timer, fixture: &Fixture, destination: Option<PathBu
 
 /// Times the commands that open no existing device store. The relays are empty.
 pub fn time_without_store(timer: &Timer, fixture: &mut Fixture) -> Result {
-    let issue = "network issue-credential --data-dir network --output revoked.json --json";
-    let issued: Value =
-        serde_json::from_str(&run_to_completion(&mut fixture.build_command(issue))?)?;
-    let credential = issued["credential"].as_str().ok_or("output has no credential")?;
     for (command, arguments) in [
         ("init", "--data-dir user-INDEX --network network/network.json --name user"),
         ("openapi", ""),
@@ -112,7 +107,8 @@ pub fn time_without_store(timer: &Timer, fixture: &mut Fixture) -> Result {
         ("network remove-relay", "--data-dir network-INDEX 127.0.0.1:3"),
         ("network set-retention", "--data-dir network-INDEX --days 90"),
         ("network issue-credential", "--data-dir network --output credential-INDEX.json"),
-        ("network revoke-credential", &format!("--data-dir network {credential}")),
+        ("network list-credentials", "--data-dir network"),
+        ("network revoke-credential", "--data-dir network credential-INDEX"),
         ("network publish", "--data-dir network"),
         ("cluster status", "--data-dir network"),
     ] {

@@ -128,6 +128,16 @@ impl StatusCommand {
         };
         let reports = request_from_relays(&network, admin::get_status)?;
         print_reports(&reports, output)?;
+        let version = network.verify_directory().map_err(Error::invalid_argument)?.version;
+        if reports
+            .iter()
+            .flat_map(|report| &report.status)
+            .any(|status| status.directory_version < version)
+        {
+            output.print_note(format!(
+                "Some relays lack directory version {version}. Run `hoska network publish`."
+            ));
+        }
         let is_ready = |report: &&RelayReport| report.status.as_ref().is_some_and(|it| it.is_ready);
         let ready_count = reports.iter().filter(is_ready).count();
         if ready_count < reports.len() {

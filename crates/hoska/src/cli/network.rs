@@ -1,11 +1,12 @@
 //! `hoska network`: the operator's commands. Only `publish` connects to relays.
 
-use std::path::PathBuf;
+use std::collections::HashSet;
+use std::path::{Path, PathBuf};
 
 use clap::{Args, Subcommand};
 use hoska::arguments::parse_relay_spec;
 use hoska::{Error, ErrorCode};
-use hoska_relay::provision::{Operator, RelayFiles, RelaySpec};
+use hoska_relay::provision::{CredentialRecord, Operator, RelayFiles, RelaySpec};
 use hoska_relay::{admin, files};
 use hoska_wire::RelayId;
 use hoska_wire::placement::SAVED_RECEIPT_COUNT;
@@ -24,16 +25,21 @@ pub enum NetworkCommand {
     IssueCredential {
         #[command(flatten)]
         root: OperatorDirectory,
-        /// The network file to create
+        /// The network file to create. Its name, without the extension, becomes the credential's name
         #[arg(long, value_name = "FILE")]
         output: PathBuf,
     },
+    /// List the credentials that were issued
+    ListCredentials(OperatorDirectory),
     /// List a credential as revoked in the directory
     RevokeCredential {
         #[command(flatten)]
         root: OperatorDirectory,
-        /// The credential ID that `issue-credential` printed
-        credential: PublicKey,
+        /// The credential's name, its ID or a prefix of its ID
+        credential: String,
+        /// Accept an ID that `list-credentials` lacks, as after restoring the directory from a backup
+        #[arg(long)]
+        unlisted: bool,
     },
     /// Create a key and configuration for new relays, and add them to the directory
     AddRelay(NewRelays),
@@ -91,19 +97,12 @@ impl NetworkCommand {
                 print_new_relays(&operator, &operator.list_relays(), output)
             }
             Self::IssueCredential { root, output: path } => {
-                if path.exists() {
-                    let message = format!("--output {} already exists", path.display());
-                    return Err(Error::new(ErrorCode::Conflict, message));
-                }
-                let network = root.open()?.issue_credential();
-                files::write_json(&path, &network)?;
-                let credential = network.credential.key.public_key();
-                let line = format!("Wrote {} with the credential {credential}", path.display());
-                output.print(&json!({ "network": path, "credential": credential }), [line])
+                issue_credential(&root.open()?, &path, output)
             }
-            Self::RevokeCredential { root, credential } => {
+            Self::ListCredentials(root) => print_credentials(&root.open()?, output),
+            Self::RevokeCredential { root, credential, unlisted } => {
                 let mut operator = root.open()?;
-                operator.revoke_credential(credential)?;
+                operator.revoke_credential(find_credential(&operator, &credential, unlisted)?)?;
                 print_new_version(&operator, output)
             }
             Self::AddRelay(NewRelays { root, relays }) => {
@@ -146,6 +145,48 @@ impl ExistingRelay {
         let id = find_unique("relay", &self.relay, || Ok(relays))?;
         Ok((operator, id))
     }
+}
+
+fn issue_credential(operator: &Operator, path: &Path, output: Output) -> Result<(), Error> {
+    if path.exists() {
+        let message = format!("--output {} already exists", path.display());
+        return Err(Error::new(ErrorCode::Conflict, message));
+    }
+    let network = operator.issue_credential();
+    let id = network.credential.key.public_key();
+    let name = path.file_stem().unwrap_or_default().to_string_lossy().into_owned();
+    // The record comes first, so that no usable credential is unlisted.
+    operator.record_credential(CredentialRecord { name, id })?;
+    files::write_json(path, &network)?;
+    let line = format!("Wrote {} with the credential {id}", path.display());
+    output.print(&json!({ "network": path, "credential": id }), [line])
+}
+
+fn print_credentials(operator: &Operator, output: Output) -> Result<(), Error> {
+    let revoked_ids: HashSet<_> = operator.directory().revoked_credentials.iter().collect();
+    let (mut values, mut lines) = (Vec::new(), Vec::new());
+    for CredentialRecord { name, id } in operator.list_credentials()? {
+        let is_revoked = revoked_ids.contains(&id);
+        lines.push(format!("{id}  {:7}  {name}", if is_revoked { "revoked" } else { "valid" }));
+        values.push(json!({ "id": id, "name": name, "is_revoked": is_revoked }));
+    }
+    output.print(&json!({ "credentials": values }), lines)
+}
+
+/// Revoking a mistyped ID would succeed and leave the intended credential valid.
+fn find_credential(
+    operator: &Operator,
+    query: &str,
+    allows_unlisted: bool,
+) -> Result<PublicKey, Error> {
+    let records = operator.list_credentials()?;
+    let candidates = records.iter().map(|record| (record.id, record.name.clone()));
+    let id = find_unique("credential", query, || Ok(candidates))?;
+    if allows_unlisted || records.iter().any(|record| record.id == id) {
+        return Ok(id);
+    }
+    let message = format!("no issued credential has the ID {id}; --unlisted revokes it anyway");
+    Err(Error::new(ErrorCode::NotFound, message))
 }
 
 /// Fails unless every relay confirms the version, because any other may still admit a revoked device.

@@ -1,5 +1,6 @@
 //! An operator's commands.
 
+use std::fs;
 use std::path::Path;
 use std::process::Command;
 
@@ -139,6 +140,68 @@ fn publish_fails_until_every_relay_confirms_the_directory() {
     fixture.restart_relays(&[0]);
     fixture.cluster.wait_until_ready(0).unwrap();
     run_command(&root, &publish).expect_success();
+}
+
+fn issue_credential(root: &Path, name: &str) {
+    let path = root.join(name).with_extension("json");
+    run_operator_command(root, &["network", "issue-credential", "--output", format_path(&path)]);
+}
+
+#[test]
+fn concurrent_revocations_all_take_effect_and_a_mistyped_id_is_refused() {
+    let directory = tempfile::tempdir().unwrap();
+    let root = directory.path();
+    run_operator_command(root, &["network", "create", "a.invalid:7400", "b.invalid:7400"]);
+    std::thread::scope(|scope| {
+        for name in ["amina", "bao", "carlos", "dana", "esi", "femi"] {
+            scope.spawn(move || {
+                issue_credential(root, name);
+                run_operator_command(root, &["network", "revoke-credential", name]);
+            });
+        }
+    });
+    let list = run_operator_command(root, &["network", "list-credentials"]);
+    let credentials = list["credentials"].as_array().unwrap();
+    let valid = credentials.iter().filter(|credential| credential["is_revoked"] == false);
+    assert_eq!(Vec::from_iter(valid.map(|credential| &credential["name"])), ["network"]);
+    assert_eq!(credentials.len(), 7);
+
+    let id = "ab".repeat(32);
+    run_command(root, &["network", "revoke-credential", &id, "--data-dir", format_path(root)])
+        .expect_failure(3, "no issued credential");
+    let revoked = run_operator_command(root, &["network", "revoke-credential", &id, "--unlisted"]);
+    assert_eq!(revoked["directory_version"], 8);
+}
+
+#[test]
+fn directory_from_an_outdated_backup_is_refused_until_a_relay_supplies_the_current_one() {
+    let fixture = Fixture::start(2);
+    let (root, backup) = (fixture.get_path("network"), fixture.get_path("backup"));
+    fs::create_dir(&backup).unwrap();
+    for name in ["operator.key", "directory.json", "network.json"] {
+        fs::copy(root.join(name), backup.join(name)).unwrap();
+    }
+    issue_credential(&root, "guest");
+    run_operator_command(&root, &["network", "revoke-credential", "guest"]);
+    run_operator_command(&root, &["network", "publish"]);
+    // The backup's version is lower, equal and then higher.
+    for _ in 0..3 {
+        let outcome =
+            run_command(&backup, &["network", "publish", "--data-dir", format_path(&backup)]);
+        outcome.expect_failure(6, "0 of 2 relays confirm");
+        assert!(
+            outcome.stdout.contains("version 2, with changes that this one lacks"),
+            "{outcome:?}"
+        );
+        run_operator_command(&backup, &["network", "set-retention", "--days=30"]);
+    }
+    let saved_file = fixture.cluster.relays[0].files.data_dir.join("directory.json");
+    wait_until("the relay has saved version 2", || {
+        fs::copy(&saved_file, backup.join("directory.json")).unwrap();
+        Operator::open(&backup).unwrap().directory().version == 2
+    });
+    run_operator_command(&backup, &["network", "set-retention", "--days=30"]);
+    run_operator_command(&backup, &["network", "publish"]);
 }
 
 #[test]

@@ -113,7 +113,10 @@ fn check_relay(root: &Path, expected: &Expected) {
     let mut operator = Operator::open(&root.join("operator")).unwrap();
     let network_file = operator.get_network_file();
     let set_network = ["set-network", format_path(&network_file)];
-    run_json(&root.join("reader"), &set_network);
+    let guest = operator.list_credentials().unwrap().remove(0);
+    let result =
+        run_json(&root.join("reader"), &["set-network", format_path(&root.join("guest.json"))]);
+    assert!(guest.name == "guest" && result["credential"] == guest.id.to_string(), "{guest:?}");
     let stored_relays = operator.list_relays();
     let specs = [(); 2].map(|()| RelaySpec::new(reserve_loopback_address().unwrap()));
     copy_directory(&root.join("relay"), &operator.add_relays(&specs).unwrap()[0].data_dir);

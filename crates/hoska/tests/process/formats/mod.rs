@@ -12,6 +12,7 @@
 //! | `export.ndjson` | All events of the admin, including those that Bao waits for |
 //! | `operator/` | The operator's directory, with the keys and configurations of two relays |
 //! | `relay/` | The data directory of one of them |
+//! | `guest.json` | A network file that the operator has issued |
 //! | `expected.json` | What the version that wrote them showed for each, and a contact, link request, recovery key and cursor |
 
 mod check;

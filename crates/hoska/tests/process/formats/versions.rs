@@ -67,4 +67,8 @@ fn relay_and_operator_refuse_each_file_of_a_later_version_and_leave_it_unchanged
         assert_eq!(fs::read_to_string(&path).unwrap(), contents);
         fs::write(&path, original).unwrap();
     }
+    fs::create_dir(root.join("credentials")).unwrap();
+    fs::write(root.join("credentials/later.json"), LATER_JSON).unwrap();
+    run_command(&root, &["network", "list-credentials", "--data-dir", format_path(&root)])
+        .expect_failure(2, "version 99");
 }

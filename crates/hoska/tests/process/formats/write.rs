@@ -15,6 +15,7 @@ use serde_json::json;
 use super::check::{ATTACHMENT, Expected};
 use super::snapshot::{read_attachment, read_conversation, read_store};
 use super::texts::IdentityTexts;
+use crate::support::command::{format_path, run_json};
 use crate::support::device::{build_message, get_line_id};
 use crate::support::{DeviceExt, Fixture, OFFLINE, ONLINE, copy_directory, wait_until};
 
@@ -47,7 +48,10 @@ pub fn write_fixtures(output_directory: &Path) {
     for relay in &scenario.fixture.cluster.relays {
         fs::remove_dir_all(&relay.files.data_dir).unwrap();
     }
-    copy_without_logs(&scenario.fixture.get_path("network"), &get_output("operator"));
+    let (root, guest_file) = (scenario.fixture.get_path("network"), get_output("guest.json"));
+    let issue = ["network", "issue-credential", "--output", format_path(&guest_file)];
+    run_json(&root, &[&issue[..], &["--data-dir", format_path(&root)]].concat());
+    copy_without_logs(&root, &get_output("operator"));
 
     let failed = scenario.fail_draft();
     scenario.create_orphans();

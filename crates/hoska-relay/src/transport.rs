@@ -1,0 +1,51 @@
+//! Outgoing TLS connections, and single frames on an asynchronous stream.
+
+use std::io;
+
+use bytes::BytesMut;
+use hoska_wire::signature::SigningKey;
+use hoska_wire::{RelayEntry, codec, tls};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
+use tokio::net::TcpStream;
+use tokio_rustls::TlsConnector;
+use tokio_rustls::client::TlsStream;
+
+/// Opens a connection to `relay` for the ALPN name `protocol`.
+pub(crate) async fn connect_to_relay(
+    relay: &RelayEntry,
+    protocol: &[u8],
+    client_key: &SigningKey,
+) -> io::Result<TlsStream<TcpStream>> {
+    let socket = TcpStream::connect(&relay.address).await?;
+    socket.set_nodelay(true)?;
+    let connector =
+        TlsConnector::from(tls::build_client_config_for(protocol, client_key, relay.id));
+    connector.connect(tls::get_server_name(), socket).await
+}
+
+pub(crate) async fn write_frame(
+    stream: &mut (impl AsyncWrite + Unpin),
+    frame: &impl Serialize,
+) -> io::Result<()> {
+    let mut bytes = Vec::new();
+    codec::write_frame(frame, &mut bytes);
+    stream.write_all(&bytes).await?;
+    stream.flush().await
+}
+
+/// Reads the only frame that the other side sends.
+pub(crate) async fn read_frame<T: DeserializeOwned>(
+    stream: &mut (impl AsyncRead + Unpin),
+) -> io::Result<T> {
+    let mut buffer = BytesMut::new();
+    loop {
+        if let Some(payload) = codec::split_frame(&mut buffer).map_err(io::Error::other)? {
+            return codec::decode(&payload).map_err(io::Error::other);
+        }
+        if stream.read_buf(&mut buffer).await? == 0 {
+            return Err(io::ErrorKind::UnexpectedEof.into());
+        }
+    }
+}
