@@ -1,6 +1,8 @@
 #!/bin/bash
 # Runs a scenario with each relay in a network namespace, behind a router that limits what the relay
 # sends and drops what exceeds its queue. Needs root, iproute2, and hoska-bench on PATH.
+# PACKET_OVERHEAD counts each packet as that many bytes longer, which makes packets the bottleneck.
+# MTU defaults to 1500. Their sum must be below 16,000.
 set -euo pipefail
 
 if (($# < 4)); then
@@ -30,8 +32,8 @@ connect_namespaces() {
     ip -n "$1" link add uplink gso_max_segs 1 type veth peer name "$3" netns "$2"
     ip -n "$1" address add "$4.2/24" dev uplink
     ip -n "$2" address add "$4.1/24" dev "$3"
-    ip -n "$1" link set uplink up
-    ip -n "$2" link set "$3" up
+    ip -n "$1" link set uplink up mtu "${MTU:-1500}"
+    ip -n "$2" link set "$3" up mtu "${MTU:-1500}"
     ip -n "$1" route add default via "$4.1"
 }
 
@@ -44,7 +46,8 @@ for index in $(seq "$relay_count"); do
     connect_namespaces "$router" "$prefix-devices" "router$index" "10.1.$index"
     connect_namespaces "$relay" "$router" relay "10.2.$index"
     ip -n "$prefix-devices" route add "10.2.$index.0/24" via "10.1.$index.2"
-    tc -n "$router" qdisc add dev uplink root tbf rate "$rate" burst 16kb latency "$queue_time"
+    tc -n "$router" qdisc add dev uplink root ${PACKET_OVERHEAD:+stab overhead "$PACKET_OVERHEAD"} \
+        tbf rate "$rate" burst 16kb latency "$queue_time"
     ip netns exec "$relay" hoska-bench run "$@" "${node_options[@]}" \
         --node-index "$index" --host "10.2.$index.2" 2>/dev/null &
 done
