@@ -20,6 +20,13 @@ const SAMPLE_INTERVAL: Duration = Duration::from_millis(20);
 const STALL_RETRY_INTERVAL: Duration = Duration::from_millis(100);
 /// Input and responses are checked again after this many chunks.
 const CHUNKS_PER_ROUND: usize = 128;
+/// Writes that fit the room exactly would stay as short as the ones that have just left the window,
+/// and waste an uplink that is limited by packets.
+const MIN_CHUNK_LENGTH: usize = 4 << 10;
+/// Backlog may always send as much as deliveries do, unless those wait this long for their window.
+const MAX_SHARING_DELAY: Duration = Duration::from_millis(100);
+/// It may then still send one byte for this many.
+const MIN_SHARE_DIVISOR: usize = 4;
 
 /// One thread's state for one kind of [`Traffic`].
 #[derive(Default)]
@@ -89,14 +96,10 @@ impl<E: Endpoint> EventLoop<E> {
     pub(super) fn record_unpaced_write(&mut self, key: ConnectionKey, now: Time) {
         let pacer = &mut self.pacers[Traffic::Deliveries as usize];
         pacer.unreported_length += self.write_buffer.len();
-        if pacer.unreported_length >= OUTPUT_CHUNK_LENGTH {
-            let length = std::mem::take(&mut pacer.unreported_length);
-            pacer.is_enforced =
-                self.dispatcher.lock_window(Traffic::Deliveries).record_volume(length, now);
-            if pacer.is_enforced {
-                pacer.next_poll = now;
-                self.report_delays(now);
-            }
+        if pacer.unreported_length >= OUTPUT_CHUNK_LENGTH && self.report_volume(now) {
+            let pacer = &mut self.pacers[Traffic::Deliveries as usize];
+            (pacer.is_enforced, pacer.next_poll) = (true, now);
+            self.report_delays(now);
         }
         if std::mem::take(&mut self.pacers[Traffic::Deliveries as usize].is_sample_due)
             && let Some(socket) = find_socket(&mut self.sockets, key)
@@ -106,7 +109,19 @@ impl<E: Endpoint> EventLoop<E> {
         }
     }
 
+    /// Reports the live bytes to both windows, and returns whether that of deliveries is enforced.
+    fn report_volume(&mut self, now: Time) -> bool {
+        let pacer = &mut self.pacers[Traffic::Deliveries as usize];
+        let length = std::mem::take(&mut pacer.unreported_length);
+        let share = compute_backlog_share(length, pacer.get_delay(now));
+        self.dispatcher.lock_window(Traffic::Backlog).add_credit(share);
+        self.dispatcher.lock_window(Traffic::Deliveries).record_volume(length, now)
+    }
+
     fn update_transfers(&mut self, traffic: Traffic, now: Time) {
+        if self.pacers[traffic as usize].unreported_length > 0 {
+            self.report_volume(now);
+        }
         let pacer = &mut self.pacers[traffic as usize];
         pacer.transfers.retain(|key, transfer| {
             if !transfer.try_start_update(now) {
@@ -142,7 +157,7 @@ impl<E: Endpoint> EventLoop<E> {
             let pacer = &mut self.pacers[traffic as usize];
             pacer.has_room = room > 0;
             let Some((_, key)) = pacer.queue.pop_front_if(|_| room > 0) else { return };
-            self.send_chunk(traffic, key, room.min(OUTPUT_CHUNK_LENGTH), now);
+            self.send_chunk(traffic, key, room.clamp(MIN_CHUNK_LENGTH, OUTPUT_CHUNK_LENGTH), now);
             if self.pacers[traffic as usize].queue.is_empty() {
                 return self.dispatcher.lock_window(traffic).remove_sender(sender);
             }
@@ -161,6 +176,9 @@ impl<E: Endpoint> EventLoop<E> {
         }
         self.write_buffer.clear();
         self.endpoint.take_paced_output(key, traffic, &mut self.write_buffer, max_length, now);
+        if traffic == Traffic::Deliveries {
+            self.pacers[traffic as usize].unreported_length += self.write_buffer.len();
+        }
         state.inspect(|state| self.record_write(traffic, key, *state));
         self.send_buffer(key, OutputState::Drained, now);
     }
@@ -177,9 +195,12 @@ impl<E: Endpoint> EventLoop<E> {
                 Entry::Occupied(entry) if samples_busy_sockets => entry.into_mut().append(transfer),
                 Entry::Occupied(entry) => entry.into_mut().extend(length, now),
             }
-            let mut window = self.dispatcher.lock_window(traffic);
-            window.reserve(length);
-            window.record_volume(length, now);
+            self.dispatcher.lock_window(traffic).reserve(length);
         }
     }
+}
+
+/// Returns the backlog that is guaranteed for `live_length` bytes that have waited for `delay`.
+fn compute_backlog_share(live_length: usize, delay: Duration) -> usize {
+    live_length / if delay < MAX_SHARING_DELAY { 1 } else { MIN_SHARE_DIVISOR }
 }

@@ -85,6 +85,8 @@ pub(super) struct UplinkWindow {
     tuning: Tuning,
     length: usize,
     used_length: usize,
+    /// The bytes that may be sent although the window is full. A long frame makes it negative.
+    credit: isize,
     /// The threads that have backlog to send. Only the first may, until the window is full.
     senders: VecDeque<ThreadId>,
     period: Period,
@@ -108,6 +110,7 @@ impl UplinkWindow {
             tuning,
             length,
             used_length,
+            credit: 0,
             senders,
             period,
             last_full,
@@ -124,23 +127,37 @@ impl UplinkWindow {
         if !self.senders.contains(&sender) {
             self.senders.push_back(sender);
         }
-        let room = self.length.saturating_sub(self.used_length);
-        if room == 0 {
+        if self.used_length >= self.length {
             self.last_full = Some(now.max(self.period.start));
             // What has queued up meanwhile must not be released at once.
             self.burst_end = self.burst_end.max(now + BURST_INTERVAL);
         }
-        if self.senders.front() == Some(&sender) { room } else { 0 }
+        if self.senders.front() == Some(&sender) { self.get_room() } else { 0 }
+    }
+
+    fn get_room(&self) -> usize {
+        self.length.saturating_sub(self.used_length).max(self.credit.max(0) as usize)
+    }
+
+    /// Lets the waiting senders send `length` more bytes, whatever the samples say.
+    pub fn add_credit(&mut self, length: usize) {
+        if !self.senders.is_empty() {
+            self.credit += length as isize;
+        }
     }
 
     pub fn remove_sender(&mut self, sender: ThreadId) {
         self.senders.retain(|other| *other != sender);
+        if self.senders.is_empty() {
+            self.credit = self.credit.min(0);
+        }
     }
 
     /// Records sent bytes. Frames are not split, so `length` may exceed the room.
     pub fn reserve(&mut self, length: usize) {
         self.used_length += length;
-        if self.used_length >= self.length && !self.senders.is_empty() {
+        self.credit = self.credit.max(0) - length as isize;
+        if self.get_room() == 0 && !self.senders.is_empty() {
             self.senders.rotate_left(1);
         }
     }

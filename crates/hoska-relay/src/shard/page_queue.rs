@@ -14,7 +14,7 @@ use crate::endpoint::{ConnectionKey, Time};
 use crate::message::DeviceQuery;
 
 /// Queries are held back while answers wait this long for the uplink.
-const MAX_BACKLOG_DELAY: Duration = Duration::from_millis(100);
+const TARGET_BACKLOG_DELAY: Duration = Duration::from_millis(150);
 /// Shorter than the time after which a device gives up on a query.
 const QUEUE_TIMEOUT: Duration = Duration::from_secs(3);
 /// The most memory of held queries.
@@ -27,7 +27,8 @@ const RANK_COST_PER_SECOND: u32 = 16 << 10;
 const MAX_RANK_LEAD: Duration = Duration::from_secs(2);
 /// A device sends nothing to a group until it has the control events.
 const MAX_CONTROL_RANK_LEAD: Duration = Duration::from_millis(250);
-const MIN_RELEASE_COUNT: usize = 1;
+/// Added to the completions of a tick, so that releases can start.
+const BASE_COMPLETION_COUNT: f64 = 0.5;
 
 #[derive(Default)]
 pub(super) struct PageQueue {
@@ -39,6 +40,10 @@ pub(super) struct PageQueue {
     pub backlog_delay: Duration,
     /// The page queries whose responses have left the shard's queues since the last release.
     pub completion_count: usize,
+    /// A holder has refused a query for overload since the last release.
+    pub is_holder_congested: bool,
+    /// The fraction of a query that the last release has left over.
+    release_budget: f64,
 }
 
 struct Entry {
@@ -62,7 +67,7 @@ pub(super) fn assign_rank(quota: &mut Quota, query: &DeviceQuery, now: Time) -> 
 
 impl PageQueue {
     pub fn is_active(&self) -> bool {
-        !self.entries.is_empty() || self.backlog_delay > MAX_BACKLOG_DELAY
+        !self.entries.is_empty() || self.is_holder_congested || self.backlog_delay > TARGET_BACKLOG_DELAY
     }
 
     /// Queues a query whose frame had `length` bytes. Returns it if the queue is full.
@@ -84,11 +89,15 @@ impl PageQueue {
         None
     }
 
-    /// Removes the queries to forward in this tick: up to twice what the uplink took in the last.
+    /// Removes the queries to forward in this tick: twice what the uplink took in the last if no
+    /// answer waits, and as many at the target delay. Stopping there would leave the uplink idle
+    /// until the holders have answered the next ones.
     pub fn take_released(&mut self) -> Vec<DeviceQuery> {
-        let count = MIN_RELEASE_COUNT + 2 * std::mem::take(&mut self.completion_count);
-        let count = if self.backlog_delay > MAX_BACKLOG_DELAY { 0 } else { count };
-        self.take_matching(count, |_| true)
+        let count = BASE_COMPLETION_COUNT + std::mem::take(&mut self.completion_count) as f64;
+        let factor = 2.0 - self.backlog_delay.div_duration_f64(TARGET_BACKLOG_DELAY).min(2.0);
+        let budget = self.release_budget + factor * count;
+        (self.release_budget, self.is_holder_congested) = (budget.fract(), false);
+        self.take_matching(budget as usize, |_| true)
     }
 
     /// Removes the queries that have timed out, or that were queued before the time that
@@ -147,7 +156,7 @@ mod tests {
             let rank = assign_rank(&mut quotas[credential], &query, Time::ZERO);
             assert!(queue.push(query, 100, rank, Time::ZERO).is_none());
         }
-        queue.backlog_delay = 2 * MAX_BACKLOG_DELAY;
+        queue.backlog_delay = 2 * TARGET_BACKLOG_DELAY;
         assert!(queue.take_released().is_empty());
         (queue.backlog_delay, queue.completion_count) = (Duration::ZERO, 1);
         assert_eq!(list_ids(queue.take_released()), [0, 5, 1]);

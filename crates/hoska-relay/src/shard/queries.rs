@@ -96,6 +96,8 @@ impl Shard {
             self.query_memory += session.outbox.push_answer(*request_id, frame, answer);
             self.scheduler.write_now(connection, &mut session.write_state, now);
         } else {
+            self.page_queue.is_holder_congested |=
+                matches!(frame, RelayFrame::Refused { refusal: Refusal::Overloaded { .. }, .. });
             self.respond(connection, frame, now);
         }
         self.dispatch_queries(connection, now);
