@@ -42,24 +42,24 @@ pub enum OutputState {
     Closed,
 }
 
-/// Output that is paced to what the uplink carries. Responses, heartbeats and pushes never are.
+/// Output that is paced to what the uplink carries. Responses and heartbeats never are.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Traffic {
-    /// Live frames to devices.
-    Deliveries,
+    /// Live frames to devices, and publishes and pushes to other relays.
+    Live,
     /// Long answers and anti-entropy.
     Backlog,
 }
 
 impl Traffic {
-    pub const ALL: [Self; 2] = [Self::Deliveries, Self::Backlog];
+    pub const ALL: [Self; 2] = [Self::Live, Self::Backlog];
 }
 
 /// How long the connection that is next for each kind of [`Traffic`] has waited for the uplink.
 #[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct UplinkDelays {
-    /// `None` while deliveries are not paced.
-    pub deliveries: Option<Duration>,
+    /// `None` while live traffic is not paced.
+    pub live: Option<Duration>,
     pub backlog: Duration,
 }
 
@@ -67,9 +67,6 @@ pub(crate) struct UplinkDelays {
 pub(crate) trait Endpoint {
     /// The messages from other components.
     type Input;
-
-    /// Whether the endpoint sends [`Traffic::Deliveries`].
-    const HAS_DELIVERIES: bool = false;
 
     fn handle_input(&mut self, input: Self::Input, now: Time);
 
@@ -122,7 +119,7 @@ pub(crate) trait Endpoint {
         now: Time,
     );
 
-    fn set_uplink_delays(&mut self, _delays: UplinkDelays) {}
+    fn set_uplink_delays(&mut self, delays: UplinkDelays);
 
     fn is_closing(&self, connection: ConnectionKey) -> bool;
 

@@ -48,10 +48,18 @@ define_metrics! {
     deliveries: Counter = Counter::default(),
     /// Writes to device connections.
     device_writes: Counter = Counter::default(),
-    /// The limit on unacknowledged deliveries while they congest the uplink, and otherwise 0.
-    delivery_window_bytes: Gauge = Gauge::default(),
+    /// The limit on unacknowledged live traffic while it congests the uplink, and otherwise 0.
+    live_window_bytes: Gauge = Gauge::default(),
     /// The limit on unacknowledged backlog while the uplink is congested, and otherwise 0.
     backlog_window_bytes: Gauge = Gauge::default(),
+    /// The longest wait of live traffic for its window, in each period in which it is paced.
+    live_wait_seconds: Histogram = build_latency_histogram(),
+    /// The longest wait of backlog for its window, in each period that has some.
+    backlog_wait_seconds: Histogram = build_latency_histogram(),
+    /// Everything but backlog that was written to devices and relays.
+    live_sent_bytes: Counter = Counter::default(),
+    /// Pages, long answers and anti-entropy that were written to devices and relays.
+    backlog_sent_bytes: Counter = Counter::default(),
     /// Subscriptions that were told to compare again.
     resyncs: Counter = Counter::default(),
     /// TLS handshakes begun for incoming connections.

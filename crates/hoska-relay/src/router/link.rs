@@ -1,18 +1,18 @@
-//! The life of a link: dialing, admission by the directory, heartbeats, and its output queues.
+//! The life of a link: dialing, admission by the directory, heartbeats, and when it is written.
 
 use std::cmp::Ordering;
-use std::collections::VecDeque;
 use std::time::Duration;
 
-use bytes::BytesMut;
+use bytes::{Bytes, BytesMut};
 use hoska_wire::RelayId;
 use hoska_wire::codec::{self, DecodeError};
 
 use super::Router;
-use crate::endpoint::{ConnectionKey, OUTPUT_CHUNK_LENGTH, OutputState, Time, is_backlog};
+use super::link_output::LinkOutput;
+use crate::endpoint::{ConnectionKey, OUTPUT_CHUNK_LENGTH, OutputState, Time, Traffic};
 use crate::message::{HolderInput, Message, Peer};
-use crate::protocol::{HolderState, MAX_PEER_FRAME_LENGTH, PeerFrame, PeerRequestId};
 use crate::refusal::OVERLOADED;
+use crate::protocol::{HolderState, MAX_PEER_FRAME_LENGTH, PeerFrame};
 
 const DIAL_INTERVAL: Duration = Duration::from_millis(250);
 /// The interval at which a relay dials the ones that should dial it, but may not know of it.
@@ -33,16 +33,6 @@ const RESPONSE_TIMEOUT: Duration = Duration::from_secs(2);
 const LINK_TIMEOUT: Duration = Duration::from_secs(10);
 /// A link with more unsent output is closed, which both sides recover from.
 const MAX_OUTPUT_LENGTH: usize = 128 << 20;
-/// A link with more or older unsent answers takes no more. They would arrive after their queries
-/// have timed out, and waste the bandwidth that the retries need.
-const MAX_BACKLOG_LENGTH: usize = 2 << 20;
-const MAX_BACKLOG_AGE: Duration = Duration::from_secs(1);
-/// An answer that is still unsent is replaced by a refusal, before the edge gives up on it.
-const ANSWER_TIMEOUT: Duration = Duration::from_millis(2500);
-/// A link whose live output has been queued for this long is slower than what is sent over it.
-const MAX_LIVE_AGE: Duration = Duration::from_millis(200);
-/// A link that is behind by this much gets no publishes of any class.
-const MAX_LIVE_LENGTH: usize = 1 << 20;
 /// The most links of keys that are not in the directory, each of which may buffer one frame.
 const MAX_UNKNOWN_LINKS: usize = 16;
 
@@ -51,27 +41,12 @@ pub(super) struct Link {
     phase: Phase,
     state: HolderState,
     input: BytesMut,
-    live: BytesMut,
-    /// The first tick since `live` was last empty.
-    live_since: Option<Time>,
-    /// The last chunk of `live` may have ended inside a frame.
-    is_within_frame: bool,
-    /// Answers and anti-entropy, which wait while there is live output.
-    backlog: VecDeque<BacklogFrame>,
-    backlog_length: usize,
+    output: LinkOutput,
     is_responsive: bool,
     is_write_due: bool,
-    has_paced_push: bool,
+    has_deferred_push: bool,
     last_received: Time,
     last_sent: Time,
-}
-
-struct BacklogFrame {
-    bytes: Vec<u8>,
-    /// The query that it answers, unless it is anti-entropy.
-    request_id: Option<PeerRequestId>,
-    /// The first tick since it was queued.
-    queued_at: Option<Time>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -107,49 +82,31 @@ impl Link {
         }
     }
 
-    pub fn take_live_output(&mut self, buffer: &mut Vec<u8>, now: Time) -> OutputState {
-        if !self.live.is_empty() {
+    /// Appends the responses to `buffer`, and a chunk of the events unless they are paced.
+    pub fn take_output(&mut self, buffer: &mut Vec<u8>, is_paced: bool, now: Time) -> OutputState {
+        let start = buffer.len();
+        self.output.take_responses(buffer);
+        if !is_paced {
+            self.output.take_frames(Traffic::Live, buffer, OUTPUT_CHUNK_LENGTH);
+        }
+        if buffer.len() > start {
             self.last_sent = now;
         }
-        buffer.extend_from_slice(&self.live.split_to(self.live.len().min(OUTPUT_CHUNK_LENGTH)));
-        if std::mem::replace(&mut self.is_within_frame, !self.live.is_empty())
-            && self.live.is_empty()
-        {
-            // Frees the memory of a burst.
-            self.live = BytesMut::new();
-        }
-        (self.is_write_due, self.has_paced_push) = (self.is_within_frame, false);
-        self.live_since = self.live_since.filter(|_| self.is_write_due);
+        self.has_deferred_push = false;
+        self.is_write_due = !is_paced && self.output.has_frames(Traffic::Live);
         if self.is_write_due { OutputState::More } else { OutputState::Drained }
     }
 
-    pub fn has_backlog(&self) -> bool {
-        !self.backlog.is_empty()
+    pub fn has_frames(&self, traffic: Traffic) -> bool {
+        self.output.has_frames(traffic)
     }
 
-    pub fn take_backlog(&mut self, buffer: &mut Vec<u8>, max_length: usize, now: Time) {
-        let end = buffer.len() + max_length;
-        while buffer.len() < end
-            && !self.is_within_frame
-            && let Some(frame) = self.backlog.pop_front()
-        {
-            self.backlog_length -= frame.bytes.len();
+    pub fn take_frames(&mut self, traffic: Traffic, buffer: &mut Vec<u8>, max_length: usize, now: Time) {
+        let start = buffer.len();
+        self.output.take_frames(traffic, buffer, max_length);
+        if buffer.len() > start {
             self.last_sent = now;
-            buffer.extend_from_slice(&frame.bytes);
         }
-    }
-
-    /// Removes the answers that have waited for [`ANSWER_TIMEOUT`], and returns their requests.
-    fn expire_answers(&mut self, now: Time) -> Vec<PeerRequestId> {
-        let mut request_ids = Vec::new();
-        self.backlog.retain_mut(|frame| {
-            let is_expired = now >= *frame.queued_at.get_or_insert(now) + ANSWER_TIMEOUT;
-            let Some(request_id) = frame.request_id.filter(|_| is_expired) else { return true };
-            request_ids.push(request_id);
-            self.backlog_length -= frame.bytes.len();
-            false
-        });
-        request_ids
     }
 }
 
@@ -160,14 +117,10 @@ impl Router {
             phase: Phase::Unknown,
             state: HolderState::default(),
             input: BytesMut::new(),
-            live: BytesMut::new(),
-            live_since: None,
-            is_within_frame: false,
-            backlog: VecDeque::new(),
-            backlog_length: 0,
+            output: LinkOutput::default(),
             is_responsive: true,
             is_write_due: false,
-            has_paced_push: false,
+            has_deferred_push: false,
             last_received: now,
             last_sent: now,
         });
@@ -267,28 +220,21 @@ impl Router {
         peer.link.is_some_and(|connection| self.links.get(connection).is_none_or(is_silent))
     }
 
-    /// Returns true if the relay is alive, but a publish would wait in a standing queue for it.
+    fn find_output(&self, peer: Peer) -> Option<&LinkOutput> {
+        Some(&self.links.get(peer.link?)?.output)
+    }
+
+    /// Returns true if the relay is alive, but an event would wait in a standing queue for it.
     pub(super) fn is_link_behind(&self, peer: Peer, now: Time) -> bool {
-        let link = peer.link.and_then(|connection| self.links.get(connection));
-        link.and_then(|link| link.live_since).is_some_and(|since| now > since + MAX_LIVE_AGE)
-            && self.is_responsive(peer)
+        self.find_output(peer).is_some_and(|it| it.is_behind(now)) && self.is_responsive(peer)
     }
 
     pub(super) fn is_link_full(&self, peer: Peer, now: Time) -> bool {
-        let link = peer.link.and_then(|connection| self.links.get(connection));
-        link.is_some_and(|link| link.live.len() > MAX_LIVE_LENGTH) && self.is_link_behind(peer, now)
+        self.find_output(peer).is_some_and(|it| it.is_full(now)) && self.is_responsive(peer)
     }
 
     pub(super) fn is_congested(&self, peer: Peer, now: Time) -> bool {
-        let link = peer.link.and_then(|connection| self.links.get(connection));
-        link.is_some_and(|link| {
-            link.backlog_length > MAX_BACKLOG_LENGTH
-                || link
-                    .backlog
-                    .front()
-                    .and_then(|frame| frame.queued_at)
-                    .is_some_and(|since| now > since + MAX_BACKLOG_AGE)
-        })
+        self.find_output(peer).is_some_and(|output| output.is_backlog_full(now))
     }
 
     pub(super) fn send(&mut self, peer: Peer, frame: PeerFrame) {
@@ -305,8 +251,8 @@ impl Router {
 
     /// Queues `frame` for each peer, encoding it at most once.
     pub(super) fn send_to_all(&mut self, peers: impl IntoIterator<Item = Peer>, frame: PeerFrame) {
-        let is_paced = matches!(frame, PeerFrame::Push { .. });
-        let (mut encoding, mut is_for_self) = (Vec::new(), false);
+        let is_deferred = matches!(frame, PeerFrame::Push { .. });
+        let (mut encoding, mut is_for_self) = (None, false);
         for peer in peers {
             let Some(connection) = peer.link else {
                 is_for_self = true;
@@ -316,29 +262,11 @@ impl Router {
             else {
                 continue;
             };
-            if encoding.is_empty() {
-                encoding.reserve(1024);
-                codec::write_frame(&frame, &mut encoding);
-            }
-            let is_backlog = match &frame {
-                PeerFrame::Answer { result: Ok(it), .. } => is_backlog(&it.answer, encoding.len()),
-                _ => matches!(frame, PeerFrame::Replication(_)),
-            };
-            if is_backlog {
-                link.backlog_length += encoding.len();
-                let request_id = match frame {
-                    PeerFrame::Answer { request_id, .. } => Some(request_id),
-                    _ => None,
-                };
-                let bytes = std::mem::take(&mut encoding);
-                link.backlog.push_back(BacklogFrame { bytes, request_id, queued_at: None });
-            } else {
-                link.live.extend_from_slice(&encoding);
-            }
-            if link.live.len() + link.backlog_length > MAX_OUTPUT_LENGTH {
+            link.output.push_frame(&frame, encoding.get_or_insert_with(|| encode_frame(&frame)));
+            if link.output.get_length() > MAX_OUTPUT_LENGTH {
                 self.begin_close(connection, "the relay does not read");
-            } else if is_paced {
-                (link.has_paced_push, self.has_paced_pushes) = (true, true);
+            } else if is_deferred {
+                (link.has_deferred_push, self.has_deferred_pushes) = (true, true);
             } else if !std::mem::replace(&mut link.is_write_due, true) {
                 self.writable_links.push_back(connection);
             }
@@ -350,12 +278,12 @@ impl Router {
 
     /// Makes the links with pushes writable, at most once per push interval.
     pub(super) fn release_pushes(&mut self, now: Time) {
-        if now < self.next_push || !std::mem::take(&mut self.has_paced_pushes) {
+        if now < self.next_push || !std::mem::take(&mut self.has_deferred_pushes) {
             return;
         }
         let mut write_count = 0;
         for (connection, link) in self.links.iter_mut() {
-            if link.has_paced_push && !std::mem::replace(&mut link.is_write_due, true) {
+            if link.has_deferred_push && !std::mem::replace(&mut link.is_write_due, true) {
                 self.writable_links.push_back(connection);
                 write_count += 1;
             }
@@ -369,11 +297,8 @@ impl Router {
         let mut expired = Vec::new();
         for (connection, link) in self.links.iter_mut().filter(|(_, link)| !link.is_closing()) {
             connected.push(link.id);
-            if !link.live.is_empty() {
-                link.live_since.get_or_insert(now);
-            }
             let peer = Peer { id: link.id, link: Some(connection) };
-            expired.extend(link.expire_answers(now).into_iter().map(|id| (peer, id)));
+            expired.extend(link.output.advance_time(now).into_iter().map(|id| (peer, id)));
             let is_responsive = now <= link.last_received + RESPONSE_TIMEOUT;
             if std::mem::replace(&mut link.is_responsive, is_responsive) != is_responsive {
                 tracing::debug!(relay = %link.id, is_responsive, "link changed state");
@@ -413,4 +338,10 @@ impl Router {
             self.messages.extend(missing.map(Message::Dial));
         }
     }
+}
+
+fn encode_frame(frame: &PeerFrame) -> Bytes {
+    let mut encoding = Vec::with_capacity(512);
+    codec::write_frame(frame, &mut encoding);
+    encoding.into()
 }

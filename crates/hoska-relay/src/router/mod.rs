@@ -7,6 +7,7 @@
 mod admission;
 mod delivery;
 mod link;
+mod link_output;
 mod outages;
 mod probe;
 mod publish;
@@ -35,7 +36,7 @@ use self::serving::Serving;
 use self::under_replication::UnderReplication;
 use crate::context::Context;
 use crate::endpoint::{
-    ConnectionKey, ConnectionTable, Endpoint, OutputState, TICK_INTERVAL, Time, Traffic,
+    ConnectionKey, ConnectionTable, Endpoint, OutputState, TICK_INTERVAL, Time, Traffic, UplinkDelays,
 };
 use crate::message::{HolderInput, Message, Peer, PeerRequest, RouterInput, ShardInput};
 use crate::protocol::{HolderState, PeerFrame, PeerRequestId};
@@ -53,7 +54,9 @@ pub(crate) struct Router {
     /// The relays that have had a link since this one adopted its directory.
     informed_relays: BTreeSet<RelayId>,
     writable_links: VecDeque<ConnectionKey>,
-    has_paced_pushes: bool,
+    /// Whether events wait for the window of [`Traffic::Live`].
+    is_live_paced: bool,
+    has_deferred_pushes: bool,
     next_push: Time,
     /// The frames that this relay has sent to itself.
     local_frames: VecDeque<PeerFrame>,
@@ -97,7 +100,8 @@ impl Router {
             peers: BTreeMap::new(),
             informed_relays: BTreeSet::new(),
             writable_links: VecDeque::new(),
-            has_paced_pushes: false,
+            is_live_paced: false,
+            has_deferred_pushes: false,
             next_push: now,
             local_frames: VecDeque::new(),
             state: HolderState { is_available: true, ..HolderState::default() },
@@ -307,7 +311,7 @@ impl Endpoint for Router {
     }
 
     fn get_deadline(&self) -> Time {
-        match (self.writable_links.is_empty(), self.has_paced_pushes) {
+        match (self.writable_links.is_empty(), self.has_deferred_pushes) {
             (false, _) => Time::ZERO,
             (true, true) => self.next_tick.min(self.next_push),
             (true, false) => self.next_tick,
@@ -327,7 +331,7 @@ impl Endpoint for Router {
         now: Time,
     ) -> OutputState {
         match self.links.get_mut(connection) {
-            Some(link) if !link.is_closing() => link.take_live_output(buffer, now),
+            Some(link) if !link.is_closing() => link.take_output(buffer, self.is_live_paced, now),
             _ => {
                 self.links.remove(connection);
                 OutputState::Closed
@@ -336,20 +340,24 @@ impl Endpoint for Router {
     }
 
     fn has_paced_output(&self, connection: ConnectionKey, traffic: Traffic) -> bool {
-        traffic == Traffic::Backlog && self.links.get(connection).is_some_and(Link::has_backlog)
+        (traffic == Traffic::Backlog || self.is_live_paced) && self.links.get(connection).is_some_and(|link| link.has_frames(traffic))
     }
 
     fn take_paced_output(
         &mut self,
         connection: ConnectionKey,
-        _traffic: Traffic,
+        traffic: Traffic,
         buffer: &mut Vec<u8>,
         max_length: usize,
         now: Time,
     ) {
         if let Some(link) = self.links.get_mut(connection) {
-            link.take_backlog(buffer, max_length, now);
+            link.take_frames(traffic, buffer, max_length, now);
         }
+    }
+
+    fn set_uplink_delays(&mut self, delays: UplinkDelays) {
+        self.is_live_paced = delays.live.is_some();
     }
 
     fn is_closing(&self, connection: ConnectionKey) -> bool {

@@ -67,8 +67,8 @@ impl PendingPublish {
 
 impl Router {
     pub(super) fn start_publish(&mut self, request: DevicePublish, now: Time) {
-        let is_shed = request.class >= Class::Message
-            && (self.probes.is_fan_out_behind(now) || self.is_route_behind(&request, now));
+        let is_shed = (request.class >= Class::Message && self.probes.is_fan_out_behind(now))
+            || self.is_route_behind(&request, now);
         if is_shed
             || !self.publishes.admission.try_admit(request.topic, request.class, request.cost)
         {
@@ -86,7 +86,9 @@ impl Router {
     /// there and be repeated, until the link carries nothing but expired copies.
     fn is_route_behind(&self, request: &DevicePublish, now: Time) -> bool {
         let holders = self.get_route(&request.topic).holders();
-        let behind_count = holders.iter().filter(|it| self.is_link_behind(it.peer, now)).count();
+        let is_behind =
+            if request.class >= Class::Message { Self::is_link_behind } else { Self::is_link_full };
+        let behind_count = holders.iter().filter(|it| is_behind(self, it.peer, now)).count();
         behind_count > holders.len().saturating_sub(SAVED_RECEIPT_COUNT)
     }
 

@@ -4,12 +4,12 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use hoska_wire::RelayId;
-use parking_lot::{Mutex, MutexGuard};
+use parking_lot::MutexGuard;
 use tokio::sync::{mpsc, watch};
 
 use super::event_loop::{Command, Mailbox};
 use super::mailbox::BlockingMailbox;
-use super::uplink_window::UplinkWindow;
+use super::uplink::{Uplink, UplinkWindow};
 use crate::endpoint::{Time, Traffic};
 use crate::message::{HolderInput, Message, ReadJob, RouterInput, ShardInput};
 use crate::topology::Topology;
@@ -17,8 +17,7 @@ use crate::topology::Topology;
 /// The receiving end of every component, and the state that their threads share.
 pub(super) struct Mailboxes {
     pub started_at: Instant,
-    /// Indexed by [`Traffic`].
-    pub windows: [Mutex<UplinkWindow>; 2],
+    pub uplink: Uplink,
     pub router: Mailbox<RouterInput>,
     pub shards: Vec<Mailbox<ShardInput>>,
     pub holder: BlockingMailbox<HolderInput>,
@@ -48,7 +47,7 @@ impl Dispatcher {
     }
 
     pub fn lock_window(&self, traffic: Traffic) -> MutexGuard<'_, UplinkWindow> {
-        self.mailboxes.windows[traffic as usize].lock()
+        self.mailboxes.uplink.lock_window(traffic)
     }
 
     pub fn get_time(&self) -> Time {

@@ -214,9 +214,7 @@ impl<E: Endpoint> EventLoop<E> {
         }
         self.write_buffer.clear();
         let state = self.endpoint.take_output(key, &mut self.write_buffer, now);
-        if E::HAS_DELIVERIES {
-            self.record_unpaced_write(key, now);
-        }
+        self.record_unpaced_write(key, now);
         self.send_buffer(key, state, now);
     }
 

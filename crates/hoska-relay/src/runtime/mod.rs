@@ -10,7 +10,7 @@ mod stream;
 mod tcp_state;
 mod threads;
 mod transfer;
-mod uplink_window;
+mod uplink;
 
 use std::io;
 use std::net::SocketAddr;

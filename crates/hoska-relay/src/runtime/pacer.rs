@@ -1,4 +1,4 @@
-//! The part of an event loop that sends deliveries and backlog as the relay's windows allow.
+//! The part of an event loop that sends live traffic and backlog as the relay's windows allow.
 
 use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, VecDeque};
@@ -7,14 +7,13 @@ use std::time::Duration;
 use super::event_loop::{EventLoop, find_socket};
 use super::tcp_state::TcpState;
 use super::transfer::Transfer;
-use super::uplink_window::Tuning;
 use crate::endpoint::{
     ConnectionKey, Endpoint, OUTPUT_CHUNK_LENGTH, OutputState, Time, Traffic, UplinkDelays,
 };
 
 /// The kernel does not signal acknowledgments, so they are polled.
 const POLL_INTERVAL: Duration = Duration::from_millis(1);
-/// While deliveries are not paced, one write in this time is followed to detect congestion.
+/// While live traffic is not paced, one write in this time is followed to detect congestion.
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(20);
 /// How often a socket whose peer acknowledges nothing is looked at again.
 const STALL_RETRY_INTERVAL: Duration = Duration::from_millis(100);
@@ -23,10 +22,6 @@ const CHUNKS_PER_ROUND: usize = 128;
 /// Writes that fit the room exactly would stay as short as the ones that have just left the window,
 /// and waste an uplink that is limited by packets.
 const MIN_CHUNK_LENGTH: usize = 4 << 10;
-/// Backlog may always send as much as deliveries do, unless those wait this long for their window.
-const MAX_SHARING_DELAY: Duration = Duration::from_millis(100);
-/// It may then still send one byte for this many.
-const MIN_SHARE_DIVISOR: usize = 4;
 
 /// One thread's state for one kind of [`Traffic`].
 #[derive(Default)]
@@ -39,7 +34,7 @@ pub(super) struct Pacer {
     next_poll: Time,
     is_enforced: bool,
     is_sample_due: bool,
-    /// Unpaced bytes are reported to the window in batches, to take its lock rarely.
+    /// Written bytes are reported to the window in batches, to take its lock rarely.
     unreported_length: usize,
     /// The last round ended before the window was full.
     has_room: bool,
@@ -73,9 +68,9 @@ impl<E: Endpoint> EventLoop<E> {
     }
 
     fn report_delays(&mut self, now: Time) {
-        let [deliveries, backlog] = &self.pacers;
+        let [live, backlog] = &self.pacers;
         self.endpoint.set_uplink_delays(UplinkDelays {
-            deliveries: deliveries.is_enforced.then(|| deliveries.get_delay(now)),
+            live: live.is_enforced.then(|| live.get_delay(now)),
             backlog: backlog.get_delay(now),
         });
     }
@@ -94,33 +89,31 @@ impl<E: Endpoint> EventLoop<E> {
 
     /// Accounts for the unpaced write of `write_buffer`, and follows it if a sample is due.
     pub(super) fn record_unpaced_write(&mut self, key: ConnectionKey, now: Time) {
-        let pacer = &mut self.pacers[Traffic::Deliveries as usize];
+        let pacer = &mut self.pacers[Traffic::Live as usize];
         pacer.unreported_length += self.write_buffer.len();
-        if pacer.unreported_length >= OUTPUT_CHUNK_LENGTH && self.report_volume(now) {
-            let pacer = &mut self.pacers[Traffic::Deliveries as usize];
+        if pacer.unreported_length >= OUTPUT_CHUNK_LENGTH && self.report_volume(Traffic::Live, now) {
+            let pacer = &mut self.pacers[Traffic::Live as usize];
             (pacer.is_enforced, pacer.next_poll) = (true, now);
             self.report_delays(now);
         }
-        if std::mem::take(&mut self.pacers[Traffic::Deliveries as usize].is_sample_due)
+        if std::mem::take(&mut self.pacers[Traffic::Live as usize].is_sample_due)
             && let Some(socket) = find_socket(&mut self.sockets, key)
             && let Some(state) = TcpState::read(&socket.stream.socket).filter(|it| !it.is_stalled)
         {
-            self.record_write(Traffic::Deliveries, key, state);
+            self.record_write(Traffic::Live, key, state);
         }
     }
 
-    /// Reports the live bytes to both windows, and returns whether that of deliveries is enforced.
-    fn report_volume(&mut self, now: Time) -> bool {
-        let pacer = &mut self.pacers[Traffic::Deliveries as usize];
+    /// Reports the written bytes, and returns whether the window of `traffic` is enforced.
+    fn report_volume(&mut self, traffic: Traffic, now: Time) -> bool {
+        let pacer = &mut self.pacers[traffic as usize];
         let length = std::mem::take(&mut pacer.unreported_length);
-        let share = compute_backlog_share(length, pacer.get_delay(now));
-        self.dispatcher.lock_window(Traffic::Backlog).add_credit(share);
-        self.dispatcher.lock_window(Traffic::Deliveries).record_volume(length, now)
+        self.dispatcher.mailboxes().uplink.record_volume(traffic, length, pacer.get_delay(now), now)
     }
 
     fn update_transfers(&mut self, traffic: Traffic, now: Time) {
         if self.pacers[traffic as usize].unreported_length > 0 {
-            self.report_volume(now);
+            self.report_volume(traffic, now);
         }
         let pacer = &mut self.pacers[traffic as usize];
         pacer.transfers.retain(|key, transfer| {
@@ -153,8 +146,8 @@ impl<E: Endpoint> EventLoop<E> {
     fn fill_window(&mut self, traffic: Traffic, now: Time) {
         let sender = std::thread::current().id();
         for _ in 0..CHUNKS_PER_ROUND {
-            let room = self.dispatcher.lock_window(traffic).request_room(sender, now);
             let pacer = &mut self.pacers[traffic as usize];
+            let room = self.dispatcher.lock_window(traffic).request_room(sender, pacer.get_delay(now), now);
             pacer.has_room = room > 0;
             let Some((_, key)) = pacer.queue.pop_front_if(|_| room > 0) else { return };
             self.send_chunk(traffic, key, room.clamp(MIN_CHUNK_LENGTH, OUTPUT_CHUNK_LENGTH), now);
@@ -176,11 +169,11 @@ impl<E: Endpoint> EventLoop<E> {
         }
         self.write_buffer.clear();
         self.endpoint.take_paced_output(key, traffic, &mut self.write_buffer, max_length, now);
-        if traffic == Traffic::Deliveries {
-            self.pacers[traffic as usize].unreported_length += self.write_buffer.len();
-        }
+        self.pacers[traffic as usize].unreported_length += self.write_buffer.len();
         state.inspect(|state| self.record_write(traffic, key, *state));
-        self.send_buffer(key, OutputState::Drained, now);
+        // If pacing has ended meanwhile, the rest is ordinary output.
+        let is_enforced = self.pacers[traffic as usize].is_enforced;
+        self.send_buffer(key, if is_enforced { OutputState::Drained } else { OutputState::More }, now);
     }
 
     /// Counts `write_buffer` against the window. `state` is from before the write.
@@ -188,19 +181,16 @@ impl<E: Endpoint> EventLoop<E> {
         // A round can take long, and samples are measured from the write itself.
         let (length, now) = (self.write_buffer.len(), self.dispatcher.get_time());
         if length > 0 {
-            let Tuning { target_delay, samples_busy_sockets, .. } = Tuning::for_traffic(traffic);
-            let transfer = Transfer::start(state, length, target_delay, now);
-            match self.pacers[traffic as usize].transfers.entry(key) {
-                Entry::Vacant(entry) => _ = entry.insert(transfer),
-                Entry::Occupied(entry) if samples_busy_sockets => entry.into_mut().append(transfer),
-                Entry::Occupied(entry) => entry.into_mut().extend(length, now),
+            let mut window = self.dispatcher.lock_window(traffic);
+            window.reserve(length);
+            let transfer = Transfer::start(state, length, window.get_delay_limit(), now);
+            drop(window);
+            match (self.pacers[traffic as usize].transfers.entry(key), traffic) {
+                (Entry::Vacant(entry), _) => _ = entry.insert(transfer),
+                (Entry::Occupied(entry), Traffic::Live) => entry.into_mut().append(transfer),
+                // It queues behind earlier pages on the device's own link, so it is no sample.
+                (Entry::Occupied(entry), Traffic::Backlog) => entry.into_mut().extend(length, now),
             }
-            self.dispatcher.lock_window(traffic).reserve(length);
         }
     }
-}
-
-/// Returns the backlog that is guaranteed for `live_length` bytes that have waited for `delay`.
-fn compute_backlog_share(live_length: usize, delay: Duration) -> usize {
-    live_length / if delay < MAX_SHARING_DELAY { 1 } else { MIN_SHARE_DIVISOR }
 }

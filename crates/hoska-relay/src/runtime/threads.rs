@@ -11,9 +11,9 @@ use super::ServeError;
 use super::dispatch::{Dispatcher, Mailboxes};
 use super::event_loop::{self, Command, EventLoop};
 use super::mailbox::BlockingMailbox;
-use super::uplink_window::UplinkWindow;
+use super::uplink::Uplink;
 use crate::context::Context;
-use crate::endpoint::{Time, Traffic};
+use crate::endpoint::Time;
 use crate::holder::Holder;
 use crate::reader;
 use crate::router::Router;
@@ -49,11 +49,7 @@ impl Threads {
             shard_polls.collect::<Result<_, _>>().map_err(ServeError::Runtime)?;
         let mailboxes = Arc::new(Mailboxes {
             started_at: Instant::now(),
-            windows: [
-                (Traffic::Deliveries, &context.metrics.delivery_window_bytes),
-                (Traffic::Backlog, &context.metrics.backlog_window_bytes),
-            ]
-            .map(|(traffic, gauge)| UplinkWindow::new(traffic, gauge.clone()).into()),
+            uplink: Uplink::new(&context.metrics),
             router: router_poll.1.clone(),
             shards: shard_polls.iter().map(|(_, mailbox)| mailbox.clone()).collect(),
             holder: BlockingMailbox::new(),

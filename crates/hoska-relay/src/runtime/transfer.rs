@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use super::tcp_state::TcpState;
-use super::uplink_window::Sample;
+use super::uplink::Sample;
 use crate::endpoint::Time;
 
 /// A receiver may wait for a second full segment before it acknowledges (RFC 1122, 4.2.3.2).

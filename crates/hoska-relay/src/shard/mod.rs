@@ -62,7 +62,7 @@ pub(crate) struct Shard {
     /// The bytes reserved for queries in flight, and held by answers that wait for a socket.
     query_memory: usize,
     page_queue: PageQueue,
-    /// See [`UplinkDelays::deliveries`].
+    /// See [`UplinkDelays::live`].
     delivery_delay: Option<Duration>,
     last_tick: Time,
     tick_count: u64,
@@ -258,8 +258,6 @@ impl Shard {
 impl Endpoint for Shard {
     type Input = ShardInput;
 
-    const HAS_DELIVERIES: bool = true;
-
     fn handle_input(&mut self, input: ShardInput, now: Time) {
         match input {
             ShardInput::Deliver { envelope, arrived_at } => {
@@ -431,9 +429,7 @@ impl Endpoint for Shard {
 
     fn has_paced_output(&self, connection: ConnectionKey, traffic: Traffic) -> bool {
         self.sessions.get(connection).is_some_and(|session| match traffic {
-            Traffic::Deliveries => {
-                self.delivery_delay.is_some() && session.outbox.live_length() > 0
-            }
+            Traffic::Live => self.delivery_delay.is_some() && session.outbox.live_length() > 0,
             Traffic::Backlog => session.outbox.has_backlog(),
         })
     }
@@ -449,7 +445,7 @@ impl Endpoint for Shard {
         let Some(session) = self.sessions.get_mut(connection) else { return };
         let start = buffer.len();
         match traffic {
-            Traffic::Deliveries => session.outbox.take_live(buffer, max_length),
+            Traffic::Live => session.outbox.take_live(buffer, max_length),
             Traffic::Backlog => {
                 self.page_queue.completion_count += session.outbox.take_backlog(buffer, max_length)
             }
@@ -465,7 +461,7 @@ impl Endpoint for Shard {
     }
 
     fn set_uplink_delays(&mut self, delays: UplinkDelays) {
-        (self.delivery_delay, self.page_queue.backlog_delay) = (delays.deliveries, delays.backlog);
+        (self.delivery_delay, self.page_queue.backlog_delay) = (delays.live, delays.backlog);
     }
 
     fn is_closing(&self, connection: ConnectionKey) -> bool {

@@ -8,9 +8,13 @@ use std::collections::VecDeque;
 use std::thread::ThreadId;
 use std::time::Duration;
 
+use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::gauge::Gauge;
+use prometheus_client::metrics::histogram::Histogram;
 
+use super::volume_meter::{MIN_BURST_LENGTH, VOLUME_INTERVAL, VolumeMeter};
 use crate::endpoint::{Time, Traffic};
+use crate::metrics::Metrics;
 
 const INITIAL_LENGTH: usize = 256 << 10;
 const MAX_LENGTH: usize = 256 << 20;
@@ -18,54 +22,48 @@ const MAX_LENGTH: usize = 256 << 20;
 const MIN_PERIOD: Duration = Duration::from_millis(50);
 const MAX_PERIOD: Duration = Duration::from_millis(200);
 const MIN_SAMPLE_COUNT: usize = 8;
+/// This many increases by an eighth more than undo a decrease. Further ones are by half, because
+/// the uplink has then become faster.
+const SLOW_INCREASE_COUNT: usize = 5;
 /// A window that has not been full for this long says nothing about the uplink.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(5);
-/// A burst is twice the bytes of the previous interval, plus the initial window. The kernel would
-/// accept all of it before the first sample is late.
-const BURST_INTERVAL: Duration = Duration::from_millis(200);
 const BURST_ENFORCEMENT_TIME: Duration = Duration::from_secs(1);
 
-#[derive(Clone, Copy)]
-pub(super) struct Tuning {
-    /// The queueing delay that the traffic may cause, or half the round trip if that is longer.
-    pub target_delay: Duration,
-    /// Whether a write is sampled although it queues behind earlier ones on the device's own link.
-    pub samples_busy_sockets: bool,
+struct Tuning {
+    /// The queueing delay that causes the first decrease, or half the round trip if that is longer.
+    trigger_delay: Duration,
+    /// The same for later decreases.
+    target_delay: Duration,
     max_loss_percent: usize,
-    /// Fewer late samples in a period, or no more lost ones, are put down to single devices.
+    /// Fewer late samples in a period, or no more lost ones, are attributed to single devices.
     min_evidence_count: usize,
     min_length: usize,
     /// Otherwise only after a burst or a decrease, because it costs system calls.
     is_always_enforced: bool,
 }
 
-impl Tuning {
-    /// Backlog yields long before deliveries do, which is what gives them priority.
-    pub fn for_traffic(traffic: Traffic) -> Self {
-        match traffic {
-            Traffic::Deliveries => Self {
-                target_delay: Duration::from_millis(200),
-                samples_busy_sockets: true,
-                max_loss_percent: 20,
-                min_evidence_count: 4,
-                min_length: 32 << 10,
-                is_always_enforced: false,
-            },
-            Traffic::Backlog => Self {
-                target_delay: Duration::from_millis(25),
-                samples_busy_sockets: false,
-                max_loss_percent: 5,
-                min_evidence_count: 1,
-                min_length: 8 << 10,
-                is_always_enforced: true,
-            },
-        }
-    }
-}
+const LIVE_TUNING: Tuning = Tuning {
+    trigger_delay: Duration::from_millis(200),
+    target_delay: Duration::from_millis(100),
+    max_loss_percent: 20,
+    min_evidence_count: 4,
+    min_length: 16 << 10,
+    is_always_enforced: false,
+};
+
+/// Backlog yields long before live traffic does, which is what gives that priority.
+const BACKLOG_TUNING: Tuning = Tuning {
+    trigger_delay: Duration::from_millis(25),
+    target_delay: Duration::from_millis(25),
+    max_loss_percent: 5,
+    min_evidence_count: 1,
+    min_length: 8 << 10,
+    is_always_enforced: true,
+};
 
 /// What happened to the first segment of a transfer. A live delivery would have fared the same.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) enum Sample {
+pub(crate) enum Sample {
     Timely,
     Late,
     /// Reported in addition to one of the others.
@@ -79,58 +77,72 @@ struct Period {
     late_count: usize,
     lost_count: usize,
     released_length: usize,
+    /// The longest that a write has waited for the window.
+    max_wait: Option<Duration>,
 }
 
-pub(super) struct UplinkWindow {
+pub(crate) struct UplinkWindow {
+    traffic: Traffic,
     tuning: Tuning,
     length: usize,
     used_length: usize,
     /// The bytes that may be sent although the window is full. A long frame makes it negative.
     credit: isize,
-    /// The threads that have backlog to send. Only the first may, until the window is full.
+    /// The threads that have output to send. Only the first may, until the window is full.
     senders: VecDeque<ThreadId>,
     period: Period,
     last_full: Option<Time>,
     /// The window doubles in each period until this is set.
     last_decrease: Option<Time>,
-    /// The end of the current [`BURST_INTERVAL`], and the bytes sent in it and in the one before.
-    interval_end: Time,
-    volumes: [usize; 2],
+    /// The increases since `last_decrease`.
+    increase_count: usize,
+    volume: VolumeMeter,
     burst_end: Time,
-    gauge: Gauge,
+    length_gauge: Gauge,
+    wait_histogram: Histogram,
+    byte_counter: Counter,
 }
 
 impl UplinkWindow {
-    pub fn new(traffic: Traffic, gauge: Gauge) -> Self {
-        let tuning = Tuning::for_traffic(traffic);
-        let (used_length, senders, period, last_full, last_decrease) = Default::default();
-        let (interval_end, volumes, burst_end) = Default::default();
-        let length = INITIAL_LENGTH;
+    pub fn new(traffic: Traffic, metrics: &Metrics) -> Self {
+        let (tuning, length_gauge, wait_histogram, byte_counter) = match traffic {
+            Traffic::Live => (LIVE_TUNING, &metrics.live_window_bytes, &metrics.live_wait_seconds, &metrics.live_sent_bytes),
+            Traffic::Backlog => (BACKLOG_TUNING, &metrics.backlog_window_bytes, &metrics.backlog_wait_seconds, &metrics.backlog_sent_bytes),
+        };
         Self {
+            traffic,
             tuning,
-            length,
-            used_length,
+            length: INITIAL_LENGTH,
+            used_length: 0,
             credit: 0,
-            senders,
-            period,
-            last_full,
-            last_decrease,
-            interval_end,
-            volumes,
-            burst_end,
-            gauge,
+            senders: VecDeque::new(),
+            period: Period::default(),
+            last_full: None,
+            last_decrease: None,
+            increase_count: 0,
+            volume: VolumeMeter::default(),
+            burst_end: Time::ZERO,
+            length_gauge: length_gauge.clone(),
+            wait_histogram: wait_histogram.clone(),
+            byte_counter: byte_counter.clone(),
         }
     }
 
+    /// Returns the queueing delay above which a sample is late.
+    pub fn get_delay_limit(&self) -> Duration {
+        self.last_decrease.map_or(self.tuning.trigger_delay, |_| self.tuning.target_delay)
+    }
+
     /// Returns how many bytes `sender` may send. It keeps its turn until [`Self::remove_sender`].
-    pub fn request_room(&mut self, sender: ThreadId, now: Time) -> usize {
+    pub fn request_room(&mut self, sender: ThreadId, wait: Duration, now: Time) -> usize {
         if !self.senders.contains(&sender) {
             self.senders.push_back(sender);
         }
+        self.period.max_wait = self.period.max_wait.max(Some(wait));
         if self.used_length >= self.length {
             self.last_full = Some(now.max(self.period.start));
             // What has queued up meanwhile must not be released at once.
-            self.burst_end = self.burst_end.max(now + BURST_INTERVAL);
+            self.burst_end = self.burst_end.max(now + VOLUME_INTERVAL);
         }
         if self.senders.front() == Some(&sender) { self.get_room() } else { 0 }
     }
@@ -153,7 +165,7 @@ impl UplinkWindow {
         }
     }
 
-    /// Records sent bytes. Frames are not split, so `length` may exceed the room.
+    /// Counts `length` bytes as unacknowledged. Frames are not split, so it may exceed the room.
     pub fn reserve(&mut self, length: usize) {
         self.used_length += length;
         self.credit = self.credit.max(0) - length as isize;
@@ -162,15 +174,17 @@ impl UplinkWindow {
         }
     }
 
+    pub fn release(&mut self, length: usize) {
+        self.used_length -= length;
+        self.period.released_length += length;
+    }
+
     /// Records sent bytes, paced or not, and returns whether the window is enforced.
     pub fn record_volume(&mut self, length: usize, now: Time) -> bool {
-        if now >= self.interval_end {
-            (self.interval_end, self.volumes) = (now + BURST_INTERVAL, [0, self.volumes[0]]);
-        }
-        self.volumes[0] += length;
-        if self.volumes[0] > 2 * self.volumes[1] + INITIAL_LENGTH {
+        self.byte_counter.inc_by(length as u64);
+        if self.volume.record_write(length, now) {
             if !self.is_enforced(now) {
-                self.length = self.volumes[1] + INITIAL_LENGTH;
+                self.length = self.volume.previous_length() + MIN_BURST_LENGTH;
                 self.period = Period { start: now, ..Period::default() };
             }
             self.burst_end = now + BURST_ENFORCEMENT_TIME;
@@ -180,11 +194,6 @@ impl UplinkWindow {
 
     fn is_enforced(&self, now: Time) -> bool {
         self.tuning.is_always_enforced || self.last_decrease.is_some() || now < self.burst_end
-    }
-
-    pub fn release(&mut self, length: usize) {
-        self.used_length -= length;
-        self.period.released_length += length;
     }
 
     pub fn record_sample(&mut self, sample: Sample, sent_at: Time) {
@@ -203,40 +212,69 @@ impl UplinkWindow {
         // Timely samples come first, so they count only once a whole window has been acknowledged.
         let sample_count =
             late_count + if released_length >= self.length { timely_count } else { 0 };
-        let max_period = MAX_PERIOD + self.tuning.target_delay;
+        let max_period = MAX_PERIOD + self.get_delay_limit();
         if now >= start + if sample_count >= MIN_SAMPLE_COUNT { MIN_PERIOD } else { max_period } {
-            self.finish_period(now);
-            self.gauge.set(self.last_decrease.map_or(0, |_| self.length as i64));
+            let period =
+                std::mem::replace(&mut self.period, Period { start: now, ..Period::default() });
+            self.finish_period(&period, now);
+            self.report_period(&period);
         }
         self.is_enforced(now)
     }
 
-    fn finish_period(&mut self, now: Time) {
-        let Period { start, timely_count, late_count, lost_count, released_length } =
-            std::mem::replace(&mut self.period, Period { start: now, ..Period::default() });
-        if timely_count + late_count > 0 {
-            tracing::trace!(self.length, self.used_length, target = ?self.tuning.target_delay, timely_count, late_count, lost_count, "uplink window");
+    fn finish_period(&mut self, period: &Period, now: Time) {
+        if self.shows_congestion(period) {
+            self.length = self.compute_reduced_length(period, now).max(self.tuning.min_length);
+            (self.last_decrease, self.last_full) = (Some(now), Some(period.start));
+            self.increase_count = 0;
+        } else if self.last_full >= Some(period.start) {
+            let divisor = match self.last_decrease {
+                None => 1,
+                Some(_) if self.increase_count < SLOW_INCREASE_COUNT => 8,
+                Some(_) => 2,
+            };
+            self.length = (self.length + self.length / divisor).min(MAX_LENGTH);
+            self.increase_count += 1;
+        } else if now < self.burst_end {
+            if period.late_count == 0 && period.released_length >= self.length {
+                // The uplink has carried the burst without filling the window.
+                self.burst_end = now;
+                self.volume.accept_burst();
+            }
+        } else if self.last_full.is_none_or(|time| now > time + IDLE_TIMEOUT) {
+            (self.length, self.last_decrease) = (INITIAL_LENGTH, None);
         }
+    }
+
+    /// A queue at the uplink delays every connection, and a device's own link only one.
+    fn shows_congestion(&self, period: &Period) -> bool {
+        let Period { timely_count, late_count, lost_count, .. } = *period;
         let exceeds =
             |count: usize, percent: usize| 100 * count > percent * (timely_count + late_count);
-        let Tuning { min_evidence_count, max_loss_percent, .. } = self.tuning;
-        let min_evidence_count = self.last_decrease.map_or(min_evidence_count, |_| 1);
-        // A queue at the uplink delays every connection, and a device's own link only one.
-        if (late_count >= min_evidence_count && exceeds(late_count, 50))
-            || (lost_count > min_evidence_count && exceeds(lost_count, max_loss_percent))
-        {
-            self.length = (self.length / 4 * 3).max(self.tuning.min_length);
-            (self.last_decrease, self.last_full) = (Some(now), Some(start));
-        } else if self.last_full >= Some(start) {
-            let divisor = if self.last_decrease.is_some() { 8 } else { 1 };
-            self.length = (self.length + self.length / divisor).min(MAX_LENGTH);
-        } else if now < self.burst_end && late_count == 0 && released_length >= self.length {
-            // The uplink has carried the burst without filling the window.
-            (self.burst_end, self.volumes[1]) = (now, self.volumes[1].max(self.volumes[0]));
-        } else if now >= self.burst_end
-            && self.last_full.is_none_or(|time| now > time + IDLE_TIMEOUT)
-        {
-            (self.length, self.last_decrease) = (INITIAL_LENGTH, None);
+        let min_count = self.last_decrease.map_or(self.tuning.min_evidence_count, |_| 1);
+        (late_count >= min_count && exceeds(late_count, 50))
+            || (lost_count > min_count && exceeds(lost_count, self.tuning.max_loss_percent))
+    }
+
+    fn compute_reduced_length(&self, period: &Period, now: Time) -> usize {
+        if !self.is_enforced(now) {
+            // `length` is then unrelated to the uplink, and only the samples are acknowledged.
+            return self.volume.previous_length();
+        }
+        let scale = VOLUME_INTERVAL.div_duration_f64(now - period.start);
+        let carried_length = (period.released_length as f64 * scale) as usize;
+        carried_length.clamp(self.length / 2, self.length / 4 * 3)
+    }
+
+    fn report_period(&self, period: &Period) {
+        self.length_gauge.set(self.last_decrease.map_or(0, |_| self.length as i64));
+        if let Some(wait) = period.max_wait {
+            self.wait_histogram.observe(wait.as_secs_f64());
+            let Period { timely_count, late_count, lost_count, released_length, .. } = period;
+            tracing::debug!(
+                traffic = ?self.traffic, length = self.length, used_length = self.used_length,
+                released_length, timely_count, late_count, lost_count, ?wait, "uplink window"
+            );
         }
     }
 }
@@ -251,7 +289,7 @@ mod tests {
         window.used_length = MAX_LENGTH;
         for _ in 0..period_count {
             let start = window.period.start;
-            window.request_room(sender, start);
+            window.request_room(sender, Duration::ZERO, start);
             for (sample, count) in [Sample::Timely, Sample::Late, Sample::Lost].iter().zip(counts) {
                 (0..count).for_each(|_| window.record_sample(*sample, start + MIN_PERIOD / 2));
             }
@@ -263,7 +301,7 @@ mod tests {
 
     #[test]
     fn window_shrinks_for_common_delay_or_loss_and_not_for_some_bad_links() {
-        let mut window = UplinkWindow::new(Traffic::Backlog, Gauge::default());
+        let mut window = UplinkWindow::new(Traffic::Backlog, &Metrics::default());
         assert_eq!(run_periods(&mut window, 2, [60, 40, 3]), 1024 << 10);
         assert_eq!(run_periods(&mut window, 1, [40, 60, 0]), 768 << 10);
         assert_eq!(run_periods(&mut window, 1, [100, 0, 10]), 576 << 10);
@@ -272,12 +310,12 @@ mod tests {
         window.release(MAX_LENGTH);
         let later = window.period.start + 2 * IDLE_TIMEOUT;
         window.adapt_length(later);
-        assert_eq!(window.request_room(std::thread::current().id(), later), 256 << 10);
+        assert_eq!(window.request_room(std::thread::current().id(), Duration::ZERO, later), 256 << 10);
     }
 
     #[test]
     fn deliveries_are_paced_only_during_severe_congestion() {
-        let mut window = UplinkWindow::new(Traffic::Deliveries, Gauge::default());
+        let mut window = UplinkWindow::new(Traffic::Live, &Metrics::default());
         let mut run_period = |late_count, now| {
             (0..late_count).for_each(|_| window.record_sample(Sample::Late, now));
             window.adapt_length(now)
@@ -290,15 +328,15 @@ mod tests {
 
     #[test]
     fn threads_take_turns_at_a_full_window() {
-        let mut window = UplinkWindow::new(Traffic::Backlog, Gauge::default());
+        let mut window = UplinkWindow::new(Traffic::Backlog, &Metrics::default());
         let (first, second) =
             (std::thread::current().id(), std::thread::spawn(|| ()).thread().id());
-        let room = window.request_room(first, Time::ZERO);
-        assert_eq!(window.request_room(second, Time::ZERO), 0);
+        let room = window.request_room(first, Duration::ZERO, Time::ZERO);
+        assert_eq!(window.request_room(second, Duration::ZERO, Time::ZERO), 0);
         window.reserve(room);
         window.release(100);
-        assert_eq!([first, second].map(|id| window.request_room(id, Time::ZERO)), [0, 100]);
+        assert_eq!([first, second].map(|id| window.request_room(id, Duration::ZERO, Time::ZERO)), [0, 100]);
         window.remove_sender(second);
-        assert_eq!(window.request_room(first, Time::ZERO), 100);
+        assert_eq!(window.request_room(first, Duration::ZERO, Time::ZERO), 100);
     }
 }

@@ -1,0 +1,45 @@
+//! Shares the relay's uplink between live traffic and backlog.
+//!
+//! Backlog's window only finds unused capacity, and sees none wherever live traffic keeps a queue.
+//! So every live byte also gives backlog credit, which it can spend outside that window.
+
+#[cfg(test)]
+mod tests;
+mod volume_meter;
+mod window;
+
+use std::time::Duration;
+
+use parking_lot::{Mutex, MutexGuard};
+
+pub(super) use self::window::{Sample, UplinkWindow};
+use crate::endpoint::{Time, Traffic};
+use crate::metrics::Metrics;
+
+/// Backlog may send as much as live traffic, unless that waits this long for its own window.
+const MAX_SHARING_DELAY: Duration = Duration::from_millis(100);
+/// It may then still send one byte for this many.
+const MIN_SHARE_DIVISOR: usize = 4;
+
+/// The windows of all threads, indexed by [`Traffic`].
+pub(super) struct Uplink([Mutex<UplinkWindow>; 2]);
+
+impl Uplink {
+    pub fn new(metrics: &Metrics) -> Self {
+        Self(Traffic::ALL.map(|traffic| UplinkWindow::new(traffic, metrics).into()))
+    }
+
+    pub fn lock_window(&self, traffic: Traffic) -> MutexGuard<'_, UplinkWindow> {
+        self.0[traffic as usize].lock()
+    }
+
+    /// Records `length` sent bytes that have waited for `wait`, and returns whether the window of
+    /// `traffic` is enforced.
+    pub fn record_volume(&self, traffic: Traffic, length: usize, wait: Duration, now: Time) -> bool {
+        if traffic == Traffic::Live {
+            let divisor = if wait < MAX_SHARING_DELAY { 1 } else { MIN_SHARE_DIVISOR };
+            self.lock_window(Traffic::Backlog).add_credit(length / divisor);
+        }
+        self.lock_window(traffic).record_volume(length, now)
+    }
+}
