@@ -42,10 +42,10 @@ pub enum OutputState {
     Closed,
 }
 
-/// Output that is paced to what the uplink carries. Responses and heartbeats never are.
+/// Output that is paced to what the uplink carries. Heartbeats and receipts never are.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Traffic {
-    /// Live frames to devices, and publishes and pushes to other relays.
+    /// Deliveries, publishes, pushes, requests and short responses.
     Live,
     /// Long answers and anti-entropy.
     Backlog,

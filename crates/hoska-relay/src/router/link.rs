@@ -82,11 +82,12 @@ impl Link {
         }
     }
 
-    /// Appends the responses to `buffer`, and a chunk of the events unless they are paced.
+    /// Appends a chunk of the output that does not wait for the uplink to `buffer`.
     pub fn take_output(&mut self, buffer: &mut Vec<u8>, is_paced: bool, now: Time) -> OutputState {
         let start = buffer.len();
-        self.output.take_responses(buffer);
-        if !is_paced {
+        if is_paced {
+            self.output.take_expedited_responses(buffer);
+        } else {
             self.output.take_frames(Traffic::Live, buffer, OUTPUT_CHUNK_LENGTH);
         }
         if buffer.len() > start {
@@ -101,7 +102,13 @@ impl Link {
         self.output.has_frames(traffic)
     }
 
-    pub fn take_frames(&mut self, traffic: Traffic, buffer: &mut Vec<u8>, max_length: usize, now: Time) {
+    pub fn take_frames(
+        &mut self,
+        traffic: Traffic,
+        buffer: &mut Vec<u8>,
+        max_length: usize,
+        now: Time,
+    ) {
         let start = buffer.len();
         self.output.take_frames(traffic, buffer, max_length);
         if buffer.len() > start {

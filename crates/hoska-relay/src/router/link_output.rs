@@ -22,8 +22,10 @@ const MAX_LIVE_AGE: Duration = Duration::from_millis(500);
 
 #[derive(Default)]
 pub(super) struct LinkOutput {
-    /// The short frames that keep the link responsive. They are never paced.
+    /// The short frames, which pass the events.
     responses: Vec<u8>,
+    /// One of them should not wait for the uplink.
+    has_expedited_response: bool,
     /// Indexed by [`Traffic`].
     queues: [FrameQueue; 2],
 }
@@ -55,6 +57,7 @@ impl LinkOutput {
 
     pub fn has_frames(&self, traffic: Traffic) -> bool {
         self.queues[traffic as usize].length > 0
+            || (traffic == Traffic::Live && !self.responses.is_empty())
     }
 
     /// Returns true if an event would wait in a standing queue.
@@ -85,7 +88,11 @@ impl LinkOutput {
             | PeerFrame::Push { .. }
             | PeerFrame::Broadcast { .. }
             | PeerFrame::PushBroadcast { .. } => (Traffic::Live, None),
-            _ => return self.responses.extend_from_slice(encoding),
+            _ => {
+                self.has_expedited_response |=
+                    matches!(frame, PeerFrame::Directory(_) | PeerFrame::Heartbeat);
+                return self.responses.extend_from_slice(encoding);
+            }
         };
         let queue = &mut self.queues[traffic as usize];
         queue.length += encoding.len();
@@ -93,12 +100,23 @@ impl LinkOutput {
         queue.frames.push_back(QueuedFrame { encoding, request_id, queued_at: None });
     }
 
-    pub fn take_responses(&mut self, buffer: &mut Vec<u8>) {
+    pub fn take_expedited_responses(&mut self, buffer: &mut Vec<u8>) {
+        if self.has_expedited_response {
+            self.take_responses(buffer);
+        }
+    }
+
+    fn take_responses(&mut self, buffer: &mut Vec<u8>) {
+        self.has_expedited_response = false;
         buffer.extend_from_slice(&std::mem::take(&mut self.responses));
     }
 
-    /// Appends whole frames of `traffic` to `buffer` until they reach `max_length`.
+    /// Appends whole frames of `traffic` to `buffer` until they reach `max_length`. Live frames
+    /// follow all responses.
     pub fn take_frames(&mut self, traffic: Traffic, buffer: &mut Vec<u8>, max_length: usize) {
+        if traffic == Traffic::Live {
+            self.take_responses(buffer);
+        }
         let (queue, end) = (&mut self.queues[traffic as usize], buffer.len() + max_length);
         while let Some(frame) = queue.frames.pop_front_if(|_| buffer.len() < end) {
             queue.length -= frame.encoding.len();

@@ -36,7 +36,8 @@ use self::serving::Serving;
 use self::under_replication::UnderReplication;
 use crate::context::Context;
 use crate::endpoint::{
-    ConnectionKey, ConnectionTable, Endpoint, OutputState, TICK_INTERVAL, Time, Traffic, UplinkDelays,
+    ConnectionKey, ConnectionTable, Endpoint, OutputState, TICK_INTERVAL, Time, Traffic,
+    UplinkDelays,
 };
 use crate::message::{HolderInput, Message, Peer, PeerRequest, RouterInput, ShardInput};
 use crate::protocol::{HolderState, PeerFrame, PeerRequestId};
@@ -340,7 +341,8 @@ impl Endpoint for Router {
     }
 
     fn has_paced_output(&self, connection: ConnectionKey, traffic: Traffic) -> bool {
-        (traffic == Traffic::Backlog || self.is_live_paced) && self.links.get(connection).is_some_and(|link| link.has_frames(traffic))
+        (traffic == Traffic::Backlog || self.is_live_paced)
+            && self.links.get(connection).is_some_and(|link| link.has_frames(traffic))
     }
 
     fn take_paced_output(

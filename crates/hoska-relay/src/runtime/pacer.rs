@@ -91,7 +91,8 @@ impl<E: Endpoint> EventLoop<E> {
     pub(super) fn record_unpaced_write(&mut self, key: ConnectionKey, now: Time) {
         let pacer = &mut self.pacers[Traffic::Live as usize];
         pacer.unreported_length += self.write_buffer.len();
-        if pacer.unreported_length >= OUTPUT_CHUNK_LENGTH && self.report_volume(Traffic::Live, now) {
+        if pacer.unreported_length >= OUTPUT_CHUNK_LENGTH && self.report_volume(Traffic::Live, now)
+        {
             let pacer = &mut self.pacers[Traffic::Live as usize];
             (pacer.is_enforced, pacer.next_poll) = (true, now);
             self.report_delays(now);
@@ -147,7 +148,11 @@ impl<E: Endpoint> EventLoop<E> {
         let sender = std::thread::current().id();
         for _ in 0..CHUNKS_PER_ROUND {
             let pacer = &mut self.pacers[traffic as usize];
-            let room = self.dispatcher.lock_window(traffic).request_room(sender, pacer.get_delay(now), now);
+            let room = self.dispatcher.lock_window(traffic).request_room(
+                sender,
+                pacer.get_delay(now),
+                now,
+            );
             pacer.has_room = room > 0;
             let Some((_, key)) = pacer.queue.pop_front_if(|_| room > 0) else { return };
             self.send_chunk(traffic, key, room.clamp(MIN_CHUNK_LENGTH, OUTPUT_CHUNK_LENGTH), now);
@@ -173,7 +178,11 @@ impl<E: Endpoint> EventLoop<E> {
         state.inspect(|state| self.record_write(traffic, key, *state));
         // If pacing has ended meanwhile, the rest is ordinary output.
         let is_enforced = self.pacers[traffic as usize].is_enforced;
-        self.send_buffer(key, if is_enforced { OutputState::Drained } else { OutputState::More }, now);
+        self.send_buffer(
+            key,
+            if is_enforced { OutputState::Drained } else { OutputState::More },
+            now,
+        );
     }
 
     /// Counts `write_buffer` against the window. `state` is from before the write.

@@ -113,7 +113,7 @@ impl Shard {
             subscribers.push(Subscriber { connection, handle, wrap_hint, generation: None });
         }
         // A device ignores what a demoted edge delivers, and compares again.
-        if mode == SubscriptionMode::Audit && self.delivery_delay.is_some() {
+        if mode == SubscriptionMode::Audit && self.live_delay.is_some() {
             session.outbox.discard_live(&changed_handles);
         }
         // It also ignores the answers to the queries of its previous role.
@@ -222,8 +222,7 @@ impl Shard {
     pub(super) fn broadcast(&mut self, topic: &Topic, payload: Bytes, now: Time) {
         let Some(state) = self.topics.get_mut(topic) else { return };
         // Every device that waits for a page of keys asks all members for them.
-        let is_congested =
-            self.page_queue.is_active() || self.delivery_delay > Some(Duration::ZERO);
+        let is_congested = self.page_queue.is_active() || self.live_delay > Some(Duration::ZERO);
         if is_congested && !state.broadcast_limit.try_consume(CONGESTED_BROADCAST_RATE, now) {
             return;
         }

@@ -74,6 +74,7 @@ pub(super) struct Outbox {
     /// The subscriptions whose frames were dropped. Until they are reported, all others are too.
     skipped_handles: BTreeSet<Handle>,
     responses: Vec<u8>,
+    has_expedited_response: bool,
     short_answers: Vec<u8>,
     long_answers: VecDeque<(RequestId, Vec<u8>)>,
     answers_length: usize,
@@ -100,6 +101,16 @@ impl Outbox {
         self.answers_length
     }
 
+    /// The number of subscriptions that the next write tells to compare again.
+    pub fn skipped_count(&self) -> usize {
+        self.skipped_handles.len()
+    }
+
+    /// Returns true if the device would take a delay of the responses for a failure of the relay.
+    pub fn has_expedited_response(&self) -> bool {
+        self.has_expedited_response
+    }
+
     pub fn has_backlog(&self) -> bool {
         !self.long_answers.is_empty()
     }
@@ -118,6 +129,13 @@ impl Outbox {
     }
 
     pub fn push_response(&mut self, frame: &RelayFrame) {
+        self.has_expedited_response |= matches!(
+            frame,
+            RelayFrame::Welcome
+                | RelayFrame::Heartbeat
+                | RelayFrame::Receipt { .. }
+                | RelayFrame::Close(_)
+        );
         codec::write_frame(frame, &mut self.responses);
     }
 
@@ -170,20 +188,19 @@ impl Outbox {
         (self.long_answers.drain(..).map(|(request_id, _)| request_id).collect(), length)
     }
 
-    /// Appends the responses to `buffer`. Returns the number of subscriptions told to resync.
-    pub fn take_responses(&mut self, buffer: &mut Vec<u8>) -> usize {
-        let resync_count = self.skipped_handles.len();
-        if resync_count > 0 {
+    pub fn take_responses(&mut self, buffer: &mut Vec<u8>) {
+        if !self.skipped_handles.is_empty() {
             let handles = std::mem::take(&mut self.skipped_handles).into_iter().collect();
             self.push_response(&RelayFrame::Resync(handles));
             self.restart_front_coding();
         }
         buffer.extend_from_slice(&std::mem::take(&mut self.responses));
-        resync_count
+        self.has_expedited_response = false;
     }
 
-    /// Appends live frames to `buffer` until they reach `max_length`.
+    /// Appends the responses, live frames until they reach `max_length`, and the short answers.
     pub fn take_live(&mut self, buffer: &mut Vec<u8>, max_length: usize) {
+        self.take_responses(buffer);
         let end = buffer.len() + max_length;
         while buffer.len() < end
             && let Some((handle, frame)) = self.live.pop_front()
@@ -194,9 +211,6 @@ impl Outbox {
         if self.live.is_empty() {
             self.live.shrink_to(RETAINED_CAPACITY);
         }
-    }
-
-    pub fn take_short_answers(&mut self, buffer: &mut Vec<u8>) {
         self.answers_length -= self.short_answers.len();
         buffer.extend_from_slice(&std::mem::take(&mut self.short_answers));
     }

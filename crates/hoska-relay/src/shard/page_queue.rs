@@ -67,7 +67,9 @@ pub(super) fn assign_rank(quota: &mut Quota, query: &DeviceQuery, now: Time) -> 
 
 impl PageQueue {
     pub fn is_active(&self) -> bool {
-        !self.entries.is_empty() || self.is_holder_congested || self.backlog_delay > TARGET_BACKLOG_DELAY
+        !self.entries.is_empty()
+            || self.is_holder_congested
+            || self.backlog_delay > TARGET_BACKLOG_DELAY
     }
 
     /// Queues a query whose frame had `length` bytes. Returns it if the queue is full.

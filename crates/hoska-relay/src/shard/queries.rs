@@ -3,9 +3,10 @@
 use hoska_wire::frame::{Refusal, RelayFrame};
 use hoska_wire::query::{MAX_COMPARE_RANGES, MAX_LISTED_IDS, Query};
 
+use super::Shard;
 use super::page_queue::assign_rank;
 use super::requests::to_limit_error;
-use super::{Phase, RequestState, Shard};
+use super::session::{Phase, RequestState};
 use crate::cost::get_query_cost;
 use crate::endpoint::{ConnectionKey, Time};
 use crate::message::{DeviceQuery, RouterInput};

@@ -2,20 +2,24 @@
 
 use std::time::Duration;
 
+use bytes::BytesMut;
 use hoska_wire::frame::{
     DeviceFrame, EnvelopeBatch, MAX_BROADCAST_LENGTH, PROTOCOL_VERSION, Refusal, RelayFrame,
     RequestId,
 };
 use hoska_wire::signature::Signature;
-use hoska_wire::{Class, Envelope};
+use hoska_wire::{Class, Envelope, codec};
 
-use super::{DEFAULT_HEARTBEAT_INTERVAL, Phase, Shard, TOO_MANY_CONNECTIONS};
+use super::session::{DEFAULT_HEARTBEAT_INTERVAL, Phase};
+use super::{Shard, TOO_MANY_CONNECTIONS};
 use crate::cost::get_publish_cost;
 use crate::endpoint::{ConnectionKey, OUTPUT_CHUNK_LENGTH, Time};
 use crate::message::{Client, DevicePublish, DeviceQuery, RouterInput};
 use crate::protocol::{MAX_PEER_FRAME_LENGTH, parse_publish};
 use crate::refusal::{OVERLOADED, UNAVAILABLE};
 
+/// The longest incomplete frame before a device is authorized.
+const MAX_HELLO_LENGTH: usize = 1024;
 const MIN_HEARTBEAT_INTERVAL: Duration = Duration::from_millis(100);
 /// Leaves room for the fields that the edge adds when it forwards the events.
 const MAX_PUBLISH_LENGTH: usize = MAX_PEER_FRAME_LENGTH - 128;
@@ -23,8 +27,28 @@ const MAX_PUBLISH_LENGTH: usize = MAX_PEER_FRAME_LENGTH - 128;
 const MAX_PUBLISH_COST: usize = 16 << 20;
 
 impl Shard {
-    /// Handles one frame of `length` bytes. An error closes the connection.
-    pub(super) fn handle_frame(
+    /// Handles the complete frames in `input`. An error closes the connection.
+    pub(super) fn receive_frames(
+        &mut self,
+        connection: ConnectionKey,
+        input: &mut BytesMut,
+        now: Time,
+    ) -> Result<(), Refusal> {
+        let to_refusal = |error: codec::DecodeError| Refusal::Invalid(error.to_string());
+        while let Some(payload) = codec::split_frame(input).map_err(to_refusal)? {
+            let frame = codec::decode(&payload).map_err(to_refusal)?;
+            self.handle_frame(connection, frame, payload.len(), now)?;
+        }
+        match self.sessions.get(connection).map(|session| session.phase) {
+            Some(Phase::AwaitingHello) if input.len() > MAX_HELLO_LENGTH => {
+                Err(Refusal::Unauthorized)
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// Handles one frame of `length` bytes.
+    fn handle_frame(
         &mut self,
         connection: ConnectionKey,
         frame: DeviceFrame,

@@ -35,7 +35,13 @@ impl Uplink {
 
     /// Records `length` sent bytes that have waited for `wait`, and returns whether the window of
     /// `traffic` is enforced.
-    pub fn record_volume(&self, traffic: Traffic, length: usize, wait: Duration, now: Time) -> bool {
+    pub fn record_volume(
+        &self,
+        traffic: Traffic,
+        length: usize,
+        wait: Duration,
+        now: Time,
+    ) -> bool {
         if traffic == Traffic::Live {
             let divisor = if wait < MAX_SHARING_DELAY { 1 } else { MIN_SHARE_DIVISOR };
             self.lock_window(Traffic::Backlog).add_credit(length / divisor);

@@ -106,8 +106,18 @@ pub(crate) struct UplinkWindow {
 impl UplinkWindow {
     pub fn new(traffic: Traffic, metrics: &Metrics) -> Self {
         let (tuning, length_gauge, wait_histogram, byte_counter) = match traffic {
-            Traffic::Live => (LIVE_TUNING, &metrics.live_window_bytes, &metrics.live_wait_seconds, &metrics.live_sent_bytes),
-            Traffic::Backlog => (BACKLOG_TUNING, &metrics.backlog_window_bytes, &metrics.backlog_wait_seconds, &metrics.backlog_sent_bytes),
+            Traffic::Live => (
+                LIVE_TUNING,
+                &metrics.live_window_bytes,
+                &metrics.live_wait_seconds,
+                &metrics.live_sent_bytes,
+            ),
+            Traffic::Backlog => (
+                BACKLOG_TUNING,
+                &metrics.backlog_window_bytes,
+                &metrics.backlog_wait_seconds,
+                &metrics.backlog_sent_bytes,
+            ),
         };
         Self {
             traffic,
@@ -310,7 +320,10 @@ mod tests {
         window.release(MAX_LENGTH);
         let later = window.period.start + 2 * IDLE_TIMEOUT;
         window.adapt_length(later);
-        assert_eq!(window.request_room(std::thread::current().id(), Duration::ZERO, later), 256 << 10);
+        assert_eq!(
+            window.request_room(std::thread::current().id(), Duration::ZERO, later),
+            256 << 10
+        );
     }
 
     #[test]
@@ -335,7 +348,10 @@ mod tests {
         assert_eq!(window.request_room(second, Duration::ZERO, Time::ZERO), 0);
         window.reserve(room);
         window.release(100);
-        assert_eq!([first, second].map(|id| window.request_room(id, Duration::ZERO, Time::ZERO)), [0, 100]);
+        assert_eq!(
+            [first, second].map(|id| window.request_room(id, Duration::ZERO, Time::ZERO)),
+            [0, 100]
+        );
         window.remove_sender(second);
         assert_eq!(window.request_room(first, Duration::ZERO, Time::ZERO), 100);
     }

@@ -1,0 +1,123 @@
+//! Queues responses, and moves a connection's frames from its outbox to a write.
+
+use std::time::Duration;
+
+use hoska_wire::frame::{Refusal, RelayFrame};
+
+use super::Shard;
+use super::outbox::Outbox;
+use super::scheduler::WriteState;
+use super::session::Phase;
+use crate::endpoint::{ConnectionKey, OUTPUT_CHUNK_LENGTH, OutputState, Time, Traffic};
+use crate::refusal::OVERLOADED;
+
+/// A device that sends requests without reading this many bytes of responses is disconnected.
+const MAX_RESPONSES_LENGTH: usize = 1 << 20;
+/// After a refusal for overload, a connection is not read for this long. The requests that it sends
+/// meanwhile then share one read, and their refusals one write.
+const OVERLOAD_READ_DELAY: Duration = Duration::from_millis(100);
+
+impl Shard {
+    pub(super) fn respond(&mut self, connection: ConnectionKey, frame: &RelayFrame, now: Time) {
+        let session = self.sessions.get_mut(connection);
+        let Some(session) = session.filter(|session| session.phase != Phase::Closing) else {
+            return;
+        };
+        if session.outbox.responses_length() > MAX_RESPONSES_LENGTH {
+            return self.begin_close(connection, OVERLOADED, now);
+        }
+        if let RelayFrame::Refused { refusal, .. } = frame {
+            self.context.metrics.count_refusal(refusal);
+            if let Refusal::Overloaded { .. } = refusal {
+                session.requests.next_read = now + OVERLOAD_READ_DELAY;
+            }
+        }
+        session.outbox.push_response(frame);
+        self.scheduler.write_now(connection, &mut session.write_state, now);
+    }
+
+    /// Makes `refusal` the last frame of a connection.
+    pub(super) fn begin_close(&mut self, connection: ConnectionKey, refusal: Refusal, now: Time) {
+        self.remove_subscriptions(connection);
+        let session = self.sessions.get_mut(connection);
+        let Some(session) = session.filter(|session| session.phase != Phase::Closing) else {
+            return;
+        };
+        tracing::debug!(%refusal, "closing a device connection");
+        self.context.metrics.count_refusal(&refusal);
+        self.query_memory -= session.outbox.answers_length();
+        session.outbox.discard_events();
+        session.outbox.push_response(&RelayFrame::Close(refusal));
+        session.phase = Phase::Closing;
+        // A blocked connection is due already, but has left the queue.
+        session.write_state = WriteState::Idle;
+        self.scheduler.write_now(connection, &mut session.write_state, now);
+    }
+
+    /// While live traffic is paced, only an expedited response causes a write. Otherwise each
+    /// comparison and refusal would cost a packet, and their retries would take the whole uplink.
+    pub(super) fn take_unpaced_frames(
+        &mut self,
+        connection: ConnectionKey,
+        buffer: &mut Vec<u8>,
+        now: Time,
+    ) -> OutputState {
+        let is_paced = self.live_delay.is_some();
+        self.drain_outbox(connection, buffer, now, |outbox, buffer| {
+            if !is_paced {
+                outbox.take_live(buffer, OUTPUT_CHUNK_LENGTH);
+            } else if outbox.has_expedited_response() {
+                outbox.take_responses(buffer);
+            }
+        });
+        let session = self.sessions.get_mut(connection);
+        let Some(session) = session.filter(|session| session.phase != Phase::Closing) else {
+            self.remove_session(connection);
+            return OutputState::Closed;
+        };
+        let is_drained = is_paced || session.outbox.is_empty();
+        session.write_state = if is_drained { WriteState::Idle } else { WriteState::Due(now) };
+        if is_drained { OutputState::Drained } else { OutputState::More }
+    }
+
+    pub(super) fn take_paced_frames(
+        &mut self,
+        connection: ConnectionKey,
+        traffic: Traffic,
+        buffer: &mut Vec<u8>,
+        max_length: usize,
+        now: Time,
+    ) {
+        let mut answer_count = 0;
+        self.drain_outbox(connection, buffer, now, |outbox, buffer| match traffic {
+            Traffic::Live => outbox.take_live(buffer, max_length),
+            Traffic::Backlog => answer_count = outbox.take_backlog(buffer, max_length),
+        });
+        self.page_queue.completion_count += answer_count;
+    }
+
+    /// Accounts for the frames that `take_frames` moves to `buffer`.
+    fn drain_outbox(
+        &mut self,
+        connection: ConnectionKey,
+        buffer: &mut Vec<u8>,
+        now: Time,
+        take_frames: impl FnOnce(&mut Outbox, &mut Vec<u8>),
+    ) {
+        let Some(session) = self.sessions.get_mut(connection) else { return };
+        let (outbox, start) = (&mut session.outbox, buffer.len());
+        let (answers_length, skipped_count) = (outbox.answers_length(), outbox.skipped_count());
+        take_frames(outbox, buffer);
+        if buffer.len() > start {
+            session.last_write = now;
+            self.write_count += 1;
+        }
+        if outbox.skipped_count() < skipped_count {
+            self.context.metrics.resyncs.inc_by(skipped_count as u64);
+        }
+        if outbox.answers_length() < answers_length {
+            self.query_memory -= answers_length - outbox.answers_length();
+            self.dispatch_queries(connection, now);
+        }
+    }
+}

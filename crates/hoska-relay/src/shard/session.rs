@@ -1,0 +1,123 @@
+//! The state of one device connection, and its timers.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use bytes::BytesMut;
+use hoska_wire::Topic;
+use hoska_wire::frame::{Handle, RelayFrame};
+use hoska_wire::signature::PublicKey;
+
+use super::outbox::Outbox;
+use super::quota::SharedQuota;
+use super::scheduler::WriteState;
+use super::{ANNOUNCE_TICKS, Shard};
+use crate::endpoint::{TICK_INTERVAL, Time};
+use crate::message::DeviceQuery;
+use crate::refusal::{OVERLOADED, UNAVAILABLE};
+
+const HELLO_TIMEOUT: Duration = Duration::from_secs(15);
+/// Until a device asks for heartbeats, they only serve to make TCP notice that it is gone.
+pub(super) const DEFAULT_HEARTBEAT_INTERVAL: Duration = Duration::from_secs(30);
+/// A connection whose socket accepts no chunk for this long is closed.
+const WRITE_TIMEOUT: Duration = Duration::from_secs(60);
+
+/// One device connection. Fan-out reads only this part, so the rest is behind a pointer.
+pub(super) struct Session {
+    pub outbox: Outbox,
+    pub write_state: WriteState,
+    pub phase: Phase,
+    pub heartbeat_interval: Duration,
+    pub last_write: Time,
+    pub requests: Box<RequestState>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Phase {
+    AwaitingHello,
+    Authorized,
+    Closing,
+}
+
+pub(super) struct RequestState {
+    pub client_key: PublicKey,
+    pub has_sent_directory: bool,
+    pub input: BytesMut,
+    pub next_read: Time,
+    pub subscriptions: BTreeMap<Handle, Topic>,
+    /// When a subscription last changed its mode. The device then abandons its earlier queries.
+    pub resubscribed_at: Time,
+    /// That of the credential, once the connection is authorized.
+    pub quota: SharedQuota,
+    /// This connection's part of the quota's `publish_cost`.
+    pub publish_cost: usize,
+    /// The cost of the queries that the router has.
+    pub query_cost: usize,
+    /// Queries that wait for earlier answers to be read, each with the length of its frame.
+    pub queued_queries: VecDeque<(DeviceQuery, usize)>,
+    pub queued_queries_length: usize,
+}
+
+impl Session {
+    pub fn new(client_key: PublicKey, now: Time) -> Self {
+        let requests = Box::new(RequestState {
+            client_key,
+            has_sent_directory: false,
+            input: BytesMut::new(),
+            next_read: now,
+            subscriptions: BTreeMap::new(),
+            resubscribed_at: now,
+            quota: SharedQuota::default(),
+            publish_cost: 0,
+            query_cost: 0,
+            queued_queries: VecDeque::new(),
+            queued_queries_length: 0,
+        });
+        Self {
+            outbox: Outbox::default(),
+            write_state: WriteState::Idle,
+            phase: Phase::AwaitingHello,
+            heartbeat_interval: DEFAULT_HEARTBEAT_INTERVAL,
+            last_write: now,
+            requests,
+        }
+    }
+}
+
+impl Shard {
+    /// Sends heartbeats and announcements, and closes the connections that have timed out.
+    pub(super) fn sweep_sessions(&mut self, now: Time) {
+        let mut closing = Vec::new();
+        for (connection, session) in self.sessions.iter_mut() {
+            let is_announce_turn =
+                (self.tick_count + u64::from(connection.index)).is_multiple_of(2 * ANNOUNCE_TICKS);
+            match (session.phase, session.write_state) {
+                (Phase::Closing, _) => {}
+                _ if self.is_shutting_down && session.requests.publish_cost == 0 => {
+                    closing.push((connection, UNAVAILABLE));
+                }
+                (Phase::AwaitingHello, _) if now > session.last_write + HELLO_TIMEOUT => {
+                    closing.push((connection, UNAVAILABLE));
+                }
+                (_, WriteState::Due(since)) if now > since + WRITE_TIMEOUT => {
+                    closing.push((connection, OVERLOADED));
+                }
+                (Phase::Authorized, WriteState::Coalescing(_)) if self.live_delay.is_none() => {}
+                (Phase::Authorized, WriteState::Idle | WriteState::Coalescing(_)) => {
+                    let is_silent =
+                        now + TICK_INTERVAL > session.last_write + session.heartbeat_interval;
+                    if is_silent && (session.outbox.is_empty() || self.live_delay.is_some()) {
+                        session.outbox.push_response(&RelayFrame::Heartbeat);
+                    }
+                    if is_silent || (is_announce_turn && !session.outbox.is_empty()) {
+                        self.scheduler.write_now(connection, &mut session.write_state, now);
+                    }
+                }
+                _ => {}
+            }
+        }
+        for (connection, refusal) in closing {
+            self.begin_close(connection, refusal, now);
+        }
+    }
+}
