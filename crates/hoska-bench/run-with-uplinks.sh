@@ -15,7 +15,7 @@ prefix=hoska-$$
 namespaces=()
 
 clean_up() {
-    jobs -pr | xargs -r kill
+    jobs -pr | xargs -r kill || true
     for name in "${namespaces[@]}"; do ip netns delete "$name"; done
 }
 trap clean_up EXIT

@@ -6,7 +6,6 @@ mod support;
 
 use std::fs;
 use std::io::ErrorKind;
-use std::num::NonZeroUsize;
 use std::os::unix::fs::PermissionsExt;
 
 use bytes::Bytes;
@@ -197,7 +196,8 @@ async fn http_endpoints_report_health_readiness_and_metrics() {
 async fn excess_handshakes_are_closed_at_once_and_the_relay_recovers() {
     let root = tempfile::tempdir().unwrap();
     let operator = create_network(root.path(), 1);
-    let config = RelayConfig { shard_count: NonZeroUsize::new(1), ..load_config(&operator, 0) };
+    let mut config = load_config(&operator, 0);
+    config.limits.max_connections = 960;
     let (address, relay) = (config.listen_address, RunningRelay::start(config));
     wait_until_ready(&operator).await;
     let mut sockets = Vec::new();

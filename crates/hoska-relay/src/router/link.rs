@@ -11,8 +11,8 @@ use super::Router;
 use super::link_output::LinkOutput;
 use crate::endpoint::{ConnectionKey, OUTPUT_CHUNK_LENGTH, OutputState, Time, Traffic};
 use crate::message::{HolderInput, Message, Peer};
-use crate::refusal::OVERLOADED;
 use crate::protocol::{HolderState, MAX_PEER_FRAME_LENGTH, PeerFrame};
+use crate::refusal::OVERLOADED;
 
 const DIAL_INTERVAL: Duration = Duration::from_millis(250);
 /// The interval at which a relay dials the ones that should dial it, but may not know of it.

@@ -3,6 +3,7 @@
 
 use std::collections::BTreeSet;
 use std::io::{self, ErrorKind};
+use std::mem::MaybeUninit;
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
@@ -10,28 +11,29 @@ use std::time::Duration;
 
 use hoska_wire::RelayId;
 use hoska_wire::tls::{self, DEVICE_PROTOCOL};
-use tokio::io::Interest;
+use rustls::ServerConfig;
+use rustls::server::Acceptor;
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::runtime::{Handle, Runtime};
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
-use tokio_rustls::TlsAcceptor;
+use tokio_rustls::LazyConfigAcceptor;
 
-use super::ServeError;
 use super::dispatch::Mailboxes;
 use super::event_loop::Command;
+use super::handshake_queue::HandshakeQueue;
 use super::stream::TlsStream;
+use super::{RESERVED_HANDSHAKES, ServeError};
 use crate::admin::ADMIN_PROTOCOL;
 use crate::context::Context;
 use crate::protocol::PEER_PROTOCOL;
 use crate::transport::connect_to_relay;
 
-/// Long enough for a 2G link that loses packets.
-const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
-/// Further connections are closed at once. If they waited, devices would give up first, and the
-/// relay would spend all its time on handshakes that nobody completes.
-const MAX_HANDSHAKES_PER_THREAD: usize = 512;
+/// Long enough for the queue of a storm, or for a 2G link that loses packets.
+const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(15);
+/// The most handshakes that wait or run. Further connections are closed at once.
+const MAX_HANDSHAKE_COUNT: usize = 16_384;
 const LISTEN_QUEUE_LENGTH: u32 = 16_384;
 const DIAL_TIMEOUT: Duration = Duration::from_secs(2);
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
@@ -73,6 +75,13 @@ pub(super) fn listen(runtime: &Handle, address: SocketAddr) -> Result<TcpListene
     bind().map_err(|source| ServeError::Listen { address, source })
 }
 
+/// What the handshakes of one listening socket share.
+struct ListenerState {
+    config: Arc<ServerConfig>,
+    queue: HandshakeQueue,
+    device_count: AtomicUsize,
+}
+
 #[derive(Clone)]
 pub(super) struct Connector {
     pub context: Arc<Context>,
@@ -82,8 +91,14 @@ pub(super) struct Connector {
 impl Connector {
     pub async fn accept_connections(self, listener: TcpListener, socket_limit: usize) {
         let protocols = [DEVICE_PROTOCOL, PEER_PROTOCOL, ADMIN_PROTOCOL];
-        let acceptor = TlsAcceptor::from(tls::build_server_config(&self.context.key, &protocols));
-        let (mut handshakes, device_count) = (JoinSet::new(), Arc::new(AtomicUsize::new(0)));
+        let state = Arc::new(ListenerState {
+            config: tls::build_server_config(&self.context.key, &protocols),
+            queue: HandshakeQueue::new(self.context.shard_count),
+            device_count: AtomicUsize::new(0),
+        });
+        let max_count =
+            MAX_HANDSHAKE_COUNT.min(self.context.limits.max_connections + RESERVED_HANDSHAKES);
+        let mut handshakes = JoinSet::new();
         loop {
             let accepted = tokio::select! {
                 biased;
@@ -91,8 +106,8 @@ impl Connector {
                 accepted = listener.accept() => accepted,
             };
             let connection_count = self.context.metrics.device_connections.get() as usize;
-            let max_handshakes = (socket_limit.saturating_sub(connection_count))
-                .clamp(1, MAX_HANDSHAKES_PER_THREAD * self.context.shard_count.max(2));
+            let max_handshakes =
+                (socket_limit.saturating_sub(connection_count)).clamp(1, max_count);
             match accepted {
                 Ok(_) if handshakes.len() >= max_handshakes => {
                     let count = self.context.metrics.shed_connections.inc() + 1;
@@ -101,8 +116,7 @@ impl Connector {
                     }
                 }
                 Ok((socket, _)) => {
-                    let handshake =
-                        self.clone().accept(acceptor.clone(), socket, device_count.clone());
+                    let handshake = self.clone().accept(socket, state.clone());
                     handshakes.spawn(async {
                         if let Ok(Err(error)) = timeout(HANDSHAKE_TIMEOUT, handshake).await {
                             tracing::debug!(%error, "handshake failed");
@@ -117,17 +131,20 @@ impl Connector {
         }
     }
 
-    async fn accept(
-        self,
-        acceptor: TlsAcceptor,
-        socket: TcpStream,
-        device_count: Arc<AtomicUsize>,
-    ) -> io::Result<()> {
-        if socket.ready(Interest::READABLE).await?.is_read_closed() {
-            return Err(ErrorKind::UnexpectedEof.into());
-        }
-        self.context.metrics.handshakes.inc();
-        let stream = acceptor.accept(socket).await?;
+    async fn accept(self, socket: TcpStream, state: Arc<ListenerState>) -> io::Result<()> {
+        let start = LazyConfigAcceptor::new(Acceptor::default(), socket).await?;
+        let is_device = (start.client_hello().alpn())
+            .is_none_or(|mut protocols| protocols.any(|protocol| protocol == DEVICE_PROTOCOL));
+        let handshake = async {
+            if let Ok(0) = socket2::SockRef::from(&start.io).peek(&mut [MaybeUninit::uninit()]) {
+                return Err(ErrorKind::UnexpectedEof.into());
+            }
+            self.context.metrics.handshakes.inc();
+            start.into_stream(state.config.clone()).await
+        };
+        // Relays and operators do not wait behind a storm of devices.
+        let stream =
+            if is_device { state.queue.run_handshake(handshake).await } else { handshake.await }?;
         let protocol = stream.get_ref().1.alpn_protocol();
         if protocol == Some(ADMIN_PROTOCOL) {
             return self.serve_operator(stream).await;
@@ -138,7 +155,8 @@ impl Connector {
         if is_relay {
             self.mailboxes.router.send(Command::Adopt(stream));
         } else {
-            let index = device_count.fetch_add(1, Ordering::Relaxed) % self.mailboxes.shards.len();
+            let index =
+                state.device_count.fetch_add(1, Ordering::Relaxed) % self.mailboxes.shards.len();
             self.mailboxes.shards[index].send(Command::Adopt(stream));
         }
         Ok(())

@@ -3,6 +3,7 @@
 mod connect;
 mod dispatch;
 mod event_loop;
+mod handshake_queue;
 mod mailbox;
 mod operator;
 mod pacer;

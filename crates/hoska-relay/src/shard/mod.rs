@@ -23,11 +23,11 @@ use self::page_queue::PageQueue;
 pub(crate) use self::quota::Quotas;
 use self::scheduler::{Scheduler, WriteState};
 use self::session::{Phase, Session};
+use crate::context::Context;
 use crate::endpoint::{
     ConnectionKey, ConnectionTable, Endpoint, OutputState, TICK_INTERVAL, Time, Traffic,
     UplinkDelays,
 };
-use crate::context::Context;
 use crate::message::{Message, RouterInput, ShardInput};
 use crate::topology::Topology;
 

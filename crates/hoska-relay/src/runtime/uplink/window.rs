@@ -38,6 +38,9 @@ struct Tuning {
     /// Fewer late samples in a period, or no more lost ones, are attributed to single devices.
     min_evidence_count: usize,
     min_length: usize,
+    /// Handshakes, heartbeats and acknowledgments are not paced, and grow with the number of
+    /// connections. So does the minimum, or they could displace all other traffic.
+    min_length_per_connection: usize,
     /// Otherwise only after a burst or a decrease, because it costs system calls.
     is_always_enforced: bool,
 }
@@ -48,6 +51,7 @@ const LIVE_TUNING: Tuning = Tuning {
     max_loss_percent: 20,
     min_evidence_count: 4,
     min_length: 16 << 10,
+    min_length_per_connection: 32,
     is_always_enforced: false,
 };
 
@@ -58,6 +62,7 @@ const BACKLOG_TUNING: Tuning = Tuning {
     max_loss_percent: 5,
     min_evidence_count: 1,
     min_length: 8 << 10,
+    min_length_per_connection: 0,
     is_always_enforced: true,
 };
 
@@ -98,6 +103,7 @@ pub(crate) struct UplinkWindow {
     increase_count: usize,
     volume: VolumeMeter,
     burst_end: Time,
+    connection_gauge: Gauge,
     length_gauge: Gauge,
     wait_histogram: Histogram,
     byte_counter: Counter,
@@ -132,6 +138,7 @@ impl UplinkWindow {
             increase_count: 0,
             volume: VolumeMeter::default(),
             burst_end: Time::ZERO,
+            connection_gauge: metrics.device_connections.clone(),
             length_gauge: length_gauge.clone(),
             wait_histogram: wait_histogram.clone(),
             byte_counter: byte_counter.clone(),
@@ -234,7 +241,9 @@ impl UplinkWindow {
 
     fn finish_period(&mut self, period: &Period, now: Time) {
         if self.shows_congestion(period) {
-            self.length = self.compute_reduced_length(period, now).max(self.tuning.min_length);
+            let min_length = self.tuning.min_length
+                + self.tuning.min_length_per_connection * self.connection_gauge.get() as usize;
+            self.length = self.compute_reduced_length(period, now).max(min_length);
             (self.last_decrease, self.last_full) = (Some(now), Some(period.start));
             self.increase_count = 0;
         } else if self.last_full >= Some(period.start) {
