@@ -22,7 +22,7 @@ struct Outcome {
 /// milliseconds of queue that the relay has not caused.
 fn run_model(live_rate: usize, get_extra_delay: impl Fn(Time) -> u64) -> Outcome {
     let (uplink, sender) = (Uplink::new(&Metrics::default()), std::thread::current().id());
-    let (mut live_queue, mut in_flight) = (VecDeque::new(), VecDeque::new());
+    let (mut live_queue, mut in_flight) = (VecDeque::new(), VecDeque::<(Time, _, _)>::new());
     let (mut idle_at, mut outcome) = (Time::ZERO, Outcome::default());
     for now in (0..DURATION_MS).map(Time::from_millis) {
         if now == Time::from_millis(DURATION_MS / 3 * 2) {
