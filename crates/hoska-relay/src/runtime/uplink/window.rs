@@ -24,7 +24,7 @@ const MAX_PERIOD: Duration = Duration::from_millis(200);
 const MIN_SAMPLE_COUNT: usize = 8;
 /// This many increases by an eighth more than undo a decrease. Further ones are by half, because
 /// the uplink has then become faster.
-const SLOW_INCREASE_COUNT: usize = 5;
+const SLOW_INCREASE_COUNT: usize = 8;
 /// A window that has not been full for this long says nothing about the uplink.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(5);
 const BURST_ENFORCEMENT_TIME: Duration = Duration::from_secs(1);
@@ -227,10 +227,10 @@ impl UplinkWindow {
     pub fn adapt_length(&mut self, now: Time) -> bool {
         let Period { start, timely_count, late_count, released_length, .. } = self.period;
         // Timely samples come first, so they count only once a whole window has been acknowledged.
-        let sample_count =
-            late_count + if released_length >= self.length { timely_count } else { 0 };
+        let is_conclusive = late_count >= MIN_SAMPLE_COUNT.max(timely_count + 1)
+            || (released_length >= self.length && timely_count + late_count >= MIN_SAMPLE_COUNT);
         let max_period = MAX_PERIOD + self.get_delay_limit();
-        if now >= start + if sample_count >= MIN_SAMPLE_COUNT { MIN_PERIOD } else { max_period } {
+        if now >= start + if is_conclusive { MIN_PERIOD } else { max_period } {
             let period =
                 std::mem::replace(&mut self.period, Period { start: now, ..Period::default() });
             self.finish_period(&period, now);
