@@ -3,7 +3,6 @@
 
 use std::collections::BTreeSet;
 use std::io::{self, ErrorKind};
-use std::mem::MaybeUninit;
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
@@ -22,7 +21,7 @@ use tokio_rustls::LazyConfigAcceptor;
 
 use super::dispatch::Mailboxes;
 use super::event_loop::Command;
-use super::handshake_queue::HandshakeQueue;
+use super::handshake_queue::{HandshakeQueue, Permit};
 use super::stream::TlsStream;
 use super::{RESERVED_HANDSHAKES, ServeError};
 use crate::admin::ADMIN_PROTOCOL;
@@ -135,16 +134,16 @@ impl Connector {
         let start = LazyConfigAcceptor::new(Acceptor::default(), socket).await?;
         let is_device = (start.client_hello().alpn())
             .is_none_or(|mut protocols| protocols.any(|protocol| protocol == DEVICE_PROTOCOL));
-        let handshake = async {
-            if let Ok(0) = socket2::SockRef::from(&start.io).peek(&mut [MaybeUninit::uninit()]) {
-                return Err(ErrorKind::UnexpectedEof.into());
-            }
-            self.context.metrics.handshakes.inc();
-            start.into_stream(state.config.clone()).await
+        let mut next_byte = [0];
+        let permit = tokio::select! {
+            biased;
+            Ok(0) | Err(_) = start.io.peek(&mut next_byte) => return Err(ErrorKind::UnexpectedEof.into()),
+            // Relays and operators do not wait behind a storm of devices.
+            permit = async { Permit::EXEMPT }, if !is_device => permit,
+            permit = state.queue.acquire_permit() => permit,
         };
-        // Relays and operators do not wait behind a storm of devices.
-        let stream =
-            if is_device { state.queue.run_handshake(handshake).await } else { handshake.await }?;
+        self.context.metrics.handshakes.inc();
+        let stream = permit.run_handshake(start.into_stream(state.config.clone())).await?;
         let protocol = stream.get_ref().1.alpn_protocol();
         if protocol == Some(ADMIN_PROTOCOL) {
             return self.serve_operator(stream).await;

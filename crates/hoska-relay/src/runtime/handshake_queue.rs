@@ -6,7 +6,7 @@
 use std::pin::pin;
 use std::time::Duration;
 
-use tokio::sync::Semaphore;
+use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio::time::timeout;
 
 const PERMITS_PER_THREAD: usize = 256;
@@ -15,18 +15,28 @@ const PERMIT_TIMEOUT: Duration = Duration::from_millis(250);
 
 pub(super) struct HandshakeQueue(Semaphore);
 
+pub(super) struct Permit<'a>(Option<SemaphorePermit<'a>>);
+
 impl HandshakeQueue {
     pub fn new(thread_count: usize) -> Self {
         Self(Semaphore::new(PERMITS_PER_THREAD * thread_count))
     }
 
-    pub async fn run_handshake<F: Future>(&self, handshake: F) -> F::Output {
-        let permit = self.0.acquire().await;
+    pub async fn acquire_permit(&self) -> Permit<'_> {
+        Permit(self.0.acquire().await.ok())
+    }
+}
+
+impl Permit<'_> {
+    /// Bypasses the queue.
+    pub const EXEMPT: Self = Self(None);
+
+    pub async fn run_handshake<F: Future>(self, handshake: F) -> F::Output {
         let mut handshake = pin!(handshake);
         if let Ok(output) = timeout(PERMIT_TIMEOUT, &mut handshake).await {
             return output;
         }
-        drop(permit);
+        drop(self.0);
         handshake.await
     }
 }
@@ -43,9 +53,10 @@ mod tests {
     async fn stalled_handshakes_delay_a_later_one_and_do_not_block_it() {
         let (queue, start) = (Arc::new(HandshakeQueue::new(1)), Instant::now());
         for queue in vec![queue.clone(); 2 * PERMITS_PER_THREAD] {
-            tokio::spawn(async move { queue.run_handshake(std::future::pending::<()>()).await });
+            tokio::spawn(async move { queue.acquire_permit().await.run_handshake(std::future::pending::<()>()).await });
         }
         tokio::time::sleep(PERMIT_TIMEOUT / 2).await;
-        assert_eq!(queue.run_handshake(async { start.elapsed() }).await, 2 * PERMIT_TIMEOUT);
+        queue.acquire_permit().await;
+        assert_eq!(start.elapsed(), 2 * PERMIT_TIMEOUT);
     }
 }
