@@ -65,6 +65,8 @@ struct Candidate {
     retry_time: Time,
     /// Replaces `retry_time` for [`Need::Listener`], if it is later.
     listener_retry_time: Time,
+    /// Other relays are preferred until this time.
+    postponed_until: Time,
 }
 
 pub(super) struct Dialer {
@@ -110,6 +112,7 @@ impl Dialer {
             failure_count: 0,
             retry_time: Time::ZERO,
             listener_retry_time: Time::ZERO,
+            postponed_until: Time::ZERO,
         };
         self.candidates = entries.into_iter().map(to_candidate).collect();
     }
@@ -144,7 +147,8 @@ impl Dialer {
             _ => earliest.max(candidate.retry_time),
         };
         let best = candidates.min_by_key(|candidate| {
-            (get_time(candidate), candidate.entry.is_draining, candidate.failure_count)
+            let Candidate { entry, failure_count, postponed_until, .. } = candidate;
+            (get_time(candidate), entry.is_draining, now.max(*postponed_until), *failure_count)
         })?;
         Some((&best.entry, get_time(best)))
     }
@@ -162,7 +166,7 @@ impl Dialer {
 
     pub fn record_welcome(&mut self, relay: RelayId) {
         (self.failure_count, self.shed_count) = (0, 0);
-        if let Some(candidate) = self.candidates.iter_mut().find(|it| it.entry.id == relay) {
+        if let Some(candidate) = find_candidate(&mut self.candidates, relay) {
             candidate.failure_count = 0;
         }
     }
@@ -175,7 +179,7 @@ impl Dialer {
         was_accepted: bool,
         now: Time,
     ) {
-        if let Some(candidate) = self.candidates.iter_mut().find(|it| it.entry.id == relay) {
+        if let Some(candidate) = find_candidate(&mut self.candidates, relay) {
             candidate.listener_retry_time = started_at + LISTENER_ATTEMPT_INTERVAL;
         }
         self.last_attempt_time.take_if(|time| *time == started_at);
@@ -216,13 +220,24 @@ impl Dialer {
         1 + self.losses.get(now).saturating_sub(1).min(4) / 2
     }
 
+    /// Prefers the other relays to `relay` until `time`, without counting a failure.
+    pub fn postpone_relay(&mut self, relay: RelayId, time: Time) {
+        if let Some(candidate) = find_candidate(&mut self.candidates, relay) {
+            candidate.postponed_until = time;
+        }
+    }
+
     /// Excludes `relay` for its backoff, and for the delay that it has asked for.
     pub fn exclude_relay(&mut self, relay: RelayId, retry_after_ms: Option<u32>, now: Time) {
-        if let Some(candidate) = self.candidates.iter_mut().find(|it| it.entry.id == relay) {
+        if let Some(candidate) = find_candidate(&mut self.candidates, relay) {
             let backoff = RELAY_BACKOFF.draw_delay(candidate.failure_count, &mut self.rng);
             let requested = retry_after_ms.map(|delay| draw_retry_delay(delay, &mut self.rng));
             candidate.retry_time = now + backoff.max(requested.unwrap_or_default());
             candidate.failure_count = candidate.failure_count.saturating_add(1);
         }
     }
+}
+
+fn find_candidate(candidates: &mut [Candidate], relay: RelayId) -> Option<&mut Candidate> {
+    candidates.iter_mut().find(|candidate| candidate.entry.id == relay)
 }

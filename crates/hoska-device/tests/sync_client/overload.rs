@@ -152,3 +152,18 @@ fn group_with_drafts_is_synced_before_the_others() {
         assert!(duration < Duration::from_millis(timeout_ms));
     }
 }
+
+#[test]
+fn device_has_one_handshake_after_an_outage_however_many_relays_it_has_dialed() {
+    let mut world = World::new(12);
+    world.relays.iter_mut().for_each(|relay| relay.handshake_cost = Duration::from_millis(800));
+    let device = world.add_device(LinkProfile::REFERENCE, &[]);
+    let count_connections =
+        |world: &World| world.traffic["Connect"].0 - world.traffic["Disconnect"].0;
+    world.stall_link(device, Duration::from_secs(5));
+    world.run_for(Duration::from_secs(5));
+    assert_eq!(count_connections(&world), 4);
+    world.run_for(Duration::from_millis(500));
+    assert_eq!(count_connections(&world), 1);
+    world.run_until(Duration::from_secs(1), |world| world.get_connectivity(device).edge.is_some());
+}

@@ -433,6 +433,7 @@ impl World {
             self.transmit(index, Endpoint::Relay(relay, accepted), &output, self.now);
         }
         for connection in calls.closes {
+            count_traffic(&mut self.traffic, "Disconnect", 0);
             if let Some((relay, accepted)) = self.routes.remove(&(index, connection)) {
                 self.schedule(handshake_time, Event::Closed(Endpoint::Relay(relay, accepted)));
             }

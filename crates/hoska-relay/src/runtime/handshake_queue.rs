@@ -53,7 +53,9 @@ mod tests {
     async fn stalled_handshakes_delay_a_later_one_and_do_not_block_it() {
         let (queue, start) = (Arc::new(HandshakeQueue::new(1)), Instant::now());
         for queue in vec![queue.clone(); 2 * PERMITS_PER_THREAD] {
-            tokio::spawn(async move { queue.acquire_permit().await.run_handshake(std::future::pending::<()>()).await });
+            tokio::spawn(async move {
+                queue.acquire_permit().await.run_handshake(std::future::pending::<()>()).await
+            });
         }
         tokio::time::sleep(PERMIT_TIMEOUT / 2).await;
         queue.acquire_permit().await;

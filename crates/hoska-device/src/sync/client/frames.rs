@@ -4,6 +4,7 @@ use hoska_wire::frame::{MAX_BROADCAST_LENGTH, RelayFrame, SubscriptionMode};
 use hoska_wire::{Class, Topic};
 
 use super::Client;
+use crate::sync::link::Phase;
 use crate::sync::reconciler::{Response, SYNCED_CLASSES, UploadPolicy};
 use crate::sync::{ConnectionId, Time};
 
@@ -16,6 +17,9 @@ impl Client {
     ///
     /// Events accumulate until [`Client::step`], so the caller bounds what it reads between steps.
     pub fn handle_bytes(&mut self, connection: ConnectionId, bytes: &[u8], now: Time) {
+        if self.links.get(connection).is_some_and(|link| link.phase == Phase::Connecting) {
+            self.links.handle_accepted(connection, now);
+        }
         let Some(link) = self.links.get_mut(connection) else { return };
         self.received_bytes += bytes.len() as u64;
         match link.receive(bytes, now) {

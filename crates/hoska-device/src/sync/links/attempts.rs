@@ -7,6 +7,9 @@ use crate::sync::dialer::Need;
 use crate::sync::link::{Link, Phase};
 use crate::sync::{ConnectionId, Time};
 
+/// When a link returns, all unanswered attempts of all its devices reach the relays together.
+const MAX_UNANSWERED_ATTEMPTS: usize = 4;
+
 impl Links {
     /// Returns a connection to `relay` for one request, unless it is the edge or the standby.
     pub fn connect_directly(&mut self, relay: RelayId, now: Time) -> Option<ConnectionId> {
@@ -23,6 +26,16 @@ impl Links {
         };
         self.direct_expiries.insert(connection, now + 2 * ABANDON_TIMEOUT);
         Some(connection)
+    }
+
+    /// Keeps only the first accepted one of the attempts that an outage has accumulated.
+    pub fn handle_accepted(&mut self, connection: ConnectionId, now: Time) {
+        let mut others = self.list_unanswered_attempts();
+        others.retain(|other| *other != connection);
+        if others.len() >= 2 {
+            others.into_iter().for_each(|other| self.abandon_attempt(other, now));
+            self.dialer.record_attempt(now);
+        }
     }
 
     pub fn handle_connected(&mut self, connection: ConnectionId, now: Time) {
@@ -65,7 +78,24 @@ impl Links {
         {
             self.open_link(entry.clone(), now);
             self.dialer.record_attempt(now);
+            let attempts = self.list_unanswered_attempts();
+            if attempts.len() > MAX_UNANSWERED_ATTEMPTS {
+                // The oldest is kept, because a slow link may need all of its time.
+                self.abandon_attempt(attempts[1], now);
+            }
         }
+    }
+
+    /// Lists the attempts for an edge that no relay has accepted, oldest first.
+    fn list_unanswered_attempts(&self) -> Vec<ConnectionId> {
+        let links = self.links.iter().filter(|(_, link)| link.phase == Phase::Connecting);
+        let is_for_edge = |id: &_| self.edge.is_none() && !self.direct_expiries.contains_key(id);
+        links.map(|(id, _)| *id).filter(is_for_edge).collect()
+    }
+
+    fn abandon_attempt(&mut self, connection: ConnectionId, now: Time) {
+        self.dialer.postpone_relay(self.links[&connection].relay, now + ABANDON_TIMEOUT);
+        self.remove_link(connection);
     }
 
     pub(super) fn select_attempt(&self, now: Time) -> Option<(&RelayEntry, Time)> {
