@@ -10,6 +10,7 @@ pub(super) struct TcpState {
     pub acknowledged_length: u64,
     /// An upper bound of the bytes that are written and not acknowledged.
     pub outstanding_length: u64,
+    /// Without those that the peer has reported as duplicates, so it can decrease.
     pub retransmission_count: u32,
     /// A retransmission or a probe of a closed receive window is unanswered.
     pub is_stalled: bool,
@@ -35,7 +36,7 @@ impl TcpState {
             acknowledged_length: info.tcpi_bytes_acked,
             outstanding_length: u64::from(info.tcpi_unacked) * u64::from(info.tcpi_snd_mss)
                 + u64::from(info.tcpi_notsent_bytes),
-            retransmission_count: info.tcpi_total_retrans,
+            retransmission_count: info.tcpi_total_retrans.saturating_sub(info.tcpi_dsack_dups),
             is_stalled: info.tcpi_retransmits > 0
                 || (info.tcpi_backoff > 0 && info.tcpi_notsent_bytes > 0),
             segment_length: info.tcpi_snd_mss as usize,

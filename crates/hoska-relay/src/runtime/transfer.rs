@@ -81,7 +81,7 @@ impl Transfer {
     pub fn update(&mut self, state: TcpState, now: Time) -> (usize, [Option<Sample>; 2]) {
         let has_arrived = state.acknowledged_length >= self.first_offset;
         let is_lost =
-            self.can_report_loss && state.retransmission_count != self.initial.retransmission_count;
+            self.can_report_loss && state.retransmission_count > self.initial.retransmission_count;
         self.can_report_loss &= !is_lost && !has_arrived;
         // A busy thread looks late, so only a segment that is seen outstanding counts as late.
         let delay = (self.deadline.take_if(|deadline| has_arrived || now > *deadline))

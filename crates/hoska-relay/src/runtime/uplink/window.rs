@@ -25,6 +25,8 @@ const MIN_SAMPLE_COUNT: usize = 8;
 /// This many increases by an eighth more than undo a decrease. Further ones are by half, because
 /// the uplink has then become faster.
 const SLOW_INCREASE_COUNT: usize = 8;
+/// The room that is reserved for the thread whose turn it is.
+const MAX_EXCLUSIVE_ROOM: usize = 64 << 10;
 /// A window that has not been full for this long says nothing about the uplink.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(5);
 const BURST_ENFORCEMENT_TIME: Duration = Duration::from_secs(1);
@@ -93,7 +95,7 @@ pub(crate) struct UplinkWindow {
     used_length: usize,
     /// The bytes that may be sent although the window is full. A long frame makes it negative.
     credit: isize,
-    /// The threads that have output to send. Only the first may, until the window is full.
+    /// The threads that have output to send, in the order of their turns.
     senders: VecDeque<ThreadId>,
     period: Period,
     last_full: Option<Time>,
@@ -161,7 +163,9 @@ impl UplinkWindow {
             // What has queued up meanwhile must not be released at once.
             self.burst_end = self.burst_end.max(now + VOLUME_INTERVAL);
         }
-        if self.senders.front() == Some(&sender) { self.get_room() } else { 0 }
+        // Turns matter only while room is scarce, and would otherwise serialize the threads.
+        let room = self.get_room();
+        if self.senders.front() == Some(&sender) || room > MAX_EXCLUSIVE_ROOM { room } else { 0 }
     }
 
     fn get_room(&self) -> usize {
@@ -354,7 +358,7 @@ mod tests {
         let (first, second) =
             (std::thread::current().id(), std::thread::spawn(|| ()).thread().id());
         let room = window.request_room(first, Duration::ZERO, Time::ZERO);
-        assert_eq!(window.request_room(second, Duration::ZERO, Time::ZERO), 0);
+        assert_eq!(window.request_room(second, Duration::ZERO, Time::ZERO), room);
         window.reserve(room);
         window.release(100);
         assert_eq!(
