@@ -152,6 +152,10 @@ impl Link {
         }
     }
 
+    pub fn forget_lateness(&mut self) {
+        self.peak_lateness.0 = Duration::ZERO;
+    }
+
     pub fn receive(&mut self, bytes: &[u8], now: Time) -> Result<Vec<RelayFrame>, DecodeError> {
         if self.heartbeat_interval.is_some() {
             self.record_lateness(now.saturating_sub(self.get_heartbeat_time()), now);

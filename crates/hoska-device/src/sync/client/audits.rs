@@ -76,11 +76,12 @@ fn redirect_edge(
     holder: RelayId,
     standby: RelayId,
 ) -> Option<HolderPreference> {
-    let mut cut_homes = links.list_reachable_homes(links.edge()?, topic);
-    cut_homes.retain(|home| links.is_cut_home(home) && *home != standby);
+    let mut homes = links.list_reachable_homes(links.edge()?, topic);
+    homes.retain(|home| *home != standby);
+    let cut_homes = Vec::from_iter(homes.iter().copied().filter(|home| links.is_cut_home(home)));
     let preferred = match cut_homes.first() {
         Some(home) if !cut_homes.contains(&holder) => Holder::Exactly(*home),
-        None if holder == standby => Holder::Except(standby),
+        None if holder == standby && !homes.is_empty() => Holder::Except(standby),
         _ => return None,
     };
     Some(HolderPreference { preferred: vec![preferred], avoided: vec![standby] })

@@ -94,7 +94,7 @@ impl Client {
             // Its first round confirms the gaps that earlier sessions have found at their holders.
             for (topic, class) in self.sessions.iter().flat_map(|it| it.reconciler.iter_surpluses())
             {
-                edge.reconciler.schedule_rounds(topic, &[class], UploadPolicy::IfComplete, now);
+                edge.reconciler.schedule_rounds(topic, &[class], UploadPolicy::IfHome, now);
             }
             edge
         });

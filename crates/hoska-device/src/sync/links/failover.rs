@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use super::{EDGE_HEARTBEAT_INTERVAL, Links, STANDBY_HEARTBEAT_INTERVAL};
-use crate::sync::link::{Link, Phase};
+use crate::sync::link::Phase;
 use crate::sync::{ConnectionId, Time};
 
 /// After the standby has answered a probe, the edge has at least this long to answer as well.
@@ -119,22 +119,13 @@ impl Links {
 
     pub(super) fn get_probe_time(&self) -> Option<Time> {
         let edge = &self.links[&self.edge?];
-        Some(edge.get_heartbeat_time() + self.get_edge_tolerance(edge) / 2)
+        Some(edge.get_heartbeat_time() + edge.get_tolerance() / 2)
     }
 
     pub(super) fn get_failover_time(&self) -> Option<Time> {
         let edge = &self.links[&self.edge?];
         let grace = edge.round_trip.max(MIN_PROBE_GRACE);
-        let silence_time = edge.get_heartbeat_time() + self.get_edge_tolerance(edge);
-        Some(silence_time.max(self.probe?.answered_at? + grace))
-    }
-
-    /// Earlier lateness is no excuse for an edge that the standby does not hear either.
-    fn get_edge_tolerance(&self, edge: &Link) -> Duration {
-        match self.standby {
-            Some(id) if !self.links[&id].reaches_relay(&edge.relay) => edge.get_base_tolerance(),
-            _ => edge.get_tolerance(),
-        }
+        Some(edge.get_silence_time().max(self.probe?.answered_at? + grace))
     }
 
     /// Keeps the old edge as the standby, so a failover from a relay that is only slow costs no

@@ -23,14 +23,19 @@ pub(super) struct CutHomes {
 }
 
 impl Links {
-    /// Records a report. In a partition it pings the connections to `relays`, which would otherwise
-    /// count as routes until their next heartbeat is overdue.
+    /// Records a report, which is also evidence against the device's own connections to `relays`.
     pub fn handle_unreachable(
         &mut self,
         connection: ConnectionId,
         relays: Vec<RelayId>,
         now: Time,
     ) {
+        // The reporter can replace these without a handshake, so their old lateness is no excuse.
+        for id in self.edge.into_iter().chain(self.standby).take_while(|id| *id != connection) {
+            let link = self.links.get_mut(&id).filter(|link| relays.contains(&link.relay));
+            link.into_iter().for_each(Link::forget_lateness);
+        }
+        // In a partition, they would otherwise count as routes until a heartbeat is overdue.
         if relays.len() >= SAVED_RECEIPT_COUNT {
             let links = self.links.values_mut().filter(|link| relays.contains(&link.relay));
             links.for_each(|link| link.send_ping(now));

@@ -191,7 +191,7 @@ impl Reconciler {
     pub fn iter_surpluses(&self) -> impl Iterator<Item = (Topic, Class)> {
         self.topics.iter().flat_map(|(topic, state)| {
             let rounds = Class::ALL.into_iter().zip(&state.rounds);
-            rounds.filter(|(_, round)| round.findings.has_surplus).map(|(class, _)| (*topic, class))
+            rounds.filter(|(_, round)| round.has_surplus()).map(|(class, _)| (*topic, class))
         })
     }
 

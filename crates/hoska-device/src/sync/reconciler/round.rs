@@ -114,6 +114,11 @@ impl Round {
         }
     }
 
+    /// Returns whether this round or the previous one has found events missing at the holder.
+    pub fn has_surplus(&self) -> bool {
+        self.findings.has_surplus || self.upload_count > 0
+    }
+
     fn count_holders(&self) -> u32 {
         self.holders.preferred.len() as u32 + 2
     }
