@@ -15,13 +15,17 @@ use crate::sync::reconciler::{HolderPreference, SYNCED_CLASSES, UploadPolicy};
 const RECHECK_PERIOD: Duration = Duration::from_mins(30);
 /// Longer than it normally takes to replace a standby.
 const AUDIT_TIMEOUT: Duration = Duration::from_secs(6);
-/// Limits the rate of comparisons of a device in many groups that stays without an auditor.
+/// Leaves time to confirm a gap and to upload within ten seconds.
+const BRIDGE_AUDIT_INTERVAL: Duration = Duration::from_secs(4);
+/// Limits the rate of repeated comparisons of a device in many groups.
 const MIN_INTERVAL_PER_TOPIC: Duration = Duration::from_millis(500);
 
 #[derive(Default)]
 pub(super) struct Recheck {
     /// When the edge compares again, unless an auditor is heard before.
     audit_deadline: Time,
+    /// When the bridged topics are audited next.
+    bridge_time: Time,
     next_time: Option<Time>,
     topic_index: usize,
 }
@@ -39,10 +43,22 @@ impl Client {
         if self.is_caught_up && !self.links.are_relays_busy() {
             self.recheck_next_topic(now);
             self.replace_audits(now);
-            for topic in self.links.update_cut_homes(self.subscriptions.iter_subscribed(), now) {
-                for auditor in Vec::from_iter(self.links.iter_auditors()) {
-                    self.schedule_audits(auditor, topic, now);
-                }
+            self.recheck_cut_homes(now);
+        }
+    }
+
+    /// Audits a topic when one of its homes is cut, and repeatedly while another bridges the cut.
+    fn recheck_cut_homes(&mut self, now: Time) {
+        let mut topics = self.links.update_cut_homes(self.subscriptions.iter_subscribed(), now);
+        if now >= self.recheck.bridge_time {
+            topics.extend(
+                self.subscriptions.iter_subscribed().filter(|it| self.links.is_bridged(*it)),
+            );
+            self.recheck.bridge_time = now + scale_interval(BRIDGE_AUDIT_INTERVAL, topics.len());
+        }
+        for topic in topics {
+            for auditor in Vec::from_iter(self.links.iter_auditors()) {
+                self.schedule_audits(auditor, topic, now);
             }
         }
     }
@@ -72,8 +88,8 @@ impl Client {
         if now < recheck.audit_deadline || self.links.directory().relays.len() < 2 {
             return;
         }
-        let topic_count = self.subscriptions.iter_subscribed().count() as u32;
-        recheck.audit_deadline = now + AUDIT_TIMEOUT.max(MIN_INTERVAL_PER_TOPIC * topic_count);
+        let topic_count = self.subscriptions.iter_subscribed().count();
+        recheck.audit_deadline = now + scale_interval(AUDIT_TIMEOUT, topic_count);
         for topic in self.subscriptions.iter_subscribed() {
             let has_choice = self.links.list_reachable_homes(edge.connection, topic).len() > 1;
             for class in SYNCED_CLASSES {
@@ -86,4 +102,8 @@ impl Client {
             edge.reconciler.schedule_rounds(topic, &SYNCED_CLASSES, UploadPolicy::Confirm, now);
         }
     }
+}
+
+fn scale_interval(interval: Duration, topic_count: usize) -> Duration {
+    interval.max(MIN_INTERVAL_PER_TOPIC * topic_count as u32)
 }

@@ -71,6 +71,16 @@ impl Links {
         self.cut_homes.relays.contains(relay)
     }
 
+    /// Returns whether two homes of `topic` have no link and both reach the third. That one can keep
+    /// the events of each from the other, and nothing would report it.
+    pub fn is_bridged(&self, topic: Topic) -> bool {
+        !self.cut_homes.relays.is_empty() && {
+            let homes = self.list_homes(topic);
+            homes.iter().any(|home| self.is_cut_home(home))
+                && homes.iter().any(|home| self.iter_reported_relays().all(|relay| relay != home))
+        }
+    }
+
     /// Derives the [`CutHomes`] if that is due, and returns those of `topics` that have a new one.
     pub fn update_cut_homes(
         &mut self,
