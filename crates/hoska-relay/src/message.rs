@@ -11,7 +11,7 @@ use hoska_wire::{Class, Envelope, EventId, RelayId, SignedDirectory, Topic, Wrap
 use crate::endpoint::{ConnectionKey, Time};
 use crate::protocol::{PeerFrame, PeerRequestId, PullRequest, ReplicationFrame};
 use crate::store::ScrubCursor;
-use crate::topology::{PartitionSet, Substitutes, Topology};
+use crate::topology::{ActiveStandIns, PartitionSet, Topology};
 
 /// A device's connection.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -160,7 +160,7 @@ pub(crate) enum HolderInput {
     Replication(Peer, ReplicationFrame),
     LinkUp(Peer),
     LinkDown(RelayId),
-    Substitutes(Substitutes),
+    ActiveStandIns(ActiveStandIns),
     Topology(Arc<Topology>),
     /// A reader found records that fail their checksums.
     Damaged(Vec<(Topic, EventId)>),

@@ -81,7 +81,7 @@ pub(crate) fn iter_partitions() -> impl Iterator<Item = Partition> {
 }
 
 /// For each stand-in, the partitions in which it answers queries because no home is reachable.
-pub(crate) type Substitutes = BTreeMap<RelayId, PartitionSet>;
+pub(crate) type ActiveStandIns = BTreeMap<RelayId, PartitionSet>;
 
 /// A set of partitions, one bit each.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

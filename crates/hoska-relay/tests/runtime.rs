@@ -6,12 +6,11 @@ mod support;
 
 use std::fs;
 use std::io::ErrorKind;
-use std::os::unix::fs::PermissionsExt;
 
 use bytes::Bytes;
+use hoska_relay::ServeError;
 use hoska_relay::admin::{self, AdminError};
-use hoska_relay::provision::{Operator, ProvisionError, RelaySpec};
-use hoska_relay::{RelayConfig, ServeError};
+use hoska_relay::provision::Operator;
 use hoska_wire::frame::{DeviceFrame, Holder, Refusal, RelayFrame, Subscription, SubscriptionMode};
 use hoska_wire::query::Query;
 use hoska_wire::{Class, Envelope, Topic};
@@ -47,20 +46,15 @@ impl Cluster {
     async fn connect_subscriber(&self, index: usize, topic: Topic) -> Client {
         let (mut client, wrap_hint) = (self.connect(index).await, WRAP_HINT);
         let subscriptions = vec![Subscription { handle: 300, topic, wrap_hint }];
+        let (mode, holder, query) =
+            (SubscriptionMode::Deliver, Holder::Any, Query::Compare(Vec::new()));
+        client.send_frame(&DeviceFrame::Subscribe { mode, subscriptions }).await;
         client
-            .send(&DeviceFrame::Subscribe { mode: SubscriptionMode::Deliver, subscriptions })
+            .send_frame(&DeviceFrame::Query { request_id: 0, topic, wrap_hint, holder, query })
             .await;
-        let query = Query::Compare(Vec::new());
         client
-            .send(&DeviceFrame::Query {
-                request_id: 0,
-                topic,
-                wrap_hint,
-                holder: Holder::Any,
-                query,
-            })
+            .wait_for_frame(|frame| matches!(frame, RelayFrame::Answer { .. }).then_some(()))
             .await;
-        client.wait_for(|frame| matches!(frame, RelayFrame::Answer { .. }).then_some(())).await;
         client
     }
 
@@ -70,9 +64,9 @@ impl Cluster {
         let batch = envelopes.iter().map(|envelope| envelope.bytes().clone()).collect();
         let (publish, mut relays) =
             (DeviceFrame::Publish { request_id: 1, envelopes: batch }, Vec::new());
-        client.send(&publish).await;
+        client.send_frame(&publish).await;
         while relays.len() < 2 {
-            match client.wait_for(Some).await {
+            match client.wait_for_frame(Some).await {
                 RelayFrame::Receipt { receipt, .. } if !relays.contains(&receipt.relay) => {
                     assert_eq!(receipt.verify(&list_ids(envelopes)), Ok(()));
                     relays.push(receipt.relay);
@@ -81,7 +75,7 @@ impl Cluster {
                     refusal: Refusal::Unavailable { .. } | Refusal::Overloaded { .. },
                     ..
                 } => {
-                    client.send(&publish).await;
+                    client.send_frame(&publish).await;
                 }
                 frame => assert!(!matches!(frame, RelayFrame::Refused { .. }), "{frame:?}"),
             }
@@ -113,7 +107,7 @@ async fn events_larger_than_socket_buffers_reach_subscribers_at_every_relay() {
                 RelayFrame::Deliver { handle: 300, envelope } => Some(envelope),
                 _ => None,
             };
-            previous = subscriber.wait_for(select).await.expand(&previous).unwrap();
+            previous = subscriber.wait_for_frame(select).await.expand(&previous).unwrap();
             assert_eq!(previous, event.trim_wraps(WRAP_HINT));
         }
     }
@@ -127,11 +121,11 @@ async fn relay_closes_connections_on_shutdown_and_catches_up_from_an_empty_disk(
     let mut client = cluster.connect_subscriber(2, group.topic).await;
     cluster.relays.pop().unwrap().stop().await.unwrap();
     client
-        .wait_for(|frame| {
+        .wait_for_frame(|frame| {
             matches!(frame, RelayFrame::Close(Refusal::Unavailable { .. })).then_some(())
         })
         .await;
-    assert_eq!(client.receive().await, None);
+    assert_eq!(client.receive_frame().await, None);
 
     cluster.save(0, &group.create_messages(3000)).await;
     let config = load_config(&cluster.operator, 2);
@@ -150,18 +144,16 @@ async fn published_revocation_reaches_every_relay() {
     let (revoked, relays) =
         (cluster.operator.issue_credential(), cluster.operator.directory().relays.clone());
     let mut client = Client::connect(&revoked, &relays[2]).await;
-    assert_eq!(client.receive().await, Some(RelayFrame::Welcome));
+    assert_eq!(client.receive_frame().await, Some(RelayFrame::Welcome));
     // As if the relays were on other machines, where the operator does not update their files.
-    cluster
-        .operator
-        .list_relays()
-        .iter()
-        .for_each(|relay| fs::remove_file(&relay.config_file).unwrap());
+    for relay in cluster.operator.list_relays() {
+        fs::remove_file(relay.config_file).unwrap();
+    }
     cluster.operator.revoke_credential(revoked.credential.key.public_key()).unwrap();
     let network = cluster.operator.get_network();
     assert_eq!(admin::publish_directory(&network, &relays[0]).await.unwrap().directory_version, 2);
     client
-        .wait_for(|frame| (frame == RelayFrame::Close(Refusal::Unauthorized)).then_some(()))
+        .wait_for_frame(|frame| (frame == RelayFrame::Close(Refusal::Unauthorized)).then_some(()))
         .await;
     wait_for_status(&network, &relays[1], |status| status.directory_version == 2).await;
     assert!(matches!(
@@ -220,41 +212,4 @@ async fn second_relay_on_one_store_is_refused() {
         "{error}"
     );
     cluster.stop().await;
-}
-
-#[test]
-fn provisioning_protects_keys_and_refuses_harmful_changes() {
-    let root = tempfile::tempdir().unwrap();
-    let mut operator = create_network(root.path(), 2);
-    for path in [
-        root.path().join("operator.key"),
-        operator.get_network_file(),
-        load_config(&operator, 0).key_file,
-    ] {
-        assert_eq!(fs::metadata(path).unwrap().permissions().mode() & 0o777, 0o600);
-    }
-    let relay = operator.directory().relays[0].clone();
-    assert!(matches!(Operator::create(root.path(), &[]), Err(ProvisionError::AlreadyExists(_))));
-    assert!(matches!(operator.drain_relay(relay.id), Err(ProvisionError::TooFewRelays)));
-    let mut add = |address: &str| operator.add_relays(&[RelaySpec::new(address)]);
-    assert!(matches!(add(&relay.address), Err(ProvisionError::DuplicateAddress(_))));
-    assert!(matches!(add("relay.example"), Err(ProvisionError::InvalidAddress(_))));
-    assert_eq!(Operator::open(root.path()).unwrap().directory().version, 1);
-}
-
-#[test]
-fn configuration_error_names_the_field() {
-    let root = tempfile::tempdir().unwrap();
-    let path = create_network(root.path(), 1).list_relays()[0].config_file.clone();
-    fs::write(
-        &path,
-        fs::read_to_string(&path).unwrap().replace("max_connections", "max_conections"),
-    )
-    .unwrap();
-    assert!(
-        RelayConfig::load(&path)
-            .unwrap_err()
-            .to_string()
-            .contains("unknown field `max_conections`")
-    );
 }

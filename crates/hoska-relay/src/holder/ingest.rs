@@ -72,13 +72,13 @@ impl Holder {
             Ok(parsed) => parsed,
             Err(refusal) => return self.respond_to_publish(request, Err(refusal)),
         };
-        let partitions = self.substitutes.get(&self.context.id);
-        let is_substitute = partitions.is_some_and(|set| set.contains(get_partition(&topic)));
+        let partitions = self.active_stand_ins.get(&self.context.id);
+        let is_active_stand_in = partitions.is_some_and(|set| set.contains(get_partition(&topic)));
         self.ingest.ready.push_back(Publish {
             // The edge may have named another topic than that of the events.
             request: PeerRequest { topic, ..request },
             ids: Receipt::list_covered_ids(&envelopes),
-            is_backfill: is_substitute && envelopes.len() >= MIN_BACKFILL_COUNT,
+            is_backfill: is_active_stand_in && envelopes.len() >= MIN_BACKFILL_COUNT,
             unstaged: envelopes.into(),
             cost,
             expires_at: now + PARK_TIMEOUT,

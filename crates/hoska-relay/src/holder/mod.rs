@@ -36,7 +36,7 @@ use crate::message::{HolderInput, Message, Peer, RouterInput};
 use crate::protocol::{PeerFrame, ReplicationFrame};
 use crate::storage::{Result, StorageError};
 use crate::store::{Store, StoreWriter};
-use crate::topology::{Substitutes, Topology};
+use crate::topology::{ActiveStandIns, Topology};
 
 /// The period of anti-entropy, scrubbing and the check for free space.
 const MAINTENANCE_INTERVAL: Duration = Duration::from_secs(1);
@@ -48,7 +48,7 @@ pub(crate) struct Holder {
     writer: StoreWriter,
     /// The other relays that have a link.
     peers: BTreeMap<RelayId, Offers>,
-    substitutes: Substitutes,
+    active_stand_ins: ActiveStandIns,
     ingest: Ingest,
     accepted: AcceptedOffers,
     pulls: Pulls,
@@ -82,7 +82,7 @@ impl Holder {
             retention: Retention::new(writer.time(), now),
             writer,
             peers: BTreeMap::new(),
-            substitutes: Substitutes::new(),
+            active_stand_ins: ActiveStandIns::new(),
             ingest: Ingest::default(),
             accepted: AcceptedOffers::default(),
             pulls: Pulls::default(),
@@ -111,7 +111,9 @@ impl Holder {
             }
             HolderInput::LinkUp(peer) => self.add_peer(peer, now)?,
             HolderInput::LinkDown(id) => self.remove_peer(id, now)?,
-            HolderInput::Substitutes(substitutes) => self.set_substitutes(substitutes)?,
+            HolderInput::ActiveStandIns(active_stand_ins) => {
+                self.set_active_stand_ins(active_stand_ins)?
+            }
             HolderInput::Topology(topology) => self.set_topology(topology, now)?,
             HolderInput::Damaged(events) => self.record_damage(events)?,
             HolderInput::Scrubbed(cursor) => self.finish_scrub(cursor)?,

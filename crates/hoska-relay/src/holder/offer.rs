@@ -15,7 +15,7 @@ use crate::message::Peer;
 use crate::protocol::{Lane, OfferItem, PeerFrame, ReplicationFrame, ScanProgress};
 use crate::storage::Result;
 use crate::store::{Bucket, FIRST_TOPIC, TopicCursor};
-use crate::topology::{Substitutes, iter_partitions};
+use crate::topology::{ActiveStandIns, iter_partitions};
 
 pub(super) const MAX_OFFER_ITEMS: usize = 1024;
 /// A peer that falls further behind gets a new scan, which needs no memory.
@@ -108,8 +108,11 @@ impl Offers {
 impl Holder {
     pub(super) fn queue_change(&mut self, change: Change, position: u64) {
         let partition = get_partition(&change.topic);
-        let substitutes = self.substitutes.iter().filter(|(_, set)| set.contains(partition));
-        for id in self.topology.get_homes(partition).iter().chain(substitutes.map(|(id, _)| id)) {
+        let active_stand_ins =
+            self.active_stand_ins.iter().filter(|(_, set)| set.contains(partition));
+        for id in
+            self.topology.get_homes(partition).iter().chain(active_stand_ins.map(|(id, _)| id))
+        {
             if let Some(offers) = self.peers.get_mut(id) {
                 merge_change(&mut offers.changes, change, position);
             }
@@ -118,10 +121,10 @@ impl Holder {
 
     /// Offers each stand-in the topics of the partitions that it has gained. A new scan would also
     /// cover every topic that it is home to.
-    pub(super) fn set_substitutes(&mut self, substitutes: Substitutes) -> Result<()> {
-        for (id, partitions) in &substitutes {
+    pub(super) fn set_active_stand_ins(&mut self, active_stand_ins: ActiveStandIns) -> Result<()> {
+        for (id, partitions) in &active_stand_ins {
             let Some(offers) = self.peers.get_mut(id) else { continue };
-            let previous = self.substitutes.get(id).copied().unwrap_or_default();
+            let previous = self.active_stand_ins.get(id).copied().unwrap_or_default();
             let is_gained = |&partition: &Partition| {
                 partitions.contains(partition)
                     && !previous.contains(partition)
@@ -134,7 +137,7 @@ impl Holder {
                 offers.add_topics(topics.into_iter().map(|(topic, _)| topic));
             }
         }
-        self.substitutes = substitutes;
+        self.active_stand_ins = active_stand_ins;
         self.offer_changes()
     }
 
@@ -189,12 +192,13 @@ impl Holder {
         id: &RelayId,
         mut cursor: TopicCursor,
     ) -> Result<(Vec<OfferItem>, TopicCursor)> {
-        let substituted = self.substitutes.get(id).copied().unwrap_or_default();
+        let stand_in_partitions = self.active_stand_ins.get(id).copied().unwrap_or_default();
         let mut items = Vec::new();
         while let (partition @ ..PARTITION_COUNT, _) = cursor
             && items.len() < MAX_OFFER_ITEMS
         {
-            let is_holder = self.topology.is_home(id, partition) || substituted.contains(partition);
+            let is_holder =
+                self.topology.is_home(id, partition) || stand_in_partitions.contains(partition);
             if !is_holder || !self.progress.has_events(partition) {
                 cursor = (partition + 1, FIRST_TOPIC);
                 continue;

@@ -11,6 +11,8 @@
 
 mod credentials;
 mod relay;
+#[cfg(test)]
+mod tests;
 
 use std::fs::File;
 use std::ops::RangeInclusive;

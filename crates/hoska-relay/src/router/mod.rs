@@ -12,9 +12,13 @@ mod outages;
 mod probe;
 mod publish;
 mod query;
+mod recent_map;
+mod reports;
+mod resync;
 mod root_cache;
 mod routes;
 mod serving;
+mod subscriptions;
 mod under_replication;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -26,10 +30,10 @@ use hoska_wire::{RelayId, SignedDirectory};
 
 use self::delivery::Deliveries;
 use self::link::Link;
-use self::outages::Outages;
 use self::probe::Probes;
 use self::publish::Publishes;
 use self::query::PendingQuery;
+use self::reports::Reports;
 use self::root_cache::RootCache;
 use self::routes::Route;
 use self::serving::Serving;
@@ -41,10 +45,10 @@ use crate::endpoint::{
 };
 use crate::message::{HolderInput, Message, Peer, PeerRequest, RouterInput, ShardInput};
 use crate::protocol::{HolderState, PeerFrame, PeerRequestId};
-use crate::topology::{Substitutes, Topology, iter_partitions};
+use crate::topology::{Topology, iter_partitions};
 
 /// For this long after a start, a missing link is more likely late than failed.
-const STARTUP_GRACE: Duration = Duration::from_millis(1500);
+const STARTUP_GRACE_PERIOD: Duration = Duration::from_millis(1500);
 
 pub(crate) struct Router {
     context: Arc<Context>,
@@ -61,19 +65,13 @@ pub(crate) struct Router {
     next_push: Time,
     /// The frames that this relay has sent to itself.
     local_frames: VecDeque<PeerFrame>,
-    /// What this relay advertises.
+    /// The state of this relay as a holder.
     state: HolderState,
     /// What peers were last told: `state`, without the partitions of which no other home is heard.
     advertised_state: HolderState,
     routes: Vec<Route>,
     are_routes_stale: bool,
-    outages: Outages,
-    /// What devices have been told.
-    unreachable_relays: Vec<RelayId>,
-    /// When `state.degraded` next follows `unreachable_relays`.
-    degradation_time: Option<Time>,
-    /// What the holder has been told.
-    substitutes: Substitutes,
+    reports: Reports,
     deliveries: Deliveries,
     under_replication: UnderReplication,
     publishes: Publishes,
@@ -85,6 +83,7 @@ pub(crate) struct Router {
     started_at: Time,
     is_starting: bool,
     next_tick: Time,
+    next_isolation_resync: Time,
     next_dial: Time,
     next_introduction: Time,
     is_shutting_down: bool,
@@ -107,12 +106,9 @@ impl Router {
             local_frames: VecDeque::new(),
             state: HolderState { is_available: true, ..HolderState::default() },
             advertised_state: HolderState { is_available: true, ..HolderState::default() },
-            routes: routes::create_routes(),
+            routes: iter_partitions().map(|_| Route::default()).collect(),
             are_routes_stale: true,
-            outages: Outages::default(),
-            unreachable_relays: Vec::new(),
-            degradation_time: None,
-            substitutes: Substitutes::new(),
+            reports: Reports::default(),
             deliveries: Deliveries::default(),
             under_replication: UnderReplication::default(),
             publishes: Publishes::default(),
@@ -123,6 +119,7 @@ impl Router {
             started_at: now,
             is_starting: true,
             next_tick: now,
+            next_isolation_resync: now,
             next_dial: now,
             next_introduction: now + link::INTRODUCTION_INTERVAL,
             is_shutting_down: false,
@@ -142,12 +139,12 @@ impl Router {
     }
 
     fn send_to_shard(&mut self, shard: usize, input: ShardInput) {
-        self.probes.note_shard_work(shard);
+        self.probes.record_shard_input(shard);
         self.messages.push(Message::Shard(shard, input));
     }
 
     fn send_to_holder(&mut self, input: HolderInput) {
-        self.probes.note_holder_work();
+        self.probes.record_holder_input();
         self.messages.push(Message::Holder(input));
     }
 
@@ -185,7 +182,7 @@ impl Router {
                 self.handle_answer(peer, request_id, result, now);
             }
             PeerFrame::Push { topic, events } => self.handle_push(peer, topic, events, now),
-            PeerFrame::Changed(topic) => self.handle_change(peer, topic),
+            PeerFrame::Changed(topic) => self.handle_topic_change(peer, topic),
             PeerFrame::PushBroadcast { topic, payload } => {
                 self.fan_out_broadcast(topic, payload, now)
             }
@@ -218,20 +215,6 @@ impl Router {
         self.messages.push(Message::Topology(topology));
         self.are_routes_stale = true;
     }
-
-    fn set_state(&mut self, state: HolderState) {
-        if std::mem::replace(&mut self.state, state) != state {
-            self.are_routes_stale = true;
-        }
-    }
-
-    fn advertise_state(&mut self) {
-        let complete = iter_partitions().filter(|it| self.is_complete(*it)).collect();
-        let state = HolderState { complete, ..self.state };
-        if std::mem::replace(&mut self.advertised_state, state) != state {
-            self.send_to_links(PeerFrame::State(state));
-        }
-    }
 }
 
 impl Endpoint for Router {
@@ -244,7 +227,8 @@ impl Endpoint for Router {
             RouterInput::Publish(publish) => self.start_publish(publish, now),
             RouterInput::Query(query) => self.start_query(query, now),
             RouterInput::Broadcast { topic, payload } => {
-                self.send_to_all(self.get_holders(&topic), PeerFrame::Broadcast { topic, payload });
+                let holders = Vec::from_iter(self.get_route(&topic).iter_peers());
+                self.send_to_all(holders, PeerFrame::Broadcast { topic, payload });
             }
             RouterInput::ShardProbed { shard, write_lag } => {
                 self.finish_shard_probe(shard, write_lag, now);
@@ -295,7 +279,7 @@ impl Endpoint for Router {
             return;
         }
         self.next_tick = now + TICK_INTERVAL;
-        if self.is_starting && now >= self.started_at + STARTUP_GRACE {
+        if self.is_starting && now >= self.started_at + STARTUP_GRACE_PERIOD {
             (self.is_starting, self.are_routes_stale) = (false, true);
         }
         self.maintain_links(now);
@@ -305,7 +289,8 @@ impl Endpoint for Router {
         self.finish_step(now);
         self.report_unreachable_relays(now);
         self.update_degradation(now);
-        self.expire_deliveries(now);
+        self.deliveries.remove_expired(now);
+        self.resync_isolated_topics(now);
         self.advance_publishes(now);
         self.advance_queries(now);
         self.finish_step(now);

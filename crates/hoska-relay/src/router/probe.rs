@@ -54,11 +54,11 @@ impl Probes {
         Self { shards: vec![ShardProbe::default(); shard_count], holder: Probe::default() }
     }
 
-    pub fn note_shard_work(&mut self, shard: usize) {
+    pub fn record_shard_input(&mut self, shard: usize) {
         self.shards[shard].probe.has_work = true;
     }
 
-    pub fn note_holder_work(&mut self) {
+    pub fn record_holder_input(&mut self) {
         self.holder.has_work = true;
     }
 

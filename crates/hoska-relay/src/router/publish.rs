@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use hoska_wire::Class;
 use hoska_wire::frame::{Receipt, Refusal, RelayFrame};
-use hoska_wire::placement::{SAVED_RECEIPT_COUNT, get_partition};
+use hoska_wire::placement::{HOME_COUNT, SAVED_RECEIPT_COUNT, get_partition};
 
 use super::Router;
 use super::admission::{Admission, EDGE_CAPACITY};
@@ -46,12 +46,18 @@ impl Publishes {
     }
 }
 
+impl Attempt {
+    fn has_receipt(&self) -> bool {
+        self.result == Some(Ok(()))
+    }
+}
+
 impl PendingPublish {
     fn count_receipts(&self) -> usize {
-        self.attempts.iter().filter(|attempt| attempt.result == Some(Ok(()))).count()
+        self.attempts.iter().filter(|attempt| attempt.has_receipt()).count()
     }
 
-    fn has_asked(&self, peer: Peer) -> bool {
+    fn has_tried(&self, peer: Peer) -> bool {
         // A relay that has reconnected is asked again, unless it has answered.
         self.attempts.iter().any(|attempt| {
             attempt.peer == peer || (attempt.peer.id == peer.id && attempt.result.is_some())
@@ -77,7 +83,7 @@ impl Router {
             return self.respond_to_publish(&request, frame, request.cost);
         }
         let request_id = self.allocate_request_id();
-        let attempts = Vec::with_capacity(3);
+        let attempts = Vec::with_capacity(HOME_COUNT);
         let publish = PendingPublish { request, started_at: now, attempts, has_outcome: false };
         self.advance_publish(request_id, publish, now);
     }
@@ -100,24 +106,25 @@ impl Router {
         now: Time,
     ) {
         let Some(mut publish) = self.publishes.pending.remove(&request_id) else { return };
-        let is_open =
-            |attempt: &&mut Attempt| attempt.peer == peer && attempt.result != Some(Ok(()));
+        let is_open = |attempt: &&mut Attempt| attempt.peer == peer && !attempt.has_receipt();
         if let Some(attempt) = publish.attempts.iter_mut().find(is_open) {
             attempt.result = Some(result.clone().map(drop));
             if let Ok(receipt) = result {
-                let is_saved =
-                    !publish.has_outcome && publish.count_receipts() >= SAVED_RECEIPT_COUNT;
-                let mut released_cost = 0;
-                if is_saved {
-                    let latency = (now - publish.started_at).as_secs_f64();
-                    self.context.metrics.acknowledgment_seconds.observe(latency);
-                    released_cost = self.record_outcome(&mut publish);
-                }
-                let frame = RelayFrame::Receipt { request_id: publish.request.request_id, receipt };
-                self.respond_to_publish(&publish.request, frame, released_cost);
+                self.forward_receipt(&mut publish, receipt, now);
             }
         }
         self.advance_publish(request_id, publish, now);
+    }
+
+    fn forward_receipt(&mut self, publish: &mut PendingPublish, receipt: Receipt, now: Time) {
+        let mut released_cost = 0;
+        if !publish.has_outcome && publish.count_receipts() >= SAVED_RECEIPT_COUNT {
+            let latency = now - publish.started_at;
+            self.context.metrics.acknowledgment_seconds.observe(latency.as_secs_f64());
+            released_cost = self.record_outcome(publish);
+        }
+        let frame = RelayFrame::Receipt { request_id: publish.request.request_id, receipt };
+        self.respond_to_publish(&publish.request, frame, released_cost);
     }
 
     pub(super) fn advance_publishes(&mut self, now: Time) {
@@ -136,7 +143,7 @@ impl Router {
         let is_expired = now >= publish.started_at + PUBLISH_TIMEOUT;
         if !publish.has_outcome {
             if !is_expired {
-                self.ask_holders(request_id, &mut publish, now);
+                self.forward_publish(request_id, &mut publish, now);
             }
             if is_expired || self.cannot_be_saved(&publish, now) {
                 let (relay, refusal) = match publish.iter_refusals().next() {
@@ -157,10 +164,15 @@ impl Router {
         }
     }
 
-    fn ask_holders(&mut self, request_id: PeerRequestId, publish: &mut PendingPublish, now: Time) {
+    fn forward_publish(
+        &mut self,
+        request_id: PeerRequestId,
+        publish: &mut PendingPublish,
+        now: Time,
+    ) {
         let DevicePublish { topic, class, .. } = publish.request;
         let holders = self.get_route(&topic).holders().iter().map(|holder| holder.peer);
-        let mut peers: Vec<Peer> = holders.filter(|peer| !publish.has_asked(*peer)).collect();
+        let mut peers: Vec<Peer> = holders.filter(|peer| !publish.has_tried(*peer)).collect();
         // A refusal counts as an answer: stand-ins must not spread an overload or absorb the
         // events that full homes refuse.
         let is_responsive = |attempt: &&Attempt| {
@@ -170,7 +182,7 @@ impl Router {
         let responsive_count = peers.iter().filter(|peer| self.is_responsive(**peer)).count()
             + publish.attempts.iter().filter(is_responsive).count();
         if responsive_count < SAVED_RECEIPT_COUNT {
-            let is_new = |peer: &Peer| !publish.has_asked(*peer) && !peers.contains(peer);
+            let is_new = |peer: &Peer| !publish.has_tried(*peer) && !peers.contains(peer);
             let stand_ins = self.iter_stand_ins(get_partition(&topic)).filter(is_new);
             let stand_ins: Vec<Peer> =
                 stand_ins.take(SAVED_RECEIPT_COUNT - responsive_count).collect();
@@ -194,21 +206,20 @@ impl Router {
         let is_waiting =
             |attempt: &&Attempt| attempt.result.is_none() && self.is_responsive(attempt.peer);
         let waiting_count = publish.attempts.iter().filter(is_waiting).count();
-        if publish.iter_refusals().next().is_some() {
-            let possible_count = publish.count_receipts() + waiting_count;
-            // A holder that lacks a dependency fetches it from one that has not refused. A single
-            // silent holder must not delay the refusal, which the device can act on.
-            let can_fetch = (publish.count_receipts() > 0
-                || publish.iter_refusals().count() <= waiting_count)
-                && now < publish.started_at + STAND_IN_TIMEOUT;
-            let is_fetching = |(_, refusal): &(Peer, &Refusal)| {
-                matches!(refusal, Refusal::MissingDependencies(_)) && can_fetch
-            };
-            possible_count + publish.iter_refusals().filter(is_fetching).count()
-                < SAVED_RECEIPT_COUNT
-        } else {
-            waiting_count == 0 && !self.is_starting
+        let (receipt_count, refusal_count) =
+            (publish.count_receipts(), publish.iter_refusals().count());
+        if refusal_count == 0 {
+            return waiting_count == 0 && !self.is_starting;
         }
+        // A holder that lacks a dependency fetches it from one that has not refused. A single
+        // silent holder must not delay the refusal, which the device can act on.
+        let can_fetch = (receipt_count > 0 || refusal_count <= waiting_count)
+            && now < publish.started_at + STAND_IN_TIMEOUT;
+        let is_fetching = |(_, refusal): &(Peer, &Refusal)| {
+            can_fetch && matches!(refusal, Refusal::MissingDependencies(_))
+        };
+        let fetching_count = publish.iter_refusals().filter(is_fetching).count();
+        receipt_count + waiting_count + fetching_count < SAVED_RECEIPT_COUNT
     }
 
     /// Releases what `publish` holds, and returns its cost.

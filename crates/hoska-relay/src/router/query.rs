@@ -20,10 +20,10 @@ const QUERY_TIMEOUT: Duration = Duration::from_secs(4);
 pub(super) struct PendingQuery {
     request: DeviceQuery,
     started_at: Time,
-    last_asked_at: Time,
-    asked: Vec<Peer>,
-    /// The holders that have been asked and may still answer.
-    waiting: Vec<Peer>,
+    forwarded_at: Time,
+    tried_holders: Vec<Peer>,
+    /// Those of them that may still answer.
+    pending_holders: Vec<Peer>,
     last_refusal: Option<(RelayId, Refusal)>,
 }
 
@@ -33,9 +33,9 @@ impl Router {
         let query = PendingQuery {
             request,
             started_at: now,
-            last_asked_at: now,
-            asked: Vec::new(),
-            waiting: Vec::new(),
+            forwarded_at: now,
+            tried_holders: Vec::new(),
+            pending_holders: Vec::new(),
             last_refusal: None,
         };
         self.advance_query(request_id, query, now);
@@ -50,22 +50,14 @@ impl Router {
     ) {
         let Some(mut query) = self.queries.remove(&request_id) else { return };
         match result {
-            _ if !query.waiting.contains(&peer) => {}
-            Ok(HolderAnswer { is_complete, horizon, answer }) => {
-                self.root_cache.record_answer(&query.request, peer, &answer, now);
-                let request_id = query.request.request_id;
-                let frame = RelayFrame::Answer {
-                    request_id,
-                    holder: peer.id,
-                    is_complete: is_complete
-                        && !self.get_route(&query.request.topic).depends_on_one_home(),
-                    horizon,
-                    answer,
-                };
-                return self.respond_to_query(&query.request, frame);
+            _ if !query.pending_holders.contains(&peer) => {}
+            Ok(mut answer) => {
+                self.root_cache.record_answer(&query.request, peer, &answer.answer, now);
+                answer.is_complete &= !self.get_route(&query.request.topic).depends_on_one_home();
+                return self.respond_to_query(&query.request, peer.id, Ok(answer));
             }
             Err(refusal) => {
-                query.waiting.retain(|waiting| *waiting != peer);
+                query.pending_holders.retain(|holder| *holder != peer);
                 query.last_refusal = Some((peer.id, refusal));
             }
         }
@@ -80,47 +72,48 @@ impl Router {
     }
 
     fn advance_query(&mut self, request_id: PeerRequestId, mut query: PendingQuery, now: Time) {
-        query.waiting.retain(|peer| self.is_responsive(*peer));
+        query.pending_holders.retain(|peer| self.is_responsive(*peer));
         let is_expired = now >= query.started_at + QUERY_TIMEOUT;
         // A slow page suggests congestion, which a second copy would add to.
         let is_page = matches!(query.request.query, Query::Read { .. } | Query::Fetch { .. });
-        let is_slow = query.waiting.iter().all(|peer| self.is_suspect(*peer, now))
-            || now >= query.last_asked_at + RETRY_TIMEOUT;
-        let needs_holder = query.waiting.is_empty() || (is_slow && !is_page);
+        let is_slow = query.pending_holders.iter().all(|peer| self.is_suspect(*peer, now))
+            || now >= query.forwarded_at + RETRY_TIMEOUT;
+        let needs_holder = query.pending_holders.is_empty() || (is_slow && !is_page);
         if !is_expired
             && needs_holder
             && let Some(peer) = self.choose_holder(&query, now)
         {
             if let Some(answer) = self.root_cache.find_answer(&query.request, peer, now) {
                 // The next page comes from the holder, and tells whether that is complete.
-                let (request_id, holder) = (query.request.request_id, peer.id);
-                let frame = RelayFrame::Answer {
-                    request_id,
-                    holder,
-                    is_complete: true,
-                    horizon: 0,
-                    answer,
-                };
-                return self.respond_to_query(&query.request, frame);
+                let answer = HolderAnswer { is_complete: true, horizon: 0, answer };
+                return self.respond_to_query(&query.request, peer.id, Ok(answer));
             }
-            let DeviceQuery { client, topic, wrap_hint, .. } = query.request;
-            if let Query::Compare(_) = query.request.query {
-                self.deliveries.add_comparer(topic, client, peer, now);
-            }
-            query.asked.push(peer);
-            query.waiting.push(peer);
-            query.last_asked_at = now;
-            let query = query.request.query.clone();
-            self.send(peer, PeerFrame::Query { request_id, topic, wrap_hint, query });
+            self.forward_query(request_id, &mut query, peer, now);
         }
-        if is_expired || (query.waiting.is_empty() && !self.is_starting) {
+        if is_expired || (query.pending_holders.is_empty() && !self.is_starting) {
             let (relay, refusal) = query.last_refusal.unwrap_or((self.context.id, UNAVAILABLE));
-            let frame =
-                RelayFrame::Refused { request_id: query.request.request_id, relay, refusal };
-            self.respond_to_query(&query.request, frame);
+            self.respond_to_query(&query.request, relay, Err(refusal));
         } else {
             self.queries.insert(request_id, query);
         }
+    }
+
+    fn forward_query(
+        &mut self,
+        request_id: PeerRequestId,
+        query: &mut PendingQuery,
+        holder: Peer,
+        now: Time,
+    ) {
+        let DeviceQuery { client, topic, wrap_hint, .. } = query.request;
+        if let Query::Compare(_) = query.request.query {
+            self.deliveries.add_comparer(topic, client, holder, now);
+        }
+        query.tried_holders.push(holder);
+        query.pending_holders.push(holder);
+        query.forwarded_at = now;
+        let query = query.request.query.clone();
+        self.send(holder, PeerFrame::Query { request_id, topic, wrap_hint, query });
     }
 
     fn choose_holder(&self, query: &PendingQuery, now: Time) -> Option<Peer> {
@@ -129,35 +122,41 @@ impl Router {
             Holder::Any => None,
             Holder::Except(id) => Some(id),
             Holder::Exactly(id) => {
-                return self
-                    .find_peer(&id)
-                    .map(|(peer, _)| peer)
-                    .filter(|peer| query.asked.is_empty() && self.is_responsive(*peer));
+                let (peer, _) = self.find_peer(&id)?;
+                return (query.tried_holders.is_empty() && self.is_responsive(peer))
+                    .then_some(peer);
             }
         };
         let holders = self.get_route(&topic).holders();
         let is_candidate = |(_, holder): &(usize, &RouteHolder)| {
             Some(holder.peer.id) != excluded
                 && self.is_responsive(holder.peer)
-                && !query.asked.contains(&holder.peer)
+                && !query.tried_holders.contains(&holder.peer)
         };
         // Reading locally saves a hop. Otherwise connections are spread over the homes.
         let to_preference = |(index, holder): &(usize, &RouteHolder)| {
             let rotation = (index + client.connection.index as usize) % holders.len();
             let is_remote = holder.peer.link.is_some();
-            (
-                self.is_suspect(holder.peer, now),
-                holder.role,
-                !holder.lacks_link,
-                is_remote,
-                rotation,
-            )
+            let is_suspect = self.is_suspect(holder.peer, now);
+            (is_suspect, holder.role, !holder.lacks_link, is_remote, rotation)
         };
         let best = holders.iter().enumerate().filter(is_candidate).min_by_key(to_preference);
         best.map(|(_, holder)| holder.peer)
     }
 
-    fn respond_to_query(&mut self, request: &DeviceQuery, frame: RelayFrame) {
+    fn respond_to_query(
+        &mut self,
+        request: &DeviceQuery,
+        relay: RelayId,
+        result: Result<HolderAnswer, Refusal>,
+    ) {
+        let request_id = request.request_id;
+        let frame = match result {
+            Ok(HolderAnswer { is_complete, horizon, answer }) => {
+                RelayFrame::Answer { request_id, holder: relay, is_complete, horizon, answer }
+            }
+            Err(refusal) => RelayFrame::Refused { request_id, relay, refusal },
+        };
         let (connection, released_cost) = (request.client.connection, request.cost);
         let input = ShardInput::QueryResponse { connection, frame, released_cost };
         self.send_to_shard(request.client.shard, input);

@@ -67,7 +67,8 @@ impl RootCache {
             && let Answer::Read { envelopes, .. } = answer
             && let Some(bytes) = envelopes.expand().ok().and_then(|all| all.into_iter().next())
             && bytes.len() >= MIN_EVENT_LENGTH
-            && Envelope::parse(bytes.clone()).is_ok_and(|it| Topic::from(it.id()) == request.topic)
+            && Envelope::parse(bytes.clone())
+                .is_ok_and(|root| Topic::from(root.id()) == request.topic)
         {
             let entry = self.entries.entry(request.topic).or_insert_with(|| {
                 self.length += bytes.len();
@@ -84,7 +85,9 @@ impl RootCache {
     }
 
     pub fn remove_idle(&mut self, now: Time) {
-        for (_, entry) in self.entries.extract_if(.., |_, it| now > it.last_used + IDLE_TIMEOUT) {
+        for (_, entry) in
+            self.entries.extract_if(.., |_, entry| now > entry.last_used + IDLE_TIMEOUT)
+        {
             self.length -= entry.envelope.len();
         }
     }

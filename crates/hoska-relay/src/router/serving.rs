@@ -145,7 +145,8 @@ impl Router {
 
     pub(super) fn push_events(&mut self, envelopes: &[Envelope]) {
         for run in envelopes.chunk_by(|left, right| left.topic() == right.topic()) {
-            let (topic, mut events, mut length) = (run[0].topic(), Vec::new(), 0);
+            let topic = run[0].topic();
+            let (mut events, mut length) = (Vec::new(), 0);
             for (index, envelope) in run.iter().enumerate() {
                 events.push((envelope.id(), envelope.bytes().clone()));
                 length += envelope.bytes().len();

@@ -20,7 +20,7 @@ use hoska_wire::{Digest, Epoch, EventId, ShortId, Topic};
 
 pub(crate) use listing::{ExpiryFilter, Listing};
 pub(crate) use schema::{
-    Bucket, EventCursor, EventRow, FIRST_TOPIC, LAST_TOPIC, StoreTime, TopicCursor, to_cursor,
+    Bucket, EventCursor, EventRow, FIRST_TOPIC, LAST_TOPIC, StoreTime, TopicCursor, to_topic_cursor,
 };
 pub(crate) use scrub::ScrubCursor;
 pub(crate) use writer::StoreWriter;
@@ -48,7 +48,7 @@ impl Store {
     pub fn get_digest(&self, topic: Topic, bucket: Option<Bucket>) -> Result<Digest> {
         self.get_row(&match bucket {
             Some(bucket) => schema::encode_digest_key(&topic, bucket),
-            None => schema::encode_topic_key(to_cursor(topic)),
+            None => schema::encode_topic_key(to_topic_cursor(topic)),
         })
     }
 

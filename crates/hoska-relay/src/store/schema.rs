@@ -118,7 +118,7 @@ pub(crate) type TopicCursor = (Partition, Topic);
 pub(crate) const FIRST_TOPIC: Topic = Topic([0; 32]);
 pub(crate) const LAST_TOPIC: Topic = Topic([0xff; 32]);
 
-pub(crate) fn to_cursor(topic: Topic) -> TopicCursor {
+pub(crate) fn to_topic_cursor(topic: Topic) -> TopicCursor {
     (get_partition(&topic), topic)
 }
 

@@ -171,7 +171,7 @@ impl StoreWriter {
     ) -> Result<u64> {
         let mut digest = Digest::default();
         for key in [
-            schema::encode_topic_key(schema::to_cursor(topic)),
+            schema::encode_topic_key(schema::to_topic_cursor(topic)),
             schema::encode_digest_key(&topic, bucket),
         ] {
             digest = self.get_row(&key)?;

@@ -8,15 +8,16 @@ use hoska_wire::query::{Answer, Query};
 use hoska_wire::{Class, Credential, Topic};
 
 use crate::cluster::{Cluster, derive_key};
-use crate::device::span_class;
+use crate::device::{build_full_range, build_read};
 use crate::support::{Group, assemble};
 
 #[test]
 fn credential_of_another_operator_cannot_publish() {
     let mut cluster = Cluster::start(3);
-    let stranger = cluster.connect_with(0, &Credential::issue(&derive_key(99), derive_key(98)));
-    cluster.devices[stranger].publish(&Group::new(1).control_events);
-    cluster.run_for(1);
+    let stranger =
+        cluster.connect_with_credential(0, &Credential::issue(&derive_key(99), derive_key(98)));
+    cluster.devices[stranger].send_publish(&Group::new(1).control_events);
+    cluster.run_seconds(1);
     assert_eq!(cluster.devices[stranger].close_reason, Some(Refusal::Unauthorized));
     assert_eq!(cluster.get_status(0).event_count, 0);
 }
@@ -25,17 +26,18 @@ fn credential_of_another_operator_cannot_publish() {
 fn revocation_closes_connections_at_every_relay_and_survives_a_restart() {
     let mut cluster = Cluster::start(3);
     let credential = cluster.issue_credential(100);
-    let (revoked, other) = (cluster.connect_with(2, &credential), cluster.connect(2));
+    let (revoked, other) =
+        (cluster.connect_with_credential(2, &credential), cluster.connect_device(2));
     cluster.run_steps(2);
     cluster.publish_directory(0, |directory| {
         directory.revoked_credentials.push(credential.key.public_key())
     });
-    cluster.run_for(1);
+    cluster.run_seconds(1);
     assert_eq!(cluster.devices[revoked].close_reason, Some(Refusal::Unauthorized));
     assert!(cluster.is_connected(other));
     assert_eq!(cluster.devices[other].directory_count, 0, "a revocation is not sent to devices");
-    cluster.restart(2);
-    let again = cluster.connect_with(2, &credential);
+    cluster.restart_relay(2);
+    let again = cluster.connect_with_credential(2, &credential);
     cluster.run_steps(2);
     assert_eq!(cluster.devices[again].close_reason, Some(Refusal::Unauthorized));
 }
@@ -44,8 +46,8 @@ fn revocation_closes_connections_at_every_relay_and_survives_a_restart() {
 fn relay_that_is_not_in_the_directory_gets_no_link() {
     let mut cluster = Cluster::start(4);
     cluster.publish_directory(0, |directory| directory.relays.truncate(3));
-    cluster.run_for(1);
-    cluster.link(3, 0);
+    cluster.run_seconds(1);
+    cluster.open_link(3, 0);
     cluster.run_steps(3);
     let link_counts = [0, 3].map(|index| cluster.get_status(index).connected_relay_count);
     assert_eq!(link_counts, [2, 0]);
@@ -55,7 +57,7 @@ fn relay_that_is_not_in_the_directory_gets_no_link() {
 fn malformed_frames_close_only_their_connection() {
     let mut cluster = Cluster::start(3);
     for bytes in [&[0, 0, 1, 0xee][..], &[0xff, 0xff, 0xff], &[0, 0, 2, 3, 0]] {
-        let device = cluster.connect(0);
+        let device = cluster.connect_device(0);
         cluster.devices[device].output.extend_from_slice(bytes);
         cluster.run_steps(2);
         assert!(matches!(cluster.devices[device].close_reason, Some(Refusal::Invalid(_))));
@@ -67,23 +69,24 @@ fn malformed_frames_close_only_their_connection() {
 fn credential_over_its_rate_is_refused_on_any_connection_until_the_stated_delay_has_passed() {
     let publish_events_per_second = NonZeroU32::new(10).unwrap();
     let mut cluster =
-        Cluster::start_with(3, Limits { publish_events_per_second, ..Limits::default() });
+        Cluster::start_with_limits(3, Limits { publish_events_per_second, ..Limits::default() });
     let group = cluster.create_group(1);
-    cluster.run_for(1);
-    let (device, message) = (cluster.connect(0), [group.create_message()]);
-    cluster.devices[device].publish(&group.create_messages(50));
-    let request = cluster.devices[device].publish(&message);
+    cluster.run_seconds(1);
+    let (device, message) = (cluster.connect_device(0), [group.create_message()]);
+    cluster.devices[device].send_publish(&group.create_messages(50));
+    let request = cluster.devices[device].send_publish(&message);
     let refusal = cluster.wait_for_outcome(device, request).refusal.clone();
     assert_eq!(refusal, Some(Refusal::Overloaded { retry_after_ms: 3001 }));
     let credential = cluster.issue_credential(100);
-    let (same, other) = (cluster.connect(0), cluster.connect_with(0, &credential));
+    let (same, other) =
+        (cluster.connect_device(0), cluster.connect_with_credential(0, &credential));
     let receipt_counts = [same, other].map(|device| {
-        let request = cluster.devices[device].publish(&[group.create_message()]);
+        let request = cluster.devices[device].send_publish(&[group.create_message()]);
         cluster.wait_for_outcome(device, request).receipts.len()
     });
     assert_eq!(receipt_counts, [0, 3]);
-    cluster.run_for(3);
-    let request = cluster.devices[device].publish(&message);
+    cluster.run_seconds(3);
+    let request = cluster.devices[device].send_publish(&message);
     assert_eq!(cluster.wait_for_outcome(device, request).receipts.len(), 3);
 }
 
@@ -91,49 +94,47 @@ fn credential_over_its_rate_is_refused_on_any_connection_until_the_stated_delay_
 fn edge_with_a_full_queue_refuses_the_hot_group_but_not_other_groups_or_rotations() {
     let mut cluster = Cluster::start(3);
     let (mut hot_group, quiet_group) = (cluster.create_group(1), cluster.create_group(2));
-    let senders =
-        [1, 2, 3].map(|seed| cluster.connect_with(0, &cluster.issue_credential(100 + seed)));
+    let senders = [1, 2, 3]
+        .map(|seed| cluster.connect_with_credential(0, &cluster.issue_credential(100 + seed)));
     for _ in 0..1000 {
-        senders
-            .iter()
-            .for_each(|sender| _ = cluster.devices[*sender].publish(&[hot_group.create_message()]));
+        for sender in &senders {
+            cluster.devices[*sender].send_publish(&[hot_group.create_message()]);
+        }
     }
-    let device = cluster.connect(0);
-    cluster.devices[device].publish(&[quiet_group.create_message()]);
-    cluster.devices[device].publish(&[hot_group.rotate_key()]);
-    cluster.run_for(1);
+    let device = cluster.connect_device(0);
+    cluster.devices[device].send_publish(&[quiet_group.create_message()]);
+    cluster.devices[device].send_publish(&[hot_group.rotate_key()]);
+    cluster.run_seconds(1);
     assert!(cluster.devices[device].outcomes.iter().all(|outcome| outcome.receipts.len() == 3));
     let outcomes = senders.iter().flat_map(|sender| &cluster.devices[*sender].outcomes);
     let (saved, refused): (Vec<_>, Vec<_>) =
         outcomes.partition(|outcome| outcome.receipts.len() == 3);
     assert!(!refused.is_empty());
-    assert!(
-        refused.iter().all(|outcome| matches!(outcome.refusal, Some(Refusal::Overloaded { .. })))
-    );
+    assert!(refused.iter().all(|outcome| outcome.is_overloaded()));
     assert_eq!(cluster.get_status(1).event_count, 6 + saved.len() as u64);
 }
 
 #[test]
 fn connections_and_subscriptions_are_limited() {
     let limits = Limits { max_connections: 2, max_subscriptions: 1, ..Limits::default() };
-    let mut cluster = Cluster::start_with(3, limits);
-    let [greedy, modest, excess] = [0; 3].map(|edge| cluster.connect(edge));
+    let mut cluster = Cluster::start_with_limits(3, limits);
+    let [over_limit, within_limit, excess] = [0; 3].map(|edge| cluster.connect_device(edge));
     (0..2).for_each(|byte| {
-        cluster.devices[greedy].subscribe(Topic([byte; 32]), SubscriptionMode::Audit)
+        cluster.devices[over_limit].subscribe_to_topic(Topic([byte; 32]), SubscriptionMode::Audit)
     });
     cluster.run_steps(2);
-    assert!(matches!(cluster.devices[greedy].close_reason, Some(Refusal::Invalid(_))));
+    assert!(matches!(cluster.devices[over_limit].close_reason, Some(Refusal::Invalid(_))));
     assert!(matches!(cluster.devices[excess].close_reason, Some(Refusal::Overloaded { .. })));
-    assert!(cluster.is_connected(modest));
+    assert!(cluster.is_connected(within_limit));
     assert_eq!(cluster.get_status(0).device_connection_count, 1);
 }
 
 #[test]
 fn one_credential_cannot_take_all_connections() {
     let limits = Limits { max_connections_per_credential: 2, ..Limits::default() };
-    let mut cluster = Cluster::start_with(3, limits);
-    let devices =
-        [100, 100, 100, 101].map(|seed| cluster.connect_with(0, &cluster.issue_credential(seed)));
+    let mut cluster = Cluster::start_with_limits(3, limits);
+    let devices = [100, 100, 100, 101]
+        .map(|seed| cluster.connect_with_credential(0, &cluster.issue_credential(seed)));
     cluster.run_steps(2);
     assert_eq!(devices.map(|device| cluster.is_connected(device)), [true, true, false, true]);
 }
@@ -143,14 +144,14 @@ fn edge_answers_repeated_reads_of_a_large_create_event_without_its_holder() {
     let mut cluster = Cluster::start(3);
     let header = Group::new(1).control_events[0].header().clone();
     let create = assemble(&header, &[7; 150_000]);
-    cluster.save(0, std::slice::from_ref(&create));
-    let (device, holder) = (cluster.connect(0), Holder::Exactly(cluster.get_id(1)));
-    let query = Query::Read { range: span_class(Class::Control), skip: 0, max_bytes: 1000 };
+    cluster.save_events(0, std::slice::from_ref(&create));
+    let (device, holder) = (cluster.connect_device(0), Holder::Exactly(cluster.get_id(1)));
+    let query = Query::Read { range: build_full_range(Class::Control), skip: 0, max_bytes: 1000 };
     for next in [None, Some((0, 1))] {
-        let request = cluster.devices[device].query(create.topic(), holder, query.clone());
+        let request = cluster.devices[device].send_query(create.topic(), holder, query.clone());
         let envelopes = [create.bytes().clone()].into_iter().collect();
         let answer = cluster.wait_for_outcome(device, request).answer.clone();
-        assert_eq!(answer.map(|it| it.2), Some(Answer::Read { envelopes, next }));
+        assert_eq!(answer, Some(Answer::Read { envelopes, next }));
         cluster.nodes[1].is_paused = true;
     }
 }
@@ -159,19 +160,23 @@ fn edge_answers_repeated_reads_of_a_large_create_event_without_its_holder() {
 fn full_relays_refuse_keep_serving_and_recover() {
     let mut cluster = Cluster::start(4);
     let group = cluster.create_group(1);
-    let homes = cluster.rank(group.topic)[..3].to_vec();
+    let homes = cluster.rank_relays(group.topic)[..3].to_vec();
     homes[1..].iter().for_each(|home| cluster.nodes[*home].storage.set_capacity(Some(0)));
     // The first publish meets the full disk in its append, and the second before it.
     for _ in 0..2 {
-        let outcome = cluster.publish(homes[1], &[group.create_message()]);
+        let outcome = cluster.publish_events(homes[1], &[group.create_message()]);
         assert!(
             matches!(outcome.refusal, Some(Refusal::Full { .. })) && outcome.receipts.len() == 1
         );
-        cluster.run_for(2);
+        cluster.run_seconds(2);
     }
     assert!(cluster.get_status(homes[1]).is_full);
     assert_eq!(cluster.read_stored_ids(homes[1], group.topic).len(), 2);
-    assert_eq!(cluster.save(0, &group.control_events).len(), 3, "stored events need no space");
+    assert_eq!(
+        cluster.save_events(0, &group.control_events).len(),
+        3,
+        "stored events need no space"
+    );
     homes.iter().for_each(|home| cluster.nodes[*home].storage.set_capacity(None));
     cluster.wait_until("every home has every event", |cluster| {
         homes.iter().all(|home| cluster.get_status(*home).event_count == 4)
@@ -182,13 +187,14 @@ fn full_relays_refuse_keep_serving_and_recover() {
 fn many_pipelined_queries_wait_for_the_reader_and_are_all_answered() {
     let mut cluster = Cluster::start(3);
     let group = cluster.create_group(1);
-    cluster.save(0, &group.create_messages(500));
-    let device = cluster.connect(0);
+    cluster.save_events(0, &group.create_messages(500));
+    let device = cluster.connect_device(0);
     cluster.devices[device].is_reading_paused = true;
-    let query = Query::Read { range: span_class(Class::Message), skip: 0, max_bytes: u32::MAX };
-    (0..100)
-        .for_each(|_| _ = cluster.devices[device].query(group.topic, Holder::Any, query.clone()));
-    cluster.run_for(5);
+    let query = build_read(Class::Message);
+    for _ in 0..100 {
+        cluster.devices[device].send_query(group.topic, Holder::Any, query.clone());
+    }
+    cluster.run_seconds(5);
     cluster.devices[device].is_reading_paused = false;
     cluster.run_steps(1);
     assert!(cluster.devices[device].received_length < 2 << 20, "the relay buffered one window");
@@ -201,19 +207,17 @@ fn many_pipelined_queries_wait_for_the_reader_and_are_all_answered() {
 fn holder_refuses_pages_beyond_what_its_link_has_queued() {
     let mut cluster = Cluster::start(3);
     let group = cluster.create_group(1);
-    cluster.save(0, &group.create_messages(1000));
+    cluster.save_events(0, &group.create_messages(1000));
     let (holder, devices) =
-        (Holder::Exactly(cluster.get_id(1)), [0; 20].map(|edge| cluster.connect(edge)));
-    let query = Query::Read { range: span_class(Class::Message), skip: 0, max_bytes: u32::MAX };
-    devices
-        .iter()
-        .for_each(|device| _ = cluster.devices[*device].query(group.topic, holder, query.clone()));
+        (Holder::Exactly(cluster.get_id(1)), [0; 20].map(|edge| cluster.connect_device(edge)));
+    let query = build_read(Class::Message);
+    for device in &devices {
+        cluster.devices[*device].send_query(group.topic, holder, query.clone());
+    }
     cluster.run_steps(5);
     let outcomes = devices.iter().map(|device| &cluster.devices[*device].outcomes[0]);
     let (answered, refused): (Vec<_>, Vec<_>) =
         outcomes.partition(|outcome| outcome.answer.is_some());
     assert_eq!(answered.len(), 7);
-    assert!(
-        refused.iter().all(|outcome| matches!(outcome.refusal, Some(Refusal::Overloaded { .. })))
-    );
+    assert!(refused.iter().all(|outcome| outcome.is_overloaded()));
 }

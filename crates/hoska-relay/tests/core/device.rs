@@ -18,8 +18,10 @@ pub struct Outcome {
     pub published_ids: Vec<EventId>,
     pub receipts: BTreeSet<RelayId>,
     pub refusal: Option<Refusal>,
-    /// The holder, whether it was complete, and its answer.
-    pub answer: Option<(RelayId, bool, Answer)>,
+    pub answer: Option<Answer>,
+    /// The other fields of the answer's frame.
+    pub holder: Option<RelayId>,
+    pub is_complete: bool,
     pub horizon: Epoch,
 }
 
@@ -48,44 +50,70 @@ pub struct Device {
     stale_topics: BTreeSet<Topic>,
 }
 
-pub fn span_class(class: Class) -> Range {
+pub fn build_full_range(class: Class) -> Range {
     Range { class, first: 0, last: Epoch::MAX }
 }
 
+pub fn build_read(class: Class) -> Query {
+    Query::Read { range: build_full_range(class), skip: 0, max_bytes: u32::MAX }
+}
+
+pub fn build_comparison(messages: &[Envelope]) -> Query {
+    let fingerprint = list_ids(messages).into_iter().sum::<Digest>().to_fingerprint();
+    Query::Compare(vec![(build_full_range(Class::Message), fingerprint)])
+}
+
+impl Outcome {
+    pub fn is_saved(&self) -> bool {
+        self.receipts.len() >= 2
+    }
+
+    pub fn is_overloaded(&self) -> bool {
+        matches!(self.refusal, Some(Refusal::Overloaded { .. }))
+    }
+}
+
 impl Device {
-    pub fn send(&mut self, frame: &DeviceFrame) {
+    pub fn send_frame(&mut self, frame: &DeviceFrame) {
         codec::write_frame(frame, &mut self.output);
     }
 
-    pub fn subscribe(&mut self, topic: Topic, mode: SubscriptionMode) {
+    pub fn subscribe_to_topic(&mut self, topic: Topic, mode: SubscriptionMode) {
         let handle = self.subscriptions.len() as Handle;
         self.subscriptions.push((topic, Bytes::new()));
         let subscriptions = vec![Subscription { handle, topic, wrap_hint: WRAP_HINT }];
-        self.send(&DeviceFrame::Subscribe { mode, subscriptions });
+        self.send_frame(&DeviceFrame::Subscribe { mode, subscriptions });
     }
 
-    pub fn follow(&mut self, topic: Topic) {
-        self.subscribe(topic, SubscriptionMode::Deliver);
+    pub fn follow_topic(&mut self, topic: Topic) {
+        self.subscribe_to_topic(topic, SubscriptionMode::Deliver);
         self.followed_topics.insert(topic);
         self.stale_topics.insert(topic);
     }
 
     /// Returns the index of the outcome.
-    pub fn publish(&mut self, envelopes: &[Envelope]) -> usize {
-        let index = self.publish_bytes(envelopes.iter().map(|envelope| envelope.bytes().clone()));
+    pub fn send_publish(&mut self, envelopes: &[Envelope]) -> usize {
+        let index =
+            self.send_raw_publish(envelopes.iter().map(|envelope| envelope.bytes().clone()));
         self.outcomes[index].published_ids = list_ids(envelopes);
         index
     }
 
-    pub fn publish_bytes(&mut self, envelopes: impl IntoIterator<Item = Bytes>) -> usize {
+    pub fn send_raw_publish(&mut self, envelopes: impl IntoIterator<Item = Bytes>) -> usize {
         let (request_id, envelopes) = (self.add_outcome(), envelopes.into_iter().collect());
-        self.send(&DeviceFrame::Publish { request_id, envelopes });
+        self.send_frame(&DeviceFrame::Publish { request_id, envelopes });
         request_id as usize
     }
 
-    pub fn query(&mut self, topic: Topic, holder: Holder, query: Query) -> usize {
+    pub fn send_query(&mut self, topic: Topic, holder: Holder, query: Query) -> usize {
         let request_id = self.add_outcome();
-        self.send(&DeviceFrame::Query { request_id, topic, wrap_hint: WRAP_HINT, holder, query });
+        self.send_frame(&DeviceFrame::Query {
+            request_id,
+            topic,
+            wrap_hint: WRAP_HINT,
+            holder,
+            query,
+        });
         request_id as usize
     }
 
@@ -100,13 +128,14 @@ impl Device {
 
     pub fn compare_stale_topics(&mut self) {
         for topic in std::mem::take(&mut self.stale_topics) {
-            let ranges = vec![(span_class(Class::Control), Digest::default().to_fingerprint())];
-            let index = self.query(topic, Holder::Any, Query::Compare(ranges));
+            let ranges =
+                vec![(build_full_range(Class::Control), Digest::default().to_fingerprint())];
+            let index = self.send_query(topic, Holder::Any, Query::Compare(ranges));
             self.follow_requests.insert(index as RequestId, topic);
         }
     }
 
-    pub fn receive(&mut self, bytes: &[u8]) {
+    pub fn receive_bytes(&mut self, bytes: &[u8]) {
         self.received_length += bytes.len();
         self.input.extend_from_slice(bytes);
         while let Some(payload) = codec::split_frame(&mut self.input).unwrap() {
@@ -116,9 +145,8 @@ impl Device {
 
     fn handle_frame(&mut self, frame: RelayFrame) {
         match frame {
-            RelayFrame::Welcome => {}
+            RelayFrame::Welcome | RelayFrame::DirectoryRequest => {}
             RelayFrame::Unreachable(relays) => self.unreachable_relays = relays,
-            RelayFrame::DirectoryRequest => {}
             RelayFrame::Directory(_) => self.directory_count += 1,
             RelayFrame::Deliver { handle, envelope } => {
                 let (topic, previous) = &mut self.subscriptions[handle as usize];
@@ -129,7 +157,7 @@ impl Device {
                 self.delivered.push(envelope);
             }
             RelayFrame::Announce(lists) => {
-                self.announced.extend(lists.into_iter().flat_map(|list| list.1))
+                self.announced.extend(lists.into_iter().flat_map(|(_, ids)| ids))
             }
             RelayFrame::Resync(handles) => {
                 self.resync_count += 1;
@@ -148,8 +176,13 @@ impl Device {
                 }
                 let outcome = &mut self.outcomes[request_id as usize];
                 assert!(outcome.answer.is_none() && outcome.refusal.is_none());
-                outcome.horizon = horizon;
-                outcome.answer = Some((holder, is_complete, answer));
+                *outcome = Outcome {
+                    answer: Some(answer),
+                    holder: Some(holder),
+                    is_complete,
+                    horizon,
+                    ..Outcome::default()
+                };
             }
             RelayFrame::Refused { request_id, refusal, .. } => {
                 self.stale_topics.extend(self.follow_requests.remove(&request_id));
@@ -166,13 +199,11 @@ impl Device {
         if let Answer::Read { envelopes, next } = answer {
             assert_eq!(*next, None);
             let envelopes = envelopes.expand().unwrap().into_iter();
-            return self
-                .known_ids
-                .extend(envelopes.map(|bytes| Envelope::parse(bytes).unwrap().id()));
+            self.known_ids.extend(envelopes.map(|bytes| Envelope::parse(bytes).unwrap().id()));
+            return;
         }
         for class in [Class::Control, Class::Urgent, Class::Message] {
-            let query = Query::Read { range: span_class(class), skip: 0, max_bytes: u32::MAX };
-            let index = self.query(topic, Holder::Exactly(holder), query);
+            let index = self.send_query(topic, Holder::Exactly(holder), build_read(class));
             self.follow_requests.insert(index as RequestId, topic);
         }
     }

@@ -9,7 +9,9 @@ mod device;
 mod directory;
 mod failures;
 mod overload;
+mod partitions;
 mod random_faults;
+mod replication;
 mod retention;
 mod saving;
 #[path = "../support/mod.rs"]

@@ -5,7 +5,7 @@ use hoska_wire::query::Query;
 use hoska_wire::{Class, Digest};
 
 use crate::cluster::Cluster;
-use crate::device::span_class;
+use crate::device::{build_full_range, build_read};
 use crate::support::WRAP_HINT;
 
 #[test]
@@ -15,8 +15,8 @@ fn control_events_do_not_accumulate_on_a_blocked_link() {
     let event = [group.create_event(Class::Control, 60_000)];
     cluster.blocked_links.insert((0, 1));
     for seed in 0..150 {
-        let device = cluster.connect_with(0, &cluster.issue_credential(seed));
-        cluster.devices[device].publish(&event);
+        let device = cluster.connect_with_credential(0, &cluster.issue_credential(seed));
+        cluster.devices[device].send_publish(&event);
         cluster.run_steps(1);
     }
     cluster.run_steps(5);
@@ -31,14 +31,14 @@ fn control_events_do_not_accumulate_on_a_blocked_link() {
 fn unsent_page_is_refused_as_overloaded_and_a_comparison_is_still_answered() {
     let mut cluster = Cluster::start(3);
     let group = cluster.create_group(1);
-    let (holder, device) = (Holder::Exactly(cluster.get_id(1)), cluster.connect(0));
-    let range = span_class(Class::Control);
+    let (holder, device) = (Holder::Exactly(cluster.get_id(1)), cluster.connect_device(0));
+    let range = build_full_range(Class::Control);
     cluster.nodes[1].is_backlog_paused = true;
     let query = Query::Read { range, skip: 0, max_bytes: u32::MAX };
-    let read = cluster.devices[device].query(group.topic, holder, query);
-    cluster.run_for(2);
+    let read = cluster.devices[device].send_query(group.topic, holder, query);
+    cluster.run_seconds(2);
     let query = Query::Compare(vec![(range, Digest::default().to_fingerprint())]);
-    let comparison = cluster.devices[device].query(group.topic, holder, query);
+    let comparison = cluster.devices[device].send_query(group.topic, holder, query);
     assert!(cluster.wait_for_outcome(device, comparison).answer.is_some());
     let refusal = &cluster.wait_for_outcome(device, read).refusal;
     assert!(matches!(refusal, Some(Refusal::Overloaded { .. })), "{refusal:?}");
@@ -50,12 +50,12 @@ fn demoted_edge_refuses_the_pages_that_it_has_not_sent() {
     let group = cluster.create_group(1);
     let device = cluster.connect_subscriber(0, group.topic);
     cluster.nodes[0].is_backlog_paused = true;
-    let query = Query::Read { range: span_class(Class::Control), skip: 0, max_bytes: u32::MAX };
-    let read = cluster.devices[device].query(group.topic, Holder::Any, query);
-    cluster.run_for(1);
+    let query = build_read(Class::Control);
+    let read = cluster.devices[device].send_query(group.topic, Holder::Any, query);
+    cluster.run_seconds(1);
     let subscriptions = vec![Subscription { handle: 0, topic: group.topic, wrap_hint: WRAP_HINT }];
     cluster.devices[device]
-        .send(&DeviceFrame::Subscribe { mode: SubscriptionMode::Audit, subscriptions });
+        .send_frame(&DeviceFrame::Subscribe { mode: SubscriptionMode::Audit, subscriptions });
     let refusal = &cluster.wait_for_outcome(device, read).refusal;
     assert!(matches!(refusal, Some(Refusal::Overloaded { .. })), "{refusal:?}");
 }

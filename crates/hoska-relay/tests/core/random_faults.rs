@@ -10,7 +10,7 @@ use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 
 use crate::cluster::{Cluster, DeviceIndex};
-use crate::device::span_class;
+use crate::device::build_full_range;
 use crate::support::Group;
 
 /// Seeds that once failed; `journal/relay-replication.md` has the causes.
@@ -47,10 +47,10 @@ impl Scenario {
             let is_connected =
                 self.devices.get(&edge).is_some_and(|device| self.cluster.is_connected(*device));
             if !is_connected && self.cluster.nodes[edge].relay.is_some() {
-                let device = self.cluster.connect(edge);
+                let device = self.cluster.connect_device(edge);
                 self.groups
                     .iter()
-                    .for_each(|group| self.cluster.devices[device].follow(group.topic));
+                    .for_each(|group| self.cluster.devices[device].follow_topic(group.topic));
                 self.devices.insert(edge, device);
             }
         }
@@ -69,26 +69,26 @@ impl Scenario {
         });
         let first_index = if self.rng.random_bool(0.15) { 0 } else { events.len() - 1 };
         let device = self.devices[&self.rng.random_range(0..self.cluster.nodes.len())];
-        self.cluster.devices[device].publish(&events[first_index..]);
+        self.cluster.devices[device].send_publish(&events[first_index..]);
     }
 
     fn inject_fault(&mut self) {
         let (cluster, rng, unreliable) = (&mut self.cluster, &mut self.rng, self.unreliable_relay);
         let [first, second] = [(); 2].map(|()| rng.random_range(0..cluster.nodes.len()));
         match rng.random_range(0..13) {
-            0 => cluster.kill(first),
+            0 => cluster.kill_relay(first),
             1 => cluster.nodes[first].is_paused = true,
-            2 => cluster.isolate(&[first, second]),
+            2 => cluster.isolate_relays(&[first, second]),
             3 => _ = cluster.cuts.insert((first, second)),
             4 => cluster.nodes[first].storage.fail_next_append(rng.random_range(0..1000)),
             5 => cluster.nodes[first].storage.set_capacity(Some(0)),
             6 => {
-                cluster.kill(first);
+                cluster.kill_relay(first);
                 cluster.nodes[first].storage.lose_unsynced_writes(rng.random_range(0..20));
-                cluster.restart(first);
+                cluster.restart_relay(first);
             }
             7 => self.backup = (*cluster.nodes[unreliable].storage).clone(),
-            8 => cluster.restart_from(unreliable, self.backup.clone()),
+            8 => cluster.restart_with_storage(unreliable, self.backup.clone()),
             9 => {
                 let storage = &cluster.nodes[unreliable].storage;
                 storage.corrupt_log(rng.random_range(0..=storage.get_log_length()));
@@ -97,18 +97,18 @@ impl Scenario {
                 self.devices.remove(&first);
                 self.reconnect_devices();
             }
-            _ => self.heal(),
+            _ => self.clear_faults(),
         }
     }
 
-    fn heal(&mut self) {
+    fn clear_faults(&mut self) {
         self.cluster.cuts.clear();
         for index in 0..self.cluster.nodes.len() {
             let node = &mut self.cluster.nodes[index];
             node.is_paused = false;
             node.storage.set_capacity(None);
             if node.relay.is_none() {
-                self.cluster.restart(index);
+                self.cluster.restart_relay(index);
             }
         }
     }
@@ -124,15 +124,15 @@ impl Scenario {
         }
         // A pending fsync failure may stop a relay once more.
         for _ in 0..10 {
-            self.heal();
+            self.clear_faults();
             self.reconnect_devices();
-            self.cluster.run_for(1);
+            self.cluster.run_seconds(1);
         }
     }
 
-    fn check(&mut self, seed: u64) {
+    fn check_saved_events(&mut self, seed: u64) {
         let outcomes = self.cluster.devices.iter().flat_map(|device| &device.outcomes);
-        let saved = outcomes.filter(|outcome| outcome.receipts.len() >= 2);
+        let saved = outcomes.filter(|outcome| outcome.is_saved());
         let saved_ids: BTreeSet<EventId> =
             saved.flat_map(|outcome| outcome.published_ids.clone()).collect();
         for (edge, device) in &self.devices {
@@ -144,7 +144,7 @@ impl Scenario {
             );
         }
         for (group, events) in self.groups.iter().zip(&self.events) {
-            for home in self.cluster.rank(group.topic).into_iter().take(3) {
+            for home in self.cluster.rank_relays(group.topic).into_iter().take(3) {
                 let stored_ids = self.cluster.read_stored_ids(home, group.topic);
                 for event in events.iter().filter(|event| saved_ids.contains(&event.id())) {
                     let mut needed_ids = event.header().iter_dependencies().chain([event.id()]);
@@ -167,7 +167,7 @@ fn saved_events_reach_every_home_and_subscriber_within_ten_seconds_of_healing() 
     for seed in (first.parse().unwrap()..end.parse().unwrap()).chain(REGRESSION_SEEDS) {
         let mut scenario = Scenario::new(seed);
         scenario.run();
-        scenario.check(seed);
+        scenario.check_saved_events(seed);
     }
 }
 
@@ -188,11 +188,11 @@ fn mutated_requests_never_stop_a_relay() {
     let (mut rng, mut cluster) = (StdRng::seed_from_u64(1), Cluster::start(3));
     let mut group = cluster.create_group(1);
     for _ in 0..3000 {
-        let index = cluster.connect(0);
+        let index = cluster.connect_device(0);
         let device = &mut cluster.devices[index];
         // The device cannot match the responses to its requests.
         device.is_reading_paused = true;
-        let (start, range) = (device.output.len(), span_class(Class::Control));
+        let (start, range) = (device.output.len(), build_full_range(Class::Control));
         let queries = [
             Query::Compare(vec![(range, Digest::from(group.get_key_id()).to_fingerprint())]),
             Query::Read { range, skip: u64::MAX >> rng.random_range(0..64), max_bytes: 100 },
@@ -204,10 +204,10 @@ fn mutated_requests_never_stop_a_relay() {
             Query::Fetch { ids: vec![group.get_key_id().to_short(); 3], max_bytes: 0 },
         ];
         match rng.random_range(0..7) {
-            0 => _ = device.publish(&[group.rotate_key()]),
-            1 => _ = device.publish(&group.create_messages(2)),
-            2 => device.subscribe(group.topic, SubscriptionMode::Audit),
-            choice => _ = device.query(group.topic, Holder::Any, queries[choice - 3].clone()),
+            0 => _ = device.send_publish(&[group.rotate_key()]),
+            1 => _ = device.send_publish(&group.create_messages(2)),
+            2 => device.subscribe_to_topic(group.topic, SubscriptionMode::Audit),
+            choice => _ = device.send_query(group.topic, Holder::Any, queries[choice - 3].clone()),
         }
         let mutated_index = rng.random_range(start..device.output.len().min(start + 120));
         device.output[mutated_index] = rng.random();

@@ -19,14 +19,14 @@ const DAY: Duration = Duration::from_hours(24);
 fn enable_retention(cluster: &mut Cluster) {
     let seconds = 30 * DAY.as_secs() as u32;
     cluster.publish_directory(0, |directory| directory.retention_seconds = Some(seconds));
-    cluster.run_for(1);
+    cluster.run_seconds(1);
 }
 
 /// Every link times out at each jump of the clock, so the relays compare all topics every few days.
-fn pass_days(cluster: &mut Cluster, day_count: u32) {
+fn advance_days(cluster: &mut Cluster, day_count: u32) {
     for day in (0..day_count).step_by(4) {
         cluster.now += DAY * (day_count - day).min(4);
-        cluster.run_for(3);
+        cluster.run_seconds(3);
     }
 }
 
@@ -34,7 +34,7 @@ fn pass_days(cluster: &mut Cluster, day_count: u32) {
 fn save_epoch(cluster: &mut Cluster, group: &mut Group) -> Vec<Envelope> {
     let mut events = group.create_messages(100);
     events.extend([Class::Urgent, Class::Bulk].map(|class| group.create_event(class, 300)));
-    cluster.save(0, &[&events[..], &[group.rotate_key()]].concat());
+    cluster.save_events(0, &[&events[..], &[group.rotate_key()]].concat());
     events
 }
 
@@ -51,8 +51,8 @@ fn check_stored(cluster: &mut Cluster, relays: &[usize], group: &Group, messages
 
 fn list_expired(cluster: &mut Cluster, relay: usize, group: &Group) -> (Epoch, Answer) {
     let holder = Holder::Exactly(cluster.get_id(relay));
-    let outcome = cluster.query(relay, group.topic, holder, Query::ListExpired { first: 0 });
-    (outcome.horizon, outcome.answer.clone().unwrap().2)
+    let outcome = cluster.run_query(relay, group.topic, holder, Query::ListExpired { first: 0 });
+    (outcome.horizon, outcome.answer.clone().unwrap())
 }
 
 #[test]
@@ -60,10 +60,10 @@ fn nothing_expires_until_the_operator_sets_a_period() {
     let mut cluster = Cluster::start(3);
     let mut group = cluster.create_group(1);
     let events = save_epoch(&mut cluster, &mut group);
-    pass_days(&mut cluster, 60);
+    advance_days(&mut cluster, 60);
     check_stored(&mut cluster, &[0, 1, 2], &group, &events);
     enable_retention(&mut cluster);
-    pass_days(&mut cluster, 1);
+    advance_days(&mut cluster, 1);
     check_stored(&mut cluster, &[0, 1, 2], &group, &[]);
 }
 
@@ -73,19 +73,19 @@ fn replaced_epochs_expire_after_the_period_and_their_space_is_freed() {
     enable_retention(&mut cluster);
     let mut group = cluster.create_group(1);
     let (old, current) = (save_epoch(&mut cluster, &mut group), group.create_messages(3));
-    cluster.save(0, &current);
+    cluster.save_events(0, &current);
     let initial_bytes = cluster.get_status(0).stored_bytes;
-    pass_days(&mut cluster, 29);
+    advance_days(&mut cluster, 29);
     check_stored(&mut cluster, &[0, 1, 2], &group, &[&old[..], &current].concat());
-    cluster.kill(0);
+    cluster.kill_relay(0);
     cluster.nodes[0].storage.lose_unsynced_writes(usize::MAX);
-    cluster.restart(0);
+    cluster.restart_relay(0);
 
-    pass_days(&mut cluster, 2);
-    cluster.kill(1);
+    advance_days(&mut cluster, 2);
+    cluster.kill_relay(1);
     cluster.nodes[1].storage.lose_unsynced_writes(usize::MAX);
-    cluster.restart(1);
-    cluster.run_for(3);
+    cluster.restart_relay(1);
+    cluster.run_seconds(3);
     check_stored(&mut cluster, &[0, 1, 2], &group, &current);
     assert_eq!(list_expired(&mut cluster, 0, &group), (2, Answer::ListExpired(vec![(1, 101)])));
     let storage = &cluster.nodes[0].storage;
@@ -99,15 +99,15 @@ fn message_stays_for_as_long_as_a_stored_reply_depends_on_it() {
     let mut group = cluster.create_group(1);
     let mut thread = vec![save_epoch(&mut cluster, &mut group).swap_remove(50)];
     thread.push(group.create_reply(Class::Urgent, &thread[0]));
-    cluster.save(0, &thread[1..]);
+    cluster.save_events(0, &thread[1..]);
     save_epoch(&mut cluster, &mut group);
-    pass_days(&mut cluster, 20);
+    advance_days(&mut cluster, 20);
     thread.push(group.create_reply(Class::Message, &thread[1]));
-    cluster.save(0, &[thread[2].clone(), group.rotate_key()]);
+    cluster.save_events(0, &[thread[2].clone(), group.rotate_key()]);
 
-    pass_days(&mut cluster, 20);
+    advance_days(&mut cluster, 20);
     check_stored(&mut cluster, &[0, 1, 2], &group, &thread);
-    pass_days(&mut cluster, 11);
+    advance_days(&mut cluster, 11);
     check_stored(&mut cluster, &[0, 1, 2], &group, &[]);
 }
 
@@ -118,15 +118,15 @@ fn late_message_of_an_expired_epoch_is_replicated_and_kept_for_the_period() {
     let mut group = cluster.create_group(1);
     let late = [group.create_message()];
     save_epoch(&mut cluster, &mut group);
-    pass_days(&mut cluster, 31);
-    cluster.kill(2);
-    cluster.save(0, &late);
-    pass_days(&mut cluster, 4);
-    cluster.restart(2);
-    cluster.run_for(3);
-    pass_days(&mut cluster, 25);
+    advance_days(&mut cluster, 31);
+    cluster.kill_relay(2);
+    cluster.save_events(0, &late);
+    advance_days(&mut cluster, 4);
+    cluster.restart_relay(2);
+    cluster.run_seconds(3);
+    advance_days(&mut cluster, 25);
     check_stored(&mut cluster, &[0, 1, 2], &group, &late);
-    pass_days(&mut cluster, 8);
+    advance_days(&mut cluster, 8);
     check_stored(&mut cluster, &[0, 1, 2], &group, &[]);
 }
 
@@ -136,13 +136,13 @@ fn homes_do_not_copy_expired_events_back_from_one_that_deletes_later() {
     enable_retention(&mut cluster);
     let mut group = cluster.create_group(1);
     let events = save_epoch(&mut cluster, &mut group);
-    pass_days(&mut cluster, 16);
-    cluster.restart_from(2, MemoryStorage::default());
-    cluster.run_for(3);
-    pass_days(&mut cluster, 24);
+    advance_days(&mut cluster, 16);
+    cluster.restart_with_storage(2, MemoryStorage::default());
+    cluster.run_seconds(3);
+    advance_days(&mut cluster, 24);
     check_stored(&mut cluster, &[0, 1], &group, &[]);
     check_stored(&mut cluster, &[2], &group, &events);
-    pass_days(&mut cluster, 8);
+    advance_days(&mut cluster, 8);
     check_stored(&mut cluster, &[0, 1, 2], &group, &[]);
 }
 
@@ -152,13 +152,13 @@ fn empty_disk_adopts_the_horizon_of_two_homes_but_not_of_one() {
     enable_retention(&mut cluster);
     let mut group = cluster.create_group(1);
     save_epoch(&mut cluster, &mut group);
-    pass_days(&mut cluster, 31);
-    cluster.kill(1);
-    cluster.restart_from(2, MemoryStorage::default());
-    cluster.run_for(3);
+    advance_days(&mut cluster, 31);
+    cluster.kill_relay(1);
+    cluster.restart_with_storage(2, MemoryStorage::default());
+    cluster.run_seconds(3);
     assert_eq!(list_expired(&mut cluster, 2, &group).0, 0);
-    cluster.restart(1);
-    cluster.run_for(3);
+    cluster.restart_relay(1);
+    cluster.run_seconds(3);
     assert_eq!(list_expired(&mut cluster, 2, &group).0, 2);
 }
 
@@ -167,14 +167,17 @@ fn stand_in_deletes_its_copies_although_it_never_sees_the_next_key() {
     let mut cluster = Cluster::start(4);
     enable_retention(&mut cluster);
     let mut group = cluster.create_group(1);
-    let ranking = cluster.rank(group.topic);
-    ranking[..2].iter().for_each(|&home| cluster.kill(home));
-    cluster.save(ranking[3], &[group.control_events.clone(), group.create_messages(10)].concat());
+    let ranking = cluster.rank_relays(group.topic);
+    ranking[..2].iter().for_each(|&home| cluster.kill_relay(home));
+    cluster.save_events(
+        ranking[3],
+        &[group.control_events.clone(), group.create_messages(10)].concat(),
+    );
     assert_eq!(cluster.get_status(ranking[3]).event_count, 12);
-    ranking[..2].iter().for_each(|&home| cluster.restart(home));
-    cluster.run_for(3);
+    ranking[..2].iter().for_each(|&home| cluster.restart_relay(home));
+    cluster.run_seconds(3);
     save_epoch(&mut cluster, &mut group);
-    pass_days(&mut cluster, 36);
+    advance_days(&mut cluster, 36);
     check_stored(&mut cluster, &ranking[..3], &group, &[]);
     assert_eq!(cluster.get_status(ranking[3]).event_count, 2);
 }
@@ -182,20 +185,20 @@ fn stand_in_deletes_its_copies_although_it_never_sees_the_next_key() {
 #[test]
 fn full_relays_save_again_once_messages_have_expired() {
     let limits = Limits { max_stored_bytes: Some(60_000), ..Limits::default() };
-    let mut cluster = Cluster::start_with(3, limits);
+    let mut cluster = Cluster::start_with_limits(3, limits);
     enable_retention(&mut cluster);
     let mut group = cluster.create_group(1);
     save_epoch(&mut cluster, &mut group);
     let messages = group.create_messages(100);
-    assert!(cluster.publish(0, &messages).receipts.is_empty());
-    pass_days(&mut cluster, 31);
-    cluster.save(0, &messages);
+    assert!(cluster.publish_events(0, &messages).receipts.is_empty());
+    advance_days(&mut cluster, 31);
+    cluster.save_events(0, &messages);
 }
 
 /// Restarts a random relay with a backup, an empty disk, no index, or an index that lost writes.
 fn damage_relay(cluster: &mut Cluster, backups: &mut [MemoryStorage], rng: &mut StdRng) {
     let relay = rng.random_range(0..backups.len());
-    cluster.kill(relay);
+    cluster.kill_relay(relay);
     let mut storage = MemoryStorage::clone(&cluster.nodes[relay].storage);
     match rng.random_range(0..4) {
         0 => std::mem::swap(&mut storage, &mut backups[relay]),
@@ -203,7 +206,7 @@ fn damage_relay(cluster: &mut Cluster, backups: &mut [MemoryStorage], rng: &mut 
         2 => storage.clear_index().unwrap(),
         _ => storage.lose_unsynced_writes(rng.random_range(0..8)),
     }
-    cluster.restart_from(relay, storage);
+    cluster.restart_with_storage(relay, storage);
 }
 
 #[test]
@@ -220,21 +223,21 @@ fn random_faults_delete_nothing_early_and_keep_nothing_forever() {
                 Some(parent) => thread.push(group.create_reply(Class::Message, parent)),
                 None => thread = vec![messages[0].clone()],
             }
-            cluster.save(0, &thread[thread.len() - 1..]);
+            cluster.save_events(0, &thread[thread.len() - 1..]);
             periods.push(list_ids(messages.iter().chain(&thread)));
             cluster.now += 4 * DAY;
             // The fault interrupts a sweep.
             cluster.run_steps(rng.random_range(0..50));
             damage_relay(&mut cluster, &mut backups, &mut rng);
-            cluster.run_for(4);
+            cluster.run_seconds(4);
             for relay in 0..3 {
                 let stored = cluster.read_stored_ids(relay, group.topic);
                 let mut expected = periods.iter().rev().take(7).flatten();
                 assert!(expected.all(|id| stored.contains(id)), "seed {seed}, relay {relay}");
             }
         }
-        cluster.save(0, &[group.rotate_key()]);
-        pass_days(&mut cluster, 80);
+        cluster.save_events(0, &[group.rotate_key()]);
+        advance_days(&mut cluster, 80);
         check_stored(&mut cluster, &[0, 1, 2], &group, &[]);
     }
 }

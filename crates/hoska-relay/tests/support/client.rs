@@ -89,11 +89,11 @@ impl Client {
             credential_signature: network.credential.signature,
             directory_version: u64::MAX,
         };
-        client.send(&hello).await;
+        client.send_frame(&hello).await;
         client
     }
 
-    pub async fn send(&mut self, frame: &DeviceFrame) {
+    pub async fn send_frame(&mut self, frame: &DeviceFrame) {
         let mut bytes = Vec::new();
         codec::write_frame(frame, &mut bytes);
         self.stream.write_all(&bytes).await.unwrap();
@@ -101,7 +101,7 @@ impl Client {
     }
 
     /// Returns the next frame, or `None` at the end of the stream. Cancelling it loses nothing.
-    pub async fn receive(&mut self) -> Option<RelayFrame> {
+    pub async fn receive_frame(&mut self) -> Option<RelayFrame> {
         loop {
             if let Some(payload) = codec::split_frame(&mut self.input).unwrap() {
                 return Some(codec::decode(&payload).unwrap());
@@ -112,10 +112,15 @@ impl Client {
     }
 
     /// Skips frames until `select` accepts one.
-    pub async fn wait_for<T>(&mut self, mut select: impl FnMut(RelayFrame) -> Option<T>) -> T {
+    pub async fn wait_for_frame<T>(
+        &mut self,
+        mut select: impl FnMut(RelayFrame) -> Option<T>,
+    ) -> T {
         let search = async {
             loop {
-                if let Some(value) = select(self.receive().await.expect("the connection is open")) {
+                if let Some(value) =
+                    select(self.receive_frame().await.expect("the connection is open"))
+                {
                     return value;
                 }
             }

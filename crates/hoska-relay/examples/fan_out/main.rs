@@ -5,31 +5,33 @@
 
 #![allow(clippy::unwrap_used)]
 
-#[path = "../tests/support/mod.rs"]
+mod relays;
+#[path = "../../tests/support/mod.rs"]
 mod support;
+mod totals;
 
 use std::collections::BTreeMap;
-use std::fs;
 use std::num::NonZeroUsize;
 use std::path::PathBuf;
-use std::process::{Child, Command};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
-use std::time::{Duration, Instant};
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
 
 use clap::Parser;
 use hoska_relay::RelayConfig;
 use hoska_relay::provision::Operator;
 use hoska_wire::Class;
-use hoska_wire::frame::{DeviceFrame, RelayFrame, Subscription, SubscriptionMode};
+use hoska_wire::frame::{DeviceFrame, Subscription, SubscriptionMode};
 use hoska_wire::placement::{HOME_COUNT, get_partition, rank_relays};
 use rand::distr::weighted::WeightedIndex;
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
-use support::client::{Client, create_network, load_config, wait_until_ready};
+use relays::{read_cpu_seconds, report_cpu_time, start_relay};
+use support::client::{Client, create_network, wait_until_ready};
 use support::{Group, WRAP_HINT, assemble};
 use tokio::sync::mpsc;
 use tokio::time::{sleep, sleep_until};
+use totals::{Totals, find_quantile_ms};
 
 const WARM_UP: Duration = Duration::from_secs(2);
 const PUBLISHER_COUNT: usize = 24;
@@ -64,25 +66,6 @@ struct Arguments {
     serve: Option<PathBuf>,
 }
 
-/// What all connections have received.
-struct Totals {
-    started_at: Instant,
-    /// Deliveries by latency in units of 0.1 ms.
-    latency_counts: Vec<AtomicU64>,
-    receipt_count: AtomicU64,
-    refusal_count: AtomicU64,
-    resync_count: AtomicU64,
-}
-
-struct RelayProcess(Child);
-
-impl Drop for RelayProcess {
-    fn drop(&mut self) {
-        let _ = self.0.kill();
-        let _ = self.0.wait();
-    }
-}
-
 fn main() {
     let (arguments, mut runtime) =
         (Arguments::parse(), tokio::runtime::Builder::new_multi_thread());
@@ -100,21 +83,13 @@ async fn run_benchmark(arguments: &Arguments) {
     let root = tempfile::tempdir().unwrap();
     let operator = create_network(root.path(), arguments.relays);
     let relays: Vec<_> =
-        (0..arguments.relays).map(|index| start_relay(&operator, index, arguments)).collect();
+        operator.list_relays().iter().map(|files| start_relay(files, arguments)).collect();
     wait_until_ready(&operator).await;
-    let (receipt_count, refusal_count, resync_count) = Default::default();
-    let latency_counts = (0..100_000).map(|_| AtomicU64::new(0)).collect();
-    let totals = Arc::new(Totals {
-        started_at: Instant::now(),
-        latency_counts,
-        receipt_count,
-        refusal_count,
-        resync_count,
-    });
+    let totals = Arc::new(Totals::new());
     let groups: Vec<Group> = (0..arguments.groups as u64).map(Group::new).collect();
     let mut publishers = Vec::new();
     for index in 0..PUBLISHER_COUNT {
-        publishers.push(connect(&operator, index % arguments.relays, &totals).await);
+        publishers.push(connect_client(&operator, index % arguments.relays, &totals).await);
     }
     for group in &groups {
         let envelopes = group.control_events.iter().map(|event| event.bytes().clone()).collect();
@@ -180,17 +155,6 @@ async fn run_benchmark(arguments: &Arguments) {
     report_cpu_time(&times_before, &times_after, delivery_count, arguments.seconds as f64);
 }
 
-fn start_relay(operator: &Operator, index: usize, arguments: &Arguments) -> RelayProcess {
-    let (mut config, path) =
-        (load_config(operator, index), &operator.list_relays()[index].config_file);
-    config.limits.max_coalescing_delay_ms = arguments.max_coalescing_delay_ms;
-    config.shard_count = arguments.shards;
-    config.save(path).unwrap();
-    RelayProcess(
-        Command::new(std::env::current_exe().unwrap()).arg("--serve").arg(path).spawn().unwrap(),
-    )
-}
-
 type Sender = mpsc::UnboundedSender<DeviceFrame>;
 
 /// Returns the connections, and the number of members of each group.
@@ -218,7 +182,7 @@ async fn connect_devices(
             member_counts[index] += 1;
         }
         for (relay, subscriptions) in subscriptions {
-            let sender = connect(operator, relay, totals).await;
+            let sender = connect_client(operator, relay, totals).await;
             sender
                 .send(DeviceFrame::Subscribe { mode: SubscriptionMode::Deliver, subscriptions })
                 .unwrap();
@@ -229,87 +193,20 @@ async fn connect_devices(
     (senders, member_counts)
 }
 
-async fn connect(operator: &Operator, relay: usize, totals: &Arc<Totals>) -> Sender {
+async fn connect_client(operator: &Operator, relay: usize, totals: &Arc<Totals>) -> Sender {
     let mut client =
         Client::connect(&operator.issue_credential(), &operator.directory().relays[relay]).await;
     let ((sender, mut frames), totals) = (mpsc::unbounded_channel(), totals.clone());
     tokio::spawn(async move {
         loop {
             tokio::select! {
-                Some(frame) = frames.recv() => client.send(&frame).await,
-                frame = client.receive() => match frame {
-                    Some(frame) => totals.record(&frame),
+                Some(frame) = frames.recv() => client.send_frame(&frame).await,
+                frame = client.receive_frame() => match frame {
+                    Some(frame) => totals.record_frame(&frame),
                     None => return,
                 },
             }
         }
     });
     sender
-}
-
-impl Totals {
-    fn record(&self, frame: &RelayFrame) {
-        let counter = match frame {
-            RelayFrame::Deliver { envelope, .. } => {
-                let due = u64::from_be_bytes(*envelope.suffix.last_chunk().unwrap());
-                let latency = (self.started_at.elapsed().as_micros() as u64).saturating_sub(due);
-                &self.latency_counts[(latency as usize / 100).min(self.latency_counts.len() - 1)]
-            }
-            RelayFrame::Receipt { .. } => &self.receipt_count,
-            RelayFrame::Refused { .. } => &self.refusal_count,
-            RelayFrame::Resync(_) => &self.resync_count,
-            _ => return,
-        };
-        counter.fetch_add(1, Relaxed);
-    }
-
-    fn take_latency_counts(&self) -> Vec<u64> {
-        self.latency_counts.iter().map(|count| count.swap(0, Relaxed)).collect()
-    }
-}
-
-fn find_quantile_ms(counts: &[u64], quantile: f64) -> f64 {
-    let mut remaining = counts.iter().sum::<u64>() as f64 * quantile;
-    let is_reached = |count: &u64| {
-        remaining -= *count as f64;
-        remaining <= 0.0
-    };
-    (counts.iter().position(is_reached).unwrap() + 1) as f64 / 10.0
-}
-
-/// Returns the CPU time of a relay's threads, by their names.
-fn read_cpu_seconds(relay: &RelayProcess) -> BTreeMap<String, f64> {
-    let mut seconds = BTreeMap::new();
-    for task in fs::read_dir(format!("/proc/{}/task", relay.0.id())).unwrap() {
-        let read = |name| fs::read_to_string(task.as_ref().unwrap().path().join(name));
-        if let (Ok(name), Ok(statistics)) = (read("comm"), read("schedstat")) {
-            let nanoseconds: f64 = statistics.split(' ').next().unwrap().parse().unwrap();
-            let name = name.trim().strip_prefix("relay-").unwrap_or("other").to_owned();
-            *seconds.entry(name).or_default() += nanoseconds / 1e9;
-        }
-    }
-    seconds
-}
-
-fn report_cpu_time(
-    before: &[BTreeMap<String, f64>],
-    after: &[BTreeMap<String, f64>],
-    delivery_count: u64,
-    seconds: f64,
-) {
-    let (mut cores_by_name, mut cores_by_relay) =
-        (BTreeMap::<&str, f64>::new(), vec![0.0; after.len()]);
-    for (index, (name, time)) in after
-        .iter()
-        .enumerate()
-        .flat_map(|(index, times)| times.iter().map(move |time| (index, time)))
-    {
-        let cores = (time - before[index][name]) / seconds;
-        *cores_by_name.entry(name).or_default() += cores;
-        cores_by_relay[index] += cores;
-    }
-    let efficiency = delivery_count as f64 / seconds / cores_by_relay.iter().sum::<f64>();
-    println!(
-        "{efficiency:.0} deliveries per CPU-second; cores {cores_by_name:.2?}, by relay {cores_by_relay:.2?}"
-    );
 }

@@ -1,0 +1,45 @@
+use std::fs;
+use std::os::unix::fs::PermissionsExt;
+
+use super::*;
+use crate::RelayConfig;
+
+fn create_network(root: &Path) -> (Operator, PathBuf) {
+    let specs = ["a.invalid:7400", "b.invalid:7400"].map(RelaySpec::new);
+    let operator = Operator::create(root, &specs).unwrap();
+    let config_file = operator.list_relays().remove(0).config_file;
+    (operator, config_file)
+}
+
+#[test]
+fn secrets_are_readable_only_by_their_owner() {
+    let root = tempfile::tempdir().unwrap();
+    let (operator, config_file) = create_network(root.path());
+    let key_file = RelayConfig::load(&config_file).unwrap().key_file;
+    for path in [root.path().join(OPERATOR_KEY_FILE), operator.get_network_file(), key_file] {
+        assert_eq!(fs::metadata(path).unwrap().permissions().mode() & 0o777, 0o600);
+    }
+}
+
+#[test]
+fn invalid_changes_are_refused_and_sign_nothing() {
+    let root = tempfile::tempdir().unwrap();
+    let (mut operator, _) = create_network(root.path());
+    let relay = operator.directory().relays[0].clone();
+    assert!(matches!(Operator::create(root.path(), &[]), Err(ProvisionError::AlreadyExists(_))));
+    assert!(matches!(operator.drain_relay(relay.id), Err(ProvisionError::TooFewRelays)));
+    let mut add = |address: &str| operator.add_relays(&[RelaySpec::new(address)]);
+    assert!(matches!(add(&relay.address), Err(ProvisionError::DuplicateAddress(_))));
+    assert!(matches!(add("relay.example"), Err(ProvisionError::InvalidAddress(_))));
+    assert_eq!(Operator::open(root.path()).unwrap().directory().version, 1);
+}
+
+#[test]
+fn configuration_error_names_the_field() {
+    let root = tempfile::tempdir().unwrap();
+    let (_, path) = create_network(root.path());
+    let text = fs::read_to_string(&path).unwrap();
+    fs::write(&path, text.replace("max_connections", "max_conections")).unwrap();
+    let error = RelayConfig::load(&path).unwrap_err();
+    assert!(error.to_string().contains("unknown field `max_conections`"), "{error}");
+}

@@ -1,0 +1,101 @@
+//! Tells peers, devices, the holder and the operator what follows from the state of the links.
+
+use std::time::Duration;
+
+use hoska_wire::RelayId;
+use hoska_wire::placement::{Partition, SAVED_RECEIPT_COUNT};
+
+use super::Router;
+use super::outages::Outages;
+use super::routes::Role;
+use crate::endpoint::Time;
+use crate::message::{HolderInput, ShardInput};
+use crate::protocol::{HolderState, PeerFrame};
+use crate::topology::{ActiveStandIns, iter_partitions};
+
+/// Edges notice a failed home within this time of each other, so none takes it for a broken link.
+const DEGRADATION_DELAY: Duration = Duration::from_millis(500);
+
+/// The last reports. Only changes are sent.
+#[derive(Default)]
+pub(super) struct Reports {
+    outages: Outages,
+    /// To devices.
+    unreachable_relays: Vec<RelayId>,
+    /// When [`HolderState::degraded`] next follows `unreachable_relays`.
+    degradation_time: Option<Time>,
+    /// To the holder.
+    active_stand_ins: ActiveStandIns,
+}
+
+impl Router {
+    pub(super) fn set_state(&mut self, state: HolderState) {
+        if std::mem::replace(&mut self.state, state) != state {
+            self.are_routes_stale = true;
+        }
+    }
+
+    pub(super) fn advertise_state(&mut self) {
+        let complete = iter_partitions().filter(|partition| self.is_complete(*partition)).collect();
+        let state = HolderState { complete, ..self.state };
+        if std::mem::replace(&mut self.advertised_state, state) != state {
+            self.send_to_links(PeerFrame::State(state));
+        }
+    }
+
+    /// Names the relays that do not respond, which may save events that this edge would never see.
+    /// A device that reaches one of them can listen there too.
+    pub(super) fn report_unreachable_relays(&mut self, now: Time) {
+        let relays = self.topology.directory().relays.iter().map(|relay| relay.id);
+        let relays = relays.filter(|id| !self.is_starting && !self.is_reachable(id)).collect();
+        let relays = self.reports.outages.select_reported(relays, now);
+        if relays != self.reports.unreachable_relays {
+            for shard in 0..self.context.shard_count {
+                self.send_to_shard(shard, ShardInput::Unreachable(relays.clone()));
+            }
+            self.reports.unreachable_relays = relays;
+            self.reports.degradation_time.get_or_insert(now + DEGRADATION_DELAY);
+        }
+    }
+
+    pub(super) fn update_degradation(&mut self, now: Time) {
+        if self.reports.degradation_time.take_if(|time| *time <= now).is_some() {
+            let is_degraded = |partition: &Partition| {
+                let homes = self.topology.get_homes(*partition);
+                homes.contains(&self.context.id)
+                    && homes.iter().any(|id| self.reports.unreachable_relays.contains(id))
+            };
+            let degraded = iter_partitions().filter(is_degraded).collect();
+            self.set_state(HolderState { degraded, ..self.state });
+        }
+    }
+
+    pub(super) fn report_active_stand_ins(&mut self) {
+        let mut active_stand_ins = ActiveStandIns::new();
+        for (partition, route) in iter_partitions().zip(&self.routes) {
+            if !route.reaches_home() {
+                for holder in route.holders().iter().filter(|holder| holder.role == Role::StandIn) {
+                    active_stand_ins.entry(holder.peer.id).or_default().insert(partition);
+                }
+            }
+        }
+        if active_stand_ins != self.reports.active_stand_ins {
+            self.send_to_holder(HolderInput::ActiveStandIns(active_stand_ins.clone()));
+            self.reports.active_stand_ins = active_stand_ins;
+        }
+    }
+
+    pub(super) fn report_readiness(&self) {
+        let (id, metrics) = (&self.context.id, &self.context.metrics);
+        let min_holder_count = SAVED_RECEIPT_COUNT.min(self.topology.get_homes(0).len());
+        let is_ready = |partition: Partition| {
+            let route = &self.routes[usize::from(partition)];
+            route.reaches_home()
+                && route.count_responsive_holders() >= min_holder_count
+                && (self.is_complete(partition) || !self.topology.is_home(id, partition))
+        };
+        let directory = self.topology.directory();
+        metrics.ready.set((self.state.is_available && iter_partitions().all(is_ready)).into());
+        metrics.draining.set(directory.find_relay(id).is_none_or(|relay| relay.is_draining).into());
+    }
+}

@@ -1,0 +1,71 @@
+//! Keeps the edge subscribed at every holder of each topic that one of its shards follows.
+
+use std::collections::BTreeMap;
+
+use hoska_wire::Topic;
+
+use super::Router;
+use super::routes::Route;
+use crate::message::Peer;
+use crate::protocol::PeerFrame;
+
+const MAX_TOPICS_PER_FRAME: usize = 8192;
+
+/// The subscriptions that begin and end at each holder.
+#[derive(Default)]
+pub(super) struct SubscriptionChanges {
+    added: BTreeMap<Peer, Vec<Topic>>,
+    removed: BTreeMap<Peer, Vec<Topic>>,
+}
+
+impl SubscriptionChanges {
+    /// Moves `topics` from the holders of `old_route` to those of `new_route`.
+    pub fn move_topics(&mut self, topics: &[Topic], old_route: &Route, new_route: &Route) {
+        for peer in new_route.iter_peers().filter(|peer| !old_route.contains(*peer)) {
+            self.added.entry(peer).or_default().extend(topics);
+        }
+        for peer in old_route.iter_peers().filter(|peer| !new_route.contains(*peer)) {
+            self.removed.entry(peer).or_default().extend(topics);
+        }
+    }
+}
+
+impl Router {
+    pub(super) fn subscribe_shard(&mut self, shard: usize, topics: Vec<Topic>) {
+        let mut changes = SubscriptionChanges::default();
+        for topic in topics {
+            if self.deliveries.add_shard(topic, shard) {
+                changes.move_topics(&[topic], &Route::default(), self.get_route(&topic));
+            }
+        }
+        self.send_subscription_changes(changes);
+    }
+
+    pub(super) fn unsubscribe_shard(&mut self, shard: usize, topics: Vec<Topic>) {
+        let mut changes = SubscriptionChanges::default();
+        for topic in topics {
+            if self.deliveries.remove_shard(topic, shard) {
+                self.under_replication.remove_topic(topic);
+                changes.move_topics(&[topic], self.get_route(&topic), &Route::default());
+            }
+        }
+        self.send_subscription_changes(changes);
+    }
+
+    pub(super) fn send_subscription_changes(&mut self, changes: SubscriptionChanges) {
+        self.send_topics(changes.added, PeerFrame::Subscribe);
+        self.send_topics(changes.removed, PeerFrame::Unsubscribe);
+    }
+
+    fn send_topics(
+        &mut self,
+        topics_by_peer: BTreeMap<Peer, Vec<Topic>>,
+        to_frame: fn(Vec<Topic>) -> PeerFrame,
+    ) {
+        for (peer, topics) in topics_by_peer {
+            for topics in topics.chunks(MAX_TOPICS_PER_FRAME) {
+                self.send(peer, to_frame(topics.to_vec()));
+            }
+        }
+    }
+}

@@ -1,0 +1,143 @@
+//! Relays that cannot reach each other.
+
+use hoska_wire::frame::{Holder, Refusal};
+
+use crate::cluster::Cluster;
+use crate::device::build_comparison;
+use crate::support::list_ids;
+
+#[test]
+fn side_with_two_stand_ins_saves_and_delivers_and_hands_over_after_healing() {
+    let mut cluster = Cluster::start(5);
+    let group = cluster.create_group(1);
+    let ranking = cluster.rank_relays(group.topic);
+    let (homes, stand_ins) = ranking.split_at(3);
+    let [near, far] =
+        [stand_ins[1], homes[0]].map(|edge| cluster.connect_follower(edge, group.topic));
+    cluster.isolate_relays(stand_ins);
+    cluster.run_seconds(3);
+    let (minority, majority) = (group.create_messages(100), group.create_messages(100));
+    let refusal = &cluster.publish_events(stand_ins[0], &minority).refusal;
+    assert_eq!(*refusal, Some(Refusal::MissingDependencies(vec![group.get_key_id()])));
+    assert_eq!(cluster.devices[near].get_delivered_ids(), list_ids(&minority));
+    let batch = [&group.control_events[..], &minority].concat();
+    assert_eq!(cluster.save_events(stand_ins[0], &batch), stand_ins.iter().copied().collect());
+    cluster.save_events(homes[0], &majority);
+    cluster.run_seconds(1);
+    assert_eq!(cluster.get_status(stand_ins[0]).under_replicated_partition_count, 1);
+
+    cluster.cuts.clear();
+    cluster.wait_for_event(far, &minority[99]);
+    cluster.wait_for_event(near, &majority[99]);
+    cluster.run_seconds(3);
+    assert!(homes.iter().all(|home| cluster.get_status(*home).event_count == 202));
+    assert!((0..5).all(|index| cluster.get_status(index).under_replicated_partition_count == 0));
+}
+
+#[test]
+fn stand_in_copies_the_control_history_from_the_last_home() {
+    let mut cluster = Cluster::start(5);
+    let mut group = cluster.create_group(1);
+    cluster.save_events(0, &(0..1000).map(|_| group.rotate_key()).collect::<Vec<_>>());
+    let [first, second, third, stand_in, edge] = cluster.rank_relays(group.topic)[..] else {
+        unreachable!()
+    };
+    [first, second].into_iter().for_each(|home| cluster.kill_relay(home));
+    let message = [group.create_message()];
+    cluster.publish_events(edge, &message);
+    cluster.wait_until("the history is copied", |cluster| {
+        cluster.get_status(stand_in).event_count >= 1002
+    });
+    assert_eq!(cluster.save_events(edge, &message), [third, stand_in].into());
+}
+
+#[test]
+fn single_relay_delivers_without_two_receipts_and_does_not_look_healthy() {
+    let mut cluster = Cluster::start(3);
+    let group = cluster.create_group(1);
+    let [near, far] = [0, 1].map(|edge| cluster.connect_follower(edge, group.topic));
+    cluster.isolate_relays(&[0]);
+    let message = [group.create_message()];
+    let outcome = cluster.publish_events(0, &message);
+    assert!(
+        outcome.receipts.len() == 1 && matches!(outcome.refusal, Some(Refusal::Unavailable { .. }))
+    );
+    assert_eq!(cluster.devices[near].delivered, message);
+    assert!(!cluster.get_status(0).is_ready);
+    let outcome = cluster.run_query(0, group.topic, Holder::Any, build_comparison(&[]));
+    assert!(outcome.answer.is_some() && !outcome.is_complete);
+    cluster.cuts.clear();
+    cluster.wait_for_event(far, &message[0]);
+}
+
+#[test]
+fn publisher_that_alone_cannot_reach_the_homes_still_reaches_every_subscriber() {
+    let mut cluster = Cluster::start(6);
+    let group = cluster.create_group(1);
+    let ranking = cluster.rank_relays(group.topic);
+    let subscriber = cluster.connect_follower(ranking[0], group.topic);
+    let edge = ranking[5];
+    cluster.cuts.extend(ranking[..3].iter().map(|home| (edge, *home)));
+    let (sender, message) = (cluster.connect_device(edge), group.create_message());
+    let request = cluster.devices[sender].send_publish(std::slice::from_ref(&message));
+    cluster.wait_for_event(subscriber, &message);
+    assert_eq!(cluster.devices[sender].outcomes[request].receipts.len(), 2);
+}
+
+#[test]
+fn edge_without_a_home_keeps_telling_its_devices_to_resync() {
+    let mut cluster = Cluster::start(4);
+    let topic = cluster.create_group(1).topic;
+    let edge = cluster.rank_relays(topic)[3];
+    let device = cluster.connect_subscriber(edge, topic);
+    cluster.isolate_relays(&[edge]);
+    cluster.run_seconds(4);
+    assert!(cluster.devices[device].resync_count > 0);
+    cluster.run_seconds(8);
+    let resync_count = cluster.devices[device].resync_count;
+    cluster.run_seconds(10);
+    assert_eq!(cluster.devices[device].resync_count, resync_count + 2);
+}
+
+#[test]
+fn edge_names_every_unreachable_relay() {
+    let mut cluster = Cluster::start(4);
+    let early = cluster.connect_device(0);
+    cluster.kill_relay(3);
+    cluster.run_seconds(1);
+    assert_eq!(cluster.devices[early].unreachable_relays, [cluster.get_id(3)]);
+    cluster.isolate_relays(&[0, 1]);
+    cluster.run_seconds(3);
+    let late = cluster.connect_device(0);
+    cluster.run_steps(2);
+    for device in [early, late] {
+        assert_eq!(
+            cluster.devices[device].unreachable_relays,
+            [2, 3].map(|index| cluster.get_id(index))
+        );
+    }
+    cluster.cuts.clear();
+    cluster.run_seconds(1);
+    assert_eq!(cluster.devices[early].unreachable_relays, [cluster.get_id(3)]);
+    cluster.restart_relay(3);
+    cluster.run_seconds(3);
+    assert_eq!(cluster.devices[early].unreachable_relays, []);
+}
+
+#[test]
+fn links_that_stall_for_seconds_stay_open_and_lose_nothing() {
+    let mut cluster = Cluster::start(3);
+    let group = cluster.create_group(1);
+    let device = cluster.connect_follower(0, group.topic);
+    cluster.isolate_relays(&[0]);
+    let messages = group.create_messages(100);
+    cluster.save_events(1, &messages);
+    cluster.run_seconds(8);
+    assert_eq!(cluster.get_status(0).connected_relay_count, 2);
+    cluster.cuts.clear();
+    cluster.run_seconds(3);
+    assert_eq!(
+        (&cluster.devices[device].delivered, cluster.devices[device].resync_count),
+        (&messages, 0)
+    );
+}

@@ -1,0 +1,112 @@
+//! Relays that lack events, or have damaged copies.
+
+use hoska_relay::storage::{MemoryStorage, Storage};
+use hoska_wire::Class;
+use hoska_wire::frame::Holder;
+use hoska_wire::query::{Answer, Difference};
+
+use crate::cluster::Cluster;
+use crate::device::{build_comparison, build_read};
+use crate::support::Group;
+
+#[test]
+fn relay_with_an_old_or_empty_disk_is_incomplete_until_it_has_caught_up() {
+    for is_empty in [false, true] {
+        let mut cluster = Cluster::start(3);
+        let mut group = cluster.create_group(1);
+        let backup =
+            if is_empty { MemoryStorage::default() } else { (*cluster.nodes[0].storage).clone() };
+        let mut messages = Vec::new();
+        for _ in 0..5 {
+            let batch = [vec![group.rotate_key()], group.create_messages(900)].concat();
+            cluster.save_events(1, &batch);
+            messages.extend_from_slice(&batch[1..]);
+        }
+        let subscriber = cluster.connect_subscriber(1, group.topic);
+        cluster.restart_with_storage(0, backup);
+        let (device, holder) = (cluster.connect_device(0), Holder::Exactly(cluster.get_id(0)));
+        for _ in 0..200 {
+            cluster.devices[device].send_query(group.topic, holder, build_comparison(&messages));
+            cluster.run_steps(1);
+        }
+        let answered =
+            cluster.devices[device].outcomes.iter().filter(|outcome| outcome.answer.is_some());
+        let (complete, incomplete): (Vec<_>, Vec<_>) =
+            answered.partition(|outcome| outcome.is_complete);
+        assert!(!complete.is_empty() && !incomplete.is_empty());
+        let expected = Some(Answer::Compare(vec![Difference::Equal]));
+        assert!(complete.iter().all(|outcome| outcome.answer == expected));
+        let subscriber = &cluster.devices[subscriber];
+        assert!(subscriber.delivered.is_empty() && subscriber.resync_count == 0);
+    }
+}
+
+#[test]
+fn catch_up_handles_many_topics_and_replies_across_classes() {
+    let mut cluster = Cluster::start(3);
+    cluster.kill_relay(2);
+    for seed in 0..2500 {
+        let sender = cluster.connect_device(seed as usize % 2);
+        cluster.devices[sender].send_publish(&Group::new(seed).control_events[..1]);
+    }
+    let group = cluster.create_group(1);
+    let mut chain = vec![group.create_message()];
+    for class in [Class::Urgent, Class::Message].repeat(10) {
+        chain.push(group.create_reply(class, chain.last().unwrap()));
+    }
+    cluster.save_events(0, &chain);
+    cluster.restart_relay(2);
+    cluster.wait_until("the relay is ready", |cluster| cluster.get_status(2).is_ready);
+    assert_eq!(cluster.get_status(2).event_count, 2500 + 1 + 21);
+}
+
+#[test]
+fn idle_topics_cause_no_traffic() {
+    let measure_idle_bytes = |group_count| {
+        let mut cluster = Cluster::start(3);
+        let sender = cluster.connect_device(0);
+        for seed in 0..group_count {
+            cluster.devices[sender].send_publish(&Group::new(seed).control_events);
+        }
+        cluster.run_seconds(3);
+        cluster.link_bytes = 0;
+        cluster.run_seconds(10);
+        cluster.link_bytes
+    };
+    assert!(measure_idle_bytes(500).abs_diff(measure_idle_bytes(0)) <= 24);
+}
+
+#[test]
+fn corrupt_records_are_replaced_from_peers_whether_or_not_they_are_read() {
+    let mut cluster = Cluster::start(3);
+    let group = cluster.create_group(1);
+    cluster.save_events(0, &group.create_messages(10));
+    let (expected_ids, log_length) =
+        (cluster.read_stored_ids(0, group.topic), cluster.nodes[0].storage.get_log_length());
+    [0, 1].into_iter().for_each(|index| cluster.nodes[index].storage.corrupt_log(log_length - 1));
+    let query = build_read(Class::Message);
+    let outcome = cluster.run_query(0, group.topic, Holder::Any, query);
+    let Some(Answer::Read { envelopes, .. }) = &outcome.answer else { panic!("{outcome:?}") };
+    assert_eq!((envelopes.expand().unwrap().len(), outcome.is_complete), (9, false));
+    cluster.run_seconds(5);
+    cluster.kill_relay(2);
+    for index in [0, 1] {
+        assert_eq!(cluster.read_stored_ids(index, group.topic), expected_ids);
+        assert_eq!(cluster.get_status(index).event_count, 12);
+    }
+}
+
+#[test]
+fn scrub_returns_to_old_records_while_the_last_topic_grows() {
+    let mut cluster = Cluster::start(3);
+    let group = cluster.create_group(1);
+    for second in 0..8 {
+        cluster.save_events(0, &[group.create_message()]);
+        if second == 3 {
+            cluster.nodes[0].storage.corrupt_log(20);
+        }
+        cluster.run_seconds(1);
+    }
+    let lengths = [0, 1].map(|index| cluster.nodes[index].storage.get_log_length());
+    assert!(lengths[0] > lengths[1], "the damaged record was not appended again");
+}
