@@ -34,8 +34,8 @@ pub struct Relay {
     /// Inputs wait here during a commit, as they do in the mailbox of the holder's thread.
     holder_inputs: Vec<HolderInput>,
     commit_duration: Duration,
-    /// When the commit in progress ends.
-    commit_end_time: Option<Time>,
+    /// When the commit in progress began.
+    commit_start_time: Option<Time>,
     dials: VecDeque<RelayId>,
 }
 
@@ -85,7 +85,7 @@ impl Relay {
             router: Router::new(context.clone(), topology.clone(), now),
             holder_inputs: Vec::new(),
             commit_duration: Duration::ZERO,
-            commit_end_time: None,
+            commit_start_time: None,
             dials: VecDeque::new(),
             context,
             topology,
@@ -108,7 +108,7 @@ impl Relay {
         self.shard.get_max_queue_length()
     }
 
-    /// Makes each further commit block the holder for `duration`, as a slow disk does.
+    /// Makes each commit block the holder for `duration`, as a slow disk does.
     pub fn set_commit_duration(&mut self, duration: Duration) {
         self.commit_duration = duration;
     }
@@ -172,10 +172,10 @@ impl Relay {
     }
 
     fn run_holder(&mut self, now: Time) -> Result<(), StorageError> {
-        if self.commit_end_time.take_if(|time| *time <= now).is_some() {
+        if self.commit_start_time.take_if(|time| *time + self.commit_duration <= now).is_some() {
             self.holder.commit(now)?;
         }
-        if self.commit_end_time.is_some() {
+        if self.commit_start_time.is_some() {
             return Ok(());
         }
         self.holder_inputs.drain(..).try_for_each(|input| self.holder.handle_input(input, now))?;
@@ -183,13 +183,14 @@ impl Relay {
         if self.commit_duration.is_zero() || !self.holder.has_staged_events() {
             return self.holder.commit(now);
         }
-        self.commit_end_time = Some(now + self.commit_duration);
+        self.commit_start_time = Some(now);
         Ok(())
     }
 
     /// Returns when to call [`Relay::advance`] and [`Relay::poll_action`] if nothing is received.
     pub fn get_deadline(&self) -> Time {
-        let holder_deadline = self.commit_end_time.unwrap_or_else(|| self.holder.get_deadline());
+        let commit_end = self.commit_start_time.map(|time| time + self.commit_duration);
+        let holder_deadline = commit_end.unwrap_or_else(|| self.holder.get_deadline());
         self.shard.get_deadline().min(self.router.get_deadline()).min(holder_deadline)
     }
 

@@ -2,6 +2,7 @@
 
 pub(crate) mod admission;
 pub(crate) mod at_most_once;
+mod backlog;
 mod convergence;
 pub(crate) mod dependencies;
 pub(crate) mod held;

@@ -12,13 +12,16 @@ use crate::model::Id;
 use crate::scenario::Node;
 use crate::world::ProcessState;
 
+/// A relay with slower commits counts as overloaded.
+const MAX_WORKING_COMMIT_DURATION: Duration = Duration::from_millis(200);
+
 /// One side of the partition, or the whole network if there is none.
 pub struct Side {
     /// The running, online devices that have space, and know and reach one of `relays`.
     pub devices: Vec<usize>,
     /// The working relays: running, in service and not unreliable.
     pub relays: Vec<usize>,
-    /// The running relays that are dishonest, full, or cut off from some nodes and not from others.
+    /// The running relays that are dishonest, full, overloaded, or cut off from only some nodes.
     pub unreliable_relays: Vec<usize>,
     /// Until this time, `relays` acknowledged events without storing them.
     pub discard_end_time: Option<Duration>,
@@ -45,7 +48,13 @@ pub fn list_sides(simulation: &mut Simulation) -> Vec<Side> {
     let cut_node = world.network.cut.as_ref().map(|(node, _)| *node);
     let is_unreliable = |index: usize| {
         let relay = &world.relays[index];
-        relay.misbehavior.is_some() || relay.is_full || cut_node == Some(Node::Relay(index))
+        let is_overloaded = relay.limits.max_connections.is_some()
+            || relay.commit_duration > MAX_WORKING_COMMIT_DURATION
+            || world.network.links.contains_key(&Node::Relay(index));
+        relay.misbehavior.is_some()
+            || relay.is_full
+            || is_overloaded
+            || cut_node == Some(Node::Relay(index))
     };
     let mut sides = Vec::new();
     for (is_listed, has_discarded) in [(false, false), (true, false), (false, true), (true, true)] {

@@ -1,5 +1,6 @@
 //! Promise 6. Ten seconds after the last fault or repair, every connected member has every event
 //! that is at least that old and that it could get from a connected member or from its relays.
+//! The time that a link needs for a backlog does not count.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -8,6 +9,7 @@ use hoska_device::Limits;
 use hoska_device::model::{EventId, EventState, OperationState};
 use hoska_wire::placement::SAVED_RECEIPT_COUNT;
 
+use super::backlog::{extend_cutoff, has_backlog_after};
 use super::dependencies::is_entitled;
 use super::ensure;
 use super::reachability::{Side, list_sides};
@@ -40,20 +42,40 @@ pub fn check_deadlines(simulation: &mut Simulation) -> Result<(), Violation> {
         return Ok(());
     };
     for side in list_sides(simulation) {
-        let mut due = list_due_notices(simulation, &side, cutoff);
-        for &topic in &simulation.groups {
-            due.extend(Sources::new(simulation, &side, topic).list_due_events(topic, cutoff));
+        let extended_cutoff = extend_cutoff(simulation, &side.devices, cutoff);
+        let mut due = Vec::new();
+        if extended_cutoff >= last_change_time {
+            check_drafts(simulation, &side, extended_cutoff)?;
+            due = list_due_notices(simulation, &side, extended_cutoff);
         }
+        for &topic in &simulation.groups {
+            let sources = Sources::new(simulation, &side, topic);
+            if extended_cutoff >= last_change_time {
+                due.extend(sources.list_due_events(topic, extended_cutoff, |_, _| true));
+            }
+            if extended_cutoff < cutoff {
+                due.extend(sources.list_due_events(topic, cutoff, |device, event| {
+                    sources.avoids_backlog(device, event, cutoff)
+                }));
+            }
+        }
+        simulation
+            .summary
+            .count("deadline checks with a backlog", (extended_cutoff < cutoff).into());
         simulation.summary.count("deliveries checked at their deadline", due.len() as u64);
         for (device, id) in due {
             check_delivery(simulation, device, id)?;
         }
-        for &device in &side.devices {
-            for (&index, (_, state)) in &simulation.records[device].operations {
-                let is_late =
-                    *state == OperationState::Queued && simulation.sends[index].time <= cutoff;
-                ensure!(!is_late, TenSeconds, "device {device} has not sealed message {index}");
-            }
+    }
+    Ok(())
+}
+
+fn check_drafts(simulation: &Simulation, side: &Side, cutoff: Duration) -> Result<(), Violation> {
+    for &device in &side.devices {
+        for (&index, (_, state)) in &simulation.records[device].operations {
+            let is_late =
+                *state == OperationState::Queued && simulation.sends[index].time <= cutoff;
+            ensure!(!is_late, TenSeconds, "device {device} has not sealed message {index}");
         }
     }
     Ok(())
@@ -195,7 +217,12 @@ impl<'a> Sources<'a> {
         Self { simulation, side, members }
     }
 
-    fn list_due_events(&self, topic: Id, cutoff: Duration) -> Vec<(usize, Id)> {
+    fn list_due_events(
+        &self,
+        topic: Id,
+        cutoff: Duration,
+        is_selected: impl Fn(usize, &Event) -> bool,
+    ) -> Vec<(usize, Id)> {
         let Self { simulation, members, .. } = self;
         // A connected member's message is due ten seconds after the call, however late it is sealed.
         let calls = simulation.sends.iter().filter(|call| members.contains(&call.device));
@@ -214,9 +241,23 @@ impl<'a> Sources<'a> {
         });
         let pairs = events.flat_map(|event| members.iter().map(move |&device| (device, event)));
         let pairs = pairs.filter(|&(device, event)| {
-            is_entitled(simulation, device, event) && self.is_reachable(device, event)
+            is_selected(device, event)
+                && is_entitled(simulation, device, event)
+                && self.is_reachable(device, event)
         });
         pairs.map(|(device, event)| (device, event.id)).collect()
+    }
+
+    /// Returns whether `event` is a message that no backlog can have kept from `device` since `cutoff`:
+    /// `device` had its key event, a member had the message, and neither has had a backlog.
+    fn avoids_backlog(&self, device: usize, event: &Event, cutoff: Duration) -> bool {
+        let Self { simulation, members, .. } = self;
+        let is_ready = |device: usize, id: Id| {
+            simulation.records[device].apply_times.get(&id).is_some_and(|time| *time <= cutoff)
+                && !has_backlog_after(simulation, device, cutoff)
+        };
+        matches!(event.body, Body::Message { key, .. } if is_ready(device, key))
+            && members.iter().any(|&member| is_ready(member, event.id))
     }
 
     /// Returns whether `device` can get `event` with everything that it needs to apply it.

@@ -1,12 +1,13 @@
 //! Draws random steps that are possible in the current state of a simulation.
 
 use std::collections::VecDeque;
+use std::num::NonZeroU32;
 
 use rand::rngs::StdRng;
 use rand::seq::{IndexedRandom, IteratorRandom};
 use rand::{RngExt, SeedableRng};
 
-use super::{CrashKind, Direction, Misbehavior, Node, Setup, Step};
+use super::{CrashKind, Direction, LinkProfile, Misbehavior, Node, RelayLimits, Setup, Step};
 use crate::Simulation;
 use crate::world::ProcessState;
 
@@ -43,8 +44,19 @@ const RELAY_DRAWERS: [(Drawer, u32); 6] = [
     (Generator::draw_long_wait, 2),
 ];
 
+/// Like [`DRAWERS`], for overload.
+const OVERLOAD_DRAWERS: [(Drawer, u32); 4] = [
+    (Generator::draw_slow_link, 1),
+    (Generator::draw_slow_commits, 1),
+    (Generator::draw_relay_limits, 1),
+    (Generator::draw_reconnect_storm, 1),
+];
+
 /// Seeds from this one on enable every kind of relay fault, so that those overlap.
 pub const FIRST_RELAY_FAULT_SEED: u64 = 1_000_000_000;
+
+/// Seeds from this one on enable every kind of overload instead.
+pub const FIRST_OVERLOAD_SEED: u64 = 2_000_000_000;
 
 pub struct Generator {
     pub setup: Setup,
@@ -70,12 +82,15 @@ impl Generator {
             max_held_per_topic: rng.random_ratio(1, 10).then(|| rng.random_range(4..16)),
             orphan_lifetime_ms: None,
         };
-        let mut drawers = [&DRAWERS[..], &RELAY_DRAWERS].concat();
+        let mut drawers = [&DRAWERS[..], &RELAY_DRAWERS, &OVERLOAD_DRAWERS].concat();
         drawers
             .iter_mut()
             .for_each(|(_, weight)| *weight *= [0, 0, 0, 1, 1, 3][rng.random_range(0..6)]);
         drawers.push((Self::draw_send, 20));
-        if seed >= FIRST_RELAY_FAULT_SEED {
+        if seed >= FIRST_OVERLOAD_SEED {
+            drawers.extend(OVERLOAD_DRAWERS.map(|(draw, _)| (draw, 3)));
+            drawers.push((Self::draw_long_wait, 3));
+        } else if seed >= FIRST_RELAY_FAULT_SEED {
             drawers.extend(RELAY_DRAWERS.map(|(draw, _)| (draw, 8)));
         }
 
@@ -297,6 +312,57 @@ impl Generator {
         let relay = self.choose_relay(simulation)?;
         self.plan_repair(Step::RemoveRelay(relay));
         Some(Step::DrainRelay(relay))
+    }
+
+    fn draw_slow_link(&mut self, simulation: &Simulation) -> Option<Step> {
+        let (node, profile) = match self.rng.random_ratio(2, 3) {
+            true => (Node::Device(self.choose_device(simulation)?), LinkProfile::MOBILE_2G),
+            false => {
+                let rate = self.rng.random_range(200..2000);
+                (
+                    Node::Relay(self.choose_relay(simulation)?),
+                    LinkProfile::from_kilobits(rate, rate, 5),
+                )
+            }
+        };
+        self.plan_repair(Step::SetLink(node, None));
+        self.queue.push_back(Step::SetLink(node, Some(profile)));
+        self.draw_flood(simulation)
+    }
+
+    fn draw_slow_commits(&mut self, simulation: &Simulation) -> Option<Step> {
+        let relay = self.choose_relay(simulation)?;
+        self.plan_repair(Step::SetCommitDuration(relay, 0));
+        Some(Step::SetCommitDuration(relay, *[50, 200, 1000, 2500, 8000].choose(&mut self.rng)?))
+    }
+
+    fn draw_relay_limits(&mut self, simulation: &Simulation) -> Option<Step> {
+        let (relay, mut limits) = (self.choose_relay(simulation)?, RelayLimits::default());
+        if self.rng.random_ratio(1, 3) {
+            self.plan_repair(Step::SetRelayLimits(relay, limits));
+            limits.max_connections = Some(self.rng.random_range(0..3));
+            return Some(Step::SetRelayLimits(relay, limits));
+        }
+        limits.publish_bytes_per_second = NonZeroU32::new(self.rng.random_range(5000..20_000));
+        let relays =
+            if self.rng.random() { 0..simulation.world.relays.len() } else { relay..relay + 1 };
+        self.queue.extend(relays.map(|relay| Step::SetRelayLimits(relay, limits)));
+        self.draw_flood(simulation)
+    }
+
+    fn draw_reconnect_storm(&mut self, simulation: &Simulation) -> Option<Step> {
+        let devices = simulation.iter_running_devices().map(Node::Device);
+        self.queue.extend(devices.map(Step::ResetConnections));
+        self.draw_send(simulation)
+    }
+
+    /// Sends enough to fill a socket or to exhaust a quota, and sometimes lets its deadline pass.
+    fn draw_flood(&mut self, simulation: &Simulation) -> Option<Step> {
+        let (device, group) = self.choose_member(simulation, false)?;
+        let (count, text_length) =
+            (self.rng.random_range(4..=16), *[1000, 4000, 16_000].choose(&mut self.rng)?);
+        self.queue.push_back(Step::Flood { device, group, count, text_length });
+        self.rng.random_ratio(1, 3).then(|| Step::Wait(self.rng.random_range(10_000..30_000)))
     }
 
     /// Lets delivery deadlines pass while the current faults last, and sometimes lets backoffs grow.

@@ -5,10 +5,11 @@ mod shrink;
 
 use std::collections::BTreeSet;
 use std::fmt;
+use std::num::NonZeroU32;
 use std::str::FromStr;
 
-pub use generate::FIRST_RELAY_FAULT_SEED;
 pub(crate) use generate::Generator;
+pub use generate::{FIRST_OVERLOAD_SEED, FIRST_RELAY_FAULT_SEED};
 use serde::{Deserialize, Serialize};
 pub use shrink::shrink_scenario;
 
@@ -84,6 +85,28 @@ pub enum Misbehavior {
     Corrupt,
 }
 
+/// A link with limited bandwidth, which all connections of a node share.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct LinkProfile {
+    /// The rate at which the node receives.
+    pub downlink_bytes_per_second: NonZeroU32,
+    /// The rate at which the node sends.
+    pub uplink_bytes_per_second: NonZeroU32,
+    /// The one-way delay, to which jitter adds up to half.
+    pub delay_ms: u64,
+}
+
+/// The limits of a relay that differ from the defaults.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct RelayLimits {
+    /// The quota of each device.
+    pub publish_bytes_per_second: Option<NonZeroU32>,
+    /// The most device connections.
+    pub max_connections: Option<usize>,
+}
+
 /// An action of a user or operator, or a fault. A step that cannot be performed does nothing.
 ///
 /// `device` performs the step. `target` names a user by one of its devices, which also supplies
@@ -151,6 +174,13 @@ pub enum Step {
     /// Ends the partition and the cut.
     Heal,
 
+    /// Limits a node's bandwidth, or lifts the limit.
+    SetLink(Node, Option<LinkProfile>),
+    /// Restarts a relay with other limits. A paused one stops instead.
+    SetRelayLimits(usize, RelayLimits),
+    /// Makes each commit of a relay take this many milliseconds.
+    SetCommitDuration(usize, u64),
+
     /// Restarts a relay with an empty disk.
     WipeRelay(usize),
     /// Inverts a random byte of a relay's log.
@@ -165,6 +195,23 @@ pub enum Step {
     DrainRelay(usize),
     /// Removes a relay and its disk, if it reports that it has finished draining.
     RemoveRelay(usize),
+}
+
+impl LinkProfile {
+    /// 250 kbit/s down and 50 kbit/s up, with a mean round trip of 300 ms.
+    pub const MOBILE_2G: Self = Self::from_kilobits(250, 50, 120);
+
+    /// Takes the rates in kbit/s, and panics if one is zero.
+    pub const fn from_kilobits(downlink_rate: u32, uplink_rate: u32, delay_ms: u64) -> Self {
+        const fn convert_rate(rate: u32) -> NonZeroU32 {
+            NonZeroU32::new(rate * 125).expect("a link's rate is positive")
+        }
+        Self {
+            downlink_bytes_per_second: convert_rate(downlink_rate),
+            uplink_bytes_per_second: convert_rate(uplink_rate),
+            delay_ms,
+        }
+    }
 }
 
 impl Default for Setup {

@@ -73,6 +73,8 @@ impl Simulation {
         let mut node = DeviceNode::new(fork, disk, None, Settings::new(self.limits));
         node.is_offline = true;
         node.open_store(&mut self.world.network.rng)?;
+        let client_keys = &mut self.world.operator.client_keys;
+        client_keys.push(client_keys[device]);
         self.world.add_device(node);
         self.records.push(record);
         self.forks.insert(fork);
@@ -96,7 +98,7 @@ impl Simulation {
             (Disk::mount(self.world.allocate_directory()), Settings::new(self.limits));
         let environment = settings.build_environment(StdRng::seed_from_u64(rng_seed));
         let mut engine =
-            create(disk.directory(), self.world.operator.build_network_file(), environment)?;
+            create(disk.directory(), self.world.operator.issue_network_file(), environment)?;
         let identity = engine.get_identity()?;
         let key = find_device_key(StdRng::seed_from_u64(rng_seed), Id(identity.device_id.0));
         let (Some(key), Some(user)) =

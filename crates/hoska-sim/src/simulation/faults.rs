@@ -1,6 +1,7 @@
 //! Faults, their repair, and changes of the relay directory.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use hoska_relay::storage::{MemoryStorage, Storage};
 use rand::RngExt;
@@ -8,8 +9,8 @@ use rand::RngExt;
 use super::Simulation;
 use crate::Violation;
 use crate::check::{held, saved};
-use crate::scenario::{CrashKind, Misbehavior, Node, Step};
-use crate::world::ProcessState;
+use crate::scenario::{CrashKind, Misbehavior, Node, RelayLimits, Step};
+use crate::world::{Link, ProcessState};
 
 /// The operator keeps at least this many relays in service.
 const MIN_RELAY_COUNT: usize = 3;
@@ -23,6 +24,8 @@ impl Simulation {
             | Step::Destroy(device) => Some(Node::Device(device)),
             Step::WipeRelay(relay)
             | Step::CorruptLog(relay)
+            | Step::SetRelayLimits(relay, _)
+            | Step::SetCommitDuration(relay, _)
             | Step::DrainRelay(relay)
             | Step::RemoveRelay(relay) => Some(Node::Relay(relay)),
             Step::BackUp(node)
@@ -52,6 +55,7 @@ impl Simulation {
     /// Lists the steps that end the current faults, and cancels the crashes that have not happened.
     pub(super) fn list_repairs(&mut self) -> Vec<Step> {
         let mut steps = vec![Step::Heal];
+        steps.extend(self.world.network.links.keys().map(|&node| Step::SetLink(node, None)));
         for (device, node) in self.world.devices.iter_mut().enumerate() {
             node.disk.halt_after(None);
             node.pending_crash = None;
@@ -62,6 +66,9 @@ impl Simulation {
         }
         for (relay, node) in self.world.relays.iter().enumerate() {
             let index = Node::Relay(relay);
+            let (is_slow, limits) = (!node.commit_duration.is_zero(), RelayLimits::default());
+            steps.extend(is_slow.then_some(Step::SetCommitDuration(relay, 0)));
+            steps.extend((node.limits != limits).then_some(Step::SetRelayLimits(relay, limits)));
             steps.extend(node.is_full.then_some(Step::SetFreeSpace(index, None)));
             steps.extend((node.state != ProcessState::Running).then_some(Step::Start(index)));
         }
@@ -75,6 +82,10 @@ impl Simulation {
             }
             Step::CutLinks(node, peers) => self.world.network.cut = Some((node, peers)),
             Step::Heal => (self.world.network.partition, self.world.network.cut) = (None, None),
+            Step::SetLink(node, Some(profile)) => {
+                self.world.network.links.insert(node, Link::new(profile));
+            }
+            Step::SetLink(node, None) => _ = self.world.network.links.remove(&node),
             Step::SetRetention(seconds) => {
                 self.world.operator.directory.retention_seconds = Some(seconds);
                 self.publish_directory();
@@ -159,6 +170,10 @@ impl Simulation {
                 node.set_free_space(free_bytes.map(|bytes| bytes as u64))
             }
             Step::ResetConnections(index) => network.reset_streams(index),
+            Step::SetRelayLimits(_, limits) => node.set_limits(limits, network),
+            Step::SetCommitDuration(_, duration_ms) => {
+                node.commit_duration = Duration::from_millis(duration_ms)
+            }
             Step::DrainRelay(_) => self.drain_relay(relay),
             Step::RemoveRelay(_) => self.remove_relay(relay),
             _ => {}

@@ -133,6 +133,10 @@ impl Simulation {
         }
         check::check_final_state(self)?;
         self.summary.count("simulated seconds", self.get_time().as_secs());
+        for log in self.world.relays.iter().map(|relay| &relay.overload_log) {
+            self.summary.count("refusals for overload", log.refusal_counts.values().sum());
+            self.summary.count("relays that filled a socket", (log.max_queue_length > 0).into());
+        }
         self.summary.trace_hash = self.world.trace.get_hash();
         Ok(self.summary.clone())
     }

@@ -154,7 +154,7 @@ impl Simulation {
             Change::Flagged => "feed entries: flagged",
         };
         self.summary.count(name, 1);
-        self.records[device].add_entry(entry, self.history.find_event(id));
+        self.records[device].add_entry(entry, self.history.find_event(id), now);
         Ok(())
     }
 

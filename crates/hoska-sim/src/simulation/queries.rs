@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use hoska_device::Engine;
 use hoska_device::model::{GroupId, Operation};
+use hoska_device::sync::{Client, Connectivity};
 use hoska_wire::{Envelope, EventId, Topic, placement};
 
 use super::Simulation;
@@ -24,9 +25,29 @@ impl Simulation {
         self.world.devices[device].engine()
     }
 
+    /// Returns the state of a device's connections.
+    pub fn get_connectivity(&self, device: usize) -> Connectivity {
+        self.world.devices[device].client().map(Client::get_connectivity).unwrap_or_default()
+    }
+
+    /// Returns how many requests and connections of a device were refused with `Overloaded`.
+    pub fn count_overload_refusals(&self, device: usize) -> u64 {
+        self.world.relays.iter().filter_map(|it| it.overload_log.refusal_counts.get(&device)).sum()
+    }
+
+    /// Returns the number of `Resync` frames that relays have sent to a device.
+    pub fn count_resyncs(&self, device: usize) -> u64 {
+        self.world.relays.iter().filter_map(|it| it.overload_log.resync_counts.get(&device)).sum()
+    }
+
+    /// Returns the most bytes that a relay has queued for one device while a socket was full.
+    pub fn get_max_queue_length(&self) -> usize {
+        self.world.relays.iter().map(|it| it.overload_log.max_queue_length).max().unwrap_or(0)
+    }
+
     /// Returns the index of the relay to which a device is connected as its edge.
     pub fn find_edge(&self, device: usize) -> Option<usize> {
-        let edge = self.world.devices[device].client()?.get_connectivity().edge?;
+        let edge = self.get_connectivity(device).edge?;
         self.world.relays.iter().position(|relay| relay.id == edge)
     }
 

@@ -16,6 +16,8 @@ pub struct Record {
     pub feed: Vec<FeedEntry>,
     /// The `Applied`, `Opaque` and `Rejected` entries of the feed.
     pub outcomes: BTreeMap<Id, Change>,
+    /// When each event was applied.
+    pub apply_times: BTreeMap<Id, Duration>,
     /// The applied control events, by group.
     pub control_events: BTreeMap<Id, EventSet>,
     /// The number of applied messages, by key.
@@ -51,6 +53,7 @@ impl Record {
             has_user,
             feed: Vec::new(),
             outcomes: BTreeMap::new(),
+            apply_times: BTreeMap::new(),
             control_events: BTreeMap::new(),
             message_counts: BTreeMap::new(),
             own_log: Log::new(author.user),
@@ -80,11 +83,12 @@ impl Record {
     }
 
     /// Appends `entry`, which is about `event` unless the event is forged.
-    pub fn add_entry(&mut self, entry: FeedEntry, event: Option<&Event>) {
+    pub fn add_entry(&mut self, entry: FeedEntry, event: Option<&Event>, now: Duration) {
         if let Change::Applied | Change::Opaque | Change::Rejected = entry.change {
             self.outcomes.insert(Id(entry.event_id.0), entry.change);
         }
         if let (Change::Applied, Some(event)) = (entry.change, event) {
+            self.apply_times.insert(event.id, now);
             match &event.body {
                 Body::Control(_) => {
                     _ = self.control_events.entry(event.topic).or_default().insert(event.id)

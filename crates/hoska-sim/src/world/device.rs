@@ -195,7 +195,12 @@ impl DeviceNode {
         let now = network.now;
         self.settings.set_time(now);
         self.last_run_time = now;
-        let committed = self.commit_group(now, |_| ())?;
+        let committed = match &self.engine {
+            Some(engine) if self.committer.is_work_due(engine, now) => {
+                self.commit_group(now, |_| ())?
+            }
+            _ => Committed { value: (), work_error: None },
+        };
         if let (Some(client), Some(engine)) = (&mut self.client, &mut self.engine) {
             client.set_offline(self.is_offline);
             let (node, disk, sockets) = (self.node, &self.disk, &mut self.sockets);

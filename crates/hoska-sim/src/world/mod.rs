@@ -2,8 +2,10 @@
 
 mod device;
 mod disk;
+mod link;
 mod network;
 mod operator;
+mod overload;
 mod relay;
 mod tamper;
 mod vfs;
@@ -19,6 +21,7 @@ use hoska_device::{Committed, Error};
 use hoska_wire::RelayId;
 use hoska_wire::frame::{DeviceFrame, RelayFrame};
 use hoska_wire::signature::SigningKey;
+pub use link::{Bottleneck, Link};
 use network::{Network, Segment, Socket, Timer};
 use operator::Operator;
 use rand::SeedableRng;
@@ -120,6 +123,7 @@ impl World {
     pub fn advance(&mut self, limit: Duration) -> Option<(usize, Result<Committed<()>, Error>)> {
         loop {
             match self.network.pop_timer(limit)? {
+                Timer::Departure(socket) => self.network.forward_packet(socket),
                 Timer::Arrival(socket) => self.deliver_segments(socket),
                 Timer::Run(node) if self.get_state(node) != ProcessState::Running => {}
                 Timer::Run(Node::Relay(index)) => {
@@ -151,8 +155,7 @@ impl World {
                     self.devices[index].receive(socket, segment, self.network.now)
                 }
                 Node::Relay(index) => {
-                    let client_key = self.operator.client_key;
-                    self.relays[index].receive(socket, segment, client_key, &mut self.network);
+                    self.relays[index].receive(socket, segment, &self.operator, &mut self.network);
                 }
             }
             let time = self.network.now + self.network.draw_delay(MAX_INPUT_DELAY);

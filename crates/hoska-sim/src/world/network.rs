@@ -7,6 +7,7 @@ use std::time::Duration;
 use rand::RngExt;
 use rand::rngs::StdRng;
 
+use super::link::{Link, PACKET_LENGTH};
 use crate::scenario::{Direction, Node};
 
 /// After an outage, a stream resumes at its next retransmission.
@@ -15,6 +16,9 @@ const MAX_RETRANSMISSION_DELAY: Duration = Duration::from_millis(400);
 /// Without acknowledgments, TCP sends new data only until its retransmission timer expires. So a
 /// one-way partition also stops the other direction of a stream, this much later.
 const RETRANSMISSION_TIMEOUT: Duration = Duration::from_millis(300);
+
+/// A socket is full once its peer has not received this many bytes.
+const SOCKET_BUFFER_LENGTH: usize = 128 << 10;
 
 /// One end of a stream. The ends of a stream differ in the lowest bit.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -30,6 +34,8 @@ pub enum Segment {
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Timer {
+    /// The next packet for the socket has passed the limited links.
+    Departure(Socket),
     /// The socket may have segments to receive.
     Arrival(Socket),
     /// The node has input or has reached a deadline.
@@ -38,7 +44,14 @@ pub enum Timer {
 
 struct End {
     node: Node,
+    /// The packets for this end that wait for a limited link. Only the first is queued there, so
+    /// streams share a link equally.
+    unsent_packets: VecDeque<Segment>,
+    has_departure_timer: bool,
+    /// The segments for this end that are past the links, each with its arrival time.
     segments: VecDeque<(Duration, Segment)>,
+    /// The payload in both queues.
+    buffered_length: usize,
     is_closed: bool,
     /// The arrival of the first segment whose acknowledgment a partition has blocked.
     unacknowledged_time: Option<Duration>,
@@ -53,6 +66,8 @@ pub struct Network {
     pub cut: Option<(Node, BTreeSet<Node>)>,
     /// A segment takes the delays of both nodes, plus up to half as much jitter.
     pub delays: BTreeMap<Node, Duration>,
+    /// The nodes whose bandwidth is limited. A link replaces the delay of its node.
+    pub links: BTreeMap<Node, Link>,
     ends: Vec<End>,
     timers: BinaryHeap<Reverse<(Duration, Timer)>>,
     run_times: BTreeMap<Node, Duration>,
@@ -64,17 +79,32 @@ impl Socket {
     }
 }
 
+impl Segment {
+    fn get_length(&self) -> usize {
+        if let Self::Data(bytes) = self { bytes.len() } else { 0 }
+    }
+}
+
+impl End {
+    fn discard_input(&mut self) {
+        (self.unsent_packets, self.segments, self.buffered_length) = Default::default();
+    }
+}
+
 impl Network {
     pub fn new(rng: StdRng) -> Self {
-        let (now, partition, cut, delays, ends, timers, run_times) = Default::default();
-        Self { now, rng, partition, cut, delays, ends, timers, run_times }
+        let (now, partition, cut, delays, links, ends, timers, run_times) = Default::default();
+        Self { now, rng, partition, cut, delays, links, ends, timers, run_times }
     }
 
     /// Creates a stream and returns the socket of `initiator`.
     pub fn open_stream(&mut self, initiator: Node, acceptor: Node) -> Socket {
         let create_end = |node| End {
             node,
+            unsent_packets: VecDeque::new(),
+            has_departure_timer: false,
             segments: VecDeque::new(),
+            buffered_length: 0,
             is_closed: false,
             unacknowledged_time: None,
         };
@@ -86,20 +116,67 @@ impl Network {
         self.ends[socket.0 as usize].node
     }
 
-    /// Sends `bytes`, sometimes in two segments.
+    /// Returns whether a write to `socket` would not block. Its node runs when that becomes true.
+    pub fn is_writable(&self, socket: Socket) -> bool {
+        self.ends[socket.get_peer().0 as usize].buffered_length < SOCKET_BUFFER_LENGTH
+    }
+
+    /// Sends `bytes` in packets over a limited link, and otherwise sometimes in two segments.
     pub fn send_bytes(&mut self, socket: Socket, bytes: &[u8]) {
         let split_index =
             if self.rng.random_ratio(1, 8) { self.rng.random_range(0..=bytes.len()) } else { 0 };
-        for part in <[_; 2]>::from(bytes.split_at(split_index)) {
-            if !part.is_empty() {
-                self.send(socket, Segment::Data(part.to_vec()));
-            }
+        let max_length = if self.is_limited(socket) { PACKET_LENGTH } else { usize::MAX };
+        let (first, second) = bytes.split_at(split_index);
+        for part in first.chunks(max_length).chain(second.chunks(max_length)) {
+            self.send(socket, Segment::Data(part.to_vec()));
         }
     }
 
     pub fn send(&mut self, socket: Socket, segment: Segment) {
-        let receiver = socket.get_peer();
-        let delay = self.delays[&self.get_node(socket)] + self.delays[&self.get_node(receiver)];
+        let (receiver, is_limited) = (socket.get_peer(), self.is_limited(socket));
+        let end = &mut self.ends[receiver.0 as usize];
+        end.buffered_length += segment.get_length();
+        if !is_limited && !end.has_departure_timer {
+            return self.schedule_arrival(receiver, segment);
+        }
+        end.unsent_packets.push_back(segment);
+        if !end.has_departure_timer {
+            self.schedule_departure(receiver);
+        }
+    }
+
+    /// Handles [`Timer::Departure`].
+    pub fn forward_packet(&mut self, receiver: Socket) {
+        if let Some(packet) = self.ends[receiver.0 as usize].unsent_packets.pop_front() {
+            self.schedule_arrival(receiver, packet);
+        }
+        self.schedule_departure(receiver);
+    }
+
+    fn is_limited(&self, socket: Socket) -> bool {
+        [socket, socket.get_peer()].iter().any(|&end| self.links.contains_key(&self.get_node(end)))
+    }
+
+    fn get_delay(&self, socket: Socket) -> Duration {
+        let node = self.get_node(socket);
+        self.links.get(&node).map_or(self.delays[&node], |link| link.delay)
+    }
+
+    fn schedule_departure(&mut self, receiver: Socket) {
+        let (sender, now) = (self.get_node(receiver.get_peer()), self.now);
+        let end = &mut self.ends[receiver.0 as usize];
+        end.has_departure_timer = !end.unsent_packets.is_empty();
+        let Some(length) = end.unsent_packets.front().map(Segment::get_length) else { return };
+        let times = [
+            self.links.get_mut(&sender).map(|link| link.uplink.queue_packet(length, now)),
+            self.links.get_mut(&end.node).map(|link| link.downlink.queue_packet(length, now)),
+        ];
+        let time = times.into_iter().flatten().fold(now, Duration::max);
+        self.timers.push(Reverse((time, Timer::Departure(receiver))));
+    }
+
+    fn schedule_arrival(&mut self, receiver: Socket, segment: Segment) {
+        let delay = self.get_delay(receiver) + self.get_delay(receiver.get_peer());
         // With the reply, TCP and TLS take two round trips.
         let delay = if let Segment::Connect = segment { delay * 3 } else { delay };
         let time = self.now + delay + self.draw_delay(delay / 2);
@@ -124,7 +201,7 @@ impl Network {
     pub fn reset_streams(&mut self, node: Node) {
         for socket in self.list_open_sockets(node) {
             for end in [socket, socket.get_peer()] {
-                self.ends[end.0 as usize].segments.clear();
+                self.ends[end.0 as usize].discard_input();
                 self.send(end.get_peer(), Segment::Close);
             }
         }
@@ -157,13 +234,18 @@ impl Network {
         }
         let (_, segment) = end.segments.pop_front()?;
         if end.is_closed {
-            end.segments.clear();
+            end.discard_input();
             if !is_peer_closed {
                 self.send(socket, Segment::Close);
             }
             return None;
         }
         end.is_closed = matches!(segment, Segment::Close);
+        let was_full = end.buffered_length >= SOCKET_BUFFER_LENGTH;
+        end.buffered_length -= segment.get_length();
+        if was_full && self.is_writable(socket.get_peer()) {
+            self.schedule_run(sender, self.now);
+        }
         Some(segment)
     }
 
@@ -210,7 +292,7 @@ impl Network {
             match timer {
                 Timer::Run(node) if self.run_times.get(&node) != Some(&time) => continue,
                 Timer::Run(node) => _ = self.run_times.remove(&node),
-                Timer::Arrival(_) => {}
+                Timer::Departure(_) | Timer::Arrival(_) => {}
             }
             return Some(timer);
         }

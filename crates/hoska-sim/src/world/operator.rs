@@ -1,4 +1,4 @@
-//! The network's operator, who signs directories and the credential.
+//! The network's operator, who signs directories and credentials.
 
 use std::sync::Arc;
 
@@ -6,23 +6,28 @@ use hoska_relay::Topology;
 use hoska_wire::network::NETWORK_FORMAT_VERSION;
 use hoska_wire::signature::{PublicKey, SigningKey};
 use hoska_wire::{Credential, Directory, Network, RelayEntry, RelayId};
+use rand::SeedableRng;
 use rand::rngs::StdRng;
 
 pub struct Operator {
     /// The next directory. Relays learn it from [`Self::sign_directory`].
     pub directory: Directory,
     key: SigningKey,
-    credential: Credential,
-    /// The public key of the credential, which all devices share.
-    pub client_key: PublicKey,
+    /// Separate from the world's generator, so that issuing a credential shifts no other draw.
+    rng: StdRng,
+    /// The public key of each device's credential.
+    pub client_keys: Vec<PublicKey>,
 }
 
 impl Operator {
     pub fn new(rng: &mut StdRng) -> Self {
         let key = SigningKey::generate(rng);
-        let credential = Credential::issue(&key, SigningKey::generate(rng));
-        let directory = Directory::default();
-        Self { directory, key, client_key: credential.key.public_key(), credential }
+        Self {
+            directory: Directory::default(),
+            key,
+            rng: StdRng::from_rng(rng),
+            client_keys: Vec::new(),
+        }
     }
 
     pub fn add_relay(&mut self, id: RelayId) {
@@ -42,12 +47,15 @@ impl Operator {
         Arc::new(topology.expect("the operator has just signed the directory"))
     }
 
-    pub fn build_network_file(&self) -> Network {
+    /// Issues the credential of the next device.
+    pub fn issue_network_file(&mut self) -> Network {
+        let credential = Credential::issue(&self.key, SigningKey::generate(&mut self.rng));
+        self.client_keys.push(credential.key.public_key());
         Network {
             format_version: NETWORK_FORMAT_VERSION,
             operator_key: self.key.public_key(),
             directory: self.directory.clone().sign(&self.key),
-            credential: self.credential.clone(),
+            credential,
         }
     }
 }

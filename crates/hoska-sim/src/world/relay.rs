@@ -8,15 +8,17 @@ use std::time::Duration;
 use bytes::Bytes;
 use hoska_relay::storage::{MemoryStorage, Storage};
 use hoska_relay::{Action, Connection, Limits, OutputState, Relay, RelayOptions, Topology};
-use hoska_wire::signature::{PublicKey, SigningKey};
+use hoska_wire::signature::SigningKey;
 use hoska_wire::{EventId, RelayId};
 use rand::RngExt;
 
-use super::ProcessState;
 use super::network::{Network, Segment, Socket};
+use super::operator::Operator;
+use super::overload::OverloadLog;
 use super::tamper::{Proxy, Tamperer};
+use super::{MIN_RUN_INTERVAL, ProcessState};
 use crate::model::Id;
-use crate::scenario::{CrashKind, Misbehavior, Node};
+use crate::scenario::{CrashKind, Misbehavior, Node, RelayLimits};
 
 pub struct RelayNode {
     pub id: RelayId,
@@ -34,6 +36,9 @@ pub struct RelayNode {
     pub is_untrusted: bool,
     pub misbehavior: Option<Misbehavior>,
     pub forged_ids: BTreeSet<EventId>,
+    pub limits: RelayLimits,
+    pub commit_duration: Duration,
+    pub overload_log: OverloadLog,
     node: Node,
     options: RelayOptions,
     is_discarding: Arc<AtomicBool>,
@@ -45,6 +50,8 @@ struct Process {
     connections: BTreeMap<Socket, Connection>,
     sockets: BTreeMap<Connection, Socket>,
     proxies: BTreeMap<Socket, Proxy>,
+    /// The connections whose output waits for a full socket.
+    blocked_connections: BTreeSet<Connection>,
 }
 
 impl RelayNode {
@@ -63,11 +70,14 @@ impl RelayNode {
             is_untrusted,
             misbehavior: None,
             forged_ids: BTreeSet::new(),
+            limits: RelayLimits::default(),
+            commit_duration: Duration::ZERO,
+            overload_log: OverloadLog::default(),
             node: Node::Relay(index),
             options: RelayOptions {
                 key,
                 topology,
-                limits: Limits { min_free_bytes: 0, ..Limits::default() },
+                limits: build_limits(RelayLimits::default()),
                 omission_filter: Some(Arc::new(move |_| flag.load(Ordering::Relaxed))),
             },
             is_discarding,
@@ -95,6 +105,17 @@ impl RelayNode {
         self.storage.set_capacity(free_bytes.map(|bytes| self.storage.get_log_length() + bytes));
     }
 
+    /// Changes the configuration, and restarts the relay if it is running.
+    pub fn set_limits(&mut self, limits: RelayLimits, network: &mut Network) {
+        (self.limits, self.options.limits) = (limits, build_limits(limits));
+        self.overload_log.quotas.clear();
+        let was_running = self.state == ProcessState::Running;
+        self.crash(CrashKind::Kill, network);
+        if was_running {
+            self.start(network);
+        }
+    }
+
     /// Hands the relay a directory, as the operator does by replacing its file.
     pub fn set_topology(&mut self, topology: &Arc<Topology>, now: Duration) {
         match &mut self.process {
@@ -108,8 +129,9 @@ impl RelayNode {
         if self.process.is_none() {
             let relay = Relay::start(self.options.clone(), self.storage.clone(), network.now);
             let relay = relay.expect("a relay starts on any log");
-            let (connections, sockets, proxies) = Default::default();
-            self.process = Some(Process { relay, connections, sockets, proxies });
+            let (connections, sockets, proxies, blocked_connections) = Default::default();
+            self.process =
+                Some(Process { relay, connections, sockets, proxies, blocked_connections });
         }
         network.schedule_run(self.node, network.now);
     }
@@ -135,13 +157,15 @@ impl RelayNode {
         &mut self,
         socket: Socket,
         segment: Segment,
-        client_key: PublicKey,
+        operator: &Operator,
         network: &mut Network,
     ) {
         let Some(process) = &mut self.process else { return network.close(socket) };
         match (segment, process.connections.get(&socket).copied()) {
             (Segment::Connect, _) => {
-                let connection = process.relay.open_device(client_key, network.now);
+                let Node::Device(device) = network.get_node(socket.get_peer()) else { return };
+                let connection =
+                    process.relay.open_device(operator.client_keys[device], network.now);
                 process.add_connection(socket, connection);
                 process.proxies.extend(self.is_untrusted.then(|| (socket, Proxy::default())));
                 network.send(socket, Segment::Accept);
@@ -164,42 +188,54 @@ impl RelayNode {
     pub fn run(&mut self, network: &mut Network) -> Vec<RelayId> {
         let (mut dials, now) = (Vec::new(), network.now);
         let Some(process) = &mut self.process else { return dials };
+        process.relay.set_commit_duration(self.commit_duration);
         if process.relay.advance(now).is_err() {
             self.crash(CrashKind::PowerLoss, network);
             self.failure_time = Some(now);
             return dials;
         }
+        let mut connections = Vec::from_iter(std::mem::take(&mut process.blocked_connections));
         while let Some(action) = process.relay.poll_action(now) {
-            let connection = match action {
-                Action::Write(connection) => connection,
-                Action::Dial(id) => {
-                    dials.push(id);
-                    continue;
-                }
-            };
-            let (mut bytes, mut state) = (Vec::new(), OutputState::More);
-            while state == OutputState::More {
-                state = process.relay.take_output(connection, &mut bytes, now);
-            }
-            let Some(&socket) = process.sockets.get(&connection) else { continue };
-            if let Some(proxy) = process.proxies.get_mut(&socket) {
-                let (misbehavior, forged_ids) = (self.misbehavior, &mut self.forged_ids);
-                bytes = proxy.rewrite_output(
-                    &bytes,
-                    Tamperer { misbehavior, forged_ids, rng: &mut network.rng },
-                );
-            }
-            network.send_bytes(socket, &bytes);
-            if state == OutputState::Closed {
-                network.close(socket);
-                process.remove_connection(socket, connection);
+            match action {
+                Action::Write(connection) => connections.push(connection),
+                Action::Dial(id) => dials.push(id),
             }
         }
-        network.schedule_run(
-            self.node,
-            process.relay.get_deadline().max(now + super::MIN_RUN_INTERVAL),
-        );
+        connections.into_iter().for_each(|connection| self.write_output(connection, network));
+        if let Some(relay) = self.get_core() {
+            network.schedule_run(self.node, relay.get_deadline().max(now + MIN_RUN_INTERVAL));
+        }
         dials
+    }
+
+    /// Writes chunks until the output of `connection` is drained or its socket is full.
+    fn write_output(&mut self, connection: Connection, network: &mut Network) {
+        let Some(process) = &mut self.process else { return };
+        let Some(&socket) = process.sockets.get(&connection) else { return };
+        let (log, now) = (&mut self.overload_log, network.now);
+        while network.is_writable(socket) || process.relay.is_closing(connection) {
+            let mut bytes = Vec::new();
+            let state = process.relay.take_output(connection, &mut bytes, now);
+            if let Node::Device(device) = network.get_node(socket.get_peer()) {
+                log.record_output(device, &bytes, self.limits.publish_bytes_per_second, now);
+            }
+            if let Some(proxy) = process.proxies.get_mut(&socket) {
+                let (misbehavior, forged_ids) = (self.misbehavior, &mut self.forged_ids);
+                let tamperer = Tamperer { misbehavior, forged_ids, rng: &mut network.rng };
+                bytes = proxy.rewrite_output(&bytes, tamperer);
+            }
+            network.send_bytes(socket, &bytes);
+            match state {
+                OutputState::More => {}
+                OutputState::Drained => return,
+                OutputState::Closed => {
+                    network.close(socket);
+                    return process.remove_connection(socket, connection);
+                }
+            }
+        }
+        process.blocked_connections.insert(connection);
+        log.max_queue_length = log.max_queue_length.max(process.relay.get_max_queue_length());
     }
 }
 
@@ -213,5 +249,16 @@ impl Process {
         self.connections.remove(&socket);
         self.sockets.remove(&connection);
         self.proxies.remove(&socket);
+    }
+}
+
+fn build_limits(limits: RelayLimits) -> Limits {
+    let defaults = Limits::default();
+    Limits {
+        max_connections: limits.max_connections.unwrap_or(defaults.max_connections),
+        publish_bytes_per_second: (limits.publish_bytes_per_second)
+            .unwrap_or(defaults.publish_bytes_per_second),
+        min_free_bytes: 0,
+        ..defaults
     }
 }

@@ -9,6 +9,7 @@ mod keys;
 mod membership;
 mod orphans;
 mod outdated_contacts;
+mod overload;
 mod relay_cases;
 mod relay_faults;
 mod retention;

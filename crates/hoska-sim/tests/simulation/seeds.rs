@@ -3,18 +3,20 @@
 use std::fs;
 use std::path::Path;
 
-use hoska_sim::scenario::{FIRST_RELAY_FAULT_SEED, Scenario};
+use hoska_sim::scenario::{FIRST_OVERLOAD_SEED, FIRST_RELAY_FAULT_SEED, Scenario};
 use hoska_sim::{Summary, Verbosity, run_scenario, run_seed};
 
 #[test]
 fn fixed_seeds_keep_every_promise_and_exercise_every_checker() {
     let mut total = Summary::default();
-    for seed in (0..100).chain((FIRST_RELAY_FAULT_SEED..).take(20)) {
+    let ranges = [(0, 100), (FIRST_RELAY_FAULT_SEED, 20), (FIRST_OVERLOAD_SEED, 20)];
+    for seed in ranges.into_iter().flat_map(|(first, count)| first..first + count) {
         let (_, result) = run_seed(seed, Verbosity::Silent);
         total.add_counts(&result.unwrap_or_else(|violation| panic!("seed {seed}: {violation}")));
     }
     for name in [
         "calls refused by a full disk",
+        "deadline checks with a backlog",
         "decryptions that must fail",
         "decryptions that must succeed",
         "deliveries checked at their deadline",
@@ -25,8 +27,10 @@ fn fixed_seeds_keep_every_promise_and_exercise_every_checker() {
         "feed entries: rejected",
         "messages saved",
         "messages shown as after removal",
+        "refusals for overload",
         "relays drained and removed",
         "revoked devices that a grant must exclude",
+        "relays that filled a socket",
     ] {
         assert!(total.get_count(name) > 0, "no seed has exercised `{name}`");
     }

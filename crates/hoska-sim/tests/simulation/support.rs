@@ -42,10 +42,20 @@ impl Run {
     /// Returns the virtual time until `condition` holds, which must be at most ten seconds.
     #[track_caller]
     pub fn wait_until(&mut self, condition: impl Fn(&mut Self) -> bool) -> Duration {
+        self.wait_at_most(Duration::from_secs(10), condition)
+    }
+
+    /// Returns the virtual time until `condition` holds, to a thousandth of `timeout`.
+    #[track_caller]
+    pub fn wait_at_most(
+        &mut self,
+        timeout: Duration,
+        condition: impl Fn(&mut Self) -> bool,
+    ) -> Duration {
         let start = self.get_time();
         while !condition(self) {
-            assert!(self.get_time() < start + Duration::from_secs(10), "timeout");
-            self.wait(10);
+            assert!(self.get_time() < start + timeout, "timeout after {timeout:?}");
+            self.wait(timeout.as_secs().max(1));
         }
         self.get_time() - start
     }

@@ -1,0 +1,83 @@
+//! The time that limited links and quotas have spent on a backlog, by which promise 6 is extended.
+
+use std::cmp::Reverse;
+use std::time::Duration;
+
+use crate::Simulation;
+use crate::scenario::Node;
+use crate::world::Bottleneck;
+
+/// Moves `cutoff` back, so that as much time without a backlog of `devices` lies between it and now.
+///
+/// Retransmissions also keep a link busy. The extension is therefore at most the time in which the
+/// bottlenecks with a backlog carry every event once.
+pub fn extend_cutoff(simulation: &Simulation, devices: &[usize], cutoff: Duration) -> Duration {
+    let bottlenecks = devices.iter().flat_map(|&device| iter_bottlenecks(simulation, device));
+    let bottlenecks: Vec<_> =
+        bottlenecks.filter(|it| is_busy_after(it, simulation.last_change_time)).collect();
+    let transfer_times = bottlenecks.iter().flat_map(|bottleneck| {
+        simulation
+            .history
+            .iter_events()
+            .map(|event| bottleneck.get_transfer_time(event.get_length()))
+    });
+    skip_backlog_periods(&bottlenecks, cutoff, simulation.get_time())
+        .max(cutoff.saturating_sub(transfer_times.sum()))
+}
+
+/// Returns whether the link or a quota of `device` has had a backlog after `time`.
+pub fn has_backlog_after(simulation: &Simulation, device: usize, time: Duration) -> bool {
+    iter_bottlenecks(simulation, device).any(|bottleneck| is_busy_after(bottleneck, time))
+}
+
+fn iter_bottlenecks(simulation: &Simulation, device: usize) -> impl Iterator<Item = &Bottleneck> {
+    let world = &simulation.world;
+    let link = world.network.links.get(&Node::Device(device));
+    let quotas =
+        world.relays.iter().filter_map(move |relay| relay.overload_log.quotas.get(&device));
+    link.into_iter().flat_map(|link| [&link.uplink, &link.downlink]).chain(quotas)
+}
+
+fn is_busy_after(bottleneck: &Bottleneck, time: Duration) -> bool {
+    bottleneck.iter_backlog_periods().next().is_some_and(|period| period.end > time)
+}
+
+fn skip_backlog_periods(
+    bottlenecks: &[&Bottleneck],
+    mut cutoff: Duration,
+    now: Duration,
+) -> Duration {
+    let mut periods: Vec<_> = bottlenecks.iter().flat_map(|it| it.iter_backlog_periods()).collect();
+    periods.sort_unstable_by_key(|period| Reverse(period.end));
+    let mut uncounted_end = now;
+    for period in periods {
+        let end = period.end.min(uncounted_end);
+        if end > cutoff {
+            cutoff = cutoff.saturating_sub(end.saturating_sub(period.start));
+            uncounted_end = uncounted_end.min(period.start);
+        }
+    }
+    cutoff
+}
+
+#[cfg(test)]
+mod tests {
+    use std::num::NonZeroU32;
+
+    use super::*;
+
+    #[test]
+    fn overlapping_periods_count_once_and_old_or_future_ones_do_not_count() {
+        let [first, second] =
+            [[10..20, 82..86, 92..95], [30..40, 91..96, 99..120]].map(|periods| {
+                let mut bottleneck = Bottleneck::new(NonZeroU32::MAX);
+                for period in periods {
+                    let [start, end] = [period.start, period.end].map(Duration::from_secs);
+                    bottleneck.add_busy_period(start..end);
+                }
+                bottleneck
+            });
+        let [cutoff, now] = [90, 100].map(Duration::from_secs);
+        assert_eq!(skip_backlog_periods(&[&first, &second], cutoff, now).as_secs(), 90 - 1 - 5 - 4);
+    }
+}
