@@ -125,7 +125,8 @@ impl Router {
     /// Returns true if this relay has caught up on `partition` and hears from another home.
     pub(super) fn is_complete(&self, partition: Partition) -> bool {
         let homes = self.topology.get_homes(partition);
-        self.state.complete.contains(partition)
+        self.state.is_available
+            && self.state.complete.contains(partition)
             && homes.iter().filter(|id| self.is_reachable(id)).count() >= homes.len().min(2)
     }
 

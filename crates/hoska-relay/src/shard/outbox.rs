@@ -158,14 +158,20 @@ impl Outbox {
         length
     }
 
-    pub fn push_live(&mut self, handle: Handle, frame: &SharedFrame, now: Time) {
-        if self.live.is_empty() {
-            self.live_since = now;
-        } else if self.live_length > SLOW_READER_LENGTH
+    /// Drops the live frames of a slow reader, so that they cannot delay its answers for long.
+    pub fn discard_stale_live(&mut self, now: Time) {
+        if self.live_length > SLOW_READER_LENGTH
             && (self.live_length > MAX_LIVE_LENGTH || now > self.live_since + SLOW_READER_TIMEOUT)
         {
             self.skipped_handles.extend(std::mem::take(&mut self.live).iter().map(|entry| entry.0));
             self.live_length = 0;
+        }
+    }
+
+    pub fn push_live(&mut self, handle: Handle, frame: &SharedFrame, now: Time) {
+        self.discard_stale_live(now);
+        if self.live.is_empty() {
+            self.live_since = now;
         }
         if self.skipped_handles.is_empty() {
             self.live_length += frame.0.len();
