@@ -1,10 +1,11 @@
 //! Checks the auditors' announcements against what the edge has delivered.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use hoska_wire::{Envelope, ShortId, Topic};
 
+use super::rate::RateMeter;
 use super::{ConnectionId, Time};
 use crate::Error;
 use crate::replica::Replica;
@@ -38,6 +39,8 @@ pub(super) struct Audit {
     /// IDs that were unknown when they were announced, each list with the end of its grace period.
     suspected: VecDeque<(Time, Omission)>,
     id_count: usize,
+    /// The rate at which suspected events arrive. Unlike its own rate, an edge cannot pad it.
+    catch_up_rates: BTreeMap<Topic, RateMeter>,
 }
 
 impl Audit {
@@ -52,6 +55,28 @@ impl Audit {
             self.recent_ids.clear();
         }
         self.recent_ids.extend(ids);
+    }
+
+    /// Stops suspecting `arrivals`. If their commit fails, every topic is compared again.
+    pub fn measure_catch_up(&mut self, arrivals: &[Envelope], now: Time) {
+        if self.suspected.is_empty() {
+            return self.catch_up_rates.clear();
+        }
+        let mut lengths =
+            BTreeMap::from_iter(arrivals.iter().map(|it| (it.id().to_short(), it.bytes().len())));
+        for (_, Omission { topic, ids, .. }) in &mut self.suspected {
+            ids.retain(|id| {
+                let Some(length) = lengths.remove(id) else { return true };
+                self.catch_up_rates.entry(*topic).or_default().record_bytes(length, now);
+                self.id_count -= 1;
+                false
+            });
+        }
+    }
+
+    /// Returns whether announced events of `topic` arrive at a rate that may fill a slow link.
+    pub fn is_catching_up(&self, topic: Topic, now: Time) -> bool {
+        self.catch_up_rates.get(&topic).is_some_and(|rate| rate.is_high(now))
     }
 
     /// Returns false if there is no room for `ids`.
@@ -111,7 +136,7 @@ impl Audit {
         Ok((!ids.is_empty()).then_some(Omission { ids, ..omission }))
     }
 
-    fn schedule_check(&mut self, time: Time, omission: Omission) {
+    pub fn schedule_check(&mut self, time: Time, omission: Omission) {
         self.id_count += omission.ids.len();
         self.suspected.push_back((time, omission));
     }

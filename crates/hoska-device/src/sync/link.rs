@@ -8,6 +8,7 @@ use hoska_wire::frame::{DeviceFrame, RelayFrame, RequestId};
 use hoska_wire::{RelayEntry, RelayId};
 
 use super::Time;
+use super::rate::RateMeter;
 
 /// The least time by which a heartbeat may be late.
 const MIN_TOLERANCE: Duration = Duration::from_millis(500);
@@ -46,6 +47,7 @@ pub(super) struct Link {
     pub last_progress: Time,
     /// When a byte last arrived of a frame that takes longer than [`LONG_FRAME_TIME`].
     pub last_long_frame_progress: Time,
+    pub receive_rate: RateMeter,
     /// The relays that this one cannot reach.
     pub unreachable_relays: Vec<RelayId>,
     /// Only the first request is answered.
@@ -73,6 +75,7 @@ impl Link {
             round_trip: Duration::ZERO,
             last_progress: now,
             last_long_frame_progress: now,
+            receive_rate: RateMeter::default(),
             frame_start: now,
             unreachable_relays: Vec::new(),
             has_requested_directory: false,
@@ -164,6 +167,7 @@ impl Link {
             self.phase = Phase::Accepted;
         }
         (self.last_progress, self.response_time) = (now, None);
+        self.receive_rate.record_bytes(bytes.len(), now);
         let was_empty = self.input.is_empty();
         self.input.extend_from_slice(bytes);
         let mut frames = Vec::new();

@@ -15,6 +15,7 @@ mod link;
 mod links;
 mod lookups;
 mod publisher;
+mod rate;
 mod reconciler;
 mod session;
 mod subscriptions;

@@ -117,7 +117,10 @@ impl Client {
                 other.into_iter().for_each(|other| self.start_fetch(other, topic, fetch.clone()));
             }
             Report::Recovered
-                if is_standby && self.is_caught_up && !self.links.is_edge_late(now) =>
+                if is_standby
+                    && self.is_caught_up
+                    && !self.links.is_edge_late(now)
+                    && !self.links.is_edge_limited_by_downlink(now) =>
             {
                 self.links.suspect_edge("edge did not deliver an announced event", now);
             }

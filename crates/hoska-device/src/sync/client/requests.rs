@@ -7,6 +7,7 @@ use hoska_wire::frame::{DeviceFrame, Holder};
 use hoska_wire::placement::HOME_COUNT;
 use hoska_wire::{Class, EventId, Topic};
 use rand::RngExt;
+use rand::seq::SliceRandom;
 
 use super::Client;
 use crate::Error;
@@ -32,6 +33,10 @@ impl Client {
         for omission in
             self.audit.find_omissions(replica, grace_period.min(MAX_GRACE_PERIOD), now)?
         {
+            if self.is_behind_backlog(&omission, now) {
+                self.audit.schedule_check(now + grace_period.min(MAX_GRACE_PERIOD), omission);
+                continue;
+            }
             let is_audit = omission.is_overdue && grace_period <= MAX_GRACE_PERIOD;
             self.fetch_omitted(omission, is_audit, now);
         }
@@ -105,7 +110,9 @@ impl Client {
 
     /// Asks the relay that announced the events, and the edge if that one has not supplied them.
     fn fetch_omitted(&mut self, omission: Omission, is_audit: bool, now: Time) {
-        let Omission { announcer, topic, ids, attempt, .. } = omission;
+        let Omission { announcer, topic, mut ids, attempt, .. } = omission;
+        // The edge may be sending the same events, oldest first or newest first.
+        ids.shuffle(&mut self.rng);
         let announcer = Some(announcer).filter(|id| attempt == 0 && self.is_responsive(*id, now));
         let (fallbacks, has_second_route) =
             (self.list_holders(topic, attempt), announcer.is_some());
@@ -123,6 +130,20 @@ impl Client {
         if let Some(session) = self.sessions.find_mut(connection) {
             session.reconciler.fetch_events(topic, wrap_hint, fetch);
         }
+    }
+
+    /// Returns whether the events are probably queued, so that a fetch would only duplicate them.
+    fn is_behind_backlog(&self, omission: &Omission, now: Time) -> bool {
+        let Omission { announcer, topic, attempt, .. } = *omission;
+        let is_queued_at_edge = self.links.is_link_slow()
+            && self.links.is_edge_limited_by_downlink(now)
+            && self.audit.is_catching_up(topic, now);
+        let is_queued_at_announcer = attempt > 0
+            && self.links.get(announcer).is_some_and(|link| link.receive_rate.is_high(now))
+            && self.sessions.iter().any(|session| {
+                session.connection == announcer && session.reconciler.get_stall_start().is_some()
+            });
+        is_queued_at_edge || is_queued_at_announcer
     }
 
     fn is_responsive(&self, connection: ConnectionId, now: Time) -> bool {

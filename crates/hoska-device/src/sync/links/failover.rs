@@ -52,11 +52,29 @@ impl Links {
         edge.is_some_and(|it| now > it.get_heartbeat_time() + it.get_base_tolerance() / 2)
     }
 
+    pub fn is_link_slow(&self) -> bool {
+        self.edge.is_some_and(|edge| !self.links[&edge].is_fast())
+    }
+
+    /// Returns whether the edge sends about its share of a downlink that may be full. What is late
+    /// may then only be queued, and would wait as long at another edge.
+    pub fn is_edge_limited_by_downlink(&self, now: Time) -> bool {
+        let get_rate = |id| self.links[&id].receive_rate.get_rate(now);
+        self.edge.is_some_and(|edge| {
+            self.links[&edge].receive_rate.is_high(now)
+                && 2.0 * get_rate(edge) >= self.standby.map_or(0.0, get_rate)
+        })
+    }
+
     /// Returns by how much to multiply the edge's query timeout. If the standby has stalled too,
-    /// both are probably overloaded, and each swap discards the answers in flight.
+    /// both are probably overloaded, and each swap discards the answers in flight. On a slow link,
+    /// answers also wait for the deliveries in the edge's socket.
     pub fn get_stall_factor(&self, now: Time) -> u32 {
         match self.last_stall {
             Some((id, time)) if Some(id) == self.standby && now < time + FAILOVER_MEMORY => {
+                REPEATED_STALL_FACTOR
+            }
+            _ if self.is_edge_limited_by_downlink(now) && self.is_link_slow() => {
                 REPEATED_STALL_FACTOR
             }
             _ => self.dialer.get_timeout_factor(now),

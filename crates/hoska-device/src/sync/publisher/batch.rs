@@ -79,6 +79,7 @@ pub(super) struct Batch {
     pub receipts: BTreeSet<RelayId>,
     /// The edge that did not save this batch and gave no reason that the standby would share.
     pub failed_edge: Option<ConnectionId>,
+    pub has_timed_out: bool,
     pub missing_dependency_refusal_count: u32,
     /// The sum of the retry delays on the current route.
     pub overload_delay: Duration,
@@ -98,6 +99,7 @@ impl Batch {
             requests: Vec::new(),
             receipts: BTreeSet::new(),
             failed_edge: None,
+            has_timed_out: false,
             missing_dependency_refusal_count: 0,
             overload_delay: Duration::ZERO,
             reported: (0, None),

@@ -42,6 +42,8 @@ const MAX_BATCH_COUNT: usize = 1024;
 const MAX_RETAINED_LENGTH: usize = 4 << 20;
 /// The time that an edge has for a publish, on top of what the link needs.
 const PUBLISH_TIMEOUT: Duration = Duration::from_millis(1500);
+/// The time for one byte on a 2G uplink of 50 kbit/s.
+const SLOW_BYTE_TIME: Duration = Duration::from_micros(160);
 /// The edge, the standby, and then each home directly.
 const ROUTE_COUNT: u32 = 2 + HOME_COUNT as u32;
 const MAX_REPORT_DELAY: Duration = Duration::from_millis(500);
@@ -69,6 +71,8 @@ pub(super) struct Publisher {
     reports: Vec<UploadReport>,
     first_report_time: Option<Time>,
     window: Window,
+    /// Until this time, the uplink counts as slower than its round trip suggests.
+    slow_uplink_until: Time,
     /// Indexed by lane.
     paused_until: [Option<Time>; Lane::ALL.len()],
     store_retry_time: Option<Time>,
@@ -88,6 +92,7 @@ impl Publisher {
             reports: Vec::new(),
             first_report_time: None,
             window: Window::new(MIN_WINDOW, MIN_WINDOW..=MAX_WINDOW),
+            slow_uplink_until: Time::ZERO,
             paused_until: Default::default(),
             store_retry_time: None,
             rng,
@@ -157,7 +162,7 @@ impl Publisher {
         now: Time,
     ) -> Result<(), Error> {
         let edge = links.edge().and_then(|edge| links.get(edge));
-        let is_fast = edge.is_some_and(|link| link.is_fast());
+        let is_fast = edge.is_some_and(|link| link.is_fast()) && now >= self.slow_uplink_until;
         self.window.set_min_size(if is_fast { MIN_FAST_WINDOW } else { MIN_WINDOW });
         self.loaded_key_length = 0;
         self.held_imports.advance(now);
@@ -218,6 +223,7 @@ impl Publisher {
             if let BatchState::InFlight { connection, departure, .. } = batch.state {
                 batch.failed_edge =
                     links.edge().filter(|edge| *edge == connection).or(batch.failed_edge);
+                batch.has_timed_out = true;
                 self.window.record_overload(departure);
                 self.retry_on_next_route(key, None, now);
             } else {
@@ -308,8 +314,13 @@ impl Publisher {
         let envelopes = batch.envelopes.iter().map(|envelope| envelope.bytes().clone()).collect();
         let request_id =
             link.send_request(|request_id| DeviceFrame::Publish { request_id, envelopes });
-        let transfer_time =
+        let mut transfer_time =
             self.window.estimate_transfer_time(queued_length + batch.length, round_trip);
+        if batch.has_timed_out || now < self.slow_uplink_until {
+            // The first copy may still occupy a slow uplink, and each further one would delay it.
+            transfer_time =
+                transfer_time.max(SLOW_BYTE_TIME * (queued_length + batch.length) as u32);
+        }
         let timeout = now + PUBLISH_TIMEOUT + tolerance + 2 * transfer_time;
         let departure = self.window.record_departure(now);
         self.table.add_request(key, (connection, request_id));

@@ -8,7 +8,7 @@ use hoska_wire::frame::{Receipt, Refusal, RequestId};
 use hoska_wire::placement::SAVED_RECEIPT_COUNT;
 
 use super::batch::{Batch, BatchKey, BatchState};
-use super::{Publisher, ROUTE_COUNT};
+use super::{MIN_WINDOW, Publisher, ROUTE_COUNT};
 use crate::replica::UploadReport;
 use crate::sync::backoff::{Backoff, draw_retry_delay};
 use crate::sync::links::Links;
@@ -23,6 +23,8 @@ const MAX_REPAIR_ATTEMPTS: u32 = 4 * ROUTE_COUNT;
 
 /// How long a batch is refused for overload on one route before it tries the other edge.
 const MAX_OVERLOAD_DELAY: Duration = Duration::from_secs(4);
+
+const SLOW_UPLINK_MEMORY: Duration = Duration::from_secs(60);
 
 impl Publisher {
     pub fn handle_receipt(
@@ -62,6 +64,10 @@ impl Publisher {
                 links.get_base_latency(request.0),
                 now,
             );
+        }
+        // The timeout of a long batch was premature if its first copy is the one that is saved.
+        if batch.has_timed_out && batch.length > MIN_WINDOW && batch.requests[0] == request {
+            self.slow_uplink_until = now + SLOW_UPLINK_MEMORY;
         }
         let Some(mut batch) = self.table.remove(key) else { return };
         self.reports.extend(build_report(&mut batch, None));

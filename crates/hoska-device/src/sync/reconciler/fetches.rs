@@ -7,6 +7,7 @@ use hoska_wire::{ShortId, Topic, WrapHint};
 
 use super::task::{Fetch, Task, Work};
 use super::{Reconciler, Report};
+use crate::sync::Time;
 
 /// Single fetches are dropped above this many queued tasks. The replica repeats its requests.
 const MAX_QUEUED_FETCHES: usize = 4096;
@@ -32,6 +33,22 @@ impl Reconciler {
             let holder = fetch.fallbacks.pop().unwrap_or(Holder::Any);
             let (classes, work) = (Vec::new(), Work::Fetch(fetch));
             self.enqueue_task(Task { topic, wrap_hint, holder, classes, rank: 0, work });
+        }
+    }
+
+    /// Removes events that have been committed meanwhile from the fetches that are still queued.
+    pub fn cancel_fetches(&mut self, committed_ids: &[ShortId], now: Time) {
+        if self.queue.is_empty() || committed_ids.is_empty() {
+            return;
+        }
+        let committed_ids = BTreeSet::from_iter(committed_ids);
+        let finished = self.queue.extract_if(.., |_, task| {
+            let Work::Fetch(fetch) = &mut task.work else { return false };
+            fetch.ids.retain(|id| !committed_ids.contains(id));
+            fetch.ids.is_empty()
+        });
+        for (_, task) in Vec::from_iter(finished) {
+            self.finish_task(task, false, now);
         }
     }
 

@@ -8,6 +8,7 @@ use hoska_wire::{Class, Epoch, EventId, Fingerprint, ShortId, Topic, WrapHint};
 
 /// The assumed length of a difference, per range.
 const EXPECTED_DIFFERENCE_LENGTH: usize = 32;
+const MIN_FETCH_LENGTH: usize = 8 << 10;
 
 /// The size of a page.
 #[derive(Clone, Copy)]
@@ -161,8 +162,8 @@ impl Task {
         let max_bytes = match self.work {
             // A small backlog reserves little of the window, so its page must be small too.
             Work::Read { .. } => (2 * self.estimate_answer_length(page)).min(page.length),
-            // The IDs are about one page, and a remainder would cost a round trip.
-            _ => 2 * page.length,
+            // A remainder costs a round trip, but unexpectedly long events must not fill the link.
+            _ => 2 * self.estimate_answer_length(page).max(MIN_FETCH_LENGTH).min(page.length),
         }
         .min(MAX_PAGE_BYTES as usize) as u32;
         match &self.work {
