@@ -3,16 +3,21 @@
 use std::cmp::Reverse;
 use std::time::Duration;
 
+use super::reachability::Side;
 use crate::Simulation;
 use crate::scenario::Node;
 use crate::world::Bottleneck;
 
-/// Moves `cutoff` back, so that as much time without a backlog of `devices` lies between it and now.
+/// Moves `cutoff` back, so that as much time without a backlog on `side` lies between it and now.
 ///
 /// Retransmissions also keep a link busy. The extension is therefore at most the time in which the
 /// bottlenecks with a backlog carry every event once.
-pub fn extend_cutoff(simulation: &Simulation, devices: &[usize], cutoff: Duration) -> Duration {
-    let bottlenecks = devices.iter().flat_map(|&device| iter_bottlenecks(simulation, device));
+pub fn extend_cutoff(simulation: &Simulation, side: &Side, cutoff: Duration) -> Duration {
+    let bottlenecks = side
+        .devices
+        .iter()
+        .flat_map(|&device| iter_device_bottlenecks(simulation, device))
+        .chain(iter_relay_bottlenecks(simulation, side));
     let bottlenecks: Vec<_> =
         bottlenecks.filter(|it| is_busy_after(it, simulation.last_change_time)).collect();
     let transfer_times = bottlenecks.iter().flat_map(|bottleneck| {
@@ -25,17 +30,41 @@ pub fn extend_cutoff(simulation: &Simulation, devices: &[usize], cutoff: Duratio
         .max(cutoff.saturating_sub(transfer_times.sum()))
 }
 
-/// Returns whether the link or a quota of `device` has had a backlog after `time`.
-pub fn has_backlog_after(simulation: &Simulation, device: usize, time: Duration) -> bool {
-    iter_bottlenecks(simulation, device).any(|bottleneck| is_busy_after(bottleneck, time))
+/// Returns whether a bottleneck that `device` cannot avoid has had a backlog after `time`.
+pub fn has_backlog_after(
+    simulation: &Simulation,
+    side: &Side,
+    device: usize,
+    time: Duration,
+) -> bool {
+    iter_device_bottlenecks(simulation, device)
+        .chain(iter_relay_bottlenecks(simulation, side))
+        .any(|bottleneck| is_busy_after(bottleneck, time))
 }
 
-fn iter_bottlenecks(simulation: &Simulation, device: usize) -> impl Iterator<Item = &Bottleneck> {
-    let world = &simulation.world;
-    let link = world.network.links.get(&Node::Device(device));
-    let quotas =
-        world.relays.iter().filter_map(move |relay| relay.overload_log.quotas.get(&device));
-    link.into_iter().flat_map(|link| [&link.uplink, &link.downlink]).chain(quotas)
+fn iter_device_bottlenecks(
+    simulation: &Simulation,
+    device: usize,
+) -> impl Iterator<Item = &Bottleneck> {
+    let relays = simulation.world.relays.iter();
+    let quotas = relays.filter_map(move |relay| relay.overload_log.quotas.get(&device));
+    iter_link_directions(simulation, Node::Device(device)).chain(quotas)
+}
+
+/// A relay's link counts only if some topic could lack two working homes on the side.
+fn iter_relay_bottlenecks<'a>(
+    simulation: &'a Simulation,
+    side: &Side,
+) -> impl Iterator<Item = &'a Bottleneck> {
+    let has_spare_home =
+        side.relays.len() + 1 >= simulation.world.operator.count_relays_in_service();
+    let relays = side.unreliable_relays.iter().filter(move |_| !has_spare_home);
+    relays.flat_map(|&relay| iter_link_directions(simulation, Node::Relay(relay)))
+}
+
+fn iter_link_directions(simulation: &Simulation, node: Node) -> impl Iterator<Item = &Bottleneck> {
+    let link = simulation.world.network.links.get(&node);
+    link.into_iter().flat_map(|link| [&link.uplink, &link.downlink])
 }
 
 fn is_busy_after(bottleneck: &Bottleneck, time: Duration) -> bool {

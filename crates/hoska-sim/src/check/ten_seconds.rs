@@ -42,7 +42,7 @@ pub fn check_deadlines(simulation: &mut Simulation) -> Result<(), Violation> {
         return Ok(());
     };
     for side in list_sides(simulation) {
-        let extended_cutoff = extend_cutoff(simulation, &side.devices, cutoff);
+        let extended_cutoff = extend_cutoff(simulation, &side, cutoff);
         let mut due = Vec::new();
         if extended_cutoff >= last_change_time {
             check_drafts(simulation, &side, extended_cutoff)?;
@@ -254,7 +254,7 @@ impl<'a> Sources<'a> {
         let Self { simulation, members, .. } = self;
         let is_ready = |device: usize, id: Id| {
             simulation.records[device].apply_times.get(&id).is_some_and(|time| *time <= cutoff)
-                && !has_backlog_after(simulation, device, cutoff)
+                && !has_backlog_after(simulation, self.side, device, cutoff)
         };
         matches!(event.body, Body::Message { key, .. } if is_ready(device, key))
             && members.iter().any(|&member| is_ready(member, event.id))

@@ -199,7 +199,7 @@ impl Event {
                 format!("Rotate {logs:?} {former_logs:?}")
             }
             Body::Control(control) => format!("{:?}", control.operation),
-            Body::Message { message, .. } => format!("Message {:?}", message.text),
+            Body::Message { message, .. } => format!("Message {:?}", message.text.trim_end()),
             Body::Notice { recipient, notice: Notice::KeyShare { keys, .. } } => {
                 let ids: Vec<_> = keys.iter().map(|(id, _)| id).collect();
                 format!("KeyShare {ids:?} to {recipient:?}")

@@ -191,9 +191,9 @@ impl Simulation {
     }
 
     fn drain_relay(&mut self, relay: usize) {
-        let (id, entries) =
-            (self.world.relays[relay].id, &mut self.world.operator.directory.relays);
-        if entries.iter().filter(|entry| !entry.is_draining).count() > MIN_RELAY_COUNT {
+        if self.world.operator.count_relays_in_service() > MIN_RELAY_COUNT {
+            let (id, entries) =
+                (self.world.relays[relay].id, &mut self.world.operator.directory.relays);
             entries.iter_mut().for_each(|entry| entry.is_draining |= entry.id == id);
             self.publish_directory();
         }

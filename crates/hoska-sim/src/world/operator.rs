@@ -40,6 +40,10 @@ impl Operator {
         self.directory.find_relay(&id).is_some_and(|entry| !entry.is_draining)
     }
 
+    pub fn count_relays_in_service(&self) -> usize {
+        self.directory.relays.iter().filter(|entry| !entry.is_draining).count()
+    }
+
     /// Signs the directory as a new version.
     pub fn sign_directory(&mut self) -> Arc<Topology> {
         self.directory.version += 1;

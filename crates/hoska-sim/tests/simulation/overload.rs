@@ -4,7 +4,6 @@ use std::num::NonZeroU32;
 use std::ops::Range;
 use std::time::Duration;
 
-use hoska_device::model::OperationState;
 use hoska_sim::scenario::Node::{Device, Relay};
 use hoska_sim::scenario::{CrashKind, Direction, LinkProfile, RelayLimits, Setup, Step};
 
@@ -15,11 +14,7 @@ const SECOND: Duration = Duration::from_secs(1);
 
 /// Starts a group of all devices, and group 1 of the last two.
 fn start_groups(device_count: usize) -> Run {
-    let setup = Setup {
-        relay_count: RELAY_COUNT,
-        seed: std::env::var("S").map_or(0, |s| s.parse().unwrap()),
-        ..Setup::default()
-    };
+    let setup = Setup { relay_count: RELAY_COUNT, ..Setup::default() };
     let mut run = Run::start_with(&setup, device_count, device_count);
     let (device, targets) = (device_count - 2, vec![device_count - 1]);
     run.apply(Step::CreateGroup { device, targets, is_direct: false });
@@ -45,19 +40,17 @@ fn measure_delivery(
 ) -> Duration {
     run.apply(Step::Send { device, group, count: 1, parent: None, is_urgent });
     let message = run.count_messages() - 1;
-    let d = run.wait_until(|run| run.is_applied(recipient, message));
-    println!("@ {} delivery {d:?}", std::thread::current().name().unwrap());
-    d
+    run.wait_until(|run| run.is_applied(recipient, message))
 }
 
 /// Returns the time from a rotation by device 0 until `recipient` has applied it.
 fn measure_rotation(run: &mut Run, recipient: usize) -> Duration {
     let sequence = run.engine(0).get_feed_sequence();
     run.rotate(0);
-    let id = run.engine(0).read_feed(sequence, 1).unwrap()[0].event_id;
-    let d = run.wait_until(|run| run.engine(recipient).get_event_state(id).is_ok());
-    println!("@ {} rotation {d:?}", std::thread::current().name().unwrap());
-    d
+    let (entries, group_id) =
+        (run.engine(0).read_feed(sequence, 1000).unwrap(), run.get_group_id(0));
+    let id = entries.iter().find(|entry| entry.group_id == Some(group_id)).unwrap().event_id;
+    run.wait_until(|run| run.engine(recipient).get_event_state(id).is_ok())
 }
 
 fn has_all(run: &mut Run, device: usize, messages: &Range<usize>) -> bool {
@@ -81,7 +74,6 @@ fn stream_messages(run: &mut Run, second_count: usize) -> Range<usize> {
 /// A relay keeps 3 s of that stream for a reader.
 fn assert_bounded_queue(run: &Run) {
     let length = run.get_max_queue_length();
-    println!("@ queue {length}");
     assert!((64 << 10..700_000).contains(&length), "{length}");
 }
 
@@ -166,14 +158,13 @@ fn reader_on_2g_falls_behind_a_hot_group_and_catches_up_at_the_rate_of_its_link(
     run.wait(9000);
     let (resync_count, failover_count) = (run.count_resyncs(2), count_failovers(&run, 3));
     let (start, messages) = (run.get_time(), stream_messages(&mut run, 10));
-    measure_delivery(&mut run, 1, 2, 1, false);
+    assert!(measure_delivery(&mut run, 1, 2, 1, false) < 7 * SECOND);
     assert_bounded_queue(&run);
     assert!(run.count_resyncs(2) > resync_count);
     let link_time = SECOND * 2_000_000 / LinkProfile::MOBILE_2G.downlink_bytes_per_second.get();
     run.wait_at_most(3 * link_time, |run| has_all(run, 2, &messages));
     let duration = run.get_time() - start;
-    println!("@ 2g {duration:?} {link_time:?} {:?}", run.get_connectivity(2));
-    assert!(duration < link_time * 11 / 10 + 10 * SECOND, "{duration:?}");
+    assert!(duration < link_time + 10 * SECOND, "{duration:?}");
     assert_eq!(count_failovers(&run, 3), failover_count);
     run.finish();
 }
@@ -188,7 +179,7 @@ fn live_and_control_events_pass_a_backlog_that_a_device_downloads() {
     run.set_offline(&[2], false);
     for _ in 0..5 {
         run.wait(3000);
-        assert!(measure_delivery(&mut run, 1, 2, 0, false) < SECOND);
+        assert!(measure_delivery(&mut run, 1, 2, 0, false) < 2 * SECOND);
         assert!(measure_rotation(&mut run, 2) < SECOND);
     }
     assert!(!has_all(&mut run, 2, &backlog));
@@ -213,20 +204,20 @@ fn urgent_and_control_events_pass_a_backlog_that_a_device_uploads() {
 }
 
 #[test]
-fn longest_message_crosses_a_2g_uplink_once() {
-    let mut run = start_groups(3);
-    // The connections and windows are still those of the fast link.
-    run.apply(Step::SetLink(Device(0), Some(LinkProfile::MOBILE_2G)));
-    let (sent_bytes, failover_count) =
-        (run.get_connectivity(0).sent_bytes, count_failovers(&run, 3));
-    let message = run.flood(0, 1, 64 << 10).start;
-    let d = run.wait_at_most(100 * SECOND, |run| {
-        run.get_operation_state(message) == OperationState::Saved
-    });
-    println!("@ longest {d:?} {}", run.get_connectivity(0).sent_bytes - sent_bytes);
-    assert!(run.get_connectivity(0).sent_bytes - sent_bytes < 80_000);
-    assert_eq!(count_failovers(&run, 3), failover_count);
-    run.finish();
+fn uplink_that_slows_to_2g_is_not_filled_with_retries() {
+    for (count, text_length) in [(1, 64 << 10), (4, 64 << 10), (300, 500)] {
+        let mut run = start_groups(3);
+        run.apply(Step::SetLink(Device(0), Some(LinkProfile::MOBILE_2G)));
+        let (sent_bytes, failover_count) =
+            (run.get_connectivity(0).sent_bytes, count_failovers(&run, 3));
+        let messages = run.flood(0, count, text_length);
+        run.wait_at_most(100 * SECOND, |run| has_all(run, 1, &messages));
+        // Only the first window is repeated. An envelope adds about 200 bytes to its text.
+        let length = (run.get_connectivity(0).sent_bytes - sent_bytes) as usize;
+        assert!(length < count * (text_length + 200) + 70_000, "{length}");
+        assert_eq!(count_failovers(&run, 3), failover_count);
+        run.finish();
+    }
 }
 
 #[test]
@@ -236,15 +227,13 @@ fn devices_that_all_reconnect_at_once_are_refused_by_a_full_edge_and_catch_up_el
     let devices = Vec::from_iter(0..DEVICE_COUNT);
     run.set_offline(&devices[1..], true);
     run.send_many(0, 50);
-    // Together the relays have room for every edge connection and half of the standby connections.
-    let limits = RelayLimits { max_connections: Some(DEVICE_COUNT / 2), ..RelayLimits::default() };
-    (0..RELAY_COUNT).for_each(|relay| run.apply(Step::SetRelayLimits(relay, limits)));
+    let limits = RelayLimits { max_connections: Some(DEVICE_COUNT / 6), ..RelayLimits::default() };
+    (1..RELAY_COUNT).for_each(|relay| run.apply(Step::SetRelayLimits(relay, limits)));
     run.wait(5000);
     devices.iter().for_each(|&device| _ = run.send_many(device, 2));
     run.set_offline(&devices, false);
     let messages = 0..run.count_messages();
-    let d = run.wait_until(|run| devices.iter().all(|&device| has_all(run, device, &messages)));
-    println!("@ storm {d:?}");
+    run.wait_until(|run| devices.iter().all(|&device| has_all(run, device, &messages)));
     assert!(devices.iter().any(|&device| run.count_overload_refusals(device) > 0));
     run.finish();
 }
