@@ -20,6 +20,8 @@ const MAX_SILENCE: Duration = Duration::from_secs(5);
 const LATENESS_MEMORY: Duration = Duration::from_secs(60);
 /// Pages take less than this. A single large event on a slow link can take any time.
 const LONG_FRAME_TIME: Duration = Duration::from_secs(2);
+/// A longer round trip was measured across a stall, and must not extend the timeouts.
+const MAX_ROUND_TRIP: Duration = Duration::from_secs(1);
 /// A link with a shorter round trip is not 2G.
 const SLOW_ROUND_TRIP: Duration = Duration::from_millis(150);
 /// A drained input buffer above this capacity is freed, so that an idle device stays small.
@@ -125,7 +127,8 @@ impl Link {
     pub fn request_heartbeats(&mut self, interval: Duration, now: Time) {
         // Asking again must not make a silent relay look alive.
         let previous_time = self.heartbeat_interval.map(|_| self.get_heartbeat_time());
-        self.response_time = Some(previous_time.unwrap_or(Time::MAX).min(now + self.round_trip));
+        self.response_time =
+            Some(previous_time.unwrap_or(Time::MAX).min(now + self.get_bounded_round_trip()));
         self.heartbeat_interval = Some(interval);
         self.send(&DeviceFrame::Heartbeat { interval_ms: interval.as_millis() as u32 });
     }
@@ -185,6 +188,11 @@ impl Link {
             self.last_long_frame_progress = now;
         }
         Ok(frames)
+    }
+
+    /// Returns the round trip that timeouts allow for.
+    pub fn get_bounded_round_trip(&self) -> Duration {
+        self.round_trip.min(MAX_ROUND_TRIP)
     }
 
     /// Returns the tolerance of a link whose heartbeats have been on time.

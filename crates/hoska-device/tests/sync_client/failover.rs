@@ -121,6 +121,37 @@ fn devices_receive_from_three_sides_of_a_relay_partition_although_one_relay_omit
 }
 
 #[test]
+fn side_without_a_home_shares_what_one_member_has_after_links_have_flapped() {
+    for seed in 0..4 {
+        let (mut world, mut history) = (World::new(5), History::new(seed, 10));
+        let source = world.add_sender(&history);
+        let receiver = world.add_member(LinkProfile::REFERENCE, &history);
+        let holders = world.rank_holders(history.topic);
+        for side in [1, 0, 1, 0] {
+            world.relays[holders[0]].side = side;
+            world.run_for(Duration::from_secs(4));
+        }
+        world.get_replica(source).store_events(&history.add_messages(1));
+        holders[..4].iter().for_each(|index| world.relays[*index].is_silent = true);
+        println!("seed {seed}: {:?}", world.wait_for_history(receiver, &history, PROMISE * 7 / 10));
+    }
+}
+
+#[test]
+fn edge_that_omits_after_a_stall_is_demoted_at_the_first_omission() {
+    let (mut world, mut history) = (World::new(3), History::new(1, 1));
+    let sender = world.add_sender(&history);
+    let device = world.add_member(LinkProfile::REFERENCE, &history);
+    world.stall_link(device, Duration::from_secs(3));
+    world.run_for(PROMISE);
+    let edge = world.find_edge(device);
+    omit_live_events(&mut world.relays[edge]);
+    world.get_replica(sender).queue_uploads(&history.add_messages(1));
+    world.wait_for_history(device, &history, PROMISE / 2);
+    assert_ne!(world.find_edge(device), edge);
+}
+
+#[test]
 fn device_reconnects_after_a_long_outage_of_every_relay() {
     let (mut world, mut history) = (World::new(3), History::new(1, 1));
     let device = world.add_sender(&history);

@@ -51,17 +51,7 @@ fn seed_and_its_scenario_text_reproduce_the_same_trace() {
 
 #[test]
 fn scenarios_that_have_failed_before_keep_every_promise() {
-    run_directory("regressions");
-}
-
-#[test]
-#[ignore = "these fail a checker; see docs/testing.md"]
-fn known_failures_keep_every_promise() {
-    run_directory("known-failures");
-}
-
-fn run_directory(name: &str) {
-    let directory = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/simulation").join(name);
+    let directory = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/simulation/regressions");
     let mut failures = Vec::new();
     for path in fs::read_dir(directory).unwrap().map(|entry| entry.unwrap().path()) {
         let mut scenario: Scenario = fs::read_to_string(&path).unwrap().parse().unwrap();

@@ -75,7 +75,7 @@ impl Client {
             let session = self.start_session(connection, SubscriptionMode::Audit, now);
             self.sessions.auditors.push(session);
             if Some(connection) == self.links.standby() {
-                self.publisher.handle_new_standby();
+                self.publisher.handle_new_standby(self.links.edge());
             }
             for topic in self.subscriptions.list_topics() {
                 self.schedule_audits(connection, topic, now);

@@ -31,8 +31,6 @@ const MIN_WINDOW: usize = 3 << 10;
 /// On a fast link, late receipts more often mean a busy device than a full uplink, and a smaller
 /// window would only starve its sends.
 const MIN_FAST_WINDOW: usize = 32 << 10;
-/// A longer round trip was measured across a stall, and must not extend the timeouts.
-const MAX_ROUND_TRIP: Duration = Duration::from_secs(1);
 const MAX_WINDOW: usize = 1 << 20;
 /// Several batches share the window, so that the link is busy while receipts travel.
 const BATCHES_PER_WINDOW: usize = 3;
@@ -121,14 +119,16 @@ impl Publisher {
         }
     }
 
-    /// Moves the batches that have returned to a failed edge, for lack of another route, to the standby.
-    pub fn handle_new_standby(&mut self) {
-        let is_at_failed_edge = |batch: &Batch| {
-            batch.failed_edge.is_some() && batch.failed_edge == batch.state.get_connection()
+    /// Moves the batches that `edge` has failed to save to the standby, unless another route has them.
+    pub fn handle_new_standby(&mut self, edge: Option<ConnectionId>) {
+        let needs_route = |batch: &Batch| match batch.state {
+            _ if batch.failed_edge != edge => false,
+            BatchState::InFlight { connection, .. } => Some(connection) == edge,
+            BatchState::Ready | BatchState::Waiting(_) => batch.receipts.is_empty(),
         };
-        for key in self.table.list_keys(is_at_failed_edge) {
+        for key in self.table.list_keys(needs_route) {
             let Some(batch) = self.table.get_mut(key) else { continue };
-            batch.attempt += 1;
+            batch.attempt = batch.attempt.next_multiple_of(ROUTE_COUNT) + 1;
             self.table.set_state(key, BatchState::Ready);
         }
     }
@@ -293,8 +293,8 @@ impl Publisher {
     fn send_batch(&mut self, links: &mut Links, key: BatchKey, now: Time) {
         let queued_length = self.table.sum_in_flight(Lane::Bulk);
         let edge = links.edge().and_then(|edge| links.get(edge));
-        let round_trip = edge
-            .map_or(Duration::ZERO, |link| link.round_trip.min(MAX_ROUND_TRIP) + links.local_delay);
+        let round_trip =
+            edge.map_or(Duration::ZERO, |link| link.get_bounded_round_trip() + links.local_delay);
         let tolerance = links.get_request_tolerance(now);
         let Some(batch) = self.table.get_mut(key) else { return };
         let connection = match batch.attempt % ROUTE_COUNT {
