@@ -147,8 +147,8 @@ impl Router {
         {
             link.phase = Phase::Greeted;
             let peer = Peer { id: link.id, link: Some(connection) };
-            self.send(peer, PeerFrame::Directory(self.topology.signed().clone()));
-            self.send(peer, PeerFrame::State(self.advertised_state));
+            self.send_frame(peer, PeerFrame::Directory(self.topology.signed().clone()));
+            self.send_frame(peer, PeerFrame::State(self.advertised_state));
         }
     }
 
@@ -158,7 +158,7 @@ impl Router {
         match (link.phase, frame) {
             (Phase::Admitted, frame) => self.handle_frame(peer, frame, now),
             (_, PeerFrame::Directory(signed)) => {
-                self.consider_directory(signed);
+                self.update_directory(signed);
                 self.greet_if_known(connection);
                 self.admit_link(peer, connection, now);
             }
@@ -244,7 +244,7 @@ impl Router {
         self.find_output(peer).is_some_and(|output| output.is_backlog_full(now))
     }
 
-    pub(super) fn send(&mut self, peer: Peer, frame: PeerFrame) {
+    pub(super) fn send_frame(&mut self, peer: Peer, frame: PeerFrame) {
         self.send_to_all([peer], frame);
     }
 
@@ -324,7 +324,7 @@ impl Router {
         }
         silent.into_iter().for_each(|connection| self.begin_close(connection, "timeout"));
         for (peer, request_id) in expired {
-            self.send(peer, PeerFrame::Answer { request_id, result: Err(OVERLOADED) });
+            self.send_frame(peer, PeerFrame::Answer { request_id, result: Err(OVERLOADED) });
         }
         self.send_to_all(idle, PeerFrame::Heartbeat);
         if now >= self.next_dial && !self.is_shutting_down {

@@ -161,7 +161,7 @@ impl Router {
 
     fn handle_frame(&mut self, peer: Peer, frame: PeerFrame, now: Time) {
         match frame {
-            PeerFrame::Directory(signed) => self.consider_directory(signed),
+            PeerFrame::Directory(signed) => self.update_directory(signed),
             PeerFrame::State(state) => self.set_peer_state(peer, state),
             PeerFrame::Heartbeat => {}
             PeerFrame::Subscribe(topics) => self.serving.subscribe(peer, topics),
@@ -196,7 +196,7 @@ impl Router {
     }
 
     /// Adopts and distributes a directory if it is newer.
-    fn consider_directory(&mut self, signed: SignedDirectory) {
+    fn update_directory(&mut self, signed: SignedDirectory) {
         let Some(topology) = self.topology.try_update(signed).map(Arc::new) else { return };
         tracing::info!(version = topology.directory().version, "adopting a directory");
         self.topology = topology.clone();
@@ -233,7 +233,7 @@ impl Endpoint for Router {
             RouterInput::ShardProbed { shard, write_lag } => {
                 self.finish_shard_probe(shard, write_lag, now);
             }
-            RouterInput::Send(peer, frame) => self.send(peer, frame),
+            RouterInput::Send(peer, frame) => self.send_frame(peer, frame),
             RouterInput::ReadDone { peer, frame, cost } => {
                 self.finish_read(peer, frame, cost, now);
             }
@@ -246,7 +246,7 @@ impl Endpoint for Router {
             }
             RouterInput::Ingested { topic, cost } => self.serving.release_publish(&topic, cost),
             RouterInput::HolderProbed => self.probes.finish_holder_probe(),
-            RouterInput::Directory(signed) => self.consider_directory(signed),
+            RouterInput::Directory(signed) => self.update_directory(signed),
         }
         self.finish_step(now);
     }

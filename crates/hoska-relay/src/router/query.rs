@@ -113,7 +113,7 @@ impl Router {
         query.pending_holders.push(holder);
         query.forwarded_at = now;
         let query = query.request.query.clone();
-        self.send(holder, PeerFrame::Query { request_id, topic, wrap_hint, query });
+        self.send_frame(holder, PeerFrame::Query { request_id, topic, wrap_hint, query });
     }
 
     fn choose_holder(&self, query: &PendingQuery, now: Time) -> Option<Peer> {

@@ -82,7 +82,7 @@ impl Router {
             }
             Err(error) => Refusal::Invalid(error.to_string()),
         };
-        self.send(peer, PeerFrame::Published { request_id, result: Err(refusal) });
+        self.send_frame(peer, PeerFrame::Published { request_id, result: Err(refusal) });
     }
 
     pub(super) fn serve_query(
@@ -99,7 +99,7 @@ impl Router {
             let job = ReadJob::Query { request, wrap_hint, query, is_complete };
             self.messages.push(Message::Reader(job));
         } else {
-            self.send(peer, PeerFrame::Answer { request_id, result: Err(OVERLOADED) });
+            self.send_frame(peer, PeerFrame::Answer { request_id, result: Err(OVERLOADED) });
         }
     }
 
@@ -113,7 +113,7 @@ impl Router {
             self.messages.push(Message::Reader(ReadJob::Pull(request, pull)));
         } else {
             let frame = ReplicationFrame::Pulled { request_id, result: Err(OVERLOADED) };
-            self.send(peer, PeerFrame::Replication(frame));
+            self.send_frame(peer, PeerFrame::Replication(frame));
         }
     }
 
@@ -134,7 +134,7 @@ impl Router {
         {
             *result = Err(OVERLOADED);
         }
-        self.send(peer, frame);
+        self.send_frame(peer, frame);
     }
 
     pub(super) fn send_to_subscribers(&mut self, topic: &Topic, frame: PeerFrame) {

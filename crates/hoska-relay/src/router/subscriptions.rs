@@ -64,7 +64,7 @@ impl Router {
     ) {
         for (peer, topics) in topics_by_peer {
             for topics in topics.chunks(MAX_TOPICS_PER_FRAME) {
-                self.send(peer, to_frame(topics.to_vec()));
+                self.send_frame(peer, to_frame(topics.to_vec()));
             }
         }
     }

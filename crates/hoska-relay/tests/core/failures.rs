@@ -108,19 +108,19 @@ fn failure_of_a_home_causes_a_resync_only_if_another_lacks_an_event() {
 fn answers_are_incomplete_while_two_running_homes_have_no_link() {
     let mut cluster = Cluster::start(4);
     let topic = cluster.create_group(1).topic;
-    let [left, bridge, right, edge] = cluster.rank(topic)[..] else { unreachable!() };
+    let [left, bridge, right, edge] = cluster.rank_relays(topic)[..] else { unreachable!() };
     let compare = |cluster: &mut Cluster, holder| {
-        let outcome = cluster.query(edge, topic, holder, build_comparison(&[]));
-        outcome.answer.as_ref().map(|(holder, is_complete, _)| (*holder, *is_complete)).unwrap()
+        let outcome = cluster.run_query(edge, topic, holder, build_comparison(&[]));
+        (outcome.holder.unwrap(), outcome.is_complete)
     };
     let [left_id, bridge_id, right_id] = [left, bridge, right].map(|index| cluster.get_id(index));
     cluster.cuts.extend([(left, right), (right, left)]);
-    cluster.run_for(3);
+    cluster.run_seconds(3);
     assert_eq!(compare(&mut cluster, Holder::Exactly(bridge_id)), (bridge_id, false));
     assert_eq!(compare(&mut cluster, Holder::Except(left_id)), (right_id, false));
     assert_eq!(compare(&mut cluster, Holder::Except(right_id)), (left_id, false));
 
-    cluster.kill(right);
-    cluster.run_for(3);
+    cluster.kill_relay(right);
+    cluster.run_seconds(3);
     assert_eq!(compare(&mut cluster, Holder::Except(left_id)), (bridge_id, true));
 }
