@@ -16,8 +16,12 @@ use tokio_rustls::{LazyConfigAcceptor, TlsConnector};
 
 use super::connection::{FrameStream, write_frame};
 use super::tamper::Tamperer;
-use crate::clock::RunClock;
+use crate::clock::{Micros, RunClock, SECOND, get_time};
 use crate::scenario::{Action, TimelineEntry};
+
+/// Without acknowledgments, TCP sends new data only until its retransmission timer expires. So a
+/// one-way partition also stops the other direction of a connection, this much later.
+const RETRANSMISSION_TIMEOUT: Micros = 3 * SECOND / 10;
 
 /// The configuration of one relay's proxy.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -37,11 +41,12 @@ struct Proxy {
     clock: Arc<OnceLock<RunClock>>,
 }
 
-/// The regions at the ends of one direction of a connection.
-#[derive(Clone, Copy)]
+/// One direction of a connection.
 struct Direction {
-    source: u32,
-    destination: u32,
+    source_region: u32,
+    destination_region: u32,
+    /// When the first data passed whose acknowledgment a partition blocks.
+    unacknowledged_since: Option<Micros>,
 }
 
 pub async fn serve(
@@ -70,9 +75,9 @@ impl Proxy {
             self.plan.identities.iter().find(|(key, _)| Some(key.public_key()) == peer_id);
         let (peer_key, peer_region) = identity.context("the peer has an unknown key")?;
 
-        let inbound = Direction { source: *peer_region, destination: *relay_region };
-        let outbound = Direction { source: *relay_region, destination: *peer_region };
-        self.wait_until_unblocked(&[inbound, outbound]).await;
+        let inbound = Direction::new(*peer_region, *relay_region);
+        let outbound = Direction::new(*relay_region, *peer_region);
+        self.wait_while_active(|action| inbound.is_affected_by(action)).await;
         let socket = TcpStream::connect(self.plan.relay_address).await?;
         socket.set_nodelay(true)?;
         let config = tls::build_client_config_for(&protocol, peer_key, relay_key.public_key());
@@ -97,12 +102,12 @@ impl Proxy {
         &self,
         mut source: impl AsyncRead + Unpin,
         mut destination: impl AsyncWrite + Unpin,
-        direction: Direction,
+        mut direction: Direction,
     ) -> Result<()> {
         let mut buffer = vec![0; 16 << 10];
         loop {
             let length = source.read(&mut buffer).await?;
-            self.wait_until_unblocked(&[direction]).await;
+            self.wait_until_unblocked(&mut direction).await;
             if length == 0 {
                 return Ok(());
             }
@@ -116,7 +121,7 @@ impl Proxy {
         &self,
         source: impl AsyncRead + Unpin,
         mut device: impl AsyncWrite + Unpin,
-        direction: Direction,
+        mut direction: Direction,
     ) -> Result<()> {
         let mut frames = FrameStream::new(source);
         let mut tamperer = Tamperer::new(rand::make_rng());
@@ -124,7 +129,7 @@ impl Proxy {
             let keys_released = self.wait_while_active(|action| action == Action::WithholdKeys {});
             let rewritten_frames = tokio::select! {
                 frame = frames.read_frame() => {
-                    self.wait_until_unblocked(&[direction]).await;
+                    self.wait_until_unblocked(&mut direction).await;
                     let faults = Vec::from_iter(self.iter_active_entries().map(|entry| entry.action));
                     tamperer.rewrite_frame(frame?, &faults)?
                 }
@@ -138,8 +143,18 @@ impl Proxy {
         }
     }
 
-    async fn wait_until_unblocked(&self, directions: &[Direction]) {
-        self.wait_while_active(|action| directions.iter().any(|it| it.is_blocked_by(action))).await;
+    async fn wait_until_unblocked(&self, direction: &mut Direction) {
+        let mut actions = self.iter_active_entries().map(|entry| entry.action);
+        let fault = actions.find(|action| direction.is_affected_by(*action));
+        if fault == Some(Action::Partition { region: direction.destination_region, one_way: true })
+            && get_time()
+                < *direction.unacknowledged_since.get_or_insert_with(get_time)
+                    + RETRANSMISSION_TIMEOUT
+        {
+            return;
+        }
+        self.wait_while_active(|action| direction.is_affected_by(action)).await;
+        direction.unacknowledged_since = None;
     }
 
     async fn wait_while_active(&self, is_selected: impl Fn(Action) -> bool) {
@@ -160,11 +175,15 @@ impl Proxy {
 }
 
 impl Direction {
-    fn is_blocked_by(self, action: Action) -> bool {
+    fn new(source_region: u32, destination_region: u32) -> Self {
+        Self { source_region, destination_region, unacknowledged_since: None }
+    }
+
+    fn is_affected_by(&self, action: Action) -> bool {
         match action {
             Action::HangRelay { .. } => true,
-            Action::Partition { region, one_way } if self.source != self.destination => {
-                self.source == region || (self.destination == region && !one_way)
+            Action::Partition { region, .. } => {
+                (region == self.source_region) != (region == self.destination_region)
             }
             _ => false,
         }

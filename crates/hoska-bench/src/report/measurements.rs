@@ -224,6 +224,10 @@ impl Outliers {
         self.0.truncate(MAX_OUTLIER_COUNT);
     }
 
+    pub fn get_max_duration(&self) -> i64 {
+        self.0.first().map_or(0, |&(duration, _)| duration)
+    }
+
     pub fn list_descriptions(&self) -> Vec<String> {
         self.0.iter().map(|(_, description)| description.clone()).collect()
     }

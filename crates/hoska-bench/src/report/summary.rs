@@ -40,6 +40,8 @@ pub struct Report {
     pub catch_ups: Vec<CatchUpFigures>,
     pub send_lag_ms: Quantiles,
     pub seal_delay_ms: Quantiles,
+    /// The time until the first of `slowest_sends` was saved.
+    pub max_save_delay_s: f64,
     pub slowest_sends: Vec<String>,
     pub slowest_deliveries: Vec<String>,
     pub totals: Totals,
@@ -148,6 +150,7 @@ impl Report {
             catch_ups: summarize_catch_ups(&scenario, &measurements),
             send_lag_ms,
             seal_delay_ms: Quantiles::new(&measurements.seal_delay, 1e3),
+            max_save_delay_s: to_seconds(measurements.slowest_sends.get_max_duration()),
             slowest_sends: measurements.slowest_sends.list_descriptions(),
             slowest_deliveries: measurements.slowest_deliveries.list_descriptions(),
             windows,

@@ -51,7 +51,7 @@ pub enum Action {
     /// Silently separates the region's devices and relays from all others.
     Partition {
         region: u32,
-        /// The region still receives on its open connections.
+        /// Only what the region sends is lost, so it receives until TCP lacks acknowledgments.
         #[serde(default)]
         one_way: bool,
     },
