@@ -113,10 +113,6 @@ impl Audit {
         while let Some((_, omission)) = self.suspected.pop_front_if(|(time, _)| *time <= now) {
             omissions.extend(self.remove_known(replica, omission)?);
         }
-        for omission in omissions.iter().filter(|it| it.attempt + 1 < FETCH_ATTEMPT_COUNT) {
-            let retry = Omission { attempt: omission.attempt + 1, ..omission.clone() };
-            self.schedule_check(now + grace_period, retry);
-        }
         while let Some(omission) = self.unchecked.pop() {
             if let Some(omission) = self.remove_known(replica, omission)? {
                 omissions.extend((omission.topic == replica.get_inbox()).then(|| omission.clone()));
@@ -124,6 +120,14 @@ impl Audit {
             }
         }
         Ok(omissions)
+    }
+
+    /// Checks the events of a fetch again at `time`, unless that was the last attempt.
+    pub fn schedule_retry(&mut self, time: Time, omission: &Omission) {
+        let attempt = omission.attempt + 1;
+        if omission.is_overdue && attempt < FETCH_ATTEMPT_COUNT {
+            self.schedule_check(time, Omission { attempt, ..omission.clone() });
+        }
     }
 
     fn remove_known(

@@ -30,6 +30,7 @@ pub(super) struct Sessions {
     pub edge: Option<Session>,
     /// Those of the standby and of the listeners.
     pub auditors: Vec<Session>,
+    pub standby: Option<ConnectionId>,
 }
 
 impl Sessions {

@@ -3,6 +3,7 @@
 mod audits;
 mod catch_up;
 mod frames;
+mod omissions;
 mod preconditions;
 mod recheck;
 mod requests;
@@ -240,6 +241,7 @@ impl Client {
         self.follow_changes(replica, now)?;
         self.schedule_rechecks(now);
         self.advance_catch_up(replica, now)?;
+        self.fetch_omissions(replica, now)?;
         self.request_missing(replica, now)?;
         self.advance_lookups(replica, now)?;
         // Finishing a carried topic or expiring orphans may have changed the topics again.

@@ -1,4 +1,4 @@
-//! Requests particular events: missing dependencies, and those that only the standby announced.
+//! Requests what held events wait for.
 
 use std::time::Duration;
 
@@ -7,21 +7,16 @@ use hoska_wire::frame::{DeviceFrame, Holder};
 use hoska_wire::placement::HOME_COUNT;
 use hoska_wire::{Class, EventId, Topic};
 use rand::RngExt;
-use rand::seq::SliceRandom;
 
 use super::Client;
 use crate::Error;
 use crate::replica::{Replica, Request};
-use crate::sync::audit::Omission;
 use crate::sync::reconciler::{Fetch, SYNCED_CLASSES};
 use crate::sync::session::Session;
 use crate::sync::{ConnectionId, Time};
 
 /// Bounds the polling rate if the replica has more due requests than it returns at once.
 const MIN_REQUEST_INTERVAL: Duration = Duration::from_millis(50);
-/// An announced event is fetched after at most this long, because a joiner needs several in a row.
-/// An edge that is still within its tolerance then keeps its role.
-const MAX_GRACE_PERIOD: Duration = Duration::from_secs(2);
 
 impl Client {
     pub(super) fn request_missing(
@@ -29,18 +24,6 @@ impl Client {
         replica: &mut impl Replica,
         now: Time,
     ) -> Result<(), Error> {
-        let grace_period = self.links.get_request_tolerance(now) * 3 / 2;
-        for omission in
-            self.audit.find_omissions(replica, grace_period.min(MAX_GRACE_PERIOD), now)?
-        {
-            if self.is_behind_backlog(&omission, now) {
-                self.audit.schedule_check(now + grace_period.min(MAX_GRACE_PERIOD), omission);
-                continue;
-            }
-            let is_audit = omission.is_overdue && grace_period <= MAX_GRACE_PERIOD;
-            self.fetch_omitted(omission, is_audit, now);
-        }
-
         let Some(delay) = replica.get_request_delay().filter(|_| self.sessions.edge.is_some())
         else {
             (self.unreported_time, self.request_time) = (Duration::ZERO, None);
@@ -108,23 +91,6 @@ impl Client {
         }
     }
 
-    /// Asks the relay that announced the events, and the edge if that one has not supplied them.
-    fn fetch_omitted(&mut self, omission: Omission, is_audit: bool, now: Time) {
-        let Omission { announcer, topic, mut ids, attempt, .. } = omission;
-        // The edge may be sending the same events, oldest first or newest first.
-        ids.shuffle(&mut self.rng);
-        let announcer = Some(announcer).filter(|id| attempt == 0 && self.is_responsive(*id, now));
-        let (fallbacks, has_second_route) =
-            (self.list_holders(topic, attempt), announcer.is_some());
-        if let Some(connection) = announcer.or(self.links.edge()) {
-            self.start_fetch(
-                connection,
-                topic,
-                Fetch { ids, fallbacks, is_audit, has_second_route, is_repeated: false },
-            );
-        }
-    }
-
     pub(super) fn start_fetch(&mut self, connection: ConnectionId, topic: Topic, fetch: Fetch) {
         let wrap_hint = self.subscriptions.get_wrap_hint(topic);
         if let Some(session) = self.sessions.find_mut(connection) {
@@ -132,27 +98,13 @@ impl Client {
         }
     }
 
-    /// Returns whether the events are probably queued, so that a fetch would only duplicate them.
-    fn is_behind_backlog(&self, omission: &Omission, now: Time) -> bool {
-        let Omission { announcer, topic, attempt, .. } = *omission;
-        let is_queued_at_edge = self.links.is_link_slow()
-            && self.links.is_edge_limited_by_downlink(now)
-            && self.audit.is_catching_up(topic, now);
-        let is_queued_at_announcer = attempt > 0
-            && self.links.get(announcer).is_some_and(|link| link.receive_rate.is_high(now))
-            && self.sessions.iter().any(|session| {
-                session.connection == announcer && session.reconciler.get_stall_start().is_some()
-            });
-        is_queued_at_edge || is_queued_at_announcer
-    }
-
-    fn is_responsive(&self, connection: ConnectionId, now: Time) -> bool {
+    pub(super) fn is_responsive(&self, connection: ConnectionId, now: Time) -> bool {
         self.links.get(connection).is_some_and(|link| link.is_responsive(now))
     }
 
     /// Lists the holders to ask, last first: the edge's choice, which may be a stand-in, then each
     /// home, and from the second attempt on one of the other relays in turn.
-    fn list_holders(&self, topic: Topic, attempt: u32) -> Vec<Holder> {
+    pub(super) fn list_holders(&self, topic: Topic, attempt: u32) -> Vec<Holder> {
         let relays = self.links.rank_holders(topic);
         let (homes, others) = relays.split_at(HOME_COUNT.min(relays.len()));
         let other = attempt

@@ -70,13 +70,14 @@ impl Client {
         }
         let (links, sessions) = (&self.links, &mut self.sessions);
         sessions.auditors.retain(|it| links.iter_auditors().any(|id| id == it.connection));
+        let old_standby = std::mem::replace(&mut sessions.standby, links.standby());
+        if links.standby().is_some() && links.standby() != old_standby {
+            self.publisher.handle_new_standby(links.edge());
+        }
         let new_auditors = links.iter_auditors().filter(|id| !sessions.has_auditor(*id));
         for connection in Vec::from_iter(new_auditors) {
             let session = self.start_session(connection, SubscriptionMode::Audit, now);
             self.sessions.auditors.push(session);
-            if Some(connection) == self.links.standby() {
-                self.publisher.handle_new_standby(self.links.edge());
-            }
             for topic in self.subscriptions.list_topics() {
                 self.schedule_audits(connection, topic, now);
             }

@@ -28,6 +28,8 @@ use crate::Error;
 use crate::replica::Replica;
 
 const REQUEST_INTERVAL: Duration = Duration::from_secs(3);
+/// For this long, the interval is halved, because members that are still failing over miss requests.
+const FAILOVER_PERIOD: Duration = Duration::from_secs(4);
 /// A request that equals this device's own replaces it. The next one is then due at random in
 /// this last part of the interval, so that few members of a large group send theirs together.
 const MAX_REQUEST_JITTER: Duration = Duration::from_secs(1);
@@ -62,6 +64,7 @@ struct Outage {
     first_requested_epoch: Epoch,
     /// From this epoch on, the device may have been behind when the outage began.
     recent_epoch: Epoch,
+    start_time: Time,
     request_time: Time,
     offer: Option<Offer>,
     /// The first epoch and the end time of the last offer that found no gap.
@@ -69,6 +72,14 @@ struct Outage {
 }
 
 impl Outage {
+    fn get_request_interval(&self, now: Time) -> Duration {
+        if now < self.start_time + FAILOVER_PERIOD {
+            REQUEST_INTERVAL / 2
+        } else {
+            REQUEST_INTERVAL
+        }
+    }
+
     fn build_request(&self, digests: &Digests) -> Bytes {
         build_request(digests, self.first_requested_epoch, self.recent_epoch)
     }
@@ -143,6 +154,7 @@ impl History {
                     first_epoch,
                     first_requested_epoch,
                     recent_epoch,
+                    start_time: now,
                     request_time,
                     offer: None,
                     last_empty_offer: None,
@@ -168,7 +180,7 @@ impl History {
         let digests = sum_classes(replica, topic)?;
         // A request through another relay may not reach the members that this device's would.
         if is_from_edge && payload == outage.build_request(&digests) {
-            let delay = REQUEST_INTERVAL - MAX_REQUEST_JITTER
+            let delay = outage.get_request_interval(now) - MAX_REQUEST_JITTER
                 + draw_late_delay(MAX_REQUEST_JITTER, &mut self.rng);
             outage.request_time = now + delay;
         } else {
@@ -195,7 +207,7 @@ impl History {
         {
             let payload = outage.build_request(&sum_classes(replica, topic)?);
             (outage.request_time, self.next_request_time) =
-                (now + REQUEST_INTERVAL, now + MIN_REQUEST_GAP);
+                (now + outage.get_request_interval(now), now + MIN_REQUEST_GAP);
             if let Some(edge) = links.edge().and_then(|edge| links.get_mut(edge)) {
                 edge.send(&DeviceFrame::Broadcast { topic, payload });
             }
