@@ -74,7 +74,8 @@ relay or the stolen device postpone the revocation, and revoking must work offli
   durability, and part of that of a change of journal mode, rests on reading.
 - A read that succeeds when a relay checks a step of compaction, and fails when it copies, drops that copy at once. Another
   home must replace it.
-- The scrub stays in a topic for as long as that receives more than 256 events a second.
+- The scrub stays in a topic for as long as that receives more than 256 events a second. This was
+  [fixed later](relay-storage.md#scrubbing).
 - A group commit opens the WAL by the store's path. It would fail if `device.db` is a symbolic link, or if that path is
   relative and an embedding application changes its working directory. This was not tested.
 

@@ -34,3 +34,26 @@ send, so that only the two which signed receipts have the event.
 | A relay could not bind its port, once in 6 runs | Probably the probe for a free port: it listened, and a child that another test thread was spawning shared the socket until `exec`. The probe now only binds, and one process takes consecutive ports below the ephemeral range. No failure in the next 10 runs. |
 | A device showed the second message without the first, twice in 6 runs | Live messages go ahead of the backlog by design; the kept store had both. The test now waits for both before it compares. |
 | Arrival orders seemed to give different groups | The comparison included the unread count, which belongs to the device. It now compares members and messages. |
+
+## Faults with every promise checked
+
+The tests above assert no delay, and a relay that replays or corrupts was only simulated. Five scenarios of `hoska-bench` now run
+in `cargo test`, with 10 to 16 device processes and its history checker. To see whether the four new ones can fail, I disabled
+one mechanism for each.
+
+| Scenario | Longest delivery of a run | Disabled | Result |
+|---|---|---|---|
+| `dishonest-relay` | 2.6 to 4.7 s in 12 runs | Audits | Fails: 31 of 1,611 deliveries are missing. |
+| `overload` | 3.3 to 4.8 s in 12 runs | The retry at the stated delay | Fails: 80 deliveries are late. |
+| `partitions` | 1.4 to 2.8 s in 16 runs | Stand-ins | Fails: a save takes 16.6 s, against at most 3.3 s. |
+| `relay-replacement` | 0.3 s in 2 runs | Pulls between relays | Passes, probably because members upload what a relay lacks. The tests above cover replication with the senders killed. |
+
+Each side of a partition has a home, which delivers without stand-ins. That test therefore also bounds the time until a save.
+The overload is that of a quota, so that it is the same on every machine.
+
+**The first one-way partition was wrong.** The proxy held what one region sent and passed the other direction. Then 6 of 8 runs had
+deliveries of 10.6 to 15.7 s: the region kept hearing heartbeats from four relays that did not hear it, so nothing failed over.
+No network does that to TCP. In a network namespace with one direction dropped, the other stopped 0.21 to 0.24 s after its first
+unacknowledged segment, and heartbeats 0.5 s apart stopped after the first. The proxy now stops it after 0.3 s, as the simulator
+does. The scenario, its seed and the bound are unchanged. The first model amounts to four relays that ignore their input together,
+which Hoska does not tolerate.

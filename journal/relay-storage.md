@@ -54,3 +54,18 @@ relays (one run, machine at load 50 to 85). Resident memory levelled off at 116 
 per event, and the holder thread used 81 µs per publish. In its profile, index lookups and inserts are the largest part,
 then the kernel at 23% and the receipt's signature at 12%. That is about 12,000 publishes/s per relay, eight times the
 reference load, so I left it.
+
+## Scrubbing
+
+The scrub read 256 events a second in the order of the index, so it never left a topic that grew faster. It also began again
+at each start, so a relay with 100 million events and daily restarts would never have read the last three quarters.
+
+| Option | Result |
+|---|---|
+| Read the log in order | A damaged record does not say which event it was, and the log grows as fast. |
+| Read the index backwards | It leaves each topic, but enters the next at its grown size, and needs a reverse scan in `Storage`. |
+| Add the rate of new events to the budget | Passes are shortest, at one random read of old data for each stored event: 1,500 a second at the reference load, and far more during catch-up. |
+| Skip events that are newer than the pass | Chosen. It reads no more of the log than before, and skips up to 65,536 rows a second. |
+
+These were compared by reasoning, not measured. The position is now a row of the index. A pass takes about a day for every
+22 million events.

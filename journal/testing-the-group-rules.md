@@ -39,8 +39,14 @@ at only 70 to 330 inputs a second. Four minutes on one core each found nothing.
 | `relay_log` | 65,149 |
 | `tls_key`, `roster`, `export` | 424,209, 249,271 and 11.1 million |
 
-Not fuzzed: command-line arguments, page cursors, and the rows of a relay's index and a device's store, which only their own
-process writes.
+The last four targets ran for five minutes each: `argument` 8.7 million executions, `cursor` 3.8 million, `relay_file` 1.8 million
+and `relay_index` 19,364. I had left out the index because only its own process writes it, and that target failed within its first
+100 inputs. A malformed row stopped the relay with a message that announced a rebuild, but only an error of the database caused
+one, so the relay would have stopped after every start. The counts are from after that fix, which also bounds the numbers in a
+row, and found nothing more.
+
+Not fuzzed: the rows of a device's store and HTTP headers, which libraries decode, and the splitting of an import into lines. A
+history request is reached only if a mutation of a session produces one.
 
 ## The specification
 
