@@ -1,6 +1,6 @@
 //! Grants with a contact from before a revocation. The removal check decides what can be decrypted.
 
-use hoska_sim::scenario::{CrashKind, Direction, Misbehavior, Node, Setup, Step};
+use hoska_sim::scenario::{CrashKind, Misbehavior, Node, Setup, Step};
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
@@ -16,8 +16,11 @@ const PHONE: usize = 3;
 
 /// Puts the creator and the user of the laptop and the phone in two groups.
 fn start_run(seed: u64) -> Run {
-    let setup = Setup { seed, untrusted_relay: Some(0), ..Setup::default() };
-    let mut run = Run::start_with(&setup, 3, 3);
+    start_run_with(&Setup { seed, untrusted_relay: Some(0), ..Setup::default() })
+}
+
+fn start_run_with(setup: &Setup) -> Run {
+    let mut run = Run::start_with(setup, 3, 3);
     run.promote(ADMIN);
     run.apply(Step::LinkDevice(LAPTOP));
     run.apply(Step::CreateGroup { device: CREATOR, targets: vec![LAPTOP], is_direct: false });
@@ -147,12 +150,12 @@ fn admin_that_granted_offline_rotates_before_sealing_and_does_not_invite_the_rev
     for seed in 0..8 {
         let mut run = start_with_unaware_admin(seed);
         run.apply(Step::SetMisbehavior(Some(Misbehavior::Omit)));
-        run.set_offline(&[PHONE], false);
         run.set_offline(&[CREATOR, ADMIN], true);
-        run.wait(10_000);
-        let phone_status = run.get_status(PHONE);
         run.grant(ADMIN, PHONE);
         let message = run.send(ADMIN);
+        run.set_offline(&[PHONE], false);
+        run.wait(10_000);
+        let phone_status = run.get_status(PHONE);
         run.cycle_power(Node::Device(ADMIN));
         run.set_offline(&[ADMIN], false);
         run.wait(10_000);
@@ -163,20 +166,20 @@ fn admin_that_granted_offline_rotates_before_sealing_and_does_not_invite_the_rev
 }
 
 #[test]
-fn lookup_is_repeated_after_a_partition_has_hidden_the_revocation() {
-    let mut run = start_run(0);
+fn lookup_at_homes_with_empty_disks_is_repeated_until_the_third_home_returns() {
+    let mut run = start_run_with(&Setup { relay_count: 3, ..Setup::default() });
     run.remove(CREATOR, LAPTOP);
     run.wait(1000);
     run.apply(Step::Destroy(CREATOR));
-    run.apply(Step::Partition([Node::Device(ADMIN), Node::Relay(0)].into(), Direction::Both));
-    run.wait(10_000);
     revoke_phone(&mut run);
     run.wait(3000);
     run.apply(Step::Destroy(LAPTOP));
+    run.apply(Step::Crash(Node::Relay(0), CrashKind::Kill));
+    [1, 2].into_iter().for_each(|relay| run.apply(Step::WipeRelay(relay)));
     run.grant(ADMIN, PHONE);
     let exposed = run.send(ADMIN);
-    run.wait(1000);
-    run.apply(Step::Heal);
+    run.wait(8000);
+    run.apply(Step::Start(Node::Relay(0)));
     run.wait(30_000);
     let protected = run.send(ADMIN);
     assert!(is_exposed(&mut run, exposed) && !is_exposed(&mut run, protected));
