@@ -118,7 +118,8 @@ pub enum Request {
 /// How the lookup of a user's revocations has ended.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum LookupOutcome {
-    /// Two complete holders have answered, over paths without a common relay.
+    /// Two complete holders have answered, over paths without a common relay, and no holder is
+    /// unreachable.
     Complete,
     /// The reachable relays could not provide that in time.
     Partial,

@@ -286,6 +286,22 @@ fn orphans_expire_transitively_and_apply_once_when_the_root_arrives() {
 }
 
 #[test]
+fn expiry_frees_the_space_of_orphans() {
+    let limits = Limits::default();
+    let mut store = Store::new(limits);
+    let count_used_pages = |store: &Store| -> u32 {
+        let query =
+            "SELECT page_count - freelist_count FROM pragma_page_count, pragma_freelist_count";
+        store.connection.query_row(query, [], |row| row.get(0)).unwrap()
+    };
+    store.offer((1..=500).map(|number| build_event(number, true, &[0; 100]))).unwrap();
+    let held_page_count = count_used_pages(&store);
+    store.poll(limits.orphan_lifetime);
+    assert_eq!(store.gate.get_counts().expired, 500);
+    assert!(count_used_pages(&store) < held_page_count / 5);
+}
+
+#[test]
 fn released_expired_event_is_requested_without_its_earlier_backoff() {
     let mut store = Store::new(Limits { max_held_per_topic: 1, ..Limits::default() });
     store.offer([build_event(2, true, &[1]), build_event(1, true, &[0])]).unwrap();

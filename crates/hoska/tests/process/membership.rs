@@ -2,6 +2,9 @@
 
 use hoska::process::DeviceProcess;
 use hoska_device::model::{GroupId, MissingReason, NewGroup, Role};
+use hoska_device::transfer::{decode_line, encode_line};
+use hoska_wire::Envelope;
+use hoska_wire::envelope::WRAP_LENGTH;
 
 use crate::support::command::{run_command, run_json};
 use crate::support::{DeviceExt, Fixture, OFFLINE, ONLINE, get_binary, wait_until};
@@ -140,4 +143,25 @@ fn linked_device_gets_the_keyring_and_requests_a_concurrent_key_from_a_member() 
     assert!(output.contains("wait for the secret of key"), "{output}");
     alice.restart(ONLINE).unwrap();
     laptop.wait_for_text(group_id, "concurrent");
+}
+
+#[test]
+fn message_behind_corrupt_wraps_is_held_until_a_correct_copy_of_its_key_arrives() {
+    let fixture = Fixture::start(2);
+    let [alice, bob] = ["alice", "bob"].map(|name| fixture.start_user(name, OFFLINE));
+    let group_id = alice.create_group_with("Shelter", &[&bob]);
+    alice.send_text(group_id, "held");
+    let mut export = Vec::new();
+    for line in alice.export_lines(0).unwrap() {
+        let envelope = decode_line(line.as_bytes()).unwrap();
+        let mut bytes = envelope.bytes().to_vec();
+        let wraps = bytes[envelope.core_bytes().len()..].chunks_mut(WRAP_LENGTH);
+        wraps.for_each(|wrap| wrap[WRAP_LENGTH - 1] ^= 1);
+        encode_line(&Envelope::parse(bytes.into()).unwrap(), &mut export);
+    }
+    bob.import_events(&export[..]).unwrap();
+    let status = bob.wait_for_cascade();
+    assert_eq!((status.held, status.rejected), (3, 0));
+    bob.import_from(&alice);
+    assert_eq!(bob.list_texts(group_id), ["held"]);
 }

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use hoska_group::{RevocationInbox, UserLog};
 use hoska_wire::frame::{DeviceFrame, Holder, RequestId};
-use hoska_wire::placement::HOME_COUNT;
+use hoska_wire::placement::{HOME_COUNT, SAVED_RECEIPT_COUNT};
 use hoska_wire::query::{Answer, Query, Range};
 use hoska_wire::{Class, Envelope, RelayId, WrapHint};
 
@@ -54,6 +54,11 @@ impl Lookup {
         Self { inbox, reads: BTreeMap::new(), deadline: None }
     }
 
+    /// Forgets the unfinished reads of other connections, so that they start again on these.
+    pub fn retain_reads(&mut self, connections: &BTreeMap<RelayId, ConnectionId>) {
+        self.reads.retain(|id, read| read.has_ended() || connections.get(&read.relay) == Some(id));
+    }
+
     /// Sends the next query through `connection`, if one is due.
     pub fn send_query(
         &mut self,
@@ -61,7 +66,6 @@ impl Lookup {
         route_relays: &[RelayId],
         links: &mut Links,
     ) -> Option<RequestId> {
-        self.reads.retain(|id, read| read.has_ended() || links.get(*id).is_some());
         let relay = links.get(connection)?.relay;
         if self.reads.values().all(|read| read.relay != relay) {
             let read = Read { relay, holders: Vec::new(), skip: 0, state: ReadState::NeedsHolder };
@@ -126,7 +130,8 @@ impl Lookup {
     }
 
     /// Returns the outcome once there is one. A network with a single relay has only one path.
-    pub fn get_outcome(&self, has_single_relay: bool, now: Time) -> Option<LookupOutcome> {
+    pub fn get_outcome(&self, links: &Links, now: Time) -> Option<LookupOutcome> {
+        let has_single_relay = links.directory().relays.len() == 1;
         let paths = self.reads.values().filter_map(|read| match read.state {
             ReadState::Complete => Some([read.relay, *read.holders.last()?]),
             _ => None,
@@ -135,11 +140,21 @@ impl Lookup {
             has_single_relay || paths.clone().any(|other| other.iter().all(|id| !path.contains(id)))
         };
         if paths.clone().any(is_confirmed) {
-            return Some(LookupOutcome::Complete);
+            let is_partial = self.has_unreachable_holder(links);
+            return Some(if is_partial { LookupOutcome::Partial } else { LookupOutcome::Complete });
         }
         let has_ended = self.count_ended_reads() == self.reads.len().max(2)
             || self.deadline.is_some_and(|deadline| now >= deadline);
         has_ended.then_some(LookupOutcome::Partial)
+    }
+
+    /// A complete holder vouches only for the relays that it reaches. Any two others can save an event.
+    fn has_unreachable_holder(&self, links: &Links) -> bool {
+        let homes = links.list_homes(self.inbox.topic());
+        self.reads.keys().filter_map(|connection| links.get(*connection)).any(|link| {
+            link.unreachable_relays.len() >= SAVED_RECEIPT_COUNT
+                || link.unreachable_relays.iter().any(|relay| homes.contains(relay))
+        })
     }
 
     /// Prefers homes to stand-ins, and then a holder that is on no other path.

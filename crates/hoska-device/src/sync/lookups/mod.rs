@@ -25,7 +25,7 @@ const MAX_SLOW_QUERIES: usize = 64;
 /// How long other paths may take after the first has ended, on top of the edge's tolerance.
 const SECOND_PATH_TIMEOUT: Duration = Duration::from_secs(1);
 const RETRY_BACKOFF: Backoff =
-    Backoff { initial: Duration::from_secs(2), max: Duration::from_mins(2) };
+    Backoff { initial: Duration::from_secs(2), max: Duration::from_mins(10) };
 
 pub(super) struct Lookups {
     running: BTreeMap<UserId, Lookup>,
@@ -147,7 +147,7 @@ impl Lookups {
         self.finish_lookups(replica, links, now)
     }
 
-    /// Returns a responsive connection for each relay that has one. Waiting for a missing standby
+    /// Returns one connection per relay, responsive or just dialed. Waiting for a missing standby
     /// could take seconds, so another relay is dialed at once.
     fn select_connections(
         &mut self,
@@ -168,8 +168,10 @@ impl Lookups {
             let mut relays = relays.into_iter().filter(|relay| self.dialed_relays.insert(*relay));
             self.direct_connection = relays.find_map(|relay| links.connect_directly(relay, now));
         }
-        if let Some((id, link)) = self.direct_connection.and_then(|id| Some((id, links.get(id)?))) {
-            connections.entry(link.relay).or_insert(id);
+        if let Some((id, link)) = self.direct_connection.and_then(|id| Some((id, links.get(id)?)))
+            && (link.is_responsive(now) || !connections.contains_key(&link.relay))
+        {
+            connections.insert(link.relay, id);
         }
         connections
     }
@@ -181,6 +183,7 @@ impl Lookups {
         now: Time,
     ) {
         let relays = Vec::from_iter(connections.keys().copied());
+        self.running.values_mut().for_each(|lookup| lookup.retain_reads(connections));
         for &connection in connections.values() {
             let Some(link) = links.get(connection).filter(|link| link.is_responsive(now)) else {
                 continue;
@@ -206,9 +209,8 @@ impl Lookups {
         links: &Links,
         now: Time,
     ) -> Result<LookupOutcomes, Error> {
-        let has_single_relay = links.directory().relays.len() == 1;
         let outcomes: LookupOutcomes = (self.running.iter())
-            .filter_map(|(user, lookup)| Some((*user, lookup.get_outcome(has_single_relay, now)?)))
+            .filter_map(|(user, lookup)| Some((*user, lookup.get_outcome(links, now)?)))
             .collect();
         let mut reported = outcomes.clone();
         reported.retain(|user, _| self.unchecked_users.contains(user));
