@@ -18,7 +18,7 @@ they go only to users who are members in the key's view. Control keys go to ever
 | Option | Result |
 |---|---|
 | Count a revocation in every view, whatever happens to grants | Already true. The granting device did not have the event. |
-| Refuse outdated contacts | Impossible without an online authority. The revoked device has every key that the contact names. |
+| Refuse outdated contacts | Impossible offline. The revoked device has every key that the contact names. Connected devices now [look them up](#looking-up-revocations). |
 | Give joiners no old control keys | They could not validate the membership. |
 | Depend on the event that has the revocation | Misses a revocation known from another group. A removed member could also force dependencies on events that no relay accepts. |
 | Carry the former member's log like a member's | Our first plan, dropped on reading the void rule. A phone bought after leaving has no cutoff for the group, so revoking the old phone from it would void every grant that the user ever made there. |
@@ -51,8 +51,82 @@ The generator also found an unrelated defect. Two admins each removed a member a
 removal ended the other's regrant, and each was followed by a grant, so neither counted as a cutoff, and the member's whole
 history was marked `after_removal`. The last removals now count in that case.
 
+## Looking up revocations
+
+That left groups which the user was never in, and every message of an unaware sender. Seed 557862 produced the first: an admin
+sealed a grant, was restored from a backup older than the revocation, and added the phone. Old rosters make both likely.
+
+The revoker now publishes its log where any contact leads, and a granter reads it first
+([protocol](../docs/protocol.md#revocation-lookups)). The alternatives were compared by reasoning.
+
+| Question | Chosen | Rejected |
+|---|---|---|
+| Address | An inbox whose seed derives from the public recovery key. It holds an ordinary notice, so no event format or relay changed. | The user ID, which relays see in key requests |
+| Content | The whole log, which every holder of a contact can then read | The revocation alone. It cannot be verified without its signer's link, and its signature covers the cutoffs with their group IDs. |
+| Reading | Stateless `Read` queries; only verified logs are stored | A subscription: 250 per large group, and anyone's invalid events would stay in the feed |
+| An inbox that is too long for the timeout | Grant as if offline, and keep reading while drafts and invitations wait | Refuse the grant. Any member could then ban every user that it knows from new groups. |
+| An offline grant | Withhold its invitations, so a revoked device does not learn a new group's ID, and rotate before sealing drafts | Withhold the key event or one wrap. Later events depend on it, an export may have carried it, and members recompute missing wraps. |
+| A stolen device's fork fills the log, so that the revocation does not merge | Also store revoked device IDs, and refuse a grant that admits one | Merge the smallest first. Many small forks defeat that. |
+| Loss at all three homes | Not repaired. Each sibling publishes once, which covers a revoker that never connects. | A subscription of every device to its user's inbox |
+
+### Evidence
+
+The removal check is unchanged. The new check `admission` fails if a connected granter admits a device whose revocation it can
+reach with at most one faulty relay. A script generated scenarios with one revocation, up to three faults and one outdated grant.
+
+| Build | Failures among generated scenarios | Named simulations that fail |
+|---|---|---|
+| Complete | 0 of 3,000 | None |
+| No lookup before the grant | 161 of 300 | Four, and 557862 |
+| One path suffices | 5 of 300 | `connected_admin_finds_the_revocation_despite_one_fault` |
+| An incomplete holder suffices; or no repetition | 0 of 300 each | `lookup_at_homes_with_empty_disks_…` |
+| Drafts do not wait; or invitations do not | 0 of 300 each | `admin_that_granted_offline_…` |
+
+The check covers only the moment of the grant, so the last two rows rest on named cases. At first those passed with the
+mutations too: one let the phone go online, which updated its contact, and the other healed its partition too early.
+
+Three assumptions were wrong:
+
+- **Two complete homes settle it.** Completeness covers only reachable relays, so two wiped homes ended a lookup for good while
+  the third was down. The repaired test found that. A lookup is now repeated while a holder is unreachable.
+- **A read can stay on its connection.** When a directly dialed relay also became the edge, its read was no longer advanced, and a
+  draft waited 9.6 s. A read now restarts on whichever connection serves its relay.
+- **A catch-up through the edge is enough for a revocation,** which shares the wait. A saved event may be missing at that one
+  holder. With five copies running on a loaded machine, the runtime test revoked too early in 40 of 240 runs, and in none of 240
+  once the wait included the second comparison. One failed dial no longer ends the wait either.
+
+### Cost
+
+HTTP calls on one device with five relays on loopback, commit `668511d` against its parent, release builds without LTO. The
+builds alternated for three rounds of four calls, at a load average of 30 to 50 on 32 cores. Medians and ranges:
+
+| Call | Before, ms | After, ms |
+|---|---|---|
+| Create with one contact | 5.9 (5.0–8.9) | 8.7 (6.3–22.7) |
+| Add one member | 5.2 (3.4–8.2) | 7.8 (5.6–15.9) |
+| Create with 249 contacts and 684 devices | 209 (181–276) | 256 (192–321) |
+
+The simulator gives the added wait on longer links, one run each:
+
+| One contact (one round trip), ms | 249 contacts, ms |
+|---|---|
+| 29 | 59 |
+| 94 | 140 |
+| 148 | 198 |
+| 305 | 1,197 |
+
+A relay forwards about 50 of a connection's queries at a time, which adds round trips between relays. Above 150 ms the device
+keeps only 64 in flight per connection, so that a 2G uplink still carries messages; a full group then takes four round trips.
+
 ## What remains
 
-A revoked device that an unaware admin admits to a group that its user was never in reads that group's control history,
-including events by devices that knew the revocation. It reads none of their messages. The removal check would report this; the
-generator above avoids it, and no seed of the general one has produced it.
+An admin that cannot reach the revocation still admits the device: it is offline, its lookup times out, two relays fail it, or
+the revocation is unpublished or lost. Nothing in its store distinguishes that contact from a current one, so only refusing all
+offline grants could prevent it. Given the ciphertext, the device then decrypts:
+
+- the control history, which in a group that its user was never in includes events of devices that knew the revocation;
+- the messages of unaware senders until someone rotates. For the admin's own, that needs an export, a LAN peer or a partial lookup.
+
+The removal check still reports the first. No cheap rule closes it. Every holder of a control key would have to know each
+revocation that its sealers knew, about any stranger. Tags that are keyed by the recovery key would hide those strangers from most
+members, but could not be verified, and encrypted logs would cost thousands of entries per group.
