@@ -125,7 +125,10 @@ impl Session {
         } else {
             CLOSING_QUERY_TIMEOUT
         };
-        Some(start + timeout + link.get_tolerance())
+        // A query waits behind the publishes on the uplink.
+        let upload = &links.upload_period;
+        let upload_time = upload.end.saturating_sub(upload.start.max(start));
+        Some(start + upload_time + timeout + link.get_tolerance())
     }
 }
 

@@ -4,6 +4,7 @@ use std::num::NonZeroU32;
 use std::ops::Range;
 use std::time::Duration;
 
+use hoska_device::model::MAX_TEXT_LENGTH;
 use hoska_sim::scenario::Node::{Device, Relay};
 use hoska_sim::scenario::{CrashKind, Direction, LinkProfile, RelayLimits, Setup, Step};
 
@@ -153,9 +154,7 @@ fn stalled_reader_whose_queue_is_dropped_recovers_by_resync() {
 #[test]
 fn reader_on_2g_falls_behind_a_hot_group_and_catches_up_at_the_rate_of_its_link() {
     let mut run = start_groups(3);
-    run.apply(Step::SetLink(Device(2), Some(LinkProfile::MOBILE_2G)));
-    run.cycle_power(Device(2));
-    run.wait(9000);
+    run.restart_on_2g(2);
     let (resync_count, failover_count) = (run.count_resyncs(2), count_failovers(&run, 3));
     let (start, messages) = (run.get_time(), stream_messages(&mut run, 10));
     assert!(measure_delivery(&mut run, 1, 2, 1, false) < 7 * SECOND);
@@ -190,8 +189,7 @@ fn live_and_control_events_pass_a_backlog_that_a_device_downloads() {
 #[test]
 fn urgent_and_control_events_pass_a_backlog_that_a_device_uploads() {
     let mut run = start_groups(3);
-    run.apply(Step::SetLink(Device(0), Some(LinkProfile::MOBILE_2G)));
-    run.cycle_power(Device(0));
+    run.restart_on_2g(0);
     let backlog = run.flood(0, 200, 500);
     for _ in 0..4 {
         run.wait(3000);
@@ -205,7 +203,9 @@ fn urgent_and_control_events_pass_a_backlog_that_a_device_uploads() {
 
 #[test]
 fn uplink_that_slows_to_2g_is_not_filled_with_retries() {
-    for (count, text_length) in [(1, 64 << 10), (4, 64 << 10), (300, 500)] {
+    for (count, text_length) in
+        [(1, MAX_TEXT_LENGTH), (4, MAX_TEXT_LENGTH), (6, 16_000), (300, 500)]
+    {
         let mut run = start_groups(3);
         run.apply(Step::SetLink(Device(0), Some(LinkProfile::MOBILE_2G)));
         let (sent_bytes, failover_count) =
@@ -218,6 +218,18 @@ fn uplink_that_slows_to_2g_is_not_filled_with_retries() {
         assert_eq!(count_failovers(&run, 3), failover_count);
         run.finish();
     }
+}
+
+#[test]
+fn query_that_waits_behind_the_longest_message_on_2g_causes_no_failover() {
+    let mut run = start_groups(3);
+    run.restart_on_2g(0);
+    let failover_count = count_failovers(&run, 3);
+    let messages = run.flood(0, 1, MAX_TEXT_LENGTH);
+    run.apply(Step::CreateGroup { device: 1, targets: vec![0], is_direct: false });
+    run.wait_at_most(13 * SECOND, |run| has_all(run, 1, &messages));
+    assert_eq!(count_failovers(&run, 3), failover_count);
+    run.finish();
 }
 
 #[test]

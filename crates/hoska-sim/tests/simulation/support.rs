@@ -4,7 +4,7 @@ use std::ops::{Deref, DerefMut, Range};
 use std::time::Duration;
 
 use hoska_device::model::{EventState, MAX_PAGE_LENGTH, Message, OperationState, Order, Status};
-use hoska_sim::scenario::{CrashKind, Node, Setup, Step};
+use hoska_sim::scenario::{CrashKind, LinkProfile, Node, Setup, Step};
 use hoska_sim::{Simulation, Summary, Verbosity};
 use hoska_wire::Envelope;
 
@@ -119,6 +119,13 @@ impl Run {
     pub fn cycle_power(&mut self, node: Node) {
         self.apply(Step::Crash(node, CrashKind::PowerLoss));
         self.apply(Step::Start(node));
+    }
+
+    /// Lets a device connect over a 2G link, so that it has measured no faster round trip.
+    pub fn restart_on_2g(&mut self, device: usize) {
+        self.apply(Step::SetLink(Node::Device(device), Some(LinkProfile::MOBILE_2G)));
+        self.cycle_power(Node::Device(device));
+        self.wait(9000);
     }
 
     pub fn transfer(&mut self, from: usize, to: usize) {

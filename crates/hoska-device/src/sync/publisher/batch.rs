@@ -124,6 +124,10 @@ impl Batch {
         self.positions.is_empty()
     }
 
+    pub fn is_long_retry(&self) -> bool {
+        self.has_timed_out && self.length > super::MIN_WINDOW
+    }
+
     pub fn list_ids(&self) -> Vec<EventId> {
         self.envelopes.iter().map(Envelope::id).collect()
     }

@@ -89,7 +89,7 @@ impl Publisher {
             resume_time: None,
             reports: Vec::new(),
             first_report_time: None,
-            window: Window::new(MIN_WINDOW, MIN_WINDOW..=MAX_WINDOW),
+            window: create_window(),
             slow_uplink_until: Time::ZERO,
             paused_until: Default::default(),
             store_retry_time: None,
@@ -177,6 +177,9 @@ impl Publisher {
                 .into_iter()
                 .try_for_each(|lane| publisher.fill_lane(replica, links, lane, now))
         });
+        if self.table.sum_in_flight(Lane::Bulk) == 0 {
+            links.upload_period.end = links.upload_period.end.min(now);
+        }
         self.resume_time = (!self.may_load_keys()).then_some(now);
         result
     }
@@ -247,6 +250,9 @@ impl Publisher {
         // Lanes of lower priority do not count, so they cannot hold this one back.
         while self.table.sum_in_flight(lane) < self.window.size() {
             if let Some(key) = self.table.find_ready(lane) {
+                if self.is_waiting_for_retry(key) {
+                    break;
+                }
                 self.send_batch(links, key, now);
             } else if self.table.get_retained_length(lane) >= MAX_RETAINED_LENGTH
                 || !self.load_batches(replica, lane)?
@@ -255,6 +261,14 @@ impl Publisher {
             }
         }
         Ok(())
+    }
+
+    /// Long batches that have timed out are repeated one at a time, because their first copies may
+    /// only be waiting for the uplink.
+    fn is_waiting_for_retry(&mut self, key: BatchKey) -> bool {
+        let is_in_flight = |it: &Batch| it.is_long_retry() && it.state.get_connection().is_some();
+        self.table.get_mut(key).is_some_and(|batch| batch.is_long_retry())
+            && self.table.list_keys(is_in_flight).iter().any(|other| other.lane == key.lane)
     }
 
     /// Adds batches to `lane`, and returns false if it has no more input.
@@ -321,9 +335,14 @@ impl Publisher {
             transfer_time =
                 transfer_time.max(SLOW_BYTE_TIME * (queued_length + batch.length) as u32);
         }
-        let timeout = now + PUBLISH_TIMEOUT + tolerance + 2 * transfer_time;
+        links.upload_period = now..now + 2 * transfer_time;
+        let timeout = links.upload_period.end + PUBLISH_TIMEOUT + tolerance;
         let departure = self.window.record_departure(now);
         self.table.add_request(key, (connection, request_id));
         self.table.set_state(key, BatchState::InFlight { connection, departure, timeout });
     }
+}
+
+fn create_window() -> Window {
+    Window::new(MIN_WINDOW, MIN_WINDOW..=MAX_WINDOW)
 }

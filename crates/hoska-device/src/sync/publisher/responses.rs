@@ -8,7 +8,7 @@ use hoska_wire::frame::{Receipt, Refusal, RequestId};
 use hoska_wire::placement::SAVED_RECEIPT_COUNT;
 
 use super::batch::{Batch, BatchKey, BatchState};
-use super::{MIN_WINDOW, Publisher, ROUTE_COUNT};
+use super::{PUBLISH_TIMEOUT, Publisher, ROUTE_COUNT, create_window};
 use crate::replica::UploadReport;
 use crate::sync::backoff::{Backoff, draw_retry_delay};
 use crate::sync::links::Links;
@@ -65,9 +65,9 @@ impl Publisher {
                 now,
             );
         }
-        // The timeout of a long batch was premature if its first copy is the one that is saved.
-        if batch.has_timed_out && batch.length > MIN_WINDOW && batch.requests[0] == request {
-            self.slow_uplink_until = now + SLOW_UPLINK_MEMORY;
+        if has_waited_for_uplink(batch, request, now) {
+            (self.slow_uplink_until, batch.failed_edge) = (now + SLOW_UPLINK_MEMORY, None);
+            self.window = create_window();
         }
         let Some(mut batch) = self.table.remove(key) else { return };
         self.reports.extend(build_report(&mut batch, None));
@@ -193,6 +193,13 @@ impl Publisher {
             }
         }
     }
+}
+
+/// Returns whether `batch`, which `request` has saved, is long and timed out prematurely: either an
+/// earlier copy has arrived after all, or the last one was as slow.
+fn has_waited_for_uplink(batch: &Batch, request: (ConnectionId, RequestId), now: Time) -> bool {
+    let is_slow = matches!(batch.state, BatchState::InFlight { departure, .. } if now > departure.time + PUBLISH_TIMEOUT);
+    batch.is_long_retry() && (is_slow || batch.requests.last() != Some(&request))
 }
 
 /// Returns what the replica should learn about `batch`, if anything is new.
