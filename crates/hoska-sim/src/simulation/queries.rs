@@ -70,6 +70,12 @@ impl Simulation {
         self.sends.get(message)?.events.first().map(|id| EventId(id.0))
     }
 
+    /// Returns the time from the send of a message until `device` applied it, once it has.
+    pub fn find_latency(&self, device: usize, message: usize) -> Option<Duration> {
+        let call = self.sends.get(message)?;
+        self.records[device].apply_times.get(call.events.first()?)?.checked_sub(call.time)
+    }
+
     /// Returns what a member can make of another's message: its body and signature in a new event.
     pub fn reencrypt_message(&self, message: usize) -> Option<Envelope> {
         let bytes = self.history.reencrypt_message(*self.sends.get(message)?.events.first()?)?;
