@@ -51,6 +51,9 @@ impl Sessions {
     }
 }
 
+/// Twice the time of the longest message on a 2G uplink.
+const MAX_UPLOAD_WAIT: Duration = Duration::from_secs(22);
+
 pub(super) struct Session {
     pub connection: ConnectionId,
     pub mode: SubscriptionMode,
@@ -126,8 +129,7 @@ impl Session {
             CLOSING_QUERY_TIMEOUT
         };
         // A query waits behind the publishes on the uplink.
-        let upload = &links.upload_period;
-        let upload_time = upload.end.saturating_sub(upload.start.max(start));
+        let upload_time = links.long_upload_end.saturating_sub(start).min(MAX_UPLOAD_WAIT);
         Some(start + upload_time + timeout + link.get_tolerance())
     }
 }

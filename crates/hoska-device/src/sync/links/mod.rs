@@ -6,7 +6,6 @@ mod listeners;
 mod routes;
 
 use std::collections::BTreeMap;
-use std::ops::Range;
 use std::time::Duration;
 
 use hoska_wire::frame::{DeviceFrame, PROTOCOL_VERSION, Refusal};
@@ -34,8 +33,8 @@ pub(super) struct Links {
     pub failover_count: u64,
     /// How long input has recently waited for this device to read it.
     pub local_delay: Duration,
-    /// From the last publish until the uplink must have carried all that are in flight.
-    pub upload_period: Range<Time>,
+    /// When a publish that takes seconds has left the uplink, or will have.
+    pub long_upload_end: Time,
     pub sent_bytes: u64,
     pub last_error: Option<String>,
     links: BTreeMap<ConnectionId, Link>,
@@ -66,7 +65,7 @@ impl Links {
         let mut links = Self {
             is_offline: false,
             failover_count: 0,
-            upload_period: Range::default(),
+            long_upload_end: Time::ZERO,
             local_delay: Duration::ZERO,
             sent_bytes: 0,
             last_error: None,

@@ -178,7 +178,7 @@ impl Publisher {
                 .try_for_each(|lane| publisher.fill_lane(replica, links, lane, now))
         });
         if self.table.sum_in_flight(Lane::Bulk) == 0 {
-            links.upload_period.end = links.upload_period.end.min(now);
+            links.long_upload_end = links.long_upload_end.min(now);
         }
         self.resume_time = (!self.may_load_keys()).then_some(now);
         result
@@ -335,8 +335,10 @@ impl Publisher {
             transfer_time =
                 transfer_time.max(SLOW_BYTE_TIME * (queued_length + batch.length) as u32);
         }
-        links.upload_period = now..now + 2 * transfer_time;
-        let timeout = links.upload_period.end + PUBLISH_TIMEOUT + tolerance;
+        let timeout = now + PUBLISH_TIMEOUT + tolerance + 2 * transfer_time;
+        if batch.length > MIN_WINDOW && transfer_time > PUBLISH_TIMEOUT {
+            links.long_upload_end = links.long_upload_end.max(timeout);
+        }
         let departure = self.window.record_departure(now);
         self.table.add_request(key, (connection, request_id));
         self.table.set_state(key, BatchState::InFlight { connection, departure, timeout });
