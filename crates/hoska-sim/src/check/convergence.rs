@@ -34,27 +34,7 @@ pub fn check_devices(simulation: &mut Simulation) -> Result<(), Violation> {
         );
 
         for (&topic, events) in groups {
-            let (view, details) =
-                (history.evaluate_view(events), engine.get_group(Topic(topic.0))?);
-            let shown: Vec<_> = details
-                .members
-                .iter()
-                .map(|member| (Id(member.user_id.0), member.role == Role::Admin))
-                .collect();
-            let expected: Vec<_> =
-                view.members.iter().map(|user| (*user, view.admins.contains(user))).collect();
-            ensure!(
-                shown == expected,
-                Convergence,
-                "device {device} shows the members {shown:?}; expected {expected:?}"
-            );
-            let is_member = details.summary.is_member;
-            ensure!(
-                is_member == (view.roster.contains(&record.author) && !record.is_cut_off()),
-                Convergence,
-                "device {device} shows is_member = {is_member}"
-            );
-
+            check_members(engine, history, record, device, topic)?;
             let (messages, expected) =
                 (list_messages(engine, topic)?, sort_messages(history, record, topic));
             let shown: Vec<_> = messages.iter().map(|message| Id(message.event_id.0)).collect();
@@ -98,6 +78,36 @@ pub fn check_devices(simulation: &mut Simulation) -> Result<(), Violation> {
             );
         }
     }
+    Ok(())
+}
+
+fn check_members(
+    engine: &mut Engine,
+    history: &History,
+    record: &Record,
+    device: usize,
+    topic: Id,
+) -> Result<(), Violation> {
+    let (view, details) =
+        (history.evaluate_view(&record.control_events[&topic]), engine.get_group(Topic(topic.0))?);
+    let shown: Vec<_> = details
+        .members
+        .iter()
+        .map(|member| (Id(member.user_id.0), member.role == Role::Admin))
+        .collect();
+    let expected: Vec<_> =
+        view.members.iter().map(|user| (*user, view.admins.contains(user))).collect();
+    ensure!(
+        shown == expected,
+        Convergence,
+        "device {device} shows the members {shown:?}; expected {expected:?}"
+    );
+    let is_member = details.summary.is_member;
+    ensure!(
+        is_member == (view.roster.contains(&record.author) && !record.is_cut_off()),
+        Convergence,
+        "device {device} shows is_member = {is_member}"
+    );
     Ok(())
 }
 

@@ -2,7 +2,6 @@
 
 pub(crate) mod admission;
 pub(crate) mod at_most_once;
-mod backlog;
 mod convergence;
 pub(crate) mod dependencies;
 pub(crate) mod held;

@@ -2,6 +2,7 @@
 
 mod device;
 mod disk;
+mod frames;
 mod link;
 mod network;
 mod operator;
@@ -19,10 +20,9 @@ pub use device::{DeviceNode, Settings};
 pub use disk::Disk;
 use hoska_device::{Committed, Error};
 use hoska_wire::RelayId;
-use hoska_wire::frame::{DeviceFrame, RelayFrame};
 use hoska_wire::signature::SigningKey;
 pub use link::{Bottleneck, Link};
-use network::{Network, Segment, Socket, Timer};
+use network::{Network, Socket, Timer};
 use operator::Operator;
 use rand::SeedableRng;
 use rand::rngs::StdRng;
@@ -178,35 +178,6 @@ impl World {
                 self.relay_ids[index],
                 &mut self.network,
             );
-        }
-    }
-
-    fn trace_segment(&mut self, socket: Socket, segment: &Segment) {
-        let now = self.network.now;
-        if let Segment::Data(bytes) = segment {
-            self.trace.add_bytes(now, bytes);
-        }
-        if self.trace.verbosity < Verbosity::Frames {
-            return;
-        }
-        let (sender, receiver) =
-            (self.network.get_node(socket.get_peer()), self.network.get_node(socket));
-        let buffer = self.traced_input.entry(socket).or_default();
-        let lines: Vec<String> = match (segment, sender, receiver) {
-            (Segment::Connect, ..) => vec!["Connect".into()],
-            (Segment::Close, ..) => vec!["Close".into()],
-            (Segment::Data(bytes), Node::Device(_), _) => {
-                let frames = tamper::split_frames::<DeviceFrame>(buffer, bytes);
-                frames.iter().map(|frame| format!("{frame:?}")).collect()
-            }
-            (Segment::Data(bytes), _, Node::Device(_)) => {
-                let frames = tamper::split_frames::<RelayFrame>(buffer, bytes);
-                frames.iter().map(|frame| format!("{frame:?}")).collect()
-            }
-            _ => Vec::new(),
-        };
-        for line in lines.into_iter().filter(|line| !line.starts_with("Heartbeat")) {
-            self.trace.print(now, || format!("    {sender:?} -> {receiver:?}: {line:.1000}"));
         }
     }
 }

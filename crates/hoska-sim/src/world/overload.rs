@@ -7,8 +7,8 @@ use std::time::Duration;
 use bytes::BytesMut;
 use hoska_wire::frame::{Refusal, RelayFrame};
 
+use super::frames::split_frames;
 use super::link::Bottleneck;
-use super::tamper::split_frames;
 
 /// A relay refuses once a credential is this far ahead of its quota.
 const QUOTA_BURST: Duration = Duration::from_secs(2);

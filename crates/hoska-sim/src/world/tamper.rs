@@ -9,8 +9,8 @@ use hoska_wire::{Envelope, EventId, codec};
 use rand::RngExt;
 use rand::rngs::StdRng;
 use rand::seq::{IndexedRandom, SliceRandom};
-use serde::de::DeserializeOwned;
 
+use super::frames::split_frames;
 use crate::scenario::Misbehavior;
 
 /// The state of one device connection.
@@ -131,13 +131,4 @@ pub fn corrupt_envelope(
     let compute_id = |bytes: &Bytes| Envelope::parse(bytes.clone()).ok().map(|it| it.id());
     forged_ids.extend(compute_id(&corrupted).filter(|&id| Some(id) != compute_id(bytes)));
     corrupted
-}
-
-/// Appends `bytes` to `buffer`, and removes the frames that are complete.
-pub fn split_frames<T: DeserializeOwned>(buffer: &mut BytesMut, bytes: &[u8]) -> Vec<T> {
-    buffer.extend_from_slice(bytes);
-    let payloads = std::iter::from_fn(|| codec::split_frame(buffer).expect("frames are in bounds"));
-    payloads
-        .map(|payload| codec::decode(&payload).expect("honest nodes send valid frames"))
-        .collect()
 }

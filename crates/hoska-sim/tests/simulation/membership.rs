@@ -72,7 +72,7 @@ fn member_and_device_that_come_and_go_while_a_sender_is_offline_read_nothing_of_
 }
 
 #[test]
-fn removed_admin_cannot_admit_an_accomplice_and_one_regrant_undoes_its_removal() {
+fn removed_admin_cannot_admit_another_user_and_one_regrant_undoes_its_removal() {
     let mut run = Run::start(4, 3);
     run.promote(1);
     run.set_offline(&[1], true);

@@ -54,7 +54,7 @@ fn measure_rotation(run: &mut Run, recipient: usize) -> Duration {
     run.wait_until(|run| run.engine(recipient).get_event_state(id).is_ok())
 }
 
-fn has_all(run: &mut Run, device: usize, messages: &Range<usize>) -> bool {
+fn has_applied_all(run: &mut Run, device: usize, messages: &Range<usize>) -> bool {
     messages.clone().all(|message| run.is_applied(device, message))
 }
 
@@ -91,7 +91,7 @@ fn device_over_its_quota_is_refused_visibly_and_delays_no_other() {
         let mut errors = flood.clone().filter_map(|message| run.find_operation(message)?.error);
         errors.any(|error| error.contains("overloaded"))
     });
-    while !has_all(&mut run, 2, &flood) {
+    while !has_applied_all(&mut run, 2, &flood) {
         assert!(run.get_time() - start < SECOND * 100 * 4000 / QUOTA + 5 * SECOND);
         assert!(measure_delivery(&mut run, 1, 2, 0, false) < SECOND / 4);
         run.wait(1000);
@@ -117,7 +117,7 @@ fn hot_group_that_fills_an_edge_is_refused_and_a_quiet_group_is_not() {
     assert_eq!(run.count_overload_refusals(FLOODER_COUNT), 0);
     let flood = 0..run.count_messages() - 1;
     run.wait(8000);
-    assert!(has_all(&mut run, FLOODER_COUNT, &flood));
+    assert!(has_applied_all(&mut run, FLOODER_COUNT, &flood));
     run.finish();
 }
 
@@ -130,7 +130,7 @@ fn paused_reader_occupies_bounded_memory_and_delays_no_other() {
     assert!(measure_delivery(&mut run, 0, 2, 0, false) < SECOND / 4);
     assert_bounded_queue(&run);
     run.finish();
-    assert!(has_all(&mut run, 1, &messages));
+    assert!(has_applied_all(&mut run, 1, &messages));
 }
 
 #[test]
@@ -145,7 +145,7 @@ fn stalled_reader_whose_queue_is_dropped_recovers_by_resync() {
     let cut = Step::CutLinks(Device(1), others.map(Relay).collect());
     run.apply(Step::Heal);
     run.apply(cut);
-    run.wait_at_most(3 * SECOND, |run| has_all(run, 1, &messages));
+    run.wait_at_most(3 * SECOND, |run| has_applied_all(run, 1, &messages));
     assert!(run.count_resyncs(1) > resync_count);
     assert_eq!(count_failovers(&run, 3), failover_count);
     run.finish();
@@ -161,7 +161,7 @@ fn reader_on_2g_falls_behind_a_hot_group_and_catches_up_at_the_rate_of_its_link(
     assert_bounded_queue(&run);
     assert!(run.count_resyncs(2) > resync_count);
     let link_time = SECOND * 2_000_000 / LinkProfile::MOBILE_2G.downlink_bytes_per_second.get();
-    run.wait_at_most(3 * link_time, |run| has_all(run, 2, &messages));
+    run.wait_at_most(3 * link_time, |run| has_applied_all(run, 2, &messages));
     let duration = run.get_time() - start;
     assert!(duration < link_time + 10 * SECOND, "{duration:?}");
     assert_eq!(count_failovers(&run, 3), failover_count);
@@ -181,8 +181,8 @@ fn live_and_control_events_pass_a_backlog_that_a_device_downloads() {
         assert!(measure_delivery(&mut run, 1, 2, 0, false) < 2 * SECOND);
         assert!(measure_rotation(&mut run, 2) < SECOND);
     }
-    assert!(!has_all(&mut run, 2, &backlog));
-    run.wait_at_most(20 * SECOND, |run| has_all(run, 2, &backlog));
+    assert!(!has_applied_all(&mut run, 2, &backlog));
+    run.wait_at_most(20 * SECOND, |run| has_applied_all(run, 2, &backlog));
     run.finish();
 }
 
@@ -196,8 +196,8 @@ fn urgent_and_control_events_pass_a_backlog_that_a_device_uploads() {
         assert!(measure_delivery(&mut run, 0, 1, 0, true) < 2 * SECOND);
         assert!(measure_rotation(&mut run, 1) < 2 * SECOND);
     }
-    assert!(!has_all(&mut run, 1, &backlog));
-    run.wait_at_most(20 * SECOND, |run| has_all(run, 1, &backlog));
+    assert!(!has_applied_all(&mut run, 1, &backlog));
+    run.wait_at_most(20 * SECOND, |run| has_applied_all(run, 1, &backlog));
     run.finish();
 }
 
@@ -211,7 +211,7 @@ fn uplink_that_slows_to_2g_is_not_filled_with_retries() {
         let (sent_bytes, failover_count) =
             (run.get_connectivity(0).sent_bytes, count_failovers(&run, 3));
         let messages = run.flood(0, count, text_length);
-        run.wait_at_most(100 * SECOND, |run| has_all(run, 1, &messages));
+        run.wait_at_most(100 * SECOND, |run| has_applied_all(run, 1, &messages));
         // Only the first window is repeated. An envelope adds about 200 bytes to its text.
         let length = (run.get_connectivity(0).sent_bytes - sent_bytes) as usize;
         assert!(length < count * (text_length + 200) + 70_000, "{length}");
@@ -227,7 +227,7 @@ fn query_that_waits_behind_the_longest_message_on_2g_causes_no_failover() {
     let failover_count = count_failovers(&run, 3);
     let messages = run.flood(0, 1, MAX_TEXT_LENGTH);
     run.apply(Step::CreateGroup { device: 1, targets: vec![0], is_direct: false });
-    run.wait_at_most(13 * SECOND, |run| has_all(run, 1, &messages));
+    run.wait_at_most(13 * SECOND, |run| has_applied_all(run, 1, &messages));
     assert_eq!(count_failovers(&run, 3), failover_count);
     run.finish();
 }
@@ -245,7 +245,7 @@ fn devices_that_all_reconnect_at_once_are_refused_by_a_full_edge_and_catch_up_el
     devices.iter().for_each(|&device| _ = run.send_many(device, 2));
     run.set_offline(&devices, false);
     let messages = 0..run.count_messages();
-    run.wait_until(|run| devices.iter().all(|&device| has_all(run, device, &messages)));
+    run.wait_until(|run| devices.iter().all(|&device| has_applied_all(run, device, &messages)));
     assert!(devices.iter().any(|&device| run.count_overload_refusals(device) > 0));
     run.finish();
 }

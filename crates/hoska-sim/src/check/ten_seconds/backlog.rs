@@ -3,8 +3,8 @@
 use std::cmp::Reverse;
 use std::time::Duration;
 
-use super::reachability::Side;
 use crate::Simulation;
+use crate::check::reachability::Side;
 use crate::scenario::Node;
 use crate::world::Bottleneck;
 
