@@ -48,7 +48,8 @@ pub fn list_sides(simulation: &mut Simulation) -> Vec<Side> {
     let cut_node = world.network.cut.as_ref().map(|(node, _)| *node);
     let is_unreliable = |index: usize| {
         let relay = &world.relays[index];
-        let is_overloaded = relay.limits.max_connections.is_some()
+        let is_overloaded = (relay.limits.max_connections.is_some()
+            && relay.overload_log.has_refused_connection)
             || relay.commit_duration > MAX_WORKING_COMMIT_DURATION
             || world.network.links.contains_key(&Node::Relay(index));
         relay.misbehavior.is_some()

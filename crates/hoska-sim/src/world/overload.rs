@@ -21,6 +21,8 @@ pub struct OverloadLog {
     pub resync_counts: BTreeMap<usize, u64>,
     /// When a device had exhausted the relay's current publish quota.
     pub quotas: BTreeMap<usize, Bottleneck>,
+    /// Whether a connection was refused under the current limits.
+    pub has_refused_connection: bool,
     /// The most bytes that have waited for one device's full socket.
     pub max_queue_length: usize,
 }
@@ -39,6 +41,7 @@ impl OverloadLog {
                 RelayFrame::Refused { refusal: Refusal::Overloaded { retry_after_ms }, .. }
                 | RelayFrame::Close(Refusal::Overloaded { retry_after_ms }) => {
                     *self.refusal_counts.entry(device).or_default() += 1;
+                    self.has_refused_connection |= matches!(frame, RelayFrame::Close(_));
                     let Some(quota) = quota else { continue };
                     let end = now + Duration::from_millis(retry_after_ms.into()) + QUOTA_BURST;
                     let quota = self.quotas.entry(device).or_insert(Bottleneck::new(quota));

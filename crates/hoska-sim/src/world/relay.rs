@@ -109,6 +109,7 @@ impl RelayNode {
     pub fn set_limits(&mut self, limits: RelayLimits, network: &mut Network) {
         (self.limits, self.options.limits) = (limits, build_limits(limits));
         self.overload_log.quotas.clear();
+        self.overload_log.has_refused_connection = false;
         let was_running = self.state == ProcessState::Running;
         self.crash(CrashKind::Kill, network);
         if was_running {

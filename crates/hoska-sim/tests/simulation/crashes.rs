@@ -113,6 +113,19 @@ fn power_loss_at_every_write_of_a_group_commit_keeps_a_prefix_of_its_calls() {
 }
 
 #[test]
+fn power_loss_right_after_a_send_does_not_undo_its_seal() {
+    let mut run = Run::start(2, 2);
+    for _ in 0..10 {
+        let message = run.send(0);
+        assert!(run.is_applied(0, message));
+        run.cycle_power(Device(0));
+        run.wait(1000);
+    }
+    run.finish();
+    assert_eq!(run.list_shown(1), Vec::from_iter(0..10));
+}
+
+#[test]
 fn live_messages_stay_visible_when_a_full_disk_fails_their_commit() {
     let mut run = Run::start(2, 2);
     let message = run.send(0);
