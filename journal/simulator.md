@@ -120,3 +120,21 @@ The first four were repeated at commit `0ce855e`, after the commit path had been
 
 The last row is a gap of the random scenarios: a commit releases up to 4,096 events, so only the named cases have a
 cascade that spans commits. A smaller batch size for the simulator would close it.
+
+## Group commit
+
+The simulated device at first synced each transaction, while the writer thread commits several and then syncs the WAL. That sync used
+a second file descriptor, which bypasses the VFS. It now calls `xSync` of SQLite's own WAL file, which also removed the code for
+symbolic links. `GroupCommitter` has the logic, and the two callers differ only in their budget: time, or batches and feed entries.
+
+Each defect was put into the product alone, and seeds 0 to 499 and `crashes::*` were run.
+
+| Defect | Failing seeds | Failing named cases |
+|---|---|---|
+| The group is not synced | 38: lost feed entries and operations | 3 |
+| The sync precedes the pending work | 1: a sealed message became a draft again | 0 |
+| Checkpoints in a group do not sync (`synchronous = OFF`) | 3: corrupt stores | 0 |
+| The redo log is not synced | 37: lost feed entries | 3 |
+
+The second was not caught at first, because the simulated device began a group at every step, whose early sync hid it. It now begins
+one only for calls or due work, as the writer does. `power_loss_right_after_a_send_does_not_undo_its_seal` was added for it.

@@ -1,0 +1,62 @@
+# Overload in the simulator
+
+Overload was tested by benchmarks, which cannot repeat a run, and by tests of the sync client with one kind of small message.
+The simulator had no bandwidth, so nothing checked the promises while a queue was full. All times here are virtual.
+
+## The model
+
+| Question | Choice | Alternative |
+|---|---|---|
+| Sharing a link | Each stream queues one packet of 1,400 bytes at a time | One queue per link lets a full socket delay the heartbeats of another by 4 s, which TCP's fair share does not. Not built. |
+| Filling an edge | The production capacity, with 14 senders and commits of 700 ms | A smaller capacity for tests needs an option that no operator needs. |
+| The extension of promise 6 | The time that links were busy, but at most one transfer of every event | Busy time alone excuses any number of retransmissions. The cap reported the first two defects below. |
+
+A relay's narrow link at first gave no extension. Three of 2,500 seeds then failed with several impaired relays, where the second
+receipt can need that link. It now counts if two relays are not working.
+
+## Defects that it found
+
+**A full downlink.** A device on 2G receives 100 messages of 20 KB in 10 s, for which its link needs 64 s, or 68 s with packet headers.
+The audit took what was queued at the edge for omissions. It fetched each through the standby and again through the edge, and replaced
+the edge every 12 s. Each row includes those above it.
+
+| Change | Until complete | Failovers | A quiet group's message |
+|---|---|---|---|
+| None | Violation of promise 6 | 2 in the first 20 s | 7.0 s |
+| No swap from a busy edge; fetch in random order; cancel queued fetches of what has arrived; shorter first pages | 80 s | 1 | 12.7 s |
+| The relay applies the rule for slow readers when it writes, not only at the next event | 85 to 96 s, or a violation, in 7 seeds | 0 | 11.1 to 12.7 s |
+| On a slow link, no fetch while announced events of the topic keep arriving | 71.2 to 71.4 s in 9 seeds | 0 | 4.5 to 5.1 s |
+
+The second row left 500 KB of old deliveries ahead of an answer for 32 s. The third looked like a pure gain and made things worse:
+the edge's round now ran beside the audit, and both fetched the same events. Ranking the fetches of a quiet topic first gained nothing
+that the last row does not, and was removed.
+
+The last rule measures announced events, not the edge's bytes, because an edge could pad those. It is limited to slow links,
+because a fast device could otherwise not tell a slow edge from its own link and would stay there.
+
+**A slow uplink with a short round trip.** The window and the timeout assumed a fast link, so each publish timed out and was repeated
+on every route, and the copies delayed each other. The link here falls to 50 kbit/s on an open connection.
+
+| Change | Result |
+|---|---|
+| None | One message of 64 KiB, which needs 11 s, violates promise 6 |
+| Retries assume 50 kbit/s | It takes 19.8 s and is sent twice. Four such messages still violate the promise. |
+| A premature timeout is remembered for a minute | Four take 60.7 s, with one duplicate. Six of 16 KB with a concurrent query fail with 14 of 16 seeds. |
+| Query timeouts wait for the upload | 5 of 16 |
+| Long batches are repeated one at a time | 1 of 16 |
+| That wait is kept for the device, and a later short batch does not end it | 0 of 32 |
+
+The wrong guess was that the publisher missed late receipts. Tracking those changed nothing: the query timed out behind the upload,
+and each swap of the edge sent every batch again.
+
+**A blocked disk.** A home whose commit took 8 s had left the routes, but still answered a comparison as complete. With a discarding
+edge, the device never asked the third home. Such a holder now answers as incomplete.
+
+**The first pages.** A catch-up assumes events of 400 bytes. With 2 KB, the first pages delayed a live message on 2G by 2.4 s. A fetch
+is now limited to twice its estimate or 16 KiB, which gives 1.7 s; later messages take 0.3 to 0.6 s.
+
+## Left as it is
+
+With 36 connection slots for 24 devices, standbys took the slots in 1 of 7 seeds and one device stayed refused. A relay cannot tell a
+standby from an edge before it has accepted the connection. The refusal is explicit, and the operator's guide states the limit. The
+named case therefore limits only two of its three relays.
