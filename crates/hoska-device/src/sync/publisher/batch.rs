@@ -80,6 +80,7 @@ pub(super) struct Batch {
     /// The edge that did not save this batch and gave no reason that the standby would share.
     pub failed_edge: Option<ConnectionId>,
     pub has_timed_out: bool,
+    pub has_paused_for_full_home: bool,
     pub missing_dependency_refusal_count: u32,
     /// The sum of the retry delays on the current route.
     pub overload_delay: Duration,
@@ -100,6 +101,7 @@ impl Batch {
             receipts: BTreeSet::new(),
             failed_edge: None,
             has_timed_out: false,
+            has_paused_for_full_home: false,
             missing_dependency_refusal_count: 0,
             overload_delay: Duration::ZERO,
             reported: (0, None),

@@ -42,6 +42,15 @@ impl Publisher {
         }
         batch.receipts.insert(receipt.relay);
         if batch.receipts.len() < SAVED_RECEIPT_COUNT {
+            // A full home refuses sooner than another commits, so the lane was paused needlessly.
+            if std::mem::take(&mut batch.has_paused_for_full_home)
+                && matches!(batch.state, BatchState::Ready)
+            {
+                let (topic, retry_time) =
+                    (batch.topic, self.paused_until[key.lane as usize].take());
+                self.reports.extend(build_report(batch, None));
+                return self.delay_delivered_batch(key, topic, retry_time.unwrap_or(now));
+            }
             if let BatchState::Waiting(_) = batch.state {
                 self.reports.extend(build_report(batch, None));
             }
@@ -101,12 +110,13 @@ impl Publisher {
                     batch.attempt = u32::from(batch.attempt == 0);
                 }
                 // One full home must not keep later batches from the home that still delivers them.
-                let is_delivered =
-                    matches!(refusal, Refusal::Full { .. }) && !batch.receipts.is_empty();
+                let is_full = matches!(refusal, Refusal::Full { .. });
+                let is_delivered = is_full && !batch.receipts.is_empty();
+                batch.has_paused_for_full_home = is_full && !is_delivered;
                 let topic = batch.topic;
                 self.reports.extend(build_report(batch, Some(refusal)));
                 if is_delivered {
-                    return self.delay_batch(key, (!self.is_probing(topic)).then_some(now + delay));
+                    return self.delay_delivered_batch(key, topic, now + delay);
                 }
                 self.window.record_overload(departure);
                 self.paused_until[key.lane as usize] = Some(now + delay);
@@ -165,6 +175,10 @@ impl Publisher {
     fn is_probing(&self, topic: Topic) -> bool {
         let mut waiting = self.table.iter_waiting(topic);
         waiting.any(|(_, it)| !it.is_repair() && it.state.get_deadline().is_some())
+    }
+
+    fn delay_delivered_batch(&mut self, key: BatchKey, topic: Topic, retry_time: Time) {
+        self.delay_batch(key, (!self.is_probing(topic)).then_some(retry_time));
     }
 
     fn delay_batch(&mut self, key: BatchKey, until: Option<Time>) {
