@@ -12,7 +12,9 @@ The simulator had no bandwidth, so nothing checked the promises while a queue wa
 | The extension of promise 6 | The time that links were busy, but at most one transfer of every event | Busy time alone excuses any number of retransmissions. The cap reported the first two defects below. |
 
 A relay's narrow link at first gave no extension. Three of 2,500 seeds then failed with several impaired relays, where the second
-receipt can need that link. It now counts if two relays are not working.
+receipt can need that link. It now counts if two relays are not working. Three of 4,000 further seeds failed because a relay's link carries each
+event several times: a sender at an edge with 730 kbit/s saved 16 KB in 1.3 s, which is no timeout, so it stayed there. The link of a sender's
+edge therefore counts too, and a relay's cap is one transfer per node. Moving a backlog to a faster route was not built.
 
 ## Defects that it found
 
@@ -51,6 +53,9 @@ and each swap of the edge sent every batch again.
 
 **A blocked disk.** A home whose commit took 8 s had left the routes, but still answered a comparison as complete. With a discarding
 edge, the device never asked the third home. Such a holder now answers as incomplete.
+
+**Two full homes.** Their refusal arrived before the receipt of the third home, so the device paused for 2 to 3 s after each batch, and
+a burst was delivered a few messages at a time. The receipt now ends that pause.
 
 **The first pages.** A catch-up assumes events of 400 bytes. With 2 KB, the first pages delayed a live message on 2G by 2.4 s. A fetch
 is now limited to twice its estimate or 16 KiB, which gives 1.7 s; later messages take 0.3 to 0.6 s.

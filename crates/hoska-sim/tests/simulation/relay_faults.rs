@@ -34,6 +34,10 @@ fn apply_load(run: &mut Run, duration_ms: u64) -> Range<usize> {
 fn measure_max_latency(run: &mut Run) -> Duration {
     let messages = apply_load(run, 4000);
     apply_load(run, 4000);
+    get_max_latency(run, messages)
+}
+
+fn get_max_latency(run: &Run, messages: Range<usize>) -> Duration {
     let pairs = messages.flat_map(|message| (0..MEMBER_COUNT).map(move |device| (device, message)));
     pairs.map(|(device, message)| run.find_latency(device, message).unwrap()).max().unwrap()
 }
@@ -395,5 +399,11 @@ fn relay_whose_commits_take_seconds() {
 #[test]
 fn relay_whose_link_is_too_slow_for_the_load() {
     let profile = LinkProfile::from_kilobits(50, 50, 5);
-    test_each_relay(|run, relay| run.apply(Step::SetLink(Relay(relay), Some(profile))));
+    test_each_relay(|run, relay| {
+        run.apply(Step::SetLink(Relay(relay), Some(profile)));
+        // The checker would excuse a sender that stayed at this edge.
+        let messages = apply_load(run, FAULT_DURATION_MS);
+        apply_load(run, 10_000);
+        assert!(get_max_latency(run, messages) < Duration::from_secs(10));
+    });
 }

@@ -1,7 +1,7 @@
 //! Random scenarios, and those that have failed before.
 
-use std::fs;
 use std::path::Path;
+use std::{fs, thread};
 
 use hoska_sim::scenario::{FIRST_OVERLOAD_SEED, FIRST_RELAY_FAULT_SEED, Scenario};
 use hoska_sim::{Summary, Verbosity, run_scenario, run_seed};
@@ -51,23 +51,24 @@ fn seed_and_its_scenario_text_reproduce_the_same_trace() {
 
 #[test]
 fn scenarios_that_have_failed_before_keep_every_promise() {
-    let directory = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/simulation/regressions");
-    let mut failures = Vec::new();
-    for path in fs::read_dir(directory).unwrap().map(|entry| entry.unwrap().path()) {
-        let mut scenario: Scenario = fs::read_to_string(&path).unwrap().parse().unwrap();
-        // A change of the product shifts every random draw, so one seed could miss the old defect.
-        for _ in 0..4 {
-            if let Err(violation) = run_scenario(&scenario, Verbosity::Silent) {
-                failures.push(format!(
-                    "{}, seed {}: {violation}",
-                    path.display(),
-                    scenario.setup.seed
-                ));
-            }
-            scenario.setup.seed += 1;
-        }
-    }
+    // A change of the product shifts every random draw, so one seed could miss the old defect.
+    let threads =
+        [0, 1, 2, 3].map(|seed_offset| thread::spawn(move || run_regressions(seed_offset)));
+    let failures = threads.map(|thread| thread.join().unwrap()).concat();
     assert!(failures.is_empty(), "{failures:#?}");
+}
+
+/// Returns the failures.
+fn run_regressions(seed_offset: u64) -> Vec<String> {
+    let directory = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/simulation/regressions");
+    let paths = fs::read_dir(directory).unwrap().map(|entry| entry.unwrap().path());
+    let failures = paths.filter_map(|path| {
+        let mut scenario: Scenario = fs::read_to_string(&path).unwrap().parse().unwrap();
+        scenario.setup.seed += seed_offset;
+        let violation = run_scenario(&scenario, Verbosity::Silent).err()?;
+        Some(format!("{}, seed {}: {violation}", path.display(), scenario.setup.seed))
+    });
+    failures.collect()
 }
 
 #[test]

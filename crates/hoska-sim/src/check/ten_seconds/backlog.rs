@@ -11,34 +11,35 @@ use crate::world::Bottleneck;
 /// Moves `cutoff` back, so that as much time without a backlog on `side` lies between it and now.
 ///
 /// Retransmissions also keep a link busy. The extension is therefore at most the time in which the
-/// bottlenecks with a backlog carry every event once.
+/// bottlenecks with a backlog carry every event once, which a relay does for each other node.
 pub fn extend_cutoff(simulation: &Simulation, side: &Side, cutoff: Duration) -> Duration {
-    let bottlenecks = side
-        .devices
-        .iter()
-        .flat_map(|&device| iter_device_bottlenecks(simulation, device))
-        .chain(iter_relay_bottlenecks(simulation, side));
-    let bottlenecks: Vec<_> =
-        bottlenecks.filter(|it| is_busy_after(it, simulation.last_change_time)).collect();
-    let transfer_times = bottlenecks.iter().flat_map(|bottleneck| {
-        simulation
-            .history
-            .iter_events()
-            .map(|event| bottleneck.get_transfer_time(event.get_length()))
-    });
+    let peer_count = side.relays.len() + side.unreliable_relays.len() + side.devices.len() - 1;
+    let of_devices = side.devices.iter().flat_map(|&it| iter_device_bottlenecks(simulation, it));
+    let of_relays = iter_relay_bottlenecks(simulation, side, &side.devices);
+    let (mut bottlenecks, mut max_extension) = (Vec::new(), Duration::ZERO);
+    for (bottleneck, copy_count) in
+        of_devices.map(|it| (it, 1)).chain(of_relays.map(|it| (it, peer_count)))
+    {
+        if is_busy_after(bottleneck, simulation.last_change_time) {
+            let lengths = simulation.history.iter_events().map(|it| it.get_length() * copy_count);
+            max_extension += lengths.map(|length| bottleneck.get_transfer_time(length)).sum();
+            bottlenecks.push(bottleneck);
+        }
+    }
     skip_backlog_periods(&bottlenecks, cutoff, simulation.get_time())
-        .max(cutoff.saturating_sub(transfer_times.sum()))
+        .max(cutoff.saturating_sub(max_extension))
 }
 
-/// Returns whether a bottleneck that `device` cannot avoid has had a backlog after `time`.
+/// Returns whether a bottleneck between `sender` and `recipient` has had a backlog after `time`.
 pub fn has_backlog_after(
     simulation: &Simulation,
     side: &Side,
-    device: usize,
+    [sender, recipient]: [usize; 2],
     time: Duration,
 ) -> bool {
-    iter_device_bottlenecks(simulation, device)
-        .chain(iter_relay_bottlenecks(simulation, side))
+    iter_device_bottlenecks(simulation, sender)
+        .chain(iter_device_bottlenecks(simulation, recipient))
+        .chain(iter_relay_bottlenecks(simulation, side, &[sender]))
         .any(|bottleneck| is_busy_after(bottleneck, time))
 }
 
@@ -51,14 +52,19 @@ fn iter_device_bottlenecks(
     iter_link_directions(simulation, Node::Device(device)).chain(quotas)
 }
 
-/// A relay's link counts only if some topic could lack two working homes on the side.
+/// A relay's link counts only if it is the edge of a sender, or a topic may lack two working homes.
 fn iter_relay_bottlenecks<'a>(
     simulation: &'a Simulation,
     side: &Side,
+    senders: &[usize],
 ) -> impl Iterator<Item = &'a Bottleneck> {
     let has_spare_home =
         side.relays.len() + 1 >= simulation.world.operator.count_relays_in_service();
-    let relays = side.unreliable_relays.iter().filter(move |_| !has_spare_home);
+    let is_needed = move |relay: &&usize| {
+        !has_spare_home
+            || senders.iter().any(|&sender| simulation.find_edge(sender) == Some(**relay))
+    };
+    let relays = side.unreliable_relays.iter().filter(is_needed);
     relays.flat_map(|&relay| iter_link_directions(simulation, Node::Relay(relay)))
 }
 

@@ -99,15 +99,17 @@ impl<'a> Sources<'a> {
     }
 
     /// Returns whether `event` is a message that no backlog can have kept from `device` since `cutoff`:
-    /// `device` had its key event, a member had the message, and neither has had a backlog.
+    /// `device` had its key event, a member had the message, and there was no backlog between them.
     pub fn avoids_backlog(&self, device: usize, event: &Event, cutoff: Duration) -> bool {
         let Self { simulation, members, .. } = self;
-        let is_ready = |device: usize, id: Id| {
+        let had_applied = |device: usize, id: Id| {
             simulation.records[device].apply_times.get(&id).is_some_and(|time| *time <= cutoff)
-                && !has_backlog_after(simulation, self.side, device, cutoff)
         };
-        matches!(event.body, Body::Message { key, .. } if is_ready(device, key))
-            && members.iter().any(|&member| is_ready(member, event.id))
+        matches!(event.body, Body::Message { key, .. } if had_applied(device, key))
+            && members.iter().any(|&member| {
+                had_applied(member, event.id)
+                    && !has_backlog_after(simulation, self.side, [member, device], cutoff)
+            })
     }
 
     /// Returns whether `device` can get `event` with everything that it needs to apply it.
