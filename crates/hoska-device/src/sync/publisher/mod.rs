@@ -173,8 +173,10 @@ impl Publisher {
             {
                 publisher.supply_dependencies(replica, key, &ids, now)?;
             }
-            Lane::ALL
-                .into_iter()
+            // A repair can wake batches of the lanes before its own.
+            let pass_count = if publisher.is_repairing() { 2 } else { 1 };
+            std::iter::repeat_n(Lane::ALL, pass_count)
+                .flatten()
                 .try_for_each(|lane| publisher.fill_lane(replica, links, lane, now))
         });
         if self.table.sum_in_flight(Lane::Bulk) == 0 {

@@ -32,11 +32,25 @@ pub(in crate::sync) struct Repair {
     pub route: u32,
 }
 
+/// Events of a [`Repair`] that are loaded together.
+struct RepairPart {
+    topic: Topic,
+    ids: Vec<EventId>,
+    includes_orphans: bool,
+    route: u32,
+}
+
 impl Publisher {
-    pub fn queue_repair(&mut self, topic: Topic, class: Class, epoch: Epoch, repair: Repair) {
+    pub fn queue_repair(&mut self, topic: Topic, class: Class, epoch: Epoch, mut repair: Repair) {
         let bucket = (class, topic, epoch);
-        let route = self.repairs.get(&bucket).map_or(0, |queued| queued.route).max(repair.route);
-        self.repairs.insert(bucket, Repair { route, ..repair });
+        // The queued repair may be for another holder, which lacks other events.
+        if let Some(queued) = self.repairs.remove(&bucket) {
+            let merge_ids =
+                |ids: [Vec<EventId>; 2]| Vec::from_iter(BTreeSet::from_iter(ids.concat()));
+            repair.ids = repair.ids.zip(queued.ids).map(|ids| merge_ids(ids.into()));
+            repair.route = repair.route.max(queued.route);
+        }
+        self.repairs.insert(bucket, repair);
     }
 
     /// Returns whether repairs are queued that have not been loaded.
@@ -49,10 +63,14 @@ impl Publisher {
         if !self.may_load_keys() {
             return Ok(false);
         }
-        let route = self.repairs.first_key_value().map_or(0, |(_, repair)| repair.route);
-        let next = self.take_repair(replica)?;
-        let next = next.or_else(|| self.held_imports.take_ids().map(|it| (it.0, it.1, true)));
-        let Some((topic, ids, includes_orphans)) = next else { return Ok(false) };
+        let part = self.take_repair(replica)?.or_else(|| {
+            let (topic, ids) = self.held_imports.take_ids()?;
+            Some(RepairPart { topic, ids, includes_orphans: true, route: 0 })
+        });
+        let Some(RepairPart { topic, ids, includes_orphans, route }) = part else {
+            return Ok(false);
+        };
+        self.wake_events(topic, route, &ids);
         let mut envelopes = self.load_unbatched(replica, topic, &ids)?;
         if !includes_orphans {
             remove_orphans(replica, &mut envelopes)?;
@@ -64,15 +82,11 @@ impl Publisher {
         Ok(true)
     }
 
-    /// Removes IDs from the first queued epoch, and returns those to upload now with their topic and
-    /// [`Repair::includes_orphans`].
-    fn take_repair(
-        &mut self,
-        replica: &mut impl Replica,
-    ) -> Result<Option<(Topic, Vec<EventId>, bool)>, Error> {
+    /// Removes IDs from the first queued epoch, and returns those to upload now.
+    fn take_repair(&mut self, replica: &mut impl Replica) -> Result<Option<RepairPart>, Error> {
         let Some(mut entry) = self.repairs.first_entry() else { return Ok(None) };
         let bucket @ (class, topic, epoch) = *entry.key();
-        let includes_orphans = entry.get().includes_orphans;
+        let Repair { includes_orphans, route, .. } = *entry.get();
         let ids = match &mut entry.get_mut().ids {
             Some(ids) => ids,
             all => all.insert(replica.list_ids(topic, class, epoch)?),
@@ -90,7 +104,7 @@ impl Publisher {
         if ids.is_empty() {
             entry.remove();
         }
-        Ok(Some((topic, selected_ids, includes_orphans)))
+        Ok(Some(RepairPart { topic, ids: selected_ids, includes_orphans, route }))
     }
 
     /// Loads those of `ids` that belong to `topic` and to no batch.

@@ -3,9 +3,9 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use hoska_wire::Topic;
 use hoska_wire::frame::{Receipt, Refusal, RequestId};
 use hoska_wire::placement::SAVED_RECEIPT_COUNT;
+use hoska_wire::{EventId, Topic};
 
 use super::batch::{Batch, BatchKey, BatchState};
 use super::{PUBLISH_TIMEOUT, Publisher, ROUTE_COUNT, create_window};
@@ -54,12 +54,9 @@ impl Publisher {
             if let BatchState::Waiting(_) = batch.state {
                 self.reports.extend(build_report(batch, None));
             }
-            // A single relay never saves a dependency, but can now store what needs it.
+            // This may be the only reachable relay, and it may now have the others' dependencies.
             let (topic, route) = (batch.topic, batch.attempt % ROUTE_COUNT);
-            self.wake_topic(topic, route, |other| {
-                other.missing_dependency_refusal_count > 0
-                    && !other.receipts.contains(&receipt.relay)
-            });
+            self.wake_topic(topic, route, |other| !other.receipts.contains(&receipt.relay));
             return;
         }
         if let BatchState::InFlight { departure, .. } = batch.state
@@ -123,8 +120,7 @@ impl Publisher {
                 self.table.set_state(key, BatchState::Ready);
             }
             Refusal::MissingDependencies(ids) => {
-                let missing = BTreeSet::from_iter(ids.iter().copied());
-                self.missing_dependencies.push((key, ids.clone()));
+                let ids = ids.clone();
                 let delay = RETRY_BACKOFF
                     .draw_delay(batch.missing_dependency_refusal_count + 2, &mut self.rng);
                 let (topic, route) = (batch.topic, batch.attempt % ROUTE_COUNT);
@@ -133,12 +129,8 @@ impl Publisher {
                 batch.missing_dependency_refusal_count += 1;
                 self.reports.extend(build_report(batch, Some(refusal)));
                 self.delay_batch(key, Some(now + delay));
-                // A dependency may be in a batch that waits for a second relay. It takes the
-                // route that has answered, because on an unavailable one it would wait again.
-                self.wake_topic(topic, route, |other| {
-                    (other.missing_dependency_refusal_count == 0 || !other.receipts.is_empty())
-                        && other.envelopes.iter().any(|envelope| missing.contains(&envelope.id()))
-                });
+                self.wake_events(topic, route, &ids);
+                self.missing_dependencies.push((key, ids));
             }
             Refusal::Unavailable { .. } | Refusal::Unauthorized | Refusal::Invalid(_) => {
                 batch.failed_edge =
@@ -174,7 +166,9 @@ impl Publisher {
     /// relay, so that the retries do not grow with the length of an outage.
     fn is_probing(&self, topic: Topic) -> bool {
         let mut waiting = self.table.iter_waiting(topic);
-        waiting.any(|(_, it)| !it.is_repair() && it.state.get_deadline().is_some())
+        waiting.any(|(_, it)| {
+            !it.is_repair() && !it.receipts.is_empty() && it.state.get_deadline().is_some()
+        })
     }
 
     fn delay_delivered_batch(&mut self, key: BatchKey, topic: Topic, retry_time: Time) {
@@ -190,6 +184,16 @@ impl Publisher {
         } else {
             self.table.set_state(key, BatchState::Waiting(until));
         }
+    }
+
+    /// Retries the waiting batches with any of `ids`, which a holder on `route` lacks whatever their
+    /// receipts say. Those that wait for dependencies of their own keep waiting.
+    pub(super) fn wake_events(&mut self, topic: Topic, route: u32, ids: &[EventId]) {
+        let ids = BTreeSet::from_iter(ids);
+        self.wake_topic(topic, route, |batch| {
+            (batch.missing_dependency_refusal_count == 0 || !batch.receipts.is_empty())
+                && batch.envelopes.iter().any(|envelope| ids.contains(&envelope.id()))
+        });
     }
 
     /// Retries the waiting batches of `topic` on a route that has just worked.
