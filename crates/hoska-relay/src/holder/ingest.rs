@@ -20,6 +20,8 @@ use crate::storage::Result;
 
 /// As long as the edge waits for receipts.
 const PARK_TIMEOUT: Duration = Duration::from_secs(3);
+/// Longer than the interval at which a device retries a refused publish.
+const MISSING_WRAPS_MEMORY: Duration = Duration::from_secs(15);
 const MAX_PARKED_COST: usize = 32 << 20;
 const MAX_REPORTED_DEPENDENCIES: usize = 256;
 /// Members fill an empty stand-in with history that most subscribers have. So the messages of a
@@ -36,6 +38,8 @@ pub(super) struct Ingest {
     park_count: u64,
     /// The dependencies that were requested in this maintenance interval.
     requested_ids: BTreeSet<EventId>,
+    /// When a publish of each topic last waited for the wraps of a stored key event.
+    missing_wraps_times: BTreeMap<Topic, Time>,
     /// The publishes that can be staged further.
     ready: VecDeque<Publish>,
     /// The publishes that are entirely staged or stored.
@@ -116,11 +120,17 @@ impl Holder {
     fn park_publish(&mut self, publish: Publish, dependency: EventId, now: Time) -> Result<()> {
         let missing = self.list_missing_dependencies(&publish)?;
         let topic = publish.request.topic;
-        if !self.topology.is_home(&self.context.id, get_partition(&topic)) {
-            // A stand-in starts without the group's keys, and copying them takes time or is
-            // impossible. Connected members have them, so it delivers what it cannot save yet.
+        if self.writer.find_entry(&topic, dependency)?.is_some() {
+            self.ingest.missing_wraps_times.insert(topic, now);
+        }
+        let is_home = self.topology.is_home(&self.context.id, get_partition(&topic));
+        if !is_home || self.ingest.missing_wraps_times.contains_key(&topic) {
+            // Copying the keys to a stand-in takes time, and complete ones may be unreachable.
+            // Connected members have what they need, so they get what cannot be saved yet.
             let live = publish.unstaged.iter().filter(|event| event.header().class != Class::Bulk);
             self.staged_pushes.extend(live.cloned());
+        }
+        if !is_home {
             self.pull_control_history(topic, now)?;
         }
         if self.ingest.requested_ids.insert(dependency) {
@@ -171,6 +181,7 @@ impl Holder {
     /// Forgets the parked publishes that have timed out. They have been refused already.
     pub(super) fn expire_parked_publishes(&mut self, now: Time) {
         self.ingest.requested_ids.clear();
+        self.ingest.missing_wraps_times.retain(|_, time| now < *time + MISSING_WRAPS_MEMORY);
         let expired = self.ingest.parked.extract_if(.., |_, publish| publish.expires_at <= now);
         self.ingest.parked_cost -= expired.map(|(_, publish)| publish.cost).sum::<usize>();
     }

@@ -212,3 +212,20 @@ fn member_uploads_an_old_message_when_the_only_home_that_has_it_fails() {
     }
     assert!(single_copy_count > 0);
 }
+
+#[test]
+fn only_home_delivers_a_reply_although_no_member_can_restore_the_key_of_its_parent() {
+    let mut run = Run::start(3, 1);
+    let parent = run.send(0);
+    (1..3).for_each(|target| run.grant(0, target));
+    let first_reply = run.reply(0, parent);
+    run.wait_until(|run| run.is_applied(1, first_reply) && run.is_applied(2, first_reply));
+    run.set_offline(&[0], true);
+    let relays = run.rank_relays(0);
+    relays[1..].iter().for_each(|&relay| run.apply(Step::Pause(Relay(relay))));
+    run.apply(Step::WipeRelay(relays[0]));
+    run.wait(10_000);
+    let reply = run.reply(1, first_reply);
+    run.wait_until(|run| run.is_applied(2, reply));
+    run.finish();
+}
