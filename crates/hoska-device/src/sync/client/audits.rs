@@ -1,6 +1,7 @@
 //! Follows each round of the edge with an independent one through every auditor.
 
 use hoska_wire::frame::Holder;
+use hoska_wire::placement::{HOME_COUNT, SAVED_RECEIPT_COUNT};
 use hoska_wire::{Class, RelayId, Topic};
 
 use super::Client;
@@ -55,6 +56,11 @@ impl Client {
         }
         let mut homes = self.links.list_reachable_homes(auditor.connection, topic);
         auditor.reconciler.set_polled(topic, homes.is_empty());
+        // Imports would be uploaded to a stand-in in full.
+        let stand_ins = match policy {
+            UploadPolicy::Always => Vec::new(),
+            _ => list_unused_stand_ins(&self.links, auditor.connection, topic, homes.len()),
+        };
         homes.retain(|home| *home != edge_relay);
         let is_cut = |home: &RelayId| self.links.is_cut_home(home);
         homes.sort_by_key(|it| (!is_cut(it), Some(*it) == first_holder, *it != auditor_relay));
@@ -63,7 +69,7 @@ impl Client {
         let preferred = homes.into_iter().map(Holder::Exactly).collect();
         let avoided =
             [first_holder, Some(edge_relay), insufficient_home].into_iter().flatten().collect();
-        let holders = HolderPreference { preferred, avoided };
+        let holders = HolderPreference { preferred, avoided, stand_ins };
         auditor.reconciler.prefer_holders(topic, class, holders);
         auditor.reconciler.schedule_rounds(topic, &[class], policy, now);
     }
@@ -84,5 +90,23 @@ fn redirect_edge(
         None if holder == standby && !homes.is_empty() => Holder::Except(standby),
         _ => return None,
     };
-    Some(HolderPreference { preferred: vec![preferred], avoided: vec![standby] })
+    Some(HolderPreference {
+        preferred: vec![preferred],
+        avoided: vec![standby],
+        stand_ins: Vec::new(),
+    })
+}
+
+/// Lists the stand-ins that the relay of `connection` would use without its `home_count` homes, and
+/// does not use with them.
+fn list_unused_stand_ins(
+    links: &Links,
+    connection: ConnectionId,
+    topic: Topic,
+    home_count: usize,
+) -> Vec<RelayId> {
+    let is_reachable = |id: &RelayId| links.get(connection).is_some_and(|it| it.reaches_relay(id));
+    let stand_ins = links.rank_holders(topic).into_iter().skip(HOME_COUNT).filter(is_reachable);
+    let used_count = SAVED_RECEIPT_COUNT.saturating_sub(home_count);
+    stand_ins.take(SAVED_RECEIPT_COUNT).skip(used_count).collect()
 }

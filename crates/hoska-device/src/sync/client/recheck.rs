@@ -96,7 +96,7 @@ impl Client {
                 let first_holder =
                     edge.reconciler.get_last_holder(topic, class).filter(|_| has_choice);
                 let preferred = first_holder.map(Holder::Except).into_iter().collect();
-                let holders = HolderPreference { preferred, avoided: Vec::new() };
+                let holders = HolderPreference { preferred, ..HolderPreference::default() };
                 edge.reconciler.prefer_holders(topic, class, holders);
             }
             edge.reconciler.schedule_rounds(topic, &SYNCED_CLASSES, UploadPolicy::Confirm, now);

@@ -72,6 +72,8 @@ pub struct HolderPreference {
     pub preferred: Vec<Holder>,
     /// The other comparison depends on these relays, so a round at one is repeated elsewhere.
     pub avoided: Vec<RelayId>,
+    /// Asked last if the others are incomplete, because a full home cannot copy from them.
+    pub stand_ins: Vec<RelayId>,
 }
 
 #[derive(Default)]
@@ -103,14 +105,15 @@ impl Round {
     }
 
     /// Every retry asks another holder: the preferred ones, the relay's choice, its second choice,
-    /// and then all again.
+    /// the stand-ins, and then all again.
     pub fn select_holder(&self) -> Holder {
-        let preferred = &self.holders.preferred;
+        let HolderPreference { preferred, stand_ins, .. } = &self.holders;
         let index = (self.failure_count % self.count_holders()) as usize;
-        match (preferred.get(index), self.last_holder) {
-            (Some(holder), _) => *holder,
-            (None, Some(holder)) if index > preferred.len() => Holder::Except(holder),
-            _ => Holder::Any,
+        match index.checked_sub(preferred.len()) {
+            None => preferred[index],
+            Some(1) => self.last_holder.map_or(Holder::Any, Holder::Except),
+            Some(index @ 2..) if !self.findings.has_failed => Holder::Exactly(stand_ins[index - 2]),
+            Some(_) => Holder::Any,
         }
     }
 
@@ -120,7 +123,7 @@ impl Round {
     }
 
     fn count_holders(&self) -> u32 {
-        self.holders.preferred.len() as u32 + 2
+        (self.holders.preferred.len() + 2 + self.holders.stand_ins.len()) as u32
     }
 
     fn schedule(&mut self, time: Time, policy: UploadPolicy) {
