@@ -64,6 +64,11 @@ impl PendingPublish {
         })
     }
 
+    /// A full holder must not hide that another could deliver the events if it had their dependencies.
+    fn select_refusal(&self) -> Option<(Peer, &Refusal)> {
+        self.iter_refusals().min_by_key(|(_, refusal)| matches!(refusal, Refusal::Full { .. }))
+    }
+
     fn iter_refusals(&self) -> impl Iterator<Item = (Peer, &Refusal)> {
         let attempts = self.attempts.iter();
         attempts
@@ -146,7 +151,7 @@ impl Router {
                 self.forward_publish(request_id, &mut publish, now);
             }
             if is_expired || self.cannot_be_saved(&publish, now) {
-                let (relay, refusal) = match publish.iter_refusals().next() {
+                let (relay, refusal) = match publish.select_refusal() {
                     Some((peer, refusal)) => (peer.id, refusal.clone()),
                     None => (self.context.id, UNAVAILABLE),
                 };
@@ -211,10 +216,13 @@ impl Router {
         if refusal_count == 0 {
             return waiting_count == 0 && !self.is_starting;
         }
+        let may_wait = now < publish.started_at + STAND_IN_TIMEOUT;
+        if may_wait && matches!(publish.select_refusal(), Some((_, Refusal::Full { .. }))) {
+            return waiting_count == 0;
+        }
         // A holder that lacks a dependency fetches it from one that has not refused. A single
         // silent holder must not delay the refusal, which the device can act on.
-        let can_fetch = (receipt_count > 0 || refusal_count <= waiting_count)
-            && now < publish.started_at + STAND_IN_TIMEOUT;
+        let can_fetch = (receipt_count > 0 || refusal_count <= waiting_count) && may_wait;
         let is_fetching = |(_, refusal): &(Peer, &Refusal)| {
             can_fetch && matches!(refusal, Refusal::MissingDependencies(_))
         };
