@@ -13,6 +13,8 @@ use crate::endpoint::Time;
 /// This many outages in a row are reported at once.
 const TOLERATED_OUTAGE_COUNT: u32 = 2;
 const FLAPPING_DELAY: Duration = Duration::from_secs(2);
+/// An outage that lasts this long is a failure, not flapping, and restarts the count.
+const MAX_FLAPPING_OUTAGE: Duration = Duration::from_secs(10);
 /// The outages of a relay are forgotten once it has been reachable for this long.
 const OUTAGE_MEMORY: Duration = Duration::from_secs(30);
 
@@ -37,6 +39,9 @@ impl Outages {
         relays.retain(|id| {
             let history = self.0.entry(*id).or_default();
             history.last_unreachable = now;
+            if history.report_time.is_some_and(|time| now >= time + MAX_FLAPPING_OUTAGE) {
+                history.outage_count = 0;
+            }
             now >= *history.report_time.get_or_insert_with(|| {
                 history.outage_count = history.outage_count.saturating_add(1);
                 now + FLAPPING_DELAY * u32::from(history.outage_count > TOLERATED_OUTAGE_COUNT)
@@ -52,15 +57,23 @@ mod tests {
 
     use super::*;
 
-    #[test]
-    fn third_outage_in_a_row_is_reported_only_if_it_lasts() {
+    fn list_reported_seconds(is_unreachable: fn(u64) -> bool) -> Vec<u64> {
         let (mut outages, id) = (Outages::default(), SigningKey::from_seed(&[1; 32]).public_key());
         let is_reported = |second: &u64| {
-            let relays = matches!(second, 0 | 2 | 4 | 6..=9 | 50).then_some(id);
-            !outages
-                .select_reported(Vec::from_iter(relays), Duration::from_secs(*second))
-                .is_empty()
+            let relays = Vec::from_iter(is_unreachable(*second).then_some(id));
+            !outages.select_reported(relays, Duration::from_secs(*second)).is_empty()
         };
-        assert_eq!(Vec::from_iter((0..60).filter(is_reported)), [0, 2, 8, 9, 50]);
+        (0..60).filter(is_reported).collect()
+    }
+
+    #[test]
+    fn third_outage_in_a_row_is_reported_only_if_it_lasts() {
+        let seconds = list_reported_seconds(|second| matches!(second, 0 | 2 | 4 | 6..=9 | 50));
+        assert_eq!(seconds, [0, 2, 8, 9, 50]);
+    }
+
+    #[test]
+    fn outage_after_a_long_one_is_reported_at_once() {
+        assert!(list_reported_seconds(|second| matches!(second, 0 | 2..=12 | 20)).contains(&20));
     }
 }
