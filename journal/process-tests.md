@@ -3,7 +3,8 @@
 ## Problem
 
 The tests in `crates/hoska/tests/process` kill real processes. They must hit the interesting moment and still pass on a
-loaded two-core machine. Pinned to two cores of a busy machine, 49 of them took 74 s.
+loaded two-core machine. Pinned to two cores of a busy machine, 49 of them took 74 s. At commit `0b935a6`, all of
+`cargo test --workspace` passed in 10 minutes on two cores of a machine whose load average was over 120.
 
 ## Killing a device in the middle of a cascade
 
