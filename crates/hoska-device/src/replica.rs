@@ -169,6 +169,9 @@ pub trait Replica {
     fn list_ids(&mut self, topic: Topic, class: Class, epoch: Epoch)
     -> Result<Vec<EventId>, Error>;
 
+    /// Orders `ids` by when their events were settled, with the others last.
+    fn sort_by_arrival(&mut self, ids: Vec<EventId>) -> Result<Vec<EventId>, Error>;
+
     /// Returns those of `ids` that the device has in no state.
     fn filter_unknown(&mut self, ids: Vec<ShortId>) -> Result<Vec<ShortId>, Error>;
 

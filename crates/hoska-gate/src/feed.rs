@@ -114,6 +114,12 @@ impl Batch<'_> {
         )
     }
 
+    /// Returns the sequence of [`Self::find_entry`], which the index alone provides.
+    pub fn find_sequence(&self, id: EventId) -> Result<Option<u64>, Error> {
+        let query = formatcp!("SELECT sequence FROM gate_log WHERE id = ? AND {IS_OUTCOME}");
+        self.query_optional(query, [id.0], |row| row.get(0))
+    }
+
     /// Calls `visit` with the ID and annotation of each applied event whose ID starts with `prefix`.
     pub fn visit_applied<E: From<Error>>(
         &self,

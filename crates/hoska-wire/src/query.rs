@@ -36,6 +36,8 @@ pub enum Query {
         range: Range,
         /// The number of events of the epoch `range.first` to omit. Only valid at one holder.
         skip: u64,
+        /// The position in the epoch `range.last` before which to stop. A subscriber gets later events live.
+        end: Option<u64>,
         /// The size of the page.
         max_bytes: u32,
     },
@@ -76,6 +78,8 @@ pub enum Difference {
         skip: u64,
         /// The holder's highest epoch in the range that has an event.
         last_epoch: Epoch,
+        /// The number of the holder's events in `last_epoch`.
+        last_count: u64,
         /// The number of events that the requester lacks.
         missing_count: u64,
     },
@@ -96,8 +100,13 @@ pub enum Answer {
         /// The `range.first` and `skip` of the next page, or `None` at the end of the range.
         next: Option<(Epoch, u64)>,
     },
-    /// Up to [`MAX_LISTED_IDS`] IDs; fewer at the end of the epoch.
-    List(Vec<ShortId>),
+    /// One page.
+    List {
+        /// The events before `skip`. A requester that has exactly those need not list them.
+        skipped: Fingerprint,
+        /// Up to [`MAX_LISTED_IDS`] IDs; fewer at the end of the epoch.
+        ids: Vec<ShortId>,
+    },
     /// One page.
     Fetch {
         /// The envelopes that the holder has among the first `searched_count` IDs.

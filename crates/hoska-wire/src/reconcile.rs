@@ -46,14 +46,20 @@ pub fn compare_range<E>(
         }
         is_boundary
     });
-    if let (Some(&(epoch, _)), Some(&(last_epoch, _))) = (boundary, digests.last()) {
+    if let (Some(&(epoch, _)), Some(&(last_epoch, last))) = (boundary, digests.last()) {
         let skip = requester.count - prefix.count;
         if skip > 0 {
             prefix += sum_prefix(epoch, skip)?;
         }
         if prefix.to_fingerprint() == requester {
             let missing_count = total.count - requester.count;
-            return Ok(Difference::Behind { epoch, skip, last_epoch, missing_count });
+            return Ok(Difference::Behind {
+                epoch,
+                skip,
+                last_epoch,
+                last_count: last.count,
+                missing_count,
+            });
         }
     }
     Ok(Difference::Diverged(split_range(range, digests)))
@@ -111,6 +117,7 @@ mod tests {
                 epoch: 1 + (count / EVENTS_PER_EPOCH) as Epoch,
                 skip: count % EVENTS_PER_EPOCH,
                 last_epoch: 3,
+                last_count: EVENTS_PER_EPOCH,
                 missing_count: 15 - count,
             };
             assert_eq!(compare(ALL, sum_events(0..count), 3), expected);

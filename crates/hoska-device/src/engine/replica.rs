@@ -92,6 +92,16 @@ impl Replica for Engine {
         self.transact(|transaction| transaction.list_ids(topic, class, epoch))
     }
 
+    fn sort_by_arrival(&mut self, ids: Vec<EventId>) -> Result<Vec<EventId>, Error> {
+        self.transact(|transaction| {
+            let mut entries = BTreeSet::new();
+            for id in ids {
+                entries.insert((transaction.gate.find_sequence(id)?.unwrap_or(u64::MAX), id));
+            }
+            Ok(entries.into_iter().map(|(_, id)| id).collect())
+        })
+    }
+
     fn filter_unknown(&mut self, ids: Vec<ShortId>) -> Result<Vec<ShortId>, Error> {
         self.transact(|transaction| {
             let mut unknown_ids = Vec::new();

@@ -8,5 +8,6 @@ mod faulty_relays;
 mod history;
 mod overload;
 mod publishing;
+mod reconnect;
 mod replica;
 mod world;

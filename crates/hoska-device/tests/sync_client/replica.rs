@@ -178,6 +178,11 @@ impl Replica for MemoryReplica {
         Ok(bucket.into_iter().flat_map(|(_, ids)| ids.iter().copied()).collect())
     }
 
+    fn sort_by_arrival(&mut self, mut ids: Vec<EventId>) -> Result<Vec<EventId>, Error> {
+        ids.sort_by_key(|id| self.events[id].1);
+        Ok(ids)
+    }
+
     fn filter_unknown(&mut self, mut ids: Vec<ShortId>) -> Result<Vec<ShortId>, Error> {
         ids.retain(|id| {
             let (first, last) = EventId::bound_prefix(&id.0);

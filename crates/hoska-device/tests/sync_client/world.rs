@@ -12,6 +12,7 @@ use hoska_relay::{Action, Connection, Limits, OutputState, Relay, RelayOptions, 
 use hoska_wire::frame::{DeviceFrame, RelayFrame};
 use hoska_wire::network::NETWORK_FORMAT_VERSION;
 use hoska_wire::placement::{get_partition, rank_relays};
+use hoska_wire::query::{Answer, Query};
 use hoska_wire::signature::SigningKey;
 use hoska_wire::{Credential, Directory, Network, RelayEntry, RelayId, Topic, codec};
 
@@ -118,6 +119,8 @@ pub struct World {
     pub relays: Vec<TestRelay>,
     /// The number and the bytes of the devices' frames by kind, and of their attempts as `Connect`.
     pub traffic: Traffic,
+    /// How long busy edges hold back each query that is not a comparison.
+    pub page_delay: Duration,
     /// What new devices start with.
     network: Network,
     operator_key: SigningKey,
@@ -152,6 +155,7 @@ impl World {
             devices: Vec::new(),
             relays: Vec::new(),
             traffic: BTreeMap::new(),
+            page_delay: Duration::ZERO,
             network,
             operator_key,
             directory,
@@ -426,7 +430,15 @@ impl World {
                     _ => "Other",
                 };
                 count_traffic(&mut self.traffic, kind, payload.len());
-                if !(self.relays[relay].ignore)(&frame) {
+                if let DeviceFrame::Query { query, .. } = &frame
+                    && !matches!(query, Query::Compare(_))
+                    && !self.page_delay.is_zero()
+                {
+                    let mut bytes = Vec::new();
+                    codec::write_frame(&frame, &mut bytes);
+                    let event = Event::Bytes(Endpoint::Relay(relay, accepted), bytes);
+                    self.schedule(self.now + self.page_delay, event);
+                } else if !(self.relays[relay].ignore)(&frame) {
                     codec::write_frame(&frame, &mut output);
                 }
             }
@@ -490,7 +502,9 @@ impl World {
                         let kind = match frame {
                             RelayFrame::Deliver { .. } => "Deliver",
                             RelayFrame::Announce(_) => "Announce",
-                            RelayFrame::Answer { .. } => "Answer",
+                            RelayFrame::Answer { answer: Answer::Compare(_), .. } => "Compare",
+                            RelayFrame::Answer { answer: Answer::List { .. }, .. } => "List",
+                            RelayFrame::Answer { .. } => "Page",
                             RelayFrame::Refused { .. } => "Refused",
                             RelayFrame::Broadcast { .. } => "Broadcast",
                             RelayFrame::Resync(_) => "Resync",

@@ -65,14 +65,16 @@ impl<'a> Reader<'a> {
     fn answer_query(&mut self, query: &Query, wrap_hint: WrapHint) -> Result<Answer> {
         Ok(match *query {
             Query::Compare(ref ranges) => Answer::Compare(self.compare_ranges(ranges)?),
-            Query::Read { range, skip, max_bytes } => {
+            Query::Read { range, skip, end, max_bytes } => {
                 let mut page = Page::new(Some(wrap_hint), max_bytes);
-                let next = self.read_range(&mut page, range, skip)?;
+                let next = self.read_range(&mut page, range, skip, end)?;
                 Answer::Read { envelopes: page.into_batch(), next }
             }
             Query::List { class, epoch, skip } => {
-                let ids = self.list_ids(Bucket { class, epoch }, skip, MAX_LISTED_IDS)?;
-                Answer::List(ids.iter().map(EventId::to_short).collect())
+                let bucket = Bucket { class, epoch };
+                let ids = self.list_ids(bucket, skip, MAX_LISTED_IDS)?;
+                let skipped = self.sum_prefix(bucket, skip)?.to_fingerprint();
+                Answer::List { skipped, ids: ids.iter().map(EventId::to_short).collect() }
             }
             Query::ListExpired { first } => {
                 Answer::ListExpired(self.store.list_expired(&self.topic, first, MAX_LISTED_IDS)?)
@@ -144,6 +146,9 @@ impl<'a> Reader<'a> {
         for skip in (0..count).step_by(MAX_LISTED_IDS) {
             let limit = (count - skip).min(MAX_LISTED_IDS as u64) as usize;
             digest += self.list_ids(bucket, skip, limit)?.into_iter().sum::<Digest>();
+            if digest.count < skip + limit as u64 {
+                break;
+            }
         }
         Ok(digest)
     }

@@ -68,12 +68,15 @@ impl Reader<'_> {
         page: &mut Page,
         range: Range,
         skip: u64,
+        end: Option<u64>,
     ) -> Result<Option<(Epoch, u64)>> {
         let [first, last] =
             [range.first, range.last].map(|epoch| Bucket { class: range.class, epoch });
         let mut start = EventCursor { topic: self.topic, bucket: first, position: skip };
+        let mut stop = EventCursor::at_end(self.topic, last);
+        stop.position = end.map_or(stop.position, |end| end.saturating_sub(1));
         loop {
-            let bounds = [start, EventCursor::at_end(self.topic, last)];
+            let bounds = [start, stop];
             let (cursors, rows): (Vec<_>, Vec<_>) =
                 self.store.list_events(bounds, page.limit_rows())?.into_iter().unzip();
             let Some(last_cursor) = cursors.last() else { return Ok(None) };

@@ -146,7 +146,12 @@ fn edge_answers_repeated_reads_of_a_large_create_event_without_its_holder() {
     let create = assemble(&header, &[7; 150_000]);
     cluster.save_events(0, std::slice::from_ref(&create));
     let (device, holder) = (cluster.connect_device(0), Holder::Exactly(cluster.get_id(1)));
-    let query = Query::Read { range: build_full_range(Class::Control), skip: 0, max_bytes: 1000 };
+    let query = Query::Read {
+        range: build_full_range(Class::Control),
+        skip: 0,
+        end: None,
+        max_bytes: 1000,
+    };
     for next in [None, Some((0, 1))] {
         let request = cluster.devices[device].send_query(create.topic(), holder, query.clone());
         let envelopes = [create.bytes().clone()].into_iter().collect();

@@ -55,7 +55,7 @@ pub fn build_full_range(class: Class) -> Range {
 }
 
 pub fn build_read(class: Class) -> Query {
-    Query::Read { range: build_full_range(class), skip: 0, max_bytes: u32::MAX }
+    Query::Read { range: build_full_range(class), skip: 0, end: None, max_bytes: u32::MAX }
 }
 
 pub fn build_comparison(messages: &[Envelope]) -> Query {

@@ -34,7 +34,7 @@ fn unsent_page_is_refused_as_overloaded_and_a_comparison_is_still_answered() {
     let (holder, device) = (Holder::Exactly(cluster.get_id(1)), cluster.connect_device(0));
     let range = build_full_range(Class::Control);
     cluster.nodes[1].is_backlog_paused = true;
-    let query = Query::Read { range, skip: 0, max_bytes: u32::MAX };
+    let query = Query::Read { range, skip: 0, end: None, max_bytes: u32::MAX };
     let read = cluster.devices[device].send_query(group.topic, holder, query);
     cluster.run_seconds(2);
     let query = Query::Compare(vec![(range, Digest::default().to_fingerprint())]);

@@ -195,7 +195,12 @@ fn mutated_requests_never_stop_a_relay() {
         let (start, range) = (device.output.len(), build_full_range(Class::Control));
         let queries = [
             Query::Compare(vec![(range, Digest::from(group.get_key_id()).to_fingerprint())]),
-            Query::Read { range, skip: u64::MAX >> rng.random_range(0..64), max_bytes: 100 },
+            Query::Read {
+                range,
+                skip: u64::MAX >> rng.random_range(0..64),
+                end: None,
+                max_bytes: 100,
+            },
             Query::List {
                 class: Class::Control,
                 epoch: 1,

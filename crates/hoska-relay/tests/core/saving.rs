@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use hoska_wire::frame::{Holder, Refusal};
-use hoska_wire::query::{Answer, Difference, Query};
+use hoska_wire::query::{Answer, Difference, Query, Range};
 use hoska_wire::{Class, Digest, Envelope, Header, ShortId, WrapHint};
 
 use crate::cluster::Cluster;
@@ -175,14 +175,25 @@ fn compare_list_and_fetch_describe_the_same_events() {
         |query| cluster.run_query(0, group.topic, Holder::Any, query).answer.clone().unwrap();
 
     let fingerprint = list_ids(&messages[..4]).into_iter().sum::<Digest>().to_fingerprint();
-    let behind = Difference::Behind { epoch: 1, skip: 4, last_epoch: 1, missing_count: 6 };
+    let behind =
+        Difference::Behind { epoch: 1, skip: 4, last_epoch: 1, last_count: 10, missing_count: 6 };
     let ranges = vec![(build_full_range(Class::Message), fingerprint)];
     assert_eq!(run_query(Query::Compare(ranges)), Answer::Compare(vec![behind]));
 
+    let range = Range { class: Class::Message, first: 1, last: 1 };
+    let envelopes = messages[4..6].iter().map(|message| message.bytes().clone()).collect();
+    let query = Query::Read { range, skip: 4, end: Some(6), max_bytes: u32::MAX };
+    assert_eq!(run_query(query), Answer::Read { envelopes, next: None });
+
+    let skipped = list_ids(&messages).into_iter().sum::<Digest>().to_fingerprint();
+    let query = Query::List { class: Class::Message, epoch: 1, skip: u64::MAX };
+    assert_eq!(run_query(query), Answer::List { skipped, ids: Vec::new() });
+
+    let skipped = list_ids(&messages[..7]).into_iter().sum::<Digest>().to_fingerprint();
     let ids: Vec<ShortId> = messages[7..].iter().map(|message| message.id().to_short()).collect();
     assert_eq!(
         run_query(Query::List { class: Class::Message, epoch: 1, skip: 7 }),
-        Answer::List(ids.clone())
+        Answer::List { skipped, ids: ids.clone() }
     );
 
     let envelopes = messages[7..9].iter().map(|message| message.bytes().clone()).collect();

@@ -5,7 +5,7 @@ use bytes::Bytes;
 use hoska_wire::frame::MAX_BATCH_LENGTH;
 use hoska_wire::query::{Answer, MAX_COMPARE_RANGES, MAX_LISTED_IDS, MAX_PAGE_BYTES, Query, Range};
 use hoska_wire::reconcile::{compare_range, select_digests};
-use hoska_wire::{Epoch, EventId, Topic};
+use hoska_wire::{Digest, Epoch, EventId, Topic};
 
 use crate::Error;
 use crate::replica::PeerReplica;
@@ -66,15 +66,17 @@ pub(super) fn answer_query(
             };
             Answer::Compare(ranges.into_iter().map(compare).collect::<Result<_, Error>>()?)
         }
-        Query::Read { range, skip, max_bytes } => {
+        // A peer gets no live events, so it needs those after `end` too.
+        Query::Read { range, skip, end: _, max_bytes } => {
             let mut page = Page::new(topic, max_bytes);
             let next = read_range(replica, &mut page, range, skip)?;
             Answer::Read { envelopes: page.envelopes.into_iter().collect(), next }
         }
         Query::List { class, epoch, skip } => {
             let ids = replica.list_ids(topic, class, epoch)?;
+            let skipped = ids.iter().take(skip as usize).copied().sum::<Digest>().to_fingerprint();
             let ids = ids.iter().skip(skip as usize).take(MAX_LISTED_IDS);
-            Answer::List(ids.map(EventId::to_short).collect())
+            Answer::List { skipped, ids: ids.map(EventId::to_short).collect() }
         }
         Query::Fetch { ids, max_bytes } if ids.len() <= MAX_LISTED_IDS => {
             let (mut page, mut searched_count) = (Page::new(topic, max_bytes), 0);

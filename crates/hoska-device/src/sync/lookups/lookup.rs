@@ -88,6 +88,7 @@ impl Lookup {
             query: Query::Read {
                 range: Range { class: Class::Control, first: 0, last: 0 },
                 skip: read.skip,
+                end: None,
                 max_bytes: if read.skip == 0 { FIRST_PAGE_BYTES } else { PAGE_BYTES },
             },
         });

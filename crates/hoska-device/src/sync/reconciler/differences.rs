@@ -2,10 +2,10 @@
 
 use hoska_wire::query::{Answer, Difference, MAX_LISTED_IDS, Range};
 use hoska_wire::reconcile::{MAX_SUBRANGES, select_digests, sum_digests};
-use hoska_wire::{Class, Epoch, EventId, Fingerprint, ShortId, Topic};
+use hoska_wire::{Class, Epoch, EventId, Fingerprint, Topic};
 
 use super::round::{Round, UploadPolicy};
-use super::task::{Fetch, Listing, Task, Work};
+use super::task::{Task, Work};
 use super::{Reconciler, Report, Response};
 use crate::Error;
 use crate::replica::Replica;
@@ -39,8 +39,8 @@ impl Reconciler {
                 }
                 Ok(true)
             }
-            (Work::List(listing), Answer::List(ids)) if ids.len() <= MAX_LISTED_IDS => {
-                self.follow_list(replica, &parent, listing, ids)?;
+            (Work::List(listing), Answer::List { skipped, ids }) if ids.len() <= MAX_LISTED_IDS => {
+                self.follow_list(replica, &parent, listing, skipped, ids)?;
                 Ok(true)
             }
             (Work::ListExpired(range), Answer::ListExpired(counts)) => {
@@ -59,9 +59,9 @@ impl Reconciler {
     ) -> Result<(), Error> {
         match *difference {
             Difference::Equal => {}
-            Difference::Behind { epoch, skip, last_epoch, missing_count } => {
+            Difference::Behind { epoch, skip, last_epoch, last_count, missing_count } => {
                 let range = Range { first: epoch, last: last_epoch, ..range };
-                self.read_range(parent, range, skip, missing_count);
+                self.read_range(parent, range, skip, Some(last_count), missing_count);
             }
             Difference::Diverged(ref subranges) => {
                 self.follow_subranges(replica, parent, range, subranges)?;
@@ -94,18 +94,12 @@ impl Reconciler {
                 continue;
             }
             if ours.count == 0 {
-                self.read_range(parent, part, 0, theirs.count);
+                let end = (part.first == part.last).then_some(theirs.count);
+                self.read_range(parent, part, 0, end, theirs.count);
             } else if part.first < part.last {
                 comparisons.push((part, ours));
             } else {
-                let ids = replica.list_ids(topic, class, part.first)?;
-                self.enqueue_task(parent.derive(Work::List(Listing {
-                    class,
-                    epoch: part.first,
-                    skip: 0,
-                    expected_count: theirs.count,
-                    unlisted: ids.into_iter().map(|id| (id.to_short(), id)).collect(),
-                })));
+                self.start_list(replica, parent, part, ours.count, theirs.count)?;
             }
         }
         if !comparisons.is_empty() {
@@ -114,44 +108,32 @@ impl Reconciler {
         Ok(())
     }
 
-    fn follow_list(
+    fn read_range(
         &mut self,
-        replica: &mut impl Replica,
         parent: &Task,
-        listing: &mut Listing,
-        mut ids: Vec<ShortId>,
-    ) -> Result<(), Error> {
-        let Listing { class, epoch, .. } = *listing;
-        let skip = listing.skip + ids.len() as u64;
-        let has_more = ids.len() == MAX_LISTED_IDS && skip <= listing.expected_count;
-        ids.retain(|id| listing.unlisted.remove(id).is_none());
-        if self.is_downloaded(parent.topic, class, epoch) {
-            let ids = replica.filter_unknown(ids)?;
-            if !ids.is_empty() {
-                self.enqueue_task(parent.derive(Work::Fetch(Fetch { ids, ..Fetch::default() })));
-            }
+        range: Range,
+        skip: u64,
+        end: Option<u64>,
+        expected_count: u64,
+    ) {
+        if !self.is_downloaded(parent.topic, range.class, range.first) {
+            return;
         }
-        let unlisted = std::mem::take(&mut listing.unlisted);
-        if has_more {
-            self.enqueue_task(parent.derive(Work::List(Listing { skip, unlisted, ..*listing })));
-        } else if !unlisted.is_empty() {
-            self.record_surplus(parent.topic, class, epoch, Some(unlisted.into_values().collect()));
+        let mut task = parent.derive(Work::Read { range, skip, end, expected_count });
+        // What a second comparison finds is usually being delivered, so its IDs suffice.
+        let round = self.find_round(parent.topic, range.class);
+        if round.is_some_and(|round| !round.holders.avoided.is_empty()) {
+            task.convert_to_list();
         }
-        Ok(())
+        self.enqueue_task(task);
     }
 
-    fn read_range(&mut self, parent: &Task, range: Range, skip: u64, expected_count: u64) {
-        if self.is_downloaded(parent.topic, range.class, range.first) {
-            self.enqueue_task(parent.derive(Work::Read { range, skip, expected_count }));
-        }
-    }
-
-    fn is_downloaded(&self, topic: Topic, class: Class, epoch: Epoch) -> bool {
+    pub(super) fn is_downloaded(&self, topic: Topic, class: Class, epoch: Epoch) -> bool {
         let range = self.topics.get(&topic).and_then(|state| state.get_download_range(class));
         range.is_some_and(|range| (range.first..=range.last).contains(&epoch))
     }
 
-    fn record_surplus(
+    pub(super) fn record_surplus(
         &mut self,
         topic: Topic,
         class: Class,

@@ -42,7 +42,7 @@ impl Reconciler {
                 self.enqueue_task(rest);
             }
             if task.rank == 0 || self.queue.is_empty() {
-                task.convert_to_list(self.get_page_size(1));
+                task.convert_long_read(self.get_page_size(1));
             }
             // The pages of one range are sequential, so fewer ranges get larger pages.
             let range_count = 1 + self.in_flight.len() + self.queue.len();

@@ -8,6 +8,7 @@ mod differences;
 mod dispatch;
 mod expiry;
 mod fetches;
+mod lists;
 mod pages;
 mod responses;
 mod round;

@@ -21,7 +21,10 @@ impl Reconciler {
         answer: Answer,
     ) -> Result<Vec<Envelope>, InvalidPage> {
         match (&task.work, answer) {
-            (&Work::Read { range, skip, expected_count }, Answer::Read { envelopes, next }) => {
+            (
+                &Work::Read { range, skip, end, expected_count },
+                Answer::Read { envelopes, next },
+            ) => {
                 let envelopes = parse_page(&envelopes, task.topic)?;
                 let is_in_range = |envelope: &Envelope| {
                     let header = envelope.header();
@@ -38,7 +41,7 @@ impl Reconciler {
                     let expected_count =
                         if expected_count > count { expected_count - count } else { 2 * count };
                     let range = Range { first, ..range };
-                    self.enqueue_task(task.derive(Work::Read { range, skip, expected_count }));
+                    self.enqueue_task(task.derive(Work::Read { range, skip, end, expected_count }));
                 }
                 Ok(envelopes)
             }

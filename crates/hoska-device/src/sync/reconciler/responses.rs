@@ -30,10 +30,10 @@ impl Reconciler {
             self.record_incompleteness(&task);
         }
         // After a failover, lists are most of what a device in many busy groups downloads.
-        if let Answer::List(ids) = &response.answer {
+        if let Answer::List { ids, .. } = &response.answer {
             self.window.record_completion(departure, size_of_val(&ids[..]), round_trip, now);
         }
-        if let Answer::Compare(_) | Answer::List(_) | Answer::ListExpired(_) = response.answer {
+        if let Answer::Compare(_) | Answer::List { .. } | Answer::ListExpired(_) = response.answer {
             task.holder = Holder::Exactly(response.holder);
             self.record_progress(now);
             return self.deferred.push((task, response));

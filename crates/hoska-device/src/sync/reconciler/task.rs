@@ -37,7 +37,7 @@ pub(super) struct Task {
 
 pub(super) enum Work {
     Compare(Vec<(Range, Fingerprint)>),
-    Read { range: Range, skip: u64, expected_count: u64 },
+    Read { range: Range, skip: u64, end: Option<u64>, expected_count: u64 },
     List(Listing),
     Fetch(Fetch),
     ListExpired(Range),
@@ -47,6 +47,8 @@ pub(super) struct Listing {
     pub class: Class,
     pub epoch: Epoch,
     pub skip: u64,
+    /// Whether the device may lack events before `skip`.
+    pub is_guess: bool,
     /// The holder's count of the epoch when it was compared.
     pub expected_count: u64,
     /// The device's events that the holder has not listed so far.
@@ -115,7 +117,7 @@ impl Task {
     pub fn split_off_rest(&mut self, page: PageSize) -> Option<Self> {
         let (page_count, mut rank) = (page.count_events(), self.rank);
         let rest = match &mut self.work {
-            Work::Read { range, skip, expected_count } if range.class != Class::Control => {
+            Work::Read { range, skip, expected_count, .. } if range.class != Class::Control => {
                 let epoch_count = u64::from(range.last - range.first) + 1;
                 let count_per_epoch = expected_count.div_ceil(epoch_count).max(1);
                 let kept_epoch_count = (page_count as u64 / count_per_epoch).max(1);
@@ -128,7 +130,7 @@ impl Task {
                 *expected_count -= older_count;
                 let skip = std::mem::take(skip);
                 rank = rank.saturating_add(1);
-                Work::Read { range: older, skip, expected_count: older_count.max(1) }
+                Work::Read { range: older, skip, end: None, expected_count: older_count.max(1) }
             }
             Work::Fetch(fetch) if fetch.ids.len() > page_count => {
                 let ids = match self.classes[..] {
@@ -147,14 +149,28 @@ impl Task {
 
     /// Replaces a read of one epoch of messages that is longer than `window` with a list. Its pages
     /// would be sequential and oldest first, whereas listed IDs can be fetched in any order.
-    pub fn convert_to_list(&mut self, window: PageSize) {
-        if let Work::Read { range: Range { class, first, last }, skip, expected_count } = self.work
+    pub fn convert_long_read(&mut self, window: PageSize) {
+        if self.count_events() > 2 * window.count_events() as u64 {
+            self.convert_to_list();
+        }
+    }
+
+    /// Replaces a read of one epoch of messages with a list.
+    pub fn convert_to_list(&mut self) {
+        if let Work::Read { range: Range { class, first, last }, skip, expected_count, .. } =
+            self.work
             && class != Class::Control
             && first == last
-            && expected_count > 2 * window.count_events() as u64
         {
             let (expected_count, unlisted) = (expected_count.saturating_add(skip), BTreeMap::new());
-            self.work = Work::List(Listing { class, epoch: first, skip, expected_count, unlisted });
+            self.work = Work::List(Listing {
+                class,
+                epoch: first,
+                skip,
+                is_guess: false,
+                expected_count,
+                unlisted,
+            });
         }
     }
 
@@ -168,7 +184,9 @@ impl Task {
         .min(MAX_PAGE_BYTES as usize) as u32;
         match &self.work {
             Work::Compare(ranges) => Query::Compare(ranges.clone()),
-            Work::Read { range, skip, .. } => Query::Read { range: *range, skip: *skip, max_bytes },
+            Work::Read { range, skip, end, .. } => {
+                Query::Read { range: *range, skip: *skip, end: *end, max_bytes }
+            }
             Work::List(Listing { class, epoch, skip, .. }) => {
                 Query::List { class: *class, epoch: *epoch, skip: *skip }
             }

@@ -78,6 +78,7 @@ impl Cluster {
                 let query = Query::Read {
                     range: Range { first, ..build_full_range(class) },
                     skip,
+                    end: None,
                     max_bytes,
                 };
                 let outcome = self.run_query(index, topic, holder, query);

@@ -68,8 +68,8 @@ fn build_requests(events: &[Envelope]) -> Vec<DeviceFrame> {
     let fingerprint = Digest::from(events[0].id()).to_fingerprint();
     let queries = [
         Query::Compare(ranges.map(|range| (range, fingerprint)).into()),
-        Query::Read { range: ranges[0], skip: 0, max_bytes: u32::MAX },
-        Query::Read { range: ranges[1], skip: 0, max_bytes: u32::MAX },
+        Query::Read { range: ranges[0], skip: 0, end: None, max_bytes: u32::MAX },
+        Query::Read { range: ranges[1], skip: 0, end: None, max_bytes: u32::MAX },
         Query::List { class: Class::Message, epoch: 1, skip: 0 },
         Query::Fetch {
             ids: events.iter().map(|event| event.id().to_short()).collect(),

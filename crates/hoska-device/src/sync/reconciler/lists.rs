@@ -1,0 +1,95 @@
+//! Finds the difference within one epoch from the holder's IDs.
+//!
+//! Under live traffic the two sides differ in their newest events, so those are listed first. The
+//! fingerprint of the skipped ones shows whether that was enough.
+
+use hoska_wire::query::{MAX_LISTED_IDS, Range};
+use hoska_wire::{Class, Digest, Epoch, Fingerprint, ShortId};
+
+use super::Reconciler;
+use super::task::{Fetch, Listing, Task, Work};
+use crate::Error;
+use crate::replica::Replica;
+
+/// Covers the live events that follow a gap, and those that holders store in different orders.
+const MIN_TAIL_COUNT: u64 = 32;
+/// Each attempt costs a round trip, so the second covers an ordinary epoch.
+const TAIL_GROWTH: u64 = 16;
+
+impl Reconciler {
+    /// Lists the single epoch of `range`, of which the device has `our_count` events.
+    pub(super) fn start_list(
+        &mut self,
+        replica: &mut impl Replica,
+        parent: &Task,
+        range: Range,
+        our_count: u64,
+        their_count: u64,
+    ) -> Result<(), Error> {
+        let tail_count = our_count.abs_diff(their_count).saturating_add(MIN_TAIL_COUNT);
+        self.list_tail(replica, parent, (range.class, range.first), their_count, tail_count)
+    }
+
+    fn list_tail(
+        &mut self,
+        replica: &mut impl Replica,
+        parent: &Task,
+        (class, epoch): (Class, Epoch),
+        expected_count: u64,
+        tail_count: u64,
+    ) -> Result<(), Error> {
+        let ids = replica.list_ids(parent.topic, class, epoch)?;
+        let unlisted = ids.into_iter().map(|id| (id.to_short(), id)).collect();
+        // Skipping less than half is not worth the risk of a second attempt.
+        let skip = if tail_count < expected_count / 2 { expected_count - tail_count } else { 0 };
+        let listing = Listing { class, epoch, skip, is_guess: skip > 0, expected_count, unlisted };
+        self.enqueue_task(parent.derive(Work::List(listing)));
+        Ok(())
+    }
+
+    pub(super) fn follow_list(
+        &mut self,
+        replica: &mut impl Replica,
+        parent: &Task,
+        listing: &mut Listing,
+        skipped: Fingerprint,
+        mut ids: Vec<ShortId>,
+    ) -> Result<(), Error> {
+        let Listing { class, epoch, expected_count, .. } = *listing;
+        let skip = listing.skip.saturating_add(ids.len() as u64);
+        let has_more = ids.len() == MAX_LISTED_IDS && skip <= expected_count;
+        ids.retain(|id| listing.unlisted.remove(id).is_none());
+        if std::mem::take(&mut listing.is_guess) && !remove_skipped(replica, listing, skipped)? {
+            let tail_count = (expected_count - listing.skip).saturating_mul(TAIL_GROWTH);
+            return self.list_tail(replica, parent, (class, epoch), expected_count, tail_count);
+        }
+        if self.is_downloaded(parent.topic, class, epoch) {
+            let ids = replica.filter_unknown(ids)?;
+            if !ids.is_empty() {
+                self.enqueue_task(parent.derive(Work::Fetch(Fetch { ids, ..Fetch::default() })));
+            }
+        }
+        let unlisted = std::mem::take(&mut listing.unlisted);
+        if has_more {
+            self.enqueue_task(parent.derive(Work::List(Listing { skip, unlisted, ..*listing })));
+        } else if !unlisted.is_empty() {
+            self.record_surplus(parent.topic, class, epoch, Some(unlisted.into_values().collect()));
+        }
+        Ok(())
+    }
+}
+
+/// Removes the oldest of the unlisted events if their fingerprint is `skipped`, and otherwise returns
+/// false. The newer ones have usually not reached the holder yet.
+fn remove_skipped(
+    replica: &mut impl Replica,
+    listing: &mut Listing,
+    skipped: Fingerprint,
+) -> Result<bool, Error> {
+    let mut ids = Vec::from_iter(std::mem::take(&mut listing.unlisted).into_values());
+    if ids.len() as u64 > skipped.count {
+        ids = replica.sort_by_arrival(ids)?;
+        listing.unlisted.extend(ids.drain(skipped.count as usize..).map(|id| (id.to_short(), id)));
+    }
+    Ok(ids.into_iter().sum::<Digest>().to_fingerprint() == skipped)
+}
