@@ -62,3 +62,16 @@ A member whose edge forwards a request equal to its own now restarts its timer. 
 
 The last row includes a minimum of 4 KiB for repair batches, so that a slow member's are not taken for live messages. It was
 not measured separately. Messages above 512 bytes and the last few of an epoch can still be delivered again.
+
+## Denser scenarios
+
+Ordinary seeds fail about once in 20,000 runs, which is too rare to work with. A script that wrote three bursts of relay faults
+for one group, each followed by ten seconds, gave 11 failures in 16,000 runs of successive builds. Those that were stuck uploads,
+and one more found by reading the code, were all unbounded:
+
+| Cause | Rule |
+|---|---|
+| A batch with one receipt waited for another to be saved, although its relay had lost it or was gone. | A waiting batch is sent when a comparison finds it missing, or when a relay that has not acknowledged it acknowledges another. |
+| A stand-in had an event, and the reachable homes were too full to copy it. | While homes are incomplete, audits also ask the first two stand-ins. |
+| The edge forwarded a home's `Full` instead of a stand-in's `MissingDependencies`. | It waits for the other holders, and prefers any other refusal. |
+| An empty home could not store a reply, because no member had the wraps of an ancestor's key. | It delivers such events, as stand-ins do. |
