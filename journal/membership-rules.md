@@ -65,6 +65,23 @@ that took a contact was a grant, which needs an admin. A run through the command
 conversation could never return. That call now rotates with the log if the caller cannot grant.
 Test: the simulator's `recovered_admin_returns_with_the_help_of_a_member_that_cannot_grant`.
 
+## Holes found in review
+
+Each was confirmed by a failing test.
+
+**A removed admin could admit an accomplice.** She grants from her phone and makes that grant void: she revokes the phone with a
+head that she withholds, or voids its link. Nobody can remove the accomplice, who is no member. After her own removal she releases
+the head or links the phone again, and the grant, which is in the removal's past, becomes live. The device's cutoff is now also
+judged in that past. The cost is that an honest grant whose head has not reached the remover stays void.
+Tests: `removed_admin_cannot_revive_a_grant_…`. A stolen device can still withhold a head, because a revocation has no past in the
+group. Listing every grant instead of the heads would close that, but the log would grow with an admin's activity.
+
+**A revoked device could revoke its replacement.** It needed only the replacement's public keys, which it linked and revoked in a
+fork. A revocation of a device that the recovery key linked must now follow that link. Doing the same for all devices would let a
+device with two honest links survive its revocation. A signature of the linked device in each link would not help a device that
+has issued a link request, unless that request named the linker.
+Test: `revoked_device_cannot_revoke_a_recovered_one_by_linking_its_keys`.
+
 ## A fix that we rejected
 
 A device that starts from the recovery key alone has a link without parents. A thief who sees that link can merge it into

@@ -35,7 +35,7 @@ pub use group::{Authored, Group, KeySelection, KeyUsage, MAX_MESSAGES_PER_KEY, c
 pub use identity::{
     AgreementKey, Author, Contact, DeviceId, DeviceKeys, DeviceSecrets, GroupCutoff, LastSeen,
     LinkRequest, LinkToken, LinkedDevice, LocalDevice, LogError, LogSigner, MAX_LIVE_DEVICES,
-    MAX_LOG_ENTRIES, MAX_LOG_SIZE, ParseTextError, RecoveryKey, UserId, UserLog,
+    MAX_LOG_ENTRIES, MAX_LOG_SIZE, ParseTextError, RecoveryKey, RevocationTarget, UserId, UserLog,
 };
 pub use membership::{Cutoff, KeyView, Member, RosterEntry, View};
 pub use message::{

@@ -22,6 +22,15 @@ fn get_log(peer: &mut Peer) -> UserLog {
     peer.get_contact().parse::<Contact>().unwrap().log
 }
 
+fn append_entries(peer: &mut Peer, entry_count: usize) {
+    let mut rng = StdRng::seed_from_u64(0);
+    for _ in 0..entry_count / 2 {
+        let request = DeviceSecrets::generate(&mut rng).to_link_request().to_string();
+        let device_id = peer.link_device(&request).unwrap();
+        peer.revoke_device(device_id).unwrap();
+    }
+}
+
 #[test]
 fn imported_revocation_of_a_stranger_updates_its_contact() {
     let (mut admin, mut laptop, mut phone, group) = revoke_phone();
@@ -62,12 +71,7 @@ fn drafts_and_invitations_wait_for_the_lookup_across_a_restart() {
 #[test]
 fn device_that_fills_the_log_to_displace_its_revocation_is_not_admitted() {
     let (mut admin, mut laptop, mut phone, group) = revoke_phone();
-    let mut rng = StdRng::seed_from_u64(0);
-    for _ in 1..MAX_LOG_ENTRIES / 2 {
-        let request = DeviceSecrets::generate(&mut rng).to_link_request().to_string();
-        let device_id = phone.link_device(&request).unwrap();
-        phone.revoke_device(device_id).unwrap();
-    }
+    append_entries(&mut phone, MAX_LOG_ENTRIES - 2);
     admin.record_revocations(&[get_log(&mut phone), get_log(&mut laptop)]).unwrap();
     let result = admin.create_group(&group);
     assert!(matches!(result, Err(Error::NotPermitted(cause)) if cause.contains("is revoked")));
@@ -77,6 +81,18 @@ fn device_that_fills_the_log_to_displace_its_revocation_is_not_admitted() {
     admin.send_text(group, "current contact");
     laptop.pull(&mut admin);
     assert_eq!(laptop.get_texts(group), ["current contact"]);
+}
+
+#[test]
+fn device_whose_link_a_displaced_revocation_voids_is_not_admitted() {
+    let (mut admin, mut laptop, mut phone, group) = revoke_phone();
+    let mut accomplice = phone.link_sibling("accomplice");
+    accomplice.pull(&mut phone);
+    accomplice.revoke_device(phone.get_device_id()).unwrap();
+    append_entries(&mut accomplice, MAX_LOG_ENTRIES - 4);
+    admin.record_revocations(&[get_log(&mut accomplice), get_log(&mut laptop)]).unwrap();
+    let result = admin.create_group(&group);
+    assert!(matches!(result, Err(Error::NotPermitted(cause)) if cause.contains("is revoked")));
 }
 
 #[test]

@@ -35,6 +35,18 @@ struct EvaluatedLog {
     entries: Vec<(EntryId, Entry)>,
     /// Sorted by ID.
     devices: Vec<LinkedDevice>,
+    /// The indices in `entries` of the revocations that count.
+    revocations: Vec<usize>,
+}
+
+/// A device as one log links it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct RevocationTarget {
+    /// The device.
+    pub device: DeviceId,
+    /// Whether the recovery key links it. A revocation from a log without that link does not count
+    /// in a log with it.
+    pub has_recovery_link: bool,
 }
 
 /// The key that signs a new entry.
@@ -86,6 +98,7 @@ impl UserLog {
             user_id: recovery_key.user_id(),
             entries: Vec::new(),
             devices: Vec::new(),
+            revocations: Vec::new(),
         }));
         log.append_entry(LogSigner::Recovery(recovery_key), Action::Link(device))
             .expect("the recovery key may link any device to an empty log");
@@ -111,10 +124,32 @@ impl UserLog {
 
     /// Iterates over the target of each revocation.
     pub fn iter_revoked_devices(&self) -> impl Iterator<Item = DeviceId> {
-        self.0.entries.iter().filter_map(|(_, entry)| match entry.statement.action {
-            Action::Revoke { device, .. } => Some(device),
-            Action::Link(_) => None,
-        })
+        self.iter_all_revocations().map(|(device, _)| device)
+    }
+
+    /// Returns what a revocation of `device` in this log applies to.
+    pub fn to_revocation_target(&self, device: DeviceId) -> RevocationTarget {
+        let has_recovery_link = self.0.entries.iter().any(|(_, Entry { statement, .. })| {
+            statement.signer.is_none()
+                && matches!(statement.action, Action::Link(keys) if keys.derive_id() == device)
+        });
+        RevocationTarget { device, has_recovery_link }
+    }
+
+    /// Returns one of `targets` that this log does not revoke, although its union with `other`
+    /// links it. Only the missing revocation could tell which of that device's links are void.
+    pub fn find_missing_revocation(
+        &self,
+        other: &Self,
+        targets: &[RevocationTarget],
+    ) -> Option<DeviceId> {
+        let union = self.to_union(other);
+        let is_missing = |&&RevocationTarget { device, has_recovery_link }: &&RevocationTarget| {
+            union.find_device(device).is_some()
+                && (has_recovery_link || !union.to_revocation_target(device).has_recovery_link)
+                && self.iter_revocations(device).next().is_none()
+        };
+        targets.iter().find(is_missing).map(|target| target.device)
     }
 
     /// Returns a device whose link is not void.
@@ -206,10 +241,8 @@ impl UserLog {
         &self,
         target: DeviceId,
     ) -> impl Iterator<Item = &[GroupCutoff]> {
-        self.0.entries.iter().filter_map(move |(_, entry)| match &entry.statement.action {
-            Action::Revoke { device, cutoffs } if *device == target => Some(&cutoffs[..]),
-            _ => None,
-        })
+        let revocations = self.iter_all_revocations();
+        revocations.filter_map(move |(device, cutoffs)| (device == target).then_some(cutoffs))
     }
 
     /// Returns the log with the entries of both logs, which must be of the same user.
@@ -225,8 +258,16 @@ impl UserLog {
         }
         let entries: Vec<_> = self.0.entries.iter().chain(added).cloned().collect();
         let graph = EntryGraph::new(&entries).expect("both logs are in causal order");
-        let devices = graph.list_devices();
-        Self(Arc::new(EvaluatedLog { entries, devices, ..*self.0 }))
+        let (devices, revocations) = (graph.list_devices(), graph.list_revocations());
+        Self(Arc::new(EvaluatedLog { entries, devices, revocations, ..*self.0 }))
+    }
+
+    fn iter_all_revocations(&self) -> impl Iterator<Item = (DeviceId, &[GroupCutoff])> {
+        let actions = self.0.revocations.iter().map(|&it| &self.0.entries[it].1.statement.action);
+        actions.filter_map(|action| match action {
+            Action::Revoke { device, cutoffs } => Some((*device, &cutoffs[..])),
+            Action::Link(_) => None,
+        })
     }
 
     fn collect_ids(&self) -> BTreeSet<EntryId> {
@@ -259,8 +300,9 @@ impl UserLog {
         entries.shrink_to_fit();
         let graph = EntryGraph::new(&entries)?;
         graph.validate()?;
-        let devices = graph.list_devices();
-        let log = Self(Arc::new(EvaluatedLog { recovery_key, user_id, entries, devices }));
+        let (devices, revocations) = (graph.list_devices(), graph.list_revocations());
+        let log =
+            Self(Arc::new(EvaluatedLog { recovery_key, user_id, entries, devices, revocations }));
         log.check_limits()?;
         Ok(log)
     }

@@ -135,21 +135,43 @@ impl<'a> EntryGraph<'a> {
         self.evaluate(0..self.0.len()).into_values().collect()
     }
 
-    fn evaluate(&self, indices: impl Iterator<Item = usize>) -> BTreeMap<DeviceId, LinkedDevice> {
-        let mut links = Vec::new();
-        let mut revocations = BTreeMap::<DeviceId, Vec<&IndexSet>>::new();
-        for index in indices {
-            let node = &self.0[index];
-            match node.statement.action {
-                Action::Link(keys) => links.push((index, node, keys)),
-                Action::Revoke { .. } => {
-                    revocations.entry(node.subject).or_default().push(&node.past)
+    /// Returns the indices of the revocations that count.
+    pub(super) fn list_revocations(&self) -> Vec<usize> {
+        self.select_revocations(&Vec::from_iter(0..self.0.len()))
+    }
+
+    /// Anyone who knows a device's keys can link them in a fork, so a device that the recovery key
+    /// has linked is revoked only by a revocation that follows that link.
+    fn select_revocations(&self, indices: &[usize]) -> Vec<usize> {
+        let (mut revocations, mut recovery_links) = (Vec::new(), BTreeMap::<_, Vec<_>>::new());
+        for &index in indices {
+            let EntryNode { statement, subject, .. } = self.0[index];
+            match statement.action {
+                Action::Revoke { .. } => revocations.push(index),
+                Action::Link(_) if statement.signer.is_none() => {
+                    recovery_links.entry(subject).or_default().push(index);
                 }
+                Action::Link(_) => {}
             }
+        }
+        revocations.retain(|&index| {
+            let EntryNode { subject, past, .. } = &self.0[index];
+            recovery_links.get(subject).is_none_or(|it| it.iter().any(|&link| past.contains(link)))
+        });
+        revocations
+    }
+
+    fn evaluate(&self, indices: impl Iterator<Item = usize>) -> BTreeMap<DeviceId, LinkedDevice> {
+        let indices = Vec::from_iter(indices);
+        let mut revocations = BTreeMap::<DeviceId, Vec<&IndexSet>>::new();
+        for index in self.select_revocations(&indices) {
+            revocations.entry(self.0[index].subject).or_default().push(&self.0[index].past);
         }
         let mut valid_links = BTreeMap::<DeviceId, Vec<usize>>::new();
         let mut devices = BTreeMap::new();
-        for (index, node, keys) in links {
+        for index in indices {
+            let node = &self.0[index];
+            let Action::Link(keys) = node.statement.action else { continue };
             let is_valid = node.statement.signer.is_none_or(|signer| {
                 let mut signer_links = valid_links.get(&signer).into_iter().flatten();
                 let mut revocation_pasts = revocations.get(&signer).into_iter().flatten();

@@ -7,7 +7,9 @@ mod recovery;
 mod text;
 
 pub use device::{AgreementKey, DeviceId, DeviceKeys, DeviceSecrets, LinkToken};
-pub use log::{LogError, LogSigner, MAX_LIVE_DEVICES, MAX_LOG_ENTRIES, MAX_LOG_SIZE, UserLog};
+pub use log::{
+    LogError, LogSigner, MAX_LIVE_DEVICES, MAX_LOG_ENTRIES, MAX_LOG_SIZE, RevocationTarget, UserLog,
+};
 pub use log_entry::{GroupCutoff, LastSeen, LinkedDevice};
 pub use recovery::{RecoveryKey, UserId};
 use serde::{Deserialize, Serialize};

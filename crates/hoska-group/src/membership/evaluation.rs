@@ -14,11 +14,20 @@ pub(crate) struct Evaluation<'a> {
     extra_logs: &'a [UserLog],
     merged_logs: BTreeMap<UserId, Option<UserLog>>,
     void_flags: BTreeMap<ChangeIndex, bool>,
+    /// The evaluation of each removal's own past.
+    removal_evaluations: BTreeMap<ChangeIndex, Self>,
 }
 
 impl<'a> Evaluation<'a> {
     pub(crate) fn new(ledger: &'a Ledger, past: &'a IndexSet, extra_logs: &'a [UserLog]) -> Self {
-        Self { ledger, past, extra_logs, merged_logs: BTreeMap::new(), void_flags: BTreeMap::new() }
+        Self {
+            ledger,
+            past,
+            extra_logs,
+            merged_logs: BTreeMap::new(),
+            void_flags: BTreeMap::new(),
+            removal_evaluations: BTreeMap::new(),
+        }
     }
 
     /// Returns the union of the logs of `user`.
@@ -90,12 +99,22 @@ impl<'a> Evaluation<'a> {
         is_void
     }
 
+    /// A late head or a second link can make a grant live again. Judging the grant in the past of
+    /// each removal too keeps a removed admin from admitting an accomplice that way.
     fn is_after_cutoff(&mut self, grant: ChangeIndex, authority: ChangeIndex) -> bool {
+        let ledger = self.ledger;
+        let mut removals = self.iter_ending_removals(ledger.changes[grant].author.user, authority);
+        let is_cut_off = |removal: ChangeIndex| {
+            let evaluate = || Self::new(ledger, &ledger.changes[removal].past, &[]);
+            !ledger.precedes(grant, removal)
+                || (self.removal_evaluations.entry(removal).or_insert_with(evaluate))
+                    .is_after_device_cutoff(grant)
+        };
+        removals.any(is_cut_off) || self.is_after_device_cutoff(grant)
+    }
+
+    fn is_after_device_cutoff(&mut self, grant: ChangeIndex) -> bool {
         let author = self.ledger.changes[grant].author;
-        let mut removals = self.iter_ending_removals(author.user, authority);
-        if removals.any(|removal| !self.ledger.precedes(grant, removal)) {
-            return true;
-        }
         self.merge_logs(author.user).is_none_or(|log| {
             log.find_device(author.device).is_none()
                 || log

@@ -99,21 +99,23 @@ impl Reference {
         else {
             return false;
         };
-        let log = self.merge_logs(past, author.user);
-        let is_covered = |cutoffs: &[GroupCutoff]| {
-            let mut heads = cutoffs
-                .iter()
-                .filter(|cutoff| cutoff.group == self.group)
-                .flat_map(|cutoff| &cutoff.heads);
-            heads.any(|head| past.contains(head) && self.pasts[head].contains(&grant))
+        let is_device_cut_off = |past: &Past| {
+            let log = self.merge_logs(past, author.user);
+            let is_covered = |cutoffs: &[GroupCutoff]| {
+                let mut heads = cutoffs
+                    .iter()
+                    .filter(|cutoff| cutoff.group == self.group)
+                    .flat_map(|cutoff| &cutoff.heads);
+                heads.any(|head| past.contains(head) && self.pasts[head].contains(&grant))
+            };
+            log.find_device(author.device).is_none()
+                || !log.iter_revocations(author.device).all(is_covered)
         };
         let is_cut_off = |removal: &EventId| {
-            !self.pasts[removal].contains(&grant)
-                && self.ends_grant(*removal, author.user, *authority)
+            self.ends_grant(*removal, author.user, *authority)
+                && (!self.pasts[removal].contains(&grant)
+                    || is_device_cut_off(&self.pasts[removal]))
         };
-        log.find_device(author.device).is_none()
-            || !log.iter_revocations(author.device).all(is_covered)
-            || past.iter().any(is_cut_off)
-            || self.is_void(past, *authority)
+        is_device_cut_off(past) || past.iter().any(is_cut_off) || self.is_void(past, *authority)
     }
 }

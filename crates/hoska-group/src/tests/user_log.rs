@@ -49,6 +49,23 @@ fn recovery_key_ends_a_mutual_revocation() {
 }
 
 #[test]
+fn revoked_device_cannot_revoke_a_recovered_one_by_linking_its_keys() {
+    let mut laptop = Device::new("alice");
+    let mut phone = laptop.link_sibling();
+    revoke(&mut laptop, &phone).unwrap();
+    let replacement = Device::new("replacement");
+    let (id, keys) = (replacement.secrets.id(), replacement.secrets.public_keys());
+    laptop.log.link_device(LogSigner::Recovery(&laptop.recovery_key), keys).unwrap();
+
+    phone.log.link_device(LogSigner::Device(&phone.secrets), keys).unwrap();
+    revoke(&mut phone, &replacement).unwrap();
+    for union in [laptop.log.to_union(&phone.log), phone.log.to_union(&laptop.log)] {
+        assert!(union.is_live(id));
+        assert_eq!(union.iter_revocations(id).count(), 0);
+    }
+}
+
+#[test]
 fn invalid_entries_are_refused_and_change_nothing() {
     let [mut laptop, stranger] = ["alice", "mallory"].map(Device::new);
     let phone = laptop.link_sibling();

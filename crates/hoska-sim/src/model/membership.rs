@@ -124,19 +124,26 @@ impl History {
         events.iter().any(|&removal| self.ends_grant(user, removal, grant))
     }
 
-    /// A grant is void if its author's own grant or device was cut off without it in the past.
+    /// A grant is void if its author's own grant or device was cut off without it in the past. If
+    /// its device was cut off when its author was removed, no later event changes that.
     pub fn is_void(&self, grant: Id, events: &EventSet, logs: &BTreeMap<Id, Log>) -> bool {
         let control = self.get_control(grant);
         let Some(authority) = control.get_authority() else { return false };
         let Author { user, device } = control.author;
-        let follows_grant = |id: &Id| events.contains(id) && self.precedes(grant, *id);
-        let is_removed_without_it =
-            |removal: &Id| self.ends_grant(user, *removal, authority) && !follows_grant(removal);
-        let is_revoked_without_it = logs[&user].iter_revocations(device).any(|(_, cutoffs)| {
-            !cutoffs.iter().flat_map(|cutoff| &cutoff.heads).any(follows_grant)
-        });
-        is_revoked_without_it
-            || !logs[&user].is_linked(device)
+        let is_device_cut_off = |events: &EventSet, log: &Log| {
+            let follows_grant = |id: &Id| events.contains(id) && self.precedes(grant, *id);
+            !log.is_linked(device)
+                || log.iter_revocations(device).any(|(_, cutoffs)| {
+                    !cutoffs.iter().flat_map(|cutoff| &cutoff.heads).any(follows_grant)
+                })
+        };
+        let is_removed_without_it = |removal: &Id| {
+            let past = &self.get_control(*removal).past;
+            self.ends_grant(user, *removal, authority)
+                && (!past.contains(&grant)
+                    || is_device_cut_off(past, &self.merge_logs(past)[&user]))
+        };
+        is_device_cut_off(events, &logs[&user])
             || events.iter().any(is_removed_without_it)
             || self.is_void(authority, events, logs)
     }

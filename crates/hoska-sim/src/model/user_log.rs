@@ -90,15 +90,23 @@ impl Log {
 
     pub fn iter_revoked_devices(&self) -> impl Iterator<Item = Id> {
         self.entries.values().filter_map(|entry| match entry.action {
-            Action::Revoke { device, .. } => Some(device),
+            Action::Revoke { device, .. } => self.is_revoked(device).then_some(device),
             Action::Link { .. } => None,
         })
     }
 
-    /// Iterates over the entries that revoke `target`, each with its cutoffs.
+    /// Iterates over the entries that revoke `target`, each with its cutoffs. If the recovery key
+    /// has linked `target`, only those that follow such a link do.
     pub fn iter_revocations(&self, target: Id) -> impl Iterator<Item = (Id, &[Cutoff])> {
+        let is_effective = move |revocation| {
+            let links = self.iter_links(target).filter(|link| self.entries[link].signer.is_none());
+            let mut links = links.peekable();
+            links.peek().is_none() || links.any(|link| self.precedes(link, revocation))
+        };
         self.entries.iter().filter_map(move |(id, entry)| match &entry.action {
-            Action::Revoke { device, cutoffs } if *device == target => Some((*id, &cutoffs[..])),
+            Action::Revoke { device, cutoffs } if *device == target && is_effective(*id) => {
+                Some((*id, &cutoffs[..]))
+            }
             _ => None,
         })
     }

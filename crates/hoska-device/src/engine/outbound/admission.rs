@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use hoska_group::{Authored, Contact, MAX_MEMBERS, RevocationInbox, RosterEntry};
+use hoska_group::{Authored, Contact, MAX_MEMBERS, RevocationInbox};
 use hoska_wire::Class;
 
 use crate::Error;
@@ -66,10 +66,7 @@ impl Transaction<'_> {
                     self.record_revocations(&log)?;
                 }
             }
-            if let Some(known) = self.find_revoking_log(inbox.user_id())? {
-                // If the result is too large, `submit_admission` refuses a revoked device.
-                let _ = contact.log.merge(&known);
-            }
+            self.merge_revocations(&mut contact.log)?;
             contacts.push(contact);
         }
         Ok(contacts)
@@ -88,14 +85,6 @@ impl Transaction<'_> {
         roster.retain(|entry| {
             admission.contacts.iter().any(|(_, inbox)| inbox.user_id() == entry.author.user)
         });
-        for &RosterEntry { author, .. } in &roster {
-            if self.is_revoked(author)? {
-                return Err(Error::NotPermitted(format!(
-                    "device {} of user {} is revoked, and the user's log has no room for that",
-                    author.device, author.user
-                )));
-            }
-        }
         for (_, inbox) in &admission.contacts {
             self.track_grant(topic, inbox, admission.lookups.get(&inbox.user_id()).copied())?;
         }

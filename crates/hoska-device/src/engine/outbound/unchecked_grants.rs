@@ -91,8 +91,8 @@ impl Transaction<'_> {
             |row| Ok((EventId(row.get(0)?), DeviceId(row.get(1)?))),
         )?;
         for (id, device) in invitations {
-            if log.as_ref().is_some_and(|log| log.is_live(device))
-                && !self.is_revoked(Author { user, device })?
+            if let Some(log) = log.as_ref().filter(|log| log.is_live(device))
+                && !self.is_revoked(log, device)?
                 && let Some(invitation) = self.find_envelope(id)?
             {
                 self.queue_own_upload(&invitation, None)?;

@@ -1,6 +1,6 @@
 //! The revocations that this device knows, from any group or lookup. They bind it in every group.
 
-use hoska_group::{Author, UserId, UserLog};
+use hoska_group::{DeviceId, RevocationTarget, UserId, UserLog};
 use hoska_wire::codec;
 
 use super::query_decoded;
@@ -14,24 +14,51 @@ impl Transaction<'_> {
         query_decoded(&self.gate, query, [user.0])
     }
 
-    /// Unlike [`Self::find_revoking_log`], this covers logs that were too large to merge.
-    pub fn is_revoked(&self, author: Author) -> Result<bool, Error> {
-        let query = "SELECT 1 FROM revoked_devices WHERE user = ? AND device = ?";
-        Ok(self.gate.has_row(query, (author.user.0, author.device.0))?)
+    /// Returns whether any log revokes `device` of `log`, even one that was too large to merge.
+    pub fn is_revoked(&self, log: &UserLog, device: DeviceId) -> Result<bool, Error> {
+        let query = "SELECT 1 FROM revoked_devices WHERE user = ? AND device = ? AND has_recovery_link >= ?";
+        let has_recovery_link = log.to_revocation_target(device).has_recovery_link;
+        Ok(self.gate.has_row(query, (log.user_id().0, device.0, has_recovery_link))?)
+    }
+
+    /// Adds the known revocations to `log`. It fails if `log` needs one for which a stolen device
+    /// has left no room.
+    pub fn merge_revocations(&self, log: &mut UserLog) -> Result<(), Error> {
+        let (user, original) = (log.user_id(), log.clone());
+        let Some(known) = self.find_revoking_log(user)? else { return Ok(()) };
+        let targets = self.gate.query_all(
+            "SELECT device, has_recovery_link FROM revoked_devices
+             WHERE user = ? AND (is_displaced OR ?)",
+            (user.0, log.merge(&known).is_err()),
+            |row| {
+                Ok(RevocationTarget {
+                    device: DeviceId(row.get(0)?),
+                    has_recovery_link: row.get(1)?,
+                })
+            },
+        )?;
+        original.find_missing_revocation(&known, &targets).map_or(Ok(()), |device| {
+            Err(Error::NotPermitted(format!(
+                "device {device} of user {user} is revoked, and the user's log has no room for \
+                 that; use a contact that has the revocation"
+            )))
+        })
     }
 
     /// Stores the revocations of `log`, whose signatures must be verified.
     pub fn record_revocations(&mut self, log: &UserLog) -> Result<(), Error> {
         let user = log.user_id();
-        for device in log.iter_revoked_devices() {
-            let insert = "INSERT OR IGNORE INTO revoked_devices VALUES (?, ?)";
-            self.gate.execute(insert, (user.0, device.0))?;
-        }
         let (has_changed, merged) = match self.find_revoking_log(user)? {
-            None => (log.iter_revoked_devices().next().is_some(), log.clone()),
-            Some(mut known) => (known.merge(log) == Ok(true), known),
+            None => (Ok(log.iter_revoked_devices().next().is_some()), log.clone()),
+            Some(mut known) => (known.merge(log), known),
         };
-        if has_changed {
+        for device in log.iter_revoked_devices() {
+            let has_recovery_link = log.to_revocation_target(device).has_recovery_link;
+            let insert = "INSERT OR IGNORE INTO revoked_devices VALUES (?, ?, ?, ?)";
+            self.gate
+                .execute(insert, (user.0, device.0, has_recovery_link, has_changed.is_err()))?;
+        }
+        if has_changed == Ok(true) {
             let replace = "REPLACE INTO revoking_users VALUES (?, ?)";
             self.gate.execute(replace, (user.0, codec::encode(&merged)))?;
             self.memory.groups_with_current_logs.clear();

@@ -77,9 +77,11 @@ CREATE TABLE revoking_users (
 
 -- Unlike a log, this has no size limit that a stolen device could exhaust.
 CREATE TABLE revoked_devices (
-    user   BLOB NOT NULL,
-    device BLOB NOT NULL,
-    PRIMARY KEY (user, device)
+    user              BLOB NOT NULL,
+    device            BLOB NOT NULL,
+    has_recovery_link INTEGER NOT NULL,  -- in the log that has the revocation
+    is_displaced      INTEGER NOT NULL,  -- that log did not fit into revoking_users
+    PRIMARY KEY (user, device, has_recovery_link, is_displaced)
 ) STRICT, WITHOUT ROWID;
 
 -- This device's grants that no complete lookup of the user's revocations has preceded or followed.
