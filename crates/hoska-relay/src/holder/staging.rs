@@ -6,6 +6,7 @@
 //! it, or an edge could strip the wraps and have unreadable events reported as saved.
 
 use hoska_wire::frame::Refusal;
+use hoska_wire::placement::get_partition;
 use hoska_wire::{Class, Envelope, EventId, Seal};
 
 use super::Holder;
@@ -40,6 +41,10 @@ impl Holder {
         self.record_replacement(topic, id);
         if !envelope.is_complete() {
             self.repairs.record_missing_wraps(topic, id);
+        } else if matches!(envelope.header().seal, Seal::Root { .. })
+            && !self.topology.is_home(&self.context.id, get_partition(&topic))
+        {
+            // A create event is long, and nearly every subscriber has it. The others fetch it.
         } else if is_live && envelope.header().class != Class::Bulk {
             self.staged_pushes.push(envelope.clone());
         }

@@ -33,6 +33,9 @@ use crate::topology::Topology;
 
 /// Announcements are collected for this many ticks, and each connection is written twice as rarely.
 const ANNOUNCE_TICKS: u64 = 20;
+/// This much waiting for the uplink does not count as lag. Where packets are the bottleneck, it is
+/// what makes deliveries share one, and refusals would only add the packets of their retries.
+const TOLERATED_LIVE_DELAY: Duration = Duration::from_secs(1);
 const QUOTA_EXPIRY_TICKS: u64 = 200;
 const TOO_MANY_CONNECTIONS: Refusal = Refusal::Overloaded { retry_after_ms: 5000 };
 
@@ -154,7 +157,7 @@ impl Endpoint for Shard {
             }
             ShardInput::Probe => {
                 let write_lag = now.saturating_sub(self.scheduler.get_deadline())
-                    + self.live_delay.unwrap_or_default();
+                    + self.live_delay.unwrap_or_default().saturating_sub(TOLERATED_LIVE_DELAY);
                 self.send_to_router(RouterInput::ShardProbed { shard: self.index, write_lag });
             }
         }

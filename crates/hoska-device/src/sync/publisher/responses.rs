@@ -100,6 +100,7 @@ impl Publisher {
                 // Every route leads to the same homes, so the lane waits. Only a persistent refusal
                 // is worth another route, because the edge may be inventing it.
                 let delay = draw_retry_delay(*retry_after_ms, &mut self.rng);
+                let is_repeated = !batch.overload_delay.is_zero();
                 batch.overload_delay += delay;
                 if batch.overload_delay >= MAX_OVERLOAD_DELAY {
                     batch.overload_delay = Duration::ZERO;
@@ -118,6 +119,9 @@ impl Publisher {
                 self.window.record_overload(departure);
                 self.paused_until[key.lane as usize] = Some(now + delay);
                 self.table.set_state(key, BatchState::Ready);
+                if !is_full && links.list_reachable_homes(connection, topic).is_empty() {
+                    self.reroute_or_drop_copy(key, Some(connection) == links.edge(), is_repeated);
+                }
             }
             Refusal::MissingDependencies(ids) => {
                 let ids = ids.clone();
@@ -137,6 +141,16 @@ impl Publisher {
                     links.edge().filter(|edge| *edge == connection).or(batch.failed_edge);
                 self.retry_on_next_route(key, Some(refusal), now);
             }
+        }
+    }
+
+    /// Many members upload the same history to a stand-in, so a copy is refused at most once on each
+    /// connection. The next history request or missing dependency shows whether it is still needed.
+    fn reroute_or_drop_copy(&mut self, key: BatchKey, was_at_edge: bool, is_repeated: bool) {
+        match self.table.get_mut(key).filter(|batch| batch.positions.is_empty()) {
+            Some(_) if is_repeated => drop(self.table.remove(key)),
+            Some(batch) => batch.attempt = u32::from(was_at_edge),
+            None => {}
         }
     }
 

@@ -200,6 +200,10 @@ impl Reconciler {
         self.find_round(topic, class)?.last_holder
     }
 
+    pub fn is_inconclusive_repetition(&self, topic: Topic, class: Class) -> bool {
+        self.find_round(topic, class).is_some_and(|round| round.is_inconclusive_repetition())
+    }
+
     pub fn count_failures(&self, topic: Topic, class: Class) -> u32 {
         let round = self.find_round(topic, class);
         round.filter(|round| round.findings.has_failed).map_or(0, |round| round.failure_count)

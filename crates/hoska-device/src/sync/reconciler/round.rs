@@ -154,6 +154,11 @@ impl Round {
         }
     }
 
+    /// Returns whether the last round has repeated an earlier one, and was no more conclusive.
+    pub fn is_inconclusive_repetition(&self) -> bool {
+        self.retry_count > 1 && !self.findings.has_failed
+    }
+
     fn is_holder_avoided(&self) -> bool {
         self.last_holder.is_some_and(|holder| self.holders.avoided.contains(&holder))
     }
