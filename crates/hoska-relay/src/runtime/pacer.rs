@@ -22,6 +22,9 @@ const CHUNKS_PER_ROUND: usize = 128;
 /// Writes that fit the room exactly would stay as short as the ones that have just left the window,
 /// and waste an uplink that is limited by packets.
 const MIN_CHUNK_LENGTH: usize = 4 << 10;
+/// Each write counts as this much longer, for its headers and the cost of a packet. Otherwise
+/// hundreds of refusals would fit into the smallest window, and earn backlog nearly nothing.
+const WRITE_OVERHEAD: usize = 256;
 
 /// One thread's state for one kind of [`Traffic`].
 #[derive(Default)]
@@ -36,6 +39,7 @@ pub(super) struct Pacer {
     is_sample_due: bool,
     /// Written bytes are reported to the window in batches, to take its lock rarely.
     unreported_length: usize,
+    unreported_write_count: usize,
     /// The last round ended before the window was full.
     has_room: bool,
 }
@@ -47,6 +51,11 @@ impl Pacer {
             (true, _) if self.transfers.is_empty() || !self.is_enforced => Time::MAX,
             _ => self.next_poll,
         }
+    }
+
+    fn count_write(&mut self, length: usize) {
+        self.unreported_length += length;
+        self.unreported_write_count += usize::from(length > 0);
     }
 
     fn get_delay(&self, now: Time) -> Duration {
@@ -90,7 +99,7 @@ impl<E: Endpoint> EventLoop<E> {
     /// Accounts for the unpaced write of `write_buffer`, and follows it if a sample is due.
     pub(super) fn record_unpaced_write(&mut self, key: ConnectionKey, now: Time) {
         let pacer = &mut self.pacers[Traffic::Live as usize];
-        pacer.unreported_length += self.write_buffer.len();
+        pacer.count_write(self.write_buffer.len());
         if pacer.unreported_length >= OUTPUT_CHUNK_LENGTH && self.report_volume(Traffic::Live, now)
         {
             let pacer = &mut self.pacers[Traffic::Live as usize];
@@ -109,7 +118,11 @@ impl<E: Endpoint> EventLoop<E> {
     fn report_volume(&mut self, traffic: Traffic, now: Time) -> bool {
         let pacer = &mut self.pacers[traffic as usize];
         let length = std::mem::take(&mut pacer.unreported_length);
-        self.dispatcher.mailboxes().uplink.record_volume(traffic, length, pacer.get_delay(now), now)
+        let cost = length + WRITE_OVERHEAD * std::mem::take(&mut pacer.unreported_write_count);
+        if traffic == Traffic::Live {
+            self.dispatcher.mailboxes().uplink.credit_backlog(cost, pacer.get_delay(now));
+        }
+        self.dispatcher.lock_window(traffic).record_volume(length, now)
     }
 
     fn update_transfers(&mut self, traffic: Traffic, now: Time) {
@@ -128,11 +141,12 @@ impl<E: Endpoint> EventLoop<E> {
                 None => (std::mem::take(&mut transfer.reserved_length), [None; 2]),
             };
             let mut window = self.dispatcher.lock_window(traffic);
-            window.release(released_length);
+            let is_finished = transfer.reserved_length == 0;
+            window.release(released_length + WRITE_OVERHEAD * usize::from(is_finished));
             for sample in samples.into_iter().flatten() {
                 window.record_sample(sample, transfer.started_at);
             }
-            transfer.reserved_length > 0
+            !is_finished
         });
         pacer.is_enforced = self.dispatcher.lock_window(traffic).adapt_length(now);
         pacer.is_sample_due = !pacer.is_enforced;
@@ -174,7 +188,7 @@ impl<E: Endpoint> EventLoop<E> {
         }
         self.write_buffer.clear();
         self.endpoint.take_paced_output(key, traffic, &mut self.write_buffer, max_length, now);
-        self.pacers[traffic as usize].unreported_length += self.write_buffer.len();
+        self.pacers[traffic as usize].count_write(self.write_buffer.len());
         state.inspect(|state| self.record_write(traffic, key, *state));
         // If pacing has ended meanwhile, the rest is ordinary output.
         let is_enforced = self.pacers[traffic as usize].is_enforced;
@@ -190,11 +204,13 @@ impl<E: Endpoint> EventLoop<E> {
         // A round can take long, and samples are measured from the write itself.
         let (length, now) = (self.write_buffer.len(), self.dispatcher.get_time());
         if length > 0 {
+            let entry = self.pacers[traffic as usize].transfers.entry(key);
             let mut window = self.dispatcher.lock_window(traffic);
-            window.reserve(length);
+            window
+                .reserve(length + WRITE_OVERHEAD * usize::from(matches!(entry, Entry::Vacant(_))));
             let transfer = Transfer::start(state, length, window.get_delay_limit(), now);
             drop(window);
-            match (self.pacers[traffic as usize].transfers.entry(key), traffic) {
+            match (entry, traffic) {
                 (Entry::Vacant(entry), _) => _ = entry.insert(transfer),
                 (Entry::Occupied(entry), Traffic::Live) => entry.into_mut().append(transfer),
                 // It queues behind earlier pages on the device's own link, so it is no sample.

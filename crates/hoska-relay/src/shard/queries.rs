@@ -28,10 +28,10 @@ impl Shard {
             && let Some((mut query, length)) = session.requests.queued_queries.pop_front()
         {
             session.requests.queued_queries_length -= length;
-            let (is_congested, mut is_page) = (self.page_queue.is_active(), false);
+            let is_congested = self.page_queue.is_active();
+            let is_page = !matches!(query.query, Query::Compare(_));
             if let Query::Read { max_bytes, .. } | Query::Fetch { max_bytes, .. } = &mut query.query
             {
-                is_page = true;
                 if is_congested || self.query_memory > MAX_QUERY_MEMORY / 2 {
                     *max_bytes = REDUCED_PAGE_BYTES.min(*max_bytes);
                 }

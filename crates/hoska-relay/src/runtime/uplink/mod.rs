@@ -13,7 +13,7 @@ use std::time::Duration;
 use parking_lot::{Mutex, MutexGuard};
 
 pub(super) use self::window::{Sample, UplinkWindow};
-use crate::endpoint::{Time, Traffic};
+use crate::endpoint::Traffic;
 use crate::metrics::Metrics;
 
 /// Backlog may send as much as live traffic, unless that waits this long for its own window.
@@ -33,19 +33,9 @@ impl Uplink {
         self.0[traffic as usize].lock()
     }
 
-    /// Records `length` sent bytes that have waited for `wait`, and returns whether the window of
-    /// `traffic` is enforced.
-    pub fn record_volume(
-        &self,
-        traffic: Traffic,
-        length: usize,
-        wait: Duration,
-        now: Time,
-    ) -> bool {
-        if traffic == Traffic::Live {
-            let divisor = if wait < MAX_SHARING_DELAY { 1 } else { MIN_SHARE_DIVISOR };
-            self.lock_window(Traffic::Backlog).add_credit(length / divisor);
-        }
-        self.lock_window(traffic).record_volume(length, now)
+    /// Gives backlog its share for `live_length` bytes that have waited for `wait`.
+    pub fn credit_backlog(&self, live_length: usize, wait: Duration) {
+        let divisor = if wait < MAX_SHARING_DELAY { 1 } else { MIN_SHARE_DIVISOR };
+        self.lock_window(Traffic::Backlog).add_credit(live_length / divisor);
     }
 }

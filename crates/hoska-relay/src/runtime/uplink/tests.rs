@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 
 use super::*;
+use crate::endpoint::Time;
 
 /// The bottleneck carries this many packets per millisecond.
 const CAPACITY: usize = 10;
@@ -43,12 +44,13 @@ fn run_model(live_rate: usize, get_extra_delay: impl Fn(Time) -> u64) -> Outcome
                 && (!is_enforced || uplink.lock_window(traffic).request_room(sender, wait, now) > 0)
             {
                 uplink.lock_window(traffic).reserve(PACKET_LENGTH);
-                is_enforced = uplink.record_volume(traffic, PACKET_LENGTH, wait, now);
+                is_enforced = uplink.lock_window(traffic).record_volume(PACKET_LENGTH, now);
                 idle_at = idle_at.max(now) + Duration::from_millis(1) / CAPACITY as u32;
                 let acknowledged_at = idle_at + Duration::from_millis(get_extra_delay(now));
                 in_flight.push_back((acknowledged_at, traffic, now));
                 outcome.shares[traffic as usize] += 1;
                 if live_queue.pop_front_if(|_| traffic == Traffic::Live).is_some() {
+                    uplink.credit_backlog(PACKET_LENGTH, wait);
                     let latency = acknowledged_at - created_at;
                     outcome.max_live_latency = outcome.max_live_latency.max(latency);
                 }

@@ -53,7 +53,7 @@ const LIVE_TUNING: Tuning = Tuning {
     max_loss_percent: 20,
     min_evidence_count: 4,
     min_length: 16 << 10,
-    min_length_per_connection: 32,
+    min_length_per_connection: 48,
     is_always_enforced: false,
 };
 
