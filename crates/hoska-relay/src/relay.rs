@@ -10,7 +10,9 @@ use hoska_wire::{RelayId, SignedDirectory};
 use crate::admin::RelayStatus;
 use crate::config::Limits;
 use crate::context::{Context, OmissionFilter};
-use crate::endpoint::{ConnectionKey, Endpoint, OUTPUT_CHUNK_LENGTH, OutputState, Time, Traffic};
+use crate::endpoint::{
+    ConnectionKey, Endpoint, OUTPUT_CHUNK_LENGTH, OutputState, Time, Traffic, UplinkDelays,
+};
 use crate::holder::Holder;
 use crate::message::{HolderInput, Message, RouterInput};
 use crate::reader;
@@ -221,6 +223,14 @@ impl Relay {
             Connection::Device(key) => take_chunk(&mut self.shard, key, buffer, now),
             Connection::Relay(key) => take_chunk(&mut self.router, key, buffer, now),
         }
+    }
+
+    /// Makes live output wait for an uplink that has no room, or ends that.
+    pub fn set_uplink_full(&mut self, is_full: bool) {
+        let delays =
+            UplinkDelays { live: is_full.then_some(Time::ZERO), ..UplinkDelays::default() };
+        self.shard.set_uplink_delays(delays);
+        self.router.set_uplink_delays(delays);
     }
 
     /// Like [`Self::take_output`], for an uplink that has no room for backlog.

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use hoska_device::replica::Request;
-use hoska_wire::frame::{DeviceFrame, RelayFrame};
+use hoska_wire::frame::{DeviceFrame, Refusal, RelayFrame};
 use hoska_wire::query::{Answer, Query};
 use hoska_wire::{Envelope, EventId, Topic};
 
@@ -35,6 +35,50 @@ fn outage_of_all_homes_adds_little_traffic() {
     assert!(outage["Query"].0 < 3 * 20 * MEMBER_COUNT, "a member sent 3 queries per second");
     assert!(outage["Request"].0 < 2 * 20, "the group sent 2 history requests per second");
     assert_eq!(outage.get("Refused"), None);
+}
+
+#[test]
+fn comparisons_with_a_lone_home_back_off() {
+    let (mut world, history) = (World::new(6), History::new(1, 10));
+    world.add_sender(&history);
+    for _ in 0..9 {
+        world.add_member(LinkProfile::REFERENCE, &history);
+    }
+    let holders = world.rank_holders(history.topic);
+    holders[..2].iter().for_each(|home| world.relays[*home].is_silent = true);
+    let late_member = world.add_device(LinkProfile::REFERENCE, &[history.topic]);
+    world.wait_for_history(late_member, &history, PROMISE);
+    world.run_for(2 * PROMISE);
+    world.traffic.clear();
+    world.run_for(6 * PROMISE);
+    assert!(world.traffic["Query"].0 < 100, "{:?}", world.traffic);
+}
+
+#[test]
+fn history_that_an_overloaded_stand_in_refuses_is_not_retried() {
+    let (mut world, mut history) = (World::new(5), History::new(1, 10));
+    let sender = world.add_sender(&history);
+    let holders = world.rank_holders(history.topic);
+    holders[..3].iter().for_each(|home| world.relays[*home].is_silent = true);
+    for relay in &mut world.relays {
+        relay.tamper = Box::new(|frame| match frame {
+            RelayFrame::Receipt { request_id, receipt } => {
+                let refusal = Refusal::Overloaded { retry_after_ms: 250 };
+                vec![RelayFrame::Refused { request_id, relay: receipt.relay, refusal }]
+            }
+            _ => vec![frame],
+        });
+    }
+    world.run_for(PROMISE);
+    let member = world.add_device(LinkProfile::REFERENCE, &[history.topic]);
+    world.wait_for_history(member, &history, PROMISE);
+    world.run_for(PROMISE);
+    world.traffic.clear();
+    world.run_for(PROMISE);
+    assert_eq!(world.traffic.get("Publish"), None);
+    world.get_replica(sender).queue_uploads(&history.add_messages(1));
+    world.run_for(PROMISE);
+    assert!(world.traffic["Publish"].0 > 10, "the device's own message was not retried");
 }
 
 #[test]

@@ -31,10 +31,9 @@ impl Shard {
             let is_congested = self.page_queue.is_active();
             let is_page = !matches!(query.query, Query::Compare(_));
             if let Query::Read { max_bytes, .. } | Query::Fetch { max_bytes, .. } = &mut query.query
+                && (is_congested || self.query_memory > MAX_QUERY_MEMORY / 2)
             {
-                if is_congested || self.query_memory > MAX_QUERY_MEMORY / 2 {
-                    *max_bytes = REDUCED_PAGE_BYTES.min(*max_bytes);
-                }
+                *max_bytes = REDUCED_PAGE_BYTES.min(*max_bytes);
             }
             query.cost = get_query_cost(&query.query);
             session.requests.query_cost += query.cost;

@@ -1,11 +1,11 @@
-//! A slow link carries no work that has expired.
+//! A slow link or uplink carries no work that has expired or is redundant.
 
 use hoska_wire::frame::{DeviceFrame, Holder, Refusal, Subscription, SubscriptionMode};
 use hoska_wire::query::Query;
 use hoska_wire::{Class, Digest};
 
 use crate::cluster::Cluster;
-use crate::device::{build_full_range, build_read};
+use crate::device::{build_comparison, build_full_range, build_read};
 use crate::support::WRAP_HINT;
 
 #[test]
@@ -58,4 +58,55 @@ fn demoted_edge_refuses_the_pages_that_it_has_not_sent() {
         .send_frame(&DeviceFrame::Subscribe { mode: SubscriptionMode::Audit, subscriptions });
     let refusal = &cluster.wait_for_outcome(device, read).refusal;
     assert!(matches!(refusal, Some(Refusal::Overloaded { .. })), "{refusal:?}");
+}
+
+#[test]
+fn comparisons_wait_for_a_full_uplink_and_heartbeats_do_not() {
+    let mut cluster = Cluster::start(3);
+    let (group, device) = (cluster.create_group(1), cluster.connect_device(0));
+    cluster.run_steps(5);
+    cluster.nodes[0].relay.as_mut().unwrap().set_uplink_full(true);
+    let query = cluster.devices[device].send_query(group.topic, Holder::Any, build_comparison(&[]));
+    cluster.devices[device].send_frame(&DeviceFrame::Heartbeat { interval_ms: 800 });
+    cluster.run_seconds(1);
+    assert_eq!(cluster.devices[device].outcomes[query].answer, None);
+    assert_eq!(cluster.devices[device].heartbeat_count, 2);
+    cluster.nodes[0].relay.as_mut().unwrap().set_uplink_full(false);
+    assert!(cluster.wait_for_outcome(device, query).answer.is_some());
+}
+
+#[test]
+fn full_uplink_keeps_its_links_and_refuses_publishes_without_storing_them() {
+    let mut cluster = Cluster::start(3);
+    let group = cluster.create_group(1);
+    let observer = cluster.connect_subscriber(1, group.topic);
+    cluster.nodes[0].relay.as_mut().unwrap().set_uplink_full(true);
+    cluster.nodes[0].is_backlog_paused = true;
+    let [queued, refused] = [100, 200].map(|length| [group.create_event(Class::Control, length)]);
+    let sender = cluster.connect_device(0);
+    cluster.devices[sender].send_frame(&DeviceFrame::Heartbeat { interval_ms: 800 });
+    cluster.devices[sender].send_publish(&queued);
+    cluster.run_seconds(12);
+    let request = cluster.devices[sender].send_publish(&refused);
+    let outcome = cluster.wait_for_outcome(sender, request);
+    assert!(outcome.is_overloaded() && outcome.receipts.is_empty());
+    assert_eq!(cluster.devices[observer].get_delivered_ids(), []);
+    assert_eq!(cluster.devices[observer].unreachable_relays, []);
+    cluster.nodes[0].relay.as_mut().unwrap().set_uplink_full(false);
+    cluster.wait_for_event(observer, &queued[0]);
+}
+
+#[test]
+fn stand_in_does_not_deliver_the_create_event_that_it_copies() {
+    let mut cluster = Cluster::start(4);
+    let group = cluster.create_group(1);
+    let ranking = cluster.rank_relays(group.topic);
+    let device = cluster.connect_subscriber(ranking[3], group.topic);
+    ranking[..2].iter().for_each(|&home| cluster.kill_relay(home));
+    let message = [group.create_message()];
+    cluster.publish_events(ranking[3], &message);
+    cluster.run_seconds(3);
+    assert_eq!(cluster.get_status(ranking[3]).event_count, 3);
+    let ids = cluster.devices[device].get_delivered_ids();
+    assert!(ids.contains(&message[0].id()) && !ids.contains(&group.control_events[0].id()));
 }

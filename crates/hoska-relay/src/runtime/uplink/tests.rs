@@ -85,5 +85,5 @@ fn backlog_keeps_a_fifth_of_an_uplink_that_live_traffic_overloads() {
 #[test]
 fn live_traffic_recovers_after_a_delay_has_closed_its_window() {
     let outcome = run_model(2, |now| if (12..17).contains(&now.as_secs()) { 300 } else { 60 });
-    assert!(outcome.max_live_latency < Duration::from_secs(5), "{outcome:?}");
+    assert!(outcome.max_live_latency < Duration::from_millis(100), "{outcome:?}");
 }

@@ -64,7 +64,7 @@ const BACKLOG_TUNING: Tuning = Tuning {
     max_loss_percent: 5,
     min_evidence_count: 1,
     min_length: 8 << 10,
-    min_length_per_connection: 0,
+    min_length_per_connection: 12,
     is_always_enforced: true,
 };
 
@@ -350,6 +350,18 @@ mod tests {
         let verdicts =
             periods.map(|(late_count, time)| run_period(late_count, Time::from_secs(time)));
         assert_eq!(verdicts, [false, true, true, false]);
+    }
+
+    #[test]
+    fn live_window_starts_at_the_measured_volume_and_keeps_a_minimum_per_connection() {
+        let metrics = Metrics::default();
+        metrics.device_connections.set(1024);
+        let mut window = UplinkWindow::new(Traffic::Live, &metrics);
+        (0..2).for_each(|index| _ = window.record_volume(100 << 10, index * VOLUME_INTERVAL));
+        (0..10).for_each(|_| window.record_sample(Sample::Late, Time::ZERO));
+        assert!(window.adapt_length(VOLUME_INTERVAL));
+        assert_eq!(window.length, 100 << 10);
+        assert_eq!(run_periods(&mut window, 30, [0, 100, 0]), 64 << 10);
     }
 
     #[test]
