@@ -7,6 +7,7 @@ use hoska_wire::{Class, RelayId, Topic};
 use super::Client;
 use crate::sync::links::Links;
 use crate::sync::reconciler::{HolderPreference, UploadPolicy};
+use crate::sync::session::Session;
 use crate::sync::{ConnectionId, Time};
 
 impl Client {
@@ -21,6 +22,18 @@ impl Client {
             {
                 self.start_audit(auditor, topic, class, now);
             }
+        }
+    }
+
+    /// Audits the round that the edge has finished. Where both connections only repeat their rounds
+    /// for lack of complete holders, a new audit would merely undo the auditor's backoff.
+    pub(super) fn audit_round(&mut self, topic: Topic, class: Class, now: Time) {
+        let is_repeating = |it: &Session| it.reconciler.is_inconclusive_repetition(topic, class);
+        let is_edge_repeating = self.sessions.edge.as_ref().is_some_and(is_repeating);
+        let auditors =
+            self.sessions.auditors.iter().filter(|it| !is_edge_repeating || !is_repeating(it));
+        for auditor in Vec::from_iter(auditors.map(|session| session.connection)) {
+            self.start_audit(auditor, topic, class, now);
         }
     }
 

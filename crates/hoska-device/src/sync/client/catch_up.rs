@@ -67,12 +67,7 @@ impl Client {
                 }
                 if is_edge {
                     // Even if another round has started, or an edge could prevent audits with `Resync`.
-                    // But an audit repeats itself, and restarting it would undo its backoff.
-                    if !edge.reconciler.is_inconclusive_repetition(topic, class) {
-                        for auditor in Vec::from_iter(self.links.iter_auditors()) {
-                            self.start_audit(auditor, topic, class, now);
-                        }
-                    }
+                    self.audit_round(topic, class, now);
                     if !has_failed {
                         let publisher = &mut self.publisher;
                         self.history.finish_round(replica, publisher, topic, class, now)?;
