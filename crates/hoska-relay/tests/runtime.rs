@@ -4,6 +4,7 @@
 
 mod support;
 
+use std::collections::BTreeSet;
 use std::fs;
 use std::io::ErrorKind;
 
@@ -101,14 +102,16 @@ async fn events_larger_than_socket_buffers_reach_subscribers_at_every_relay() {
         [group.control_events.clone(), vec![large_event], group.create_messages(500)].concat();
     cluster.save(1, &events).await;
     for subscriber in &mut subscribers {
+        // A home that obtains the events by replication pushes them in another order.
+        let mut expected = BTreeSet::from_iter(events.iter().map(|it| it.trim_wraps(WRAP_HINT)));
         let mut previous = Bytes::new();
-        for event in &events {
+        while !expected.is_empty() {
             let select = |frame| match frame {
                 RelayFrame::Deliver { handle: 300, envelope } => Some(envelope),
                 _ => None,
             };
             previous = subscriber.wait_for_frame(select).await.expand(&previous).unwrap();
-            assert_eq!(previous, event.trim_wraps(WRAP_HINT));
+            assert!(expected.remove(&previous), "a delivery is corrupt or repeated");
         }
     }
     cluster.stop().await;
