@@ -60,6 +60,18 @@ a burst was delivered a few messages at a time. The receipt now ends that pause.
 **The first pages.** A catch-up assumes events of 400 bytes. With 2 KB, the first pages delayed a live message on 2G by 2.4 s. A fetch
 is now limited to twice its estimate or 16 KiB, which gives 1.7 s; later messages take 0.3 to 0.6 s.
 
+## The cases can fail
+
+| Defect put into the product | Failing cases |
+|---|---|
+| A slow reader's queue is never dropped | 3, with queues of 0.9 to 2.9 MB instead of 0.5 to 0.6 |
+| No `Resync` follows the drop | 2 |
+| A hot topic has no lower limit at the edge | 1, because nothing is refused at that load |
+| The catch-up window is at least 2 MiB | 2 |
+
+An ordinary seed takes 0.20 s instead of 0.16 (three ranges of 300 seeds, both builds at once on a loaded machine). That includes the
+product's other changes of the same period. The searches of the longer logs were 9% until they went forward, which `memchr` vectorizes.
+
 ## Left as it is
 
 With 36 connection slots for 24 devices, standbys took the slots in 1 of 7 seeds and one device stayed refused. A relay cannot tell a

@@ -137,4 +137,4 @@ Each defect was put into the product alone, and seeds 0 to 499 and `crashes::*` 
 | The redo log is not synced | 37: lost feed entries | 3 |
 
 The second was not caught at first, because the simulated device began a group at every step, whose early sync hid it. It now begins
-one only for calls or due work, as the writer does. `power_loss_right_after_a_send_does_not_undo_its_seal` was added for it.
+one only for calls or due work, as the writer does. `power_loss_right_after_pending_work_does_not_undo_its_seal` was added for it.

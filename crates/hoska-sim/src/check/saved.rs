@@ -14,7 +14,7 @@ use crate::{Promise, Simulation, Violation};
 const RECORD_HEADER_LENGTH: usize = 16;
 
 pub fn contains_event(log: &[u8], event: &Event) -> bool {
-    memmem::rfind(log, event.core_bytes()).is_some()
+    memmem::find(log, event.core_bytes()).is_some()
 }
 
 /// Checks an operation at the moment at which its device first reports it as saved.

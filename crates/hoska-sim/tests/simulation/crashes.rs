@@ -113,11 +113,13 @@ fn power_loss_at_every_write_of_a_group_commit_keeps_a_prefix_of_its_calls() {
 }
 
 #[test]
-fn power_loss_right_after_a_send_does_not_undo_its_seal() {
+fn power_loss_right_after_pending_work_does_not_undo_its_seal() {
     let mut run = Run::start(2, 2);
     for _ in 0..10 {
-        let message = run.send(0);
-        assert!(run.is_applied(0, message));
+        run.set_offline(&[0], true);
+        let draft = run.send(0);
+        run.set_offline(&[0], false);
+        run.wait_until(|run| run.is_applied(0, draft));
         run.cycle_power(Device(0));
         run.wait(1000);
     }

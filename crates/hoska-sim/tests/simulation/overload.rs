@@ -145,7 +145,7 @@ fn stalled_reader_whose_queue_is_dropped_recovers_by_resync() {
     let cut = Step::CutLinks(Device(1), others.map(Relay).collect());
     run.apply(Step::Heal);
     run.apply(cut);
-    run.wait_at_most(3 * SECOND, |run| has_applied_all(run, 1, &messages));
+    run.wait_at_most(SECOND, |run| has_applied_all(run, 1, &messages));
     assert!(run.count_resyncs(1) > resync_count);
     assert_eq!(count_failovers(&run, 3), failover_count);
     run.finish();
