@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use hoska_device::replica::TopicMode;
 use hoska_wire::Class;
-use hoska_wire::frame::{Receipt, Refusal, RelayFrame};
+use hoska_wire::frame::{DeviceFrame, Receipt, Refusal, RelayFrame};
 use hoska_wire::signature::SigningKey;
 
 use crate::history::History;
@@ -225,4 +225,19 @@ fn imported_orphans_are_offered_slowly_and_starve_no_other_import() {
     println!("sent {sent_bytes} bytes");
     assert!(world.devices[member].replica.has_events(&messages));
     assert!(sent_bytes < 300 * 20_000);
+}
+
+#[test]
+fn dependencies_are_supplied_after_any_number_of_failed_attempts() {
+    let (mut world, mut history) = (World::new(3), History::new(1, 0));
+    (0..5).for_each(|_| history.rotate_key());
+    let sender = world.add_device(LinkProfile::REFERENCE, &[]);
+    world.get_replica(sender).store_events(&history.events);
+    world.get_replica(sender).queue_uploads(&history.add_messages(1));
+    for relay in &mut world.relays {
+        relay.ignore = |frame| matches!(frame, DeviceFrame::Publish { .. });
+    }
+    world.run_for(10 * PROMISE);
+    world.relays.iter_mut().for_each(|relay| relay.ignore = |_| false);
+    world.wait_until_saved(sender, PROMISE);
 }

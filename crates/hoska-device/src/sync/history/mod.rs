@@ -92,6 +92,8 @@ struct Offer {
     start_time: Option<Time>,
     /// The classes whose rounds have not finished.
     open_classes: BTreeSet<Class>,
+    /// The classes whose running rounds have reported gaps before the offer started.
+    stale_classes: BTreeSet<Class>,
     /// What the stand-in lacks: these events of an epoch, or all of them.
     gaps: BTreeMap<(Class, Epoch), Option<Vec<EventId>>>,
 }
@@ -220,6 +222,8 @@ impl History {
             if is_repairing {
                 offer.start_time = Some(now + MAX_OFFER_DELAY / 4);
             } else {
+                let is_stale = |class: &Class| reconciler.is_downloading(topic, *class);
+                offer.stale_classes = SYNCED_CLASSES.into_iter().filter(is_stale).collect();
                 reconciler.schedule_rounds(topic, &SYNCED_CLASSES, UploadPolicy::Confirm, now);
             }
         }
@@ -261,6 +265,7 @@ impl History {
     ) -> Result<(), Error> {
         let is_finished = |offer: &mut Offer| {
             offer.start_time.is_none()
+                && !offer.stale_classes.remove(&class)
                 && offer.open_classes.remove(&class)
                 && offer.open_classes.is_empty()
         };
@@ -302,6 +307,7 @@ impl History {
                 first_epoch,
                 start_time,
                 open_classes: SYNCED_CLASSES.into(),
+                stale_classes: BTreeSet::new(),
                 gaps: BTreeMap::new(),
             }
         });

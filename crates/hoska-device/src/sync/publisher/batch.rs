@@ -7,6 +7,7 @@ use std::time::Duration;
 use hoska_wire::frame::{Refusal, RequestId};
 use hoska_wire::{Envelope, EventId, RelayId, Topic};
 
+use super::ROUTE_COUNT;
 use crate::replica::UploadPosition;
 use crate::sync::window::Departure;
 use crate::sync::{ConnectionId, Time};
@@ -128,6 +129,10 @@ impl Batch {
 
     pub fn is_long_retry(&self) -> bool {
         self.has_timed_out && self.length > super::MIN_WINDOW
+    }
+
+    pub fn get_route(&self) -> u32 {
+        self.attempt % ROUTE_COUNT
     }
 
     pub fn list_ids(&self) -> Vec<EventId> {

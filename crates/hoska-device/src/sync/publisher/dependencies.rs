@@ -25,15 +25,13 @@ impl Publisher {
         now: Time,
     ) -> Result<(), Error> {
         let Some(batch) = self.table.get_mut(key) else { return Ok(()) };
-        let Batch { topic, attempt, length, missing_dependency_refusal_count, .. } = *batch;
-        let is_repair = batch.is_repair();
+        let Batch { topic, length, missing_dependency_refusal_count, .. } = *batch;
+        let (is_repair, route) = (batch.is_repair(), batch.get_route());
+        let ancestor_count = count_ancestors(key.depth.unsigned_abs(), !batch.receipts.is_empty());
         let missing_ids = &missing_ids[..missing_ids.len().min(MAX_BATCH_COUNT)];
         let mut envelopes = self.load_unbatched(replica, topic, missing_ids)?;
-        // A holder that lacks one generation probably lacks more, so each refusal in a chain
-        // doubles the number of ancestors that are sent without being asked for.
-        let ancestor_count = MAX_ANCESTOR_COUNT.min((1 << key.depth.unsigned_abs().min(16)) - 1);
         self.add_ancestors(replica, topic, &mut envelopes, ancestor_count)?;
-        self.insert_batches(topic, key.lane, key.depth - 1, attempt, envelopes);
+        self.insert_batches(topic, key.lane, key.depth - 1, route, envelopes);
 
         // A holder stops at the first event that it cannot store. The later ones must not wait with
         // that event, because its dependency may in turn depend on them.
@@ -93,4 +91,13 @@ impl Publisher {
         }
         dependent_ids
     }
+}
+
+/// A holder that lacks one generation probably lacks more, so each refusal in a chain doubles the
+/// number of ancestors that are sent without being asked for. After another holder's receipt, an edge
+/// delays each refusal by 1.5 s, so the number grows faster.
+fn count_ancestors(earlier_refusal_count: u32, has_receipt: bool) -> usize {
+    let exponent = earlier_refusal_count.min(8);
+    let exponent = if has_receipt { 2 * exponent + 2 } else { exponent };
+    MAX_ANCESTOR_COUNT.min((1 << exponent) - 1)
 }

@@ -313,7 +313,7 @@ impl Publisher {
             edge.map_or(Duration::ZERO, |link| link.get_bounded_round_trip() + links.local_delay);
         let tolerance = links.get_request_tolerance(now);
         let Some(batch) = self.table.get_mut(key) else { return };
-        let connection = match batch.attempt % ROUTE_COUNT {
+        let connection = match batch.get_route() {
             0 => links.edge(),
             1 => links.standby(),
             route => (links.rank_holders(batch.topic).get(route as usize - 2))

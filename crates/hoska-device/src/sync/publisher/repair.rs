@@ -131,12 +131,12 @@ impl Publisher {
         topic: Topic,
         lane: Lane,
         depth: i32,
-        attempt: u32,
+        route: u32,
         envelopes: Vec<Envelope>,
     ) {
         let max_length = self.get_batch_length().max(MIN_BATCH_LENGTH);
         for envelopes in split_envelopes(sort_topologically(envelopes), max_length) {
-            let batch = Batch { attempt, ..Batch::new(topic, envelopes, Vec::new()) };
+            let batch = Batch { attempt: route, ..Batch::new(topic, envelopes, Vec::new()) };
             self.table.insert(lane, depth, batch);
         }
     }

@@ -55,7 +55,7 @@ impl Publisher {
                 self.reports.extend(build_report(batch, None));
             }
             // This may be the only reachable relay, and it may now have the others' dependencies.
-            let (topic, route) = (batch.topic, batch.attempt % ROUTE_COUNT);
+            let (topic, route) = (batch.topic, batch.get_route());
             self.wake_topic(topic, route, |other| !other.receipts.contains(&receipt.relay));
             return;
         }
@@ -77,7 +77,7 @@ impl Publisher {
         }
         let Some(mut batch) = self.table.remove(key) else { return };
         self.reports.extend(build_report(&mut batch, None));
-        self.wake_topic(batch.topic, batch.attempt % ROUTE_COUNT, |_| true);
+        self.wake_topic(batch.topic, batch.get_route(), |_| true);
         if batch.failed_edge == links.edge() && Some(request.0) == links.standby() {
             links.suspect_edge("edge did not save a publish that the standby saved", now);
         }
@@ -127,7 +127,7 @@ impl Publisher {
                 let ids = ids.clone();
                 let delay = RETRY_BACKOFF
                     .draw_delay(batch.missing_dependency_refusal_count + 2, &mut self.rng);
-                let (topic, route) = (batch.topic, batch.attempt % ROUTE_COUNT);
+                let (topic, route) = (batch.topic, batch.get_route());
                 // The first retry takes the route on which the dependencies are supplied.
                 batch.attempt += u32::from(batch.missing_dependency_refusal_count > 0);
                 batch.missing_dependency_refusal_count += 1;
