@@ -125,7 +125,8 @@ cascade that spans commits. A smaller batch size for the simulator would close i
 
 The simulated device at first synced each transaction, while the writer thread commits several and then syncs the WAL. That sync used
 a second file descriptor, which bypasses the VFS. It now calls `xSync` of SQLite's own WAL file, which also removed the code for
-symbolic links. `GroupCommitter` has the logic, and the two callers differ only in their budget: time, or batches and feed entries.
+symbolic links. That lost the errors of automatic checkpoints, which a wrapper now records; see
+[independent-review.md](independent-review.md). `GroupCommitter` has the logic, and the two callers differ only in their budget: time, or batches and feed entries.
 
 Each defect was put into the product alone, and seeds 0 to 499 and `crashes::*` were run.
 

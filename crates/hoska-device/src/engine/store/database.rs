@@ -72,7 +72,7 @@ pub fn select_journal(connection: &Connection, workload: Workload) -> Result<(),
     // This opens a new WAL.
     checkpoint(connection)?;
     if workload != Workload::Append {
-        sqlite::enable_fdatasync(connection);
+        sqlite::wrap_wal_methods(connection);
     }
     Ok(())
 }
@@ -178,7 +178,7 @@ fn connect(directory: &Path) -> Result<(Connection, u32), Error> {
     connection.set_db_config(DbConfig::SQLITE_DBCONFIG_ENABLE_QPSG, true)?;
     set_workload(&connection, Workload::Live)?;
     let version = connection.pragma_query_value(None, "user_version", |row| row.get(0))?;
-    sqlite::enable_fdatasync(&connection);
+    sqlite::wrap_wal_methods(&connection);
     Ok((connection, version))
 }
 

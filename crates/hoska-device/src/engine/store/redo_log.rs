@@ -120,6 +120,6 @@ fn connect(directory: &Path) -> Result<Connection, Error> {
     database::create_file(&directory.join(FILE_NAME))?;
     let connection = database::open_file(directory, FILE_NAME, PAGE_SIZE)?;
     connection.execute_batch(SCHEMA)?;
-    super::sqlite::enable_fdatasync(&connection);
+    super::sqlite::wrap_wal_methods(&connection);
     Ok(connection)
 }

@@ -22,8 +22,10 @@ struct WalMethods {
     methods: ffi::sqlite3_io_methods,
     original: &'static ffi::sqlite3_io_methods,
     /// SQLite takes no POSIX lock on a WAL, so closing this second descriptor releases none.
-    file: File,
+    file: Option<File>,
     has_synced: Cell<bool>,
+    /// SQLite ignores a failed sync of an automatic checkpoint, and a kernel may report it only once.
+    has_failed: Cell<bool>,
 }
 
 /// Stops every allocation from taking a global lock. Call it before opening a connection.
@@ -36,37 +38,38 @@ pub fn disable_memory_statistics() {
     });
 }
 
-/// Makes `connection` sync its open WAL with `fdatasync` where it can. SQLite's `fsync` is as
-/// durable, but also commits the modification time to the file system's journal.
-pub fn enable_fdatasync(connection: &Connection) {
+/// Makes `connection` record failed syncs of its open WAL, and use `fdatasync` where it can. SQLite's
+/// `fsync` is as durable, but also commits the modification time to the file system's journal.
+pub fn wrap_wal_methods(connection: &Connection) {
     let vfs = get_pointer::<ffi::sqlite3_vfs>(connection, ffi::SQLITE_FCNTL_VFS_POINTER);
     let wal = get_pointer::<ffi::sqlite3_file>(connection, ffi::SQLITE_FCNTL_JOURNAL_POINTER);
     // SAFETY: each pointer is null or valid while `connection` is, and no other thread uses it.
     let (Some(vfs), Some(wal)) = (unsafe { (vfs.as_ref(), wal.as_mut()) }) else { return };
     // SAFETY: the name of a VFS is a C string.
     let is_on_disk = unsafe { CStr::from_ptr(vfs.zName) } == c"unix";
-    if !is_on_disk || !cfg!(any(target_os = "linux", target_os = "android")) {
-        return;
-    }
-    // SAFETY: the method tables of that VFS are statics, and no other table is kept.
+    let has_fdatasync = is_on_disk && cfg!(any(target_os = "linux", target_os = "android"));
+    // SAFETY: a method table is valid until its file is closed, and `close_wal` drops the reference.
     let original = unsafe { wal.pMethods.as_ref() };
     let Some(original) = original.filter(|methods| !is_wrapped(methods)) else { return };
-    let path = connection.path().map(|path| format!("{path}-wal"));
-    let Some(Ok(file)) = path.map(File::open) else { return };
+    let path = connection.path().filter(|_| has_fdatasync);
+    let file = path.and_then(|path| File::open(format!("{path}-wal")).ok());
+    let (has_synced, has_failed) = Default::default();
     let methods =
         ffi::sqlite3_io_methods { xSync: Some(sync_wal), xClose: Some(CLOSE_WAL), ..*original };
-    let methods = WalMethods { methods, original, file, has_synced: Cell::new(false) };
+    let methods = WalMethods { methods, original, file, has_synced, has_failed };
     wal.pMethods = Box::into_raw(Box::new(methods)).cast();
 }
 
-/// Syncs the open WAL of `connection` as a commit does, and returns whether that has succeeded.
+/// Syncs the open WAL of `connection` as a commit does, and returns whether that and every earlier
+/// sync have succeeded.
 pub fn try_sync_wal(connection: &Connection) -> bool {
     let wal = get_pointer::<ffi::sqlite3_file>(connection, ffi::SQLITE_FCNTL_JOURNAL_POINTER);
     // SAFETY: `wal` is null or valid while `connection` is, and no other thread uses it. It has
-    // methods only while it is open.
+    // methods only while it is open, and `is_wrapped` shows that they are a `WalMethods`.
     unsafe {
-        let sync = wal.as_ref().and_then(|file| file.pMethods.as_ref()?.xSync);
-        sync.is_some_and(|sync| sync(wal, ffi::SQLITE_SYNC_FULL) == ffi::SQLITE_OK)
+        wal.as_ref().and_then(|file| file.pMethods.as_ref()).is_some_and(is_wrapped)
+            && sync_wal(wal, ffi::SQLITE_SYNC_FULL) == ffi::SQLITE_OK
+            && !(*(*wal).pMethods.cast::<WalMethods>()).has_failed.get()
     }
 }
 
@@ -88,14 +91,17 @@ fn get_pointer<T>(connection: &Connection, opcode: c_int) -> *mut T {
 unsafe extern "C" fn sync_wal(wal: *mut ffi::sqlite3_file, flags: c_int) -> c_int {
     // SAFETY: SQLite reaches this function only through the `WalMethods` of `wal`.
     let methods = unsafe { &*(*wal).pMethods.cast::<WalMethods>() };
-    if methods.has_synced.get() {
-        return methods.file.sync_data().map_or(ffi::SQLITE_IOERR_FSYNC, |()| ffi::SQLITE_OK);
-    }
     // The first sync of a new WAL also syncs its directory, so it stays with SQLite.
-    // SAFETY: `original` has the methods with which `wal` was opened.
-    let status =
-        methods.original.xSync.map_or(ffi::SQLITE_IOERR_FSYNC, |sync| unsafe { sync(wal, flags) });
-    methods.has_synced.set(status == ffi::SQLITE_OK);
+    let status = match (&methods.file, methods.original.xSync) {
+        (Some(file), _) if methods.has_synced.get() => {
+            file.sync_data().map_or(ffi::SQLITE_IOERR_FSYNC, |()| ffi::SQLITE_OK)
+        }
+        // SAFETY: `original` has the methods with which `wal` was opened.
+        (_, Some(sync)) => unsafe { sync(wal, flags) },
+        (_, None) => ffi::SQLITE_IOERR_FSYNC,
+    };
+    let flag = if status == ffi::SQLITE_OK { &methods.has_synced } else { &methods.has_failed };
+    flag.set(true);
     status
 }
 
@@ -108,25 +114,47 @@ unsafe extern "C" fn close_wal(wal: *mut ffi::sqlite3_file) -> c_int {
     }
 }
 
-#[cfg(all(test, target_os = "linux"))]
+#[cfg(test)]
+#[cfg(target_os = "linux")]
 mod tests {
     use super::*;
 
-    #[test]
-    fn commit_fails_if_fdatasync_does() {
+    fn create_connection() -> (tempfile::TempDir, Connection) {
         let directory = tempfile::tempdir().unwrap();
         let connection = super::super::database::create(directory.path(), |_| Ok(())).unwrap();
         connection.execute_batch("CREATE TABLE first (value)").unwrap();
+        (directory, connection)
+    }
 
-        let wal = get_pointer::<ffi::sqlite3_file>(&connection, ffi::SQLITE_FCNTL_JOURNAL_POINTER);
+    /// Runs `sql` while the WAL is synced through a device that does not support syncing.
+    fn execute_with_failing_sync(connection: &Connection, sql: &str) -> rusqlite::Result<()> {
+        let wal = get_pointer::<ffi::sqlite3_file>(connection, ffi::SQLITE_FCNTL_JOURNAL_POINTER);
         // SAFETY: the WAL is open, and the assertion shows that its methods are a `WalMethods`.
-        let methods = unsafe {
+        let replace_file = |file| unsafe {
             assert!(is_wrapped(&*(*wal).pMethods));
-            &mut *(*wal).pMethods.cast::<WalMethods>().cast_mut()
+            std::mem::replace(&mut (*(*wal).pMethods.cast::<WalMethods>().cast_mut()).file, file)
         };
-        // This device does not support syncing.
-        methods.file = File::open("/dev/null").unwrap();
-        let error = connection.execute_batch("CREATE TABLE second (value)").unwrap_err();
+        let original = replace_file(Some(File::open("/dev/null").unwrap()));
+        let result = connection.execute_batch(sql);
+        replace_file(original);
+        result
+    }
+
+    #[test]
+    fn commit_fails_if_fdatasync_does() {
+        let (_directory, connection) = create_connection();
+        let error =
+            execute_with_failing_sync(&connection, "CREATE TABLE second (value)").unwrap_err();
         assert_eq!(error.sqlite_error().unwrap().extended_code.get(), ffi::SQLITE_IOERR_FSYNC);
+    }
+
+    #[test]
+    fn sync_fails_if_that_of_an_automatic_checkpoint_has() {
+        let (_directory, connection) = create_connection();
+        assert!(try_sync_wal(&connection));
+        let sql = "PRAGMA synchronous = NORMAL; PRAGMA wal_autocheckpoint = 1;
+                   CREATE TABLE second (value)";
+        execute_with_failing_sync(&connection, sql).unwrap();
+        assert!(!try_sync_wal(&connection));
     }
 }
