@@ -6,7 +6,7 @@ import subprocess
 import threading
 import time
 from collections.abc import Callable, Iterator
-from contextlib import closing
+from contextlib import closing, contextmanager
 from pathlib import Path
 from urllib.parse import urlsplit
 
@@ -90,7 +90,7 @@ class Client:
             if error.status != 404:
                 raise
             return None
-        return {name: operation[name] for name in ("state", "event_id", "relays")}
+        return {name: operation[name] for name in ("state", "event_id", "relays", "error")}
 
     def follow_feed(self, after: int) -> Iterator[Json]:
         """Yield feed entries from the event stream until the connection ends."""
@@ -136,3 +136,14 @@ def start_device(
         process.kill()
         raise RuntimeError(f"the device in {data_directory} did not start; see {log_path}")
     return process, Client(api_file)
+
+
+@contextmanager
+def run_device(binary: Path, data_directory: Path, *options: str) -> Iterator[Client]:
+    """Run `hoska device` for the duration of the context, and end it with SIGKILL."""
+    process, client = start_device(binary, data_directory, *options)
+    try:
+        yield client
+    finally:
+        process.kill()
+        process.wait()

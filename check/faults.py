@@ -14,14 +14,16 @@ FAULT_DURATION_S = 3
 
 @contextmanager
 def record_fault(
-    writer: RecordWriter, description: str, relay_count: int | None = None
+    writer: RecordWriter, description: str, relay_count: int | None = None, **fields: object
 ) -> Iterator[None]:
     """`relay_count` is the number of relays that host 0 still reaches, if it is less than two."""
     time.sleep(FAULT_DURATION_S)
     start = time.time()
     yield
     sides = [] if relay_count is None else [{"hosts": [0], "relay_count": relay_count}]
-    writer.append("fault", time=start, end=time.time(), description=description, sides=sides)
+    writer.append(
+        "fault", time=start, end=time.time(), description=description, sides=sides, **fields
+    )
 
 
 class DeviceFaultInjector:

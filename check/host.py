@@ -6,6 +6,7 @@ from collections.abc import Iterator
 from contextlib import ExitStack, contextmanager
 from pathlib import Path
 
+from check.admission import AdmissionProbe
 from check.client import wait_until
 from check.population import load_population
 from check.record import RecordWriter, read_records
@@ -76,7 +77,8 @@ class Host:
             for recorder in recorders:
                 workload = Workload(recorder, self._population, seed)
                 workload.start_loops(send_interval_s, link_interval_s)
-            yield recorders
+            with AdmissionProbe(self._binary, self._directory, self.writer).run_in_background():
+                yield recorders
 
     def run_audit(self) -> None:
         """Start only the witness, so that no device can upload what the relays have lost."""

@@ -20,11 +20,13 @@ RELAY_COUNT = 4
 LINK_INTERVAL_S = 12
 # Longer than the ten-second promise, so that waiting for a paused relay is a violation.
 RELAY_PAUSE_S = 18
+RELAY_FULL_S = 12
 
 
 class Relay:
     def __init__(self, command: list[str], data_directory: Path) -> None:
         self._command = command
+        self.config_path = Path(command[command.index("--config") + 1])
         self.data_directory = data_directory
         self.start_process()
 
@@ -35,6 +37,11 @@ class Relay:
     def kill_process(self) -> None:
         self.process.kill()
         self.process.wait()
+
+    def replace_config(self, config: str) -> None:
+        self.kill_process()
+        self.config_path.write_text(config)
+        self.start_process()
 
 
 def start_relays(binary: Path, directory: Path, stack: ExitStack) -> tuple[Path, list[Relay]]:
@@ -64,20 +71,35 @@ class FaultInjector:
         self._generator = random.Random(seed)
 
     def inject_each_fault(self) -> None:
-        with record_fault(self._writer, "pause a relay"):
+        with record_fault(self._writer, "pause a relay", faulty_relay_count=1):
             self._pause_relays(1)
         self._device_injector.kill_devices()
-        with record_fault(self._writer, "wipe a relay"):
+        with record_fault(self._writer, "wipe a relay", faulty_relay_count=1):
             self._wipe_relay()
         self._device_injector.pause_devices()
-        with record_fault(self._writer, "pause all relays but one", relay_count=1):
+        with record_fault(
+            self._writer,
+            "pause all relays but one",
+            relay_count=1,
+            faulty_relay_count=RELAY_COUNT - 1,
+        ):
             self._pause_relays(RELAY_COUNT - 1)
         self._device_injector.roll_back_devices()
-        with record_fault(self._writer, "kill all relays", relay_count=0):
+        with record_fault(
+            self._writer, "kill all relays", relay_count=0, faulty_relay_count=RELAY_COUNT
+        ):
             self._kill_relays()
         self._device_injector.wipe_device()
-        with record_fault(self._writer, "roll back a relay"):
+        with record_fault(self._writer, "roll back a relay", faulty_relay_count=1):
             self._roll_back_relay()
+        with record_fault(
+            self._writer,
+            "fill all relays",
+            relay_count=0,
+            faulty_relay_count=RELAY_COUNT,
+            is_full=True,
+        ):
+            self._fill_relays()
 
     def _pause_relays(self, count: int) -> None:
         relays = self._generator.sample(self._relays, count)
@@ -93,6 +115,14 @@ class FaultInjector:
         time.sleep(FAULT_DURATION_S)
         for relay in self._relays:
             relay.start_process()
+
+    def _fill_relays(self) -> None:
+        configs = {relay: relay.config_path.read_text() for relay in self._relays}
+        for relay, config in configs.items():
+            relay.replace_config(config.replace("[limits]", "[limits]\nmax_stored_bytes = 1"))
+        time.sleep(RELAY_FULL_S)
+        for relay, config in configs.items():
+            relay.replace_config(config)
 
     def _wipe_relay(self) -> None:
         relay = self._generator.choice(self._relays)

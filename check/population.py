@@ -2,11 +2,13 @@
 
 import json
 import random
+import shutil
 from dataclasses import asdict, dataclass
 from pathlib import Path
 from typing import Literal
 
 from check.client import run_command
+from check.record import Json
 
 # An admin changes the members of one group. A linker links and revokes its own spare devices.
 # A guest is added and removed. A member is in every group, and its store is rolled back and wiped.
@@ -22,6 +24,7 @@ INITIAL_MEMBER_COUNTS: dict[Role, int] = {
 }
 SPARES_PER_LINKER = 3
 MANIFEST_NAME = "population.json"
+NETWORK_NAME = "network.json"
 # The backup of a new store, which has an identity and no group.
 EMPTY_BACKUP_SUFFIX = ".empty"
 
@@ -66,6 +69,14 @@ def load_population(directory: Path) -> Population:
     )
 
 
+def create_store(binary: Path, network_file: Path, store: Path, is_sibling: bool = False) -> Json:
+    """Create a user named after `store`, or a device that waits for a link. Return its identity."""
+    mode = ["--link"] if is_sibling else ["--name", store.name]
+    run_command(binary, "init", "--data-dir", store, "--network", network_file, *mode)
+    identity: Json = json.loads(run_command(binary, "--json", "me", "--data-dir", store))
+    return identity
+
+
 def create_population(
     binary: Path, network_file: Path, directory: Path, host_count: int, seed: int
 ) -> Population:
@@ -73,13 +84,11 @@ def create_population(
     population = Population([], [])
 
     def create_device(name: str, role: Role, owner: Device | None = None) -> Device:
-        store = ["--data-dir", directory / name]
-        mode = ["--link"] if owner else ["--name", name]
-        run_command(binary, "init", *store, "--network", network_file, *mode)
-        identity = json.loads(run_command(binary, "--json", "me", *store))
+        store = directory / name
+        identity = create_store(binary, network_file, store, is_sibling=owner is not None)
         if role == "member":
-            backup_directory = (directory / name).with_suffix(EMPTY_BACKUP_SUFFIX)
-            run_command(binary, "backup", *store, backup_directory)
+            backup_directory = store.with_suffix(EMPTY_BACKUP_SUFFIX)
+            run_command(binary, "backup", "--data-dir", store, backup_directory)
         device = Device(
             name=name,
             role=role,
@@ -92,6 +101,7 @@ def create_population(
         return device
 
     directory.mkdir(parents=True)
+    shutil.copy(network_file, directory / NETWORK_NAME)
     for role, count in USER_COUNTS.items():
         for index in range(count):
             create_device(f"{role}{index}", role)

@@ -13,7 +13,7 @@ from contextlib import ExitStack
 from dataclasses import dataclass
 from pathlib import Path
 
-from check.client import Client, UnreachableError, run_command, start_device
+from check.client import Client, UnreachableError, run_command, run_device, start_device
 from check.population import EMPTY_BACKUP_SUFFIX, Device
 from check.record import Json, RecordWriter
 
@@ -60,6 +60,7 @@ class DeviceRecorder:
         self.recent_operation_ids: deque[str] = deque(maxlen=RECOVERY_OPERATION_COUNT)
         self.rollback_count = 0
         self._writer = writer
+        self._refused_operation_ids: set[str] = set()
         self._unread_entries: deque[Json] = deque()
         self._step_locks: list[threading.Lock] = []
 
@@ -83,8 +84,7 @@ class DeviceRecorder:
         directory = self.data_directory.with_suffix(".copy")
         shutil.rmtree(directory, ignore_errors=True)
         shutil.copytree(self.data_directory, directory)
-        process, client = start_device(self.binary, directory, "--offline")
-        try:
+        with run_device(self.binary, directory, "--offline") as client:
             feed = client.list_feed(after=max(0, self.sequence - RECOVERY_ENTRY_COUNT))
             operation_ids = set(self.recent_operation_ids)
             self.record(
@@ -93,9 +93,6 @@ class DeviceRecorder:
                 entries=[[item["sequence"], item["change"], item["event_id"]] for item in feed],
                 operations={item: client.find_operation(item) for item in operation_ids},
             )
-        finally:
-            process.kill()
-            process.wait()
         shutil.rmtree(directory)
 
     def kill_process(self) -> None:
@@ -221,7 +218,10 @@ class DeviceRecorder:
             del self.open_operations[operation_id]
             if operation is None:
                 raise LookupError(f"accepted operation {operation_id} does not exist")
-            if operation["state"] != state:
+            is_first_error = operation["error"] and operation_id not in self._refused_operation_ids
+            if is_first_error:
+                self._refused_operation_ids.add(operation_id)
+            if operation["state"] != state or is_first_error:
                 self.record_operation("operation", operation_id, **operation)
             if operation["state"] not in ("saved", "failed"):
                 self.open_operations[operation_id] = operation["state"]

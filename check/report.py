@@ -9,7 +9,7 @@ from check.history import History
 from check.latency import measure_deliveries, measure_saves
 from check.population import load_population
 from check.record import read_records
-from check.rules import RULES
+from check.rules import RULES, is_lookup_promised
 
 MAX_PRINTED_VIOLATIONS = 5
 
@@ -31,6 +31,11 @@ def print_summary(history: History) -> None:
     print("feed entries:", dict(Counter(line["entry"]["change"] for line in history.lines["feed"])))
     crash_count = sum(bool(line["operations"]) for line in history.lines["recovery"])
     print(f"stores read after a crash: {crash_count}, rollbacks: {len(history.lines['rollback'])}")
+    for label, is_promised in (("with", True), ("without", False)):
+        lines = history.lines["admission"]
+        lines = [line for line in lines if is_lookup_promised(history, line) == is_promised]
+        admitted_count = sum(bool(line["revoked_kinds"]) for line in lines)
+        print(f"outdated contacts {label} the promise: {len(lines)}, admitted: {admitted_count}")
     print_waits("saves", [wait_s for _, wait_s in measure_saves(history)])
     print_waits("deliveries", [delivery.wait_s for delivery in measure_deliveries(history)])
 

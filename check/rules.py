@@ -5,6 +5,7 @@ from collections.abc import Callable, Iterator
 from itertools import combinations, pairwise
 from math import inf
 
+from check.admission import REQUEST_KINDS
 from check.history import History
 from check.latency import measure_deliveries, measure_saves
 from check.population import Device
@@ -15,6 +16,10 @@ MAX_DELIVERY_S = 10.0
 MAX_SAVE_S = MAX_DELIVERY_S
 # A fault takes effect and ends some time within the command that injects or undoes it.
 FAULT_MARGIN_S = 1.0
+MAX_LOOKUP_S = 5.0
+# After a fault, a relay is unreachable or behind until it has reconnected and caught up.
+RELAY_RECOVERY_S = MAX_DELIVERY_S
+MAX_MESSAGES_PER_KEY = 500
 EVENT_STATES = ("applied", "opaque", "held", "rejected", "expired")
 LATER_OPERATION_STATES = {"queued": ("sealed", "saved", "failed"), "sealed": ("saved",)}
 
@@ -23,6 +28,17 @@ def list_member_groups(history: History, device: Device) -> list[str]:
     """Return the IDs of the groups to which `device` belongs at the end."""
     group_ids = [group.group_id for group in history.population.groups if history.is_live(device)]
     return [item for item in group_ids if device.user_id in history.compute_members(item)]
+
+
+def is_lookup_promised(history: History, admission: Json) -> bool:
+    """Return whether the admin was connected, with a timely lookup and at most one faulty relay."""
+    start, end = admission["start"], admission["end"]
+    faulty_relay_count = sum(
+        fault.get("faulty_relay_count", 0)
+        for fault in history.lines["fault"]
+        if fault["time"] < end and start < fault["end"] + RELAY_RECOVERY_S
+    )
+    return bool(admission["is_connected"] and end - start < MAX_LOOKUP_S and faulty_relay_count < 2)
 
 
 def check_coverage(history: History) -> Iterator[str]:
@@ -39,6 +55,11 @@ def check_coverage(history: History) -> Iterator[str]:
         yield "no reply was saved"
     if not any(line["entries"] and line["operations"] for line in history.lines["recovery"]):
         yield "no store was read after a crash"
+    admissions = [line for line in history.lines["admission"] if is_lookup_promised(history, line)]
+    for kind in sorted(set(REQUEST_KINDS) - {line["request_kind"] for line in admissions}):
+        yield f"no connected admin used an outdated contact to {kind}"
+    if not any(fault.get("is_full") for fault in history.lines["fault"]):
+        yield "the relays were never full"
 
 
 def check_responses(history: History) -> Iterator[str]:
@@ -76,6 +97,18 @@ def check_saving(history: History) -> Iterator[str]:
             )
 
 
+def check_refusal(history: History) -> Iterator[str]:
+    """While all relays are full, each permanent member that sends reports a refusal."""
+    for fault in (fault for fault in history.lines["fault"] if fault.get("is_full")):
+        for name, device in history.devices.items():
+            lines = history.lines_by_device[name]
+            lines = [line for line in lines if fault["time"] < line["time"] < fault["end"]]
+            has_sent = any(line["type"] == "accept" for line in lines)
+            has_error = any(line["type"] == "operation" and line.get("error") for line in lines)
+            if device.is_permanent and has_sent and not has_error:
+                yield f"{name} reported no refusal during: {fault['description']}"
+
+
 def check_no_loss(history: History) -> Iterator[str]:
     """The relays alone have every saved message, and in the end every accepted one is saved."""
     for key, send in history.sends.items():
@@ -111,6 +144,12 @@ def check_dependencies_first(history: History) -> Iterator[str]:
                 for dependency in set(entry["dependencies"]) - satisfied:
                     yield f"{name} has {entry['event_id']} before its dependency {dependency}"
                 satisfied.add(entry["event_id"])
+    for snapshot in history.lines["snapshot"]:
+        applied_ids = {item["event_id"] for item in snapshot["feed"] if item["change"] == "applied"}
+        for group in snapshot["groups"].values():
+            for message in group["messages"]:
+                if message["text"] is not None and message["event_id"] not in applied_ids:
+                    yield f"{snapshot['device']} lists {message['event_id']} before applying it"
     for event_id, entry in history.events.items():
         if entry["kind"] == "message" and len(history.list_keys(event_id)) != 1:
             yield f"message {event_id} lists keys {history.list_keys(event_id)}, expected one"
@@ -288,6 +327,31 @@ def check_revocation(history: History) -> Iterator[str]:
                 yield f"{change.line['target']} shows {event_id}, sealed after its revocation"
 
 
+def check_admission(history: History) -> Iterator[str]:
+    """An outdated contact admits its live device, and not one whose revocation is saved."""
+    for line in history.lines["admission"]:
+        request = f"{line['request_kind']} at {line['start']:.1f} in group {line['group_id']}"
+        if "message" not in line["live_kinds"]:
+            yield f"the live device applied no message after {request}"
+        if line["revoked_kinds"] and is_lookup_promised(history, line):
+            yield f"the revoked device applied {line['revoked_kinds']} after {request}"
+
+
+def check_rotation(history: History) -> Iterator[str]:
+    """A sender does not seal under a key of which it has applied the maximum of messages."""
+    for name, forks in history.streamed_feeds.items():
+        counts: Counter[str] = Counter()
+        # In a later fork, a device also receives its own messages, in any order.
+        for entry in forks[0]:
+            send = history.sends_by_event.get(entry["event_id"])
+            if send is None or entry["change"] != "applied":
+                continue
+            for key in history.list_keys(entry["event_id"]):
+                if send.line["device"] == name and counts[key] >= MAX_MESSAGES_PER_KEY:
+                    yield f"{name} sealed {entry['event_id']} after {counts[key]} under {key}"
+                counts[key] += 1
+
+
 def check_ten_seconds(history: History) -> Iterator[str]:
     for delivery in measure_deliveries(history):
         if delivery.wait_s > MAX_DELIVERY_S:
@@ -324,6 +388,7 @@ RULES: dict[str, Callable[[History], Iterator[str]]] = {
     "responses": check_responses,
     "receipts": check_receipts,
     "saving": check_saving,
+    "refusal": check_refusal,
     "no-loss": check_no_loss,
     "dependencies-first": check_dependencies_first,
     "event-states": check_event_states,
@@ -333,6 +398,8 @@ RULES: dict[str, Callable[[History], Iterator[str]]] = {
     "integrity": check_integrity,
     "removal": check_removal,
     "revocation": check_revocation,
+    "admission": check_admission,
+    "rotation": check_rotation,
     "ten-seconds": check_ten_seconds,
     "convergence": check_convergence,
 }

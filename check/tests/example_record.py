@@ -120,6 +120,11 @@ def build_record() -> list[Json]:
     entries = [[index + 1, "applied", event_id] for index, event_id in enumerate(EVENTS)]
     operations = {"third": {"state": "saved", "event_id": "third"}}
     append("recovery", 700, "admin", sequence=len(EVENTS), entries=entries, operations=operations)
+    for request_kind in ("create", "add"):
+        request = {"request_kind": request_kind, "group_id": "trial", "start": 20, "end": 21}
+        result = {"is_connected": True, "live_kinds": ["key", "message"], "revoked_kinds": []}
+        lines.append({"type": "admission", "time": 22, **request, **result})
+    lines.append({"type": "fault", "time": 30, "end": 40, "description": "fill", "is_full": True})
     counts = {"line_count": 11, "event_count": 11, "accepted": 1, "duplicate": 10, "invalid": 0}
     append("import", END_TIME, "guest", **counts)
     for device in ROLES:

@@ -1,6 +1,7 @@
 """Each test corrupts a clean record in one way, and expects the rule to report it."""
 
 import unittest
+from unittest.mock import patch
 
 from check.history import History
 from check.record import Json
@@ -60,6 +61,7 @@ class RuleTest(unittest.TestCase):
         self.lines.clear()
         for expected_text in ("no snapshot", "no request to revoke", "no reply", "no store"):
             self.assert_violation("coverage", expected_text)
+        self.assert_violation("coverage", "never full")
 
     def test_unexpected_error(self) -> None:
         self.append_line("error", 10, device="admin", message="status 500")
@@ -90,6 +92,12 @@ class RuleTest(unittest.TestCase):
         self.find_line("operation", event_id="first")["time"] = 181
         self.assert_violation("saving", "unsaved for 11.0 s")
 
+    def test_full_relays_refuse_silently(self) -> None:
+        self.find_line("fault", is_full=True).update(time=140, end=160)
+        self.assert_violation("refusal", "admin reported no refusal")
+        self.find_line("operation", event_id="first").update(state="sealed", error="full")
+        self.assertEqual(self.list_violations("refusal"), [])
+
     def test_witness_lacks_a_saved_message(self) -> None:
         self.find_group("witness")["messages"].pop()
         self.assert_violation("no-loss", "witness lacks saved send last")
@@ -111,6 +119,10 @@ class RuleTest(unittest.TestCase):
     def test_reply_before_its_parent(self) -> None:
         self.delay_first_message("linker", 400)
         self.assert_violation("dependencies-first", "reply before its dependency first")
+
+    def test_held_message_is_listed(self) -> None:
+        self.find_line("snapshot", device="linker")["feed"].pop()
+        self.assert_violation("dependencies-first", "linker lists last before applying it")
 
     def test_unlisted_dependencies(self) -> None:
         self.find_line("feed", device="admin", event_id="reply")["entry"]["dependencies"] = []
@@ -211,6 +223,37 @@ class RuleTest(unittest.TestCase):
     def test_revoked_device_reads(self) -> None:
         self.show_message("spare", "last")
         self.assert_violation("revocation", "spare shows last")
+
+    def test_outdated_contact_admits_the_revoked_device(self) -> None:
+        self.find_line("admission")["revoked_kinds"] = ["key"]
+        self.assert_violation("admission", "the revoked device applied ['key']")
+
+    def test_only_two_recently_faulty_relays_excuse_an_admission(self) -> None:
+        self.find_line("admission")["revoked_kinds"] = ["key"]
+        self.append_line("fault", 1, end=9, faulty_relay_count=5)
+        self.append_line("fault", 15, end=25, faulty_relay_count=1)
+        self.append_line("fault", 22, end=25, faulty_relay_count=5)
+        self.assert_violation("admission", "the revoked device applied")
+        self.append_line("fault", 10, end=11, faulty_relay_count=1)
+        self.assertEqual(self.list_violations("admission"), [])
+
+    def test_offline_or_slow_admission_is_excused_and_covers_nothing(self) -> None:
+        for fields in ({"is_connected": False}, {"end": 25.1}):
+            self.lines = build_record()
+            self.find_line("admission").update(fields, revoked_kinds=["key"])
+            self.assertEqual(self.list_violations("admission"), [])
+            self.assert_violation("coverage", "outdated contact to create")
+
+    def test_outdated_contact_admits_no_device(self) -> None:
+        self.find_line("admission")["live_kinds"] = []
+        self.assert_violation("admission", "the live device applied no message")
+
+    def test_sender_exceeds_the_message_limit_of_a_key(self) -> None:
+        self.find_line("feed", device="admin", event_id="third")["entry"]["dependencies"] = ["key2"]
+        with patch("check.rules.MAX_MESSAGES_PER_KEY", 2):
+            self.assertEqual(self.list_violations("rotation"), [])
+        with patch("check.rules.MAX_MESSAGES_PER_KEY", 1):
+            self.assert_violation("rotation", "admin sealed third after 1 under key2")
 
     def test_late_delivery(self) -> None:
         self.delay_first_message("linker", 160.1)
