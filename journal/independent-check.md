@@ -22,7 +22,10 @@ the HTTP API, and keeps its record outside every store.
 | The same members and messages in the same order | Requirements, README | `convergence` |
 | The feed is append-only and resumable; messages are not altered | api.md | `append-only`, `integrity` |
 | A relay loses nothing in a power loss, and catches up from an old or empty disk | operations.md | `no-loss` |
-| An overloaded or full relay refuses; lying relays and members gain nothing; clocks do not matter | Requirements, threat-model.md | **Not checked here** |
+| A connected admin does not admit a revoked device from an outdated contact, with at most one faulty relay | threat-model.md, api.md | `admission` |
+| A full relay refuses with an explicit error, and nothing is lost | Requirements, README | `refusal`, `receipts`, `no-loss` |
+| Keys rotate every 500 messages | Requirements, protocol.md | `rotation` |
+| An overloaded relay refuses; unread counts exclude held events; lying relays and members gain nothing; clocks do not matter | Requirements, threat-model.md | **Not checked here** |
 
 ## Design
 
@@ -35,6 +38,55 @@ the HTTP API, and keeps its record outside every store.
 - **A crashed store is read offline.** The reverse also hides a missing fsync: relays supply what a device lost, possibly
   in the same order. The first version could not see that. Now a copy of the store is opened without a connection before
   every start, and compared with what the device had reported.
+- **Each outdated contact belongs to a new user.** Members and siblings pass on every revocation that they know, which would
+  hide a missing lookup. The revoking device is killed once it has nothing unsaved, so only relays can inform the admin. Both of
+  the user's devices then import that admin's export offline, so a withheld invitation alone does not pass.
+
+## Separate machines, with revocation lookups
+
+The run at bb692fd added `admission`, `refusal` and `rotation`. It had three networks as in the next section, with 388 s of
+load. They shared five relay machines, with one relay of each network on each, and had three device machines each. The
+destroyed machine returned after 36 s: with the old key in one network, and with a new key, port and directory in the others.
+Most partitions lasted 16 s.
+
+| Sum of three networks | bb692fd |
+|---|---|
+| Saved messages; key events; membership events | 79,292; 1,588; 1,418 |
+| Stores read offline after a kill or power loss | 333 |
+| Device rollbacks and wipes | 21 |
+| Timed saves; timed deliveries | 42,764; 1,102,258 |
+| Outdated contacts within the promise; revoked devices admitted | 420; 0 |
+| Outdated contacts outside the promise; revoked devices admitted | 695; 5 |
+| Most messages under one key | 405 |
+| Violations | 0 |
+
+| Fault | Longest delivery, s | Longest save, s |
+|---|---|---|
+| Three power losses of each device machine in 21 s | 0.3 | 0.2 |
+| One relay paused; two relays paused | 1.3; 1.9 | 1.3; 1.9 |
+| Partition with two and three relays | 1.9 | 2.4 |
+| Partition with one and four relays | 2.4 | 1.8 |
+| Partition with two, two and one relays | 2.2 | 2.4 |
+| One relay cannot send; another cannot receive | 2.1; 2.6 | 2.2; 2.6 |
+| Power loss of all relays | 1.2 | 1.2 |
+| Relays split three ways while devices reach all | 3.3 | 3.6 |
+| One device machine cannot receive from the relays; another is paused | 1.1; 0.6 | 1.7; 0.4 |
+| Devices killed, paused, rolled back and wiped, while one relay is rolled back, one wiped and one killed | 1.8 | 1.4 |
+| Partition with two and three relays, 31 s, with a device power loss on the smaller side | 2.8 | 2.6 |
+| All relays full, 12 s | 2.6 | 2.9 |
+| A relay destroyed and replaced | 1.4 | 0.2 |
+| Power loss of every machine, then the witness with four relays | 1.6 | 0.1 |
+
+**The side with one relay was fast again.** Its longest deliveries in the partition with one and four relays were 2.4, 2.3
+and 2.0 s, against 5.9, 7.4 and 6.8 s at aed4ce3.
+
+**The documented limit of the lookup occurs in practice.** In each of the five admissions, the revoked device decrypted a message
+from the admin's export. Two admins could receive from no relay. Two asked within 0.3 s after a partition healed. One reached
+every relay while the relays were split from each other. The last three requests returned in under 0.1 s.
+
+**Controls show that the new rules notice.** With an admin started `--offline`, the revoked device applied the message after both
+a create and a grant. `refusal` failed in two local runs in which a mistake in the check's own edit of `relay.toml` stopped the
+relays instead of filling them.
 
 ## Separate machines, with the redo log
 
@@ -74,7 +126,7 @@ new key, address and directory, on a machine with one core.
 **The side with one relay became slower.** In the partition with one and four relays, the three networks' longest
 deliveries rose from 2.9, 4.7 and 3.0 s to 5.9, 7.4 and 6.8 s. Those over 5 s were all on the side with one relay, and
 ended 5 to 8 s after the partition began. The [overload fixes](overload-feedback.md) lie between the two commits, but the cause
-was not isolated. Each commit ran once. Commits after aed4ce3 were not checked on separate machines.
+was not isolated. Each commit ran once.
 
 **A control shows that the power losses drop data and that the check notices.** On another machine, devices ran with `fsync`
 and `fdatasync` replaced by empty functions through `LD_PRELOAD`. One power loss at 134b278 gave 423 violations of
