@@ -8,7 +8,7 @@ use hoska_wire::frame::{Refusal, RequestId};
 use hoska_wire::{Envelope, EventId, RelayId, Topic};
 
 use super::ROUTE_COUNT;
-use crate::replica::UploadPosition;
+use crate::replica::{UploadPosition, UploadReport};
 use crate::sync::window::Departure;
 use crate::sync::{ConnectionId, Time};
 
@@ -133,6 +133,17 @@ impl Batch {
 
     pub fn get_route(&self) -> u32 {
         self.attempt % ROUTE_COUNT
+    }
+
+    /// Returns what the replica should learn, if anything is new.
+    pub fn take_report(&mut self, refusal: Option<Refusal>) -> Option<UploadReport> {
+        let (old_receipt_count, old_kind) = self.reported;
+        let kind = refusal.as_ref().map(std::mem::discriminant).or(old_kind);
+        self.reported = (self.receipts.len(), kind);
+        (!self.is_repair() && self.reported != (old_receipt_count, old_kind)).then(|| {
+            let relays = self.receipts.iter().copied().collect();
+            UploadReport { positions: self.positions.clone(), relays, refusal }
+        })
     }
 
     pub fn list_ids(&self) -> Vec<EventId> {

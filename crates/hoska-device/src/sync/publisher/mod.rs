@@ -5,6 +5,7 @@ mod dependencies;
 mod held_imports;
 mod repair;
 mod responses;
+mod retries;
 mod table;
 
 use std::collections::BTreeMap;
@@ -20,9 +21,9 @@ use self::held_imports::HeldImports;
 use self::repair::Bucket;
 pub(super) use self::repair::{Repair, select_route};
 use self::table::BatchTable;
+use super::Time;
 use super::links::Links;
 use super::window::Window;
-use super::{ConnectionId, Time};
 use crate::Error;
 use crate::replica::{Replica, UploadPosition, UploadReport};
 
@@ -107,39 +108,6 @@ impl Publisher {
         self.table.is_active() && (has_backlog || self.table.has_active_batch(topic))
     }
 
-    /// Starts every batch again at a new edge, which may reach other holders than the last one.
-    pub fn handle_new_edge(&mut self, links: &Links) {
-        self.paused_until = Default::default();
-        for key in self.table.list_keys(|_| true) {
-            let Some(batch) = self.table.get_mut(key) else { continue };
-            batch.attempt = 0;
-            if batch.state.get_connection().is_none_or(|id| Some(id) != links.edge()) {
-                self.table.set_state(key, BatchState::Ready);
-            }
-        }
-    }
-
-    /// Moves the batches that `edge` has failed to save to the standby, unless another route has them.
-    pub fn handle_new_standby(&mut self, edge: Option<ConnectionId>) {
-        let needs_route = |batch: &Batch| match batch.state {
-            _ if batch.failed_edge != edge => false,
-            BatchState::InFlight { connection, .. } => Some(connection) == edge,
-            BatchState::Ready | BatchState::Waiting(_) => batch.receipts.is_empty(),
-        };
-        for key in self.table.list_keys(needs_route) {
-            let Some(batch) = self.table.get_mut(key) else { continue };
-            batch.attempt = batch.attempt.next_multiple_of(ROUTE_COUNT) + 1;
-            self.table.set_state(key, BatchState::Ready);
-        }
-    }
-
-    /// Retries what was in flight on a connection that has failed.
-    pub fn handle_closed(&mut self, closed: ConnectionId, now: Time) {
-        for key in self.table.list_keys(|batch| batch.state.get_connection() == Some(closed)) {
-            self.retry_on_next_route(key, None, now);
-        }
-    }
-
     pub fn get_deadline(&self) -> Option<Time> {
         self.store_retry_time.or_else(|| {
             let batch_deadline = self.table.get_first_deadline().map(|(time, _)| time);
@@ -221,22 +189,6 @@ impl Publisher {
         operation(self).inspect_err(|_| self.store_retry_time = Some(now + STORE_RETRY_DELAY))
     }
 
-    fn expire_batches(&mut self, links: &Links, now: Time) {
-        while let Some((_, key)) = self.table.get_first_deadline().filter(|(time, _)| *time <= now)
-        {
-            let Some(batch) = self.table.get_mut(key) else { return };
-            if let BatchState::InFlight { connection, departure, .. } = batch.state {
-                batch.failed_edge =
-                    links.edge().filter(|edge| *edge == connection).or(batch.failed_edge);
-                batch.has_timed_out = true;
-                self.window.record_overload(departure);
-                self.retry_on_next_route(key, None, now);
-            } else {
-                self.table.set_state(key, BatchState::Ready);
-            }
-        }
-    }
-
     fn fill_lane(
         &mut self,
         replica: &mut impl Replica,
@@ -263,14 +215,6 @@ impl Publisher {
             }
         }
         Ok(())
-    }
-
-    /// Long batches that have timed out are repeated one at a time, because their first copies may
-    /// only be waiting for the uplink.
-    fn is_waiting_for_retry(&mut self, key: BatchKey) -> bool {
-        let is_in_flight = |it: &Batch| it.is_long_retry() && it.state.get_connection().is_some();
-        self.table.get_mut(key).is_some_and(|batch| batch.is_long_retry())
-            && self.table.list_keys(is_in_flight).iter().any(|other| other.lane == key.lane)
     }
 
     /// Adds batches to `lane`, and returns false if it has no more input.

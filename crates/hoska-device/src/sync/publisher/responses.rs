@@ -1,25 +1,16 @@
 //! Receipts, refusals and the retries that follow them.
 
-use std::collections::BTreeSet;
 use std::time::Duration;
 
 use hoska_wire::frame::{Receipt, Refusal, RequestId};
 use hoska_wire::placement::SAVED_RECEIPT_COUNT;
-use hoska_wire::{EventId, Topic};
 
 use super::batch::{Batch, BatchKey, BatchState};
-use super::{PUBLISH_TIMEOUT, Publisher, ROUTE_COUNT, create_window};
-use crate::replica::UploadReport;
-use crate::sync::backoff::{Backoff, draw_retry_delay};
+use super::retries::RETRY_BACKOFF;
+use super::{PUBLISH_TIMEOUT, Publisher, create_window};
+use crate::sync::backoff::draw_retry_delay;
 use crate::sync::links::Links;
 use crate::sync::{ConnectionId, Time};
-
-const RETRY_BACKOFF: Backoff =
-    Backoff { initial: Duration::from_millis(250), max: Duration::from_secs(3) };
-
-/// A batch that is not from the upload queue is dropped after this many attempts. A later
-/// comparison or refusal creates it again.
-const MAX_REPAIR_ATTEMPTS: u32 = 4 * ROUTE_COUNT;
 
 /// How long a batch is refused for overload on one route before it tries the other edge.
 const MAX_OVERLOAD_DELAY: Duration = Duration::from_secs(4);
@@ -48,11 +39,11 @@ impl Publisher {
             {
                 let (topic, retry_time) =
                     (batch.topic, self.paused_until[key.lane as usize].take());
-                self.reports.extend(build_report(batch, None));
+                self.reports.extend(batch.take_report(None));
                 return self.delay_delivered_batch(key, topic, retry_time.unwrap_or(now));
             }
             if let BatchState::Waiting(_) = batch.state {
-                self.reports.extend(build_report(batch, None));
+                self.reports.extend(batch.take_report(None));
             }
             // This may be the only reachable relay, and it may now have the others' dependencies.
             let (topic, route) = (batch.topic, batch.get_route());
@@ -76,7 +67,7 @@ impl Publisher {
             self.window = create_window();
         }
         let Some(mut batch) = self.table.remove(key) else { return };
-        self.reports.extend(build_report(&mut batch, None));
+        self.reports.extend(batch.take_report(None));
         self.wake_topic(batch.topic, batch.get_route(), |_| true);
         if batch.failed_edge == links.edge() && Some(request.0) == links.standby() {
             links.suspect_edge("edge did not save a publish that the standby saved", now);
@@ -112,7 +103,7 @@ impl Publisher {
                 let is_delivered = is_full && !batch.receipts.is_empty();
                 batch.has_paused_for_full_home = is_full && !is_delivered;
                 let topic = batch.topic;
-                self.reports.extend(build_report(batch, Some(refusal)));
+                self.reports.extend(batch.take_report(Some(refusal)));
                 if is_delivered {
                     return self.delay_delivered_batch(key, topic, now + delay);
                 }
@@ -131,7 +122,7 @@ impl Publisher {
                 // The first retry takes the route on which the dependencies are supplied.
                 batch.attempt += u32::from(batch.missing_dependency_refusal_count > 0);
                 batch.missing_dependency_refusal_count += 1;
-                self.reports.extend(build_report(batch, Some(refusal)));
+                self.reports.extend(batch.take_report(Some(refusal)));
                 self.delay_batch(key, Some(now + delay));
                 self.wake_events(topic, route, &ids);
                 self.missing_dependencies.push((key, ids));
@@ -153,78 +144,6 @@ impl Publisher {
             None => {}
         }
     }
-
-    /// Tries the routes in turn, and backs off before it starts again at the edge.
-    pub(super) fn retry_on_next_route(
-        &mut self,
-        key: BatchKey,
-        refusal: Option<Refusal>,
-        now: Time,
-    ) {
-        let Some(batch) = self.table.get_mut(key) else { return };
-        batch.attempt += 1;
-        self.reports.extend(build_report(batch, refusal));
-        let (topic, attempt, is_delivered) =
-            (batch.topic, batch.attempt, !batch.receipts.is_empty());
-        if is_delivered && self.is_probing(topic) {
-            self.delay_batch(key, None);
-        } else if attempt % ROUTE_COUNT == 0 {
-            let delay = RETRY_BACKOFF.draw_delay(attempt / ROUTE_COUNT - 1, &mut self.rng);
-            self.delay_batch(key, Some(now + delay));
-        } else {
-            self.table.set_state(key, BatchState::Ready);
-        }
-    }
-
-    /// A batch with one receipt is being delivered. One such batch per topic looks for a second
-    /// relay, so that the retries do not grow with the length of an outage.
-    fn is_probing(&self, topic: Topic) -> bool {
-        let mut waiting = self.table.iter_waiting(topic);
-        waiting.any(|(_, it)| {
-            !it.is_repair() && !it.receipts.is_empty() && it.state.get_deadline().is_some()
-        })
-    }
-
-    fn delay_delivered_batch(&mut self, key: BatchKey, topic: Topic, retry_time: Time) {
-        self.delay_batch(key, (!self.is_probing(topic)).then_some(retry_time));
-    }
-
-    fn delay_batch(&mut self, key: BatchKey, until: Option<Time>) {
-        let is_abandoned = |batch: &mut Batch| {
-            batch.is_repair() && (until.is_none() || batch.attempt >= MAX_REPAIR_ATTEMPTS)
-        };
-        if self.table.get_mut(key).is_some_and(is_abandoned) {
-            self.table.remove(key);
-        } else {
-            self.table.set_state(key, BatchState::Waiting(until));
-        }
-    }
-
-    /// Retries the waiting batches with any of `ids`, which a holder on `route` lacks whatever their
-    /// receipts say. Those that wait for dependencies of their own keep waiting.
-    pub(super) fn wake_events(&mut self, topic: Topic, route: u32, ids: &[EventId]) {
-        let ids = BTreeSet::from_iter(ids);
-        self.wake_topic(topic, route, |batch| {
-            (batch.missing_dependency_refusal_count == 0 || !batch.receipts.is_empty())
-                && batch.envelopes.iter().any(|envelope| ids.contains(&envelope.id()))
-        });
-    }
-
-    /// Retries the waiting batches of `topic` on a route that has just worked.
-    fn wake_topic(&mut self, topic: Topic, route: u32, is_selected: impl Fn(&Batch) -> bool) {
-        for key in self.table.iter_waiting(topic).map(|(key, _)| key).collect::<Vec<_>>() {
-            let Some(batch) = self.table.get_mut(key).filter(|batch| is_selected(batch)) else {
-                continue;
-            };
-            // A dependency that stays missing must not be retried at the rate of other traffic.
-            if batch.missing_dependency_refusal_count < MAX_REPAIR_ATTEMPTS
-                || batch.state.get_deadline().is_none()
-            {
-                batch.attempt = route;
-                self.table.set_state(key, BatchState::Ready);
-            }
-        }
-    }
 }
 
 /// Returns whether `batch`, which `request` has saved, is long and timed out prematurely: either an
@@ -232,15 +151,4 @@ impl Publisher {
 fn has_waited_for_uplink(batch: &Batch, request: (ConnectionId, RequestId), now: Time) -> bool {
     let is_slow = matches!(batch.state, BatchState::InFlight { departure, .. } if now > departure.time + PUBLISH_TIMEOUT);
     batch.is_long_retry() && (is_slow || batch.requests.last() != Some(&request))
-}
-
-/// Returns what the replica should learn about `batch`, if anything is new.
-fn build_report(batch: &mut Batch, refusal: Option<Refusal>) -> Option<UploadReport> {
-    let (old_receipt_count, old_kind) = batch.reported;
-    let kind = refusal.as_ref().map(std::mem::discriminant).or(old_kind);
-    batch.reported = (batch.receipts.len(), kind);
-    (!batch.is_repair() && batch.reported != (old_receipt_count, old_kind)).then(|| {
-        let relays = batch.receipts.iter().copied().collect();
-        UploadReport { positions: batch.positions.clone(), relays, refusal }
-    })
 }
