@@ -22,6 +22,9 @@ carried about 35 MB/s from one machine before dropping packets. Each row is one 
 | `917a70c` | **110,428 / 72 / 1,760**, on 352 machines of 5 cores, 300 s | **Clean.** None of 434M missing, p50 131 ms, p99 287 ms, max 3.2 s. |
 | `e815924` | As at `41dc773`, after the changes in `overload-feedback.md` | Void. Joining took 11 s instead of 80, and connected devices were at most 10.6 s late instead of 24. But catch-up p99 rose from 7.9 to 28 s, and 93,861 deliveries took over 10 s. |
 | `e815924` | The same with 16 relays | Clean. Joining took 7.5 s, catch-up p99 3.8 s, max 8.5 s for a delivery. |
+| `dcd0188` | 110,428 / 16 / 320, at a tenth of the message rate; all are away for 20 s | Void. Up to 23.4 s late. The devices of users who were removed meanwhile missed 23 such deliveries for good. |
+| `de798ae` | 110,428 / 16 / 448, otherwise the same | Void. None missing, but 475,327 of 7.3M deliveries over 10 s; new messages were at most 13.4 s late. |
+| `de798ae` | As at `41dc773` | Void. None missing, catch-up p99 9.3 s instead of 28, and 12,934 deliveries over 10 s. |
 
 ## What they found
 
@@ -86,4 +89,19 @@ With eight relays, the overload changes made joining seven times faster and the 
 on other machines, so the second may be a regression or a slower relay machine. The suspect is the pacer: backlog yields at 25 ms of
 queue, which live traffic alone nearly causes in this network at 45,000 deliveries/s, and its window then stays at the minimum of 8 KiB.
 Doubling the relays removed the effect. That agrees with the guess and does not fix it: backlog has no guaranteed share of the uplink.
+With such a share (`uplink-congestion.md`), the p99 was 9.3 s.
 The collapse with four of eight relays dead was not run again on many machines.
+
+## The whole fleet reconnects
+
+A tenth of the message rate lets 110,428 device processes fit on a quarter of the cores. The 20 s outage leaves 12,000 drafts,
+which are 2.9M deliveries.
+
+In the first run the handshakes alone took 7 to 9 s. Each relay closed 29,000 connections for lack of handshake slots and completed
+14,700, while its handshake threads were 15% busy and the tunnel 85 to 92%. I blamed quick redials, but most of the excess was
+six dials per device that had waited through the outage and connected together. Relays now queue handshakes, and devices limit
+their unanswered dials. In the second run no connection was closed, and the handshakes of edges and standbys ended after 6 s.
+That run also had 40% more device cores and a longer listen queue, so its gain is not that of the code alone.
+
+The tunnel was 73 to 85% busy for the next 11 s, so the remainder is bytes. In the quarter fleet, a 3 s outage cost each relay
+200 to 280 MB of answers for under 50 MB of missed traffic. `catch-up-under-traffic.md` has the causes.
