@@ -12,7 +12,7 @@ use crate::protocol::{PeerFrame, PeerRequestId};
 /// have timed out, and waste the bandwidth that the retries need.
 const MAX_BACKLOG_LENGTH: usize = 2 << 20;
 const MAX_BACKLOG_AGE: Duration = Duration::from_secs(1);
-/// An answer that is still unsent is replaced by a refusal, before the edge gives up on it.
+/// An answer that is still unsent is replaced by a refusal, before the edge's query times out.
 const ANSWER_TIMEOUT: Duration = Duration::from_millis(2500);
 /// A link whose events wait this long is slower than what is sent over it.
 const STANDING_QUEUE_AGE: Duration = Duration::from_millis(200);

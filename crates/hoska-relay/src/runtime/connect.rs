@@ -63,7 +63,10 @@ impl Drop for HandshakePool {
 }
 
 /// Binds a socket that belongs to the threads of `runtime`.
-pub(super) fn listen(runtime: &Handle, address: SocketAddr) -> Result<TcpListener, ServeError> {
+pub(super) fn bind_listener(
+    runtime: &Handle,
+    address: SocketAddr,
+) -> Result<TcpListener, ServeError> {
     let _context = runtime.enter();
     let bind = || {
         let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
@@ -115,7 +118,7 @@ impl Connector {
                     }
                 }
                 Ok((socket, _)) => {
-                    let handshake = self.clone().accept(socket, state.clone());
+                    let handshake = self.clone().accept_connection(socket, state.clone());
                     handshakes.spawn(async {
                         if let Ok(Err(error)) = timeout(HANDSHAKE_TIMEOUT, handshake).await {
                             tracing::debug!(%error, "handshake failed");
@@ -130,7 +133,11 @@ impl Connector {
         }
     }
 
-    async fn accept(self, socket: TcpStream, state: Arc<ListenerState>) -> io::Result<()> {
+    async fn accept_connection(
+        self,
+        socket: TcpStream,
+        state: Arc<ListenerState>,
+    ) -> io::Result<()> {
         let start = LazyConfigAcceptor::new(Acceptor::default(), socket).await?;
         let is_device = (start.client_hello().alpn())
             .is_none_or(|mut protocols| protocols.any(|protocol| protocol == DEVICE_PROTOCOL));
@@ -168,7 +175,7 @@ impl Connector {
             tokio::select! {
                 Some(Ok(id)) = dials.join_next() => drop(dialed.remove(&id)),
                 Some(id) = requests.recv() => if dialed.insert(id) {
-                    let dial = timeout(DIAL_TIMEOUT, self.clone().dial(id));
+                    let dial = timeout(DIAL_TIMEOUT, self.clone().dial_relay(id));
                     dials.spawn(async move {
                         if let Ok(Err(error)) = dial.await {
                             tracing::debug!(relay = %id, %error, "cannot connect");
@@ -181,7 +188,7 @@ impl Connector {
         }
     }
 
-    async fn dial(self, id: RelayId) -> io::Result<()> {
+    async fn dial_relay(self, id: RelayId) -> io::Result<()> {
         let topology = self.mailboxes.topology.borrow().clone();
         let relay = topology.directory().find_relay(&id).ok_or(ErrorKind::NotFound)?;
         let (socket, session) =

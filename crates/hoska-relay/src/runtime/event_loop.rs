@@ -118,7 +118,7 @@ impl<E: Endpoint> EventLoop<E> {
                 self.readable.extend(self.deferred_reads.pop_first().map(|entry| entry.1));
             }
             for _ in 0..self.readable.len() {
-                self.read_next(now);
+                self.read_next_socket(now);
             }
             self.endpoint.advance(now);
             self.dispatcher.dispatch(self.endpoint.messages());
@@ -131,7 +131,7 @@ impl<E: Endpoint> EventLoop<E> {
     fn handle_command(&mut self, command: Command<E::Input>, now: Time) {
         match command {
             Command::Input(input) => self.endpoint.handle_input(input, now),
-            Command::Adopt(stream) => self.adopt(stream, now),
+            Command::Adopt(stream) => self.adopt_stream(stream, now),
             Command::Shutdown => {
                 self.stop_at = now + SHUTDOWN_TIMEOUT;
                 self.endpoint.begin_shutdown(now);
@@ -139,7 +139,7 @@ impl<E: Endpoint> EventLoop<E> {
         }
     }
 
-    fn adopt(&mut self, mut stream: TlsStream, now: Time) {
+    fn adopt_stream(&mut self, mut stream: TlsStream, now: Time) {
         let key = self.endpoint.open(stream.peer_key, now);
         let (index, interests) = (key.index as usize, Interest::READABLE | Interest::WRITABLE);
         if let Err(error) =
@@ -177,7 +177,7 @@ impl<E: Endpoint> EventLoop<E> {
             let key = socket.key;
             match socket.stream.flush() {
                 Ok(is_flushed) => socket.is_blocked = !is_flushed,
-                Err(error) => return self.fail(key, &error, now),
+                Err(error) => return self.close_failed_socket(key, &error, now),
             }
             if !socket.is_blocked {
                 self.writable.push_back(key);
@@ -185,29 +185,29 @@ impl<E: Endpoint> EventLoop<E> {
         }
     }
 
-    fn read_next(&mut self, now: Time) {
+    fn read_next_socket(&mut self, now: Time) {
         let Some(key) = self.readable.pop_front() else { return };
         let Some(socket) = find_socket(&mut self.sockets, key) else { return };
         let consume = |bytes: &[u8]| self.endpoint.receive(key, bytes, now);
         match socket.stream.read(&mut self.read_buffer, consume) {
             Ok(has_more) if has_more || socket.is_read_closed => self.readable.push_back(key),
             Ok(_) => socket.is_queued_for_read = false,
-            Err(error) => self.fail(key, &error, now),
+            Err(error) => self.close_failed_socket(key, &error, now),
         }
     }
 
     fn write_round(&mut self, now: Time) {
         for _ in 0..WRITES_PER_ROUND {
             let Some(key) = self.endpoint.poll_output(now) else { break };
-            self.write(key, now);
+            self.write_unpaced_output(key, now);
         }
         for _ in 0..self.writable.len().min(WRITES_PER_ROUND / 8) {
             let Some(key) = self.writable.pop_front() else { break };
-            self.write(key, now);
+            self.write_unpaced_output(key, now);
         }
     }
 
-    fn write(&mut self, key: ConnectionKey, now: Time) {
+    fn write_unpaced_output(&mut self, key: ConnectionKey, now: Time) {
         let Some(socket) = find_socket(&mut self.sockets, key) else { return };
         if socket.is_blocked && !self.endpoint.is_closing(key) {
             return;
@@ -223,7 +223,7 @@ impl<E: Endpoint> EventLoop<E> {
         let Some(socket) = find_socket(&mut self.sockets, key) else { return };
         match (socket.stream.write(&self.write_buffer).and_then(|()| socket.stream.flush()), state)
         {
-            (Err(error), _) => self.fail(key, &error, now),
+            (Err(error), _) => self.close_failed_socket(key, &error, now),
             (_, OutputState::Closed) => {
                 if let Some(socket) = self.sockets[key.index as usize].take() {
                     socket.stream.finish();
@@ -235,7 +235,7 @@ impl<E: Endpoint> EventLoop<E> {
         }
     }
 
-    fn fail(&mut self, key: ConnectionKey, error: &io::Error, now: Time) {
+    fn close_failed_socket(&mut self, key: ConnectionKey, error: &io::Error, now: Time) {
         tracing::debug!(%error, "connection ended");
         if let Some(socket) = self.sockets[key.index as usize].take() {
             // Otherwise the kernel retransmits its unsent output, outside the uplink's windows.

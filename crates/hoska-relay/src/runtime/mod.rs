@@ -99,10 +99,10 @@ pub async fn serve(
     });
     let storage = recovery.await.map_err(|_| ServeError::Panic)??;
     let (_pool, pool_handle) = HandshakePool::start(context.shard_count)?;
-    let listener = connect::listen(&pool_handle, config.listen_address)?;
+    let listener = connect::bind_listener(&pool_handle, config.listen_address)?;
     let metrics_listener = config
         .metrics_address
-        .map(|address| connect::listen(&Handle::current(), address))
+        .map(|address| connect::bind_listener(&Handle::current(), address))
         .transpose()?;
 
     let (dial_sender, dial_receiver) = mpsc::channel(1024);

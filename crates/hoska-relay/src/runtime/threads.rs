@@ -64,20 +64,22 @@ impl Threads {
         for (index, poll) in shard_polls.into_iter().enumerate() {
             let shard = Shard::new(context.clone(), index, topology.clone(), Time::ZERO);
             let event_loop = EventLoop::new(shard, poll, create_dispatcher());
-            spawn(&mut threads.shards, "relay-shard", || {
+            spawn_thread(&mut threads.shards, "relay-shard", || {
                 event_loop.run().map_err(ServeError::Runtime)
             })?;
         }
         let router = Router::new(context.clone(), topology.clone(), Time::ZERO);
         let event_loop = EventLoop::new(router, router_poll, create_dispatcher());
-        spawn(&mut threads.router, "relay-router", || {
+        spawn_thread(&mut threads.router, "relay-router", || {
             event_loop.run().map_err(ServeError::Runtime)
         })?;
         let dispatcher = create_dispatcher();
-        spawn(&mut threads.storage, "relay-holder", || run_holder(holder, dispatcher))?;
+        spawn_thread(&mut threads.storage, "relay-holder", || run_holder(holder, dispatcher))?;
         for _ in 0..READER_COUNT {
             let (store, dispatcher) = (store.clone(), create_dispatcher());
-            spawn(&mut threads.storage, "relay-reader", move || run_reader(&store, dispatcher))?;
+            spawn_thread(&mut threads.storage, "relay-reader", move || {
+                run_reader(&store, dispatcher)
+            })?;
         }
         Ok(threads)
     }
@@ -114,7 +116,7 @@ impl Drop for Threads {
     }
 }
 
-fn spawn(
+fn spawn_thread(
     outcomes: &mut Outcomes,
     name: &str,
     run: impl FnOnce() -> Result<(), ServeError> + Send + 'static,

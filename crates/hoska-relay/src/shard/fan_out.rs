@@ -69,7 +69,7 @@ impl TopicState {
 }
 
 impl Shard {
-    pub(super) fn subscribe(
+    pub(super) fn add_subscriptions(
         &mut self,
         connection: ConnectionKey,
         mode: SubscriptionMode,
@@ -120,7 +120,9 @@ impl Shard {
         if !changed_handles.is_empty() {
             let (request_ids, length) = session.outbox.discard_backlog();
             self.query_memory -= length;
-            request_ids.into_iter().for_each(|id| self.refuse(connection, id, OVERLOADED, now));
+            request_ids
+                .into_iter()
+                .for_each(|id| self.refuse_request(connection, id, OVERLOADED, now));
             self.dispatch_queries(connection, now);
         }
         if !new_topics.is_empty() {
@@ -130,7 +132,7 @@ impl Shard {
         Ok(())
     }
 
-    pub(super) fn unsubscribe(&mut self, connection: ConnectionKey, handles: Vec<Handle>) {
+    pub(super) fn remove_subscriptions(&mut self, connection: ConnectionKey, handles: Vec<Handle>) {
         let Some(session) = self.sessions.get_mut(connection) else { return };
         let mut topics = Vec::new();
         for handle in handles {
@@ -144,9 +146,12 @@ impl Shard {
         self.remove_unused_topics(topics);
     }
 
-    pub(super) fn remove_subscriptions(&mut self, connection: ConnectionKey) {
+    pub(super) fn clear_subscriptions(&mut self, connection: ConnectionKey) {
         if let Some(session) = self.sessions.get(connection) {
-            self.unsubscribe(connection, session.requests.subscriptions.keys().copied().collect());
+            self.remove_subscriptions(
+                connection,
+                session.requests.subscriptions.keys().copied().collect(),
+            );
         }
     }
 
@@ -161,7 +166,7 @@ impl Shard {
         }
     }
 
-    pub(super) fn deliver(&mut self, envelope: &Envelope, arrived_at: Time, now: Time) {
+    pub(super) fn deliver_event(&mut self, envelope: &Envelope, arrived_at: Time, now: Time) {
         let Some(state) = self.topics.get_mut(&envelope.topic()) else { return };
         if !state.auditors.is_empty() {
             if state.unannounced_ids.is_empty() {
@@ -201,7 +206,12 @@ impl Shard {
         self.context.metrics.deliveries.inc_by(state.recipients.len() as u64);
     }
 
-    pub(super) fn redeliver(&mut self, connection: ConnectionKey, envelope: &Envelope, now: Time) {
+    pub(super) fn redeliver_event(
+        &mut self,
+        connection: ConnectionKey,
+        envelope: &Envelope,
+        now: Time,
+    ) {
         let Some(state) = self.topics.get_mut(&envelope.topic()) else { return };
         let Some(session) = self.sessions.get_mut(connection) else { return };
         for subscriber in state.recipients.iter_mut().filter(|entry| entry.connection == connection)
@@ -212,21 +222,21 @@ impl Shard {
             self.scheduler.write_soon(connection, &mut session.write_state, now);
         }
         for auditor in state.auditors.iter().filter(|entry| entry.connection == connection) {
-            let frame = SharedFrame::announce(vec![envelope.id().to_short()]);
+            let frame = SharedFrame::encode_announcement(vec![envelope.id().to_short()]);
             session.outbox.push_live(auditor.handle, &frame, now);
         }
     }
 
     /// Auditors get it too, or an edge that drops broadcasts could keep its devices from ever
     /// answering a key request.
-    pub(super) fn broadcast(&mut self, topic: &Topic, payload: Bytes, now: Time) {
+    pub(super) fn deliver_broadcast(&mut self, topic: &Topic, payload: Bytes, now: Time) {
         let Some(state) = self.topics.get_mut(topic) else { return };
         // Every device that waits for a page of keys asks all members for them.
         let is_congested = self.page_queue.is_active() || self.live_delay > Some(Duration::ZERO);
         if is_congested && !state.broadcast_limit.try_consume(CONGESTED_BROADCAST_RATE, now) {
             return;
         }
-        let frame = SharedFrame::broadcast(payload);
+        let frame = SharedFrame::encode_broadcast(payload);
         for subscriber in state.recipients.iter().chain(&state.auditors) {
             if let Some(session) = self.sessions.get_mut(subscriber.connection) {
                 session.outbox.push_live(subscriber.handle, &frame, now);
@@ -236,7 +246,7 @@ impl Shard {
     }
 
     /// Tells the subscribers of `topics`, or only `only_connection`, to compare again.
-    pub(super) fn resync(
+    pub(super) fn resync_subscribers(
         &mut self,
         topics: &[Topic],
         only_connection: Option<ConnectionKey>,
@@ -252,7 +262,7 @@ impl Shard {
         }
         for (connection, handles) in handles {
             self.context.metrics.resyncs.inc_by(handles.len() as u64);
-            self.respond(connection, &RelayFrame::Resync(handles), now);
+            self.send_response(connection, &RelayFrame::Resync(handles), now);
         }
     }
 
@@ -269,7 +279,7 @@ impl Shard {
         for topic in std::mem::take(&mut self.unannounced_topics) {
             let Some(state) = self.topics.get_mut(&topic) else { continue };
             for ids in std::mem::take(&mut state.unannounced_ids).chunks(MAX_LISTED_IDS) {
-                let frame = SharedFrame::announce(ids.to_vec());
+                let frame = SharedFrame::encode_announcement(ids.to_vec());
                 for auditor in &state.auditors {
                     if let Some(session) = self.sessions.get_mut(auditor.connection) {
                         session.outbox.push_live(auditor.handle, &frame, now);
@@ -281,5 +291,5 @@ impl Shard {
 }
 
 fn encode_delivery(previous: &[u8], envelope: &Envelope, wrap_hint: WrapHint) -> SharedFrame {
-    SharedFrame::deliver(FrontCoded::compress(previous, &envelope.trim_wraps(wrap_hint)))
+    SharedFrame::encode_delivery(FrontCoded::compress(previous, &envelope.trim_wraps(wrap_hint)))
 }

@@ -93,7 +93,7 @@ impl Shard {
     }
 
     fn remove_session(&mut self, connection: ConnectionKey) {
-        self.remove_subscriptions(connection);
+        self.clear_subscriptions(connection);
         if let Some(session) = self.sessions.remove(connection) {
             self.query_memory -= session.outbox.answers_length();
             session.requests.quota.lock().publish_cost -= session.requests.publish_cost;
@@ -101,20 +101,20 @@ impl Shard {
         }
     }
 
-    fn list_authorized(&mut self) -> Vec<(ConnectionKey, PublicKey)> {
+    fn list_authorized_connections(&mut self) -> Vec<(ConnectionKey, PublicKey)> {
         let authorized =
             self.sessions.iter_mut().filter(|entry| entry.1.phase == Phase::Authorized);
         authorized.map(|(key, session)| (key, session.requests.client_key)).collect()
     }
 
     fn send_to_all(&mut self, frame: &RelayFrame, now: Time) {
-        for (connection, _) in self.list_authorized() {
-            self.respond(connection, frame, now);
+        for (connection, _) in self.list_authorized_connections() {
+            self.send_response(connection, frame, now);
         }
     }
 
     fn adopt_topology(&mut self, topology: Arc<Topology>, now: Time) {
-        for (connection, client_key) in self.list_authorized() {
+        for (connection, client_key) in self.list_authorized_connections() {
             if topology.is_revoked(&client_key) {
                 self.begin_close(connection, Refusal::Unauthorized, now);
             }
@@ -134,15 +134,17 @@ impl Endpoint for Shard {
     fn handle_input(&mut self, input: ShardInput, now: Time) {
         match input {
             ShardInput::Deliver { envelope, arrived_at } => {
-                self.deliver(&envelope, arrived_at, now)
+                self.deliver_event(&envelope, arrived_at, now)
             }
             ShardInput::Redeliver(connection, envelope) => {
-                self.redeliver(connection, &envelope, now);
+                self.redeliver_event(connection, &envelope, now);
             }
-            ShardInput::Broadcast { topic, payload } => self.broadcast(&topic, payload, now),
-            ShardInput::Resync(topics) => self.resync(&topics, None, now),
+            ShardInput::Broadcast { topic, payload } => {
+                self.deliver_broadcast(&topic, payload, now)
+            }
+            ShardInput::Resync(topics) => self.resync_subscribers(&topics, None, now),
             ShardInput::ResyncConnection(connection, topic) => {
-                self.resync(&[topic], Some(connection), now);
+                self.resync_subscribers(&[topic], Some(connection), now);
             }
             ShardInput::PublishResponse { connection, frame, released_cost } => {
                 self.forward_publish_response(connection, &frame, released_cost, now);

@@ -27,15 +27,15 @@ pub(super) struct SharedFrame(
 );
 
 impl SharedFrame {
-    pub fn deliver(envelope: FrontCoded) -> Self {
+    pub fn encode_delivery(envelope: FrontCoded) -> Self {
         Self::encode(1, &RelayFrame::Deliver { handle: 0, envelope })
     }
 
-    pub fn broadcast(payload: Bytes) -> Self {
+    pub fn encode_broadcast(payload: Bytes) -> Self {
         Self::encode(1, &RelayFrame::Broadcast { handle: 0, payload })
     }
 
-    pub fn announce(ids: Vec<ShortId>) -> Self {
+    pub fn encode_announcement(ids: Vec<ShortId>) -> Self {
         Self::encode(2, &RelayFrame::Announce(vec![(0, ids)]))
     }
 
@@ -244,9 +244,9 @@ mod tests {
         let envelope = FrontCoded { shared_length: 71, suffix: payload.clone() };
         for handle in [0, 1, 127, 128, 16_383, 16_384, Handle::MAX] {
             let (mut actual, mut expected) = (Vec::new(), Vec::new());
-            SharedFrame::deliver(envelope.clone()).write(handle, &mut actual);
-            SharedFrame::broadcast(payload.clone()).write(handle, &mut actual);
-            SharedFrame::announce(ids.clone()).write(handle, &mut actual);
+            SharedFrame::encode_delivery(envelope.clone()).write(handle, &mut actual);
+            SharedFrame::encode_broadcast(payload.clone()).write(handle, &mut actual);
+            SharedFrame::encode_announcement(ids.clone()).write(handle, &mut actual);
             for frame in [
                 RelayFrame::Deliver { handle, envelope: envelope.clone() },
                 RelayFrame::Broadcast { handle, payload: payload.clone() },

@@ -18,7 +18,12 @@ const MAX_RESPONSES_LENGTH: usize = 1 << 20;
 const OVERLOAD_READ_DELAY: Duration = Duration::from_millis(100);
 
 impl Shard {
-    pub(super) fn respond(&mut self, connection: ConnectionKey, frame: &RelayFrame, now: Time) {
+    pub(super) fn send_response(
+        &mut self,
+        connection: ConnectionKey,
+        frame: &RelayFrame,
+        now: Time,
+    ) {
         let session = self.sessions.get_mut(connection);
         let Some(session) = session.filter(|session| session.phase != Phase::Closing) else {
             return;
@@ -38,7 +43,7 @@ impl Shard {
 
     /// Makes `refusal` the last frame of a connection.
     pub(super) fn begin_close(&mut self, connection: ConnectionKey, refusal: Refusal, now: Time) {
-        self.remove_subscriptions(connection);
+        self.clear_subscriptions(connection);
         let session = self.sessions.get_mut(connection);
         let Some(session) = session.filter(|session| session.phase != Phase::Closing) else {
             return;

@@ -15,7 +15,7 @@ use crate::message::DeviceQuery;
 
 /// Queries are held back while answers wait this long for the uplink.
 const TARGET_BACKLOG_DELAY: Duration = Duration::from_millis(150);
-/// Shorter than the time after which a device gives up on a query.
+/// Shorter than a device's query timeout.
 const QUEUE_TIMEOUT: Duration = Duration::from_secs(3);
 /// The most memory of held queries.
 const MAX_LENGTH: usize = 8 << 20;
@@ -160,8 +160,10 @@ mod tests {
         }
         queue.backlog_delay = 2 * TARGET_BACKLOG_DELAY;
         assert!(queue.take_released().is_empty());
-        (queue.backlog_delay, queue.completion_count) = (Duration::ZERO, 1);
-        assert_eq!(list_ids(queue.take_released()), [0, 5, 1]);
+        (queue.backlog_delay, queue.completion_count) = (TARGET_BACKLOG_DELAY, 2);
+        assert_eq!(list_ids(queue.take_released()), [0, 5]);
+        queue.backlog_delay = Duration::ZERO;
+        assert_eq!(list_ids(queue.take_released()), [1]);
         assert!(queue.take_expired(|_| Time::ZERO, QUEUE_TIMEOUT / 2).is_empty());
         assert_eq!(list_ids(queue.take_expired(|_| Time::ZERO, QUEUE_TIMEOUT)), [2, 3, 4]);
         assert_eq!((queue.is_active(), queue.length), (false, 0));

@@ -76,7 +76,7 @@ impl Shard {
         if let Some(session) = self.sessions.get_mut(query.client.connection) {
             session.requests.query_cost -= query.cost;
         }
-        self.refuse(query.client.connection, query.request_id, OVERLOADED, now);
+        self.refuse_request(query.client.connection, query.request_id, OVERLOADED, now);
     }
 
     pub(super) fn finish_query(
@@ -98,7 +98,7 @@ impl Shard {
         } else {
             self.page_queue.is_holder_congested |=
                 matches!(frame, RelayFrame::Refused { refusal: Refusal::Overloaded { .. }, .. });
-            self.respond(connection, frame, now);
+            self.send_response(connection, frame, now);
         }
         self.dispatch_queries(connection, now);
     }

@@ -64,17 +64,17 @@ impl Shard {
                 DeviceFrame::Hello { protocol_version, credential_signature, directory_version },
             ) => {
                 self.authorize(connection, protocol_version, &credential_signature)?;
-                self.respond(connection, &RelayFrame::Welcome, now);
+                self.send_response(connection, &RelayFrame::Welcome, now);
                 if directory_version < self.topology.directory().version {
                     let frame = RelayFrame::Directory(self.topology.signed().clone());
-                    self.respond(connection, &frame, now);
+                    self.send_response(connection, &frame, now);
                 }
                 if directory_version > self.topology.directory().version {
-                    self.respond(connection, &RelayFrame::DirectoryRequest, now);
+                    self.send_response(connection, &RelayFrame::DirectoryRequest, now);
                 }
                 if !self.unreachable_relays.is_empty() {
                     let frame = RelayFrame::Unreachable(self.unreachable_relays.clone());
-                    self.respond(connection, &frame, now);
+                    self.send_response(connection, &frame, now);
                 }
             }
             (Phase::AwaitingHello, _) => return Err(Refusal::Unauthorized),
@@ -82,12 +82,16 @@ impl Shard {
                 return Err(Refusal::Invalid("repeated Hello".into()));
             }
             (_, DeviceFrame::Subscribe { mode, subscriptions }) => {
-                self.subscribe(connection, mode, subscriptions, now)?;
+                self.add_subscriptions(connection, mode, subscriptions, now)?;
             }
-            (_, DeviceFrame::Unsubscribe(handles)) => self.unsubscribe(connection, handles),
+            (_, DeviceFrame::Unsubscribe(handles)) => {
+                self.remove_subscriptions(connection, handles)
+            }
             (_, DeviceFrame::Publish { request_id, envelopes }) => {
-                if let Err(refusal) = self.publish(client, request_id, envelopes, length, now) {
-                    self.refuse(connection, request_id, refusal, now);
+                if let Err(refusal) =
+                    self.forward_publish(client, request_id, envelopes, length, now)
+                {
+                    self.refuse_request(connection, request_id, refusal, now);
                 }
             }
             (_, DeviceFrame::Query { request_id, topic, wrap_hint, holder, query }) => {
@@ -95,7 +99,7 @@ impl Shard {
                     DeviceQuery { client, request_id, topic, wrap_hint, holder, query, cost: 0 };
                 match session.requests.queue_query(query, length) {
                     Ok(()) => self.dispatch_queries(connection, now),
-                    Err(refusal) => self.refuse(connection, request_id, refusal, now),
+                    Err(refusal) => self.refuse_request(connection, request_id, refusal, now),
                 }
             }
             (_, DeviceFrame::Broadcast { topic, payload }) => {
@@ -117,7 +121,7 @@ impl Shard {
             (_, DeviceFrame::Heartbeat { interval_ms }) => {
                 session.heartbeat_interval = Duration::from_millis(interval_ms.into())
                     .clamp(MIN_HEARTBEAT_INTERVAL, DEFAULT_HEARTBEAT_INTERVAL);
-                self.respond(connection, &RelayFrame::Heartbeat, now);
+                self.send_response(connection, &RelayFrame::Heartbeat, now);
             }
         }
         Ok(())
@@ -145,7 +149,7 @@ impl Shard {
         Ok(())
     }
 
-    pub(super) fn refuse(
+    pub(super) fn refuse_request(
         &mut self,
         connection: ConnectionKey,
         request_id: RequestId,
@@ -153,7 +157,7 @@ impl Shard {
         now: Time,
     ) {
         let frame = RelayFrame::Refused { request_id, relay: self.context.id, refusal };
-        self.respond(connection, &frame, now);
+        self.send_response(connection, &frame, now);
     }
 
     pub(super) fn forward_publish_response(
@@ -174,10 +178,10 @@ impl Shard {
             session.outbox.push_response(frame);
             return self.scheduler.write_soon(connection, &mut session.write_state, now);
         }
-        self.respond(connection, frame, now);
+        self.send_response(connection, frame, now);
     }
 
-    fn publish(
+    fn forward_publish(
         &mut self,
         client: Client,
         request_id: RequestId,
