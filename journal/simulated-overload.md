@@ -57,6 +57,16 @@ edge, the device never asked the third home. Such a holder now answers as incomp
 **Two full homes.** Their refusal arrived before the receipt of the third home, so the device paused for 2 to 3 s after each batch, and
 a burst was delivered a few messages at a time. The receipt now ends that pause.
 
+**An edge that is also a home, on a narrow link.** The standby forwarded the audit's fetch to that same relay, so a burst of 190 KB took over
+10 s with 6 of 48 seeds. The fetch now excludes the edge first, which left 4. Those were caused by the last rule for a full downlink: a
+fast device with a long round trip took an edge that delivered 13 KB/s for its own link.
+
+| Option | That burst | The device on 2G, 9 seeds |
+|---|---|---|
+| Never postpone the first fetch | 0 of 96 late | 73 to 79 s |
+| Postpone only from 20 KB/s | 0 of 96 | 71 to 82 s, or a violation |
+| **From 20 KB/s, or from 8 KB/s during a round** | 0 of 96 | 71.2 to 71.4 s |
+
 **The first pages.** A catch-up assumes events of 400 bytes. With 2 KB, the first pages delayed a live message on 2G by 2.4 s. A fetch
 is now limited to twice its estimate or 16 KiB, which gives 1.7 s; later messages take 0.3 to 0.6 s.
 
@@ -77,3 +87,6 @@ product's other changes of the same period. The searches of the longer logs were
 With 36 connection slots for 24 devices, standbys took the slots in 1 of 7 seeds and one device stayed refused. A relay cannot tell a
 standby from an edge before it has accepted the connection. The refusal is explicit, and the operator's guide states the limit. The
 named case therefore limits only two of its three relays.
+
+With three relays, of which one has lost power and one takes 8 s per commit, a burst of 220 KB is late in 4 of 16 seeds. Its first window
+has one receipt, and keeps the rest back through two timeouts. Sending more meanwhile would defeat the window under real overload.

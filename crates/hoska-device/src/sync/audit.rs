@@ -74,9 +74,9 @@ impl Audit {
         }
     }
 
-    /// Returns whether announced events of `topic` arrive at a rate that may fill a slow link.
-    pub fn is_catching_up(&self, topic: Topic, now: Time) -> bool {
-        self.catch_up_rates.get(&topic).is_some_and(|rate| rate.is_high(now))
+    /// Returns the bytes per second at which suspected events of `topic` arrive.
+    pub fn get_catch_up_rate(&self, topic: Topic, now: Time) -> f64 {
+        self.catch_up_rates.get(&topic).map_or(0.0, |rate| rate.get_rate(now))
     }
 
     /// Returns false if there is no room for `ids`.

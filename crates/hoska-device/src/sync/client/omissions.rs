@@ -4,6 +4,9 @@ use std::time::Duration;
 
 use rand::seq::SliceRandom;
 
+use hoska_wire::Class;
+use hoska_wire::frame::Holder;
+
 use super::Client;
 use crate::Error;
 use crate::replica::Replica;
@@ -14,6 +17,10 @@ use crate::sync::reconciler::Fetch;
 /// An announced event is fetched after at most this long, because a joiner needs several in a row.
 /// An edge that is still within its tolerance then keeps its role.
 const MAX_GRACE_PERIOD: Duration = Duration::from_secs(2);
+/// In bytes per second: most of a 2G downlink. Below it, the edge is the likelier bottleneck.
+const MIN_DELIVERY_RATE: f64 = 20_000.0;
+/// The same during a round, which pauses for its round trips.
+const MIN_PAGE_RATE: f64 = 8000.0;
 
 impl Client {
     pub(super) fn fetch_omissions(
@@ -41,8 +48,11 @@ impl Client {
         // The edge may be sending the same events, oldest first or newest first.
         ids.shuffle(&mut self.rng);
         let announcer = Some(announcer).filter(|id| attempt == 0 && self.is_responsive(*id, now));
-        let (fallbacks, has_second_route) =
+        let (mut fallbacks, has_second_route) =
             (self.list_holders(topic, attempt), announcer.is_some());
+        // The announcer might choose the edge as the holder, whose link may be what is slow.
+        let edge = self.links.edge().and_then(|edge| self.links.get(edge));
+        fallbacks.extend(announcer.and(edge).map(|edge| Holder::Except(edge.relay)));
         if let Some(connection) = announcer.or(self.links.edge()) {
             self.start_fetch(
                 connection,
@@ -55,9 +65,13 @@ impl Client {
     /// Returns whether the events are probably queued, so that a fetch would only duplicate them.
     fn is_behind_backlog(&self, omission: &Omission, now: Time) -> bool {
         let Omission { announcer, topic, attempt, .. } = *omission;
+        let edge = self.sessions.edge.as_ref();
+        let has_round =
+            edge.is_some_and(|it| it.reconciler.is_comparing(topic, Class::Message, now));
+        let min_rate = if has_round { MIN_PAGE_RATE } else { MIN_DELIVERY_RATE };
         let is_queued_at_edge = self.links.is_link_slow()
             && self.links.is_edge_limited_by_downlink(now)
-            && self.audit.is_catching_up(topic, now);
+            && self.audit.get_catch_up_rate(topic, now) >= min_rate;
         let is_queued_at_announcer = attempt > 0
             && self.links.get(announcer).is_some_and(|link| link.receive_rate.is_high(now))
             && self.sessions.iter().any(|session| {
