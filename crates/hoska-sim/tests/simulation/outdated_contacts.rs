@@ -187,6 +187,25 @@ fn lookup_at_homes_with_empty_disks_is_repeated_until_the_third_home_returns() {
 }
 
 #[test]
+fn admin_dials_the_only_relay_with_the_revocation_if_its_own_relays_cannot_reach_that() {
+    for seed in 0..12 {
+        let mut run = start_run_with(&Setup { seed, relay_count: 3, ..Setup::default() });
+        run.remove(CREATOR, LAPTOP);
+        run.wait(1000);
+        revoke_phone(&mut run);
+        run.wait(3000);
+        [CREATOR, LAPTOP].into_iter().for_each(|device| run.apply(Step::Destroy(device)));
+        run.apply(Step::CutLinks(Node::Relay(0), [1, 2].map(Node::Relay).into()));
+        [1, 2].into_iter().for_each(|relay| run.apply(Step::WipeRelay(relay)));
+        run.wait(8000);
+        run.cycle_power(Node::Device(ADMIN));
+        run.grant(ADMIN, PHONE);
+        let message = run.send(ADMIN);
+        assert!(!is_exposed(&mut run, message), "seed {seed}");
+    }
+}
+
+#[test]
 fn creator_that_has_not_synced_excludes_its_own_revoked_sibling() {
     let mut run = start_run(0);
     run.apply(Step::BackUp(Node::Device(LAPTOP)));

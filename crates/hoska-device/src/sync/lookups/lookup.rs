@@ -54,25 +54,21 @@ impl Lookup {
         Self { inbox, reads: BTreeMap::new(), deadline: None }
     }
 
-    /// Forgets the unfinished reads of other connections, so that they start again on these.
-    pub fn retain_reads(&mut self, connections: &BTreeMap<RelayId, ConnectionId>) {
+    /// Starts a read for each new relay, and again for one whose connection has changed.
+    pub fn update_reads(&mut self, connections: &BTreeMap<RelayId, ConnectionId>) {
         self.reads.retain(|id, read| read.has_ended() || connections.get(&read.relay) == Some(id));
+        for (&relay, &connection) in connections {
+            if self.reads.values().all(|read| read.relay != relay) {
+                let state = ReadState::NeedsHolder;
+                self.reads.insert(connection, Read { relay, holders: Vec::new(), skip: 0, state });
+            }
+        }
     }
 
     /// Sends the next query through `connection`, if one is due.
-    pub fn send_query(
-        &mut self,
-        connection: ConnectionId,
-        route_relays: &[RelayId],
-        links: &mut Links,
-    ) -> Option<RequestId> {
-        let relay = links.get(connection)?.relay;
-        if self.reads.values().all(|read| read.relay != relay) {
-            let read = Read { relay, holders: Vec::new(), skip: 0, state: ReadState::NeedsHolder };
-            self.reads.insert(connection, read);
-        }
+    pub fn send_query(&mut self, connection: ConnectionId, links: &mut Links) -> Option<RequestId> {
         if self.reads.get(&connection)?.state == ReadState::NeedsHolder {
-            let holder = self.select_holder(connection, route_relays, links);
+            let holder = self.select_holder(connection, links);
             let read = self.reads.get_mut(&connection)?;
             read.holders.extend(holder);
             read.skip = 0;
@@ -140,9 +136,8 @@ impl Lookup {
         let is_confirmed = |path: [RelayId; 2]| {
             has_single_relay || paths.clone().any(|other| other.iter().all(|id| !path.contains(id)))
         };
-        if paths.clone().any(is_confirmed) {
-            let is_partial = self.has_unreachable_holder(links);
-            return Some(if is_partial { LookupOutcome::Partial } else { LookupOutcome::Complete });
+        if paths.clone().any(is_confirmed) && !self.has_unreachable_holder(links) {
+            return Some(LookupOutcome::Complete);
         }
         let has_ended = self.count_ended_reads() == self.reads.len().max(2)
             || self.deadline.is_some_and(|deadline| now >= deadline);
@@ -159,16 +154,11 @@ impl Lookup {
     }
 
     /// Prefers homes to stand-ins, and then a holder that is on no other path.
-    fn select_holder(
-        &self,
-        connection: ConnectionId,
-        route_relays: &[RelayId],
-        links: &Links,
-    ) -> Option<RelayId> {
+    fn select_holder(&self, connection: ConnectionId, links: &Links) -> Option<RelayId> {
         let (read, link) = (self.reads.get(&connection)?, links.get(connection)?);
         let is_shared = |holder: &RelayId| {
-            (*holder != read.relay && route_relays.contains(holder))
-                || self.reads.values().any(|other| other.holders.last() == Some(holder))
+            let mut others = self.reads.values().filter(|other| other.relay != read.relay);
+            others.any(|other| other.relay == *holder || other.holders.last() == Some(holder))
         };
         let holders = links.rank_holders(self.inbox.topic()).into_iter().enumerate();
         let best = holders

@@ -2,6 +2,7 @@
 //!
 //! A lookup subscribes to nothing and stores no event, because anyone with a contact can fill the inbox.
 
+mod connections;
 mod lookup;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -12,6 +13,7 @@ use hoska_wire::RelayId;
 use hoska_wire::frame::{Refusal, RelayFrame, RequestId};
 use rand::rngs::StdRng;
 
+use self::connections::DirectConnections;
 use self::lookup::{Lookup, Response};
 use super::backoff::{Backoff, draw_retry_delay};
 use super::links::Links;
@@ -30,10 +32,7 @@ const RETRY_BACKOFF: Backoff =
 pub(super) struct Lookups {
     running: BTreeMap<UserId, Lookup>,
     routes: BTreeMap<ConnectionId, Route>,
-    /// Stands in for a missing standby.
-    direct_connection: Option<ConnectionId>,
-    /// The relays that have been tried for that since no lookup was running.
-    dialed_relays: BTreeSet<RelayId>,
+    direct_connections: DirectConnections,
     /// Logs that are not committed yet.
     logs: Vec<UserLog>,
     /// The users whose outcomes the replica waits for.
@@ -55,8 +54,7 @@ impl Lookups {
         Self {
             running: BTreeMap::new(),
             routes: BTreeMap::new(),
-            direct_connection: None,
-            dialed_relays: BTreeSet::new(),
+            direct_connections: DirectConnections::default(),
             logs: Vec::new(),
             unchecked_users: BTreeSet::new(),
             listing_time: Some(Time::ZERO),
@@ -139,41 +137,13 @@ impl Lookups {
             links.get(*connection).is_some() && !is_idle
         });
         if self.running.is_empty() || links.edge().is_none() {
-            (self.direct_connection, self.dialed_relays) = (None, BTreeSet::new());
+            self.direct_connections = DirectConnections::default();
         } else {
-            let connections = self.select_connections(replica, links, now);
+            let connections =
+                self.direct_connections.select_connections(links, replica.get_inbox(), now);
             self.send_queries(&connections, links, now);
         }
         self.finish_lookups(replica, links, now)
-    }
-
-    /// Returns one connection per relay, responsive or just dialed. Waiting for a missing standby
-    /// could take seconds, so another relay is dialed at once.
-    fn select_connections(
-        &mut self,
-        replica: &impl Replica,
-        links: &mut Links,
-        now: Time,
-    ) -> BTreeMap<RelayId, ConnectionId> {
-        let mut connections: BTreeMap<_, _> = (links.edge().into_iter())
-            .chain(links.iter_auditors())
-            .filter_map(|id| Some((links.get(id).filter(|it| it.is_responsive(now))?.relay, id)))
-            .collect();
-        self.direct_connection.take_if(|id| links.get(*id).is_none());
-        if connections.len() == 1 && self.direct_connection.is_none() {
-            let mut relays = links.rank_holders(replica.get_inbox());
-            if let Some(link) = connections.values().find_map(|id| links.get(*id)) {
-                relays.sort_by_key(|relay| link.unreachable_relays.contains(relay));
-            }
-            let mut relays = relays.into_iter().filter(|relay| self.dialed_relays.insert(*relay));
-            self.direct_connection = relays.find_map(|relay| links.connect_directly(relay, now));
-        }
-        if let Some((id, link)) = self.direct_connection.and_then(|id| Some((id, links.get(id)?)))
-            && (link.is_responsive(now) || !connections.contains_key(&link.relay))
-        {
-            connections.insert(link.relay, id);
-        }
-        connections
     }
 
     fn send_queries(
@@ -182,8 +152,7 @@ impl Lookups {
         links: &mut Links,
         now: Time,
     ) {
-        let relays = Vec::from_iter(connections.keys().copied());
-        self.running.values_mut().for_each(|lookup| lookup.retain_reads(connections));
+        self.running.values_mut().for_each(|lookup| lookup.update_reads(connections));
         for &connection in connections.values() {
             let Some(link) = links.get(connection).filter(|link| link.is_responsive(now)) else {
                 continue;
@@ -193,7 +162,7 @@ impl Lookups {
             let route = self.routes.entry(connection).or_default();
             for (&user, lookup) in &mut self.running {
                 if route.paused_until.is_none() && route.in_flight.len() < max_count {
-                    let request_id = lookup.send_query(connection, &relays, links);
+                    let request_id = lookup.send_query(connection, links);
                     route.in_flight.extend(request_id.map(|request_id| (request_id, user)));
                 }
                 if lookup.count_ended_reads() > 0 {
