@@ -211,3 +211,27 @@ fn device_has_one_handshake_after_an_outage_however_many_relays_it_has_dialed() 
     assert_eq!(count_connections(&world), 1);
     world.run_until(Duration::from_secs(1), |world| world.get_connectivity(device).edge.is_some());
 }
+
+#[test]
+fn members_that_reach_both_sides_of_a_partition_add_bounded_traffic() {
+    const MEMBER_COUNT: usize = 20;
+    let (mut world, mut history) = (World::new(6), History::new(1, 100));
+    let sender = world.add_sender(&history);
+    let members = Vec::from_iter(
+        (1..MEMBER_COUNT).map(|_| world.add_member(LinkProfile::REFERENCE, &history)),
+    );
+    let holders = world.rank_holders(history.topic);
+    [0, 3, 4].iter().for_each(|rank| world.relays[holders[*rank]].side = 1);
+    world.run_for(PROMISE);
+    world.traffic.clear();
+    assert!(world.measure_stream(sender, &members, &mut history) < PROMISE);
+    println!("{:?}", world.traffic);
+    assert!(
+        world.traffic["Query"].0 < 15 * 20 * MEMBER_COUNT,
+        "a member sent 15 queries per second"
+    );
+    assert!(
+        world.traffic["Publish"].1 < world.traffic["Deliver"].1 / 2,
+        "many members uploaded the same events"
+    );
+}

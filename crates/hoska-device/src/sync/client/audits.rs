@@ -75,10 +75,10 @@ impl Client {
             _ => list_unused_stand_ins(&self.links, auditor.connection, topic, homes.len()),
         };
         homes.retain(|home| *home != edge_relay);
-        let is_cut = |home: &RelayId| self.links.is_cut_home(home);
-        homes.sort_by_key(|it| (!is_cut(it), Some(*it) == first_holder, *it != auditor_relay));
-        // One of two cut homes may be dishonest, so both are asked.
-        let insufficient_home = homes.get(1).is_some_and(is_cut).then(|| homes[0]);
+        let is_disputed = |home: &RelayId| self.links.is_disputed(home);
+        homes.sort_by_key(|it| (!is_disputed(it), Some(*it) == first_holder, *it != auditor_relay));
+        // One of two disputed homes may be dishonest, so both are asked.
+        let insufficient_home = homes.get(1).is_some_and(is_disputed).then(|| homes[0]);
         let preferred = homes.into_iter().map(Holder::Exactly).collect();
         let avoided =
             [first_holder, Some(edge_relay), insufficient_home].into_iter().flatten().collect();
@@ -97,9 +97,10 @@ fn redirect_edge(
 ) -> Option<HolderPreference> {
     let mut homes = links.list_reachable_homes(links.edge()?, topic);
     homes.retain(|home| *home != standby);
-    let cut_homes = Vec::from_iter(homes.iter().copied().filter(|home| links.is_cut_home(home)));
-    let preferred = match cut_homes.first() {
-        Some(home) if !cut_homes.contains(&holder) => Holder::Exactly(*home),
+    let disputed_homes =
+        Vec::from_iter(homes.iter().copied().filter(|home| links.is_disputed(home)));
+    let preferred = match disputed_homes.first() {
+        Some(home) if !disputed_homes.contains(&holder) => Holder::Exactly(*home),
         None if holder == standby && !homes.is_empty() => Holder::Except(standby),
         _ => return None,
     };

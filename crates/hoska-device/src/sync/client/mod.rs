@@ -215,6 +215,7 @@ impl Client {
             if self.links.is_link_slow() {
                 self.audit.measure_catch_up(&arrivals, now);
             }
+            self.recheck.record_arrivals(&arrivals, &self.links);
             let ids = self.audit.select_ids(&arrivals);
             replica.receive(arrivals)?;
             for session in self.sessions.iter_mut() {

@@ -2,13 +2,16 @@
 //!
 //! The edge's heartbeats cause a step every second, so nothing here needs a timer.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use hoska_wire::frame::Holder;
+use hoska_wire::{Envelope, Topic};
 use rand::RngExt;
 
 use super::Client;
 use crate::sync::Time;
+use crate::sync::links::Links;
 use crate::sync::reconciler::{HolderPreference, SYNCED_CLASSES, UploadPolicy};
 
 /// Each topic is compared once in this time, one after another.
@@ -16,7 +19,7 @@ const RECHECK_PERIOD: Duration = Duration::from_mins(30);
 /// Longer than it normally takes to replace a standby.
 const AUDIT_TIMEOUT: Duration = Duration::from_secs(6);
 /// Leaves time to confirm a gap and to upload within ten seconds.
-const BRIDGE_AUDIT_INTERVAL: Duration = Duration::from_secs(4);
+const DISPUTE_INTERVAL: Duration = Duration::from_secs(4);
 /// Limits the rate of repeated comparisons of a device in many groups.
 const MIN_INTERVAL_PER_TOPIC: Duration = Duration::from_millis(500);
 
@@ -24,13 +27,20 @@ const MIN_INTERVAL_PER_TOPIC: Duration = Duration::from_millis(500);
 pub(super) struct Recheck {
     /// When the edge compares again, unless an auditor is heard before.
     audit_deadline: Time,
-    /// When the bridged topics are audited next.
-    bridge_time: Time,
+    /// The topics with a disputed home that are compared at `dispute_time`.
+    disputed_topics: BTreeSet<Topic>,
+    dispute_time: Time,
     next_time: Option<Time>,
     topic_index: usize,
 }
 
 impl Recheck {
+    pub fn record_arrivals(&mut self, arrivals: &[Envelope], links: &Links) {
+        let runs = arrivals.chunk_by(|left, right| left.topic() == right.topic());
+        let topics = runs.map(|run| run[0].topic());
+        self.disputed_topics.extend(topics.filter(|topic| links.has_disputed_home(*topic)));
+    }
+
     /// Records that an auditor was heard or that the edge's session started at `time`.
     pub fn extend_audit_deadline(&mut self, time: Time) {
         self.audit_deadline = self.audit_deadline.max(time + AUDIT_TIMEOUT);
@@ -43,23 +53,23 @@ impl Client {
         if self.is_caught_up && !self.links.are_relays_busy() {
             self.recheck_next_topic(now);
             self.replace_audits(now);
-            self.recheck_cut_homes(now);
+            self.recheck_disputed_topics(now);
         }
     }
 
-    /// Audits a topic when one of its homes is cut, and repeatedly while another bridges the cut.
-    fn recheck_cut_homes(&mut self, now: Time) {
-        let mut topics = self.links.update_cut_homes(self.subscriptions.iter_subscribed(), now);
-        if now >= self.recheck.bridge_time {
-            topics.extend(
-                self.subscriptions.iter_subscribed().filter(|it| self.links.is_bridged(*it)),
-            );
-            self.recheck.bridge_time = now + scale_interval(BRIDGE_AUDIT_INTERVAL, topics.len());
+    /// Compares a topic when one of its homes becomes disputed, and then after new events. Only
+    /// this device may be able to carry those from some holders to the others.
+    fn recheck_disputed_topics(&mut self, now: Time) {
+        let (Some(edge), recheck) = (&mut self.sessions.edge, &mut self.recheck) else { return };
+        let topics = self.links.update_disputes(self.subscriptions.iter_subscribed(), now);
+        recheck.disputed_topics.extend(topics);
+        if now < recheck.dispute_time || recheck.disputed_topics.is_empty() {
+            return;
         }
-        for topic in topics {
-            for auditor in Vec::from_iter(self.links.iter_auditors()) {
-                self.schedule_audits(auditor, topic, now);
-            }
+        let audit_count = recheck.disputed_topics.len() * self.sessions.auditors.len();
+        recheck.dispute_time = now + scale_interval(DISPUTE_INTERVAL, audit_count);
+        for topic in std::mem::take(&mut recheck.disputed_topics) {
+            edge.reconciler.schedule_rounds(topic, &SYNCED_CLASSES, UploadPolicy::Confirm, now);
         }
     }
 

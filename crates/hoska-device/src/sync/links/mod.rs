@@ -1,6 +1,7 @@
 //! Keeps an edge and a standby connected.
 
 mod attempts;
+mod disputes;
 mod failover;
 mod listeners;
 mod routes;
@@ -13,8 +14,8 @@ use hoska_wire::signature::Signature;
 use hoska_wire::{Directory, Network, RelayEntry, RelayId, Topic, codec};
 use rand::rngs::StdRng;
 
+use self::disputes::Disputes;
 use self::failover::{FAILOVER_MEMORY, Probe};
-use self::routes::CutHomes;
 use super::backoff::RecentCount;
 use super::dialer::Dialer;
 use super::link::{Link, Phase};
@@ -45,7 +46,7 @@ pub(super) struct Links {
     /// Connections to a topic's homes for publishing, each with the time at which it is closed.
     direct_expiries: BTreeMap<ConnectionId, Time>,
     probe: Option<Probe>,
-    cut_homes: CutHomes,
+    disputes: Disputes,
     directory: Directory,
     dialer: Dialer,
     credential_signature: Signature,
@@ -75,7 +76,7 @@ impl Links {
             listener_expiries: BTreeMap::new(),
             direct_expiries: BTreeMap::new(),
             probe: None,
-            cut_homes: CutHomes::default(),
+            disputes: Disputes::default(),
             directory: Directory::default(),
             dialer: Dialer::new(inbox, rng),
             credential_signature: network.credential.signature,
@@ -199,7 +200,7 @@ impl Links {
             self.get_probe_time(),
             self.get_failover_time(),
             self.get_welcome_deadline(),
-            self.cut_homes.update_time,
+            self.disputes.update_time,
         ];
         let attempt = self.select_attempt(now);
         (silences.chain(supervision).flatten().filter(|time| *time > now))
