@@ -128,9 +128,11 @@ In 591944, a granted contact carried a revocation that voided the granter's own 
 It now rolls back and refuses. 557862 fails the removal check: the admin forgets a revocation through a restore, and a joiner gets
 every control key. Both scenarios also fail without the changes above.
 
-## Open
+## Left open at that commit
 
-Besides four seeds of the last run, three scenarios still fail ([docs/testing.md](../docs/testing.md#results)). Two add up delays that protect
+All of these were fixed later; [time-budget.md](time-budget.md) covers the timeouts.
+
+Besides four seeds of the last run, three scenarios still failed. Two add up delays that protect
 overloaded relays: up to 4 s to dial, up to 3 s to confirm a gap, and 2 to 5 s for a publish timeout. We did not shorten them.
 
 In the third, 1000733723, two homes stay linked and both lack the event, so no edge sends `Resync`. An edge could send it for
