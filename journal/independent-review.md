@@ -1,9 +1,10 @@
 # Independent review
 
-Models that wrote none of the code read it twice, and compared it with the sources of ed25519-zebra 5.0.1, AWS-LC, rustls 0.23,
+Models that wrote none of the code read it three times, and compared it with the sources of ed25519-zebra 5.0.1, AWS-LC, rustls 0.23,
 rusqlite 0.44, SQLite 3.55.0 and fjall 3.1.14. The second reading covered the changes to storage and cryptography from `d443ca4`
-to `e1cce56`, and opened only the sources of SQLite and AWS-LC. Both were short, and are no substitute for a review by cryptographers. Neither found a way to
-read a message without its key.
+to `e1cce56`, and opened only the sources of SQLite and AWS-LC. The third covered the changes after `aca9743` and opened no library.
+All were short, and are no substitute for a review by cryptographers. None found a way to read a message without its key, but the third
+found two ways to be given a key.
 
 ## Fixed after the first reading
 
@@ -38,6 +39,19 @@ The last one is only mitigated. A cutoff cannot be widened later, since that wou
 cutoff cannot be left unrestricted, since the stolen device could backdate there. Waiting for a complete catch-up would let a
 relay or the stolen device postpone the revocation, and revoking must work offline.
 
+## Fixed after the third reading
+
+Each test failed before its fix. [membership-rules.md](membership-rules.md) has the details of the first and the third, which are older
+than the changes under review.
+
+| Finding | Change | Test |
+|---|---|---|
+| **A removed admin could admit an accomplice,** by making a void grant live again. | The reviewer's fix judged the grant in the removal's past. Another model then showed that an admin who leaves first evades it. | `removed_admin_cannot_revive_a_grant_…` |
+| **A lookup could admit a stolen device's accomplice.** The accomplice revoked the stolen device and filled the log. The real revocation, which voids the accomplice's link, no longer fit. | A grant is refused if a revocation of any linked device did not fit, unless the contact revokes that device itself. | `device_whose_link_a_displaced_revocation_voids_is_not_admitted` |
+| A revoked device could revoke its recovered replacement, by linking that device's keys in a fork. The revocation inbox would have given it those keys and spread the result. | Such a revocation must follow the recovery key's link. | `revoked_device_cannot_revoke_a_recovered_one_by_linking_its_keys` |
+| **A group commit could acknowledge lost transactions** since `8fa74e8`. It synced through the same descriptor as automatic checkpoints. SQLite ignores their errors, and Linux reports a write-back error once per descriptor. | The wrapper of the WAL records every failed sync, on every platform. | `sync_fails_if_that_of_an_automatic_checkpoint_has` |
+| The threat model overstated the lookup. One faulty relay suffices if the other path is a second slower, and every former member of a shared group can read the inbox. It also still advised the recovery key against a full log, which a lookup now merges again. | It says so. | |
+
 ## Checked, no mismatch
 
 - **Signatures.** The removed batch code matched zebra's rules: canonical `s`, any encoding of a curve point, `k` over the
@@ -55,7 +69,7 @@ relay or the stolen device postpone the revocation, and revoking must work offli
   the next, so a crash leaves a prefix of the batches.
 - **Journal modes.** A truncated rollback journal is synced under `FULL`. SQLite deletes a WAL without syncing the directory,
   but reopens the journal afterwards, whose first sync does. It ignores the errors of automatic checkpoints, which is why a
-  group commit needs its own descriptor of the WAL.
+  group commit must record them itself.
 - **Redo log.** A replay is deterministic: verdicts return in order, and an operation that seals anything commits instead. The
   caches of outcomes and keys are discarded with a failed operation.
 - **Hedging and TLS randomness.** Each hedged value covers everything that determines its event, with an unambiguous encoding.
@@ -63,25 +77,29 @@ relay or the stolen device postpone the revocation, and revoking must work offli
 - **Segments and retention.** A segment is synced before the next is created, and the index before a segment is deleted.
   Rebuilding an index resets ages, so it only postpones expiry.
 - **Cached create events.** The edge checks the hash, and caches per holder and link. The holder answers the next page.
+- **Revocation inbox.** It adds one derivation, with its own context, and otherwise reuses notices, each with a hedged ephemeral key.
+  Its keys are public to contact holders, so a reader trusts only the log's signatures and user ID. Relays see only hashes of the
+  public recovery key. A lookup stores no event, and one relay can delay it by about a second.
+- **Relay.** The restyled holder still signs receipts only after the commit. No request can store a row that counts as malformed, so none can
+  force a rebuild. Each change of the directory locks and then reloads. The handshake queue is bounded by count and time. No new log line has a secret.
 
 ## Open
 
 - SQLite ignores errors from its directory sync.
-- A device that is offline, has just failed to connect or needs over 5 s to catch up still revokes with incomplete cutoffs.
-  `docs/cli.md` says so.
-- Promise 6 is not met under some combined faults; [docs/testing.md](../docs/testing.md#results) lists them.
-- The simulator runs neither group commits nor the `fdatasync` wrapper, and never loses a truncation or deletion. Their
-  durability, and part of that of a change of journal mode, rests on reading.
+- A device that is offline or needs over 5 s to catch up still revokes with incomplete cutoffs. `docs/cli.md` says so.
+- A stolen device can fill its user's log. A sibling that has merged that log cannot revoke, and another user's device does not carry
+  the revocation from one group to another.
+- A lookup has no limit on its pages until one path ends. Whoever fills an inbox delays the granting admin's drafts in that group, and a
+  stolen device can add a row to `revoked_devices` for each few hundred bytes that the admin downloads.
+- Connections that send nothing occupy the 16,384 handshake slots for 15 s each, which also keeps out relays that reconnect.
+- The simulator never loses a truncation or deletion, and its fsync never fails without a power loss. That part of durability
+  rests on reading and unit tests.
 - A read that succeeds when a relay checks a step of compaction, and fails when it copies, drops that copy at once. Another
   home must replace it.
-- The scrub stays in a topic for as long as that receives more than 256 events a second. This was
-  [fixed later](relay-storage.md#scrubbing).
-- A group commit opens the WAL by the store's path. It would fail if `device.db` is a symbolic link, or if that path is
-  relative and an embedding application changes its working directory. This was not tested.
 
 ## Not checked
 
-The membership rules and who is given which key, except for the changes above; the sync client, pacing and quotas; LAN
+The membership rules and who is given which key, except for the changes above; most of the sync client's routing and timeouts; the relay's router and quotas; LAN
 authentication after the handshake; side channels; erasure of keys in memory; fjall's tables and compaction. No real disk was
 made to fail.
 
@@ -101,6 +119,10 @@ made to fail.
 | `edge_names_every_unreachable_relay` | As strict. An edge now also names a single unreachable relay, and the test checks that its return empties the list. |
 | `devices_upload_again_what_all_relays_lost` | It timed out once during the second reading. It killed the senders when the relays' event counts, which include control events, reached the number of messages. In 2 of 165 instrumented runs, events were still missing then, and the count caught up within a second. It now also waits for every message in every relay's log. The reviewer made this change, and nobody has checked it. |
 | Two tests of rate limits | As strict. They follow the change to quotas by credential. |
+| All Rust tests after `aca9743` | Their bodies were compared token by token. Apart from the next three rows, they were renamed, moved or made stricter. |
+| `events_larger_than_socket_buffers_…` | **Weaker, but sound.** It accepts any order of deliveries, which no promise fixes. Each must still arrive once and intact. |
+| `member_that_knows_the_revocation_excludes_…` | As strict. Its admin is now offline, because a connected one no longer admits the device. |
+| `third_outage_in_a_row_…`, `excess_handshakes_…` | They follow a shorter delay and a new limit in the product. |
 
 ## Fault checks that were changed after a failure
 
@@ -121,3 +143,23 @@ None of these changes weakens the checks for removal, dependency order or duplic
 | Benchmark: hung relays | The scenario moved to `reconnect-with-hung-relays.toml`, with the same limit. | **As strict.** It now passes on a quiet machine; see [stand-ins.md](stand-ins.md). CI runs `relay-outages.toml`, but not this one. |
 | Benchmark: slowest deliveries | The check also reports outliers. | **Unchanged** in what it requires. |
 | Benchmark: light clients | A pushed control event of the client's own group is no longer a forgery. | **Sound for integrity:** the bytes must match. A repeated push of one is not reported. That such pushes caused the two void runs is inferred, not reproduced. |
+| Simulator: backlog | The deadline is extended while a limited link or a quota is busy, and an overloaded relay counts as unreliable. | **Unchanged** for scenarios without the new overload steps. Otherwise it is promise 6's allowance, taken somewhat widely: one device's backlog extends the deadline of control events, notices and drafts for its whole side. |
+| Simulator: invitations | A sender need not publish one to a revoked device. | **Sound.** Withholding it is intended, and a stored one is still due. |
+| Benchmark: one-way partition | The open direction stalls after 300 ms. | **Sound,** as in the simulator. |
+
+## Former known failures
+
+Seven scenarios moved to the regressions, byte for byte. Lookups shifted their timing, so a pass with the stored seed shows little. Each was
+replayed with other seeds, and with its own seed and every wait scaled by a random factor of 0.5 to 1.5. None failed at `4052a0b` with the fsync fix.
+
+| Scenario | Failures at `aca9743`, by seed | With scaled waits, of 100 |
+|---|---|---|
+| `audits-repeat-the-discarding-home` | 6 of 100 | 34 |
+| `batches-with-mutual-dependencies` | 23 of 700 | 31 |
+| `dropping-edge-after-a-rollback-and-a-one-way-partition` | 18 of 100 | 83 |
+| `edge-omits-a-key-event-and-its-share` | 57 of 100 | 49 |
+| `joiner-with-a-discarding-edge-loses-its-standby` | 19 of 700 | 7 |
+| `partition-takes-the-only-honest-copy` | 3 of 700 | 4 |
+| `restored-admin-admits-a-revoked-device` | 100 of 100 | 100 |
+
+The sixth failed too rarely for that to be evidence. With its fix disabled at `6b36ccc`, it fails again with its stored seed.
