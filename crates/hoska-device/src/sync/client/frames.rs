@@ -1,6 +1,7 @@
 //! Dispatches the frames of relays. Nothing here touches the store.
 
 use hoska_wire::frame::{MAX_BROADCAST_LENGTH, RelayFrame, SubscriptionMode};
+use hoska_wire::query::Answer;
 use hoska_wire::{Class, Topic};
 
 use super::Client;
@@ -63,6 +64,11 @@ impl Client {
                     session.reconciler.handle_refusal(request_id, &refusal, now);
                 }
                 self.publisher.handle_refusal((connection, request_id), refusal, &self.links, now);
+            }
+            (RelayFrame::Answer { request_id, answer: Answer::Compare(differences), .. }, _)
+                if differences.is_empty() =>
+            {
+                self.publisher.handle_probe_answer((connection, request_id), &self.links, now);
             }
             (
                 RelayFrame::Answer { request_id, holder, is_complete, horizon, answer },

@@ -44,12 +44,26 @@ pub(super) enum BatchState {
         connection: ConnectionId,
         departure: Departure,
         timeout: Time,
+        transfer: Transfer,
     },
     /// Until this time, or until another batch of the topic gets a receipt.
     Waiting(Option<Time>),
 }
 
+/// Whether a publish has left the device's uplink.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Transfer {
+    Unknown,
+    /// The answer to this query will confirm it.
+    Probed(RequestId),
+    Confirmed,
+}
+
 impl BatchState {
+    pub fn occupies_window(self) -> bool {
+        matches!(self, Self::InFlight { transfer, .. } if transfer != Transfer::Confirmed)
+    }
+
     pub fn get_connection(self) -> Option<ConnectionId> {
         match self {
             Self::InFlight { connection, .. } => Some(connection),
@@ -80,6 +94,7 @@ pub(super) struct Batch {
     pub receipts: BTreeSet<RelayId>,
     /// The edge that did not save this batch and gave no reason that the standby would share.
     pub failed_edge: Option<ConnectionId>,
+    /// Whether its last timeout may have been due to a slow uplink.
     pub has_timed_out: bool,
     pub has_paused_for_full_home: bool,
     pub missing_dependency_refusal_count: u32,
@@ -129,6 +144,10 @@ impl Batch {
 
     pub fn is_long_retry(&self) -> bool {
         self.has_timed_out && self.length > super::MIN_WINDOW
+    }
+
+    pub fn is_seeking_second_relay(&self) -> bool {
+        self.attempt > 0 && !self.receipts.is_empty()
     }
 
     pub fn get_route(&self) -> u32 {

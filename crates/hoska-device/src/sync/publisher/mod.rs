@@ -3,6 +3,7 @@
 mod batch;
 mod dependencies;
 mod held_imports;
+mod probe;
 mod repair;
 mod responses;
 mod retries;
@@ -16,8 +17,9 @@ use hoska_wire::placement::HOME_COUNT;
 use hoska_wire::{Class, EventId, Topic};
 use rand::rngs::StdRng;
 
-use self::batch::{Batch, BatchKey, BatchState, Lane};
+use self::batch::{Batch, BatchKey, BatchState, Lane, Transfer};
 use self::held_imports::HeldImports;
+use self::probe::send_probe;
 use self::repair::Bucket;
 pub(super) use self::repair::{Repair, select_route};
 use self::table::BatchTable;
@@ -201,8 +203,7 @@ impl Publisher {
         if pause.is_some() || links.edge().is_none() {
             return Ok(());
         }
-        // Lanes of lower priority do not count, so they cannot hold this one back.
-        while self.table.sum_in_flight(lane) < self.window.size() {
+        while self.has_capacity(lane) {
             if let Some(key) = self.table.find_ready(lane) {
                 if self.is_waiting_for_retry(key) {
                     break;
@@ -215,6 +216,20 @@ impl Publisher {
             }
         }
         Ok(())
+    }
+
+    /// Lanes of lower priority do not count, so they cannot delay this one. Nor does one batch with
+    /// a receipt, which may be waiting for an unreachable second relay.
+    fn has_capacity(&self, lane: Lane) -> bool {
+        let Some(excess) = self.table.sum_in_flight(lane).checked_sub(self.window.size()) else {
+            return true;
+        };
+        self.table.iter_scheduled().any(|(key, batch)| {
+            key.lane <= lane
+                && batch.length > excess
+                && batch.state.occupies_window()
+                && batch.is_seeking_second_relay()
+        })
     }
 
     /// Adds batches to `lane`, and returns false if it has no more input.
@@ -281,13 +296,19 @@ impl Publisher {
             transfer_time =
                 transfer_time.max(SLOW_BYTE_TIME * (queued_length + batch.length) as u32);
         }
+        let is_long = 2 * transfer_time > PUBLISH_TIMEOUT || batch.length > self.window.size();
+        let transfer = match is_long {
+            true => Transfer::Probed(send_probe(link, batch.topic)),
+            false => Transfer::Unknown,
+        };
         let timeout = now + PUBLISH_TIMEOUT + tolerance + 2 * transfer_time;
         if batch.length > MIN_WINDOW && transfer_time > PUBLISH_TIMEOUT {
             links.long_upload_end = links.long_upload_end.max(timeout);
         }
         let departure = self.window.record_departure(now);
         self.table.add_request(key, (connection, request_id));
-        self.table.set_state(key, BatchState::InFlight { connection, departure, timeout });
+        self.table
+            .set_state(key, BatchState::InFlight { connection, departure, timeout, transfer });
     }
 }
 

@@ -60,7 +60,7 @@ impl Publisher {
             if let BatchState::InFlight { connection, departure, .. } = batch.state {
                 batch.failed_edge =
                     links.edge().filter(|edge| *edge == connection).or(batch.failed_edge);
-                batch.has_timed_out = true;
+                batch.has_timed_out = batch.state.occupies_window();
                 self.window.record_overload(departure);
                 self.retry_on_next_route(key, None, now);
             } else {
@@ -72,9 +72,14 @@ impl Publisher {
     /// Long batches that have timed out are repeated one at a time, because their first copies may
     /// only be waiting for the uplink.
     pub(super) fn is_waiting_for_retry(&self, key: BatchKey) -> bool {
-        let is_in_flight = |it: &Batch| it.is_long_retry() && it.state.get_connection().is_some();
-        self.table.get(key).is_some_and(|batch| batch.is_long_retry())
-            && self.table.list_keys(is_in_flight).iter().any(|other| other.lane == key.lane)
+        let is_in_flight = |(other, batch): (BatchKey, &Batch)| {
+            other.lane == key.lane
+                && batch.is_long_retry()
+                && batch.state.occupies_window()
+                && !batch.is_seeking_second_relay()
+        };
+        self.table.get(key).is_some_and(Batch::is_long_retry)
+            && self.table.iter_scheduled().any(is_in_flight)
     }
 
     /// Tries the routes in turn, and backs off before it starts again at the edge.
@@ -89,7 +94,7 @@ impl Publisher {
         self.reports.extend(batch.take_report(refusal));
         let (topic, attempt, is_delivered) =
             (batch.topic, batch.attempt, !batch.receipts.is_empty());
-        if is_delivered && self.is_probing(topic) {
+        if is_delivered && self.is_other_batch_retrying(key, topic) {
             self.delay_batch(key, None);
         } else if attempt % ROUTE_COUNT == 0 {
             let delay = RETRY_BACKOFF.draw_delay(attempt / ROUTE_COUNT - 1, &mut self.rng);
@@ -101,15 +106,19 @@ impl Publisher {
 
     /// A batch with one receipt is being delivered. One such batch per topic looks for a second
     /// relay, so that the retries do not grow with the length of an outage.
-    fn is_probing(&self, topic: Topic) -> bool {
-        let mut waiting = self.table.iter_waiting(topic);
-        waiting.any(|(_, it)| {
-            !it.is_repair() && !it.receipts.is_empty() && it.state.get_deadline().is_some()
+    fn is_other_batch_retrying(&self, key: BatchKey, topic: Topic) -> bool {
+        self.table.iter_scheduled().any(|(other, batch)| {
+            let is_retried = batch.attempt > 0 || batch.state.get_connection().is_none();
+            other != key
+                && batch.topic == topic
+                && is_retried
+                && !batch.is_repair()
+                && !batch.receipts.is_empty()
         })
     }
 
     pub(super) fn delay_delivered_batch(&mut self, key: BatchKey, topic: Topic, retry_time: Time) {
-        self.delay_batch(key, (!self.is_probing(topic)).then_some(retry_time));
+        self.delay_batch(key, (!self.is_other_batch_retrying(key, topic)).then_some(retry_time));
     }
 
     pub(super) fn delay_batch(&mut self, key: BatchKey, until: Option<Time>) {

@@ -84,14 +84,16 @@ impl BatchTable {
         let Some(batch) = self.batches.get_mut(&key) else { return };
         let in_flight_length = &mut self.in_flight_lengths[key.lane as usize];
         let old_state = std::mem::replace(&mut batch.state, state);
+        *in_flight_length -= batch.length * usize::from(old_state.occupies_window());
+        *in_flight_length += batch.length * usize::from(state.occupies_window());
         match old_state {
             BatchState::Ready => drop(self.ready.remove(&key)),
-            BatchState::InFlight { .. } => *in_flight_length -= batch.length,
+            BatchState::InFlight { .. } => {}
             BatchState::Waiting(_) => drop(self.waiting.remove(&(batch.topic, key))),
         }
         match state {
             BatchState::Ready => drop(self.ready.insert(key)),
-            BatchState::InFlight { .. } => *in_flight_length += batch.length,
+            BatchState::InFlight { .. } => {}
             BatchState::Waiting(_) => drop(self.waiting.insert((batch.topic, key))),
         }
         if let Some(time) = old_state.get_deadline() {
@@ -132,6 +134,11 @@ impl BatchTable {
     pub fn iter_waiting(&self, topic: Topic) -> impl Iterator<Item = (BatchKey, &Batch)> {
         let entries = self.waiting.range((topic, FIRST_KEY)..);
         entries.take_while(move |entry| entry.0 == topic).map(|(_, key)| (*key, &self.batches[key]))
+    }
+
+    /// Iterates over the batches that are in flight or wait for a retry time.
+    pub fn iter_scheduled(&self) -> impl Iterator<Item = (BatchKey, &Batch)> {
+        self.deadlines.iter().map(|(_, key)| (*key, &self.batches[key]))
     }
 
     pub fn get_first_deadline(&self) -> Option<(Time, BatchKey)> {

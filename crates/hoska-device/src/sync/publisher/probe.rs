@@ -1,0 +1,51 @@
+//! Distinguishes a slow uplink from a slow or dishonest relay.
+//!
+//! A long publish gets a long timeout and fills the window, because the uplink may be slow. An empty
+//! query follows it, whose answer shows that the uplink has finished.
+
+use hoska_wire::frame::{DeviceFrame, Holder, RequestId};
+use hoska_wire::query::Query;
+use hoska_wire::{Topic, WrapHint};
+
+use super::batch::{Batch, BatchState, Transfer};
+use super::{PUBLISH_TIMEOUT, Publisher};
+use crate::sync::link::Link;
+use crate::sync::links::Links;
+use crate::sync::{ConnectionId, Time};
+
+pub(super) fn send_probe(link: &mut Link, topic: Topic) -> RequestId {
+    let (holder, wrap_hint, query) =
+        (Holder::Exactly(link.relay), WrapHint([0; 4]), Query::Compare(Vec::new()));
+    link.send_request(|request_id| DeviceFrame::Query {
+        request_id,
+        topic,
+        wrap_hint,
+        holder,
+        query,
+    })
+}
+
+impl Publisher {
+    pub fn handle_probe_answer(
+        &mut self,
+        request: (ConnectionId, RequestId),
+        links: &Links,
+        now: Time,
+    ) {
+        let is_probed = |batch: &Batch| match batch.state {
+            BatchState::InFlight { connection, transfer: Transfer::Probed(id), .. } => {
+                (connection, id) == request
+            }
+            _ => false,
+        };
+        if let Some(key) = self.table.list_keys(is_probed).pop()
+            && let Some(BatchState::InFlight { connection, departure, timeout, .. }) =
+                self.table.get(key).map(|batch| batch.state)
+        {
+            let timeout = timeout.min(now + PUBLISH_TIMEOUT + links.get_request_tolerance(now));
+            let transfer = Transfer::Confirmed;
+            self.table
+                .set_state(key, BatchState::InFlight { connection, departure, timeout, transfer });
+        }
+    }
+}
