@@ -78,3 +78,13 @@ and one more found by reading the code, were all unbounded:
 | Supplied dependencies inherited the attempt count of their batch. After 20 attempts, each was abandoned at its first refusal. | They inherit only the route. |
 
 One near miss: an offer to a stand-in that started during a round saw only the last gaps of that round. It now waits for the next.
+
+## Long publishes
+
+Once the simulator sent bursts of 16 KB messages, about half of its failures had one cause: a device cannot tell a slow uplink from
+an edge that drops publishes or commits slowly. Timeouts that allow for 2G reached 20 s, and a small window admitted one batch
+per commit. Shorter timeouts fill a real 2G uplink with copies. An empty query now follows each long publish, and its answer
+separates the cases without a new frame. An edge that withholds that answer too still gets the long timeout.
+
+A batch that has one receipt and waits for an unreachable second relay no longer blocks the window. At first that made a 2G device
+send its next message twice, because it recognized its slow uplink only at the second receipt.

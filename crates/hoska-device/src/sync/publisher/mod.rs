@@ -266,6 +266,7 @@ impl Publisher {
     }
 
     fn send_batch(&mut self, links: &mut Links, key: BatchKey, now: Time) {
+        let max_length = self.get_batch_length().max(MIN_WINDOW);
         let queued_length = self.table.sum_in_flight(Lane::Bulk);
         let edge = links.edge().and_then(|edge| links.get(edge));
         let round_trip =
@@ -296,7 +297,8 @@ impl Publisher {
             transfer_time =
                 transfer_time.max(SLOW_BYTE_TIME * (queued_length + batch.length) as u32);
         }
-        let is_long = 2 * transfer_time > PUBLISH_TIMEOUT || batch.length > self.window.size();
+        let is_long = 2 * transfer_time > PUBLISH_TIMEOUT
+            || (batch.envelopes.len() == 1 && batch.length > max_length);
         let transfer = match is_long {
             true => Transfer::Probed(send_probe(link, batch.topic)),
             false => Transfer::Unknown,

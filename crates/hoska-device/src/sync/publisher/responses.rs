@@ -31,6 +31,10 @@ impl Publisher {
         {
             return;
         }
+        if batch.receipts.is_empty() && has_waited_for_uplink(batch, request, now) {
+            (self.slow_uplink_until, batch.failed_edge) = (now + SLOW_UPLINK_MEMORY, None);
+            self.window = create_window();
+        }
         batch.receipts.insert(receipt.relay);
         if batch.receipts.len() < SAVED_RECEIPT_COUNT {
             // A full home refuses sooner than another commits, so the lane was paused needlessly.
@@ -61,10 +65,6 @@ impl Publisher {
                 links.get_base_latency(request.0),
                 now,
             );
-        }
-        if has_waited_for_uplink(batch, request, now) {
-            (self.slow_uplink_until, batch.failed_edge) = (now + SLOW_UPLINK_MEMORY, None);
-            self.window = create_window();
         }
         let Some(mut batch) = self.table.remove(key) else { return };
         self.reports.extend(batch.take_report(None));
