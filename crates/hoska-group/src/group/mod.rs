@@ -4,6 +4,8 @@ mod apply;
 mod author;
 mod dag;
 mod frontier;
+#[cfg(test)]
+mod inspection;
 mod logs;
 mod send;
 mod sharing;

@@ -11,7 +11,7 @@ use rand::seq::{IndexedRandom, SliceRandom};
 use super::confidentiality::decrypt_with_pool;
 use super::device::SeededRng;
 use super::reference::Reference;
-use super::{Device, create_members, promote};
+use super::{Device, create_members, get_seed_count, promote};
 use crate::*;
 
 const DEFAULT_SEED_COUNT: usize = 100;
@@ -156,9 +156,7 @@ fn check_removal(devices: &[Device], observer: &Device) {
 
 #[test]
 fn random_histories_match_the_reference_in_every_order_and_exclude_outsiders() {
-    let seed_count = std::env::var("HOSKA_SEED_COUNT")
-        .map_or(DEFAULT_SEED_COUNT, |count| count.parse().unwrap());
-    for seed in 0..seed_count {
+    for seed in 0..get_seed_count(DEFAULT_SEED_COUNT) {
         println!("seed {seed}");
         let mut rng = SeededRng::new(&format!("history {seed}"));
         let devices = generate_history(&mut rng);

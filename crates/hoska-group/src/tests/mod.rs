@@ -5,6 +5,7 @@ mod convergence;
 mod device;
 mod devices;
 mod forgery;
+mod goals;
 mod keys;
 mod late_messages;
 mod membership;
@@ -31,6 +32,10 @@ fn create_members<const N: usize>(names: [&str; N]) -> [Device; N] {
 fn promote(admin: &mut Device, target: &mut Device) {
     admin.grant(target, Role::Admin).unwrap();
     target.pull(admin);
+}
+
+fn get_seed_count(default_count: usize) -> usize {
+    std::env::var("HOSKA_SEED_COUNT").map_or(default_count, |count| count.parse().unwrap())
 }
 
 #[track_caller]

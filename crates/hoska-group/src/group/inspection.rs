@@ -1,0 +1,29 @@
+//! Queries with which tests author events on arbitrary causal pasts.
+
+use hoska_wire::EventId;
+
+use super::Group;
+use super::dag::NodeIndex;
+use crate::crypto::ControlKey;
+use crate::identity::UserLog;
+use crate::membership::{Evaluation, View};
+
+impl Group {
+    /// Returns the view of a key event with `dependencies` and `logs`.
+    pub(crate) fn evaluate_past(&self, dependencies: &[EventId], logs: &[UserLog]) -> View {
+        let changes = self.dag.merge_changes(&self.find_indices(dependencies));
+        Evaluation::new(&self.ledger, &changes, logs).build_view()
+    }
+
+    pub(crate) fn list_held_keys(&self, dependencies: &[EventId]) -> Vec<(EventId, ControlKey)> {
+        self.dag.list_held_keys(&self.find_indices(dependencies))
+    }
+
+    pub(crate) fn list_frontier_heads(&self) -> Vec<EventId> {
+        self.dag.to_sorted_ids(self.get_frontier().heads.iter().copied())
+    }
+
+    fn find_indices(&self, ids: &[EventId]) -> Vec<NodeIndex> {
+        ids.iter().map(|&id| self.dag.find_index(id).unwrap()).collect()
+    }
+}

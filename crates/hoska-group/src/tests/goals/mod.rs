@@ -1,0 +1,255 @@
+//! Checks the goals of `docs/threat-model.md` against a coalition that authors events directly.
+//! Unlike `reference.rs`, the checks restate no rule, so they can show that the rules are wrong.
+//!
+//! `HOSKA_SEED_COUNT=1000000 cargo test --release -p hoska-group goals` runs more histories.
+
+mod coalition;
+mod history;
+mod honest;
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use hoska_wire::EventId;
+use rand::RngExt;
+use rand::seq::{IndexedRandom, IteratorRandom};
+
+use self::coalition::{Coalition, LATE_MESSAGE_ID, choose_recent, choose_role};
+use self::history::*;
+use self::honest::HonestUser;
+use super::device::SeededRng;
+use super::get_seed_count;
+use crate::*;
+
+const DEFAULT_SEED_COUNT: usize = 3000;
+/// One seed in this many signs and validates its events, which takes most of its time.
+const VALIDATION_INTERVAL: usize = 50;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+enum Violation {
+    UserAdmittedOrPromoted,
+    CoalitionDeviceLive,
+    RegrantDefeated,
+    ExposedKeySelected,
+    RotationForced,
+    LateMessageUnmarked,
+    ViewsDiffer,
+}
+
+fn require_goal(is_met: bool, violation: Violation) -> Result<(), Violation> {
+    is_met.then_some(()).ok_or(violation)
+}
+
+struct Scenario {
+    history: History,
+    coalition: Coalition,
+    /// The first is the creator.
+    honest_users: [HonestUser; HONEST_USER_COUNT],
+    /// The keys that the coalition could have obtained from a wrap or a key request.
+    exposed_keys: BTreeSet<EventId>,
+}
+
+impl Scenario {
+    fn new(seed: usize) -> Self {
+        let mut rng = SeededRng::new(&format!("goals {seed}"));
+        let user_count = rng.random_range(1..=3);
+        let users = Vec::from_iter((0..user_count).map(|_| USERS.choose(&mut rng).unwrap()));
+        let mut honest_users: [_; HONEST_USER_COUNT] = std::array::from_fn(|index| {
+            HonestUser::new(&USERS[index], users.iter().any(|user| user.index == index))
+        });
+        let logs = USERS.each_ref().map(|user| match honest_users.get(user.index) {
+            Some(honest_user) => honest_user.log.clone(),
+            None => UserLog::create(&user.recovery_key, user.devices[0].public_keys()),
+        });
+        let (coalition, creator) = (Coalition::new(users.clone(), &mut rng), &mut honest_users[0]);
+        let is_validated = seed.is_multiple_of(VALIDATION_INTERVAL);
+        let mut history = History::new(rng, creator.local().to_author(), &logs, is_validated);
+        creator.grant_user(&mut history, &logs[users[0].index], Role::Admin);
+        Self { history, coalition, honest_users, exposed_keys: BTreeSet::new() }
+    }
+
+    /// Runs random steps of both sides, expels the coalition, and then lets only the coalition act.
+    fn check_goals(&mut self) -> Result<(), Violation> {
+        for _ in 0..self.history.rng.random_range(5..40) {
+            match self.history.rng.random_range(0..20) {
+                0 => self.run_honest_step(),
+                1..5 => {
+                    for id in self.choose_withheld_past() {
+                        self.history.release_event(id);
+                        self.check_send_rule()?;
+                    }
+                }
+                _ => self.coalition.run_step(&mut self.history),
+            }
+        }
+        let expelled = self.expel_coalition();
+        let regranted = self.history.rng.random_bool(0.5).then(|| self.regrant_honest_user());
+        self.honest_users[0].rotate_key(&mut self.history);
+
+        for _ in 0..self.history.rng.random_range(0..15) {
+            self.coalition.run_step(&mut self.history);
+        }
+        while let ids @ [_, ..] = &self.choose_withheld_past()[..] {
+            ids.iter().try_for_each(|&id| self.check_release(id, &expelled, regranted))?;
+        }
+        let History { honest, complete, .. } = &self.history;
+        require_goal(
+            honest.get_current_view() == complete.get_current_view(),
+            Violation::ViewsDiffer,
+        )
+    }
+
+    fn run_honest_step(&mut self) {
+        let Self { history, honest_users, .. } = self;
+        let index = history.rng.random_range(0..HONEST_USER_COUNT);
+        match history.rng.random_range(0..5) {
+            0 => honest_users[index].revoke_unknown_devices(history),
+            // A fork of its log arrives in a notice.
+            1 => {
+                let fork = choose_recent(&history.logs[index], &mut history.rng);
+                honest_users[index].log.merge(fork).unwrap();
+            }
+            2 => {
+                honest_users[0].rotate_key(history);
+                let members = history.honest.get_current_view().members.iter().map(|it| it.user);
+                if let Some(user) = members.filter(|&it| it != USERS[0].id).choose(&mut history.rng)
+                {
+                    honest_users[0].remove_user(history, user);
+                }
+            }
+            _ => {
+                let rng = &mut history.rng;
+                let log = choose_recent(history.logs.choose(rng).unwrap(), rng).clone();
+                let role = choose_role(rng);
+                honest_users[index].grant_user(history, &log, role);
+            }
+        }
+        self.record_exposed_keys();
+    }
+
+    /// Revokes and removes only what the honest users see as live. Returns the removed devices.
+    fn expel_coalition(&mut self) -> Vec<Author> {
+        for index in 0..HONEST_USER_COUNT {
+            self.honest_users[index].revoke_unknown_devices(&mut self.history);
+            self.record_exposed_keys();
+        }
+        let mut expelled = Vec::new();
+        loop {
+            let view = self.history.honest.get_current_view();
+            let members = view.members.iter().filter(|member| !get_user(member.user).is_honest());
+            let Some(&Member { user, .. }) = members.choose(&mut self.history.rng) else {
+                return expelled;
+            };
+            expelled.extend(view.iter_roster().map(|it| it.author).filter(|it| it.user == user));
+            self.honest_users[0].remove_user(&mut self.history, user);
+            self.record_exposed_keys();
+        }
+    }
+
+    fn regrant_honest_user(&mut self) -> UserId {
+        let [creator, other] = &mut self.honest_users;
+        // A stolen device can revoke any sibling except one that is recovered after its revocation.
+        if creator.log.devices().len() > 1 {
+            creator.recover_device(&mut self.history);
+        }
+        creator.grant_user(&mut self.history, &other.log, Role::Member);
+        other.log.user_id()
+    }
+
+    /// Returns a random withheld event after its withheld past, or nothing if none is left.
+    fn choose_withheld_past(&mut self) -> Vec<EventId> {
+        let withheld = self.history.list_withheld(&self.history.complete.list_heads());
+        let head = withheld.choose(&mut self.history.rng).copied();
+        self.history.list_withheld(head.as_slice())
+    }
+
+    /// Releases an event of the expelled coalition and checks its effect.
+    fn check_release(
+        &mut self,
+        id: EventId,
+        expelled: &[Author],
+        regranted: Option<UserId>,
+    ) -> Result<(), Violation> {
+        let previous_view = self.history.honest.get_current_view().clone();
+        let had_send_key = !self.list_send_keys().is_empty();
+        self.history.release_event(id);
+        let group = &self.history.honest;
+        let view = group.get_current_view();
+
+        let had_role = |member: &Member| {
+            previous_view.find_member(member.user).is_some_and(|it| it.role >= member.role)
+        };
+        require_goal(view.members.iter().all(had_role), Violation::UserAdmittedOrPromoted)?;
+        require_goal(!has_coalition(view), Violation::CoalitionDeviceLive)?;
+        let is_member = |user| view.find_member(user).is_some();
+        require_goal(regranted.is_none_or(is_member), Violation::RegrantDefeated)?;
+        if had_send_key && view.state_hash == previous_view.state_hash {
+            require_goal(!self.list_send_keys().is_empty(), Violation::RotationForced)?;
+        }
+        let is_marked = |&author: &Author| {
+            let mut cutoffs = group.find_cutoffs(author).into_iter();
+            cutoffs.any(|cutoff| cutoff.last_seen.iter().all(|it| it.id != LATE_MESSAGE_ID))
+        };
+        require_goal(expelled.iter().all(is_marked), Violation::LateMessageUnmarked)?;
+        self.check_send_rule()
+    }
+
+    fn check_send_rule(&mut self) -> Result<(), Violation> {
+        self.record_exposed_keys();
+        let is_met = has_coalition(self.history.honest.get_current_view())
+            || self.list_send_keys().iter().all(|id| !self.exposed_keys.contains(id));
+        require_goal(is_met, Violation::ExposedKeySelected)
+    }
+
+    /// A live device can request every applied key of whose view its user is a member.
+    fn record_exposed_keys(&mut self) {
+        let History { honest, key_views, .. } = &self.history;
+        let authors = honest.get_current_view().iter_roster().map(|entry| entry.author);
+        let requesters = Vec::from_iter(authors.filter(|&author| is_coalition_device(author)));
+        for (&id, view) in key_views {
+            let is_entitled = |requester: &Author| view.find_member(requester.user).is_some();
+            if !self.exposed_keys.contains(&id)
+                && (has_coalition(view)
+                    || honest.contains(id) && requesters.iter().any(is_entitled))
+            {
+                self.exposed_keys.insert(id);
+            }
+        }
+    }
+
+    /// Lists every key that the creator would seal under if it had the secret.
+    fn list_send_keys(&self) -> Vec<EventId> {
+        let mut key_ids = Vec::new();
+        _ = self.history.honest.select_key(self.honest_users[0].local(), None, |key_id| {
+            key_ids.push(key_id);
+            None
+        });
+        key_ids
+    }
+}
+
+fn has_coalition(view: &View) -> bool {
+    view.members.iter().any(|member| !get_user(member.user).is_honest())
+        || view.iter_roster().any(|entry| is_coalition_device(entry.author))
+}
+
+#[test]
+fn expelled_coalition_gains_nothing_from_further_events() {
+    let thread_count = std::thread::available_parallelism().map_or(1, usize::from);
+    let failed_seeds = std::sync::Mutex::new(BTreeMap::<_, BTreeSet<_>>::new());
+    let check_seeds = |first_seed| {
+        for seed in (first_seed..get_seed_count(DEFAULT_SEED_COUNT)).step_by(thread_count) {
+            if let Err(violation) = Scenario::new(seed).check_goals() {
+                failed_seeds.lock().unwrap().entry(violation).or_default().insert(seed);
+            }
+        }
+    };
+    std::thread::scope(|scope| {
+        for first_seed in 0..thread_count {
+            scope.spawn(move || check_seeds(first_seed));
+        }
+    });
+    let failures = failed_seeds.into_inner().unwrap().into_iter().map(|(violation, seeds)| {
+        format!("{violation:?} in {} seeds, first {:?}", seeds.len(), seeds.first())
+    });
+    assert_eq!(Vec::from_iter(failures), [""; 0]);
+}
