@@ -163,7 +163,9 @@ impl Group {
 
     /// Returns this group's part of a revocation of `target`, whose last messages are `last_seen`.
     pub fn build_cutoff(&self, target: Author, last_seen: Vec<LastSeen>) -> GroupCutoff {
-        GroupCutoff { group: self.id, heads: self.ledger.list_last_grants(target), last_seen }
+        let heads = Evaluation::new(&self.ledger, &self.collect_changes(), &[])
+            .list_cutoff_heads(target.user);
+        GroupCutoff { group: self.id, heads, last_seen }
     }
 
     fn collect_changes(&self) -> IndexSet {

@@ -4,12 +4,15 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use curve25519_dalek::edwards::CompressedEdwardsY;
-use hoska_wire::codec;
 use hoska_wire::signature::{InvalidSignature, PublicKey};
+use hoska_wire::{EventId, Topic, codec};
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 
 use super::log_entry::{Action, Entry, EntryGraph, EntryId, Statement};
-use super::{DeviceId, DeviceKeys, DeviceSecrets, GroupCutoff, LinkedDevice, RecoveryKey, UserId};
+use super::{
+    DeviceId, DeviceKeys, DeviceSecrets, DeviceTable, GroupCutoff, LinkedDevice, RecoveryKey,
+    UserId,
+};
 
 /// The most links and revocations in one serialized log.
 pub const MAX_LOG_ENTRIES: usize = 256;
@@ -179,8 +182,8 @@ impl UserLog {
         self.append_entry(signer, Action::Link(device))
     }
 
-    /// Revokes `device`. In a group that `cutoffs` omits, all of the device's grants become void
-    /// and all of its messages are marked, so the signer should have synced its groups first.
+    /// Revokes `device`. In a group that `cutoffs` omits, its messages are marked, and its grants
+    /// and those of the devices that it revoked become void, so the signer should sync first.
     pub fn revoke_device(
         &mut self,
         signer: LogSigner,
@@ -245,6 +248,24 @@ impl UserLog {
         revocations.filter_map(move |(device, cutoffs)| (device == target).then_some(cutoffs))
     }
 
+    pub(crate) fn build_device_table(&self) -> DeviceTable {
+        EntryGraph::new(&self.0.entries).expect("a log is in causal order").build_device_table()
+    }
+
+    /// Iterates over the heads that the entry at `index` lists for `group`.
+    pub(crate) fn iter_heads(&self, index: usize, group: Topic) -> impl Iterator<Item = &EventId> {
+        let cutoffs = match &self.0.entries[index].1.statement.action {
+            Action::Revoke { cutoffs, .. } => &cutoffs[..],
+            Action::Link(_) => &[],
+        };
+        cutoffs.iter().filter(move |cutoff| cutoff.group == group).flat_map(|cutoff| &cutoff.heads)
+    }
+
+    /// Returns true if `other` has the entry at `index`.
+    pub(crate) fn is_entry_in(&self, index: usize, other: &Self) -> bool {
+        other.0.entries.iter().any(|(id, _)| *id == self.0.entries[index].0)
+    }
+
     /// Returns the log with the entries of both logs, which must be of the same user.
     pub(crate) fn to_union(&self, other: &Self) -> Self {
         let known_ids = self.collect_ids();
@@ -258,7 +279,7 @@ impl UserLog {
         }
         let entries: Vec<_> = self.0.entries.iter().chain(added).cloned().collect();
         let graph = EntryGraph::new(&entries).expect("both logs are in causal order");
-        let (devices, revocations) = (graph.list_devices(), graph.list_revocations());
+        let (devices, revocations) = graph.list_devices_and_revocations();
         Self(Arc::new(EvaluatedLog { entries, devices, revocations, ..*self.0 }))
     }
 
@@ -300,7 +321,7 @@ impl UserLog {
         entries.shrink_to_fit();
         let graph = EntryGraph::new(&entries)?;
         graph.validate()?;
-        let (devices, revocations) = (graph.list_devices(), graph.list_revocations());
+        let (devices, revocations) = graph.list_devices_and_revocations();
         let log =
             Self(Arc::new(EvaluatedLog { recovery_key, user_id, entries, devices, revocations }));
         log.check_limits()?;

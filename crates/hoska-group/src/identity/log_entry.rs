@@ -1,11 +1,13 @@
 //! The entries of a user log, and the devices that a set of entries gives.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use hoska_wire::signature::Signature;
 use hoska_wire::{EventId, Topic, codec, define_id};
 use serde::{Deserialize, Serialize};
 
+use super::device_table::{DeviceTable, Link, Revocation};
 use super::{DeviceId, DeviceKeys, LogError, UserId};
 use crate::crypto::derive_hash;
 use crate::index_set::IndexSet;
@@ -83,7 +85,7 @@ struct EntryNode<'a> {
     /// The device that the entry links or revokes.
     subject: DeviceId,
     /// Includes the entry itself.
-    past: IndexSet,
+    past: Arc<IndexSet>,
 }
 
 impl<'a> EntryGraph<'a> {
@@ -93,7 +95,7 @@ impl<'a> EntryGraph<'a> {
         let mut nodes = Vec::<EntryNode>::with_capacity(entries.len());
         for (index, (id, Entry { statement, .. })) in entries.iter().enumerate() {
             let parents: Option<Vec<&IndexSet>> =
-                statement.parents.iter().map(|id| Some(&nodes[*indices.get(id)?].past)).collect();
+                statement.parents.iter().map(|id| Some(&*nodes[*indices.get(id)?].past)).collect();
             let past = IndexSet::from_union(parents.ok_or(LogError::Unordered)?).with_index(index);
             let subject = match &statement.action {
                 Action::Link(keys) => keys.derive_id(),
@@ -102,7 +104,7 @@ impl<'a> EntryGraph<'a> {
             if indices.insert(*id, index).is_some() {
                 return Err(LogError::Unordered);
             }
-            nodes.push(EntryNode { statement, subject, past });
+            nodes.push(EntryNode { statement, subject, past: past.into() });
         }
         Ok(Self(nodes))
     }
@@ -110,14 +112,14 @@ impl<'a> EntryGraph<'a> {
     /// Checks each entry against its own causal past, so the union of valid logs is valid.
     pub(super) fn validate(&self) -> Result<(), LogError> {
         for (index, node) in self.0.iter().enumerate() {
-            let devices = self.evaluate(node.past.iter().filter(|&earlier| earlier != index));
-            let require_live = |id| match devices.get(&id) {
+            let table = self.evaluate(node.past.iter().filter(|&earlier| earlier != index));
+            let require_live = |id| match table.find_device(id) {
                 Some(LinkedDevice { is_revoked: false, .. }) => Ok(()),
                 _ => Err(LogError::NotLive(id)),
             };
             node.statement.signer.map_or(Ok(()), require_live)?;
             match node.statement.action {
-                Action::Link(_) if devices.contains_key(&node.subject) => {
+                Action::Link(_) if table.find_device(node.subject).is_some() => {
                     return Err(LogError::AlreadyLinked(node.subject));
                 }
                 Action::Link(_) => {}
@@ -130,63 +132,41 @@ impl<'a> EntryGraph<'a> {
         Ok(())
     }
 
-    /// Returns the devices that all entries give, by ID.
-    pub(super) fn list_devices(&self) -> Vec<LinkedDevice> {
-        self.evaluate(0..self.0.len()).into_values().collect()
+    pub(super) fn build_device_table(&self) -> DeviceTable {
+        self.evaluate(0..self.0.len())
     }
 
-    /// Returns the indices of the revocations that count.
-    pub(super) fn list_revocations(&self) -> Vec<usize> {
-        self.select_revocations(&Vec::from_iter(0..self.0.len()))
+    /// Returns the devices by ID, and the indices of the revocations that count against a device.
+    pub(super) fn list_devices_and_revocations(&self) -> (Vec<LinkedDevice>, Vec<usize>) {
+        let table = self.build_device_table();
+        let mut devices = Vec::with_capacity(table.links.len());
+        devices.extend(table.links.keys().filter_map(|&id| table.find_device(id)));
+        let revocations = table.revocations.keys().flat_map(|&id| table.list_revocations(id));
+        (devices, revocations.map(|revocation| revocation.index).collect())
     }
 
-    /// Anyone who knows a device's keys can link them in a fork, so a device that the recovery key
-    /// has linked is revoked only by a revocation that follows that link.
-    fn select_revocations(&self, indices: &[usize]) -> Vec<usize> {
-        let (mut revocations, mut recovery_links) = (Vec::new(), BTreeMap::<_, Vec<_>>::new());
-        for &index in indices {
-            let EntryNode { statement, subject, .. } = self.0[index];
-            match statement.action {
-                Action::Revoke { .. } => revocations.push(index),
-                Action::Link(_) if statement.signer.is_none() => {
-                    recovery_links.entry(subject).or_default().push(index);
-                }
-                Action::Link(_) => {}
+    fn evaluate(&self, indices: impl Iterator<Item = usize>) -> DeviceTable {
+        let (mut table, mut links) = (DeviceTable::default(), Vec::new());
+        for index in indices {
+            let EntryNode { statement: &Statement { signer, ref action, .. }, subject, ref past } =
+                self.0[index];
+            if let Action::Link(keys) = *action {
+                links.push(Link { index, keys, is_by_recovery_key: signer.is_none() });
+            } else {
+                let revocation = Revocation { index, signer, past: past.clone() };
+                table.revocations.entry(subject).or_default().push(revocation);
             }
         }
-        revocations.retain(|&index| {
-            let EntryNode { subject, past, .. } = &self.0[index];
-            recovery_links.get(subject).is_none_or(|it| it.iter().any(|&link| past.contains(link)))
-        });
-        revocations
-    }
-
-    fn evaluate(&self, indices: impl Iterator<Item = usize>) -> BTreeMap<DeviceId, LinkedDevice> {
-        let indices = Vec::from_iter(indices);
-        let mut revocations = BTreeMap::<DeviceId, Vec<&IndexSet>>::new();
-        for index in self.select_revocations(&indices) {
-            revocations.entry(self.0[index].subject).or_default().push(&self.0[index].past);
-        }
-        let mut valid_links = BTreeMap::<DeviceId, Vec<usize>>::new();
-        let mut devices = BTreeMap::new();
-        for index in indices {
-            let node = &self.0[index];
-            let Action::Link(keys) = node.statement.action else { continue };
-            let is_valid = node.statement.signer.is_none_or(|signer| {
-                let mut signer_links = valid_links.get(&signer).into_iter().flatten();
-                let mut revocation_pasts = revocations.get(&signer).into_iter().flatten();
-                signer_links.any(|&link| node.past.contains(link))
-                    && revocation_pasts.all(|past| past.contains(index))
+        for link in links {
+            let EntryNode { statement, subject, past } = &self.0[link.index];
+            let is_valid = statement.signer.is_none_or(|signer| {
+                let revocations = table.list_signer_revocations(signer, |it| past.contains(it));
+                revocations.is_some_and(|all| all.iter().all(|it| it.past.contains(link.index)))
             });
             if is_valid {
-                let id = node.subject;
-                valid_links.entry(id).or_default().push(index);
-                devices.insert(
-                    id,
-                    LinkedDevice { id, keys, is_revoked: revocations.contains_key(&id) },
-                );
+                table.links.entry(*subject).or_default().push(link);
             }
         }
-        devices
+        table
     }
 }

@@ -1,12 +1,14 @@
 //! Devices, users, and the texts that people exchange to introduce them.
 
 mod device;
+mod device_table;
 mod log;
 mod log_entry;
 mod recovery;
 mod text;
 
 pub use device::{AgreementKey, DeviceId, DeviceKeys, DeviceSecrets, LinkToken};
+pub(crate) use device_table::{DeviceTable, Revocation};
 pub use log::{
     LogError, LogSigner, MAX_LIVE_DEVICES, MAX_LOG_ENTRIES, MAX_LOG_SIZE, RevocationTarget, UserLog,
 };

@@ -1,9 +1,12 @@
 //! Answers questions about one causal past, touching only the changes that each answer needs.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
+use hoska_wire::EventId;
+
+use super::coverage::Coverage;
 use super::ledger::{ChangeIndex, Grant, Ledger};
-use crate::identity::{Author, DeviceKeys, GroupCutoff, UserId, UserLog};
+use crate::identity::{Author, DeviceKeys, UserId, UserLog};
 use crate::index_set::IndexSet;
 
 /// The state that a causally closed set of changes gives, computed on demand.
@@ -14,8 +17,8 @@ pub(crate) struct Evaluation<'a> {
     extra_logs: &'a [UserLog],
     merged_logs: BTreeMap<UserId, Option<UserLog>>,
     void_flags: BTreeMap<ChangeIndex, bool>,
-    /// The evaluation of each removal's own past.
-    removal_evaluations: BTreeMap<ChangeIndex, Self>,
+    /// By a user and the change that holds its grant. `None` if the user has revoked nothing.
+    coverages: BTreeMap<(UserId, ChangeIndex), Option<Coverage<'a>>>,
 }
 
 impl<'a> Evaluation<'a> {
@@ -26,7 +29,7 @@ impl<'a> Evaluation<'a> {
             extra_logs,
             merged_logs: BTreeMap::new(),
             void_flags: BTreeMap::new(),
-            removal_evaluations: BTreeMap::new(),
+            coverages: BTreeMap::new(),
         }
     }
 
@@ -99,35 +102,43 @@ impl<'a> Evaluation<'a> {
         is_void
     }
 
-    /// A late head or a second link can make a grant live again. Judging the grant in the past of
-    /// each removal too keeps a removed admin from admitting an accomplice that way.
+    /// Returns the heads with which a revocation of any device of `user` voids no grant in this
+    /// past: each device's last grants under each authority, and the heads of earlier revocations.
+    pub(crate) fn list_cutoff_heads(&mut self, user: UserId) -> Vec<EventId> {
+        let (ledger, past) = (self.ledger, self.past);
+        let Some(log) = self.merge_logs(user) else { return Vec::new() };
+        let coverage = Coverage::new(ledger, log, |head| past.contains(head));
+        let mut heads = BTreeSet::from_iter(coverage.iter_heads());
+        let mut last_grants = BTreeMap::<_, Vec<_>>::new();
+        for (index, change) in ledger.changes.iter().enumerate().rev() {
+            let is_own_grant = change.is_grant && change.author.user == user;
+            if is_own_grant && past.contains(index) && !self.is_void(index) {
+                let later = last_grants.entry((change.author, change.authority)).or_default();
+                if later.iter().any(|&later| ledger.precedes(index, later)) {
+                    heads.remove(&index);
+                } else {
+                    later.push(index);
+                    heads.insert(index);
+                }
+            }
+        }
+        heads.into_iter().map(|head| ledger.changes[head].id).collect()
+    }
+
+    /// Once `authority` has ended, only heads in the past of each removal count. Otherwise its
+    /// user could keep a grant void until an admin has removed all others, and then release a head.
     fn is_after_cutoff(&mut self, grant: ChangeIndex, authority: ChangeIndex) -> bool {
-        let ledger = self.ledger;
-        let mut removals = self.iter_ending_removals(ledger.changes[grant].author.user, authority);
-        let is_cut_off = |removal: ChangeIndex| {
-            let evaluate = || Self::new(ledger, &ledger.changes[removal].past, &[]);
-            !ledger.precedes(grant, removal)
-                || (self.removal_evaluations.entry(removal).or_insert_with(evaluate))
-                    .is_after_device_cutoff(grant)
+        let (ledger, past) = (self.ledger, self.past);
+        let user = ledger.changes[grant].author.user;
+        let removals = Vec::from_iter(self.iter_ending_removals(user, authority));
+        let is_admissible = |change| {
+            past.contains(change)
+                && removals.iter().all(|&removal| ledger.precedes(change, removal))
         };
-        removals.any(is_cut_off) || self.is_after_device_cutoff(grant)
-    }
-
-    fn is_after_device_cutoff(&mut self, grant: ChangeIndex) -> bool {
-        let author = self.ledger.changes[grant].author;
-        self.merge_logs(author.user).is_none_or(|log| {
-            log.find_device(author.device).is_none()
-                || log
-                    .iter_revocations(author.device)
-                    .any(|cutoffs| !self.is_grant_covered(cutoffs, grant))
-        })
-    }
-
-    /// A listed head counts only inside this past, so one that never arrives blocks nothing.
-    fn is_grant_covered(&self, cutoffs: &[GroupCutoff], grant: ChangeIndex) -> bool {
-        let cutoffs = cutoffs.iter().filter(|cutoff| cutoff.group == self.ledger.group);
-        let heads = cutoffs.flat_map(|cutoff| &cutoff.heads);
-        let mut heads = heads.filter_map(|id| self.ledger.change_indices.get(id));
-        heads.any(|&head| self.past.contains(head) && self.ledger.precedes(grant, head))
+        let Some(log) = self.merge_logs(user).filter(|_| is_admissible(grant)) else { return true };
+        let coverage = self.coverages.entry((user, authority)).or_insert_with(|| {
+            log.has_revocation_outside(None).then(|| Coverage::new(ledger, log, is_admissible))
+        });
+        coverage.as_ref().is_some_and(|coverage| !coverage.is_grant_covered(grant))
     }
 }

@@ -164,18 +164,6 @@ impl Ledger {
         uninvited
     }
 
-    /// Returns the grant events of `author` that no other grant event of `author` follows.
-    pub(crate) fn list_last_grants(&self, author: Author) -> Vec<EventId> {
-        let mut last_grants = Vec::<&Change>::new();
-        for (index, change) in self.changes.iter().enumerate().rev() {
-            let is_covered = || last_grants.iter().any(|later| later.past.contains(index));
-            if change.is_grant && change.author == author && !is_covered() {
-                last_grants.push(change);
-            }
-        }
-        last_grants.iter().map(|change| change.id).collect()
-    }
-
     /// Returns every device that is linked in some log that the group has received.
     pub(crate) fn collect_authors(&self) -> BTreeSet<Author> {
         let logs = self.users.values().flat_map(|record| &record.logs);

@@ -115,53 +115,6 @@ fn grant_becomes_live_when_the_head_that_covers_it_arrives() {
     assert_eq!(bob.list_member_names(), ["alice", "bob", "carol", "dave"]);
 }
 
-/// Returns the creator, a junior admin's laptop, and that admin's phone, which has granted mallory.
-fn grant_from_junior_phone() -> [Device; 3] {
-    let [mut alice] = create_members(["alice"]);
-    let mut laptop = Device::new("bob");
-    alice.grant(&laptop, Role::Admin).unwrap();
-    laptop.pull(&alice);
-    let mut phone = laptop.back_up().link_sibling();
-    phone.grant(&Device::new("mallory"), Role::Member).unwrap();
-    [alice, laptop, phone]
-}
-
-#[test]
-fn removed_admin_cannot_revive_a_grant_with_a_withheld_head() {
-    let [mut alice, mut laptop, mut phone] = grant_from_junior_phone();
-    laptop.pull(&phone);
-    phone.grant(&Device::new("oscar"), Role::Member).unwrap();
-    let cutoffs = vec![phone.group().build_cutoff(phone.author(), Vec::new())];
-    laptop.log = phone.log.clone();
-    let signer = LogSigner::Device(&laptop.secrets);
-    laptop.log.revoke_device(signer, phone.secrets.id(), cutoffs).unwrap();
-    laptop.rotate_key();
-    alice.pull(&laptop);
-    alice.remove(&laptop).unwrap();
-    assert_eq!(alice.list_member_names(), ["alice"]);
-
-    alice.pull(&phone);
-    assert_eq!(alice.list_member_names(), ["alice"]);
-}
-
-#[test]
-fn removed_admin_cannot_revive_a_grant_by_linking_its_void_device_again() {
-    let [mut alice, mut laptop, phone] = grant_from_junior_phone();
-    laptop.pull(&phone);
-    let mut tablet = laptop.link_sibling();
-    tablet.revoke(&laptop);
-    tablet.rotate_key();
-    alice.pull(&tablet);
-    alice.remove(&tablet).unwrap();
-    assert_eq!(alice.list_member_names(), ["alice"]);
-
-    let keys = phone.secrets.public_keys();
-    tablet.log.link_device(LogSigner::Device(&tablet.secrets), keys).unwrap();
-    tablet.rotate_key();
-    alice.pull(&tablet);
-    assert_eq!(alice.list_member_names(), ["alice"]);
-}
-
 #[test]
 fn revoked_device_restored_from_a_backup_admits_nobody() {
     let [mut laptop, mut phone, _] = create_admin_with_phone();

@@ -15,6 +15,7 @@ mod reference;
 mod send_rule;
 mod user_log;
 mod vectors;
+mod void_grants;
 
 use self::device::Device;
 use crate::{AuthorError, Rejection, Role};

@@ -7,6 +7,7 @@ use hoska_wire::{EventId, Topic};
 
 use super::Device;
 use crate::control::{ControlBody, Operation};
+use crate::identity::Revocation;
 use crate::*;
 
 type Past = BTreeSet<EventId>;
@@ -99,23 +100,40 @@ impl Reference {
         else {
             return false;
         };
-        let is_device_cut_off = |past: &Past| {
-            let log = self.merge_logs(past, author.user);
-            let is_covered = |cutoffs: &[GroupCutoff]| {
-                let mut heads = cutoffs
-                    .iter()
-                    .filter(|cutoff| cutoff.group == self.group)
-                    .flat_map(|cutoff| &cutoff.heads);
-                heads.any(|head| past.contains(head) && self.pasts[head].contains(&grant))
-            };
-            log.find_device(author.device).is_none()
-                || !log.iter_revocations(author.device).all(is_covered)
+        let removals = past.iter().filter(|&&it| self.ends_grant(it, author.user, *authority));
+        let admissible = removals.fold(past.clone(), |past, removal| &past & &self.pasts[removal]);
+        let [log, grant_log] =
+            [past, &self.pasts[&grant]].map(|it| self.merge_logs(it, author.user));
+        let table = log.build_device_table();
+        let revocations =
+            table.list_signer_revocations(author.device, |link| log.is_entry_in(link, &grant_log));
+        let is_covered = revocations.is_some_and(|revocations| {
+            revocations.iter().all(|it| self.covers_event(&admissible, &log, &[it], grant))
+        });
+        !admissible.contains(&grant) || !is_covered || self.is_void(past, *authority)
+    }
+
+    /// Returns true if `chain[0]` covers `event`. Each revocation revokes the signer of the next.
+    fn covers_event(
+        &self,
+        admissible: &Past,
+        log: &UserLog,
+        chain: &[&Revocation],
+        event: EventId,
+    ) -> bool {
+        let (&Revocation { index, signer, ref past }, table) = (chain[0], log.build_device_table());
+        let is_signer_covered = |signer, head| {
+            let revocations = table.list_signer_revocations(signer, |link| past.contains(link));
+            revocations.is_some_and(|revocations| {
+                let mut chains = revocations.iter().map(|&next| [&[next], chain].concat());
+                chains.all(|chain| self.covers_event(admissible, log, &chain, head))
+            })
         };
-        let is_cut_off = |removal: &EventId| {
-            self.ends_grant(*removal, author.user, *authority)
-                && (!self.pasts[removal].contains(&grant)
-                    || is_device_cut_off(&self.pasts[removal]))
-        };
-        is_device_cut_off(past) || past.iter().any(is_cut_off) || self.is_void(past, *authority)
+        chain[1..].iter().all(|revocation| revocation.index != index)
+            && log.iter_heads(index, self.group).any(|head| {
+                admissible.contains(head)
+                    && self.pasts[head].contains(&event)
+                    && signer.is_none_or(|signer| is_signer_covered(signer, *head))
+            })
     }
 }

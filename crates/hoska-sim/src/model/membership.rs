@@ -124,27 +124,25 @@ impl History {
         events.iter().any(|&removal| self.ends_grant(user, removal, grant))
     }
 
-    /// A grant is void if its author's own grant or device was cut off without it in the past. If
-    /// its device was cut off when its author was removed, no later event changes that.
+    /// A grant is void if its author's own grant or device was cut off without it in the past. Once
+    /// that own grant has ended, a revocation's head counts only in the past of each removal.
     pub fn is_void(&self, grant: Id, events: &EventSet, logs: &BTreeMap<Id, Log>) -> bool {
         let control = self.get_control(grant);
         let Some(authority) = control.get_authority() else { return false };
         let Author { user, device } = control.author;
-        let is_device_cut_off = |events: &EventSet, log: &Log| {
-            let follows_grant = |id: &Id| events.contains(id) && self.precedes(grant, *id);
-            !log.is_linked(device)
-                || log.iter_revocations(device).any(|(_, cutoffs)| {
-                    !cutoffs.iter().flat_map(|cutoff| &cutoff.heads).any(follows_grant)
-                })
+        let removals = events.iter().filter(|&&it| self.ends_grant(user, it, authority));
+        let is_admissible = |id| {
+            events.contains(&id) && removals.clone().all(|&removal| self.precedes(id, removal))
         };
-        let is_removed_without_it = |removal: &Id| {
-            let past = &self.get_control(*removal).past;
-            self.ends_grant(user, *removal, authority)
-                && (!past.contains(&grant)
-                    || is_device_cut_off(past, &self.merge_logs(past)[&user]))
+        let reaches = |head, event| is_admissible(head) && self.precedes(event, head);
+        let is_in_past = |link| {
+            let mut logs =
+                control.past.iter().flat_map(|&id| self.get_control(id).operation.list_logs());
+            logs.any(|log| log.has_entry(link))
         };
-        is_device_cut_off(events, &logs[&user])
-            || events.iter().any(is_removed_without_it)
+        let covers_grant = |revocation| logs[&user].covers_event(&[revocation], grant, &reaches);
+        !is_admissible(grant)
+            || !logs[&user].check_signer(device, &is_in_past, &covers_grant)
             || self.is_void(authority, events, logs)
     }
 

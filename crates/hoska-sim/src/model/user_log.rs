@@ -95,14 +95,53 @@ impl Log {
         })
     }
 
-    /// Iterates over the entries that revoke `target`, each with its cutoffs. If the recovery key
-    /// has linked `target`, only those that follow such a link do.
+    /// Iterates over the entries that revoke `target`, each with its cutoffs.
     pub fn iter_revocations(&self, target: Id) -> impl Iterator<Item = (Id, &[Cutoff])> {
-        let is_effective = move |revocation| {
-            let links = self.iter_links(target).filter(|link| self.entries[link].signer.is_none());
-            let mut links = links.peekable();
-            links.peek().is_none() || links.any(|link| self.precedes(link, revocation))
+        self.select_revocations(target, self.iter_links(target).collect())
+    }
+
+    /// Returns whether `accepts_revocation` holds for every revocation of `signer`, as seen from
+    /// the links that `is_in_past` selects. It is false if those are all void.
+    pub(super) fn check_signer(
+        &self,
+        signer: Id,
+        is_in_past: &dyn Fn(Id) -> bool,
+        accepts_revocation: &dyn Fn(Id) -> bool,
+    ) -> bool {
+        let links = Vec::from_iter(self.iter_links(signer).filter(|&link| is_in_past(link)));
+        links.iter().any(|&link| self.is_valid_link(link))
+            && self.select_revocations(signer, links).all(|(id, _)| accepts_revocation(id))
+    }
+
+    pub(super) fn has_entry(&self, id: Id) -> bool {
+        self.entries.contains_key(&id)
+    }
+
+    /// Returns whether the revocation `chain[0]` has a head for which `reaches(head, event)` holds
+    /// and that the revocations of its signer cover. The rest of `chain` detects cycles.
+    pub(super) fn covers_event(
+        &self,
+        chain: &[Id],
+        event: Id,
+        reaches: &dyn Fn(Id, Id) -> bool,
+    ) -> bool {
+        let Action::Revoke { cutoffs, .. } = &self.entries[&chain[0]].action else { return false };
+        let is_covering = |&head: &Id| {
+            let covers_head = |next| self.covers_event(&[&[next], chain].concat(), head, reaches);
+            reaches(head, event) && self.check_entry_signer(chain[0], &covers_head)
         };
+        !chain[1..].contains(&chain[0]) && cutoffs.iter().flat_map(|it| &it.heads).any(is_covering)
+    }
+
+    /// If the recovery key signed some of `links`, only a revocation that follows one counts.
+    fn select_revocations(
+        &self,
+        target: Id,
+        mut links: Vec<Id>,
+    ) -> impl Iterator<Item = (Id, &[Cutoff])> {
+        links.retain(|link| self.entries[link].signer.is_none());
+        let is_effective =
+            move |id| links.is_empty() || links.iter().any(|&link| self.precedes(link, id));
         self.entries.iter().filter_map(move |(id, entry)| match &entry.action {
             Action::Revoke { device, cutoffs } if *device == target && is_effective(*id) => {
                 Some((*id, &cutoffs[..]))
@@ -114,9 +153,12 @@ impl Log {
     /// A link by a revoked device outside the revocation's past is void, and so are the links by
     /// the device that it links.
     fn is_valid_link(&self, link: Id) -> bool {
-        self.entries[&link].signer.is_none_or(|signer| {
-            self.iter_links(signer).any(|own| self.precedes(own, link) && self.is_valid_link(own))
-                && self.iter_revocations(signer).all(|(entry, _)| self.precedes(link, entry))
+        self.check_entry_signer(link, &|revocation| self.precedes(link, revocation))
+    }
+
+    fn check_entry_signer(&self, entry: Id, accepts_revocation: &dyn Fn(Id) -> bool) -> bool {
+        self.entries[&entry].signer.is_none_or(|signer| {
+            self.check_signer(signer, &|link| self.precedes(link, entry), accepts_revocation)
         })
     }
 

@@ -94,7 +94,7 @@ impl HonestUser {
     }
 
     /// Merges the group's log of this user, and recovers if a stolen device has revoked this one.
-    fn sync_log(&mut self, history: &mut History) {
+    pub(super) fn sync_log(&mut self, history: &mut History) {
         if let Some(log) = history.honest.get_user_log(self.user.id) {
             self.log.merge(&log).unwrap();
         }

@@ -6,6 +6,7 @@
 mod coalition;
 mod history;
 mod honest;
+mod trace;
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -29,6 +30,7 @@ enum Violation {
     UserAdmittedOrPromoted,
     CoalitionDeviceLive,
     RegrantDefeated,
+    OtherMemberExpelled,
     ExposedKeySelected,
     RotationForced,
     LateMessageUnmarked,
@@ -81,7 +83,7 @@ impl Scenario {
                 _ => self.coalition.run_step(&mut self.history),
             }
         }
-        let expelled = self.expel_coalition();
+        let expelled = self.expel_coalition()?;
         let regranted = self.history.rng.random_bool(0.5).then(|| self.regrant_honest_user());
         self.honest_users[0].rotate_key(&mut self.history);
 
@@ -127,22 +129,37 @@ impl Scenario {
     }
 
     /// Revokes and removes only what the honest users see as live. Returns the removed devices.
-    fn expel_coalition(&mut self) -> Vec<Author> {
+    fn expel_coalition(&mut self) -> Result<Vec<Author>, Violation> {
         for index in 0..HONEST_USER_COUNT {
-            self.honest_users[index].revoke_unknown_devices(&mut self.history);
+            self.revoke_unknown_devices(index)?;
             self.record_exposed_keys();
         }
         let mut expelled = Vec::new();
         loop {
             let view = self.history.honest.get_current_view();
-            let members = view.members.iter().filter(|member| !get_user(member.user).is_honest());
-            let Some(&Member { user, .. }) = members.choose(&mut self.history.rng) else {
-                return expelled;
-            };
+            let mut members = collect_members(view);
+            let targets = members.iter().filter(|&&user| !get_user(user).is_honest());
+            let Some(&user) = targets.choose(&mut self.history.rng) else { return Ok(expelled) };
             expelled.extend(view.iter_roster().map(|it| it.author).filter(|it| it.user == user));
             self.honest_users[0].remove_user(&mut self.history, user);
+            members.remove(&user);
+            let actual = collect_members(self.history.honest.get_current_view());
+            require_goal(actual == members, Violation::OtherMemberExpelled)?;
             self.record_exposed_keys();
         }
+    }
+
+    fn revoke_unknown_devices(&mut self, user_index: usize) -> Result<(), Violation> {
+        let (history, user) = (&mut self.history, &mut self.honest_users[user_index]);
+        user.sync_log(history);
+        // With entries that only one of the two logs has, a stolen device can void its user's grants.
+        let is_synced = history.honest.get_user_log(user.log.user_id()).as_ref() == Some(&user.log);
+        let expected = collect_members(history.honest.get_current_view());
+        user.revoke_unknown_devices(history);
+        let logs = std::slice::from_ref(&user.log);
+        let actual =
+            collect_members(&history.honest.evaluate_past(&history.honest.list_heads(), logs));
+        require_goal(!is_synced || actual == expected, Violation::OtherMemberExpelled)
     }
 
     fn regrant_honest_user(&mut self) -> UserId {
@@ -227,6 +244,10 @@ impl Scenario {
     }
 }
 
+fn collect_members(view: &View) -> BTreeSet<UserId> {
+    view.members.iter().map(|member| member.user).collect()
+}
+
 fn has_coalition(view: &View) -> bool {
     view.members.iter().any(|member| !get_user(member.user).is_honest())
         || view.iter_roster().any(|entry| is_coalition_device(entry.author))
@@ -248,8 +269,13 @@ fn expelled_coalition_gains_nothing_from_further_events() {
             scope.spawn(move || check_seeds(first_seed));
         }
     });
-    let failures = failed_seeds.into_inner().unwrap().into_iter().map(|(violation, seeds)| {
-        format!("{violation:?} in {} seeds, first {:?}", seeds.len(), seeds.first())
-    });
-    assert_eq!(Vec::from_iter(failures), [""; 0]);
+    let failed_seeds = failed_seeds.into_inner().unwrap();
+    for (violation, seeds) in &failed_seeds {
+        let seed = *seeds.first().unwrap();
+        println!("{violation:?} in {} histories; seed {seed} is:", seeds.len());
+        let mut scenario = Scenario::new(seed);
+        _ = scenario.check_goals();
+        trace::print_history(&scenario.history);
+    }
+    assert!(failed_seeds.is_empty());
 }
