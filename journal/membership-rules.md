@@ -71,10 +71,9 @@ Each was confirmed by a failing test.
 
 **A removed admin could admit an accomplice.** She grants from her phone and makes that grant void: she revokes the phone with a
 head that she withholds, or voids its link. Nobody can remove the accomplice, who is no member. After her own removal she releases
-the head or links the phone again, and the grant, which is in the removal's past, becomes live. The device's cutoff is now also
-judged in that past. The cost is that an honest grant whose head has not reached the remover stays void.
-Tests: `removed_admin_cannot_revive_a_grant_…`. A stolen device can still withhold a head, because a revocation has no past in the
-group. Listing every grant instead of the heads would close that, but the log would grow with an admin's activity.
+the head or links the phone again, and the grant, which is in the removal's past, becomes live. The first fix also judged
+the device's cutoff in that past. It was incomplete; [membership-goals.md](membership-goals.md) has the rules that replaced it.
+Tests: `removed_admin_cannot_revive_a_grant_…`.
 
 **A revoked device could revoke its replacement.** It needed only the replacement's public keys, which it linked and revoked in a
 fork. A revocation of a device that the recovery key linked must now follow that link. Doing the same for all devices would let a
