@@ -24,25 +24,25 @@ impl<'a> Coverage<'a> {
         let mut coverage =
             Self { ledger, table: log.build_device_table(), log, heads: BTreeMap::new() };
         // A depth-first traversal. A revocation on the stack has no heads, so a cycle gets none.
-        let mut stack = Vec::from_iter(coverage.table.iter_revocations().map(|it| (it, false)));
-        while let Some((revocation, is_expanded)) = stack.pop() {
+        let (mut roots, mut stack) =
+            (Vec::from_iter(coverage.table.iter_revocations()), Vec::new());
+        while let Some(revocation) = stack.pop().or_else(|| roots.pop()) {
             let Revocation { index, signer, ref past } = *revocation;
-            if !is_expanded && coverage.heads.contains_key(&index) {
-                continue;
-            }
-            let signer_revocations = signer.map_or(Some(Vec::new()), |signer| {
+            coverage.heads.entry(index).or_default();
+            let revocations = signer.map_or(Some(Vec::new()), |signer| {
                 coverage.table.list_signer_revocations(signer, |link| past.contains(link))
             });
-            let mut heads = Vec::new();
-            if !is_expanded {
-                stack.push((revocation, true));
-                stack.extend(signer_revocations.into_iter().flatten().map(|it| (it, false)));
-            } else if let Some(revocations) = signer_revocations {
-                let listed = coverage.log.iter_heads(index, ledger.group);
-                heads.extend(listed.filter_map(|id| ledger.change_indices.get(id)));
-                heads
-                    .retain(|&head| is_admissible(head) && coverage.is_covered(head, &revocations));
+            let Some(revocations) = revocations else { continue };
+            if let Some(next) =
+                revocations.iter().find(|it| !coverage.heads.contains_key(&it.index))
+            {
+                stack.extend([revocation, next]);
+                continue;
             }
+            let heads = coverage.log.iter_heads(index, ledger.group);
+            let mut heads =
+                Vec::from_iter(heads.filter_map(|id| ledger.change_indices.get(id).copied()));
+            heads.retain(|&head| is_admissible(head) && coverage.is_covered(head, &revocations));
             coverage.heads.insert(index, heads);
         }
         coverage
