@@ -85,13 +85,14 @@ reach with at most one faulty relay. A script generated scenarios with one revoc
 The check covers only the moment of the grant, so the last two rows rest on named cases. At first those passed with the
 mutations too: one let the phone go online, which updated its contact, and the other healed its partition too early.
 
-Four assumptions were wrong:
+Five assumptions were wrong:
 
 - **Two complete homes settle it.** Completeness covers only reachable relays, so two wiped homes ended a lookup for good while
   the third was down. The repaired test found that. A lookup is now repeated while a holder is unreachable.
 - **The device's usual connections are enough.** With five relays split three ways and devices reaching all, the black-box check
   saw a lookup end in 0.1 s and miss a saved revocation. A lookup now dials the relays that its own do not reach, and waits for those
   reads. While a home is silently down, that adds about 1.5 s to a grant.
+- **A creator without live siblings need not look up its own user.** It may be revoked itself: 4 of 120,000 seeds, such as 806247.
 - **A read can stay on its connection.** When a directly dialed relay also became the edge, its read was no longer advanced, and a
   draft waited 9.6 s. A read now restarts on whichever connection serves its relay.
 - **A catch-up through the edge is enough for a revocation,** which shares the wait. A saved event may be missing at that one

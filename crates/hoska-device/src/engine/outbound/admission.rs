@@ -45,13 +45,11 @@ impl Admission {
 }
 
 impl Engine {
-    /// Parses the contacts of a new group. That also admits this device's siblings.
+    /// Parses the contacts of a new group and adds the user's own, which may be outdated too.
     pub fn prepare_group(&self, group: &NewGroup) -> Result<Admission, Error> {
         let own = self.memory.contact.as_deref().ok_or(Error::NotLinked)?;
         let mut admission = Admission::parse(&group.contacts)?;
-        if own.log.iter_live_devices().count() > 1 {
-            admission.add_contact(own.clone());
-        }
+        admission.add_contact(own.clone());
         Ok(admission)
     }
 }
