@@ -80,6 +80,8 @@ the ten-second promise when it returns on another side of a partition.
 
 ## What remains
 
+`saturated-networks.md` continues with the first and the last of these.
+
 - At 2 Mbit/s the join still collapses: 18 devices after 90 s, with over a third of the packets dropped. Links go silent and
   devices reconnect. One suspect is that a connection opened under congestion has a minimum round trip of 360 ms, so the
   pacer sees no queue on it. Another is the initial window, which is over three times that router's queue.
