@@ -37,9 +37,12 @@ pub fn has_backlog_after(
     [sender, recipient]: [usize; 2],
     time: Duration,
 ) -> bool {
+    // The standby supplies live events that a slow edge delays, but not the backlog of a catch-up.
+    let is_live = simulation.get_connectivity(recipient).is_caught_up;
+    let edge_users = [sender, if is_live { sender } else { recipient }];
     iter_device_bottlenecks(simulation, sender)
         .chain(iter_device_bottlenecks(simulation, recipient))
-        .chain(iter_relay_bottlenecks(simulation, side, &[sender]))
+        .chain(iter_relay_bottlenecks(simulation, side, &edge_users))
         .any(|bottleneck| is_busy_after(bottleneck, time))
 }
 
@@ -52,17 +55,17 @@ fn iter_device_bottlenecks(
     iter_link_directions(simulation, Node::Device(device)).chain(quotas)
 }
 
-/// A relay's link counts only if it is the edge of a sender, or a topic may lack two working homes.
+/// A relay's link counts only if it is the edge of one of `devices`, or a topic may lack two working homes.
 fn iter_relay_bottlenecks<'a>(
     simulation: &'a Simulation,
     side: &Side,
-    senders: &[usize],
+    devices: &[usize],
 ) -> impl Iterator<Item = &'a Bottleneck> {
     let has_spare_home =
         side.relays.len() + 1 >= simulation.world.operator.count_relays_in_service();
     let is_needed = move |relay: &&usize| {
         !has_spare_home
-            || senders.iter().any(|&sender| simulation.find_edge(sender) == Some(**relay))
+            || devices.iter().any(|&device| simulation.find_edge(device) == Some(**relay))
     };
     let relays = side.unreliable_relays.iter().filter(is_needed);
     relays.flat_map(|&relay| iter_link_directions(simulation, Node::Relay(relay)))

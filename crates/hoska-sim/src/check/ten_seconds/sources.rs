@@ -89,6 +89,7 @@ impl<'a> Sources<'a> {
         let events = events.filter(|event| {
             can_publish(simulation, self.side, event) || is_stored(simulation, self.side, &[event])
         });
+        let events = events.filter(|event| !self.was_only_at_unreliable_relay(event, cutoff));
         let pairs = events.flat_map(|event| members.iter().map(move |&device| (device, event)));
         let pairs = pairs.filter(|&(device, event)| {
             is_selected(device, event)
@@ -110,6 +111,23 @@ impl<'a> Sources<'a> {
                 had_applied(member, event.id)
                     && !has_backlog_after(simulation, self.side, [member, device], cutoff)
             })
+    }
+
+    /// Returns whether the members have obtained `event` only after `cutoff`, from an unreliable relay.
+    fn was_only_at_unreliable_relay(&self, event: &Event, cutoff: Duration) -> bool {
+        let Self { simulation, side, members } = self;
+        let start = cutoff.max(simulation.seals[&event.id].time);
+        let mut apply_times = members
+            .iter()
+            .filter_map(|&it| simulation.records[it].apply_times.get(&event.id))
+            .peekable();
+        let has_event = |relays: &[usize]| {
+            relays.iter().any(|&it| has_stored(&simulation.world.relays[it], event))
+        };
+        apply_times.peek().is_some()
+            && apply_times.all(|time| *time > start)
+            && has_event(&side.unreliable_relays)
+            && !has_event(&side.relays)
     }
 
     /// Returns whether `device` can get `event` with everything that it needs to apply it.
