@@ -33,8 +33,8 @@ The second row left 500 KB of old deliveries ahead of an answer for 32 s. The th
 the edge's round now ran beside the audit, and both fetched the same events. Ranking the fetches of a quiet topic first gained nothing
 that the last row does not, and was removed.
 
-The last rule measures announced events, not the edge's bytes, because an edge could pad those. It is limited to slow links,
-because a fast device could otherwise not tell a slow edge from its own link and would stay there.
+The last rule measures announced events, not the edge's bytes, because an edge could pad those. It was at first limited to long round trips;
+see below.
 
 **A slow uplink with a short round trip.** The window and the timeout assumed a fast link, so each publish timed out and was repeated
 on every route, and the copies delayed each other. The link here falls to 50 kbit/s on an open connection.
@@ -65,7 +65,17 @@ fast device with a long round trip took an edge that delivered 13 KB/s for its o
 |---|---|---|
 | Never postpone the first fetch | 0 of 96 late | 73 to 79 s |
 | Postpone only from 20 KB/s | 0 of 96 | 71 to 82 s, or a violation |
-| **From 20 KB/s, or from 8 KB/s during a round** | 0 of 96 | 71.2 to 71.4 s |
+| From 20 KB/s, or from 8 KB/s during a round | 0 of 96 | 71.2 to 71.4 s |
+| **Measure the standby with one page** | 0 of 48 | 71.8 to 76.0 s, with a page every 30 s |
+
+The third option (commit `a8d881c`) failed in a run of 120,000 seeds on both sides of its thresholds: an edge at 22 KB/s, and a link that fell
+to 2G after a short round trip had been measured. No threshold separates the two bottlenecks, so one page now measures them. The new edge then
+chose the slow relay as its holder, which the device now excludes. A replaying relay also kept filling a 2G link after its demotion, with 5 of 48
+seeds late; such a connection is now closed.
+
+Two failures changed the checker. A restored sender's only copy lay in a commit of 8 s at an isolated relay, and was reported late 1.9 s after
+the first member could have had it. And a device that catches up through a narrow edge gets the same extension as a sender there, because the
+standby supplies only live events.
 
 **The first pages.** A catch-up assumes events of 400 bytes. With 2 KB, the first pages delayed a live message on 2G by 2.4 s. A fetch
 is now limited to twice its estimate or 16 KiB, which gives 1.7 s; later messages take 0.3 to 0.6 s.

@@ -15,6 +15,8 @@ const MAX_PENDING_IDS: usize = 64 << 10;
 
 /// The most committed IDs that are remembered until their announcement.
 const MAX_RECENT_IDS: usize = 1024;
+/// More events in one commit are a backlog on a fast link.
+const MAX_LIVE_ARRIVALS: usize = MAX_RECENT_IDS / 4;
 
 /// An announced event is fetched through its announcer, and then through the edge.
 const FETCH_ATTEMPT_COUNT: u32 = 2;
@@ -46,7 +48,7 @@ pub(super) struct Audit {
 impl Audit {
     /// Returns the IDs to pass to [`Self::record_committed`]: none for a backlog.
     pub fn select_ids(&self, arrivals: &[Envelope]) -> Vec<ShortId> {
-        let live = arrivals.iter().filter(|_| arrivals.len() <= MAX_RECENT_IDS / 4);
+        let live = arrivals.iter().filter(|_| arrivals.len() <= MAX_LIVE_ARRIVALS);
         live.map(|envelope| envelope.id().to_short()).collect()
     }
 
@@ -59,7 +61,7 @@ impl Audit {
 
     /// Stops suspecting `arrivals`. If their commit fails, every topic is compared again.
     pub fn measure_catch_up(&mut self, arrivals: &[Envelope], now: Time) {
-        if self.suspected.is_empty() {
+        if self.suspected.is_empty() || arrivals.len() > MAX_LIVE_ARRIVALS {
             return self.catch_up_rates.clear();
         }
         let mut lengths =
@@ -74,9 +76,9 @@ impl Audit {
         }
     }
 
-    /// Returns the bytes per second at which suspected events of `topic` arrive.
-    pub fn get_catch_up_rate(&self, topic: Topic, now: Time) -> f64 {
-        self.catch_up_rates.get(&topic).map_or(0.0, |rate| rate.get_rate(now))
+    /// Returns whether announced events of `topic` arrive at a rate that may fill a slow link.
+    pub fn is_catching_up(&self, topic: Topic, now: Time) -> bool {
+        self.catch_up_rates.get(&topic).is_some_and(|rate| rate.is_high(now))
     }
 
     /// Returns false if there is no room for `ids`.

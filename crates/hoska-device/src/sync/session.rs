@@ -58,6 +58,8 @@ pub(super) struct Session {
     pub connection: ConnectionId,
     pub mode: SubscriptionMode,
     pub reconciler: Reconciler,
+    /// The bytes that an auditor has delivered although it was not asked to.
+    pub ignored_length: usize,
     /// The start of the last envelope of each handle.
     previous_deliveries: BTreeMap<Handle, Vec<u8>>,
 }
@@ -65,7 +67,13 @@ pub(super) struct Session {
 impl Session {
     pub fn new(connection: ConnectionId, mode: SubscriptionMode, rng: StdRng) -> Self {
         let reconciler = create_reconciler(mode, rng);
-        Self { connection, mode, reconciler, previous_deliveries: BTreeMap::new() }
+        Self {
+            connection,
+            mode,
+            reconciler,
+            ignored_length: 0,
+            previous_deliveries: BTreeMap::new(),
+        }
     }
 
     /// Forgets all progress, because downloaded events were not committed.

@@ -122,7 +122,10 @@ impl Client {
             {
                 self.links.suspect_edge("edge did not deliver an announced event", now);
             }
-            Report::Recovered => {}
+            Report::Measured { bytes_per_second } if is_standby => {
+                self.links.compare_with_standby(bytes_per_second, now)
+            }
+            Report::Recovered | Report::Measured { .. } => {}
         }
         Ok(())
     }

@@ -11,6 +11,8 @@ use crate::sync::{ConnectionId, Time};
 
 /// Further broadcasts and directories before the next step are dropped. Both are repeated.
 const MAX_PENDING_NOTICES: usize = 64;
+/// The deliveries of a former edge are ignored, and may take half of a slow downlink.
+const MAX_IGNORED_LENGTH: usize = 30_000;
 
 impl Client {
     /// Reports bytes from a connection. Empty `bytes` report progress that the transport cannot
@@ -92,6 +94,17 @@ impl Client {
                     None => {
                         topic.into_iter().for_each(|it| self.handle_resync(connection, it, now))
                     }
+                }
+            }
+            (RelayFrame::Deliver { envelope, .. }, Some(session)) => {
+                session.ignored_length += envelope.suffix.len();
+                let is_busy =
+                    self.links.get(connection).is_some_and(|it| it.receive_rate.is_high(now));
+                if is_busy
+                    && session.ignored_length > MAX_IGNORED_LENGTH
+                    && self.links.find_slow_relay(now).is_none()
+                {
+                    self.links.fail_link(connection, "former edge keeps delivering", now);
                 }
             }
             (RelayFrame::Announce(announcements), Some(_)) => {

@@ -212,10 +212,8 @@ impl Client {
             for session in self.sessions.iter_mut() {
                 session.reconciler.check_page_progress(replica, now)?;
             }
-            if self.links.is_link_slow() {
-                self.audit.measure_catch_up(&arrivals, now);
-            }
             self.recheck.record_arrivals(&arrivals, &self.links);
+            self.audit.measure_catch_up(&arrivals, now);
             let ids = self.audit.select_ids(&arrivals);
             replica.receive(arrivals)?;
             for session in self.sessions.iter_mut() {

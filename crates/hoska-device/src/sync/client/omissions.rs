@@ -4,23 +4,19 @@ use std::time::Duration;
 
 use rand::seq::SliceRandom;
 
-use hoska_wire::Class;
+use hoska_wire::Topic;
 use hoska_wire::frame::Holder;
 
 use super::Client;
 use crate::Error;
 use crate::replica::Replica;
-use crate::sync::Time;
 use crate::sync::audit::Omission;
 use crate::sync::reconciler::Fetch;
+use crate::sync::{ConnectionId, Time};
 
 /// An announced event is fetched after at most this long, because a joiner needs several in a row.
 /// An edge that is still within its tolerance then keeps its role.
 const MAX_GRACE_PERIOD: Duration = Duration::from_secs(2);
-/// In bytes per second: most of a 2G downlink. Below it, the edge is the likelier bottleneck.
-const MIN_DELIVERY_RATE: f64 = 20_000.0;
-/// The same during a round, which pauses for its round trips.
-const MIN_PAGE_RATE: f64 = 8000.0;
 
 impl Client {
     pub(super) fn fetch_omissions(
@@ -31,11 +27,27 @@ impl Client {
         let allowed_delay = self.links.get_request_tolerance(now) * 3 / 2;
         let grace_period = allowed_delay.min(MAX_GRACE_PERIOD);
         for omission in self.audit.find_omissions(replica, grace_period, now)? {
-            if !self.is_behind_backlog(&omission, now) {
+            let is_queued_at_edge = self.is_queued_at_edge(omission.topic, now);
+            let is_announcer_busy = self.is_fetching_from(omission.announcer);
+            let is_queued_at_announcer = omission.attempt > 0
+                && is_announcer_busy
+                && self
+                    .links
+                    .get(omission.announcer)
+                    .is_some_and(|it| it.receive_rate.is_high(now));
+            if !is_queued_at_edge && !is_queued_at_announcer {
                 self.audit.schedule_retry(now + grace_period, &omission);
                 let is_audit = omission.is_overdue && allowed_delay <= grace_period;
-                self.fetch_omission(omission, is_audit, now);
+                self.fetch_omission(omission, Fetch { is_audit, ..Fetch::default() }, now);
             } else if omission.is_overdue {
+                if !is_announcer_busy && !self.links.has_compared_rates(now) {
+                    let first_attempt = Omission { attempt: 0, ..omission.clone() };
+                    self.fetch_omission(
+                        first_attempt,
+                        Fetch { is_probe: true, ..Fetch::default() },
+                        now,
+                    );
+                }
                 self.audit.schedule_check(now + grace_period, omission);
             }
         }
@@ -43,7 +55,7 @@ impl Client {
     }
 
     /// Asks the relay that announced the events, and the edge if that one has not supplied them.
-    fn fetch_omission(&mut self, omission: Omission, is_audit: bool, now: Time) {
+    fn fetch_omission(&mut self, omission: Omission, template: Fetch, now: Time) {
         let Omission { announcer, topic, mut ids, attempt, .. } = omission;
         // The edge may be sending the same events, oldest first or newest first.
         ids.shuffle(&mut self.rng);
@@ -51,32 +63,28 @@ impl Client {
         let (mut fallbacks, has_second_route) =
             (self.list_holders(topic, attempt), announcer.is_some());
         // The announcer might choose the edge as the holder, whose link may be what is slow.
-        let edge = self.links.edge().and_then(|edge| self.links.get(edge));
-        fallbacks.extend(announcer.and(edge).map(|edge| Holder::Except(edge.relay)));
+        let edge = self.links.edge().filter(|edge| announcer.is_some_and(|id| id != *edge));
+        let edge = edge.and_then(|edge| self.links.get(edge)).map(|edge| edge.relay);
+        fallbacks.extend(self.links.find_slow_relay(now).or(edge).map(Holder::Except));
         if let Some(connection) = announcer.or(self.links.edge()) {
             self.start_fetch(
                 connection,
                 topic,
-                Fetch { ids, fallbacks, is_audit, has_second_route, is_repeated: false },
+                Fetch { ids, fallbacks, has_second_route, ..template },
             );
         }
     }
 
-    /// Returns whether the events are probably queued, so that a fetch would only duplicate them.
-    fn is_behind_backlog(&self, omission: &Omission, now: Time) -> bool {
-        let Omission { announcer, topic, attempt, .. } = *omission;
-        let edge = self.sessions.edge.as_ref();
-        let has_round =
-            edge.is_some_and(|it| it.reconciler.is_comparing(topic, Class::Message, now));
-        let min_rate = if has_round { MIN_PAGE_RATE } else { MIN_DELIVERY_RATE };
-        let is_queued_at_edge = self.links.is_link_slow()
-            && self.links.is_edge_limited_by_downlink(now)
-            && self.audit.get_catch_up_rate(topic, now) >= min_rate;
-        let is_queued_at_announcer = attempt > 0
-            && self.links.get(announcer).is_some_and(|link| link.receive_rate.is_high(now))
-            && self.sessions.iter().any(|session| {
-                session.connection == announcer && session.reconciler.get_stall_start().is_some()
-            });
-        is_queued_at_edge || is_queued_at_announcer
+    /// Returns whether events of `topic` probably wait for the downlink, so that a fetch would only
+    /// duplicate them.
+    fn is_queued_at_edge(&self, topic: Topic, now: Time) -> bool {
+        self.links.is_edge_limited_by_downlink(now)
+            && self.audit.is_catching_up(topic, now)
+            && self.links.find_slow_relay(now).is_none()
+    }
+
+    fn is_fetching_from(&self, connection: ConnectionId) -> bool {
+        let mut sessions = self.sessions.iter();
+        sessions.any(|it| it.connection == connection && it.reconciler.get_stall_start().is_some())
     }
 }

@@ -78,6 +78,7 @@ impl Client {
                         fallbacks: self.list_holders(topic, attempt),
                         is_audit: false,
                         is_repeated: attempt >= 2,
+                        is_probe: false,
                         has_second_route: Some(connection) == first_route && standby.is_some(),
                     };
                     self.start_fetch(connection, topic, fetch);

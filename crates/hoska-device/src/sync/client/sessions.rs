@@ -1,14 +1,14 @@
 //! Keeps the sessions in step with the roles of the connections and with the replica's topics.
 
 use hoska_wire::Class;
-use hoska_wire::frame::SubscriptionMode;
+use hoska_wire::frame::{Holder, SubscriptionMode};
 use rand::SeedableRng;
 use rand::rngs::StdRng;
 
 use super::Client;
 use crate::Error;
 use crate::replica::Replica;
-use crate::sync::reconciler::UploadPolicy;
+use crate::sync::reconciler::{HolderPreference, UploadPolicy};
 use crate::sync::session::Session;
 use crate::sync::{ConnectionId, Time};
 
@@ -92,6 +92,15 @@ impl Client {
         self.is_caught_up = false;
         self.sessions.edge = self.links.edge().map(|connection| {
             let mut edge = self.start_session(connection, SubscriptionMode::Deliver, now);
+            if let Some(relay) = self.links.find_slow_relay(now) {
+                for topic in self.subscriptions.list_topics() {
+                    let holders = HolderPreference {
+                        preferred: vec![Holder::Except(relay)],
+                        ..HolderPreference::default()
+                    };
+                    edge.reconciler.prefer_holders(topic, Class::Message, holders);
+                }
+            }
             // Its first round confirms the gaps that earlier sessions have found at their holders.
             for (topic, class) in self.sessions.iter().flat_map(|it| it.reconciler.iter_surpluses())
             {

@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use hoska_wire::RelayId;
+
 use super::{EDGE_HEARTBEAT_INTERVAL, Links, STANDBY_HEARTBEAT_INTERVAL};
 use crate::sync::link::Phase;
 use crate::sync::{ConnectionId, Time};
@@ -16,6 +18,9 @@ const MAX_REQUEST_TOLERANCE: Duration = Duration::from_secs(2);
 /// Failovers within this time suggest that every relay is overloaded, so they raise the timeouts.
 pub(super) const FAILOVER_MEMORY: Duration = Duration::from_secs(60);
 const REPEATED_STALL_FACTOR: u32 = 4;
+/// In bytes per second: twice a 2G downlink.
+const MIN_FAST_RATE: f64 = 64_000.0;
+const RATE_COMPARISON_MEMORY: Duration = Duration::from_secs(60);
 
 /// A test of whether the edge is silent or the device's own link is.
 #[derive(Clone, Copy)]
@@ -52,7 +57,28 @@ impl Links {
         edge.is_some_and(|it| now > it.get_heartbeat_time() + it.get_base_tolerance() / 2)
     }
 
-    pub fn is_link_slow(&self) -> bool {
+    /// Finds out whether a busy edge or the device's downlink is the bottleneck, from the `rate` in
+    /// bytes per second at which the standby has sent a page meanwhile.
+    pub fn compare_with_standby(&mut self, rate: f64, now: Time) {
+        let edge = self.edge.map(|edge| &self.links[&edge]);
+        let Some(edge) = edge.filter(|edge| edge.receive_rate.is_high(now)) else { return };
+        let is_slow = rate >= MIN_FAST_RATE.max(3.0 * edge.receive_rate.get_rate(now));
+        self.rate_comparison = Some((is_slow.then_some(edge.relay), now + RATE_COMPARISON_MEMORY));
+        if is_slow {
+            self.suspect_edge("edge is much slower than the standby", now);
+        }
+    }
+
+    pub fn has_compared_rates(&self, now: Time) -> bool {
+        self.rate_comparison.is_some_and(|(_, expiry)| now < expiry)
+    }
+
+    /// Returns the relay that a recent comparison has shown to be the bottleneck.
+    pub fn find_slow_relay(&self, now: Time) -> Option<RelayId> {
+        self.rate_comparison.filter(|_| self.has_compared_rates(now))?.0
+    }
+
+    fn is_link_slow(&self) -> bool {
         self.edge.is_some_and(|edge| !self.links[&edge].is_fast())
     }
 

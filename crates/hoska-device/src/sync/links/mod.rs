@@ -34,6 +34,8 @@ pub(super) struct Links {
     pub failover_count: u64,
     /// How long input has recently waited for this device to read it.
     pub local_delay: Duration,
+    /// The edge if it was much slower than the standby, and when that result expires.
+    rate_comparison: Option<(Option<RelayId>, Time)>,
     /// When a publish that takes seconds has left the uplink, or will have.
     pub long_upload_end: Time,
     pub sent_bytes: u64,
@@ -67,6 +69,7 @@ impl Links {
             is_offline: false,
             failover_count: 0,
             long_upload_end: Time::ZERO,
+            rate_comparison: None,
             local_delay: Duration::ZERO,
             sent_bytes: 0,
             last_error: None,

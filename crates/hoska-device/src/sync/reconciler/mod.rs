@@ -61,6 +61,8 @@ pub(super) enum Report {
     Gap { topic: Topic, class: Class, epoch: Epoch, ids: Option<Vec<EventId>> },
     /// An audit has fetched events that the edge did not deliver.
     Recovered,
+    /// A long page of announced events has arrived at this rate.
+    Measured { bytes_per_second: f64 },
 }
 
 /// The fields of a `Query` frame.

@@ -57,7 +57,7 @@ impl Reconciler {
                     self.record_incompleteness(task);
                 }
                 self.fetch_from_fallback(task, missing.into_iter().collect());
-                if !rest.is_empty() {
+                if !rest.is_empty() && !fetch.is_probe {
                     let (ids, fallbacks) = (rest.to_vec(), fetch.fallbacks.clone());
                     self.enqueue_task(task.derive(Work::Fetch(Fetch { ids, fallbacks, ..*fetch })));
                 }

@@ -7,11 +7,15 @@ use hoska_wire::frame::{Holder, Refusal, RequestId};
 use hoska_wire::query::Answer;
 
 use super::task::Task;
-use super::{InFlight, Reconciler, Response};
+use super::task::Work;
+use super::{InFlight, Reconciler, Report, Response};
 use crate::Error;
 use crate::replica::Replica;
 use crate::sync::Time;
 use crate::sync::backoff::draw_retry_delay;
+
+/// Jitter would dominate the transfer time of a shorter page.
+const MIN_MEASURED_LENGTH: usize = 8000;
 
 impl Reconciler {
     /// Processes an answer and appends its events to `arrivals`.
@@ -43,6 +47,13 @@ impl Reconciler {
         if let Ok(envelopes) = result {
             let length: usize = envelopes.iter().map(|envelope| envelope.bytes().len()).sum();
             self.window.record_completion(departure, length, round_trip, now);
+            if length >= MIN_MEASURED_LENGTH
+                && matches!(&task.work, Work::Fetch(it) if it.is_audit || it.is_probe)
+            {
+                let transfer_time = now.saturating_sub(departure.time + round_trip);
+                let bytes_per_second = length as f64 / transfer_time.as_secs_f64();
+                self.reports.push(Report::Measured { bytes_per_second });
+            }
             if let Some(mean_length) = length.checked_div(envelopes.len()) {
                 self.event_length = (3 * self.event_length + mean_length) / 4;
             }

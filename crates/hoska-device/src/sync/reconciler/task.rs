@@ -67,6 +67,8 @@ pub struct Fetch {
     pub has_second_route: bool,
     /// Whether both connections have been asked before, so that the events may not exist.
     pub is_repeated: bool,
+    /// Whether to stop after one page, which measures the connection.
+    pub is_probe: bool,
 }
 
 impl Task {
@@ -131,6 +133,10 @@ impl Task {
                 let skip = std::mem::take(skip);
                 rank = rank.saturating_add(1);
                 Work::Read { range: older, skip, end: None, expected_count: older_count.max(1) }
+            }
+            Work::Fetch(fetch) if fetch.is_probe => {
+                fetch.ids.truncate(page_count);
+                return None;
             }
             Work::Fetch(fetch) if fetch.ids.len() > page_count => {
                 let ids = match self.classes[..] {
