@@ -137,3 +137,21 @@ fn stand_ins_that_return_obtain_what_later_ones_saved() {
         run.wait_until(|run| run.is_applied(1, message));
     });
 }
+
+#[test]
+fn device_with_imports_finds_what_full_homes_cannot_copy() {
+    test_each_seed(5, |run, homes, _| {
+        run.set_offline(&[1, 2], true);
+        pause_relays(run, homes);
+        let message = save_message(run, 0);
+        run.send(2);
+        run.transfer(2, 1);
+        for &home in homes {
+            run.apply(Step::SetFreeSpace(Relay(home), Some(0)));
+            run.apply(Step::Start(Relay(home)));
+        }
+        run.wait(10_000);
+        run.set_offline(&[1], false);
+        run.wait_until(|run| run.is_applied(1, message));
+    });
+}

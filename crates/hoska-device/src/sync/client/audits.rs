@@ -69,11 +69,7 @@ impl Client {
         }
         let mut homes = self.links.list_reachable_homes(auditor.connection, topic);
         auditor.reconciler.set_polled(topic, homes.is_empty());
-        // Imports would be uploaded to a stand-in in full.
-        let stand_ins = match policy {
-            UploadPolicy::Always => Vec::new(),
-            _ => list_unused_stand_ins(&self.links, auditor.connection, topic, homes.len()),
-        };
+        let stand_ins = list_unused_stand_ins(&self.links, auditor.connection, topic, homes.len());
         homes.retain(|home| *home != edge_relay);
         let is_disputed = |home: &RelayId| self.links.is_disputed(home);
         homes.sort_by_key(|it| (!is_disputed(it), Some(*it) == first_holder, *it != auditor_relay));

@@ -141,8 +141,9 @@ impl Reconciler {
         ids: Option<Vec<EventId>>,
     ) {
         let Some(state) = self.topics.get_mut(&topic) else { return };
-        let Round { findings, last_holder, .. } = state.get_round(class);
-        if epoch < findings.first_uploaded_epoch {
+        let Round { findings, last_holder, holders, .. } = state.get_round(class);
+        let is_stand_in = last_holder.is_some_and(|holder| holders.stand_ins.contains(&holder));
+        if is_stand_in || epoch < findings.first_uploaded_epoch {
             return;
         }
         findings.has_surplus = true;
