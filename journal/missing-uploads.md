@@ -75,6 +75,7 @@ and one more found by reading the code, were all unbounded:
 | A stand-in had an event, and the reachable homes were too full to copy it. | While homes are incomplete, audits also ask the first two stand-ins. |
 | The edge forwarded a home's `Full` instead of a stand-in's `MissingDependencies`. | It waits for the other holders, and prefers any other refusal. |
 | An empty home could not store a reply, because no member had the wraps of an ancestor's key. | It delivers such events, as stand-ins do. |
+| Rounds that may upload waited for the device's own publishes, which full homes refused forever. | Retries still download meanwhile. |
 | Supplied dependencies inherited the attempt count of their batch. After 20 attempts, each was abandoned at its first refusal. | They inherit only the route. |
 
 One near miss: an offer to a stand-in that started during a round saw only the last gaps of that round. It now waits for the next.

@@ -22,6 +22,9 @@ const INCOMPLETE_BACKOFF: Backoff =
 const UPLOAD_BACKOFF: Backoff =
     Backoff { initial: Duration::from_secs(3), max: Duration::from_secs(300) };
 
+/// How long a round that would upload waits for the device's own uploads, which it would repeat.
+pub(super) const UPLOAD_POSTPONEMENT: Duration = Duration::from_millis(500);
+
 /// What a round does with events that the holder lacks.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub enum UploadPolicy {
@@ -42,6 +45,8 @@ pub enum UploadPolicy {
 #[derive(Clone, Copy, Default)]
 pub(super) struct Findings {
     pub upload_policy: UploadPolicy,
+    /// The policy that was requested, if it is left to a later round.
+    pub postponed_policy: Option<UploadPolicy>,
     /// Whether the relay was free to choose its best holder.
     pub is_best_holder: bool,
     pub has_failed: bool,
@@ -56,7 +61,7 @@ pub(super) struct Findings {
 impl Findings {
     /// A retry confirms what the best holder has lacked in this round, and so may upload it.
     fn get_retry_policy(&self) -> UploadPolicy {
-        match self.upload_policy {
+        match self.postponed_policy.unwrap_or(self.upload_policy) {
             UploadPolicy::Never => UploadPolicy::Never,
             policy if !self.has_surplus || !self.is_best_holder => policy,
             policy if self.is_holder_incomplete => policy.max(UploadPolicy::IfHome),
@@ -140,6 +145,9 @@ impl Round {
             return self.schedule_retry(rng, now);
         }
         (self.failure_count, self.retry_count) = (0, 0);
+        if let Some(policy) = self.findings.postponed_policy {
+            self.schedule(now + UPLOAD_POSTPONEMENT, policy);
+        }
         if !has_surplus || upload_policy == UploadPolicy::Never {
             self.upload_count = 0;
             self.is_uploaded = self.next.is_none();

@@ -1,21 +1,16 @@
 //! Starts rounds, and ends each when its last task has finished.
 
-use std::time::Duration;
-
 use hoska_wire::frame::Holder;
 use hoska_wire::query::Range;
 use hoska_wire::reconcile::{select_digests, sum_digests};
 use hoska_wire::{Class, Fingerprint, Topic};
 
-use super::round::{Findings, TopicRounds, UploadPolicy};
+use super::round::{Findings, TopicRounds, UPLOAD_POSTPONEMENT, UploadPolicy};
 use super::task::{Task, Work};
 use super::{Reconciler, Report};
 use crate::Error;
 use crate::replica::Replica;
 use crate::sync::Time;
-
-/// How long a round that would upload waits for the device's own uploads, which it would repeat.
-const UPLOAD_POSTPONEMENT: Duration = Duration::from_millis(500);
 
 impl Reconciler {
     pub fn schedule_rounds(
@@ -55,17 +50,19 @@ impl Reconciler {
                 continue;
             }
             round.next = None;
-            let mut upload_policy = policy;
-            if policy > UploadPolicy::Confirm && is_publishing(topic) {
+            let is_postponed = policy > UploadPolicy::Confirm && is_publishing(topic);
+            // A refused publish can last indefinitely, so a round that may download does not wait.
+            if is_postponed && round.failure_count == 0 && !self.unsettled.contains(&(topic, class))
+            {
                 round.next = Some((now + UPLOAD_POSTPONEMENT, policy));
-                if !self.unsettled.contains(&(topic, class)) {
-                    continue;
-                }
-                upload_policy = UploadPolicy::Confirm;
+                continue;
             }
+            let upload_policy = if is_postponed { UploadPolicy::Confirm } else { policy };
+            let postponed_policy = is_postponed.then_some(policy);
             let holder = round.select_holder();
             let is_best_holder = holder == Holder::Any;
-            round.findings = Findings { upload_policy, is_best_holder, ..Findings::default() };
+            round.findings =
+                Findings { upload_policy, postponed_policy, is_best_holder, ..Findings::default() };
             let comparisons = list_comparisons(replica, state, class)?;
             if comparisons.is_empty() {
                 state.get_round(class).last_holder = None;
