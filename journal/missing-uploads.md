@@ -78,6 +78,9 @@ and one more found by reading the code, were all unbounded:
 | Rounds that may upload waited for the device's own publishes, which full homes refused forever. | Retries still download meanwhile. |
 | Supplied dependencies inherited the attempt count of their batch. After 20 attempts, each was abandoned at its first refusal. | They inherit only the route. |
 
+An upload to an incomplete home needed two cycles through the holders, since only the best one could report the gap. Any now can:
+seed 910775 failed 4 of 300 reseeded runs before and none after.
+
 One near miss: an offer to a stand-in that started during a round saw only the last gaps of that round. It now waits for the next.
 
 ## Long publishes

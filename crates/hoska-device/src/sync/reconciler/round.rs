@@ -59,11 +59,11 @@ pub(super) struct Findings {
 }
 
 impl Findings {
-    /// A retry confirms what the best holder has lacked in this round, and so may upload it.
+    /// A retry confirms what the holder has lacked in this round, and so may upload it.
     fn get_retry_policy(&self) -> UploadPolicy {
         match self.postponed_policy.unwrap_or(self.upload_policy) {
             UploadPolicy::Never => UploadPolicy::Never,
-            policy if !self.has_surplus || !self.is_best_holder => policy,
+            policy if !self.has_surplus => policy,
             policy if self.is_holder_incomplete => policy.max(UploadPolicy::IfHome),
             policy => policy.max(UploadPolicy::IfComplete),
         }
