@@ -16,7 +16,9 @@ use crate::sync::reconciler::{HolderPreference, SYNCED_CLASSES, UploadPolicy};
 
 /// Each topic is compared once in this time, one after another.
 const RECHECK_PERIOD: Duration = Duration::from_mins(30);
-/// Longer than it normally takes to replace a standby.
+/// Longer than it normally takes to connect a standby.
+const FIRST_AUDIT_TIMEOUT: Duration = Duration::from_secs(4);
+/// Longer than it normally takes to notice a silent standby and to replace it.
 const AUDIT_TIMEOUT: Duration = Duration::from_secs(6);
 /// Leaves time to confirm a gap and to upload within ten seconds.
 const DISPUTE_INTERVAL: Duration = Duration::from_secs(4);
@@ -35,15 +37,14 @@ pub(super) struct Recheck {
 }
 
 impl Recheck {
+    pub fn handle_new_edge(&mut self, now: Time) {
+        self.audit_deadline = now + FIRST_AUDIT_TIMEOUT;
+    }
+
     pub fn record_arrivals(&mut self, arrivals: &[Envelope], links: &Links) {
         let runs = arrivals.chunk_by(|left, right| left.topic() == right.topic());
         let topics = runs.map(|run| run[0].topic());
         self.disputed_topics.extend(topics.filter(|topic| links.has_disputed_home(*topic)));
-    }
-
-    /// Records that an auditor was heard or that the edge's session started at `time`.
-    pub fn extend_audit_deadline(&mut self, time: Time) {
-        self.audit_deadline = self.audit_deadline.max(time + AUDIT_TIMEOUT);
     }
 }
 
@@ -92,7 +93,8 @@ impl Client {
         let (Some(edge), recheck) = (&mut self.sessions.edge, &mut self.recheck) else { return };
         for link in self.links.iter_auditors().filter_map(|id| self.links.get(id)) {
             if link.has_answered_after(Time::ZERO) {
-                recheck.extend_audit_deadline(link.last_progress);
+                recheck.audit_deadline =
+                    recheck.audit_deadline.max(link.last_progress + AUDIT_TIMEOUT);
             }
         }
         if now < recheck.audit_deadline || self.links.directory().relays.len() < 2 {

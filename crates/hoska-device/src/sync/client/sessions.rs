@@ -62,8 +62,10 @@ impl Client {
 
     /// Starts a session for each connection that has a new role.
     pub(super) fn follow_roles(&mut self, replica: &mut impl Replica, now: Time) {
-        for connection in self.links.take_failures() {
-            self.publisher.handle_closed(connection, now);
+        let mut failures = self.links.take_failures();
+        failures.extend(self.links.iter_auditors().filter(|id| !self.is_responsive(*id, now)));
+        for connection in failures {
+            self.publisher.handle_failed_route(connection, now);
         }
         if self.sessions.edge.as_ref().map(|session| session.connection) != self.links.edge() {
             self.replace_edge_session(replica, now);
@@ -109,7 +111,7 @@ impl Client {
             edge
         });
         self.publisher.handle_new_edge(&self.links);
-        self.recheck.extend_audit_deadline(now);
+        self.recheck.handle_new_edge(now);
     }
 
     fn start_session(

@@ -1,5 +1,6 @@
 //! Uploads events that are not in the upload queue and that a comparison has found missing.
 
+use std::cmp::Reverse;
 use std::collections::BTreeSet;
 
 use hoska_wire::{Class, Envelope, Epoch, EventId, RelayId, Topic};
@@ -142,13 +143,16 @@ impl Publisher {
     }
 }
 
-/// Returns the first route of a publish that reaches `holder`. An edge that does not reach it would
-/// have the events saved elsewhere again.
+/// Returns the route of a publish that reaches `holder` and the most other homes. An edge that
+/// reaches few of them would have the events saved at the same relays again.
 pub(in crate::sync) fn select_route(links: &Links, topic: Topic, holder: RelayId) -> u32 {
-    let relayed = [links.edge(), links.standby()]
-        .map(|role| role.and_then(|id| links.get(id)).is_some_and(|it| it.reaches_relay(&holder)));
-    let direct = links.list_homes(topic).into_iter().map(|home| home == holder);
-    relayed.into_iter().chain(direct).position(|is_usable| is_usable).unwrap_or(0) as u32
+    let relayed = (0..).zip([links.edge(), links.standby()]).filter_map(|(route, role)| {
+        let connection =
+            role.filter(|id| links.get(*id).is_some_and(|it| it.reaches_relay(&holder)))?;
+        Some((Reverse(links.list_reachable_homes(connection, topic).len()), route))
+    });
+    let direct = (2..).zip(links.list_homes(topic)).find(|(_, home)| *home == holder);
+    relayed.min().map(|(_, route)| route).or(direct.map(|(route, _)| route)).unwrap_or(0)
 }
 
 /// Returns how many events of `class` are loaded at once.

@@ -46,9 +46,9 @@ impl Publisher {
         }
     }
 
-    /// Retries what was in flight on a connection that has failed.
-    pub fn handle_closed(&mut self, closed: ConnectionId, now: Time) {
-        for key in self.table.list_keys(|batch| batch.state.get_connection() == Some(closed)) {
+    /// Retries what was in flight on a connection that is closed or silent.
+    pub fn handle_failed_route(&mut self, connection: ConnectionId, now: Time) {
+        for key in self.table.list_keys(|batch| batch.state.get_connection() == Some(connection)) {
             self.retry_on_next_route(key, None, now);
         }
     }
