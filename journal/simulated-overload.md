@@ -74,8 +74,8 @@ chose the slow relay as its holder, which the device now excludes. A replaying r
 seeds late; such a connection is now closed.
 
 Two failures changed the checker. A restored sender's only copy lay in a commit of 8 s at an isolated relay, and was reported late 1.9 s after
-the first member could have had it. And a device that catches up through a narrow edge gets the same extension as a sender there, because the
-standby supplies only live events.
+the first member could have had it.
+A later seed showed that the checker ignored the 2G uplink of a sender with a full disk.
 
 **The first pages.** A catch-up assumes events of 400 bytes. With 2 KB, the first pages delayed a live message on 2G by 2.4 s. A fetch
 is now limited to twice its estimate or 16 KiB, which gives 1.7 s; later messages take 0.3 to 0.6 s.
@@ -98,5 +98,6 @@ With 36 connection slots for 24 devices, standbys took the slots in 1 of 7 seeds
 standby from an edge before it has accepted the connection. The refusal is explicit, and the operator's guide states the limit. The
 named case therefore limits only two of its three relays.
 
-With three relays, of which one has lost power and one takes 8 s per commit, a burst of 220 KB is late in 4 of 16 seeds. Its first window
-has one receipt, and keeps the rest back through two timeouts. Sending more meanwhile would defeat the window under real overload.
+A device that catches up through a narrow edge stays there, and misses the ten seconds in 2 of 30 reseeds of seed 2001004911. The checker
+excused that for one commit; a review rejected it, because the standby has capacity. Measuring the standby during every long catch-up was not
+built: relays serve the credentials that have asked for least first, so in a reconnection storm every standby would look faster.

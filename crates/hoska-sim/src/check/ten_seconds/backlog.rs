@@ -14,7 +14,15 @@ use crate::world::Bottleneck;
 /// bottlenecks with a backlog carry every event once, which a relay does for each other node.
 pub fn extend_cutoff(simulation: &Simulation, side: &Side, cutoff: Duration) -> Duration {
     let peer_count = side.relays.len() + side.unreliable_relays.len() + side.devices.len() - 1;
-    let of_devices = side.devices.iter().flat_map(|&it| iter_device_bottlenecks(simulation, it));
+    // A device with a full disk has no deadlines, but still uploads the events that it has sealed.
+    let devices = &simulation.world.devices;
+    let full_devices = (0..devices.len()).filter(|&it| devices[it].disk.is_limited());
+    let of_devices = side
+        .devices
+        .iter()
+        .copied()
+        .chain(full_devices)
+        .flat_map(|it| iter_device_bottlenecks(simulation, it));
     let of_relays = iter_relay_bottlenecks(simulation, side, &side.devices);
     let (mut bottlenecks, mut max_extension) = (Vec::new(), Duration::ZERO);
     for (bottleneck, copy_count) in
@@ -37,12 +45,9 @@ pub fn has_backlog_after(
     [sender, recipient]: [usize; 2],
     time: Duration,
 ) -> bool {
-    // The standby supplies live events that a slow edge delays, but not the backlog of a catch-up.
-    let is_live = simulation.get_connectivity(recipient).is_caught_up;
-    let edge_users = [sender, if is_live { sender } else { recipient }];
     iter_device_bottlenecks(simulation, sender)
         .chain(iter_device_bottlenecks(simulation, recipient))
-        .chain(iter_relay_bottlenecks(simulation, side, &edge_users))
+        .chain(iter_relay_bottlenecks(simulation, side, &[sender]))
         .any(|bottleneck| is_busy_after(bottleneck, time))
 }
 
