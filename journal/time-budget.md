@@ -83,7 +83,26 @@ request. That needs `Unreachable`, which was delayed by 4 s from a relay's third
 The delay is now 2 s, the first request follows within 1 s instead of 3 s, and since e4fe5b7 an outage of over 10 s does not count as
 flapping. On separate machines that side then resumed in 2.0 to 2.4 s ([independent-check.md](independent-check.md)).
 
+## Later runs
+
+Eight failures of 120,000 seeds at 9aa0ad4 involved bursts of 16 KB messages, and passed once the publisher probed long publishes.
+Reseeding them, and further dense scenarios, showed three more causes, which b2ad8a1 fixes:
+
+| Cause | Before | After |
+|---|---|---|
+| A long publish stayed on a silent standby, and held the window until that was closed | 5 of 104 seeds above 8 s | None above 6 s |
+| A repair for a discarding home took an edge that reached no other home | 11 of 200 fail | None |
+| Without a standby, the second comparison waited 6 s after a failover | One scenario failed | It passes with 4 s; not reseeded |
+
 ## What remains
+
+With full relays, slow commits and bursts added to the dense scenarios, 2 of 2,500 failed at b2ad8a1. Neither is fixed:
+
+- One home discards, one is full, and the third is cut from both and from the device, whose connections go to the first two. They
+  agree that the third has failed, although a fourth relay reaches it. Trying further relays would make devices dial after every
+  relay failure. The shrunk scenario fails 1 of 100 seeds.
+- One home omits, one is paused, and the third is full and cut from the first. The standby cycles through five holders with a growing
+  backoff, and reaches the stand-in after 9.8 s. The shrunk scenario fails none of 100 other seeds.
 
 [docs/sync.md](../docs/sync.md#time-budget) adds up the timers. Its worst chain has three faults and no slack. The next
 candidates are the 3 s that confirm a gap and the 3 s of tolerance, and both protect overloaded relays.
