@@ -14,12 +14,8 @@ impl Client {
     /// Skips the classes that the edge is still downloading, which are audited when it finishes.
     pub(super) fn schedule_audits(&mut self, auditor: ConnectionId, topic: Topic, now: Time) {
         for class in Class::ALL {
-            if self
-                .sessions
-                .edge
-                .as_ref()
-                .is_some_and(|it| !it.reconciler.is_comparing(topic, class, now))
-            {
+            let Some(edge) = &self.sessions.edge else { return };
+            if !edge.reconciler.is_comparing(topic, class, now) {
                 self.start_audit(auditor, topic, class, now);
             }
         }
@@ -39,13 +35,7 @@ impl Client {
 
     /// Compares through `auditor` so that no relay takes part in both comparisons, as forwarder
     /// or as holder. An edge that lies about which holder answered only changes the order.
-    pub(super) fn start_audit(
-        &mut self,
-        auditor: ConnectionId,
-        topic: Topic,
-        class: Class,
-        now: Time,
-    ) {
+    fn start_audit(&mut self, auditor: ConnectionId, topic: Topic, class: Class, now: Time) {
         let auditor =
             self.sessions.auditors.iter_mut().find(|session| session.connection == auditor);
         let (Some(edge), Some(auditor)) = (&mut self.sessions.edge, auditor) else { return };
