@@ -22,9 +22,10 @@ carried about 35 MB/s from one machine before dropping packets. Each row is one 
 | `917a70c` | **110,428 / 72 / 1,760**, on 352 machines of 5 cores, 300 s | **Clean.** None of 434M missing, p50 131 ms, p99 287 ms, max 3.2 s. |
 | `e815924` | As at `41dc773`, after the changes in `overload-feedback.md` | Void. Joining took 11 s instead of 80, and connected devices were at most 10.6 s late instead of 24. But catch-up p99 rose from 7.9 to 28 s, and 93,861 deliveries took over 10 s. |
 | `e815924` | The same with 16 relays | Clean. Joining took 7.5 s, catch-up p99 3.8 s, max 8.5 s for a delivery. |
-| `dcd0188` | 110,428 / 16 / 320, at a tenth of the message rate; all are away for 20 s | Void. Up to 23.4 s late. The devices of users who were removed meanwhile missed 23 such deliveries for good. |
+| `dcd0188` | 110,428 / 16 / 320, at a tenth of the message rate; all are away for 20 s | Void. Up to 23.4 s late. 23 deliveries never happened; the five that the report lists were to a user who was removed before they arrived. |
 | `de798ae` | 110,428 / 16 / 448, otherwise the same | Void. None missing, but 475,327 of 7.3M deliveries over 10 s; new messages were at most 13.4 s late. |
 | `de798ae` | As at `41dc773` | Void. None missing, catch-up p99 9.3 s instead of 28, and 12,934 deliveries over 10 s. |
+| `1179495` | 110,428 / 24 / 448, at a tenth of the rate; all are away for 20 s | Void. None missing, p99 4.9 s, and 6,520 of 7.3M deliveries over 10 s. |
 
 ## What they found
 
@@ -105,3 +106,7 @@ That run also had 40% more device cores and a longer listen queue, so its gain i
 
 The tunnel was 73 to 85% busy for the next 11 s, so the remainder is bytes. In the quarter fleet, a 3 s outage cost each relay
 200 to 280 MB of answers for under 50 MB of missed traffic. `catch-up-under-traffic.md` has the causes.
+
+With those fixed and 24 relays, the two sampled relays sent 13 and 15 MB of answers, against 146 MB at one of 16. Handshakes then
+dominated: for 5 s the relay machines had 3 to 15% idle time, with the tunnel taking most of a core. The slowest listed deliveries
+were from or to a user in 120 groups. No run of this kind has met the ten-second bound.
