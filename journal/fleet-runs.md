@@ -109,4 +109,4 @@ The tunnel was 73 to 85% busy for the next 11 s, so the remainder is bytes. In t
 
 With those fixed and 24 relays, the two sampled relays sent 13 and 15 MB of answers, against 146 MB at one of 16. Handshakes then
 dominated: for 5 s the relay machines had 3 to 15% idle time, with the tunnel taking most of a core. The slowest listed deliveries
-were from or to a user in 120 groups. No run of this kind has met the ten-second bound.
+were from or to one user in over 80 groups. No run of this kind has met the ten-second bound.
