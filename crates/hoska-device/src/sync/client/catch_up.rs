@@ -108,6 +108,7 @@ impl Client {
                 self.history.record_gap(topic, class, epoch, ids);
             }
             Report::Gap { .. } => {}
+            Report::Fetched => self.standby_fetch_time = is_standby.then_some(now),
             Report::Unfetched { topic, fetch } => {
                 let fetch =
                     Fetch { fallbacks: vec![Holder::Any], has_second_route: false, ..fetch };

@@ -56,6 +56,8 @@ pub struct Client {
     /// Connected time that the replica has not been told of.
     unreported_time: Duration,
     request_time: Option<Time>,
+    /// When the last successful fetch ended, if it went through the standby.
+    standby_fetch_time: Option<Time>,
     store_retry_time: Option<Time>,
     last_step_time: Option<Time>,
     is_caught_up: bool,
@@ -88,6 +90,7 @@ impl Client {
             has_new_interests: true,
             unreported_time: Duration::ZERO,
             request_time: None,
+            standby_fetch_time: None,
             store_retry_time: None,
             last_step_time: None,
             is_caught_up: false,

@@ -17,6 +17,8 @@ use crate::sync::{ConnectionId, Time};
 
 /// Bounds the polling rate if the replica has more due requests than it returns at once.
 const MIN_REQUEST_INTERVAL: Duration = Duration::from_millis(50);
+/// A chain of dependencies is fetched one by one, so each fetch starts where the last has succeeded.
+const ROUTE_MEMORY: Duration = Duration::from_secs(2);
 
 impl Client {
     pub(super) fn request_missing(
@@ -64,8 +66,10 @@ impl Client {
     /// Listeners hear other relays, so each is asked every time.
     fn send_request(&mut self, request: Request, now: Time) {
         let standby = self.links.standby().filter(|id| self.is_responsive(*id, now));
+        let starts_at_standby =
+            self.standby_fetch_time.is_some_and(|time| now < time + ROUTE_MEMORY);
         let uses_standby = match request {
-            Request::Fetch { attempt, .. } => attempt % 2 == 1,
+            Request::Fetch { attempt, .. } => (attempt % 2 == 0) == starts_at_standby,
             Request::Broadcast { .. } => self.rng.random(),
         };
         let first_route = standby.filter(|_| uses_standby).or(self.links.edge());

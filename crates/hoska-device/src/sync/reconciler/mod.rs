@@ -55,6 +55,8 @@ pub(super) enum Report {
         ids: Option<Vec<EventId>>,
         required_home: Option<RelayId>,
     },
+    /// A fetch outside any round has supplied events.
+    Fetched,
     /// No holder has supplied these events through this connection.
     Unfetched { topic: Topic, fetch: Fetch },
     /// An incomplete holder lacks these events of an epoch, or all of them, whatever the policy.

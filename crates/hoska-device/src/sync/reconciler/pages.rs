@@ -61,6 +61,9 @@ impl Reconciler {
                     let (ids, fallbacks) = (rest.to_vec(), fetch.fallbacks.clone());
                     self.enqueue_task(task.derive(Work::Fetch(Fetch { ids, fallbacks, ..*fetch })));
                 }
+                if task.classes.is_empty() && !fetch.is_audit && !envelopes.is_empty() {
+                    self.reports.push(Report::Fetched);
+                }
                 if fetch.is_audit && !envelopes.is_empty() {
                     self.reports.push(Report::Recovered);
                 }
