@@ -92,3 +92,10 @@ separates the cases without a new frame. An edge that withholds that answer too 
 
 A batch that has one receipt and waits for an unreachable second relay no longer blocks the window. At first that made a 2G device
 send its next message twice, because it recognized its slow uplink only at the second receipt.
+On a 2G uplink its repeated copies still displaced new messages, so it now goes last once every route has failed. Seed 1084335
+failed 3 of 100 reseeded runs before and none after.
+
+## Open
+
+While the homes are incomplete, an audit asks the stand-ins last. In one dense scenario of 3,000, with a discarding and full relay, a
+crash, a new relay and a partition within half a second, it reached the stand-in that had the event only after ten seconds.

@@ -150,6 +150,11 @@ impl Batch {
         self.attempt > 0 && !self.receipts.is_empty()
     }
 
+    /// Returns whether it is being delivered and no route has saved it, so that it yields to others.
+    pub fn is_redundant(&self) -> bool {
+        self.attempt >= ROUTE_COUNT && !self.receipts.is_empty()
+    }
+
     pub fn get_route(&self) -> u32 {
         self.attempt % ROUTE_COUNT
     }

@@ -204,15 +204,17 @@ impl Publisher {
             return Ok(());
         }
         while self.has_capacity(lane) {
-            if let Some(key) = self.table.find_ready(lane) {
-                if self.is_waiting_for_retry(key) {
-                    break;
-                }
-                self.send_batch(links, key, now);
-            } else if self.table.get_retained_length(lane) >= MAX_RETAINED_LENGTH
-                || !self.load_batches(replica, lane)?
+            let next = self.table.iter_ready(lane).find(|(_, batch)| !batch.is_redundant());
+            let next = next.map(|(key, _)| key);
+            if next.is_none()
+                && self.table.get_retained_length(lane) < MAX_RETAINED_LENGTH
+                && self.load_batches(replica, lane)?
             {
-                break;
+                continue;
+            }
+            match next.or_else(|| self.table.iter_ready(lane).next().map(|(key, _)| key)) {
+                Some(key) if !self.is_waiting_for_retry(key) => self.send_batch(links, key, now),
+                _ => break,
             }
         }
         Ok(())

@@ -119,12 +119,9 @@ impl BatchTable {
         Some((key, self.batches.get_mut(&key)?))
     }
 
-    pub fn find_ready(&self, lane: Lane) -> Option<BatchKey> {
-        self.ready
-            .range(BatchKey { lane, ..FIRST_KEY }..)
-            .next()
-            .filter(|key| key.lane == lane)
-            .copied()
+    pub fn iter_ready(&self, lane: Lane) -> impl Iterator<Item = (BatchKey, &Batch)> {
+        let keys = self.ready.range(BatchKey { lane, ..FIRST_KEY }..);
+        keys.take_while(move |key| key.lane == lane).map(|key| (*key, &self.batches[key]))
     }
 
     pub fn list_keys(&self, is_selected: impl Fn(&Batch) -> bool) -> Vec<BatchKey> {
