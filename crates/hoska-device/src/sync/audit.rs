@@ -19,7 +19,7 @@ const MAX_RECENT_IDS: usize = 1024;
 const MAX_LIVE_ARRIVALS: usize = MAX_RECENT_IDS / 4;
 
 /// An announced event is fetched through its announcer, and then through the edge.
-const FETCH_ATTEMPT_COUNT: u32 = 2;
+pub(super) const FETCH_ATTEMPT_COUNT: u32 = 2;
 
 /// Announced events that the device may lack.
 #[derive(Clone)]
@@ -124,10 +124,10 @@ impl Audit {
         Ok(omissions)
     }
 
-    /// Checks the events of a fetch again at `time`, unless that was the last attempt.
+    /// Checks the events of a fetch again at `time`.
     pub fn schedule_retry(&mut self, time: Time, omission: &Omission) {
         let attempt = omission.attempt + 1;
-        if omission.is_overdue && attempt < FETCH_ATTEMPT_COUNT {
+        if omission.is_overdue {
             self.schedule_check(time, Omission { attempt, ..omission.clone() });
         }
     }

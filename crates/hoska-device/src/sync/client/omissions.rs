@@ -2,15 +2,14 @@
 
 use std::time::Duration;
 
-use rand::seq::SliceRandom;
-
 use hoska_wire::Topic;
 use hoska_wire::frame::Holder;
+use rand::seq::SliceRandom;
 
 use super::Client;
 use crate::Error;
 use crate::replica::Replica;
-use crate::sync::audit::Omission;
+use crate::sync::audit::{FETCH_ATTEMPT_COUNT, Omission};
 use crate::sync::reconciler::Fetch;
 use crate::sync::{ConnectionId, Time};
 
@@ -27,6 +26,15 @@ impl Client {
         let allowed_delay = self.links.get_request_tolerance(now) * 3 / 2;
         let grace_period = allowed_delay.min(MAX_GRACE_PERIOD);
         for omission in self.audit.find_omissions(replica, grace_period, now)? {
+            if omission.attempt >= FETCH_ATTEMPT_COUNT {
+                // Unlike a fetch, a round is repeated until it succeeds.
+                if self.is_fetching_from(omission.announcer) {
+                    self.audit.schedule_check(now + grace_period, omission);
+                } else {
+                    self.schedule_audits(omission.announcer, omission.topic, now);
+                }
+                continue;
+            }
             let is_queued_at_edge = self.is_queued_at_edge(omission.topic, now);
             let is_announcer_busy = self.is_fetching_from(omission.announcer);
             let is_queued_at_announcer = omission.attempt > 0

@@ -110,6 +110,10 @@ impl Client {
             }
             edge
         });
+        // Audits follow the edge's rounds. Running ones would download the same events beside them.
+        for auditor in &mut self.sessions.auditors {
+            auditor.restart_rounds(&self.subscriptions, StdRng::from_rng(&mut self.rng), now);
+        }
         self.publisher.handle_new_edge(&self.links);
         self.recheck.handle_new_edge(now);
     }
