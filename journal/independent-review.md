@@ -46,7 +46,7 @@ than the changes under review.
 
 | Finding | Change | Test |
 |---|---|---|
-| **A removed admin could admit an accomplice,** by making a void grant live again. | The reviewer's fix judged the grant in the removal's past. Another model then showed that an admin who leaves first evades it. | `removed_admin_cannot_revive_a_grant_…` |
+| **A removed admin could admit an accomplice,** by making a void grant live again. | The reviewer's fix judged the grant in the removal's past. Another model then showed that an admin who leaves first evades it, and [replaced the rule](membership-goals.md). The reviewer read the replacement and found no defect. | `removed_admin_cannot_revive_a_grant_…` |
 | **A lookup could admit a stolen device's accomplice.** The accomplice revoked the stolen device and filled the log. The real revocation, which voids the accomplice's link, no longer fit. | A grant is refused if a revocation of any linked device did not fit, unless the contact revokes that device itself. | `device_whose_link_a_displaced_revocation_voids_is_not_admitted` |
 | A revoked device could revoke its recovered replacement, by linking that device's keys in a fork. The revocation inbox would have given it those keys and spread the result. | Such a revocation must follow the recovery key's link. | `revoked_device_cannot_revoke_a_recovered_one_by_linking_its_keys` |
 | **A group commit could acknowledge lost transactions** since `8fa74e8`. It synced through the same descriptor as automatic checkpoints. SQLite ignores their errors, and Linux reports a write-back error once per descriptor. | The wrapper of the WAL records every failed sync, on every platform. | `sync_fails_if_that_of_an_automatic_checkpoint_has` |
@@ -145,6 +145,10 @@ None of these changes weakens the checks for removal, dependency order or duplic
 | Benchmark: light clients | A pushed control event of the client's own group is no longer a forgery. | **Sound for integrity:** the bytes must match. A repeated push of one is not reported. That such pushes caused the two void runs is inferred, not reproduced. |
 | Simulator: backlog | The deadline is extended while a limited link or a quota is busy, and an overloaded relay counts as unreliable. | **Unchanged** for scenarios without the new overload steps. Otherwise it is promise 6's allowance, taken somewhat widely: one device's backlog extends the deadline of control events, notices and drafts for its whole side. |
 | Simulator: invitations | A sender need not publish one to a revoked device. | **Sound.** Withholding it is intended, and a stored one is still due. |
+| Simulator: a catch-up through an edge with a slow link | `85c5d46` extended its deadline. | **Too weak, and reverted.** The standby had capacity, and the exemption trusted the device's own report. Seed 2001004911 failed 2 of 30 reseeds at `3787e6e` without it. [docs/sync.md](../docs/sync.md) lists the miss. |
+| Simulator: the only copy is at an unreliable relay | The ten seconds start when the first member obtains it. | **Sound.** It was not due before that under the old rule either. |
+| Simulator: a sender with a full disk | The backlog on its uplink now counts. | **Sound.** That is the link of the promise. |
+| Simulator: five regression scenarios in `74b4edf` | They were shrunk. | **As strict.** Each still fails at `9aa0ad4`, and the originals pass at `7bdb293`. |
 | Benchmark: one-way partition | The open direction stalls after 300 ms. | **Sound,** as in the simulator. |
 
 ## Former known failures
