@@ -38,6 +38,20 @@ reasoning while writing the test. Each is a test in `void_grants.rs` that fails 
 | A removal ends every concurrent grant | 3,000 | 572 defeated regrants |
 | Only the last removal's cutoff counts | 3,000 | 1,098 unmarked messages |
 
+## What remains
+
+At bb21d03, seeds 0 to 1,999,999 took 19 minutes on six cores, and 12 failed. The test still fails on them at that count. We read
+the first of each kind, so the other nine may have other causes. No history admitted or promoted a user, selected an exposed key,
+forced a rotation or unmarked a message.
+
+| Violations | First seed | Cause |
+|---|---|---|
+| 1 live stolen device | 794200 | The user's membership depended on a grant by the stolen device, which a mutual revocation voided. A key event's author must be live with its logs, so the user could not deliver the revocation. |
+| 3 defeated regrants | 870308 | The frontier omitted a removal by a revoked honest device, and the heads of the honest revocation. With those heads but without the removal, a coalition admin was live after the regrant. Adding the heads of members' revocations to the frontier might fix it; that is untested. |
+| 8 other members expelled | 103661 | The removed admin had revoked one device twice. The frontier omitted the second revocation and its head, which was then outside the removal's past. That admin can void its own grants anyway. |
+
+The threat model lists the first two as limits.
+
 ## Options that we rejected
 
 | Option | Reason |
@@ -53,6 +67,9 @@ The new rules void more honest grants; a regrant repairs each case, and the thre
 revocation lists heads for every device and authority of its user. The test checks that a synced revocation and a removal expel
 nobody else. Without "synced", that check failed in 3 of 60,000 histories. In the one that we read, a stolen device's revocation
 of its sibling had reached the user's log but not the group, which is a known limit.
+
+In `cargo bench -p hoska-group -- history` on a loaded machine, applying 12,004 events took 0.81 to 0.99 s before and 0.80 to 1.1 s
+after, and one view 0.37 to 0.40 ms and 0.36 to 0.52 ms. The noise is larger than any difference.
 
 The test does not cover concurrency between honest users, logs at their limits, `former_logs`, or an authority other than the
 author's most senior grant.
