@@ -94,6 +94,13 @@ Reseeding them, and further dense scenarios, showed three more causes, which b2a
 | A repair for a discarding home took an edge that reached no other home | 11 of 200 fail | None |
 | Without a standby, the second comparison waited 6 s after a failover | One scenario failed | It passes with 4 s; not reseeded |
 
+The next 120,000 seeds had two more, which e5ab15a fixes. Each then passes 104 seeds:
+
+| Seed | Cause | Failed of 104 |
+|---|---|---|
+| 1019161 | An overloaded standby refused the fetch of an announced event, the edge omitted it, and the audit forgot it. **Unbounded.** A comparison now follows. | 10 |
+| 1003001854 | A listener's audit began just before a failover, and downloaded the backlog beside the new edge on a 2G link. | 8 |
+
 ## What remains
 
 With full relays, slow commits and bursts added to the dense scenarios, 2 of 2,500 failed at b2ad8a1. Neither is fixed:
