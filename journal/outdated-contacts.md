@@ -99,6 +99,11 @@ Five assumptions were wrong:
   holder. With five copies running on a loaded machine, the runtime test revoked too early in 40 of 240 runs, and in none of 240
   once the wait included the second comparison. One failed dial no longer ends the wait either.
 
+Seed 1062279 showed an older gap. A grant that voided its own authority was refused only for users who lacked the role, so
+that a member's revocation would still take effect. The call then reported success for a user who was no longer a member. It is now
+refused for everyone, and the contact's revocations are stored in a transaction of their own. Its test exposed a defect of the
+lookups: a member's update of another's devices was refused if the lookup had already found that log.
+
 ### Cost
 
 HTTP calls on one device with five relays on loopback, commit `668511d` against its parent, release builds without LTO. The

@@ -107,3 +107,38 @@ fn sibling_publishes_a_revocation_whose_author_reaches_no_relay() {
     admin.create_group_with(&mut [&mut watch]);
     assert!(watch.list_groups().unwrap().is_empty());
 }
+
+#[test]
+fn contact_that_voids_its_own_grant_is_refused_and_its_revocation_still_binds() {
+    let [mut alice, mut bob] = ["alice", "bob"].map(Peer::create_user);
+    let mut laptop = alice.link_sibling("laptop");
+    laptop.pull(&mut alice);
+    let mut creator = Peer::create_user("creator");
+    let group = creator.create_group_with(&mut [&mut bob]);
+    creator.add_members(group, &[alice.get_contact()], Role::Admin).unwrap();
+    alice.pull(&mut creator);
+    alice.add_members(group, &[bob.get_contact()], Role::Admin).unwrap();
+    alice.remove(group, &mut laptop);
+    bob.pull(&mut alice);
+    bob.add_members(group, &[laptop.get_contact()], Role::Member).unwrap();
+
+    // The laptop has never seen the group, so its revocation voids Bob's admin grant.
+    laptop.revoke_device(alice.get_device_id()).unwrap();
+    let result = bob.add_members(group, &[laptop.get_contact()], Role::Member);
+    assert!(matches!(&result, Err(Error::NotPermitted(it)) if it.contains("admin")), "{result:?}");
+    bob.send_text(group, "secret");
+    alice.pull(&mut bob);
+    assert!(alice.get_texts(group).is_empty());
+}
+
+#[test]
+fn member_updates_the_devices_of_another_although_a_lookup_has_found_the_same_log() {
+    let [mut alice, mut bob] = ["alice", "bob"].map(Peer::create_user);
+    let mut phone = alice.link_sibling("phone");
+    let group = alice.create_group_with(&mut [&mut bob]);
+    alice.revoke_device(phone.get_device_id()).unwrap();
+    bob.record_revocations(&[get_log(&mut alice)]).unwrap();
+    bob.add_members(group, &[alice.get_contact()], Role::Member).unwrap();
+    let members = bob.get_group(group).unwrap().members;
+    assert!(members.iter().any(|member| member.contact == alice.get_contact()));
+}

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use hoska_group::{Authored, Contact, MAX_MEMBERS, RevocationInbox};
+use hoska_group::{Authored, Contact, MAX_MEMBERS, RevocationInbox, UserLog};
 use hoska_wire::Class;
 
 use crate::Error;
@@ -36,6 +36,10 @@ impl Admission {
     /// Returns the lookups that should precede the create or grant.
     pub fn to_precondition(&self) -> Precondition {
         Precondition::Lookups(self.contacts.iter().map(|(_, inbox)| inbox.clone()).collect())
+    }
+
+    pub(super) fn iter_logs(&self) -> impl Iterator<Item = &UserLog> {
+        self.contacts.iter().map(|(contact, _)| &contact.log)
     }
 
     fn add_contact(&mut self, contact: Contact) {

@@ -1,6 +1,8 @@
 //! Creating groups, and adding and removing members.
 
-use hoska_group::{AuthorError, GroupInfo, Notice, RecoveryKey, Rejection, Removal, create_group};
+use hoska_group::{
+    AuthorError, GroupInfo, Notice, RecoveryKey, Rejection, Removal, UserLog, create_group,
+};
 
 use super::Admission;
 use crate::Error;
@@ -68,25 +70,25 @@ impl Engine {
             Role::Member => hoska_group::Role::Member,
             Role::Admin => hoska_group::Role::Admin,
         };
+        // The contacts' revocations bind this device even if the grant is refused.
+        self.transact(|transaction| {
+            admission.iter_logs().try_for_each(|log| transaction.record_revocations(log))
+        })?;
         self.transact(|transaction| {
             let contacts = transaction.update_contacts(admission)?;
+            // The rotation may already carry these logs.
+            let is_device_update = {
+                let group = transaction.get_joined_group(group_id)?;
+                role == hoska_group::Role::Member
+                    && !contacts.is_empty()
+                    && contacts.iter().all(|contact| group.lacks_log_entries(&contact.log))
+            };
             transaction.rotate_before_membership_event(group_id)?;
             let (signer, group) =
                 (transaction.get_signer()?, transaction.get_joined_group(group_id)?);
-            let lacks_role = |group: &hoska_group::Group, user| {
-                group.get_current_view().find_member(user).is_none_or(|member| member.role < role)
-            };
-            let mut new_users: Vec<_> =
-                contacts.iter().map(|contact| contact.log.user_id()).collect();
-            new_users.retain(|&user| lacks_role(&group, user));
             let (local, rng) = (signer.as_local(), &mut transaction.memory.environment.rng);
             let authored = match group.grant(local, &contacts, role, rng) {
-                Err(AuthorError::Invalid(Rejection::NotAdmin))
-                    if role == hoska_group::Role::Member
-                        && !contacts.is_empty()
-                        && contacts.iter().all(|contact| group.lacks_log_entries(&contact.log)) =>
-                {
-                    new_users.clear();
+                Err(AuthorError::Invalid(Rejection::NotAdmin)) if is_device_update => {
                     let logs: Vec<_> = contacts.into_iter().map(|contact| contact.log).collect();
                     group.rotate_key(local, &logs, None, rng)?
                 }
@@ -95,10 +97,13 @@ impl Engine {
             drop(group);
             transaction.submit_admission(authored, admission)?;
             let group = transaction.get_joined_group(group_id)?;
-            match new_users.into_iter().find(|&user| lacks_role(&group, user)) {
+            let lacks_role = |&user: &UserId| {
+                group.get_current_view().find_member(user).is_none_or(|member| member.role < role)
+            };
+            match admission.iter_logs().map(UserLog::user_id).find(lacks_role) {
                 Some(user) => Err(Error::NotPermitted(format!(
                     "the grant to user {user} would be void, because a revocation in its contacts \
-                     voids this user's admin grant"
+                     voids the admin grant that authorizes it"
                 ))),
                 None => Ok(()),
             }
