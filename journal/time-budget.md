@@ -101,6 +101,10 @@ The next 120,000 seeds had two more, which e5ab15a fixes. Each then passes 104 s
 | 1019161 | An overloaded standby refused the fetch of an announced event, the edge omitted it, and the audit forgot it. **Unbounded.** A comparison now follows. | 10 |
 | 1003001854 | A listener's audit began just before a failover, and downloaded the backlog beside the new edge on a 2G link. | 8 |
 
+Two of 2,500 further dense scenarios had one cause. `Full` paused a lane because every route was assumed to lead to the same homes,
+which a broken link makes false. Such a batch now takes the next route. The shrunk scenarios went from 27 and 19 failures in 100 seeds
+to none, though the second, with two full relays, a dropping edge and a broken link, still takes up to 9.5 s.
+
 ## What remains
 
 With full relays, slow commits and bursts added to the dense scenarios, 2 of 2,500 failed at b2ad8a1. Neither is fixed:

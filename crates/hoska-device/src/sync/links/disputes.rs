@@ -7,8 +7,8 @@ use std::time::Duration;
 use hoska_wire::{RelayId, Topic};
 
 use super::Links;
-use crate::sync::Time;
 use crate::sync::link::Phase;
+use crate::sync::{ConnectionId, Time};
 
 /// Also the time for which connections must disagree. They report a failed relay closer together.
 const UPDATE_INTERVAL: Duration = Duration::from_millis(500);
@@ -31,6 +31,12 @@ impl Links {
     pub fn has_disputed_home(&self, topic: Topic) -> bool {
         !self.disputes.relays.is_empty()
             && self.list_homes(topic).iter().any(|home| self.is_disputed(home))
+    }
+
+    /// Returns whether another connection reaches a home of `topic` that `connection` does not.
+    pub fn misses_disputed_home(&self, connection: ConnectionId, topic: Topic) -> bool {
+        let mut relays = self.get(connection).into_iter().flat_map(|it| &it.unreachable_relays);
+        relays.any(|relay| self.is_disputed(relay) && self.list_homes(topic).contains(relay))
     }
 
     /// Derives the disputes if that is due, and returns those of `topics` with a newly disputed home.

@@ -87,6 +87,9 @@ impl Publisher {
             return;
         }
         match &refusal {
+            Refusal::Full { .. } if links.misses_disputed_home(connection, batch.topic) => {
+                self.retry_on_next_route(key, Some(refusal), now);
+            }
             Refusal::Overloaded { retry_after_ms } | Refusal::Full { retry_after_ms } => {
                 // Every route leads to the same homes, so the lane waits. Only a persistent refusal
                 // is worth another route, because the edge may be inventing it.
