@@ -38,19 +38,22 @@ reasoning while writing the test. Each is a test in `void_grants.rs` that fails 
 | A removal ends every concurrent grant | 3,000 | 572 defeated regrants |
 | Only the last removal's cutoff counts | 3,000 | 1,098 unmarked messages |
 
-## What remains
+## Failures in two million histories
 
-At bb21d03, seeds 0 to 1,999,999 took 19 minutes on six cores, and 12 failed. The test still fails on them at that count. We read
+At bb21d03, seeds 0 to 1,999,999 took 19 minutes on six cores, and 12 failed. We read
 the first of each kind, so the other nine may have other causes. No history admitted or promoted a user, selected an exposed key,
 forced a rotation or unmarked a message.
 
 | Violations | First seed | Cause |
 |---|---|---|
 | 1 live stolen device | 794200 | The user's membership depended on a grant by the stolen device, which a mutual revocation voided. A key event's author must be live with its logs, so the user could not deliver the revocation. |
-| 3 defeated regrants | 870308 | The frontier omitted a removal by a revoked honest device, and the heads of the honest revocation. With those heads but without the removal, a coalition admin was live after the regrant. Adding the heads of members' revocations to the frontier might fix it; that is untested. |
+| 3 defeated regrants | 870308 | The frontier omitted a removal by a revoked honest device, and the heads of the honest revocation. With those heads but without the removal, a coalition admin was live after the regrant. |
 | 8 other members expelled | 103661 | The removed admin had revoked one device twice. The frontier omitted the second revocation and its head, which was then outside the removal's past. That admin can void its own grants anyway. |
 
-The threat model lists the first two as limits.
+The frontier now includes the heads that count for members' revocations, which fixes the last two seeds. Each is a named test.
+Including every listed head would let a revoked device force a rotation with each fork of its log.
+
+The threat model lists the first as a limit.
 
 ## Options that we rejected
 

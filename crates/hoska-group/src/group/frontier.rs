@@ -7,9 +7,11 @@ use hoska_wire::envelope::MAX_DEPENDENCIES;
 
 use super::Group;
 use super::dag::NodeIndex;
+use crate::membership::Evaluation;
 
 /// What this device builds on. Events of authors that are not live are part of it only where the
-/// current state needs them, so a removed member can force neither rotations nor dependencies.
+/// current state needs them or a member's revocation covers them, so a removed member can force
+/// neither rotations nor dependencies.
 #[derive(Clone, Debug)]
 pub(super) struct Frontier {
     /// The dependencies of the next key event.
@@ -42,6 +44,7 @@ impl Group {
     pub(super) fn select_dependencies(&self, required: Option<NodeIndex>) -> Vec<NodeIndex> {
         let mut heads = self.list_live_heads();
         heads.extend(required);
+        self.add_revocation_heads(&mut heads);
         if heads.is_empty() || !self.has_current_state(&heads) {
             self.add_necessary_changes(&mut heads);
         }
@@ -68,6 +71,20 @@ impl Group {
             }
         }
         live_heads
+    }
+
+    /// Adds the heads that count for members' revocations. A removal that omitted one would void
+    /// the grants that it covers, and a regrant would omit the removals of their users.
+    fn add_revocation_heads(&self, heads: &mut Vec<NodeIndex>) {
+        let changes = self.collect_changes();
+        if *self.dag.merge_changes(heads) == changes {
+            return;
+        }
+        let mut evaluation = Evaluation::new(&self.ledger, &changes, &[]);
+        for member in &self.get_current_view().members {
+            let ids = evaluation.list_counted_heads(member.user);
+            heads.extend(ids.into_iter().filter_map(|id| self.dag.find_index(id)));
+        }
     }
 
     /// Adds every change that `heads` lack, and then drops each that the state does not need.

@@ -106,9 +106,7 @@ impl<'a> Evaluation<'a> {
     /// past: each device's last grants under each authority, and the heads of earlier revocations.
     pub(crate) fn list_cutoff_heads(&mut self, user: UserId) -> Vec<EventId> {
         let (ledger, past) = (self.ledger, self.past);
-        let Some(log) = self.merge_logs(user) else { return Vec::new() };
-        let coverage = Coverage::new(ledger, log, |head| past.contains(head));
-        let mut heads = BTreeSet::from_iter(coverage.iter_heads());
+        let mut heads = self.collect_counted_heads(user);
         let mut last_grants = BTreeMap::<_, Vec<_>>::new();
         for (index, change) in ledger.changes.iter().enumerate().rev() {
             let is_own_grant = change.is_grant && change.author.user == user;
@@ -123,6 +121,19 @@ impl<'a> Evaluation<'a> {
             }
         }
         heads.into_iter().map(|head| ledger.changes[head].id).collect()
+    }
+
+    /// Returns the heads that count for the revocations of `user`. A revoked device can add only
+    /// those that its own revocation covers.
+    pub(crate) fn list_counted_heads(&mut self, user: UserId) -> Vec<EventId> {
+        let heads = self.collect_counted_heads(user);
+        heads.into_iter().map(|head| self.ledger.changes[head].id).collect()
+    }
+
+    fn collect_counted_heads(&mut self, user: UserId) -> BTreeSet<ChangeIndex> {
+        let log = self.merge_logs(user).filter(|log| log.has_revocation_outside(None));
+        let Some(log) = log else { return BTreeSet::new() };
+        Coverage::new(self.ledger, log, |head| self.past.contains(head)).iter_heads().collect()
     }
 
     /// Once `authority` has ended, only heads in the past of each removal count. Otherwise its

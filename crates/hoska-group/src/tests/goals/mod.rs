@@ -279,3 +279,13 @@ fn expelled_coalition_gains_nothing_from_further_events() {
     }
     assert!(failed_seeds.is_empty());
 }
+
+#[test]
+fn regrant_follows_the_removal_of_an_admin_whose_grant_a_revocation_covers() {
+    assert_eq!(Scenario::new(870_308).check_goals(), Ok(()));
+}
+
+#[test]
+fn removal_follows_the_heads_of_each_revocation_by_its_target() {
+    assert_eq!(Scenario::new(103_661).check_goals(), Ok(()));
+}
