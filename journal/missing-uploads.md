@@ -93,7 +93,8 @@ separates the cases without a new frame. An edge that withholds that answer too 
 A batch that has one receipt and waits for an unreachable second relay no longer blocks the window. At first that made a 2G device
 send its next message twice, because it recognized its slow uplink only at the second receipt.
 On a 2G uplink its repeated copies still displaced new messages, so it now goes last once every route has failed. Seed 1084335
-failed 3 of 100 reseeded runs before and none after.
+failed 3 of 100 reseeded runs before and none after. In 1 of 400 runs of its shrunk scenario, the catch-up at a new edge waited
+behind a window from a faster link, so a new edge now resets the window.
 
 ## Open
 

@@ -7,7 +7,7 @@ use hoska_wire::frame::Refusal;
 use hoska_wire::{EventId, Topic};
 
 use super::batch::{Batch, BatchKey, BatchState};
-use super::{Publisher, ROUTE_COUNT};
+use super::{Publisher, ROUTE_COUNT, create_window};
 use crate::sync::backoff::Backoff;
 use crate::sync::links::Links;
 use crate::sync::{ConnectionId, Time};
@@ -23,6 +23,8 @@ impl Publisher {
     /// Starts every batch again at a new edge, which may reach other holders than the last one.
     pub fn handle_new_edge(&mut self, links: &Links) {
         self.paused_until = Default::default();
+        // The uplink may have become slower, and the catch-up would wait behind a whole old window.
+        self.window = create_window();
         for key in self.table.list_keys(|_| true) {
             let Some(batch) = self.table.get_mut(key) else { continue };
             batch.attempt = 0;
