@@ -107,6 +107,11 @@ to none, though the second, with two full relays, a dropping edge and a broken l
 
 ## What remains
 
+Seed 1116018 fails at 5315a03 and is not fixed; its shrunk scenario is in the simulator's `known-failures` and passes 400 other
+seeds. A device catches up at an edge whose own link is full of live events, and gets one page every 2 to 6 s. Each counts as progress,
+and the audit waits for the round. I guessed that leaving a drained relay had raised the query timeout, but without that it still
+fails. Starting the audit early should help, and was not built, because every device of a reconnect storm would then download twice.
+
 With full relays, slow commits and bursts added to the dense scenarios, 2 of 2,500 failed at b2ad8a1. Neither is fixed:
 
 - One home discards, one is full, and the third is cut from both and from the device, whose connections go to the first two. They
