@@ -100,3 +100,8 @@ behind a window from a faster link, so a new edge now resets the window.
 
 While the homes are incomplete, an audit asks the stand-ins last. In one dense scenario of 3,000, with a discarding and full relay, a
 crash, a new relay and a partition within half a second, it reached the stand-in that had the event only after ten seconds.
+
+Seed 1153116 is not fixed. A device catches up through an edge with a link of 27 KB/s while its standby is idle, as in
+[time-budget.md](time-budget.md). Its shrunk scenario, `known-failures/backlog-through-a-slow-edge.jsonl`, fails 5 of 100 seeds. Holding
+long publishes for up to 1 s at a new edge fixed neither it nor the original, made one of 2,400 other seeds fail, and was not committed.
+An idle standby could take queued fetches from the edge, which would download nothing twice. That was not built.
