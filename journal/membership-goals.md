@@ -53,7 +53,16 @@ forced a rotation or unmarked a message.
 The frontier now includes the heads that count for members' revocations, which fixes the last two seeds. Each is a named test.
 Including every listed head would let a revoked device force a rotation with each fork of its log.
 
-The threat model lists the first as a limit.
+For seed 794200, a device whose log voids its user's grants sends that log to the remaining members, which rotate with it. Before,
+such a group also made the device's later links and revocations fail. `goals` models the notice, and an engine test sends it.
+
+| Other option | Why not |
+|---|---|
+| The device leaves the group | It would seal an event that the stolen device reads, the accomplice would stay, and in this seed the device is not in the roster. |
+| It authors a key on a past in which its user was a member | That key is wrapped for users who have been removed since. |
+
+The model's recovered devices have their group's events at once. A real one has none until a member adds its contact, which the
+threat model lists as a limit.
 
 ## Options that we rejected
 

@@ -5,7 +5,7 @@ use std::num::NonZeroUsize;
 use std::sync::Arc;
 use std::time::Duration;
 
-use hoska_group::{Contact, DeviceSecrets, Group};
+use hoska_group::{Contact, DeviceId, DeviceSecrets, Group};
 use hoska_wire::{EventId, Topic};
 use lru::LruCache;
 
@@ -29,6 +29,8 @@ pub struct Memory {
     pub key_accesses: LruCache<(Topic, EventId), KeyAccess>,
     /// Groups that lack no revocation that this device knows from elsewhere.
     pub groups_with_current_logs: BTreeSet<Topic>,
+    /// Other users' devices that were sent the current version of the user's log, by group.
+    pub log_delegates: BTreeSet<(Topic, DeviceId)>,
     /// Groups that may have drafts to seal or a rotation to make once they are synced.
     pub groups_with_work: BTreeSet<Topic>,
     /// Groups with a grant of this device for which no lookup has ended.
@@ -57,6 +59,7 @@ impl Memory {
             groups,
             key_accesses: LruCache::new(CACHED_KEY_COUNT),
             groups_with_current_logs: BTreeSet::new(),
+            log_delegates: BTreeSet::new(),
             groups_with_work: BTreeSet::new(),
             groups_awaiting_lookups: BTreeSet::new(),
             synced_topics: BTreeSet::new(),
@@ -74,6 +77,7 @@ impl Memory {
         self.groups.clear();
         self.key_accesses.clear();
         self.groups_with_current_logs.clear();
+        self.log_delegates.clear();
         self.answer_log.clear();
     }
 

@@ -62,6 +62,52 @@ fn revocation_seen_in_one_group_binds_sends_in_another() {
 }
 
 #[test]
+fn another_member_delivers_a_revocation_that_voids_its_own_user() {
+    for is_notice_first in [false, true] {
+        let [mut alice, mut bob, mut carol, mut mallory] =
+            ["alice", "bob", "carol", "mallory"].map(Peer::create_user);
+        let [mut phone, mut tablet] = ["phone", "tablet"].map(|name| bob.link_sibling(name));
+        phone.pull(&mut bob);
+        tablet.pull(&mut bob);
+        let group = alice.create_group_with(&mut [&mut carol]);
+        alice.add_members(group, &[bob.get_contact()], Role::Admin).unwrap();
+
+        // The stolen phone makes bob's membership depend on its own grant.
+        phone.pull(&mut alice);
+        phone.add_members(group, &[mallory.get_contact()], Role::Admin).unwrap();
+        phone.remove(group, &mut bob);
+        mallory.pull(&mut phone);
+        carol.pull(&mut phone);
+        mallory.add_members(group, &[bob.get_contact()], Role::Admin).unwrap();
+        mallory.send_text(group, "before");
+        phone.pull(&mut mallory);
+        bob.pull(&mut mallory);
+        if !is_notice_first {
+            carol.pull(&mut mallory);
+        }
+
+        // The tablet has not synced the group, so its revocation covers no grant.
+        tablet.revoke_device(phone.get_device_id()).unwrap();
+        bob.pull(&mut tablet);
+        let operation_id = bob.queue_draft(group, build_message("refused"));
+        phone.pull(&mut bob);
+        assert_eq!(bob.get_operation(operation_id).unwrap().state, OperationState::Failed);
+
+        carol.deliver(bob.export().into_iter().filter(|it| it.topic() != group).collect());
+        carol.pull(&mut mallory);
+        alice.deliver(carol.export().into_iter().filter(|it| it.topic() == group).collect());
+        alice.send_text(group, "after");
+        for peer in [&mut phone, &mut mallory, &mut carol] {
+            peer.pull(&mut alice);
+        }
+        assert_eq!(carol.get_texts(group), ["before", "after"]);
+        assert_eq!(phone.get_texts(group), ["before"]);
+        assert_eq!(mallory.get_texts(group), ["before"]);
+        bob.revoke_device(tablet.get_device_id()).expect("the group must not block a revocation");
+    }
+}
+
+#[test]
 fn revoked_device_learns_of_it_and_refuses_sends() {
     let mut alice = Peer::create_user("alice");
     let group = alice.create_group_with(&mut []);

@@ -7,6 +7,7 @@
 use super::Group;
 use crate::identity::{Author, MAX_LOG_SIZE, UserId, UserLog};
 use crate::index_set::IndexSet;
+use crate::membership::{Evaluation, RosterEntry};
 
 impl Group {
     /// Returns the log of a current or former member, as far as the group knows it.
@@ -45,6 +46,17 @@ impl Group {
     pub fn lacks_log_entries(&self, log: &UserLog) -> bool {
         let member = self.get_current_view().find_member(log.user_id());
         member.is_some_and(|member| member.log.to_union(log).devices() != member.log.devices())
+    }
+
+    /// If `log` voids every grant of its own user, no device of that user can author a key event
+    /// with it. Returns the devices that can, or `None` for any other `log`.
+    pub fn list_log_delegates(&self, log: &UserLog) -> Option<Vec<RosterEntry>> {
+        if !self.lacks_log_entries(log) {
+            return None;
+        }
+        let (changes, logs) = (self.collect_changes(), std::slice::from_ref(log));
+        let view = Evaluation::new(&self.ledger, &changes, logs).build_view();
+        view.find_member(log.user_id()).is_none().then(|| view.iter_roster().collect())
     }
 
     /// Returns true if `log` is a former member's, with a revocation that a key event must carry

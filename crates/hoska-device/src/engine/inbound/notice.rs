@@ -38,7 +38,7 @@ impl Transaction<'_> {
             Notice::Invitation { group, key_id } => self.open_invitation(group, key_id)?,
             Notice::Link { contact, .. } if is_linked => self.merge_own_log(&contact.log)?,
             Notice::Link { contact, .. } => self.adopt_user(contact)?,
-            Notice::UserLog(log) if is_linked => self.merge_own_log(&log)?,
+            Notice::UserLog(log) if is_linked => self.receive_log(&log)?,
             Notice::UserLog(_) => {
                 let condition = Condition { id: EventId(inbox.0), facet: Facet::LINK };
                 return Ok(self.gate.hold(ready, condition)?);

@@ -47,6 +47,24 @@ impl Transaction<'_> {
         Ok(())
     }
 
+    /// Handles the verified `log` of a notice. Another user's is stored only if that user has a
+    /// grant in some group, so strangers cannot fill the store.
+    pub(super) fn receive_log(&mut self, log: &UserLog) -> Result<(), Error> {
+        if log.user_id() == self.get_user_id()? {
+            return self.merge_own_log(log);
+        }
+        self.update_changed_groups()?;
+        for topic in self.list_live_groups()? {
+            let group = self.get_joined_group(topic)?;
+            // A former member counts too, because the notice can arrive before its user's regrant.
+            if group.find_first_epoch(log.user_id()).is_some() {
+                self.record_revocations(log)?;
+                self.schedule_log_delivery(&group)?;
+            }
+        }
+        Ok(())
+    }
+
     /// Adds the entries of `log` to the user's own, and schedules their entry into every group.
     pub(super) fn merge_own_log(&mut self, log: &UserLog) -> Result<(), Error> {
         let mut merged = self.get_signer()?.contact.log.clone();

@@ -66,7 +66,9 @@ impl Transaction<'_> {
         let previous = self.get_signer()?.contact;
         self.store_own_log(log.clone())?;
         for topic in self.list_live_groups()? {
-            self.rotate_if_logs_are_missing(topic)?;
+            if !self.delegate_log_delivery(topic)? {
+                self.rotate_if_logs_are_missing(topic)?;
+            }
         }
         let notice = Notice::UserLog(log);
         // This device's own copy keeps a restore from an older backup from undoing a revocation.

@@ -1,6 +1,6 @@
 //! Replaces a key whose message count is high, or whose group lacks a link or a revocation.
 
-use hoska_group::{Group, UserId, UserLog};
+use hoska_group::{Group, Notice, UserId, UserLog};
 use hoska_wire::{EventId, Topic};
 
 use crate::Error;
@@ -42,6 +42,22 @@ impl Transaction<'_> {
         Ok(())
     }
 
+    /// Sends the user's log to the other members if it voids the user's own grants, and returns
+    /// true in that case. A stolen device could otherwise keep its revocation out of the group.
+    pub(super) fn delegate_log_delivery(&mut self, topic: Topic) -> Result<bool, Error> {
+        let log = self.get_signer()?.contact.log.clone();
+        let Some(delegates) = self.get_joined_group(topic)?.list_log_delegates(&log) else {
+            return Ok(false);
+        };
+        let notice = Notice::UserLog(log);
+        for delegate in delegates {
+            if self.memory.log_delegates.insert((topic, delegate.author.device)) {
+                self.send_notice(&delegate.keys, &notice)?;
+            }
+        }
+        Ok(true)
+    }
+
     /// Returns true if another member's log revokes a device, and has entries that `group` lacks.
     pub fn lacks_member_revocation(&mut self, group: &Group) -> Result<bool, Error> {
         if self.memory.groups_with_current_logs.contains(&group.id()) {
@@ -70,7 +86,7 @@ impl Transaction<'_> {
             "UPDATE groups SET needs_rotation = 0 WHERE topic = ? AND needs_rotation",
             [topic.0],
         )?;
-        if !self.is_live_in(topic)? {
+        if !self.is_live_in(topic)? || self.delegate_log_delivery(topic)? {
             return Ok(());
         }
         let result = match self.is_rotation_due(topic)? {

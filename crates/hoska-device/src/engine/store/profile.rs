@@ -39,6 +39,7 @@ impl Transaction<'_> {
     pub fn store_contact(&mut self, contact: Contact) -> Result<(), Error> {
         self.gate.execute("UPDATE profile SET contact = ?", [codec::encode(&Some(&contact))])?;
         self.memory.contact = Some(Arc::new(contact));
+        self.memory.log_delegates.clear();
         Ok(())
     }
 

@@ -52,9 +52,17 @@ impl HonestUser {
 
     /// Returns the key, or `None` if the user is no member.
     pub(super) fn rotate_key(&mut self, history: &mut History) -> Option<EventId> {
+        self.rotate_with_logs(history, Vec::new())
+    }
+
+    pub(super) fn rotate_with_logs(
+        &mut self,
+        history: &mut History,
+        mut logs: Vec<UserLog>,
+    ) -> Option<EventId> {
         self.sync_log(history);
         let (group, author) = (&history.honest, self.local().to_author());
-        let logs = Vec::from_iter(group.lacks_log_entries(&self.log).then(|| self.log.clone()));
+        logs.extend(group.lacks_log_entries(&self.log).then(|| self.log.clone()));
         let dependencies = group.list_frontier_heads();
         let view = group.evaluate_past(&dependencies, &logs);
         view.find_index(author)?;

@@ -132,6 +132,7 @@ impl Scenario {
     fn expel_coalition(&mut self) -> Result<Vec<Author>, Violation> {
         for index in 0..HONEST_USER_COUNT {
             self.revoke_unknown_devices(index)?;
+            self.delegate_log_delivery(index);
             self.record_exposed_keys();
         }
         let mut expelled = Vec::new();
@@ -160,6 +161,17 @@ impl Scenario {
         let actual =
             collect_members(&history.honest.evaluate_past(&history.honest.list_heads(), logs));
         require_goal(!is_synced || actual == expected, Violation::OtherMemberExpelled)
+    }
+
+    /// Models the notice that a device sends if its log voids its user's own grants.
+    fn delegate_log_delivery(&mut self, user_index: usize) {
+        let log = self.honest_users[user_index].log.clone();
+        let delegates = self.history.honest.list_log_delegates(&log).unwrap_or_default();
+        for user in &mut self.honest_users {
+            if delegates.iter().any(|delegate| delegate.author == user.local().to_author()) {
+                user.rotate_with_logs(&mut self.history, vec![log.clone()]);
+            }
+        }
     }
 
     fn regrant_honest_user(&mut self) -> UserId {
@@ -288,4 +300,9 @@ fn regrant_follows_the_removal_of_an_admin_whose_grant_a_revocation_covers() {
 #[test]
 fn removal_follows_the_heads_of_each_revocation_by_its_target() {
     assert_eq!(Scenario::new(103_661).check_goals(), Ok(()));
+}
+
+#[test]
+fn another_member_delivers_a_revocation_that_voids_its_own_user() {
+    assert_eq!(Scenario::new(794_200).check_goals(), Ok(()));
 }
