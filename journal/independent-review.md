@@ -2,7 +2,7 @@
 
 Models that wrote none of the code read it three times, and compared it with the sources of ed25519-zebra 5.0.1, AWS-LC, rustls 0.23,
 rusqlite 0.44, SQLite 3.55.0 and fjall 3.1.14. The second reading covered the changes to storage and cryptography from `d443ca4`
-to `e1cce56`, and opened only the sources of SQLite and AWS-LC. The third covered the changes after `aca9743` and opened no library.
+to `e1cce56`, and opened only the sources of SQLite and AWS-LC. The third covered the changes from `aca9743` to `4b0ae65` and opened no library.
 All were short, and are no substitute for a review by cryptographers. None found a way to read a message without its key, but the third
 found two ways to be given a key.
 
@@ -89,6 +89,7 @@ than the changes under review.
 - A device that is offline or needs over 5 s to catch up still revokes with incomplete cutoffs. `docs/cli.md` says so.
 - A stolen device can fill its user's log. A sibling that has merged that log cannot revoke, and another user's device does not carry
   the revocation from one group to another.
+- A notice with another user's log makes its recipient load every group that it is in. Anyone with a contact can send one. The cost was not measured.
 - A lookup has no limit on its pages until one path ends. Whoever fills an inbox delays the granting admin's drafts in that group, and a
   stolen device can add a row to `revoked_devices` for each few hundred bytes that the admin downloads.
 - Connections that send nothing occupy the 16,384 handshake slots for 15 s each, which also keeps out relays that reconnect.
