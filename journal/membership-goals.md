@@ -61,6 +61,8 @@ such a group also made the device's later links and revocations fail. `goals` mo
 | The device leaves the group | It would seal an event that the stolen device reads, the accomplice would stay, and in this seed the device is not in the roster. |
 | It authors a key on a past in which its user was a member | That key is wrapped for users who have been removed since. |
 
+With both fixes, at 4b0ae65, the same 2,000,000 seeds pass in 7.5 minutes on 16 cores. We ran no others.
+
 The model's recovered devices have their group's events at once. A real one has none until a member adds its contact, which the
 threat model lists as a limit.
 
