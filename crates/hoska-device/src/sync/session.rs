@@ -54,12 +54,22 @@ impl Sessions {
 /// Twice the time of the longest message on a 2G uplink.
 const MAX_UPLOAD_WAIT: Duration = Duration::from_secs(22);
 
+/// The progress of an edge's catch-up.
+#[derive(Clone, Copy)]
+pub(super) enum CatchUp {
+    Finished,
+    RunningSince(Time),
+    /// Running, and the standby has been asked for a sample of it.
+    Sampled,
+}
+
 pub(super) struct Session {
     pub connection: ConnectionId,
     pub mode: SubscriptionMode,
     pub reconciler: Reconciler,
     /// The bytes that an auditor has delivered although it was not asked to.
     pub ignored_length: usize,
+    pub catch_up: CatchUp,
     /// The start of the last envelope of each handle.
     previous_deliveries: BTreeMap<Handle, Vec<u8>>,
 }
@@ -72,6 +82,7 @@ impl Session {
             mode,
             reconciler,
             ignored_length: 0,
+            catch_up: CatchUp::Finished,
             previous_deliveries: BTreeMap::new(),
         }
     }

@@ -35,7 +35,13 @@ impl Client {
 
     /// Compares through `auditor` so that no relay takes part in both comparisons, as forwarder
     /// or as holder. An edge that lies about which holder answered only changes the order.
-    fn start_audit(&mut self, auditor: ConnectionId, topic: Topic, class: Class, now: Time) {
+    pub(super) fn start_audit(
+        &mut self,
+        auditor: ConnectionId,
+        topic: Topic,
+        class: Class,
+        now: Time,
+    ) {
         let auditor =
             self.sessions.auditors.iter_mut().find(|session| session.connection == auditor);
         let (Some(edge), Some(auditor)) = (&mut self.sessions.edge, auditor) else { return };

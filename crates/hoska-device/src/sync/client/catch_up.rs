@@ -123,6 +123,9 @@ impl Client {
             {
                 self.links.suspect_edge("edge did not deliver an announced event", now);
             }
+            Report::Sampled { topic, ids } => {
+                self.audit.add_announcement(connection, topic, ids);
+            }
             Report::Measured { bytes_per_second } if is_standby => {
                 self.links.compare_with_standby(bytes_per_second, now)
             }

@@ -8,6 +8,7 @@ mod preconditions;
 mod recheck;
 mod requests;
 mod sessions;
+mod slow_catch_up;
 
 use std::time::Duration;
 
@@ -153,6 +154,7 @@ impl Client {
         if let Err(error) = self.publisher.commit_reports(replica, is_receiving, now) {
             self.record_store_error(&error);
         }
+        self.sample_slow_catch_up(now);
         self.advance_waits(now);
     }
 

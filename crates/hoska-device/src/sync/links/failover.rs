@@ -69,6 +69,11 @@ impl Links {
         }
     }
 
+    /// Returns whether the edge is sending at a rate that [`Self::compare_with_standby`] calls fast.
+    pub fn is_edge_fast(&self, now: Time) -> bool {
+        self.edge.is_some_and(|edge| self.links[&edge].receive_rate.get_rate(now) >= MIN_FAST_RATE)
+    }
+
     pub fn has_compared_rates(&self, now: Time) -> bool {
         self.rate_comparison.is_some_and(|(_, expiry)| now < expiry)
     }

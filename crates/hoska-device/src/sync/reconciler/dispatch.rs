@@ -36,8 +36,9 @@ impl Reconciler {
             false => self.max_in_flight.min(MAX_QUERIES_WITH_DRAFTS),
         };
         while self.in_flight.len() < max_in_flight
-            && let Some(mut task) = self.take_next_task()
+            && let Some(task) = self.take_next_task()
         {
+            let Some(mut task) = self.reduce_to_sample(task, now) else { continue };
             if let Some(rest) = task.split_off_rest(self.get_page_size(PAGES_PER_WINDOW)) {
                 self.enqueue_task(rest);
             }

@@ -12,6 +12,7 @@ mod lists;
 mod pages;
 mod responses;
 mod round;
+mod samples;
 mod schedule;
 mod task;
 
@@ -63,6 +64,8 @@ pub(super) enum Report {
     Gap { topic: Topic, class: Class, epoch: Epoch, ids: Option<Vec<EventId>> },
     /// An audit has fetched events that the edge did not deliver.
     Recovered,
+    /// The holder has these messages, which the device lacks and has not requested.
+    Sampled { topic: Topic, ids: Vec<ShortId> },
     /// A long page of announced events has arrived at this rate.
     Measured { bytes_per_second: f64 },
 }
@@ -96,6 +99,8 @@ pub(super) struct Reconciler {
     unsettled: BTreeSet<(Topic, Class)>,
     /// The topics whose control events drafts wait for.
     preferred_topics: BTreeSet<Topic>,
+    /// The topic whose current round of messages is only a sample.
+    sampled_topic: Option<Topic>,
     /// No round starts before this time.
     next_round_time: Option<Time>,
     /// Ordered by priority, rank and age.
@@ -124,6 +129,7 @@ impl Reconciler {
             topics: BTreeMap::new(),
             unsettled: BTreeSet::new(),
             preferred_topics: BTreeSet::new(),
+            sampled_topic: None,
             next_round_time: None,
             queue: BTreeMap::new(),
             next_sequence: 0,

@@ -119,6 +119,7 @@ impl Reconciler {
             if !has_failed && next.is_none_or(|(time, _)| time > now) {
                 self.unsettled.remove(&(topic, class));
             }
+            self.sampled_topic.take_if(|sampled| (*sampled, Class::Message) == (topic, class));
             self.reports.push(Report::Finished { topic, class, has_failed });
             next.into_iter().for_each(|(time, _)| self.schedule_wakeup(time));
         }
