@@ -156,6 +156,10 @@ impl Session {
 fn create_reconciler(mode: SubscriptionMode, rng: StdRng) -> Reconciler {
     match mode {
         SubscriptionMode::Deliver => Reconciler::new(MAX_EDGE_QUERIES, rng),
-        SubscriptionMode::Audit => Reconciler::new(MAX_STANDBY_QUERIES, rng),
+        SubscriptionMode::Audit => {
+            let mut reconciler = Reconciler::new(MAX_STANDBY_QUERIES, rng);
+            reconciler.shuffles_fetches = true;
+            reconciler
+        }
     }
 }

@@ -70,7 +70,7 @@ impl Client {
             (RelayFrame::Answer { request_id, answer: Answer::Compare(differences), .. }, _)
                 if differences.is_empty() =>
             {
-                self.publisher.handle_probe_answer((connection, request_id), &self.links, now);
+                self.publisher.handle_probe_answer((connection, request_id), &mut self.links, now);
             }
             (
                 RelayFrame::Answer { request_id, holder, is_complete, horizon, answer },

@@ -96,6 +96,7 @@ pub(super) struct Batch {
     pub failed_edge: Option<ConnectionId>,
     /// Whether its last timeout may have been due to a slow uplink.
     pub has_timed_out: bool,
+    pub first_receipt_time: Option<Time>,
     pub has_paused_for_full_home: bool,
     pub missing_dependency_refusal_count: u32,
     /// The sum of the retry delays on the current route.
@@ -117,6 +118,7 @@ impl Batch {
             receipts: BTreeSet::new(),
             failed_edge: None,
             has_timed_out: false,
+            first_receipt_time: None,
             has_paused_for_full_home: false,
             missing_dependency_refusal_count: 0,
             overload_delay: Duration::ZERO,

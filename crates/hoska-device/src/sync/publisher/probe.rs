@@ -3,6 +3,8 @@
 //! A long publish gets a long timeout and fills the window, because the uplink may be slow. An empty
 //! query follows it, whose answer shows that the uplink has finished.
 
+use std::time::Duration;
+
 use hoska_wire::frame::{DeviceFrame, Holder, RequestId};
 use hoska_wire::query::Query;
 use hoska_wire::{Topic, WrapHint};
@@ -12,6 +14,10 @@ use super::{PUBLISH_TIMEOUT, Publisher};
 use crate::sync::link::Link;
 use crate::sync::links::Links;
 use crate::sync::{ConnectionId, Time};
+
+/// An edge that has stored a batch, and for this long has neither answered the probe nor obtained a
+/// second receipt, is slow towards both the device and the other relays.
+const MAX_FORWARDING_DELAY: Duration = Duration::from_secs(1);
 
 pub(super) fn send_probe(link: &mut Link, topic: Topic) -> RequestId {
     let (holder, wrap_hint, query) =
@@ -29,7 +35,7 @@ impl Publisher {
     pub fn handle_probe_answer(
         &mut self,
         request: (ConnectionId, RequestId),
-        links: &Links,
+        links: &mut Links,
         now: Time,
     ) {
         let is_probed = |batch: &Batch| match batch.state {
@@ -39,9 +45,14 @@ impl Publisher {
             _ => false,
         };
         if let Some(key) = self.table.list_keys(is_probed).pop()
-            && let Some(BatchState::InFlight { connection, departure, timeout, .. }) =
-                self.table.get(key).map(|batch| batch.state)
+            && let Some(batch) = self.table.get(key)
+            && let BatchState::InFlight { connection, departure, timeout, .. } = batch.state
         {
+            let is_overdue = |time| departure.time < time && time + MAX_FORWARDING_DELAY < now;
+            if Some(connection) == links.edge() && batch.first_receipt_time.is_some_and(is_overdue)
+            {
+                links.suspect_edge("edge forwards publishes slowly", now);
+            }
             let timeout = timeout.min(now + PUBLISH_TIMEOUT + links.get_request_tolerance(now));
             let transfer = Transfer::Confirmed;
             self.table

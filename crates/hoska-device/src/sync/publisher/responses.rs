@@ -36,6 +36,7 @@ impl Publisher {
             self.window = create_window();
         }
         batch.receipts.insert(receipt.relay);
+        batch.first_receipt_time.get_or_insert(now);
         if batch.receipts.len() < SAVED_RECEIPT_COUNT {
             // A full home refuses sooner than another commits, so the lane was paused needlessly.
             if std::mem::take(&mut batch.has_paused_for_full_home)

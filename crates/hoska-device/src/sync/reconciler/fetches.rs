@@ -36,12 +36,19 @@ impl Reconciler {
         }
     }
 
-    /// Removes events that have been committed meanwhile from the fetches that are still queued.
+    /// Removes events that have been committed meanwhile from queued fetches and later remainders.
     pub fn cancel_fetches(&mut self, committed_ids: &[ShortId], now: Time) {
-        if self.queue.is_empty() || committed_ids.is_empty() {
+        if self.iter_tasks().next().is_none() || committed_ids.is_empty() {
             return;
         }
         let committed_ids = BTreeSet::from_iter(committed_ids);
+        let requested_ids = self.in_flight.values().flat_map(|request| match &request.task.work {
+            Work::Fetch(fetch) => &fetch.ids[..],
+            _ => &[],
+        });
+        let is_obsolete =
+            |id: &&ShortId| committed_ids.contains(id) || self.obsolete_ids.contains(id);
+        self.obsolete_ids = requested_ids.filter(is_obsolete).copied().collect();
         let finished = self.queue.extract_if(.., |_, task| {
             let Work::Fetch(fetch) = &mut task.work else { return false };
             fetch.ids.retain(|id| !committed_ids.contains(id));

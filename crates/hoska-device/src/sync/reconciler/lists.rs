@@ -5,6 +5,7 @@
 
 use hoska_wire::query::{MAX_LISTED_IDS, Range};
 use hoska_wire::{Class, Digest, Epoch, Fingerprint, ShortId};
+use rand::seq::SliceRandom;
 
 use super::Reconciler;
 use super::task::{Fetch, Listing, Task, Work};
@@ -64,7 +65,10 @@ impl Reconciler {
             return self.list_tail(replica, parent, (class, epoch), expected_count, tail_count);
         }
         if self.is_downloaded(parent.topic, class, epoch) {
-            let ids = replica.filter_unknown(ids)?;
+            let mut ids = replica.filter_unknown(ids)?;
+            if self.shuffles_fetches && class == Class::Message {
+                ids.shuffle(&mut self.rng);
+            }
             if !ids.is_empty() {
                 self.enqueue_task(parent.derive(Work::Fetch(Fetch { ids, ..Fetch::default() })));
             }

@@ -94,6 +94,8 @@ struct InFlight {
 
 pub(super) struct Reconciler {
     pub downloaded_count: u64,
+    /// An auditor fetches a list in random order, because other sessions may be fetching it too.
+    pub shuffles_fetches: bool,
     topics: BTreeMap<Topic, TopicRounds>,
     /// The rounds that were asked for and have not succeeded since.
     unsettled: BTreeSet<(Topic, Class)>,
@@ -107,6 +109,8 @@ pub(super) struct Reconciler {
     queue: BTreeMap<(Class, u32, u64), Task>,
     next_sequence: u64,
     in_flight: BTreeMap<RequestId, InFlight>,
+    /// The events of fetches in flight that have been committed meanwhile.
+    obsolete_ids: BTreeSet<ShortId>,
     max_in_flight: usize,
     window: Window,
     /// A moving average. The window would be underused if reservations exceeded the answers.
@@ -126,6 +130,7 @@ impl Reconciler {
     pub fn new(max_in_flight: usize, rng: StdRng) -> Self {
         Self {
             downloaded_count: 0,
+            shuffles_fetches: false,
             topics: BTreeMap::new(),
             unsettled: BTreeSet::new(),
             preferred_topics: BTreeSet::new(),
@@ -134,6 +139,7 @@ impl Reconciler {
             queue: BTreeMap::new(),
             next_sequence: 0,
             in_flight: BTreeMap::new(),
+            obsolete_ids: BTreeSet::new(),
             max_in_flight,
             window: Window::new(INITIAL_WINDOW, MIN_WINDOW..=MAX_WINDOW),
             event_length: INITIAL_EVENT_LENGTH,

@@ -57,8 +57,10 @@ impl Reconciler {
                     self.record_incompleteness(task);
                 }
                 self.fetch_from_fallback(task, missing.into_iter().collect());
-                if !rest.is_empty() && !fetch.is_probe {
-                    let (ids, fallbacks) = (rest.to_vec(), fetch.fallbacks.clone());
+                let mut ids = rest.to_vec();
+                ids.retain(|id| !self.obsolete_ids.remove(id));
+                if !ids.is_empty() && !fetch.is_probe {
+                    let fallbacks = fetch.fallbacks.clone();
                     self.enqueue_task(task.derive(Work::Fetch(Fetch { ids, fallbacks, ..*fetch })));
                 }
                 if task.classes.is_empty() && !fetch.is_audit && !envelopes.is_empty() {
