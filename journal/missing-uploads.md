@@ -104,4 +104,4 @@ crash, a new relay and a partition within half a second, it reached the stand-in
 Seed 1153116 is not fixed. A device catches up through an edge with a link of 27 KB/s while its standby is idle, as in
 [time-budget.md](time-budget.md). Its shrunk scenario, `known-failures/backlog-through-a-slow-edge.jsonl`, fails 5 of 100 seeds. Holding
 long publishes for up to 1 s at a new edge fixed neither it nor the original, made one of 2,400 other seeds fail, and was not committed.
-An idle standby could take queued fetches from the edge, which would download nothing twice. That was not built.
+An idle standby could take queued fetches from the edge, which would download nothing twice. [slow-edges.md](slow-edges.md) continues with that.

@@ -107,7 +107,7 @@ to none, though the second, with two full relays, a dropping edge and a broken l
 
 ## What remains
 
-Seed 1116018 fails at 5315a03 and is not fixed; its shrunk scenario is in the simulator's `known-failures` and passes 400 other
+Seed 1116018 fails at 5315a03; [slow-edges.md](slow-edges.md) has the later fix. Its shrunk scenario passes 400 other
 seeds. A device catches up at an edge whose own link is full of live events, and gets one page every 2 to 6 s. Each counts as progress,
 and the audit waits for the round. I guessed that leaving a drained relay had raised the query timeout, but without that it still
 fails. Starting the audit early should help, and was not built, because every device of a reconnect storm would then download twice.

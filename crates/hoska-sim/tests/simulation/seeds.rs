@@ -52,15 +52,23 @@ fn seed_and_its_scenario_text_reproduce_the_same_trace() {
 #[test]
 fn scenarios_that_have_failed_before_keep_every_promise() {
     // A change of the product shifts every random draw, so one seed could miss the old defect.
-    let threads =
-        [0, 1, 2, 3].map(|seed_offset| thread::spawn(move || run_regressions(seed_offset)));
+    let threads = [0, 1, 2, 3]
+        .map(|seed_offset| thread::spawn(move || run_stored_scenarios("regressions", seed_offset)));
     let failures = threads.map(|thread| thread.join().unwrap()).concat();
     assert!(failures.is_empty(), "{failures:#?}");
 }
 
+#[test]
+#[ignore = "these fail; see docs/testing.md"]
+fn scenarios_that_are_known_to_fail_keep_every_promise() {
+    let failures = run_stored_scenarios("known-failures", 0);
+    assert!(failures.is_empty(), "{failures:#?}");
+}
+
 /// Returns the failures.
-fn run_regressions(seed_offset: u64) -> Vec<String> {
-    let directory = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/simulation/regressions");
+fn run_stored_scenarios(directory_name: &str, seed_offset: u64) -> Vec<String> {
+    let directory =
+        Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/simulation").join(directory_name);
     let paths = fs::read_dir(directory).unwrap().map(|entry| entry.unwrap().path());
     let failures = paths.filter_map(|path| {
         let mut scenario: Scenario = fs::read_to_string(&path).unwrap().parse().unwrap();

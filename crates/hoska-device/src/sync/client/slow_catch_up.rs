@@ -32,7 +32,10 @@ impl Client {
         let is_standby = |session: &&Session| Some(session.connection) == self.links.standby();
         let Some(standby) = self.sessions.auditors.iter().find(is_standby) else { return };
         let connection = standby.connection;
-        if let Some((topic, ids)) = edge.reconciler.sample_queued_fetches() {
+        // On 2G, a second download would delay live events.
+        if !self.links.has_2g_round_trip()
+            && let Some((topic, ids)) = edge.reconciler.sample_queued_fetches()
+        {
             edge.catch_up = CatchUp::Sampled;
             self.audit.add_announcement(connection, topic, ids);
         } else if edge.reconciler.get_stall_start().is_some_and(|time| now >= time + LIST_DELAY)

@@ -20,6 +20,7 @@ pub(super) const FAILOVER_MEMORY: Duration = Duration::from_secs(60);
 const REPEATED_STALL_FACTOR: u32 = 4;
 /// In bytes per second: twice a 2G downlink.
 const MIN_FAST_RATE: f64 = 64_000.0;
+const MIN_2G_ROUND_TRIP: Duration = Duration::from_millis(240);
 const RATE_COMPARISON_MEMORY: Duration = Duration::from_secs(60);
 
 /// A test of whether the edge is silent or the device's own link is.
@@ -72,6 +73,10 @@ impl Links {
     /// Returns whether the edge is sending at a rate that [`Self::compare_with_standby`] calls fast.
     pub fn is_edge_fast(&self, now: Time) -> bool {
         self.edge.is_some_and(|edge| self.links[&edge].receive_rate.get_rate(now) >= MIN_FAST_RATE)
+    }
+
+    pub fn has_2g_round_trip(&self) -> bool {
+        self.edge.is_some_and(|edge| self.links[&edge].round_trip >= MIN_2G_ROUND_TRIP)
     }
 
     pub fn has_compared_rates(&self, now: Time) -> bool {

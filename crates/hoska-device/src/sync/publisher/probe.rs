@@ -17,7 +17,9 @@ use crate::sync::{ConnectionId, Time};
 
 /// An edge that has stored a batch, and for this long has neither answered the probe nor obtained a
 /// second receipt, is slow towards both the device and the other relays.
-const MAX_FORWARDING_DELAY: Duration = Duration::from_secs(1);
+const MAX_FORWARDING_DELAY: Duration = Duration::from_millis(500);
+/// The time for one byte on a 2G downlink, where both may wait for the batch's own delivery.
+const DELIVERY_BYTE_TIME: Duration = Duration::from_micros(32);
 
 pub(super) fn send_probe(link: &mut Link, topic: Topic) -> RequestId {
     let (holder, wrap_hint, query) =
@@ -48,7 +50,8 @@ impl Publisher {
             && let Some(batch) = self.table.get(key)
             && let BatchState::InFlight { connection, departure, timeout, .. } = batch.state
         {
-            let is_overdue = |time| departure.time < time && time + MAX_FORWARDING_DELAY < now;
+            let max_delay = MAX_FORWARDING_DELAY + DELIVERY_BYTE_TIME * batch.length as u32;
+            let is_overdue = |time| departure.time < time && time + max_delay < now;
             if Some(connection) == links.edge() && batch.first_receipt_time.is_some_and(is_overdue)
             {
                 links.suspect_edge("edge forwards publishes slowly", now);
