@@ -23,10 +23,10 @@ fn store_of_a_later_format_is_refused() {
     let directory = tempfile::tempdir().unwrap();
     Peer::create_user("alice").create_backup(directory.path()).unwrap();
     let connection = rusqlite::Connection::open(directory.path().join("device.db")).unwrap();
-    connection.pragma_update(None, "user_version", 2).unwrap();
+    connection.pragma_update(None, "user_version", 99).unwrap();
     drop(connection);
     let opened = Engine::open(directory.path(), build_environment(""));
-    assert!(matches!(opened, Err(Error::UnsupportedStoreVersion { found: 2, supported: 1 })));
+    assert!(matches!(opened, Err(Error::UnsupportedStoreVersion { found: 99, supported: 2 })));
 }
 
 #[test]

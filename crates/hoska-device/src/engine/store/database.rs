@@ -10,6 +10,7 @@ use rusqlite::backup::Backup;
 use rusqlite::config::DbConfig;
 use rusqlite::{Connection, ErrorCode};
 
+use super::schema::{self, FORMAT_VERSION};
 use super::sqlite;
 use crate::Error;
 
@@ -17,7 +18,6 @@ pub const FILE_NAME: &str = "device.db";
 pub const JOURNAL_FILE_NAME: &str = "device.db-journal";
 pub const WAL_FILE_NAME: &str = "device.db-wal";
 const PAGE_SIZE: usize = 4096;
-const FORMAT_VERSION: u32 = 1;
 /// Above the number of distinct statements, so that none is ever compiled twice.
 const STATEMENT_CACHE_CAPACITY: usize = 128;
 
@@ -84,15 +84,13 @@ pub fn create(
 ) -> Result<Connection, Error> {
     let connection = connect_to_empty(directory)?;
     let transaction = connection.unchecked_transaction()?;
-    transaction.execute_batch(hoska_gate::SCHEMA)?;
-    transaction.execute_batch(include_str!("schema.sql"))?;
-    transaction.pragma_update(None, "user_version", FORMAT_VERSION)?;
+    schema::migrate(&transaction, 0)?;
     populate(&transaction)?;
     transaction.commit()?;
     Ok(connection)
 }
 
-/// Opens and locks an existing store.
+/// Opens and locks an existing store, and migrates it if an earlier release wrote it.
 pub fn open(directory: &Path) -> Result<Connection, Error> {
     if !directory.join(FILE_NAME).exists() {
         return Err(Error::StoreMissing(directory.to_owned()));
@@ -100,6 +98,12 @@ pub fn open(directory: &Path) -> Result<Connection, Error> {
     match connect(directory)? {
         (_, 0) => Err(Error::StoreMissing(directory.to_owned())),
         (connection, FORMAT_VERSION) => Ok(connection),
+        (connection, version @ ..FORMAT_VERSION) => {
+            let transaction = connection.unchecked_transaction()?;
+            schema::migrate(&transaction, version)?;
+            transaction.commit()?;
+            Ok(connection)
+        }
         (_, found) => Err(Error::UnsupportedStoreVersion { found, supported: FORMAT_VERSION }),
     }
 }

@@ -12,6 +12,7 @@ pub(super) mod redo_log;
 mod retention;
 mod revocations;
 pub(super) mod row_cache;
+mod schema;
 pub mod sqlite;
 
 use hoska_gate::Batch;

@@ -1,0 +1,27 @@
+//! The store's tables, and the migrations from each earlier format version.
+
+use rusqlite::Connection;
+
+/// The scripts at index `n` turn version `n` into version `n + 1`. A new store runs them all, so
+/// it has exactly the schema of a migrated one.
+const MIGRATIONS: [&[&str]; 2] = [
+    &[hoska_gate::SCHEMA, include_str!("schema/v1.sql")],
+    &[
+        include_str!("schema/v2/membership.sql"),
+        include_str!("schema/v2/reading.sql"),
+        include_str!("schema/v2/storage.sql"),
+        include_str!("schema/v2/sync.sql"),
+        include_str!("schema/v2/transfer.sql"),
+    ],
+];
+
+/// The value of `PRAGMA user_version` in a current store.
+pub const FORMAT_VERSION: u32 = MIGRATIONS.len() as u32;
+
+/// Migrates a store from `version`, which is 0 if it is empty. The caller commits `transaction`.
+pub fn migrate(transaction: &Connection, version: u32) -> rusqlite::Result<()> {
+    for script in MIGRATIONS.iter().skip(version as usize).copied().flatten() {
+        transaction.execute_batch(script)?;
+    }
+    transaction.pragma_update(None, "user_version", FORMAT_VERSION)
+}

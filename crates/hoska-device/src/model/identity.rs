@@ -1,0 +1,31 @@
+//! Users and their devices.
+
+use serde::{Deserialize, Serialize};
+
+use super::{DeviceId, UserId};
+
+/// Who a device is.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+pub struct Identity {
+    /// `None` until the device is linked.
+    pub user_id: Option<UserId>,
+    /// The device.
+    pub device_id: DeviceId,
+    /// The user's display name.
+    pub name: Option<String>,
+    /// What others need to add the user to a group.
+    pub contact: Option<String>,
+    /// What a sibling needs to link this device. `None` once it is linked.
+    pub link_request: Option<String>,
+}
+
+/// One of the user's devices.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+pub struct LinkedDevice {
+    /// The device.
+    pub device_id: DeviceId,
+    /// False once the device is revoked.
+    pub is_live: bool,
+}

@@ -1,0 +1,40 @@
+//! The progress of sends.
+
+use serde::{Deserialize, Serialize};
+
+use super::{EventId, GroupId, OperationId, RelayId};
+
+/// The progress of a send.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+#[serde(rename_all = "snake_case")]
+pub enum OperationState {
+    /// A durable draft that waits for the group's control events to be synchronized.
+    Queued,
+    /// An event that fewer than two relays have acknowledged.
+    Sealed,
+    /// An event that two relays store.
+    Saved,
+    /// A draft that can never be sealed.
+    Failed,
+}
+
+/// A send.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+pub struct Operation {
+    /// The operation.
+    pub operation_id: OperationId,
+    /// The group.
+    pub group_id: GroupId,
+    /// The progress.
+    pub state: OperationState,
+    /// Set once the draft is sealed.
+    pub event_id: Option<EventId>,
+    /// The relays that have acknowledged the event.
+    pub relays: Vec<RelayId>,
+    /// The last refusal, or the cause of the failure.
+    pub error: Option<String>,
+    /// The text of a queued or failed draft.
+    pub text: Option<String>,
+}

@@ -1,0 +1,58 @@
+//! Counts of events, and what held events wait for.
+
+use serde::{Deserialize, Serialize};
+
+use super::{EventId, GroupId, Sequence};
+
+/// Counts of events by state, and of outstanding work.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+pub struct Status {
+    /// Applied events.
+    pub applied: u64,
+    /// Opaque events.
+    pub opaque: u64,
+    /// Held events, including those that cannot be decrypted yet.
+    pub held: u64,
+    /// Rejected events.
+    pub rejected: u64,
+    /// Expired events.
+    pub expired: u64,
+    /// Nonzero exactly while the gate has events to release.
+    pub pending: u64,
+    /// Queued drafts, and own events that fewer than two relays have acknowledged.
+    pub unsaved: u64,
+    /// The sequence of the last feed entry, or 0.
+    pub sequence: Sequence,
+}
+
+/// Why held events wait.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+#[serde(rename_all = "snake_case")]
+pub enum MissingReason {
+    /// The event has not arrived.
+    Event,
+    /// The key event has arrived, but without a usable secret for this device.
+    Key,
+    /// The notice is for a user, and this device has not been linked yet.
+    Link,
+    /// The author is no longer live and has exhausted its quota of late messages.
+    Quota,
+}
+
+/// A root cause of held events.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+pub struct Missing {
+    /// The missing event, or the key event whose secret is missing.
+    pub event_id: EventId,
+    /// Its group.
+    pub group_id: GroupId,
+    /// What is missing.
+    pub reason: MissingReason,
+    /// The number of held events that wait for it directly.
+    pub waiting_count: u64,
+    /// How often it has been requested.
+    pub request_count: u32,
+}
