@@ -37,6 +37,7 @@ pub use identity::{
     LinkRequest, LinkToken, LinkedDevice, LocalDevice, LogError, LogSigner, MAX_LIVE_DEVICES,
     MAX_LOG_ENTRIES, MAX_LOG_SIZE, ParseTextError, RecoveryKey, RevocationTarget, UserId, UserLog,
 };
+pub use identity::{find_contacts, normalize_characters};
 pub use membership::{Cutoff, KeyView, Member, RosterEntry, View};
 pub use message::{
     Attachment, Content, Location, Message, MessageBatch, MessageDraft, OperationId, open_message,

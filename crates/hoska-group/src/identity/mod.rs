@@ -4,6 +4,7 @@ mod device;
 mod device_table;
 mod log;
 mod log_entry;
+mod pasted;
 mod recovery;
 mod text;
 
@@ -13,6 +14,7 @@ pub use log::{
     LogError, LogSigner, MAX_LIVE_DEVICES, MAX_LOG_ENTRIES, MAX_LOG_SIZE, RevocationTarget, UserLog,
 };
 pub use log_entry::{GroupCutoff, LastSeen, LinkedDevice};
+pub use pasted::{find_contacts, normalize_characters};
 pub use recovery::{RecoveryKey, UserId};
 use serde::{Deserialize, Serialize};
 pub use text::{Contact, LinkRequest, ParseTextError};

@@ -8,6 +8,7 @@ use rand::CryptoRng;
 use zeroize::Zeroizing;
 
 use super::ParseTextError;
+use super::pasted::find_recovery_payload;
 use super::text::{decode_payload, encode_payload};
 use crate::crypto::derive_hash;
 
@@ -52,11 +53,9 @@ impl RecoveryKey {
 impl FromStr for RecoveryKey {
     type Err = ParseTextError;
 
-    /// Parses [`RecoveryKey::to_text`] in either letter case, ignoring hyphens and white space.
+    /// Parses [`RecoveryKey::to_text`] as people paste it or copy it from paper.
     fn from_str(text: &str) -> Result<Self, Self::Err> {
-        let digits = Zeroizing::new(text.replace(|c: char| c == '-' || c.is_whitespace(), ""));
-        let bytes = hex::decode(&*digits).map_err(|_| ParseTextError::RecoveryKeyLength)?;
-        let seed = Zeroizing::new(decode_payload("recovery key", &Zeroizing::new(bytes))?);
+        let seed = Zeroizing::new(decode_payload("recovery key", &find_recovery_payload(text)?)?);
         Ok(Self(SigningKey::from_seed(&seed)))
     }
 }

@@ -10,13 +10,15 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use zeroize::Zeroizing;
 
+use super::pasted::find_single_payload;
 use super::{DeviceKeys, LinkToken, UserLog};
 use crate::crypto::derive_prefix;
 
-const CONTACT_PREFIX: &str = "hoska-contact-";
+pub(super) const CONTACT_PREFIX: &str = "hoska-contact-";
 const LINK_REQUEST_PREFIX: &str = "hoska-link-";
 const FORMAT_VERSION: u8 = 1;
-const CHECKSUM_LENGTH: usize = 4;
+pub(super) const CHECKSUM_LENGTH: usize = 4;
+pub(super) const CHECKSUM_CONTEXT: &str = "hoska v1 text checksum";
 
 /// What an admin needs to add a user to a group. `Display` and `FromStr` use URL-safe text.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -40,8 +42,11 @@ pub struct LinkRequest {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum ParseTextError {
     /// The text is of another kind.
-    #[error("text does not start with `{0}`")]
+    #[error("text has nothing that starts with `{0}`")]
     Prefix(&'static str),
+    /// The text has several different contacts or link requests.
+    #[error("text has more than one {0}; expected one")]
+    Ambiguous(&'static str),
     /// The encoding or the checksum is wrong.
     #[error("{0} is truncated or mistyped")]
     Corrupt(&'static str),
@@ -90,16 +95,12 @@ fn encode_text(prefix: &str, value: &impl Serialize) -> String {
     format!("{prefix}{}", URL_SAFE_NO_PAD.encode(encode_payload(value)))
 }
 
-/// Ignores white space anywhere, because mail and chat programs wrap long lines.
 fn decode_text<T: DeserializeOwned>(
     prefix: &'static str,
     kind: &'static str,
     text: &str,
 ) -> Result<T, ParseTextError> {
-    let text = text.replace(char::is_whitespace, "");
-    let payload = text.strip_prefix(prefix).ok_or(ParseTextError::Prefix(prefix))?;
-    let bytes = URL_SAFE_NO_PAD.decode(payload).map_err(|_| ParseTextError::Corrupt(kind))?;
-    decode_payload(kind, &bytes)
+    decode_payload(kind, &find_single_payload(prefix, kind, text)?)
 }
 
 /// Returns the format version, `value` and a checksum, which every text form contains.
@@ -124,7 +125,7 @@ pub(super) fn decode_payload<T: DeserializeOwned>(
 }
 
 fn compute_checksum(encoding: &[u8]) -> [u8; CHECKSUM_LENGTH] {
-    derive_prefix("hoska v1 text checksum", &[encoding])
+    derive_prefix(CHECKSUM_CONTEXT, &[encoding])
 }
 
 #[cfg(test)]
