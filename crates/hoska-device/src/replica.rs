@@ -159,6 +159,11 @@ pub trait Replica {
     /// while that holds for their group and for the inbox. It is false when the engine opens.
     fn set_control_synced(&mut self, topic: Topic, is_synced: bool);
 
+    /// Records whether two disjoint paths with complete holders have confirmed that the device has
+    /// the topic's control events and all messages that it may read. Unlike
+    /// [`Replica::set_control_synced`], no timeout replaces that.
+    fn set_history_confirmed(&mut self, topic: Topic, is_confirmed: bool);
+
     /// Returns the groups with drafts or a rotation that wait for [`Replica::set_control_synced`].
     fn get_groups_with_drafts(&self) -> &BTreeSet<Topic>;
 

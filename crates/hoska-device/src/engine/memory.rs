@@ -36,6 +36,8 @@ pub struct Memory {
     /// Groups with a grant of this device for which no lookup has ended.
     pub groups_awaiting_lookups: BTreeSet<Topic>,
     pub synced_topics: BTreeSet<Topic>,
+    /// The topics of which the device has every event that relays had saved when it compared.
+    pub confirmed_topics: BTreeSet<Topic>,
     /// Like `synced_topics`, for other devices on a LAN instead of relays.
     pub peer_synced_topics: BTreeSet<Topic>,
     /// The connected time until groups that need a rotation become work.
@@ -63,6 +65,7 @@ impl Memory {
             groups_with_work: BTreeSet::new(),
             groups_awaiting_lookups: BTreeSet::new(),
             synced_topics: BTreeSet::new(),
+            confirmed_topics: BTreeSet::new(),
             peer_synced_topics: BTreeSet::new(),
             rotation_delay: None,
             request_delay: None,

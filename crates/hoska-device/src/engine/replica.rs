@@ -75,6 +75,14 @@ impl Replica for Engine {
         }
     }
 
+    fn set_history_confirmed(&mut self, topic: Topic, is_confirmed: bool) {
+        if is_confirmed {
+            self.memory.confirmed_topics.insert(topic);
+        } else {
+            self.memory.confirmed_topics.remove(&topic);
+        }
+    }
+
     fn get_groups_with_drafts(&self) -> &BTreeSet<Topic> {
         &self.memory.groups_with_work
     }

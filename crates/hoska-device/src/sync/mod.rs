@@ -7,6 +7,7 @@
 mod audit;
 mod backoff;
 mod client;
+mod confirmations;
 mod connectivity;
 mod dialer;
 mod history;
@@ -14,6 +15,7 @@ pub mod lan;
 mod link;
 mod links;
 mod lookups;
+mod path;
 mod publisher;
 mod rate;
 mod reconciler;

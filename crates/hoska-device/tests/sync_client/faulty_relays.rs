@@ -157,6 +157,39 @@ fn relay_is_cut_off_from_the_other_relays() {
 }
 
 #[test]
+fn topic_is_not_synced_on_the_word_of_one_relay() {
+    for faulty_index in 0..3 {
+        let (mut world, history) = (World::new(3), History::new(1, 1_100));
+        world.add_sender(&history);
+        tamper_with_answers(&mut world.relays[faulty_index], |answer| {
+            if let Answer::Compare(differences) = answer {
+                differences.fill(Difference::Equal);
+            }
+        });
+        let device = world.add_device(LinkProfile::REFERENCE, &[history.topic]);
+        world.run_until(PROMISE, |world| !world.devices[device].replica.synced_topics.is_empty());
+        let mut control = history.events.clone();
+        control.retain(|event| event.header().class == Class::Control);
+        assert!(world.devices[device].replica.has_events(&control));
+        world
+            .run_until(PROMISE, |world| !world.devices[device].replica.confirmed_topics.is_empty());
+        assert!(world.devices[device].replica.has_events(&history.events));
+    }
+}
+
+#[test]
+fn lone_relay_syncs_a_topic_after_the_fallback_and_never_confirms_it() {
+    let (mut world, history) = (World::new(3), History::new(1, 10));
+    world.add_sender(&history);
+    world.relays[1..].iter_mut().for_each(|relay| relay.is_silent = true);
+    world.run_for(PROMISE);
+    let device = world.add_device(LinkProfile::REFERENCE, &[history.topic]);
+    world.run_until(PROMISE / 2, |world| !world.devices[device].replica.synced_topics.is_empty());
+    world.run_for(PROMISE);
+    assert!(world.devices[device].replica.confirmed_topics.is_empty());
+}
+
+#[test]
 fn event_that_no_relay_delivers_or_announces_is_found_by_the_periodic_comparison() {
     let (mut world, mut history) = (World::new(3), History::new(1, 10));
     let sender = world.add_sender(&history);

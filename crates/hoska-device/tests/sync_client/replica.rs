@@ -25,6 +25,7 @@ pub struct MemoryReplica {
     pub unsaved: BTreeMap<UploadPosition, Envelope>,
     pub last_refusal: Option<Refusal>,
     pub synced_topics: BTreeSet<Topic>,
+    pub confirmed_topics: BTreeSet<Topic>,
     pub groups_with_drafts: BTreeSet<Topic>,
     pub topics: BTreeMap<Topic, TopicMode>,
     pub requests: Vec<Request>,
@@ -46,6 +47,7 @@ impl MemoryReplica {
             unsaved: BTreeMap::new(),
             last_refusal: None,
             synced_topics: BTreeSet::new(),
+            confirmed_topics: BTreeSet::new(),
             groups_with_drafts: BTreeSet::new(),
             topics: BTreeMap::new(),
             requests: Vec::new(),
@@ -157,6 +159,11 @@ impl Replica for MemoryReplica {
     fn set_control_synced(&mut self, topic: Topic, is_synced: bool) {
         self.synced_topics.remove(&topic);
         self.synced_topics.extend(is_synced.then_some(topic));
+    }
+
+    fn set_history_confirmed(&mut self, topic: Topic, is_confirmed: bool) {
+        self.confirmed_topics.remove(&topic);
+        self.confirmed_topics.extend(is_confirmed.then_some(topic));
     }
 
     fn get_groups_with_drafts(&self) -> &BTreeSet<Topic> {

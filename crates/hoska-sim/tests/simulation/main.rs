@@ -13,6 +13,7 @@ mod overload;
 mod relay_cases;
 mod relay_faults;
 mod retention;
+mod sealing;
 mod seeds;
 mod stand_ins;
 mod support;

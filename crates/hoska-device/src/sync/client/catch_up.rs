@@ -6,6 +6,7 @@ use hoska_wire::{Class, Topic};
 use super::Client;
 use crate::Error;
 use crate::replica::Replica;
+use crate::sync::path::Path;
 use crate::sync::publisher::{Repair, select_route};
 use crate::sync::reconciler::{Fetch, Report, UploadPolicy};
 use crate::sync::session::Session;
@@ -40,6 +41,10 @@ impl Client {
         for (connection, report) in reports {
             self.handle_report(replica, connection, report, now)?;
         }
+        let is_downloading = |topic| {
+            self.sessions.iter().any(|it| it.reconciler.is_downloading(topic, Class::Control))
+        };
+        self.confirmations.advance(replica, is_downloading, now);
         let is_caught_up =
             self.sessions.edge.as_ref().is_some_and(|edge| edge.reconciler.is_caught_up());
         if is_caught_up && !self.is_caught_up {
@@ -60,10 +65,20 @@ impl Client {
         let is_edge = connection == edge.connection;
         let is_standby = Some(connection) == self.links.standby();
         match report {
-            Report::Finished { topic, class, has_failed } => {
-                if class == Class::Control && !has_failed && self.subscriptions.is_subscribed(topic)
+            Report::Finished { topic, class, has_failed, complete_holder } => {
+                if let Some(link) = self.links.get(connection)
+                    && !has_failed
+                    && self.subscriptions.is_subscribed(topic)
                 {
-                    replica.set_control_synced(topic, true);
+                    if class == Class::Control {
+                        let round_trip = link.get_bounded_round_trip();
+                        self.confirmations.start_fallback(topic, round_trip, now);
+                    }
+                    if let Some(holder) = complete_holder {
+                        let path = Path { connection, relay: link.relay, holder };
+                        let relay_count = self.links.directory().relays.len();
+                        self.confirmations.record_path(replica, (topic, class), path, relay_count);
+                    }
                 }
                 if is_edge {
                     // Even if another round has started, or an edge could prevent audits with `Resync`.

@@ -20,6 +20,7 @@ use rand::rngs::StdRng;
 
 use self::recheck::Recheck;
 use super::audit::Audit;
+use super::confirmations::Confirmations;
 use super::history::History;
 use super::links::Links;
 use super::lookups::Lookups;
@@ -42,6 +43,7 @@ pub struct Client {
     links: Links,
     subscriptions: Subscriptions,
     sessions: Sessions,
+    confirmations: Confirmations,
     recheck: Recheck,
     publisher: Publisher,
     audit: Audit,
@@ -78,6 +80,7 @@ impl Client {
             ),
             subscriptions: Subscriptions::default(),
             sessions: Sessions::default(),
+            confirmations: Confirmations::default(),
             recheck: Recheck::default(),
             publisher: Publisher::new(StdRng::from_rng(&mut rng)),
             audit: Audit::default(),
@@ -168,6 +171,7 @@ impl Client {
         // Nothing that reads the store runs before the retry time.
         let store_deadlines = session_deadlines.chain([
             self.audit.get_deadline(),
+            self.confirmations.get_deadline(),
             self.request_time,
             self.lookups.get_deadline(),
             history_deadline,
@@ -280,7 +284,7 @@ impl Client {
         self.is_caught_up = false;
         self.subscriptions
             .iter_subscribed()
-            .for_each(|topic| replica.set_control_synced(topic, false));
+            .for_each(|topic| self.confirmations.reset_topic(replica, topic));
     }
 
     fn expire_queries(&mut self, now: Time) {

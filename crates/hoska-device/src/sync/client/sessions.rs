@@ -43,9 +43,12 @@ impl Client {
         let changes = self.subscriptions.replace_interests(replica.list_topics()?);
         self.has_new_interests = false;
         self.history.invalidate_outages();
-        for old in changes.iter().filter_map(|(old, _)| old.as_ref()) {
+        for (old, new) in &changes {
+            let Some(old) = old else { continue };
             if !self.subscriptions.is_subscribed(old.topic) {
-                replica.set_control_synced(old.topic, false);
+                self.confirmations.reset_topic(replica, old.topic);
+            } else if new.as_ref().is_some_and(|new| new.message_epochs != old.message_epochs) {
+                self.confirmations.reset_messages(replica, old.topic);
             }
         }
         for session in self.sessions.iter_mut() {

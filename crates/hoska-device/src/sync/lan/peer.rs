@@ -245,7 +245,7 @@ impl Peer {
             replica.receive_from_peer(std::mem::take(&mut self.arrivals))?;
         }
         for report in self.reconciler.advance(replica, |_| false, now)? {
-            if let Report::Finished { topic, class: Class::Control, has_failed: false } = report
+            if let Report::Finished { topic, class: Class::Control, has_failed: false, .. } = report
                 && self.downloaded.iter().any(|interest| interest.topic == topic)
             {
                 self.synced_topics.insert(topic);

@@ -46,7 +46,7 @@ pub(super) const SYNCED_CLASSES: [Class; 3] = [Class::Control, Class::Urgent, Cl
 /// An outcome that other parts of the client act on.
 pub(super) enum Report {
     /// A round has ended, and what it downloaded is committed.
-    Finished { topic: Topic, class: Class, has_failed: bool },
+    Finished { topic: Topic, class: Class, has_failed: bool, complete_holder: Option<RelayId> },
     /// The holder lacks these events of an epoch, or all of them. They are to be uploaded unless
     /// `required_home` is a stand-in, to which every member would upload the whole history.
     Surplus {

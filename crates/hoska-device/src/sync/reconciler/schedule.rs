@@ -119,8 +119,11 @@ impl Reconciler {
             if !has_failed && next.is_none_or(|(time, _)| time > now) {
                 self.unsettled.remove(&(topic, class));
             }
-            self.sampled_topic.take_if(|sampled| (*sampled, Class::Message) == (topic, class));
-            self.reports.push(Report::Finished { topic, class, has_failed });
+            let sample =
+                self.sampled_topic.take_if(|sampled| (*sampled, Class::Message) == (topic, class));
+            let is_complete = sample.is_none() && !round.findings.is_holder_incomplete;
+            let complete_holder = round.last_holder.filter(|_| is_complete);
+            self.reports.push(Report::Finished { topic, class, has_failed, complete_holder });
             next.into_iter().for_each(|(time, _)| self.schedule_wakeup(time));
         }
     }

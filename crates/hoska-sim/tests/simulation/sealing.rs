@@ -1,0 +1,52 @@
+//! A removal that is saved before a sender reconnects binds its drafts, while one relay is faulty.
+
+use hoska_sim::scenario::{CrashKind, Misbehavior, Node, Setup, Step};
+
+use crate::support::Run;
+
+const RELAY_COUNT: usize = 3;
+const SENDERS: [usize; 6] = [2, 3, 4, 5, 6, 7];
+
+/// Removes device 1 while the senders are offline, and reconnects them right after `step`.
+fn check_drafts_use_the_new_key(run: &mut Run, step: Step) {
+    run.set_offline(&SENDERS, true);
+    run.wait(5000);
+    let old_message = run.send(0);
+    run.remove(0, 1);
+    let new_message = run.send(0);
+    run.wait(5000);
+    let drafts = SENDERS.map(|sender| run.send(sender));
+    run.apply(step);
+    run.set_offline(&SENDERS, false);
+    run.wait_until(|run| drafts.iter().all(|draft| run.is_applied(0, *draft)));
+    let envelopes = run.export_events(0).unwrap();
+    let get_epoch = |message| {
+        let id = run.find_message_id(message).unwrap();
+        envelopes.iter().find(|envelope| envelope.id() == id).unwrap().header().epoch
+    };
+    assert!(get_epoch(old_message) < get_epoch(new_message));
+    assert!(drafts.into_iter().all(|draft| get_epoch(draft) >= get_epoch(new_message)));
+}
+
+fn start_run(seed: u64, relay: usize) -> Run {
+    let untrusted_relay = Some(relay);
+    let setup = Setup { seed, relay_count: RELAY_COUNT, untrusted_relay, ..Setup::default() };
+    Run::start_with(&setup, 8, 8)
+}
+
+#[test]
+fn relay_that_restarts_without_the_removal_causes_no_leak() {
+    for (seed, relay) in (0..6).zip((0..RELAY_COUNT).cycle()) {
+        let mut run = start_run(seed, relay);
+        run.apply(Step::Crash(Node::Relay(relay), CrashKind::Kill));
+        check_drafts_use_the_new_key(&mut run, Step::Start(Node::Relay(relay)));
+    }
+}
+
+#[test]
+fn relay_that_hides_the_removal_causes_no_leak() {
+    for relay in 0..RELAY_COUNT {
+        let step = Step::SetMisbehavior(Some(Misbehavior::Omit));
+        check_drafts_use_the_new_key(&mut start_run(0, relay), step);
+    }
+}
