@@ -27,7 +27,7 @@ pub struct RelayConfig {
     pub directory_file: PathBuf,
     /// The store. It is created if it does not exist.
     pub data_dir: PathBuf,
-    /// The socket for devices, relays and operators.
+    /// The socket for devices, relays and operators. An unspecified address covers IPv4 and IPv6.
     pub listen_address: SocketAddr,
     /// The socket for `/metrics`, `/health` and `/ready` over plain HTTP, if any.
     pub metrics_address: Option<SocketAddr>,

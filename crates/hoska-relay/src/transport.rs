@@ -4,7 +4,7 @@ use std::io;
 
 use bytes::BytesMut;
 use hoska_wire::signature::SigningKey;
-use hoska_wire::{RelayEntry, codec, tls};
+use hoska_wire::{RelayEntry, codec, tcp, tls};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
@@ -18,8 +18,7 @@ pub(crate) async fn connect_to_relay(
     protocol: &[u8],
     client_key: &SigningKey,
 ) -> io::Result<TlsStream<TcpStream>> {
-    let socket = TcpStream::connect(&relay.address).await?;
-    socket.set_nodelay(true)?;
+    let socket = tcp::connect(&relay.address).await?;
     let connector =
         TlsConnector::from(tls::build_client_config_for(protocol, client_key, relay.id));
     connector.connect(tls::get_server_name(), socket).await

@@ -17,6 +17,8 @@ mod receipt;
 pub mod reconcile;
 pub mod signature;
 #[cfg(feature = "tls")]
+pub mod tcp;
+#[cfg(feature = "tls")]
 pub mod tls;
 
 pub use digest::{Digest, Fingerprint};

@@ -4,7 +4,6 @@ use std::io;
 use std::pin::Pin;
 
 use tokio::io::{AsyncRead, AsyncWrite};
-use tokio::net::TcpStream;
 
 /// A reliable, ordered byte stream.
 pub trait Stream: AsyncRead + AsyncWrite + Send + Unpin {}
@@ -23,7 +22,7 @@ pub trait Connector: Send + Sync {
     fn connect(&self, address: &str) -> ConnectFuture;
 }
 
-/// Opens plain TCP connections.
+/// Opens plain TCP connections, over whichever of IPv6 and IPv4 works first.
 #[derive(Clone, Copy, Debug)]
 pub struct TcpConnector;
 
@@ -31,8 +30,7 @@ impl Connector for TcpConnector {
     fn connect(&self, address: &str) -> ConnectFuture {
         let address = address.to_owned();
         Box::pin(async move {
-            let stream = TcpStream::connect(address).await?;
-            stream.set_nodelay(true)?;
+            let stream = hoska_wire::tcp::connect(&address).await?;
             Ok(Box::new(stream) as Box<dyn Stream>)
         })
     }

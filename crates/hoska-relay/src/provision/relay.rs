@@ -1,6 +1,6 @@
 //! The files that one relay needs.
 
-use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
+use std::net::{Ipv4Addr, SocketAddr};
 use std::path::{Path, PathBuf};
 
 use hoska_wire::address::{AddressError, check_address};
@@ -67,7 +67,6 @@ impl RelaySpec {
         let port = check_address(&self.address)?;
         Ok(self.listen_address.unwrap_or(match self.address.parse::<SocketAddr>() {
             Ok(address) if address.ip().is_loopback() => address,
-            Ok(SocketAddr::V6(_)) => (Ipv6Addr::UNSPECIFIED, port).into(),
             _ => (Ipv4Addr::UNSPECIFIED, port).into(),
         }))
     }

@@ -8,11 +8,11 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
-use hoska_wire::RelayId;
 use hoska_wire::tls::{self, DEVICE_PROTOCOL};
+use hoska_wire::{RelayId, tcp};
 use rustls::ServerConfig;
 use rustls::server::Acceptor;
-use tokio::net::{TcpListener, TcpSocket, TcpStream};
+use tokio::net::{TcpListener, TcpStream};
 use tokio::runtime::{Handle, Runtime};
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
@@ -33,7 +33,7 @@ use crate::transport::connect_to_relay;
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(15);
 /// The most handshakes that wait or run. Further connections are closed at once.
 const MAX_HANDSHAKE_COUNT: usize = 16_384;
-const LISTEN_QUEUE_LENGTH: u32 = 16_384;
+const LISTEN_QUEUE_LENGTH: i32 = 16_384;
 const DIAL_TIMEOUT: Duration = Duration::from_secs(2);
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 
@@ -68,13 +68,8 @@ pub(super) fn bind_listener(
     address: SocketAddr,
 ) -> Result<TcpListener, ServeError> {
     let _context = runtime.enter();
-    let bind = || {
-        let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
-        socket.set_reuseaddr(true)?;
-        socket.bind(address)?;
-        socket.listen(LISTEN_QUEUE_LENGTH)
-    };
-    bind().map_err(|source| ServeError::Listen { address, source })
+    tcp::listen(address, LISTEN_QUEUE_LENGTH)
+        .map_err(|source| ServeError::Listen { address, source })
 }
 
 /// What the handshakes of one listening socket share.

@@ -20,7 +20,7 @@ use std::sync::Arc;
 
 use hoska_wire::RelayId;
 use rustix::process::{Resource, Rlimit};
-use tokio::runtime::Handle;
+use tokio::net::TcpListener;
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 
@@ -100,10 +100,15 @@ pub async fn serve(
     let storage = recovery.await.map_err(|_| ServeError::Panic)??;
     let (_pool, pool_handle) = HandshakePool::start(context.shard_count)?;
     let listener = connect::bind_listener(&pool_handle, config.listen_address)?;
-    let metrics_listener = config
-        .metrics_address
-        .map(|address| connect::bind_listener(&Handle::current(), address))
-        .transpose()?;
+    // Metrics are unauthenticated, so their socket has only the family that the operator has named.
+    let metrics_listener = match config.metrics_address {
+        Some(address) => Some(
+            TcpListener::bind(address)
+                .await
+                .map_err(|source| ServeError::Listen { address, source })?,
+        ),
+        None => None,
+    };
 
     let (dial_sender, dial_receiver) = mpsc::channel(1024);
     let mut threads = Threads::start(&context, &topology, storage, dial_sender)?;

@@ -19,7 +19,8 @@ pub(super) struct TcpState {
 }
 
 impl TcpState {
-    /// Reads `TCP_INFO`, which neither rustix nor socket2 wraps. Needs Linux 4.6.
+    /// Reads `TCP_INFO`, which neither rustix nor socket2 wraps. Needs Linux 4.19: before it,
+    /// `tcpi_dsack_dups` is missing, and spurious retransmissions would count as congestion.
     #[cfg(target_os = "linux")]
     #[allow(unsafe_code)]
     pub fn read(socket: &TcpStream) -> Option<Self> {
@@ -31,7 +32,7 @@ impl TcpState {
             let (level, value) = (libc::IPPROTO_TCP, (&raw mut info).cast());
             (libc::getsockopt(descriptor, level, libc::TCP_INFO, value, &mut length), info)
         };
-        let is_complete = length as usize > std::mem::offset_of!(libc::tcp_info, tcpi_min_rtt);
+        let is_complete = length as usize > std::mem::offset_of!(libc::tcp_info, tcpi_dsack_dups);
         (status == 0 && is_complete).then(|| Self {
             acknowledged_length: info.tcpi_bytes_acked,
             outstanding_length: u64::from(info.tcpi_unacked) * u64::from(info.tcpi_snd_mss)
