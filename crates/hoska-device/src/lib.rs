@@ -6,6 +6,7 @@
 mod engine;
 mod error;
 pub mod model;
+mod photo;
 pub mod replica;
 mod runtime;
 pub mod sync;

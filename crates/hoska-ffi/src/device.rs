@@ -131,7 +131,9 @@ impl Device {
         self.call(move |engine| engine.send_messages(group_id, messages)).await
     }
 
-    /// Sends a file of up to 16 MiB, with `message` as its caption.
+    /// Sends a file of up to 16 MiB, with `message` as its caption. A photo or video loses its
+    /// location and other metadata unless `keep_metadata` is set.
+    #[uniffi::method(default(keep_metadata = false))]
     async fn send_file(
         &self,
         group_id: GroupId,
@@ -139,9 +141,11 @@ impl Device {
         name: String,
         media_type: String,
         content: Vec<u8>,
+        keep_metadata: bool,
     ) -> Result<OperationId, HoskaError> {
         let file = NewFile { name, media_type, bytes: content.into() };
-        self.call(move |engine| engine.send_file(group_id, message, file)).await
+        let send = if keep_metadata { Engine::send_original_file } else { Engine::send_file };
+        self.call(move |engine| send(engine, group_id, message, file)).await
     }
 
     /// Returns the progress of a send.

@@ -5,10 +5,11 @@ use axum::body::Body;
 use axum::extract::State;
 use axum::http::{StatusCode, header};
 use axum::response::{IntoResponse, Response};
-use hoska_device::Device;
+use bytes::Bytes;
 use hoska_device::model::{
-    AttachmentContent, EventId, GroupId, MAX_ATTACHMENT_SIZE, NewFile, NewMessage,
+    AttachmentContent, EventId, GroupId, MAX_ATTACHMENT_SIZE, MAX_TEXT_LENGTH, NewFile, NewMessage,
 };
+use hoska_device::{Device, Engine};
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 use utoipa_axum::routes;
@@ -22,7 +23,7 @@ use crate::Error;
 pub const BINARY_TYPE: &str = "application/octet-stream";
 
 /// Describes the file in the body of a request, and the message that carries it.
-#[derive(Debug, Default, Serialize, Deserialize, IntoParams)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
 pub struct FileParameters {
     /// The file name.
@@ -39,6 +40,18 @@ pub struct FileParameters {
     /// Whether the message is urgent. The file's bytes never are.
     #[serde(default)]
     pub urgent: bool,
+    /// Whether a photo or video keeps its location and other metadata.
+    #[serde(default)]
+    pub keep_metadata: bool,
+}
+
+/// Puts the caption into the body, because a URI is too short for the longest one.
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+struct CaptionSize {
+    /// The body starts with this many bytes of UTF-8, which are appended to `text`.
+    #[serde(default)]
+    text_size: usize,
 }
 
 /// An attachment that is being fetched.
@@ -76,7 +89,7 @@ pub(super) fn build_routes() -> Routes {
 #[utoipa::path(
     post,
     path = "/v1/groups/{group_id}/files",
-    params(("group_id" = GroupId, Path), FileParameters),
+    params(("group_id" = GroupId, Path), FileParameters, CaptionSize),
     request_body(content = inline(FileBytes), content_type = "application/octet-stream"),
     responses((status = OK, body = SentMessage))
 )]
@@ -84,14 +97,23 @@ async fn send_file(
     State(device): State<Device>,
     Path(group_id): Path<GroupId>,
     Query(parameters): Query<FileParameters>,
+    Query(CaptionSize { text_size }): Query<CaptionSize>,
     body: Body,
 ) -> Result<Json<SentMessage>, Error> {
-    let bytes = BodyReader::new(body).read_to_end(MAX_ATTACHMENT_SIZE).await?.into();
-    let FileParameters { name, media_type, text, parent, idempotency_key, urgent } = parameters;
+    let max_size = MAX_ATTACHMENT_SIZE + text_size.min(MAX_TEXT_LENGTH);
+    let body = Bytes::from(BodyReader::new(body).read_to_end(max_size).await?);
+    let caption = body.get(..text_size).and_then(|bytes| str::from_utf8(bytes).ok());
+    let caption = caption.ok_or_else(|| {
+        Error::invalid_argument(format!("body does not start with {text_size} bytes of UTF-8"))
+    })?;
+    let FileParameters { name, media_type, text, parent, idempotency_key, urgent, keep_metadata } =
+        parameters;
+    let (text, bytes) = (text + caption, body.slice(text_size..));
     let media_type = media_type.unwrap_or_else(|| BINARY_TYPE.to_owned());
     let file = NewFile { name, media_type, bytes };
     let message = NewMessage { text, parent, idempotency_key, urgent, location: None };
-    let operation_id = device.call(move |engine| engine.send_file(group_id, message, file)).await?;
+    let send = if keep_metadata { Engine::send_original_file } else { Engine::send_file };
+    let operation_id = device.call(move |engine| send(engine, group_id, message, file)).await?;
     Ok(Json(SentMessage { operation_id }))
 }
 

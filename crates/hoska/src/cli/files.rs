@@ -62,11 +62,13 @@ pub fn send_file(
     group_id: GroupId,
     message: NewMessage,
     path: &Path,
+    keep_metadata: bool,
 ) -> Result<OperationId, Error> {
     let bytes = read_file(path, MAX_ATTACHMENT_SIZE)?;
     let name = path.file_name().unwrap_or_default().to_string_lossy().into_owned();
     let media_type = mime_guess::from_path(path).first_raw().map(str::to_owned);
     let NewMessage { text, parent, idempotency_key, urgent, .. } = message;
-    let parameters = FileParameters { name, media_type, text, parent, idempotency_key, urgent };
+    let parameters =
+        FileParameters { name, media_type, text, parent, idempotency_key, urgent, keep_metadata };
     client.send_file(group_id, &parameters, &bytes)
 }

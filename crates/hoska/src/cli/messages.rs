@@ -31,6 +31,9 @@ pub struct SendCommand {
     /// Attach a file of up to 16 MiB, which recipients fetch on demand
     #[arg(long, value_name = "FILE", conflicts_with = "location")]
     file: Option<PathBuf>,
+    /// Send a photo or video with its location and other metadata
+    #[arg(long, requires = "file")]
+    keep_metadata: bool,
     /// Attach a position, in degrees north and east
     #[arg(long, value_name = "LATITUDE,LONGITUDE", allow_hyphen_values = true, value_parser = parse_location)]
     location: Option<Location>,
@@ -94,7 +97,7 @@ impl SendCommand {
         let Self { parent, urgent, idempotency_key, location, .. } = self;
         let message = NewMessage { text, parent, urgent, idempotency_key, location };
         let operation_id = match &self.file {
-            Some(path) => send_file(&connection, group_id, message, path)?,
+            Some(path) => send_file(&connection, group_id, message, path, self.keep_metadata)?,
             None => connection.send_message(group_id, &message)?,
         };
         let operation = match self.wait {

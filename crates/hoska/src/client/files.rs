@@ -19,11 +19,14 @@ impl Client {
         parameters: &FileParameters,
         bytes: &[u8],
     ) -> Result<OperationId, Error> {
+        let mut parameters = parameters.clone();
+        let text = std::mem::take(&mut parameters.text);
         let query = serde_urlencoded::to_string(parameters).map_err(Error::invalid_argument)?;
-        let path = format!("/v1/groups/{group_id}/files?{query}");
+        let path = format!("/v1/groups/{group_id}/files?{query}&text_size={}", text.len());
+        let body = [text.as_bytes(), bytes].concat();
         let request = self.0.build_request(Method::POST, &path);
         let response =
-            self.0.send_request(request.header(header::CONTENT_TYPE, BINARY_TYPE), bytes)?;
+            self.0.send_request(request.header(header::CONTENT_TYPE, BINARY_TYPE), body)?;
         Ok(parse_response::<SentMessage>(response)?.operation_id)
     }
 

@@ -67,7 +67,18 @@ impl Engine {
     }
 
     /// Sends a file with `message` as its caption. Recipients download it on demand.
+    /// A photo or video loses its metadata, as in [`NewFile::strip_metadata`].
     pub fn send_file(
+        &mut self,
+        group_id: GroupId,
+        message: NewMessage,
+        file: NewFile,
+    ) -> Result<OperationId, Error> {
+        self.send_original_file(group_id, message, file.strip_metadata()?)
+    }
+
+    /// Like [`Self::send_file`], but a photo keeps its location and other metadata.
+    pub fn send_original_file(
         &mut self,
         group_id: GroupId,
         message: NewMessage,

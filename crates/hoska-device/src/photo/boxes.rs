@@ -1,0 +1,78 @@
+//! The boxes of ISO/IEC 14496-12, which MP4, QuickTime and HEIF files consist of.
+//!
+//! Media data is addressed by file offsets, so a box is erased in place instead of being removed.
+
+use std::ops::Range;
+
+use super::Reader;
+
+/// The top-level boxes that playback needs.
+const MEDIA_BOXES: [&[u8; 4]; 7] = [b"ftyp", b"mdat", b"moov", b"moof", b"mfra", b"sidx", b"styp"];
+
+pub(super) struct MediaBox {
+    pub name: [u8; 4],
+    start: usize,
+    pub content: Range<usize>,
+}
+
+impl MediaBox {
+    /// Turns the box into free space.
+    pub fn erase(&self, output: &mut [u8]) {
+        output[self.start + 4..self.start + 8].copy_from_slice(b"free");
+        output[self.content.clone()].fill(0);
+    }
+}
+
+/// Lists the boxes that fill `range`. QuickTime may end a list with four zero bytes.
+pub(super) fn list_boxes(bytes: &[u8], range: Range<usize>) -> Option<Vec<MediaBox>> {
+    let (mut start, mut boxes) = (range.start, Vec::new());
+    while !matches!(bytes.get(start..range.end)?, [] | [0, 0, 0, 0]) {
+        let mut reader = Reader(&bytes[start..range.end]);
+        let (length, name) = (reader.read_integer(4)?, reader.read_bytes(4)?.try_into().ok()?);
+        let length = match length {
+            0 => range.end - start,
+            1 => reader.read_integer(8)?,
+            length => length,
+        };
+        let content = range.end - reader.0.len()..start.checked_add(length)?;
+        bytes[..range.end].get(content.clone())?;
+        boxes.push(MediaBox { name, start, content: content.clone() });
+        start = content.end;
+    }
+    Some(boxes)
+}
+
+pub(super) fn strip_video(bytes: &[u8]) -> Option<Vec<u8>> {
+    let mut output = bytes.to_vec();
+    strip_top_level(bytes, &list_boxes(bytes, 0..bytes.len())?, &mut output)?;
+    Some(output)
+}
+
+/// Erases each of `boxes` that playback does not need, and the metadata inside a movie box.
+pub(super) fn strip_top_level(bytes: &[u8], boxes: &[MediaBox], output: &mut [u8]) -> Option<()> {
+    for media_box in boxes {
+        if !MEDIA_BOXES.contains(&&media_box.name) {
+            media_box.erase(output);
+        } else if &media_box.name == b"moov" {
+            strip_container(bytes, media_box, output)?;
+        }
+    }
+    Some(())
+}
+
+fn strip_container(bytes: &[u8], parent: &MediaBox, output: &mut [u8]) -> Option<()> {
+    for child in list_boxes(bytes, parent.content.clone())? {
+        match (&parent.name, &child.name) {
+            (b"moov", b"trak") | (b"trak", b"mdia") => strip_container(bytes, &child, output)?,
+            (_, b"udta" | b"meta" | b"uuid" | b"free" | b"skip") => child.erase(output),
+            // The times of creation and modification follow the version and the flags.
+            (_, b"mvhd" | b"tkhd" | b"mdhd") => {
+                let header = &mut output[child.content];
+                let end = if *header.first()? == 1 { 20 } else { 12 };
+                header.get_mut(4..end)?.fill(0);
+            }
+            _ => {}
+        }
+    }
+    Some(())
+}

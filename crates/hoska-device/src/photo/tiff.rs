@@ -1,0 +1,117 @@
+//! TIFF image file directories, which are the structure of Exif data and of DNG files.
+
+use std::ops::Range;
+
+/// Precedes the TIFF header in a JPEG segment, and in some WebP chunks.
+pub(super) const EXIF_IDENTIFIER: &[u8] = b"Exif\0\0";
+
+const ENTRY_LENGTH: usize = 12;
+const ORIENTATION: usize = 0x0112;
+/// The pointers to the Exif and GPS directories.
+const METADATA_DIRECTORIES: [usize; 2] = [0x8769, 0x8825];
+/// The description, make, model, software, time, artist, computer, XMP, copyright, IPTC, Photoshop
+/// resources, serial number, and DNG's copy of the maker note.
+const METADATA_TAGS: [usize; 13] =
+    [270, 271, 272, 305, 306, 315, 316, 700, 33432, 33723, 34377, 50735, 50740];
+
+struct Tiff<'a>(&'a [u8]);
+
+struct Entry {
+    offset: usize,
+    tag: usize,
+    value: Range<usize>,
+}
+
+/// Returns Exif data that has only the orientation of `exif`, or `None` if that has none.
+pub(super) fn reduce_exif(exif: &[u8]) -> Option<Vec<u8>> {
+    let tiff = Tiff(exif.strip_prefix(EXIF_IDENTIFIER).unwrap_or(exif));
+    let directory = tiff.locate_directory(tiff.read_integer(4..8)?)?;
+    let entry = tiff.iter_entries(&directory).flatten().find(|entry| entry.tag == ORIENTATION)?;
+    let orientation = u8::try_from(tiff.read_integer(entry.value)?).ok()?;
+    let header = b"MM\0\x2a\0\0\0\x08\0\x01\x01\x12\0\x03\0\0\0\x01\0";
+    Some([&header[..], &[orientation], &[0; 6]].concat())
+}
+
+/// Overwrites the metadata in place, because image data is addressed by offsets. The tags that
+/// georeference a GeoTIFF map are its content, and stay.
+pub(super) fn strip_tiff(bytes: &[u8]) -> Option<Vec<u8>> {
+    let (tiff, mut output) = (Tiff(bytes), bytes.to_vec());
+    // Directories and values do not overlap, so more bytes than the file has imply a cycle.
+    let mut remaining_length = bytes.len();
+    let mut overwrite = |range: Range<usize>, content: &[u8]| {
+        remaining_length = remaining_length.checked_sub(range.len())?;
+        let (start, rest) = output.get_mut(range)?.split_at_mut_checked(content.len())?;
+        start.copy_from_slice(content);
+        rest.fill(0);
+        Some(())
+    };
+    let mut offset = tiff.read_integer(4..8)?;
+    while offset != 0 {
+        let (directory, mut kept_entries) = (tiff.locate_directory(offset)?, Vec::new());
+        for entry in tiff.iter_entries(&directory) {
+            let entry = entry?;
+            if METADATA_DIRECTORIES.contains(&entry.tag) {
+                let child = tiff.locate_directory(tiff.read_integer(entry.value)?)?;
+                for entry in tiff.iter_entries(&child) {
+                    overwrite(entry?.locate_external_value(), &[])?;
+                }
+                overwrite(child, &[])?;
+            } else if METADATA_TAGS.contains(&entry.tag) {
+                overwrite(entry.locate_external_value(), &[])?;
+            } else {
+                kept_entries.push(bytes.get(entry.offset..entry.offset + ENTRY_LENGTH)?);
+            }
+        }
+        let count = kept_entries.len() as u16;
+        let count = if tiff.is_little_endian() { count.to_le_bytes() } else { count.to_be_bytes() };
+        let link = directory.end - 4..directory.end;
+        overwrite(
+            directory,
+            &[&count, &kept_entries.concat()[..], bytes.get(link.clone())?].concat(),
+        )?;
+        offset = tiff.read_integer(link)?;
+    }
+    Some(output)
+}
+
+impl Entry {
+    /// Returns an empty range if the value is inside the entry.
+    fn locate_external_value(self) -> Range<usize> {
+        if self.value.len() > 4 { self.value } else { 0..0 }
+    }
+}
+
+impl Tiff<'_> {
+    fn is_little_endian(&self) -> bool {
+        self.0.starts_with(b"II")
+    }
+
+    fn read_integer(&self, range: Range<usize>) -> Option<usize> {
+        let bytes = self.0.get(range).filter(|bytes| bytes.len() <= 4)?.iter();
+        let append = |value: usize, &byte| value << 8 | usize::from(byte);
+        Some(if self.is_little_endian() { bytes.rfold(0, append) } else { bytes.fold(0, append) })
+    }
+
+    /// Returns the range of the entry count, the entries and the offset of the next directory.
+    fn locate_directory(&self, offset: usize) -> Option<Range<usize>> {
+        let entry_count = self.read_integer(offset..offset.checked_add(2)?)?;
+        Some(offset..offset + 2 + entry_count * ENTRY_LENGTH + 4)
+    }
+
+    /// Yields `None` for an invalid entry.
+    fn iter_entries(&self, directory: &Range<usize>) -> impl Iterator<Item = Option<Entry>> {
+        (directory.start + 2..directory.end - 4).step_by(ENTRY_LENGTH).map(|offset| {
+            let item_length: usize = match self.read_integer(offset + 2..offset + 4)? {
+                3 | 8 => 2,
+                4 | 9 | 11 | 13 => 4,
+                5 | 10 | 12 => 8,
+                _ => 1,
+            };
+            let length = item_length.checked_mul(self.read_integer(offset + 4..offset + 8)?)?;
+            let start =
+                if length <= 4 { offset + 8 } else { self.read_integer(offset + 8..offset + 12)? };
+            let tag = self.read_integer(offset..offset + 2)?;
+            Some(Entry { offset, tag, value: start..start.checked_add(length)? })
+        })
+    }
+}
