@@ -10,6 +10,7 @@ use crate::clock::to_seconds;
 use crate::fleet::run_node;
 use crate::micro::{catch_up, unblock};
 use crate::node::{Layout, Node, Placement};
+use crate::packets::{PacketNetwork, unshare_network};
 use crate::report::{Measurements, Report};
 use crate::scenario::{Overrides, Scenario};
 use crate::schedule::{Change, DeviceIndex, Outage, Schedule};
@@ -76,9 +77,18 @@ pub async fn run_latency(options: &LatencyOptions, directory: &Path) -> Result<(
     run_fleet(scenario, &Layout::build_local(), directory, None).await
 }
 
-pub async fn run_scenario(options: RunOptions, directory: &Path) -> Result<()> {
+/// Loads the scenario and returns its run. Threads that start earlier stay outside its namespace.
+pub fn prepare_scenario(
+    options: RunOptions,
+    directory: &Path,
+) -> Result<impl Future<Output = Result<()>>> {
     let RunOptions { scenario, output, placement } = options;
-    run_fleet(scenario.load()?, &placement.try_into()?, directory, output.as_deref()).await
+    let (scenario, layout) = (scenario.load()?, Layout::try_from(placement)?);
+    layout.check_scenario(&scenario)?;
+    if scenario.packets.is_some() {
+        unshare_network()?;
+    }
+    Ok(async move { run_fleet(scenario, &layout, directory, output.as_deref()).await })
 }
 
 /// Runs this node. Node 0 then merges the measurements of all nodes and reports them.
@@ -90,7 +100,10 @@ async fn run_fleet(
 ) -> Result<()> {
     let schedule = Arc::new(Schedule::derive(scenario));
     let (hub, server) = layout.connect_to_hub().await?;
-    let mut node = Node { schedule: schedule.clone(), layout, directory, hub };
+    let options = schedule.scenario.packets.as_ref();
+    let packets =
+        options.map(|options| PacketNetwork::create(schedule.clone(), options)).transpose()?;
+    let mut node = Node { schedule: schedule.clone(), layout, directory, hub, packets };
     let measurements = run_node(&mut node).await?;
     let all_measurements = node.hub.exchange([(Some(0), measurements)]).await?;
     drop(node);

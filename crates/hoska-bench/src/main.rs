@@ -3,7 +3,7 @@
 //! A [`scenario`] determines a [`schedule`]. The [`fleet`] runs it on each [`node`] with
 //! [`relay`] processes and either [`device`] processes or [`light`] clients. Each device writes a
 //! [`record`], which [`check`] compares with the schedule, and [`report`] presents the result.
-//! [`micro`] has the benchmarks of a single device.
+//! [`micro`] has the benchmarks of a single device, and [`packets`] emulates links at the IP level.
 
 mod channel;
 mod check;
@@ -14,6 +14,7 @@ mod fleet;
 mod light;
 mod micro;
 mod node;
+mod packets;
 mod provision;
 mod record;
 mod relay;
@@ -31,6 +32,8 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail};
 use clap::Parser;
+use futures_util::FutureExt;
+use futures_util::future::LocalBoxFuture;
 use tokio::signal::unix::{SignalKind, signal};
 use tracing_subscriber::EnvFilter;
 
@@ -91,26 +94,38 @@ fn main() -> Result<()> {
     if keep {
         eprintln!("keeping {}", directory.path().display());
     }
+    let command = prepare_command(command, directory.path())?;
     tokio::runtime::Runtime::new()?.block_on(async {
         let mut termination = signal(SignalKind::terminate())?;
         // Returning kills the child processes and removes the directory.
         tokio::select! {
-            result = run_command(command, directory.path()) => result,
+            result = command => result,
             _ = tokio::signal::ctrl_c() => bail!("interrupted"),
             _ = termination.recv() => bail!("terminated"),
         }
     })
 }
 
-async fn run_command(command: Command, directory: &Path) -> Result<()> {
-    match command {
-        Command::Baseline => commands::run_baseline(directory).await,
-        Command::Latency(options) => commands::run_latency(&options, directory).await,
-        Command::Unblock(options) => unblock::run(&options, directory).await,
-        Command::CatchUp(options) => catch_up::run(&options, directory).await,
-        Command::StartUp(options) => start_up::run(&options, directory).await,
-        Command::Run(options) => commands::run_scenario(options, directory).await,
-        Command::Describe(options) => commands::describe_scenario(&options),
+/// Does what must precede the runtime's threads, and returns the rest of `command`.
+fn prepare_command(command: Command, directory: &Path) -> Result<LocalBoxFuture<'_, Result<()>>> {
+    Ok(match command {
+        Command::Baseline => commands::run_baseline(directory).boxed_local(),
+        Command::Latency(options) => {
+            async move { commands::run_latency(&options, directory).await }.boxed_local()
+        }
+        Command::Unblock(options) => {
+            async move { unblock::run(&options, directory).await }.boxed_local()
+        }
+        Command::CatchUp(options) => {
+            async move { catch_up::run(&options, directory).await }.boxed_local()
+        }
+        Command::StartUp(options) => {
+            async move { start_up::run(&options, directory).await }.boxed_local()
+        }
+        Command::Run(options) => commands::prepare_scenario(options, directory)?.boxed_local(),
+        Command::Describe(options) => {
+            async move { commands::describe_scenario(&options) }.boxed_local()
+        }
         Command::Worker(_) => unreachable!("main runs workers without a directory or a runtime"),
-    }
+    })
 }

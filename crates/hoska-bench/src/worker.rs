@@ -2,7 +2,7 @@
 //! socket to the parent as standard input.
 
 use std::fs::File;
-use std::os::fd::{AsFd, OwnedFd};
+use std::os::fd::{AsFd, OwnedFd, RawFd};
 use std::path::Path;
 use std::process::Stdio;
 
@@ -14,7 +14,7 @@ use tokio::net::UnixStream;
 use tokio::process::{Child, Command};
 
 use crate::channel::{read_message, write_message};
-use crate::{device, micro, relay, system};
+use crate::{device, micro, packets, relay, system};
 
 /// What a child process does.
 #[derive(Clone, Copy, Debug, ValueEnum)]
@@ -33,6 +33,9 @@ pub struct WorkerOptions {
     pub core_count: Option<usize>,
     #[arg(long, default_value_t = 0)]
     pub core_set: usize,
+    /// See [`packets::join_parent_namespace`].
+    #[arg(long)]
+    pub namespace: Option<RawFd>,
 }
 
 /// A running child process, which is killed when this is dropped.
@@ -43,7 +46,7 @@ pub struct Process {
 
 impl From<Role> for WorkerOptions {
     fn from(role: Role) -> Self {
-        Self { role, core_count: None, core_set: 0 }
+        Self { role, core_count: None, core_set: 0, namespace: None }
     }
 }
 
@@ -63,6 +66,7 @@ impl WorkerOptions {
             command.arg(format!("--core-count={core_count}"));
             command.arg(format!("--core-set={}", self.core_set));
         }
+        command.args(self.namespace.map(|descriptor| format!("--namespace={descriptor}")));
         // A backtrace would push the error's message out of `read_log_tail`.
         command.env("RUST_LIB_BACKTRACE", "0");
         command.stdin(Stdio::from(OwnedFd::from(child_end)));
@@ -79,6 +83,7 @@ impl WorkerOptions {
         if let Some(core_count) = self.core_count {
             system::pin_to_cores(core_count, self.core_set)?;
         }
+        self.namespace.map(packets::join_parent_namespace).transpose()?;
         let socket = std::io::stdin().as_fd().try_clone_to_owned()?;
         tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {
             let mut channel = to_async_stream(socket.into())?;

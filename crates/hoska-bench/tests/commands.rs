@@ -94,6 +94,26 @@ fn sends_over_the_quota_are_refused_and_then_delivered() {
 }
 
 #[test]
+#[ignore = "needs iproute2, and root or `unshare --map-root-user`"]
+fn packet_links_carry_messages_across_an_address_change_and_a_partition() {
+    let output = tempfile::tempdir().unwrap();
+    let timeline = "[{at_s=1,action='change_addresses',link=1},\
+                    {at_s=14,duration_s=3,action='partition',region=1}]";
+    let arguments = format!(
+        "run ../../scenarios/t11-address-change.toml --set duration_s=18 \
+         --set population.regions=2 --set timeline={timeline}"
+    );
+    finish_command(start_command(&arguments, Some(output.path())));
+    let links = &read_report(output.path())["links"];
+    let latencies = links["latencies"].as_array().unwrap();
+    let reference = latencies.iter().find(|row| row["from"] == "plain TCP").unwrap();
+    assert_eq!(reference["latency_ms"]["missing_count"], 0);
+    // No packet is faster than half of the link's round trip.
+    assert!(reference["latency_ms"]["p50"].as_f64().unwrap() >= 50.0);
+    assert!(links["traffic"][1]["up_bytes_per_hour"].as_f64().unwrap() > 0.0);
+}
+
+#[test]
 fn light_clients_receive_every_message() {
     let output = tempfile::tempdir().unwrap();
     let options = "--set clients=light --set links=[] --set timeline=[] --set duration_s=1";

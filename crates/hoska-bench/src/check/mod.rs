@@ -3,14 +3,18 @@
 //! Each shard checks its own devices. What should have reached them follows from the schedule and
 //! from [`Outcomes`], which lists only the ways in which the run departed from the schedule.
 
+mod catch_ups;
+mod deadlines;
 mod deliveries;
 mod feed;
+mod link_time;
 mod outcomes;
 mod outliers;
 mod state;
 #[cfg(test)]
 mod tests;
 
+pub use link_time::Links;
 pub use outcomes::Outcomes;
 
 use crate::clock::RunClock;
@@ -23,6 +27,7 @@ use crate::schedule::{DeviceIndex, Schedule};
 pub struct Checker<'a> {
     pub schedule: &'a Schedule,
     pub outcomes: &'a Outcomes,
+    pub links: &'a Links<'a>,
     pub clock: RunClock,
 }
 
@@ -30,6 +35,7 @@ pub struct Checker<'a> {
 struct DeviceCheck<'a> {
     schedule: &'a Schedule,
     outcomes: &'a Outcomes,
+    links: &'a Links<'a>,
     clock: RunClock,
     device: DeviceIndex,
     record: &'a Record,
@@ -38,9 +44,10 @@ struct DeviceCheck<'a> {
 
 impl Checker<'_> {
     pub fn check_device(self, device: DeviceIndex, record: &Record) -> Measurements {
-        let Self { schedule, outcomes, clock } = self;
+        let Self { schedule, outcomes, links, clock } = self;
         let measurements = Measurements::default();
-        let mut check = DeviceCheck { schedule, outcomes, clock, device, record, measurements };
+        let mut check =
+            DeviceCheck { schedule, outcomes, links, clock, device, record, measurements };
         check.measurements.totals.device_count = 1;
         check.check_sends();
         let feed = check.join_feeds();

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use super::DeviceCheck;
 use crate::record::{Entry, Record};
-use crate::report::Promise;
+use crate::report::{MissingCause, Promise};
 use crate::schedule::{ChangeIndex, DeviceIndex, GroupIndex, Schedule, SendIndex};
 use crate::text::EventKey;
 
@@ -17,8 +17,8 @@ use crate::text::EventKey;
 pub struct Outcomes {
     /// The event with which a change entered a group.
     change_events: BTreeMap<(ChangeIndex, GroupIndex), EventKey>,
-    /// The scheduled sends that were never reported as saved.
-    unsaved: BTreeSet<SendIndex>,
+    /// The scheduled sends that were never reported as saved, and how far each got.
+    unsaved: BTreeMap<SendIndex, MissingCause>,
     /// The pairs in which the sender sealed the message before applying a change with an earlier
     /// scheduled time, or after applying one with a later time.
     reordered: BTreeSet<(SendIndex, ChangeIndex)>,
@@ -27,7 +27,8 @@ pub struct Outcomes {
 impl Outcomes {
     /// Collects the changes that a device made, and those of its `sends` that were not saved.
     pub fn collect_operations(sends: &[SendIndex], record: &Record) -> Self {
-        let mut outcomes = Self { unsaved: sends.iter().copied().collect(), ..Self::default() };
+        let unsaved = sends.iter().map(|&send| (send, MissingCause::SendNotCalled)).collect();
+        let mut outcomes = Self { unsaved, ..Self::default() };
         for entry in record.iter().flatten() {
             match *entry {
                 Entry::Changed { change, group, event } => {
@@ -36,10 +37,21 @@ impl Outcomes {
                 Entry::Saved { send, .. } => {
                     outcomes.unsaved.remove(&send);
                 }
+                Entry::Sending { send, .. } => {
+                    outcomes.update_cause(send, MissingCause::SendNotSaved)
+                }
+                Entry::Refused { send, .. } => {
+                    outcomes.update_cause(send, MissingCause::SendRefused)
+                }
+                Entry::Failed { send, .. } => outcomes.update_cause(send, MissingCause::SendFailed),
                 _ => {}
             }
         }
         outcomes
+    }
+
+    fn update_cause(&mut self, send: SendIndex, cause: MissingCause) {
+        self.unsaved.entry(send).and_modify(|current| *current = cause);
     }
 
     /// Collects a device's reordered sends. `self` must have the operations of all devices.
@@ -77,8 +89,9 @@ impl Outcomes {
         self
     }
 
-    pub fn is_saved(&self, send: SendIndex) -> bool {
-        !self.unsaved.contains(&send)
+    /// Returns `None` if `send` was saved.
+    pub fn get_unsaved_cause(&self, send: SendIndex) -> Option<MissingCause> {
+        self.unsaved.get(&send).copied()
     }
 
     pub fn has_happened(&self, change: ChangeIndex, group: GroupIndex) -> bool {

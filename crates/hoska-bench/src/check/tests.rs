@@ -5,6 +5,7 @@ use hoska_device::model::{Change, EventKind, Status};
 use super::*;
 use crate::clock::{Micros, SECOND};
 use crate::record::{FeedRecord, FinalState, GroupState, ShownMessage};
+use crate::report::{ClassMeasurements, MissingCause};
 use crate::schedule::{ChangeKind, GroupIndex, SendIndex, UserIndex};
 use crate::testing::parse_scenario;
 use crate::text::EventKey;
@@ -22,9 +23,14 @@ struct Run {
 
 impl Run {
     fn build(timeline: &str) -> Self {
+        Self::build_with(timeline, &[])
+    }
+
+    fn build_with(timeline: &str, assignments: &[&str]) -> Self {
         let timeline =
             format!("timeline=[{{at_s=30, action='change_members', count=4}}, {timeline}]");
-        let scenario = parse_scenario(&["groups.0.count=1", &timeline]).unwrap();
+        let scenario =
+            parse_scenario(&[&["groups.0.count=1", &timeline], assignments].concat()).unwrap();
         let mut run = Self { schedule: Schedule::derive(scenario), records: Vec::new() };
         run.records =
             (0..run.schedule.devices.len() as DeviceIndex).map(|it| run.build_record(it)).collect();
@@ -137,9 +143,30 @@ impl Run {
             .clone()
             .map(|(it, record)| operations.collect_reorderings(schedule, it, record));
         let outcomes = reorderings.fold(operations.clone(), Outcomes::merge);
-        let checker = Checker { schedule, outcomes: &outcomes, clock: RunClock { origin: 0 } };
+        let references = ClassMeasurements::default();
+        let links = Links::new(schedule, &references);
+        let checker =
+            Checker { schedule, outcomes: &outcomes, links: &links, clock: RunClock { origin: 0 } };
         let results = records.map(|(device, record)| checker.check_device(device, record));
         results.fold(Measurements::default(), Measurements::merge)
+    }
+
+    /// Moves the first delivery of [`Self::find_delivery`] to `latency` after its send.
+    fn set_first_latency(&mut self, latency: Micros) {
+        let (device, send) = self.find_delivery();
+        let time = self.schedule.get_send(send).time + latency;
+        self.edit_entries(device, |entries| {
+            let index = find_message(entries, send);
+            iter_feed(&mut entries[index..]).next().unwrap().time = time;
+        });
+    }
+
+    fn remove_delivery(&mut self, device: DeviceIndex, send: SendIndex) {
+        self.edit_entries(device, |entries| drop(entries.remove(find_message(entries, send))));
+    }
+
+    fn count_missing_deliveries(&self) -> Vec<(MissingCause, u64)> {
+        self.check().missing.into_iter().map(|(cause, findings)| (cause, findings.count)).collect()
     }
 
     #[track_caller]
@@ -196,7 +223,7 @@ fn ideal_run_is_clean_and_has_its_latency() {
 fn lost_saved_message_is_a_violation_with_infinite_latency() {
     let mut run = Run::build("");
     let (device, send) = run.find_delivery();
-    run.edit_entries(device, |entries| drop(entries.remove(find_message(entries, send))));
+    run.remove_delivery(device, send);
     run.assert_violations(&[Promise::Saved]);
     assert_eq!(run.check().windows[&0].latency.get_quantile(1.0), f64::INFINITY);
 }
@@ -292,6 +319,66 @@ fn late_message_is_a_violation_unless_an_outage_explains_it() {
     edit_delivery(outage, delay).assert_violations(&[]);
     edit_delivery(outage, |entry| entry.time += 16 * SECOND)
         .assert_violations(&[Promise::TenSeconds]);
+}
+
+#[test]
+fn deadline_is_extended_by_the_link_time_in_either_direction_and_no_more() {
+    for rates in ["up_kbit_s=16, down_kbit_s=1e8", "up_kbit_s=1e8, down_kbit_s=16"] {
+        let links = format!("links=[{{name='', share=1, round_trip_ms=1, {rates}}}]");
+        let traffic = "traffic={messages_per_second=0.1, text_bytes=[47780, 47780]}";
+        let mut run = Run::build_with("", &[&links, traffic]);
+        let first_send = run.find_delivery().1;
+        // Only one message has to be large: it takes 24 s at 16 kbit/s.
+        for (index, send) in (0..).zip(&mut run.schedule.sends) {
+            send.text_length = if index == first_send { send.text_length } else { 24 };
+        }
+        run.records =
+            (0..run.records.len() as DeviceIndex).map(|it| run.build_record(it)).collect();
+        run.set_first_latency(33 * SECOND);
+        run.assert_violations(&[]);
+        run.set_first_latency(35 * SECOND);
+        run.assert_violations(&[Promise::TenSeconds]);
+    }
+}
+
+#[test]
+fn downtime_of_a_link_pauses_the_deadline_and_the_latency() {
+    let link = "name='', share=1, round_trip_ms=1, up_kbit_s=1e8, down_kbit_s=1e8";
+    let links = format!("links=[{{{link}, uptime={{up_s=4, period_s=20}}}}]");
+    let mut run = Run::build_with("", &[&links, "packets.congestion_control=cubic"]);
+    // A message from the first 2 s has had 10 s of uptime after two gaps of 16 s.
+    assert!(run.schedule.get_send(run.find_delivery().1).time < SECOND);
+    run.set_first_latency(41 * SECOND);
+    run.assert_violations(&[]);
+    assert_eq!(run.check().sum_latencies().get_quantile(1.0), 9e6);
+    run.set_first_latency(43 * SECOND);
+    run.assert_violations(&[Promise::TenSeconds]);
+}
+
+#[test]
+fn every_missing_delivery_has_a_cause() {
+    let mut run = Run::build("");
+    assert_eq!(run.count_missing_deliveries(), []);
+    let (device, send) = run.find_delivery();
+    run.remove_delivery(device, send);
+    assert_eq!(run.count_missing_deliveries(), [(MissingCause::NotReceived, 1)]);
+    run.get_final_state(device).status.held = 1;
+    assert_eq!(run.count_missing_deliveries(), [(MissingCause::RecipientLacksDependencies, 1)]);
+    run.edit_entries(run.schedule.get_send(send).device, |entries| {
+        entries
+            .retain(|entry| !matches!(*entry, Entry::Saved { send: saved, .. } if saved == send));
+        entries.push(Entry::Refused { send, time: 0 });
+    });
+    assert_eq!(run.count_missing_deliveries(), [(MissingCause::SendRefused, 1)]);
+}
+
+#[test]
+fn message_from_just_before_a_removal_may_be_missing() {
+    let mut run = Run::build("");
+    let send = run.schedule.sends.partition_point(|send| send.time < CHANGE_TIME) as SendIndex - 1;
+    run.remove_delivery(run.find_changed_device(true), send);
+    run.assert_violations(&[]);
+    assert_eq!(run.count_missing_deliveries(), [(MissingCause::AccessEnded, 1)]);
 }
 
 #[test]

@@ -4,7 +4,7 @@ use std::io;
 use std::ops::Range;
 use std::sync::{Arc, OnceLock};
 
-use hoska_device::{ConnectFuture, Connector, Stream};
+use hoska_device::{ConnectFuture, Connector, Stream, TcpConnector};
 use rustix::net::{Shutdown, shutdown};
 use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncRead, copy};
@@ -13,9 +13,10 @@ use tokio::net::tcp::OwnedWriteHalf;
 use tokio::runtime::Handle;
 use tokio::sync::watch;
 
+use super::gate::GatedReader;
 use super::shaping::{Direction, ShapedReader, TIMER_SLACK};
 use crate::clock::{Micros, RunClock, get_time, sleep_until, to_micros};
-use crate::scenario::Scenario;
+use crate::scenario::{self, Scenario};
 
 const SOCKET_BUFFER_LENGTH: usize = 128 << 10;
 const MIN_POLLED_BYTES_PER_SECOND: f64 = 1e6;
@@ -26,8 +27,8 @@ pub struct LinkProfile {
     down_delay: Micros,
     up_delay: Micros,
     jitter: Micros,
-    pub down_bytes_per_second: f64,
-    pub up_bytes_per_second: f64,
+    down_bytes_per_second: f64,
+    up_bytes_per_second: f64,
 }
 
 /// A relay's address, and a time in which a partition hides it from the device.
@@ -36,6 +37,8 @@ pub type Separation = (String, Range<Micros>);
 /// A link that all connections of a device share.
 #[derive(Clone)]
 pub struct Link {
+    /// The packets are shaped outside the process, so the link only disconnects and counts.
+    has_packets: bool,
     round_trip: Micros,
     /// The device polls a fast downlink without delay itself, so a delivery wakes no other thread.
     /// Any other downlink would stand still during a commit if it did.
@@ -75,8 +78,8 @@ impl LinkProfile {
             // Makes up for the most by which the downlink can be early.
             up_delay: delay + shift + TIMER_SLACK,
             jitter: to_micros(class.jitter_ms / 2e3),
-            down_bytes_per_second: class.down_kbit_s * 125.0,
-            up_bytes_per_second: class.up_kbit_s * 125.0,
+            down_bytes_per_second: class.get_bytes_per_second(scenario::Direction::Down),
+            up_bytes_per_second: class.get_bytes_per_second(scenario::Direction::Up),
         }
     }
 }
@@ -89,8 +92,9 @@ impl Connector for Link {
 
 impl Link {
     /// Creates a link that runs on the current runtime.
-    pub fn new(profile: LinkProfile) -> Self {
+    pub fn new(profile: LinkProfile, has_packets: bool) -> Self {
         Self {
+            has_packets,
             round_trip: profile.down_delay + profile.up_delay,
             is_downlink_polled: profile.down_delay == 0
                 && profile.down_bytes_per_second >= MIN_POLLED_BYTES_PER_SECOND,
@@ -133,6 +137,12 @@ impl Link {
 
     async fn open_stream(self, address: String) -> io::Result<Box<dyn Stream>> {
         self.is_up.subscribe().wait_for(|&is_up| is_up).await.map_err(io::Error::other)?;
+        if self.has_packets {
+            // The production connector, so that its socket options are measured.
+            let (reader, writer) = tokio::io::split(TcpConnector.connect(&address).await?);
+            let reader = GatedReader::new(reader, self.down, self.is_up.subscribe());
+            return Ok(Box::new(tokio::io::join(reader, writer)));
+        }
         for (hidden_address, interval) in self.separations.get().into_iter().flatten() {
             if *hidden_address == address && interval.contains(&get_time()) {
                 sleep_until(interval.end).await;

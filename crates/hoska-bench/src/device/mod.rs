@@ -2,6 +2,7 @@
 //! it observes through the public interface.
 
 mod commits;
+mod gate;
 mod link;
 mod observer;
 mod operations;
@@ -23,13 +24,13 @@ use tokio::sync::Notify;
 pub use link::LinkProfile;
 
 use crate::channel::{read_message, write_message};
-use crate::clock::RunClock;
+use crate::clock::{Micros, RunClock};
 use crate::record::{Entry, RecordWriter};
 use crate::schedule::{GroupIndex, SendIndex};
 use commits::CommitTimes;
 use link::Link;
 use observer::KnownGroup;
-use plan::{DevicePlan, Phase, Progress};
+use plan::{DevicePlan, Operation, Phase, Progress};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(500);
 /// Replaces [`POLL_INTERVAL`] for the feed of a device that has joined and will not crash.
@@ -60,7 +61,7 @@ pub async fn run(plan: DevicePlan, mut channel: UnixStream) -> Result<()> {
         move || if is_ahead { SystemTime::now() + offset } else { SystemTime::now() - offset };
     let environment = Environment { clock: Box::new(clock), ..Environment::default() };
     let engine = Engine::open(&plan::get_store_directory(&plan.directory), environment)?;
-    let link = Link::new(plan.link);
+    let link = Link::new(plan.link, plan.namespace.is_some());
     let options = DeviceOptions { connector: Arc::new(link.clone()), ..DeviceOptions::default() };
     let device = Device::start(engine, options)?;
     let application = Application {
@@ -140,17 +141,11 @@ impl Application {
             Ok(())
         };
         let operate = async {
-            let operations = &self.plan.operations;
-            let mut remaining = &operations[operations.partition_point(|(time, _)| *time < 0)..];
-            while let Some(&(next_time, _)) = remaining.first() {
-                clock.sleep_until(next_time).await;
-                // Whatever has become due during the previous operations goes together.
-                let now = clock.get_time().max(next_time);
-                let (due, later) =
-                    remaining.split_at(remaining.partition_point(|(time, _)| *time <= now));
-                self.perform_operations(due).await?;
-                remaining = later;
-            }
+            let operations = self.plan.operations.iter().filter(|(time, _)| *time >= 0).cloned();
+            // An import can take minutes, in which the user goes on sending.
+            let (imports, others): (Vec<_>, Vec<_>) =
+                operations.partition(|(_, it)| it.is_import());
+            tokio::try_join!(self.follow_plan(&imports, clock), self.follow_plan(&others, clock))?;
             while !self.unsaved.borrow().is_empty() {
                 tokio::time::sleep(POLL_INTERVAL).await;
             }
@@ -158,6 +153,24 @@ impl Application {
             Ok(())
         };
         tokio::try_join!(switch_link, operate).map(drop)
+    }
+
+    /// Performs each of `operations` at its time, or as soon as the previous ones have ended.
+    async fn follow_plan(
+        &self,
+        mut operations: &[(Micros, Operation)],
+        clock: RunClock,
+    ) -> Result<()> {
+        while let Some(&(next_time, _)) = operations.first() {
+            clock.sleep_until(next_time).await;
+            // Whatever has become due during the previous operations goes together.
+            let now = clock.get_time().max(next_time);
+            let (due, later) =
+                operations.split_at(operations.partition_point(|(time, _)| *time <= now));
+            self.perform_operations(due).await?;
+            operations = later;
+        }
+        Ok(())
     }
 
     /// Polls the sends until they are saved.

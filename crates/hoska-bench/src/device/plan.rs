@@ -1,6 +1,7 @@
 //! The messages between a shard and one of its device processes.
 
 use std::ops::Range;
+use std::os::fd::RawFd;
 use std::path::{Path, PathBuf};
 
 use hoska_device::model::DeviceId;
@@ -17,6 +18,8 @@ pub struct DevicePlan {
     pub directory: PathBuf,
     pub seed: u64,
     pub link: LinkProfile,
+    /// The network namespace of a device whose link is emulated outside it, on packets.
+    pub namespace: Option<RawFd>,
     pub clock_offset_s: f64,
     /// The groups that the device must have joined before the run starts, with their sizes.
     pub initial_groups: Vec<(GroupIndex, usize)>,
@@ -35,6 +38,12 @@ pub enum Operation {
     InjectOrphans { timeline_index: usize, count: u32 },
     InjectInvalidEvents { count: u32 },
     ReplayEvents,
+}
+
+impl Operation {
+    pub fn is_import(&self) -> bool {
+        !matches!(self, Self::Send(..) | Self::Change(..))
+    }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -58,6 +58,10 @@ impl Direction {
         self.is_throttled.store(is_throttled, Ordering::Relaxed);
     }
 
+    pub fn count_bytes(&self, length: usize) {
+        self.byte_count.fetch_add(length as u64, Ordering::Relaxed);
+    }
+
     /// Returns the bytes carried since the last call.
     pub fn take_byte_count(&self) -> u64 {
         self.byte_count.swap(0, Ordering::Relaxed)
@@ -65,7 +69,7 @@ impl Direction {
 
     /// Queues `length` bytes, and returns the time at which their transmission ends.
     fn reserve_bottleneck(&self, length: usize) -> Micros {
-        self.byte_count.fetch_add(length as u64, Ordering::Relaxed);
+        self.count_bytes(length);
         let is_throttled = self.is_throttled.load(Ordering::Relaxed);
         let duration =
             if is_throttled { to_micros(length as f64 / self.bytes_per_second) } else { 0 };

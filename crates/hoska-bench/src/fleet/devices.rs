@@ -10,10 +10,11 @@ use tokio::task::{JoinHandle, block_in_place};
 
 use super::population::provision_devices;
 use crate::channel::{read_message, write_message};
-use crate::check::{Checker, Outcomes};
+use crate::check::{Checker, Links, Outcomes};
 use crate::clock::RunClock;
 use crate::device::plan::{DevicePlan, Phase, Progress};
 use crate::node::{Clients, NetworkAccess, Node, Tracker, UsageMeter};
+use crate::packets::PacketNetwork;
 use crate::record::{Record, read_record};
 use crate::report::{Measurements, Promise};
 use crate::schedule::{OutageKind, Schedule};
@@ -30,6 +31,9 @@ pub struct DeviceShard {
     schedule: Arc<Schedule>,
     tracker: Arc<Tracker>,
     devices: Vec<DeviceProcess>,
+    packets: Option<PacketNetwork>,
+    /// The result of [`PacketNetwork::start_run`].
+    link_task: Option<JoinHandle<Result<Measurements>>>,
 }
 
 struct DeviceProcess {
@@ -60,7 +64,13 @@ impl DeviceShard {
             tokio::time::sleep_until(ramp_start + interval * slot as u32).await;
             devices.push(DeviceProcess::spawn(plan, slot, tracker).await?);
         }
-        let mut shard = Self { schedule: node.schedule.clone(), tracker: tracker.clone(), devices };
+        let mut shard = Self {
+            schedule: node.schedule.clone(),
+            tracker: tracker.clone(),
+            devices,
+            packets: node.packets.clone(),
+            link_task: None,
+        };
         shard
             .wait_for_all("joined their groups", |slot| tracker.lock_progress(slot).has_joined)
             .await?;
@@ -142,6 +152,7 @@ impl DeviceShard {
 
 impl Clients for DeviceShard {
     async fn run(&mut self, clock: RunClock) -> Result<()> {
+        self.link_task = self.packets.as_ref().map(|packets| packets.start_run(clock));
         self.start_phase(Phase::Run(clock)).await;
         self.devices.iter_mut().for_each(|device| device.meter.start(&device.process));
         let mut steps = Vec::new();
@@ -167,14 +178,18 @@ impl Clients for DeviceShard {
                     *device = DeviceProcess { meter: device.meter, ..restarted };
                     device.start_phase(Phase::Run(clock)).await;
                 }
-                (OutageKind::Disconnect | OutageKind::Unlinked, _) => {}
+                // The device or its link has the others.
+                _ => {}
             }
         }
         Ok(())
     }
 
     async fn finish(mut self, node: &mut Node<'_>, clock: RunClock) -> Result<Measurements> {
-        let usage = self.stop_devices().await;
+        let mut usage = self.stop_devices().await;
+        if let Some(task) = self.link_task.take() {
+            usage = usage.merge(task.await??);
+        }
         let (schedule, tracker) = (&*self.schedule, &*self.tracker);
         let devices = tracker.list_devices();
         let collect =
@@ -189,15 +204,17 @@ impl Clients for DeviceShard {
         let local = self.fold_records(collect, Outcomes::merge)?;
         let outcomes = node.hub.gather(local).await?.into_iter().fold(outcomes, Outcomes::merge);
 
-        let checker = Checker { schedule, outcomes: &outcomes, clock };
+        let links = Links::new(schedule, &usage.links);
+        let checker = Checker { schedule, outcomes: &outcomes, links: &links, clock };
         let check = |slot: usize, record: &Record| checker.check_device(devices[slot], record);
-        Ok(usage.merge(self.fold_records(check, Measurements::merge)?))
+        let checks = self.fold_records(check, Measurements::merge)?;
+        Ok(usage.merge(checks))
     }
 }
 
 impl DeviceProcess {
     async fn spawn(plan: DevicePlan, slot: usize, tracker: &Arc<Tracker>) -> Result<Self> {
-        let worker = WorkerOptions::from(Role::Device);
+        let worker = WorkerOptions { namespace: plan.namespace, ..Role::Device.into() };
         let (process, channel) = worker.spawn(&plan, &plan.directory.join("log")).await?;
         let ((mut reports, commands), tracker) = (channel.into_split(), tracker.clone());
         *tracker.lock_progress(slot) = Progress::default();

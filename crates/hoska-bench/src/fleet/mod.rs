@@ -85,6 +85,9 @@ async fn measure(
     let start_delay = START_DELAY + START_DELAY_PER_NODE * node.layout.node_count as Micros;
     let proposals = node.hub.gather(get_time() + first_offset.offset + start_delay).await?;
     let clock = RunClock { origin: proposals[0] - first_offset.offset };
+    let delay = to_seconds(-clock.get_time());
+    let start_time = std::time::UNIX_EPOCH.elapsed()?.as_secs_f64() + delay;
+    eprintln!("the run starts at Unix time {start_time:.3}");
     // From here on, losing a node that hosts relays is a fault like any other.
     node.hub.tolerates_lost_nodes = true;
     let monitor = Monitor::start(node.directory, clock, node.schedule.scenario.duration_s);
@@ -133,7 +136,7 @@ async fn wait_for_end(node: &mut Node<'_>, clock: RunClock, tracker: &Tracker) -
         }
         clock.sleep_until(end).await;
     }
-    let deadline = end + to_micros(scenario.drain_s);
+    let deadline = scenario.get_drain_end();
     node.hub.round_timeout = DRAIN_ROUND_TIMEOUT;
     let (mut message_count, mut last_arrival_time) = (0, 0);
     loop {

@@ -2,6 +2,7 @@
 //! builds each device's plan.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::os::fd::RawFd;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
@@ -37,7 +38,7 @@ pub async fn provision_devices(
     access: &NetworkAccess,
     tracker: &Tracker,
 ) -> Result<Vec<DevicePlan>> {
-    let Node { schedule, layout, directory, hub } = node;
+    let Node { schedule, layout, directory, hub, packets } = node;
     let users: Vec<_> =
         (0..schedule.users.len() as UserIndex).filter(|&user| layout.is_local_user(user)).collect();
     let (identities, contacts) = (BTreeMap::new(), BTreeMap::new());
@@ -70,7 +71,11 @@ pub async fn provision_devices(
         users.par_iter().try_for_each(|&it| population.create_groups(it))
     })?;
     let devices = tracker.list_devices().iter().enumerate();
-    devices.map(|(slot, &device)| population.build_plan(device, tracker.list_sends(slot))).collect()
+    let build_plan = |(slot, &device)| {
+        let namespace = packets.as_ref().map(|packets| packets.get_device_namespace(device));
+        population.build_plan(device, tracker.list_sends(slot), namespace)
+    };
+    devices.map(build_plan).collect()
 }
 
 /// Iterates over the users that add `user` to a group.
@@ -149,7 +154,12 @@ impl Population<'_> {
         self.contacts.get(&user).cloned().with_context(|| format!("user {user} sent no contact"))
     }
 
-    fn build_plan(&self, index: DeviceIndex, sends: &[SendIndex]) -> Result<DevicePlan> {
+    fn build_plan(
+        &self,
+        index: DeviceIndex,
+        sends: &[SendIndex],
+        namespace: Option<RawFd>,
+    ) -> Result<DevicePlan> {
         let (schedule, scenario) = (self.schedule, &self.schedule.scenario);
         let device = schedule.get_device(index);
         let sends = sends.iter().map(|&send| (send, *schedule.get_send(send)));
@@ -180,6 +190,7 @@ impl Population<'_> {
             directory: self.get_directory(index),
             seed: scenario.seed,
             link: LinkProfile::get(scenario, device.link_class),
+            namespace,
             clock_offset_s: device.clock_offset_s,
             initial_groups: (schedule.list_memberships(index).iter())
                 .filter(|membership| membership.grant.is_none() && device.link.is_none())

@@ -56,7 +56,10 @@ impl RelayHost {
     pub async fn start(node: &mut Node<'_>) -> Result<(Self, NetworkAccess)> {
         let scenario = &node.schedule.scenario;
         let relay_count = scenario.get_total_relay_count();
-        let addresses = node.layout.gather_addresses(&mut node.hub, relay_count).await?;
+        let addresses = match &node.packets {
+            Some(packets) => packets.list_relay_addresses(),
+            None => node.layout.gather_addresses(&mut node.hub, relay_count).await?,
+        };
         let generate = || create_network(&node.directory.join("operator"), scenario, &addresses);
         let files = (node.layout.index == 0).then(generate).transpose()?;
         let files = node.hub.exchange(files.map(|files| (None, files))).await?.pop();
@@ -67,8 +70,9 @@ impl RelayHost {
         {
             let directory = node.directory.join(format!("relay-{index}"));
             let proxy = plan_proxy(scenario, &files, index, &addresses[index])?;
-            let worker =
-                WorkerOptions { role: Role::Relay, core_count: scenario.relays.cores, core_set };
+            let namespace = node.packets.as_ref().map(|packets| packets.get_relay_namespace(index));
+            let core_count = scenario.relays.cores;
+            let worker = WorkerOptions { role: Role::Relay, core_count, core_set, namespace };
             let PlannedRelay { bundle, directories, .. } = files.relays[index].clone();
             let mut relay = Relay::install(bundle, &directory, proxy, worker)?;
             if index < scenario.relays.count {
@@ -222,7 +226,7 @@ fn create_network(
 }
 
 fn needs_proxy(scenario: &Scenario) -> bool {
-    scenario.timeline.iter().any(|entry| entry.action.needs_proxy())
+    scenario.timeline.iter().any(|entry| entry.action.needs_proxy(scenario.packets.is_some()))
 }
 
 fn plan_proxy(
@@ -237,11 +241,13 @@ fn plan_proxy(
     let relays =
         (0..).zip(&files.relays).map(|(index, relay)| (&relay.key, scenario.get_region(index)));
     let credentials = files.networks.iter().map(|network| &network.credential.key).zip(0..);
+    let mut timeline = scenario.timeline.clone();
+    timeline.retain(|entry| entry.action.needs_proxy(scenario.packets.is_some()));
     Ok(Some(ProxyPlan {
         relay_address: (get_loopback_ip(), address.second_port).into(),
         relay_index,
         identities: relays.chain(credentials).map(|(key, region)| (key.clone(), region)).collect(),
-        timeline: serde_json::to_string(&scenario.timeline)?,
+        timeline: serde_json::to_string(&timeline)?,
     }))
 }
 

@@ -63,7 +63,7 @@ impl Task {
         // A random set of cores keeps concurrent benchmarks apart.
         let core_set = rand::random_range(0..crate::system::get_core_count());
         let worker =
-            WorkerOptions { role: Role::Measurement, core_count: Some(core_count), core_set };
+            WorkerOptions { core_count: Some(core_count), core_set, ..Role::Measurement.into() };
         let log_file = self.store_directory.with_extension("log");
         let (mut process, mut channel) = worker.spawn(self, &log_file).await?;
         let timing = read_message(&mut channel).await;

@@ -6,6 +6,7 @@ use anyhow::{Context, Result, ensure};
 
 use super::hub::{self, Hub, NodeIndex};
 use crate::relay::{find_free_addresses, get_loopback_ip};
+use crate::scenario::{Action, Scenario, TimelineEntry};
 use crate::schedule::UserIndex;
 
 /// The options that place one node in a run on several machines.
@@ -68,6 +69,23 @@ impl Layout {
     /// Returns the layout of a run on this machine alone.
     pub fn build_local() -> Self {
         Self { index: 0, node_count: 1, shard_count: 1, hosts: None, port: 0 }
+    }
+
+    /// Fails if `scenario` cannot run on these nodes.
+    pub fn check_scenario(&self, scenario: &Scenario) -> Result<()> {
+        ensure!(scenario.packets.is_none() || self.node_count == 1, "packets needs --node-count 1");
+        let is_external = |entry: &TimelineEntry| {
+            matches!(entry.action, Action::Partition { external: true, .. })
+        };
+        let counts = [self.shard_count, self.node_count - self.shard_count];
+        let region_count = scenario.population.regions as usize;
+        ensure!(
+            !scenario.timeline.iter().any(is_external)
+                || counts.iter().all(|&count| count > 0 && count.is_multiple_of(region_count)),
+            "an external partition needs device and relay node counts that are multiples of \
+             population.regions ({region_count}); they are {counts:?}"
+        );
+        Ok(())
     }
 
     /// Returns what must be equal on all nodes.

@@ -17,6 +17,7 @@ pub use monitor::{Monitor, UsageMeter};
 pub use progress::Tracker;
 
 use crate::clock::RunClock;
+use crate::packets::PacketNetwork;
 use crate::report::Measurements;
 use crate::schedule::Schedule;
 use hub::Hub;
@@ -28,6 +29,8 @@ pub struct Node<'a> {
     /// Holds the stores, records and logs.
     pub directory: &'a Path,
     pub hub: Hub,
+    /// Set if the scenario emulates packets.
+    pub packets: Option<PacketNetwork>,
 }
 
 /// The relays or NATS servers of a node, once they are ready.

@@ -146,7 +146,12 @@ impl Proxy {
     async fn wait_until_unblocked(&self, direction: &mut Direction) {
         let mut actions = self.iter_active_entries().map(|entry| entry.action);
         let fault = actions.find(|action| direction.is_affected_by(*action));
-        if fault == Some(Action::Partition { region: direction.destination_region, one_way: true })
+        if fault
+            == Some(Action::Partition {
+                region: direction.destination_region,
+                one_way: true,
+                external: false,
+            })
             && get_time()
                 < *direction.unacknowledged_since.get_or_insert_with(get_time)
                     + RETRANSMISSION_TIMEOUT

@@ -29,6 +29,14 @@ impl Histogram {
         self.infinite_count += 1;
     }
 
+    /// Counts `None` as infinite.
+    pub fn record_optional(&mut self, value: Option<i64>) {
+        match value {
+            Some(value) => self.record(value),
+            None => self.record_infinite(),
+        }
+    }
+
     pub fn merge(&mut self, other: &Self) {
         for (&bucket, &count) in &other.buckets {
             *self.buckets.entry(bucket).or_default() += count;

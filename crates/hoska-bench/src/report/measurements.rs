@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
-use super::Histogram;
+use super::{ClassMeasurements, Histogram};
 use crate::schedule::GroupIndex;
 
 const MAX_EXAMPLE_COUNT: usize = 5;
@@ -28,6 +28,26 @@ pub enum Promise {
     Integrity,
 }
 
+/// Why a device has not applied a message of a group that it was in at the scheduled time.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum MissingCause {
+    /// The sender sealed it before applying the device's grant, or after applying its removal.
+    SealedForOtherMembers,
+    /// The device was removed or revoked before the message was due.
+    AccessEnded,
+    SendNotCalled,
+    SendFailed,
+    SendRefused,
+    SendNotSaved,
+    /// This and the following causes apply to saved messages, and are violations.
+    RunEndedBeforeDeadline,
+    RecipientExited,
+    /// The device ended with held or expired events, which may include the message.
+    RecipientLacksDependencies,
+    NotReceived,
+}
+
 /// Durations are in microseconds.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Measurements {
@@ -35,6 +55,9 @@ pub struct Measurements {
     pub windows: BTreeMap<usize, Window>,
     pub totals: Totals,
     pub violations: BTreeMap<Promise, Findings>,
+    /// Every delivery that did not happen, whether or not that violates a promise.
+    pub missing: BTreeMap<MissingCause, Findings>,
+    pub links: ClassMeasurements,
     /// Operations that failed with an explicit error.
     pub failures: Findings,
     /// The time from a send's scheduled time until the load generator made the call.
@@ -166,6 +189,10 @@ impl Measurements {
         for (promise, findings) in other.violations {
             self.violations.entry(promise).or_default().merge(findings);
         }
+        for (cause, findings) in other.missing {
+            self.missing.entry(cause).or_default().merge(findings);
+        }
+        self.links.merge(other.links);
         self.failures.merge(other.failures);
         self.send_lag.merge(&other.send_lag);
         self.seal_delay.merge(&other.seal_delay);

@@ -2,6 +2,7 @@
 
 mod histogram;
 mod html;
+mod links;
 mod measurements;
 mod plot;
 mod summary;
@@ -12,7 +13,8 @@ use std::path::Path;
 use anyhow::{Context, Result};
 
 pub use histogram::Histogram;
-pub use measurements::{Measurements, NodeUsage, Promise, RelayUsage};
+pub use links::{ClassMeasurements, ReferenceMeasurements, Transfer};
+pub use measurements::{Measurements, MissingCause, NodeUsage, Promise, RelayUsage};
 pub use summary::Report;
 
 impl Report {

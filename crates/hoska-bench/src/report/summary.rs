@@ -4,8 +4,9 @@ use std::collections::BTreeMap;
 
 use serde::{Serialize, Serializer};
 
+use super::links::LinkFigures;
 use super::measurements::{Findings, Totals};
-use super::{Histogram, Measurements, NodeUsage, Promise, RelayUsage};
+use super::{Histogram, Measurements, MissingCause, NodeUsage, Promise, RelayUsage};
 use crate::clock::to_seconds;
 use crate::scenario::{ClientMode, Scenario};
 use crate::schedule::{Group, Schedule};
@@ -24,6 +25,7 @@ pub struct Report {
     /// False if any promise was violated, which voids every figure.
     pub is_clean: bool,
     pub violations: BTreeMap<Promise, Findings>,
+    pub missing: BTreeMap<MissingCause, Findings>,
     pub failures: Findings,
     /// The ways in which the load generator or the machines may have limited the run.
     pub bottlenecks: Vec<String>,
@@ -38,6 +40,7 @@ pub struct Report {
     /// Not measured with light clients.
     pub devices: Option<DeviceFigures>,
     pub catch_ups: Vec<CatchUpFigures>,
+    pub links: LinkFigures,
     pub send_lag_ms: Quantiles,
     pub seal_delay_ms: Quantiles,
     /// The time until the first of `slowest_sends` was saved.
@@ -95,7 +98,7 @@ pub struct WindowFigures {
 }
 
 impl Quantiles {
-    fn new(histogram: &Histogram, unit: f64) -> Self {
+    pub(super) fn new(histogram: &Histogram, unit: f64) -> Self {
         let [p50, p99, max] = [0.5, 0.99, 1.0].map(|share| histogram.get_quantile(share) / unit);
         Self {
             count: histogram.get_count(),
@@ -148,6 +151,7 @@ impl Report {
             devices: (scenario.clients == ClientMode::Devices)
                 .then(|| summarize_devices(schedule, &measurements)),
             catch_ups: summarize_catch_ups(&scenario, &measurements),
+            links: measurements.links.summarize(&scenario),
             send_lag_ms,
             seal_delay_ms: Quantiles::new(&measurements.seal_delay, 1e3),
             max_save_delay_s: to_seconds(measurements.slowest_sends.get_max_duration()),
@@ -156,6 +160,7 @@ impl Report {
             windows,
             totals: measurements.totals,
             violations: measurements.violations,
+            missing: measurements.missing,
             failures: measurements.failures,
             relays: measurements.relays,
             nodes: measurements.nodes,
@@ -200,7 +205,7 @@ fn summarize_devices(schedule: &Schedule, measurements: &Measurements) -> Device
 
 fn summarize_catch_ups(scenario: &Scenario, measurements: &Measurements) -> Vec<CatchUpFigures> {
     let classes = measurements.catch_ups.iter().map(|(&link_class, catch_ups)| CatchUpFigures {
-        link: scenario.links.get(link_class).map_or("unshaped", |link| &link.name).to_owned(),
+        link: scenario.get_link_name(link_class).to_owned(),
         duration_s: Quantiles::new(&catch_ups.duration, 1e6),
         slow_count: catch_ups.slow_count,
         newest_message_delay_s: Quantiles::new(&catch_ups.newest_message_delay, 1e6),
@@ -234,7 +239,10 @@ fn find_bottlenecks(nodes: &[NodeUsage], node_count: usize, send_lag_ms: Quantil
     bottlenecks
 }
 
-fn serialize_figure<S: Serializer>(value: &f64, serializer: S) -> Result<S::Ok, S::Error> {
+pub(super) fn serialize_figure<S: Serializer>(
+    value: &f64,
+    serializer: S,
+) -> Result<S::Ok, S::Error> {
     if value.is_infinite() {
         serializer.serialize_str("infinite")
     } else {

@@ -3,6 +3,7 @@
 use std::fmt;
 
 use super::Report;
+use super::links::LinkFigures;
 use super::measurements::Findings;
 use super::summary::Quantiles;
 use crate::scenario::ClientMode;
@@ -43,6 +44,11 @@ impl Report {
             ),
         ));
         self.add_device_rows(&mut rows);
+        self.add_link_rows(&mut rows);
+        let missing = self.missing.iter();
+        rows.extend(
+            missing.map(|(cause, it)| ("not delivered", format!("{cause:?}: {}", it.count))),
+        );
         rows.extend(self.bottlenecks.iter().map(|text| ("bottleneck", text.clone())));
         if self.failures.count > 0 {
             rows.push(("failed operations", self.failures.to_string()));
@@ -52,6 +58,33 @@ impl Report {
         let verdict = if self.is_clean { "clean" } else { "FAILED, so the figures are void" };
         rows.push(("check", verdict.to_owned()));
         rows
+    }
+
+    fn add_link_rows(&self, rows: &mut Vec<(&'static str, String)>) {
+        let LinkFigures { latencies, backlogs, traffic } = &self.links;
+        // A single row would repeat the overall latency.
+        for it in latencies.iter().filter(|_| latencies.len() > 1) {
+            let (latency, count) = (it.latency_ms.format("ms"), it.latency_ms.count);
+            let over_limit = format!("{} of {count} above 10 s", it.over_ten_seconds_count);
+            rows.push(("latency", format!("{} to {}: {latency}; {over_limit}", it.from, it.to)));
+        }
+        for it in backlogs {
+            let (kilobytes, percent) =
+                (it.mean_bytes / 1e3, 100.0 * it.plain_tcp_mean_s / it.mean_s);
+            let own = format!(
+                "{:?} on {}: {kilobytes:.0} KB in {:.1} s",
+                it.direction, it.link, it.mean_s
+            );
+            let reference = format!("plain TCP {:.1} s", it.plain_tcp_mean_s);
+            rows.push(("backlog", format!("{own}; {reference}; {percent:.0}% of its rate")));
+        }
+        for it in traffic {
+            let [down, up] =
+                [it.down_bytes_per_hour, it.up_bytes_per_hour].map(|bytes| bytes / 1e3);
+            let bytes = format!("{:.0} KB per device-hour ({down:.0} down, {up:.0} up)", down + up);
+            let silence = format!("longest silence {:.1} s", it.longest_silence_s);
+            rows.push(("IP traffic", format!("{}: {bytes}; {silence}", it.link)));
+        }
     }
 
     fn add_device_rows(&self, rows: &mut Vec<(&'static str, String)>) {

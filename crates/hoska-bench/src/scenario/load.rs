@@ -99,6 +99,13 @@ mod tests {
             ("timeline=[{at_s=1, action='pause_relay', relay=7}]", "relay is 7"),
             ("timeline=[{at_s=1, action='pause_relay', relay=0, sharing=1}]", "sharing"),
             ("timeline=[{at_s=1, action='stall_devices', share=1}]", "needs duration_s"),
+            ("traffic.text_mix=[{share=0.1, text_bytes=[24, 70000]}]", "text_mix.0.text_bytes.1"),
+            ("timeline=[{at_s=1, action='change_addresses', link=0}]", "link is 0"),
+            ("packets.congestion_control='a b'", "packets.congestion_control"),
+            (
+                "links=[{name='', share=1, round_trip_ms=1, down_kbit_s=1, up_kbit_s=1, loss_percent=1}]",
+                "links.0.loss_percent needs packets",
+            ),
             ("groups.5.count=1", "5 is not an index"),
         ] {
             let error = get_error(assignment);

@@ -1,5 +1,6 @@
 //! The scenario file. `docs/benchmarks.md` describes every field.
 
+mod links;
 mod load;
 mod timeline;
 mod validation;
@@ -7,8 +8,11 @@ mod validation;
 use hoska_relay::Limits;
 use serde::{Deserialize, Serialize};
 
+pub use links::{Direction, LinkClass, Packets};
 pub use load::Overrides;
 pub use timeline::{Action, TimelineEntry};
+
+use crate::clock::{Micros, to_micros};
 
 /// Everything that determines a run.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -35,6 +39,7 @@ pub struct Scenario {
     /// Links are not shaped if this is empty.
     #[serde(default)]
     pub links: Vec<LinkClass>,
+    pub packets: Option<Packets>,
     pub history: Option<History>,
     #[serde(default)]
     pub timeline: Vec<TimelineEntry>,
@@ -106,6 +111,9 @@ pub struct Traffic {
     pub messages_per_second: f64,
     /// The least and the most bytes of text.
     pub text_bytes: [u32; 2],
+    /// Other ranges of lengths, each for its share of the messages.
+    #[serde(default)]
+    pub text_mix: Vec<TextClass>,
     /// The Zipf exponent among the groups of a class.
     #[serde(default)]
     pub group_skew: f64,
@@ -121,6 +129,13 @@ pub struct Traffic {
     /// Closes the loop: a light client ignores the times of its sends, and has at most this many
     /// that have not come back to it.
     pub in_flight_per_sender: Option<usize>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct TextClass {
+    pub share: f64,
+    pub text_bytes: [u32; 2],
 }
 
 /// Sends `share` of all messages to one group, and to another after each period.
@@ -149,32 +164,6 @@ pub struct Churn {
     pub device_changes_per_second: f64,
 }
 
-/// The connectivity and the clock of a share of the devices.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct LinkClass {
-    pub name: String,
-    pub share: f64,
-    pub round_trip_ms: f64,
-    /// The most that is added to a round trip at random.
-    #[serde(default)]
-    pub jitter_ms: f64,
-    pub down_kbit_s: f64,
-    pub up_kbit_s: f64,
-    pub intermittent: Option<Intermittence>,
-    /// Each device's clock is wrong by up to this much, in either direction.
-    #[serde(default)]
-    pub clock_offset_s: f64,
-}
-
-/// The mean durations of alternating periods with and without a connection.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct Intermittence {
-    pub online_s: f64,
-    pub offline_s: f64,
-}
-
 /// Messages that are sent before the run while a cohort of devices is away.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -186,6 +175,11 @@ pub struct History {
     /// Only the other devices send the history, so that the cohort has backlog and no drafts.
     #[serde(default)]
     pub omit_drafts: bool,
+    /// Only the cohort sends the history, so that it is all drafts.
+    #[serde(default)]
+    pub only_drafts: bool,
+    /// The index of the link class from which the cohort is drawn, instead of from all devices.
+    pub link: Option<usize>,
 }
 
 fn get_default<const VALUE: u32>() -> f64 {
@@ -206,6 +200,15 @@ impl Scenario {
     /// Returns the region of the user or relay with `index`.
     pub fn get_region(&self, index: u32) -> u32 {
         index % self.population.regions
+    }
+
+    pub fn get_link_name(&self, link_class: usize) -> &str {
+        self.links.get(link_class).map_or("unshaped", |link| &link.name)
+    }
+
+    /// Returns the latest time at which a run stops waiting for deliveries.
+    pub fn get_drain_end(&self) -> Micros {
+        to_micros(self.duration_s + self.drain_s)
     }
 
     /// Returns the number of windows in the report's time series.

@@ -16,7 +16,7 @@ pub struct TimelineEntry {
     pub action: Action,
 }
 
-/// `relay` is an index, and `share` selects that fraction of the devices at random.
+/// `relay` and `link` are indexes, and `share` selects that fraction of the devices at random.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(tag = "action", rename_all = "snake_case", deny_unknown_fields)]
 pub enum Action {
@@ -54,7 +54,18 @@ pub enum Action {
         /// Only what the region sends is lost, so it receives until TCP lacks acknowledgments.
         #[serde(default)]
         one_way: bool,
+        /// The operator separates the nodes, and the benchmark only expects it.
+        #[serde(default)]
+        external: bool,
     },
+    /// The open connections of the link's devices silently lose all further packets.
+    DropNatMappings { link: usize },
+    /// The same, and the devices get new IP addresses.
+    ChangeAddresses { link: usize },
+    /// The same, and connections that start before the end complete only the TCP handshake.
+    CaptivePortal { link: usize },
+    /// Each of the link's devices sends one text to its first group.
+    SendText { link: usize, text_bytes: u32 },
     /// Admins in `region`, or anywhere, grant and remove members.
     ChangeMembers { count: u32, region: Option<u32> },
     /// The devices import `count` events whose keys do not exist.
@@ -105,8 +116,39 @@ impl Action {
         }
     }
 
+    /// Returns the link class that the action affects.
+    pub fn get_link(&self) -> Option<usize> {
+        match *self {
+            Self::DropNatMappings { link }
+            | Self::ChangeAddresses { link }
+            | Self::CaptivePortal { link }
+            | Self::SendText { link, .. } => Some(link),
+            _ => None,
+        }
+    }
+
+    /// Returns true if the open connections of [`Self::get_link`] do not survive the action.
+    pub fn breaks_connections(&self) -> bool {
+        matches!(
+            self,
+            Self::DropNatMappings { .. }
+                | Self::ChangeAddresses { .. }
+                | Self::CaptivePortal { .. }
+        )
+    }
+
+    /// Returns true if the action drops the packets from one region to another.
+    pub fn drops_packets(&self, source_region: u32, destination_region: u32) -> bool {
+        let Self::Partition { region, one_way, .. } = *self else { return false };
+        source_region != destination_region
+            && (region == source_region || (region == destination_region && !one_way))
+    }
+
     /// Returns true if relays must run behind a proxy for the action.
-    pub fn needs_proxy(&self) -> bool {
+    pub fn needs_proxy(&self, has_packets: bool) -> bool {
+        if let Self::Partition { external, .. } = self {
+            return !(has_packets || *external);
+        }
         matches!(
             self,
             Self::HangRelay { .. }
@@ -114,7 +156,6 @@ impl Action {
                 | Self::ReplayDeliveries { .. }
                 | Self::CorruptEvents { .. }
                 | Self::WithholdKeys {}
-                | Self::Partition { .. }
         )
     }
 
@@ -125,6 +166,7 @@ impl Action {
             Self::DisconnectDevices { .. }
                 | Self::CrashDevices { .. }
                 | Self::StallDevices { .. }
+                | Self::CaptivePortal { .. }
                 | Self::Partition { .. }
         )
     }

@@ -6,7 +6,7 @@ use std::ops::RangeBounds;
 use anyhow::{Context, Result, ensure};
 use hoska_device::model::MAX_TEXT_LENGTH;
 
-use super::{Action, ClientMode, Scenario, TimelineEntry};
+use super::{Action, ClientMode, Packets, Scenario, TimelineEntry};
 use crate::text::MIN_TEXT_LENGTH;
 
 const MAX_DURATION_S: f64 = 86_400.0;
@@ -25,6 +25,21 @@ impl Scenario {
         if let Some(history) = &self.history {
             check_range("history.absent_share", history.absent_share, 0.0..=1.0)?;
             check_range("history.return_at_s", history.return_at_s, 0.0..=self.duration_s)?;
+            history
+                .link
+                .map(|link| check_range("history.link", link, 0..self.links.len()))
+                .transpose()?;
+            ensure!(
+                !(history.omit_drafts && history.only_drafts),
+                "history.omit_drafts excludes history.only_drafts"
+            );
+        }
+        if let Some(Packets { congestion_control: name }) = &self.packets {
+            ensure!(
+                !name.is_empty() && name.bytes().all(|byte| byte.is_ascii_alphanumeric()),
+                "packets.congestion_control is {name:?}; expected a name such as \"cubic\" or \"bbr\""
+            );
+            ensure!(self.clients == ClientMode::Devices, "packets needs clients = \"devices\"");
         }
         for (index, entry) in self.timeline.iter().enumerate() {
             self.validate_entry(entry).with_context(|| format!("timeline.{index} is invalid"))?;
@@ -68,9 +83,14 @@ impl Scenario {
         let traffic = &self.traffic;
         let rates = 0.0..=MAX_SEND_COUNT / self.duration_s;
         check_range("traffic.messages_per_second", traffic.messages_per_second, rates.clone())?;
-        let [min, max] = traffic.text_bytes.map(|length| length as usize);
-        check_range("traffic.text_bytes.0", min, MIN_TEXT_LENGTH..=max)?;
-        check_range("traffic.text_bytes.1", max, MIN_TEXT_LENGTH..=MAX_TEXT_LENGTH)?;
+        check_text_lengths("traffic.text_bytes", traffic.text_bytes)?;
+        let mut remaining_share = 1.0;
+        for (index, class) in traffic.text_mix.iter().enumerate() {
+            let field = |name| format!("traffic.text_mix.{index}.{name}");
+            check_range(&field("share"), class.share, 0.0..=remaining_share)?;
+            check_text_lengths(&field("text_bytes"), class.text_bytes)?;
+            remaining_share -= class.share;
+        }
         check_range("traffic.group_skew", traffic.group_skew, 0.0..=10.0)?;
         check_range("traffic.sender_skew", traffic.sender_skew, 0.0..=10.0)?;
         check_range("traffic.recent_reply_share", traffic.recent_reply_share, 0.0..=1.0)?;
@@ -102,6 +122,25 @@ impl Scenario {
             check_range(&field("down_kbit_s"), link.down_kbit_s, 1.0..=1e8)?;
             check_range(&field("up_kbit_s"), link.up_kbit_s, 1.0..=1e8)?;
             check_range(&field("clock_offset_s"), link.clock_offset_s, 0.0..=1e9)?;
+            check_range(&field("loss_percent"), link.loss_percent, 0.0..=100.0)?;
+            check_range(&field("queue_ms"), link.queue_ms, 0.0..=600e3)?;
+            check_range(
+                &field("nat_timeout_s"),
+                link.nat_timeout_s.unwrap_or(1.0),
+                0.1..=MAX_DURATION_S,
+            )?;
+            if let Some(uptime) = &link.uptime {
+                check_range(&field("uptime.period_s"), uptime.period_s, 1.0..=MAX_DURATION_S)?;
+                check_range(&field("uptime.up_s"), uptime.up_s, 0.1..uptime.period_s)?;
+            }
+            for (name, is_set) in [
+                ("loss_percent", link.loss_percent > 0.0),
+                ("nat_timeout_s", link.nat_timeout_s.is_some()),
+                ("uptime", link.uptime.is_some()),
+                ("tcp_reference", link.tcp_reference),
+            ] {
+                ensure!(!is_set || self.packets.is_some(), "{} needs packets", field(name));
+            }
             if let Some(periods) = &link.intermittent {
                 let durations = 0.1..=MAX_DURATION_S;
                 check_range(&field("intermittent.online_s"), periods.online_s, durations.clone())?;
@@ -124,7 +163,12 @@ impl Scenario {
         }
         check_range("relay", action.get_relay().unwrap_or(0), 0..self.relays.count)?;
         check_range("share", action.get_device_share().unwrap_or(0.0), 0.0..=1.0)?;
+        action.get_link().map(|link| check_range("link", link, 0..self.links.len())).transpose()?;
+        ensure!(!action.breaks_connections() || self.packets.is_some(), "action needs packets");
         match action {
+            Action::SendText { text_bytes, .. } => {
+                check_range("text_bytes", text_bytes as usize, MIN_TEXT_LENGTH..=MAX_TEXT_LENGTH)
+            }
             Action::OmitEvents { probability, .. } | Action::CorruptEvents { probability, .. } => {
                 check_range("probability", probability, 0.0..=1.0)
             }
@@ -145,6 +189,12 @@ pub(super) fn check_range<T: PartialOrd + Debug>(
 ) -> Result<()> {
     ensure!(range.contains(&value), "{field} is {value:?}; expected a value in {range:?}");
     Ok(())
+}
+
+fn check_text_lengths(field: &str, lengths: [u32; 2]) -> Result<()> {
+    let [min, max] = lengths.map(|length| length as usize);
+    check_range(&format!("{field}.0"), min, MIN_TEXT_LENGTH..=max)?;
+    check_range(&format!("{field}.1"), max, MIN_TEXT_LENGTH..=MAX_TEXT_LENGTH)
 }
 
 fn check_weights(field: &str, weights: &[f64]) -> Result<()> {

@@ -2,6 +2,7 @@
 //! whole schedule, so shards never exchange it.
 
 mod churn;
+mod intervals;
 mod outages;
 mod population;
 mod random;
@@ -12,6 +13,7 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
+pub use intervals::{add_time_between, count_time_between};
 pub use random::derive_rng;
 
 use crate::clock::{Micros, SECOND, to_seconds};
@@ -26,6 +28,12 @@ pub type ChangeIndex = u32;
 
 /// The nominal time of the messages that are sent before the run.
 pub const HISTORY_TIME: Micros = -3600 * SECOND;
+/// The longest time from when an event is reachable until a connected device applies it.
+pub const DELIVERY_LIMIT: Micros = 10 * SECOND;
+/// A device counts as connected from this long after it could have received its backlog.
+pub const RECONNECT_TIME: Micros = 2 * SECOND;
+/// The bytes that a link may spend on a message beyond its text.
+const MESSAGE_OVERHEAD: u64 = 220;
 
 /// The population and the operations of a run.
 pub struct Schedule {
@@ -73,9 +81,6 @@ pub struct Device {
 pub struct Outage {
     pub interval: Range<Micros>,
     pub kind: OutageKind,
-    /// The device's own sends in the interval.
-    pub draft_count: u64,
-    pub draft_text_bytes: u64,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -84,6 +89,9 @@ pub enum OutageKind {
     Crash,
     Stall,
     Unlinked,
+    CaptivePortal,
+    /// The downtime of a link with short uptime.
+    NoSignal,
 }
 
 pub struct Group {
@@ -209,6 +217,19 @@ impl Schedule {
     }
 }
 
+impl Send {
+    /// Returns the bytes that the message may take on a link.
+    pub fn get_link_bytes(&self) -> u64 {
+        u64::from(self.text_length) + MESSAGE_OVERHEAD
+    }
+
+    /// Returns true if `interruption` keeps the message from counting for live latency.
+    pub fn is_affected_by(&self, interruption: &Range<Micros>) -> bool {
+        interruption.start < self.time + DELIVERY_LIMIT
+            && self.time - RECONNECT_TIME < interruption.end
+    }
+}
+
 impl Group {
     pub fn is_direct(&self) -> bool {
         self.initial_member_count == 2
@@ -238,6 +259,16 @@ mod tests {
         let early_count = sends.partition_point(|send| send.time < 30 * SECOND);
         assert!((2800..3200).contains(&early_count), "{early_count}");
         assert!((11_500..12_500).contains(&(sends.len() - early_count)));
+    }
+
+    #[test]
+    fn text_mix_has_its_share_of_the_messages() {
+        let mix = "traffic.text_mix=[{share=0.1, text_bytes=[60000, 65536]}]";
+        let sends = derive_schedule(&["traffic.messages_per_second=100", mix]).sends;
+        let large_count = sends.iter().filter(|send| send.text_length >= 60_000).count();
+        let small_count = sends.iter().filter(|send| send.text_length <= 200).count();
+        assert!((520..680).contains(&large_count), "{large_count}");
+        assert_eq!(large_count + small_count, sends.len());
     }
 
     #[test]

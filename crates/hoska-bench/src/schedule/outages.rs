@@ -4,7 +4,10 @@ use std::ops::Range;
 
 use rand::RngExt;
 
-use super::{Device, HISTORY_TIME, Outage, OutageKind, Schedule, derive_rng, draw_exponential};
+use super::{
+    Device, HISTORY_TIME, Outage, OutageKind, Schedule, count_time_between, derive_rng,
+    draw_exponential,
+};
 use crate::clock::{Micros, to_micros};
 use crate::scenario::Action;
 
@@ -15,11 +18,15 @@ impl Schedule {
         for device in &mut self.devices {
             if let Some(history) = &scenario.history
                 && rng.random_bool(history.absent_share)
+                && history.link.is_none_or(|link| link == device.link_class)
             {
                 let interval = HISTORY_TIME..to_micros(history.return_at_s);
                 device.add_outage(interval, OutageKind::Disconnect);
             }
             for (index, entry) in scenario.timeline.iter().enumerate() {
+                if entry.action == (Action::CaptivePortal { link: device.link_class }) {
+                    device.add_outage(entry.get_interval(), OutageKind::CaptivePortal);
+                }
                 if !entry.action.get_device_share().is_some_and(|share| rng.random_bool(share)) {
                     continue;
                 }
@@ -34,6 +41,12 @@ impl Schedule {
                 }
             }
             let link = scenario.links.get(device.link_class);
+            if let Some(uptime) = link.and_then(|link| link.uptime.as_ref()) {
+                let [up, period] = [uptime.up_s, uptime.period_s].map(to_micros);
+                for start in (0..scenario.get_drain_end()).step_by(period as usize) {
+                    device.add_outage(start + up..start + period, OutageKind::NoSignal);
+                }
+            }
             if let Some(periods) = link.and_then(|link| link.intermittent.as_ref()) {
                 let mut start = draw_exponential(&mut rng, periods.online_s);
                 while start < scenario.duration_s {
@@ -68,9 +81,24 @@ impl Device {
     pub(super) fn add_outage(&mut self, interval: Range<Micros>, kind: OutageKind) {
         let index = self.outages.partition_point(|other| other.interval.end < interval.start);
         if self.outages.get(index).is_none_or(|next| interval.end < next.interval.start) {
-            self.outages
-                .insert(index, Outage { interval, kind, draft_count: 0, draft_text_bytes: 0 });
+            self.outages.insert(index, Outage { interval, kind });
         }
+    }
+
+    /// Iterates over the outages after which the ten seconds start again.
+    pub fn iter_interruptions(&self) -> impl Iterator<Item = Range<Micros>> {
+        let outages = self.outages.iter().filter(|outage| outage.kind != OutageKind::NoSignal);
+        outages.map(|outage| outage.interval.clone())
+    }
+
+    /// Iterates over the other outages. A link with short uptime may never be up for ten seconds.
+    pub fn iter_downtime(&self) -> impl Iterator<Item = Range<Micros>> {
+        let outages = self.outages.iter().filter(|outage| outage.kind == OutageKind::NoSignal);
+        outages.map(|outage| outage.interval.clone())
+    }
+
+    pub fn count_uptime(&self, interval: Range<Micros>) -> Micros {
+        count_time_between(self.iter_downtime(), interval)
     }
 
     pub fn has_crash(&self) -> bool {

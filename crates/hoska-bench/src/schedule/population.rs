@@ -17,12 +17,17 @@ pub fn generate_users(scenario: &Scenario) -> (Vec<User>, Vec<Device>) {
     let mut link_rng = derive_rng(scenario.seed, "links", 0);
     let device_counts = Weights::new(scenario.population.device_count_weights.iter().copied());
     let link_classes = Weights::new(scenario.links.iter().map(|link| link.share));
+    let mut fixed_classes = (scenario.links.iter().enumerate())
+        .flat_map(|(index, link)| std::iter::repeat_n(index, link.device_count));
     let (mut users, mut devices) = (Vec::new(), Vec::new());
     for user in 0..scenario.population.users {
         let first_device = devices.len() as u32;
         for _ in 0..=device_counts.draw(&mut rng) {
-            let link_class =
-                if scenario.links.is_empty() { 0 } else { link_classes.draw(&mut link_rng) };
+            let link_class = match fixed_classes.next() {
+                Some(link_class) => link_class,
+                None if scenario.links.is_empty() => 0,
+                None => link_classes.draw(&mut link_rng),
+            };
             let max_offset = scenario.links.get(link_class).map_or(0.0, |link| link.clock_offset_s);
             devices.push(Device {
                 user,

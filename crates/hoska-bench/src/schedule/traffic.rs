@@ -8,7 +8,7 @@ use super::{
     derive_rng, draw_arrivals, iter_zipf_weights,
 };
 use crate::clock::{Micros, SECOND, to_micros, to_seconds};
-use crate::scenario::{Action, Scenario};
+use crate::scenario::{Action, Scenario, Traffic};
 
 /// The rate is constant within a step of this length.
 const RATE_STEP: Micros = SECOND / 10;
@@ -23,6 +23,10 @@ impl Schedule {
         let max_member_count = self.groups.iter().map(|group| group.members.len()).max();
         let senders =
             Weights::new(iter_zipf_weights(max_member_count.unwrap_or(0), traffic.sender_skew));
+        // Whether the senders of the history must be absent or present.
+        let history_absence = (scenario.history.as_ref()).and_then(|history| {
+            (history.only_drafts || history.omit_drafts).then_some(history.only_drafts)
+        });
         let mut sends = Vec::new();
         for time in draw_send_times(scenario, rng) {
             let group = match &traffic.hot_group {
@@ -38,17 +42,19 @@ impl Schedule {
                 let user = members[senders.draw_below(rng, members.len())];
                 let device = rng.random_range(self.get_user(user).devices.clone());
                 let is_omitted = time == HISTORY_TIME
-                    && scenario.history.as_ref().is_some_and(|history| history.omit_drafts)
-                    && self.is_absent(device)
-                    && members.iter().any(|&user| {
-                        let device = self.get_user(user).devices.start;
-                        !self.is_absent(device) && self.can_send(device, group, time)
+                    && history_absence.is_some_and(|is_absent| {
+                        self.is_absent(device) != is_absent
+                            && members.iter().any(|&user| {
+                                let device = self.get_user(user).devices.start;
+                                self.is_absent(device) == is_absent
+                                    && self.can_send(device, group, time)
+                            })
                     });
                 if !is_omitted && self.can_send(device, group, time) {
                     break device;
                 }
             };
-            let text_length = rng.random_range(traffic.text_bytes[0]..=traffic.text_bytes[1]);
+            let text_length = draw_text_length(traffic, rng);
             let reply = match rng.random::<f64>() - traffic.recent_reply_share {
                 ..0.0 => Some(Reply::Recent),
                 point if point < traffic.old_reply_share => Some(Reply::Old),
@@ -56,15 +62,24 @@ impl Schedule {
             };
             sends.push(Send { time, device, group, text_length, reply });
         }
+        sends.extend(self.iter_timeline_sends());
+        sends.sort_by_key(|send| send.time);
         for (index, send) in sends.iter().enumerate() {
             self.groups[send.group as usize].sends.push(index as SendIndex);
-            let outages = &mut self.devices[send.device as usize].outages;
-            if let Some(outage) = outages.iter_mut().find(|it| it.interval.contains(&send.time)) {
-                outage.draft_count += 1;
-                outage.draft_text_bytes += u64::from(send.text_length);
-            }
         }
         self.sends = sends;
+    }
+
+    fn iter_timeline_sends(&self) -> impl Iterator<Item = Send> {
+        self.scenario.timeline.iter().flat_map(move |entry| {
+            (0..self.devices.len() as DeviceIndex).filter_map(move |device| {
+                let Action::SendText { link, text_bytes } = entry.action else { return None };
+                let (time, group) =
+                    (entry.get_interval().start, self.list_memberships(device).first()?.group);
+                (self.get_device(device).link_class == link && self.can_send(device, group, time))
+                    .then_some(Send { time, device, group, text_length: text_bytes, reply: None })
+            })
+        })
     }
 
     /// Returns whether `device` has an outage while the history is sent.
@@ -88,6 +103,17 @@ impl Schedule {
         [membership.grant, device.link].into_iter().flatten().all(has_settled)
             && [membership.removal, device.revocation].into_iter().flatten().all(is_later)
     }
+}
+
+fn draw_text_length(traffic: &Traffic, rng: &mut StdRng) -> u32 {
+    // Without a mix nothing is drawn here, so that a seed keeps its schedule.
+    let mut point = if traffic.text_mix.is_empty() { 0.0 } else { rng.random::<f64>() };
+    let class = traffic.text_mix.iter().find(|class| {
+        point -= class.share;
+        point < 0.0
+    });
+    let [min, max] = class.map_or(traffic.text_bytes, |class| class.text_bytes);
+    rng.random_range(min..=max)
 }
 
 fn draw_send_times(scenario: &Scenario, rng: &mut StdRng) -> Vec<Micros> {

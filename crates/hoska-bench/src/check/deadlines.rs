@@ -1,0 +1,103 @@
+//! Computes when each message is due at one recipient.
+
+use std::ops::Range;
+
+use super::link_time::{LinkQueue, Links};
+use crate::clock::Micros;
+use crate::scenario::Direction;
+use crate::schedule::{
+    DELIVERY_LIMIT, Device, Schedule, Send, SendIndex, add_time_between, count_time_between,
+};
+
+pub struct Deadlines<'a> {
+    schedule: &'a Schedule,
+    links: &'a Links<'a>,
+    recipient: &'a Device,
+    pub downlink: LinkQueue<'a>,
+}
+
+/// When one message is due.
+#[derive(Clone, Copy)]
+pub struct Deadline {
+    /// The time by which the links could have carried it, with no interruption until `time`.
+    pub reachable_time: Micros,
+    pub time: Micros,
+}
+
+impl<'a> Deadlines<'a> {
+    /// `incoming` are the messages of other devices that `recipient` may read.
+    pub fn new(
+        schedule: &'a Schedule,
+        links: &'a Links<'a>,
+        recipient: &'a Device,
+        incoming: impl Iterator<Item = SendIndex>,
+    ) -> Self {
+        let downlink = links.create_queue(recipient, Direction::Down);
+        let mut deadlines = Self { schedule, links, recipient, downlink };
+        let mut arrivals: Vec<_> =
+            incoming.map(|it| (deadlines.get_arrival_time(it), it)).collect();
+        arrivals.sort_unstable();
+        for (time, send) in arrivals {
+            deadlines.downlink.enqueue(time, schedule.get_send(send).get_link_bytes());
+        }
+        deadlines
+    }
+
+    /// Returns the end of the first [`DELIVERY_LIMIT`] in which nothing keeps the message from the
+    /// recipient. The downtime of a link with short uptime pauses that time without restarting it.
+    pub fn find_deadline(&self, index: SendIndex) -> Deadline {
+        let send = self.schedule.get_send(index);
+        let upload_end = self.links.uplinks[send.device as usize].find_idle_time(send.time);
+        let mut reachable_time = (self.downlink.find_idle_time(self.get_arrival_time(index)))
+            .max(upload_end + self.downlink.get_transmission_time(send.get_link_bytes()));
+        let downtime = self.list_downtime(send);
+        loop {
+            let time = add_time_between(downtime.iter().cloned(), reachable_time, DELIVERY_LIMIT);
+            let mut interruptions = self.iter_interruptions(send);
+            match interruptions.find(|it| it.start < time && reachable_time < it.end) {
+                Some(interruption) => reachable_time = interruption.end,
+                None => return Deadline { reachable_time, time },
+            }
+        }
+    }
+
+    /// Returns whether the message counts for send-to-apply latency.
+    pub fn is_measured(&self, send: &Send) -> bool {
+        send.time >= 0 && !self.iter_interruptions(send).any(|it| send.is_affected_by(&it))
+    }
+
+    /// Returns the time from `send` until `apply_time`, less the downtime of either link.
+    pub fn compute_latency(&self, send: &Send, apply_time: Micros) -> Micros {
+        count_time_between(self.list_downtime(send).into_iter(), send.time..apply_time)
+    }
+
+    /// Iterates over the times in which `send` cannot leave its sender for the recipient:
+    /// partitions, and the sender's outages extended by the time that its link needs for its drafts.
+    pub fn iter_sender_interruptions(&self, send: &Send) -> impl Iterator<Item = Range<Micros>> {
+        let sender = self.schedule.get_device(send.device);
+        let uplink = &self.links.uplinks[send.device as usize];
+        let outages = sender.iter_interruptions().map(|it| it.start..uplink.find_idle_time(it.end));
+        outages.chain(self.schedule.iter_separations([sender.user, self.recipient.user]))
+    }
+
+    fn iter_interruptions(&self, send: &Send) -> impl Iterator<Item = Range<Micros>> {
+        let outages = self.recipient.iter_interruptions();
+        let outages = outages.map(|it| it.start..self.downlink.find_idle_time(it.end));
+        outages.chain(self.iter_sender_interruptions(send))
+    }
+
+    /// Returns the earliest time at which a relay on the recipient's side can have the message.
+    fn get_arrival_time(&self, send: SendIndex) -> Micros {
+        let sender = self.schedule.get_device(self.schedule.get_send(send).device);
+        let separations = self.schedule.iter_separations([sender.user, self.recipient.user]);
+        add_time_between(separations, self.links.get_departure_time(send), 0)
+    }
+
+    fn list_downtime(&self, send: &Send) -> Vec<Range<Micros>> {
+        let sender = self.schedule.get_device(send.device);
+        let mut gaps: Vec<_> =
+            sender.iter_downtime().chain(self.recipient.iter_downtime()).collect();
+        gaps.sort_unstable_by_key(|gap| gap.start);
+        gaps
+    }
+}
