@@ -1,7 +1,8 @@
 /** @file Measures a conversation of 100,000 messages: `node tests/benchmark.js`. */
 
 import { test } from "node:test";
-import { Fixture, clickButton, findRow, openConversation } from "./support/browser.js";
+import { clickButton, findRow, openConversation } from "./support/actions.js";
+import { Fixture } from "./support/fixture.js";
 
 /** @import {Page} from "playwright-core" */
 
@@ -51,8 +52,8 @@ async function measureDuration(action) {
 
 test("a long history", async (context) => {
   const fixture = await Fixture.start(context);
-  const reader = await fixture.network.startDevice("Amina", { isOffline: true });
-  const other = await fixture.network.startDevice("Bao", { isOffline: true });
+  const reader = await fixture.startDevice("Amina", { isOffline: true });
+  const other = await fixture.startDevice("Bao", { isOffline: true });
   const groupId = await reader.createGroup("Reports", [other]);
   await other.importFrom(reader);
   await other.sendTexts(groupId, ["Late"]);

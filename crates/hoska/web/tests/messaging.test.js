@@ -1,11 +1,9 @@
 /** @file Conversations between real devices, through real relays. */
 
 import assert from "node:assert/strict";
-import { readFile } from "node:fs/promises";
 import { test } from "node:test";
 import {
-  Fixture,
-  PHONE,
+  drawPhoto,
   chooseFile,
   clickButton,
   findRow,
@@ -13,14 +11,14 @@ import {
   openConversation,
   scanQrCode,
   sendText,
-  showQrCodeToCamera,
-} from "./support/browser.js";
+} from "./support/actions.js";
+import { Fixture, PHONE } from "./support/fixture.js";
 import { waitUntil } from "./support/processes.js";
 
 test("invite, send, reply, offline, catch-up and removal", async (context) => {
   const fixture = await Fixture.start(context);
-  const amina = await fixture.network.startDevice("Amina");
-  const bao = await fixture.network.startDevice("Bao");
+  const amina = await fixture.startDevice("Amina");
+  const bao = await fixture.startDevice("Bao");
   const laptop = await fixture.openPage(amina);
   const phone = await fixture.openPage(bao, PHONE);
 
@@ -47,7 +45,7 @@ test("invite, send, reply, offline, catch-up and removal", async (context) => {
   });
 
   await context.test("a reply quotes its parent", async () => {
-    await findRow(phone, "Truck at noon").getByRole("button", { name: "Reply" }).tap();
+    await findRow(phone, "Truck at noon").getByRole("button", { name: "Reply" }).click();
     await sendText(phone, "At which gate?");
     await findRow(laptop, "At which gate?").getByText("Truck at noon").waitFor();
   });
@@ -98,9 +96,9 @@ test("invite, send, reply, offline, catch-up and removal", async (context) => {
 
 test("urgent messages, locations, photos and files", async (context) => {
   const fixture = await Fixture.start(context);
-  const amina = await fixture.network.startDevice("Amina");
-  const bao = await fixture.network.startDevice("Bao");
-  const carlos = await fixture.network.startDevice("Carlos", { isOffline: true });
+  const amina = await fixture.startDevice("Amina");
+  const bao = await fixture.startDevice("Bao");
+  const carlos = await fixture.startDevice("Carlos", { isOffline: true });
   await amina.createGroup("Boats", [bao, carlos]);
   const [sender, recipient] = await Promise.all([amina, bao].map((it) => fixture.openPage(it)));
   await Promise.all([sender, recipient].map((page) => openConversation(page, "Boats")));
@@ -122,7 +120,11 @@ test("urgent messages, locations, photos and files", async (context) => {
   });
 
   await context.test("a photo appears on demand", async () => {
-    const photo = { name: "map.png", mimeType: "image/png", buffer: await sender.screenshot() };
+    const photo = {
+      name: "map.png",
+      mimeType: "image/png",
+      buffer: await drawPhoto(sender, { width: 1280, type: "image/png" }),
+    };
     await chooseFile(sender, "Attach a photo or file", photo);
     await sender.getByRole("button", { name: "Remove the file" }).waitFor();
     await sendText(sender, "The map");
@@ -148,11 +150,7 @@ test("urgent messages, locations, photos and files", async (context) => {
     });
     const row = findRow(recipient, "The plan");
     await row.getByRole("button", { name: "Download" }).click();
-    const [download] = await Promise.all([
-      recipient.waitForEvent("download"),
-      row.getByRole("link", { name: "Save" }).click(),
-    ]);
-    assert.deepEqual(await readFile(await download.path()), buffer);
+    assert.deepEqual(await fixture.saveDownload(row.getByRole("link", { name: "Save" })), buffer);
     const blobType = await recipient.locator("body").getAttribute("data-blob-type");
     assert.equal(blobType, "application/octet-stream");
   });
@@ -169,8 +167,8 @@ test("urgent messages, locations, photos and files", async (context) => {
 
 test("two direct conversations of one pair are one", async (context) => {
   const fixture = await Fixture.start(context);
-  const amina = await fixture.network.startDevice("Amina", { isOffline: true });
-  const bao = await fixture.network.startDevice("Bao", { isOffline: true });
+  const amina = await fixture.startDevice("Amina", { isOffline: true });
+  const bao = await fixture.startDevice("Bao", { isOffline: true });
   await amina.sendTexts(await amina.createGroup("Direct", [bao], true), ["Hello, Bao"]);
   await bao.sendTexts(await bao.createGroup("Direct", [amina], true), ["Hello, Amina"]);
   await Promise.all([amina, bao].map((device) => device.restart({ isOffline: false })));
@@ -184,14 +182,14 @@ test("two direct conversations of one pair are one", async (context) => {
 
 test("a device is linked by QR code and revoked", async (context) => {
   const fixture = await Fixture.start(context);
-  const first = await fixture.network.startDevice("Amina");
+  const first = await fixture.startDevice("Amina");
   await first.sendTexts(await first.createGroup("Notes", []), ["Written before the link"]);
   const laptop = await fixture.openPage(first);
-  const phone = await fixture.openPage(await fixture.network.startDevice(null), PHONE);
+  const phone = await fixture.openPage(await fixture.startDevice(null), PHONE);
 
   await clickButton(laptop, "Account and devices");
   await clickButton(laptop, "Link a device");
-  await showQrCodeToCamera(phone, laptop);
+  await scanQrCode(phone, laptop);
   await clickButton(laptop, "Link");
   await openConversation(phone, "Notes");
   await findRow(phone, "Written before the link").waitFor();
@@ -206,8 +204,7 @@ test("a device is linked by QR code and revoked", async (context) => {
 
 test("members are added from pasted text and from a roster", async (context) => {
   const fixture = await Fixture.start(context);
-  const start = (/** @type {string} */ name) =>
-    fixture.network.startDevice(name, { isOffline: true });
+  const start = (/** @type {string} */ name) => fixture.startDevice(name, { isOffline: true });
   const [amina, ...others] = await Promise.all(["Amina", "Bao", "Carlos"].map(start));
   const [bao, carlos] = await Promise.all(others.map((device) => device.getIdentity()));
   await amina.createGroup("Shelter", []);

@@ -6,15 +6,8 @@
 import { join } from "node:path";
 import { setTimeout as sleep } from "node:timers/promises";
 import { test } from "node:test";
-import {
-  Fixture,
-  LAPTOP,
-  PHONE,
-  clickButton,
-  findRow,
-  openConversation,
-  sendText,
-} from "./support/browser.js";
+import { clickButton, findRow, openConversation, sendText } from "./support/actions.js";
+import { Fixture, LAPTOP, PHONE } from "./support/fixture.js";
 import { waitUntil } from "./support/processes.js";
 
 /** @import {Page} from "playwright-core" */
@@ -40,10 +33,10 @@ async function sendMessage(sender, groupId, message) {
 }
 
 /** @param {Fixture} fixture */
-async function stageScene({ network }) {
+async function stageScene(fixture) {
   const names = ["Amina Diallo", "Bao Nguyen", "Carlos Machava", "Dana Weiss", "Esther Banda"];
   const [amina, bao, carlos, dana, esther] = await Promise.all(
-    names.map((it) => network.startDevice(it)),
+    names.map((it) => fixture.startDevice(it)),
   );
   /** @type {[string, Device, string[]][]} */
   const otherGroups = [

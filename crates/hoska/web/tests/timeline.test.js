@@ -1,32 +1,12 @@
 /** @file What the timeline shows when events arrive late, out of order or not at all. */
 
 import assert from "node:assert/strict";
-import { test } from "node:test";
-import {
-  Fixture,
-  clickButton,
-  findRow,
-  listTexts,
-  openConversation,
-  sendText,
-} from "./support/browser.js";
+import { clickButton, findRow, listTexts, openConversation, sendText } from "./support/actions.js";
+import { testEachScreen } from "./support/fixture.js";
 import { waitUntil } from "./support/processes.js";
 
 /** @import {Page} from "playwright-core" */
 /** @import {Device} from "./support/processes.js" */
-
-/**
- * Starts three offline members of one group, so that the test decides what arrives when.
- * @param {import("node:test").TestContext} context
- */
-async function startGroup(context, names = ["Amina", "Bao", "Carlos"], title = "Water") {
-  const fixture = await Fixture.start(context);
-  const devices = names.map((name) => fixture.network.startDevice(name, { isOffline: true }));
-  const [amina, bao, carlos] = await Promise.all(devices);
-  const groupId = await amina.createGroup(title, [bao, carlos]);
-  await Promise.all([bao, carlos].map((device) => device.importFrom(amina)));
-  return { fixture, amina, bao, carlos, groupId };
-}
 
 /**
  * @param {string} prefix
@@ -57,44 +37,47 @@ function locateMiddleRow(page) {
   });
 }
 
-test("a long history scrolls with a bounded DOM, and arrivals do not move it", async (context) => {
-  const { fixture, amina, bao, carlos, groupId } = await startGroup(context);
-  const texts = buildTexts("Report", 1500);
-  await carlos.sendTexts(groupId, buildTexts("Late", 3));
-  await amina.sendTexts(groupId, texts);
-  await bao.importFrom(amina);
-  await bao.call("POST", `groups/${groupId}/read`);
-  const page = await fixture.openPage(bao);
-  await openConversation(page, "Water");
-  await findRow(page, "Report 1499").waitFor();
+testEachScreen(
+  "a long history scrolls with a bounded DOM, and arrivals do not move it",
+  async (fixture) => {
+    const { amina, bao, carlos, groupId } = await fixture.startGroup();
+    const texts = buildTexts("Report", 1500);
+    await carlos.sendTexts(groupId, buildTexts("Late", 3));
+    await amina.sendTexts(groupId, texts);
+    await bao.importFrom(amina);
+    await bao.call("POST", `groups/${groupId}/read`);
+    const page = await fixture.openPage(bao);
+    await openConversation(page, "Water");
+    await findRow(page, "Report 1499").waitFor();
 
-  const scroller = page.getByRole("region", { name: "Messages" });
-  const renderedTexts = new Set();
-  await waitUntil("the oldest message is rendered", async () => {
-    const rendered = await listTexts(page);
-    const start = texts.indexOf(rendered[0]);
-    assert.deepEqual(rendered, texts.slice(start, start + rendered.length));
-    assert(rendered.length < 200, `${rendered.length} rows are in the DOM`);
-    rendered.forEach((text) => renderedTexts.add(text));
-    await scroller.evaluate((element) => element.scrollBy(0, -1500));
-    return start === 0;
-  });
-  assert.equal(renderedTexts.size, texts.length);
+    const scroller = page.getByRole("region", { name: "Messages" });
+    const renderedTexts = new Set();
+    await waitUntil("the oldest message is rendered", async () => {
+      const rendered = await listTexts(page);
+      const start = texts.indexOf(rendered[0]);
+      assert.deepEqual(rendered, texts.slice(start, start + rendered.length));
+      assert(rendered.length < 200, `${rendered.length} rows are in the DOM`);
+      rendered.forEach((text) => renderedTexts.add(text));
+      await scroller.evaluate((element) => element.scrollBy(0, -1500));
+      return start === 0;
+    });
+    assert.equal(renderedTexts.size, texts.length);
 
-  await scroller.evaluate((element) => element.scrollBy(0, 1500));
-  const before = await locateMiddleRow(page);
-  await amina.sendTexts(groupId, ["Newest"]);
-  await bao.importFrom(carlos);
-  await bao.importFrom(amina);
-  await page.getByRole("button", { name: "3 unread messages above" }).waitFor();
-  await page.getByRole("button", { name: "Newest message" }).getByText("1").waitFor();
-  assert.deepEqual(await locateMiddleRow(page), before);
-  await clickButton(page, "Newest message");
-  await findRow(page, "Newest").waitFor();
-});
+    await scroller.evaluate((element) => element.scrollBy(0, 1500));
+    const before = await locateMiddleRow(page);
+    await amina.sendTexts(groupId, ["Newest"]);
+    await bao.importFrom(carlos);
+    await bao.importFrom(amina);
+    await page.getByRole("button", { name: "3 unread messages above" }).waitFor();
+    await page.getByRole("button", { name: "Newest message" }).getByText("1").waitFor();
+    assert.deepEqual(await locateMiddleRow(page), before);
+    await clickButton(page, "Newest message");
+    await findRow(page, "Newest").waitFor();
+  },
+);
 
-test("a late arrival stays unread until it has been on the screen", async (context) => {
-  const { fixture, amina, bao, carlos, groupId } = await startGroup(context);
+testEachScreen("a late arrival stays unread until it has been on the screen", async (fixture) => {
+  const { amina, bao, carlos, groupId } = await fixture.startGroup();
   await carlos.sendTexts(groupId, ["The dam is cracking"]);
   await amina.sendTexts(groupId, buildTexts("Report", 1200));
   await bao.importFrom(amina);
@@ -113,72 +96,84 @@ test("a late arrival stays unread until it has been on the screen", async (conte
   await waitUntil("nothing is unread", async () => (await getUnreadCount(bao, groupId)) === 0);
 });
 
-test("messages wait for their key, and a gap shows until it is filled", async (context) => {
-  const { fixture, amina, bao, carlos, groupId } = await startGroup(context);
-  const page = await fixture.openPage(bao);
-  await openConversation(page, "Water");
-  await amina.call("DELETE", `groups/${groupId}/members/${(await carlos.getIdentity()).user_id}`);
-  const controlLines = await amina.exportLines();
-  await amina.sendTexts(groupId, ["First"]);
-  const earlierLines = await amina.exportLines();
-  await amina.sendTexts(groupId, buildTexts("Report", 12));
+testEachScreen(
+  "messages wait for their key, and a gap shows until it is filled",
+  async (fixture) => {
+    const { amina, bao, carlos, groupId } = await fixture.startGroup();
+    const page = await fixture.openPage(bao);
+    await openConversation(page, "Water");
+    await amina.call("DELETE", `groups/${groupId}/members/${(await carlos.getIdentity()).user_id}`);
+    const controlLines = await amina.exportLines();
+    await amina.sendTexts(groupId, ["First"]);
+    const earlierLines = await amina.exportLines();
+    await amina.sendTexts(groupId, buildTexts("Report", 12));
 
-  await bao.importLines((await amina.exportLines()).filter((it) => !earlierLines.includes(it)));
-  const notice = page.getByRole("main").getByText("12 messages are waiting for a key");
-  await notice.waitFor();
-  assert.deepEqual(await listTexts(page), []);
+    await bao.importLines((await amina.exportLines()).filter((it) => !earlierLines.includes(it)));
+    const notice = page.getByRole("main").getByText("12 messages are waiting for a key");
+    await notice.waitFor();
+    assert.deepEqual(await listTexts(page), []);
 
-  await bao.importLines(controlLines);
-  await notice.waitFor({ state: "detached" });
-  const gap = findRow(page, "Report 0").getByText("An earlier message from Amina has not arrived");
-  await gap.waitFor();
-  await bao.importLines(earlierLines);
-  await gap.waitFor({ state: "detached" });
-  assert.deepEqual(await listTexts(page), ["First", ...buildTexts("Report", 12)]);
-});
+    await bao.importLines(controlLines);
+    await notice.waitFor({ state: "detached" });
+    const gap = findRow(page, "Report 0").getByText(
+      "An earlier message from Amina has not arrived",
+    );
+    await gap.waitFor();
+    await bao.importLines(earlierLines);
+    await gap.waitFor({ state: "detached" });
+    assert.deepEqual(await listTexts(page), ["First", ...buildTexts("Report", 12)]);
+  },
+);
 
-test("a removed member's late messages collapse, and its drafts fail", async (context) => {
-  const { fixture, amina, bao, carlos, groupId } = await startGroup(context);
-  await carlos.sendTexts(groupId, ["Open the gates", "Trust me"]);
-  await bao.importFrom(carlos);
-  const page = await fixture.openPage(bao);
-  await openConversation(page, "Water");
-  await findRow(page, "Trust me").waitFor();
-  await amina.call("DELETE", `groups/${groupId}/members/${(await carlos.getIdentity()).user_id}`);
-  await bao.importFrom(amina);
-  await page.getByText("2 messages from Carlos may have been sent after removal").waitFor();
-  await page.getByText("Trust me").waitFor({ state: "detached" });
-  await clickButton(page, "Show");
-  assert.deepEqual(await listTexts(page), ["Open the gates", "Trust me"]);
+testEachScreen(
+  "a removed member's late messages collapse, and its drafts fail",
+  async (fixture) => {
+    const { amina, bao, carlos, groupId } = await fixture.startGroup();
+    await carlos.sendTexts(groupId, ["Open the gates", "Trust me"]);
+    await bao.importFrom(carlos);
+    const page = await fixture.openPage(bao);
+    await openConversation(page, "Water");
+    await findRow(page, "Trust me").waitFor();
+    await amina.call("DELETE", `groups/${groupId}/members/${(await carlos.getIdentity()).user_id}`);
+    await bao.importFrom(amina);
+    await page.getByText("2 messages from Carlos may have been sent after removal").waitFor();
+    await page.getByText("Trust me").waitFor({ state: "detached" });
+    await clickButton(page, "Show");
+    assert.deepEqual(await listTexts(page), ["Open the gates", "Trust me"]);
 
-  const removedPage = await fixture.openPage(carlos);
-  await openConversation(removedPage, "Water");
-  await sendText(removedPage, "Still here");
-  await carlos.importFrom(amina);
-  await findRow(removedPage, "Still here").getByText("Failed").waitFor();
-  await clickButton(removedPage, "Discard");
-  await findRow(removedPage, "Still here").waitFor({ state: "detached" });
-});
+    const removedPage = await fixture.openPage(carlos);
+    await openConversation(removedPage, "Water");
+    await sendText(removedPage, "Still here");
+    await carlos.importFrom(amina);
+    await findRow(removedPage, "Still here").getByText("Failed").waitFor();
+    await clickButton(removedPage, "Discard");
+    await findRow(removedPage, "Still here").waitFor({ state: "detached" });
+  },
+);
 
-test("unread messages that a removal collapses leave no unread count", async (context) => {
-  const { fixture, amina, bao, carlos, groupId } = await startGroup(context);
-  await carlos.sendTexts(groupId, ["Open the gates"]);
-  await bao.importFrom(carlos);
-  await amina.call("DELETE", `groups/${groupId}/members/${(await carlos.getIdentity()).user_id}`);
-  await bao.importFrom(amina);
-  await openConversation(await fixture.openPage(bao), "Water");
-  await waitUntil("nothing is unread", async () => (await getUnreadCount(bao, groupId)) === 0);
-});
+testEachScreen(
+  "unread messages that a removal collapses leave no unread count",
+  async (fixture) => {
+    const { amina, bao, carlos, groupId } = await fixture.startGroup();
+    await carlos.sendTexts(groupId, ["Open the gates"]);
+    await bao.importFrom(carlos);
+    await amina.call("DELETE", `groups/${groupId}/members/${(await carlos.getIdentity()).user_id}`);
+    await bao.importFrom(amina);
+    await openConversation(await fixture.openPage(bao), "Water");
+    await waitUntil("nothing is unread", async () => (await getUnreadCount(bao, groupId)) === 0);
+  },
+);
 
-test("the keyboard alone opens a conversation and replies", async (context) => {
-  const { fixture, amina, bao, groupId } = await startGroup(context);
+testEachScreen("the keyboard alone opens a conversation and replies", async (fixture) => {
+  const { amina, bao, groupId } = await fixture.startGroup();
   await amina.sendTexts(groupId, ["First", "Second"]);
   await bao.importFrom(amina);
   const page = await fixture.openPage(bao);
   await page.getByRole("link", { name: "Water" }).press("Enter");
   await findRow(page, "Second").waitFor();
   await page.getByRole("region", { name: "Messages" }).focus();
-  for (const key of ["ArrowUp", "ArrowUp", "Tab", "Enter", "a", "Shift+Enter", "b", "Enter"]) {
+  const sendKey = fixture.isPhone ? "Control+Enter" : "Enter";
+  for (const key of ["ArrowUp", "ArrowUp", "Tab", "Enter", "a", "Shift+Enter", "b", sendKey]) {
     await page.keyboard.press(key);
   }
   await page.getByText("Queued").waitFor();
@@ -187,13 +182,9 @@ test("the keyboard alone opens a conversation and replies", async (context) => {
   assert.deepEqual(await listTexts(page), ["First", "Second", "a\nb"]);
 });
 
-test("users' text stays text, and the token leaves the address bar", async (context) => {
+testEachScreen("users' text stays text, and the token leaves the address bar", async (fixture) => {
   const markup = '<img src=x onerror="alert(1)"><b>&amp;</b>';
-  const { fixture, amina, bao, groupId } = await startGroup(
-    context,
-    [markup, "Bao", "Dana"],
-    markup,
-  );
+  const { amina, bao, groupId } = await fixture.startGroup([markup, "Bao", "Dana"], markup);
   await amina.sendTexts(groupId, [markup]);
   await bao.importFrom(amina);
   const page = await fixture.openPage(bao);

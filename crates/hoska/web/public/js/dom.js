@@ -1,5 +1,7 @@
 /** @file Builds and updates DOM nodes. Strings become text nodes; nothing parses markup. */
 
+import { splitNumbers } from "./bidi.js";
+
 /** @typedef {Node | string | false | null | undefined} Child Falsy children are skipped. */
 
 /**
@@ -29,7 +31,25 @@ export function createBox(className, ...children) {
  * @param {string} text
  */
 export function createText(className, text) {
-  return createElement("bdi", { className }, text);
+  return createElement("bdi", { className }, ...isolateNumbers(text));
+}
+
+/**
+ * Creates the text of a message. Each of its lines has its own direction.
+ * @param {string} text
+ */
+export function createParagraph(text) {
+  return createElement("p", { className: "text" }, ...isolateNumbers(text));
+}
+
+/**
+ * Uses an override, because groups of Arabic-Indic digits are reversed even in an LTR isolate.
+ * @param {string} text
+ */
+function isolateNumbers(text) {
+  return splitNumbers(text).map((part) =>
+    part.isNumber ? createElement("bdo", { dir: "ltr" }, part.text) : part.text,
+  );
 }
 
 /**

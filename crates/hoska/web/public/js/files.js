@@ -36,13 +36,14 @@ export function saveFile(content, name) {
 }
 
 /**
- * @param {string} accept The `accept` attribute of a file input.
- * @returns {Promise<File | undefined>}
+ * Resolves when the user has chosen files, and never if the user cancels.
+ * @param {{accept?: string, multiple?: boolean}} options Attributes of a file input.
+ * @returns {Promise<File[]>}
  */
-export function chooseFile(accept = "") {
+export function chooseFiles(options = {}) {
   return new Promise((resolve) => {
-    const input = createElement("input", { type: "file", accept });
-    input.onchange = input.oncancel = () => resolve(input.files?.[0]);
+    const input = createElement("input", { type: "file", ...options });
+    input.onchange = () => resolve([...(input.files ?? [])]);
     input.click();
   });
 }

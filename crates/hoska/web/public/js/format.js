@@ -98,5 +98,7 @@ export function summarizeMessage({ after_removal, text, attachment, location }) 
  */
 export function formatError(error) {
   const message = error instanceof Error ? error.message : String(error);
-  return message.charAt(0).toUpperCase() + message.slice(1).replace(/\.?$/, ".");
+  // Relays and the operating system write some of these messages.
+  const text = message.replace(/ \(os error \d+\)/g, "").replace(/\b[0-9a-f]{64}\b/g, abbreviateId);
+  return text.charAt(0).toUpperCase() + text.slice(1).replace(/(?<![.?!])$/, ".");
 }

@@ -10,7 +10,7 @@ import { fileURLToPath } from "node:url";
 import { promisify } from "node:util";
 
 /** Only bounds a failing test. */
-export const TIMEOUT_MS = 60_000;
+export const TIMEOUT_MS = Number(process.env.HOSKA_TEST_TIMEOUT_MS ?? 60_000);
 
 const BINARY =
   process.env.HOSKA_BINARY ??
@@ -149,12 +149,12 @@ export class Network {
   #cluster = new Daemon();
   /** @type {Device[]} */
   #devices = [];
-  #root = "";
+  directory = "";
   #networkFile = "";
 
   async start() {
-    this.#root = await mkdtemp(join(tmpdir(), "hoska-web-"));
-    const directory = join(this.#root, "relays");
+    this.directory = await mkdtemp(join(tmpdir(), "hoska-web-"));
+    const directory = join(this.directory, "relays");
     const commandArguments = ["cluster", "up", "--data-dir", directory, "--relays", "3"];
     const manifest = await this.#cluster.start(commandArguments, join(directory, "cluster.json"));
     this.#networkFile = manifest.network;
@@ -162,12 +162,12 @@ export class Network {
 
   async stop() {
     await Promise.all([this.#cluster, ...this.#devices].map((it) => it.stop()));
-    await rm(this.#root, { recursive: true, force: true });
+    await rm(this.directory, { recursive: true, force: true });
   }
 
   /** @param {string | null} name Null for a device that waits to be linked. */
   async startDevice(name, { isOffline = false } = {}) {
-    const directory = join(this.#root, `device-${this.#devices.length}`);
+    const directory = join(this.directory, `device-${this.#devices.length}`);
     const device = new Device(directory);
     this.#devices.push(device);
     const mode = name === null ? "--link" : `--name=${name}`;

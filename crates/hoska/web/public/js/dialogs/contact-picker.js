@@ -1,7 +1,7 @@
 /** @file Collects the people to invite: known users, pasted contacts, QR codes and rosters. */
 
 import { createBox, createElement, createText } from "../dom.js";
-import { chooseFile } from "../files.js";
+import { chooseFiles } from "../files.js";
 import { abbreviateId, formatCount, formatError } from "../format.js";
 import { createAvatar, createButton, createField, createLines } from "../views/widgets.js";
 import { createScanButton } from "./scanner.js";
@@ -41,7 +41,7 @@ export class ContactPicker {
       checkbox: createElement("input", { type: "checkbox" }),
     }));
     const importRoster = async () => {
-      const file = await chooseFile(".csv,.tsv,.txt");
+      const [file] = await chooseFiles({ accept: ".csv,.tsv,.txt" });
       try {
         if (file) this.#append(await store.api.parseRoster(file));
       } catch (error) {

@@ -1,6 +1,6 @@
 /** @file Modal dialogs, which are sheets on a phone. */
 
-import { createBox, createElement, createText } from "../dom.js";
+import { createBox, createElement, createText, setChildren } from "../dom.js";
 import { formatError } from "../format.js";
 import { createButton, createIconButton } from "../views/widgets.js";
 
@@ -19,19 +19,59 @@ export function openDialog(title, ...children) {
     createElement("h2", {}, createText("", title)),
     createIconButton("close", "Close", () => dialog.close()),
   );
-  const body = createBox("dialog-body", ...children);
+  const controls = createElement("fieldset", {}, header, createBox("dialog-body", ...children));
   /** @type {HTMLDialogElement} */
-  const dialog = createElement("dialog", { ariaLabel: title }, header, body);
+  const dialog = createElement("dialog", { ariaLabel: title }, controls);
   dialog.addEventListener("close", () => dialog.remove());
-  // The header and the body cover the element, so only its backdrop is the target.
-  dialog.onmousedown = (event) => event.target === dialog && dialog.close();
+  // For browsers without the `closedby` attribute.
+  dialog.oncancel = (event) => event.target !== dialog || !isProtected(dialog);
+  dialog.onmousedown = ({ target }) => {
+    // The header and the body cover the element, so only its backdrop is the target.
+    if (target === dialog && !isProtected(dialog) && !dialog.querySelector("form")) dialog.close();
+  };
   document.body.append(dialog);
   dialog.showModal();
   return dialog;
 }
 
 /**
- * Opens a form that closes once `submit` has succeeded, and otherwise shows its error.
+ * Returns whether `dialog` has input or a pending request, so that only its buttons close it.
+ * @param {HTMLDialogElement} dialog
+ */
+function isProtected(dialog) {
+  return dialog.getAttribute("closedby") === "none";
+}
+
+export function hasProtectedDialog() {
+  return [...document.querySelectorAll("dialog")].some(isProtected);
+}
+
+/**
+ * Disables `dialog` until `request` settles. The device cannot take a request back, so a Cancel
+ * button would only hide the outcome.
+ * @template T
+ * @param {HTMLDialogElement} dialog
+ * @param {() => T} request
+ * @returns {Promise<Awaited<T>>}
+ */
+export async function runLocked(dialog, request) {
+  const controls = /** @type {HTMLFieldSetElement} */ (dialog.firstElementChild);
+  const { activeElement } = document;
+  const wasProtected = isProtected(dialog);
+  dialog.setAttribute("closedby", "none");
+  controls.disabled = true;
+  try {
+    return await request();
+  } finally {
+    controls.disabled = false;
+    if (!wasProtected) dialog.removeAttribute("closedby");
+    if (activeElement instanceof HTMLElement) activeElement.focus();
+  }
+}
+
+/**
+ * Opens a form that closes once `submit` has succeeded, and otherwise shows its error. After an
+ * `input` event, only Cancel and Close discard it.
  * @param {{title: string, submitLabel: string, isDestructive?: boolean, submit: () => unknown}} options
  * @param {Child[]} fields
  */
@@ -42,20 +82,39 @@ export function openFormDialog({ title, submitLabel, isDestructive, submit }, ..
   const cancelButton = createButton("Cancel", () => dialog.close());
   const actions = createBox("actions", cancelButton, submitButton);
   const form = createElement("form", {}, ...fields, error, actions);
+  form.oninput = () => dialog.setAttribute("closedby", "none");
+  form.onkeydown = ({ key, isComposing }) => {
+    if (key === "Escape" && !isComposing && isProtected(dialog)) cancelButton.focus();
+  };
   form.onsubmit = async (event) => {
     event.preventDefault();
-    submitButton.disabled = true;
+    setChildren(error);
     try {
-      await submit();
+      await runLocked(dialog, submit);
       dialog.close();
     } catch (cause) {
-      error.textContent = formatError(cause);
-    } finally {
-      submitButton.disabled = false;
+      setChildren(error, createText("", formatError(cause)));
+      actions.scrollIntoView({ block: "nearest" });
     }
   };
   const dialog = openDialog(title, form);
   return dialog;
+}
+
+/**
+ * Asks before an action that cannot be undone.
+ * @param {{title: string, text: string, submitLabel: string, submit: () => unknown}} options
+ */
+export function openConfirmation({ text, ...options }) {
+  return openFormDialog({ ...options, isDestructive: true }, createElement("p", {}, text));
+}
+
+/**
+ * Reports a change that a script made to a form's `element` as the user's input.
+ * @param {HTMLElement} element
+ */
+export function dispatchInput(element) {
+  element.dispatchEvent(new Event("input", { bubbles: true }));
 }
 
 /**

@@ -1,7 +1,7 @@
 /** @file The connection, the events that wait, and the transfer of events in files. */
 
 import { KeyedList, createBox, createElement } from "../dom.js";
-import { chooseFile, saveFile } from "../files.js";
+import { chooseFiles, saveFile } from "../files.js";
 import { abbreviateId, formatError, formatSize } from "../format.js";
 import { describeConnection, describeExpired, describeHeld } from "../state/notices.js";
 import { createButton, createNotice } from "../views/widgets.js";
@@ -68,7 +68,7 @@ function createTransferSection(api) {
       return `Exported ${formatSize(events.size)}.`;
     });
   const importEvents = async () => {
-    const file = await chooseFile();
+    const [file] = await chooseFiles();
     if (!file) return;
     await report("Importing…", async () => {
       const { accepted, duplicate, invalid } = await api.importEvents(file);

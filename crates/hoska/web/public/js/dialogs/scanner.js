@@ -1,7 +1,8 @@
 /** @file Reads a QR code from the camera or from an image file. */
 
+import { hasErrorCode } from "../api.js";
 import { createBox, createElement } from "../dom.js";
-import { chooseFile, drawScaled } from "../files.js";
+import { chooseFiles, drawScaled } from "../files.js";
 import { sleep } from "../tasks.js";
 import { createButton } from "../views/widgets.js";
 import { openDialog } from "./dialog.js";
@@ -32,7 +33,11 @@ async function openScanner(api, prefix, onScan) {
 
   /** @param {ImageBitmapSource} source */
   const scan = async (source) => {
-    const texts = await decodeImage(api, source);
+    const texts = await decodeImage(api, source).catch((error) => {
+      // The file is no image, or the image has too many patterns that resemble a code.
+      if (error instanceof DOMException || hasErrorCode(error, "invalid_argument")) return [];
+      throw error;
+    });
     const text = texts.find((it) => it.startsWith(prefix));
     if (text && dialog.open) {
       dialog.close();
@@ -43,7 +48,7 @@ async function openScanner(api, prefix, onScan) {
     return texts.length > 0;
   };
   const scanFile = async () => {
-    const file = await chooseFile("image/*");
+    const [file] = await chooseFiles({ accept: "image/*" });
     if (file && !(await scan(file))) status.textContent = "The image has no readable QR code.";
   };
   const fileButton = createButton("Choose an image", scanFile, { icon: "image" });
@@ -57,13 +62,15 @@ async function openScanner(api, prefix, onScan) {
     return;
   }
   video.srcObject = stream;
+  const stopCamera = () => stream.getTracks().forEach((track) => track.stop());
+  dialog.addEventListener("close", stopCamera);
   try {
     while (dialog.open) {
       if (video.readyState >= video.HAVE_CURRENT_DATA) await scan(video);
       await sleep(FRAME_INTERVAL_MS);
     }
   } finally {
-    stream.getTracks().forEach((track) => track.stop());
+    stopCamera();
   }
 }
 

@@ -2,7 +2,7 @@
 
 import { openLocationDialog } from "../dialogs/location.js";
 import { createBox, createElement, createText, setChildren } from "../dom.js";
-import { chooseFile, reducePhoto } from "../files.js";
+import { chooseFiles, reducePhoto } from "../files.js";
 import { formatError, formatPosition, formatSize, summarizeMessage } from "../format.js";
 import { MAX_ATTACHMENT_SIZE } from "../model.js";
 import { createIcon } from "./icons.js";
@@ -64,7 +64,7 @@ export class Composer {
     this.#sendButton.classList.add("send-button");
     // Moving the focus would close the on-screen keyboard after every message.
     this.#sendButton.onmousedown = (event) => event.preventDefault();
-    const attachFile = async () => this.attach(await chooseFile());
+    const attachFile = async () => this.attach((await chooseFiles())[0]);
     const attachLocation = () =>
       openLocationDialog((location) => this.#edit({ location, file: undefined }));
     const controls = createBox(

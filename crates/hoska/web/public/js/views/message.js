@@ -1,6 +1,6 @@
 /** @file Renders the rows of a timeline. */
 
-import { createBox, createElement, createText } from "../dom.js";
+import { createBox, createElement, createParagraph, createText } from "../dom.js";
 import { formatCount, formatError, formatPosition, formatTime } from "../format.js";
 import { renderAttachment } from "./attachment.js";
 import { createIcon } from "./icons.js";
@@ -70,7 +70,7 @@ function renderMessage(row, actions) {
     location && renderLocation(location),
     text === null
       ? createBox("hint", "This message needs a newer version of Hoska.")
-      : text && createElement("p", { className: "text", dir: "auto" }, text),
+      : text && createParagraph(text),
     progress?.error &&
       progress.state === "sealed" &&
       createBox("hint", `Retrying. ${formatError(progress.error)}`),
@@ -163,9 +163,7 @@ function renderDraft({ operation }, actions) {
   const isFailed = state === "failed";
   const bubble = createBox(
     "bubble",
-    text
-      ? createElement("p", { className: "text", dir: "auto" }, text)
-      : createBox("hint", "A file or location"),
+    text ? createParagraph(text) : createBox("hint", "A file or location"),
     isFailed && createBox("error", formatError(error ?? "cannot be sent")),
     isFailed &&
       createBox(

@@ -1,0 +1,26 @@
+/** @file Finds the numbers that the Unicode bidirectional algorithm would reorder. */
+
+/** Groups of digits, each after one separator or in parentheses. */
+const DIGIT_GROUPS =
+  /\+?(?:\(\+?\p{Nd}+\)|\p{Nd}+)(?:[\p{Zs}\p{Pd}.]?\(\p{Nd}+\)|(?:[\p{Zs}\p{Pd}.]|(?<=\)))\p{Nd}+)*/gu;
+/** Fewer digits are a range or a list, which reads in the direction of its sentence. */
+const MIN_DIGIT_COUNT = 7;
+
+/**
+ * Splits `text` at phone and account numbers, which are read from left to right in every script.
+ * @param {string} text
+ * @returns {{text: string, isNumber: boolean}[]}
+ */
+export function splitNumbers(text) {
+  const parts = [];
+  let offset = 0;
+  for (const { 0: number, index } of text.matchAll(DIGIT_GROUPS)) {
+    const digitCount = number.match(/\p{Nd}/gu)?.length ?? 0;
+    if (digitCount < MIN_DIGIT_COUNT) continue;
+    parts.push({ text: text.slice(offset, index), isNumber: false });
+    parts.push({ text: number, isNumber: true });
+    offset = index + number.length;
+  }
+  parts.push({ text: text.slice(offset), isNumber: false });
+  return parts.filter((part) => part.text);
+}

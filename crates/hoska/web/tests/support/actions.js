@@ -1,0 +1,145 @@
+/** @file What a user does on a page of the web client. */
+
+import { writeFile } from "node:fs/promises";
+
+/** @import {Page} from "playwright-core" */
+
+const VIDEO_SIZE = { width: 1280, height: 720 };
+
+/**
+ * Clicks the button in the topmost dialog, or else in the page.
+ * @param {Page} page
+ * @param {string} name
+ */
+export function clickButton(page, name) {
+  return page.getByRole("button", { name, exact: true }).last().click();
+}
+
+/**
+ * @param {Page} page
+ * @param {string} title
+ */
+export function openConversation(page, title) {
+  return page.getByRole("link", { name: title }).click();
+}
+
+/**
+ * @param {Page} page
+ * @param {string} text
+ */
+export async function sendText(page, text) {
+  const input = page.getByRole("textbox", { name: "Message" });
+  await input.fill(text);
+  await clickButton(page, "Send");
+  await findRow(page, text).waitFor();
+}
+
+/**
+ * Locates the row of the timeline whose own text, not its quotation, is `text`.
+ * @param {Page} page
+ * @param {string} text
+ */
+export function findRow(page, text) {
+  const exactText = page.getByText(text, { exact: true });
+  return page.locator(".row", { has: page.locator(".text").and(exactText) });
+}
+
+/** @param {Page} page */
+export function listTexts(page) {
+  return page.locator(".row .text").allTextContents();
+}
+
+/**
+ * Clicks a button that opens a file chooser, and chooses a file.
+ * @param {Page} page
+ * @param {string} buttonName
+ * @param {{name: string, mimeType: string, buffer: Buffer}} file
+ */
+export async function chooseFile(page, buttonName, file) {
+  const [chooser] = await Promise.all([
+    page.waitForEvent("filechooser"),
+    clickButton(page, buttonName),
+  ]);
+  await chooser.setFiles(file);
+}
+
+/**
+ * Draws the QR code on a page into a PNG. In Firefox, a screenshot violates the security policy.
+ * @param {Page} page
+ */
+async function captureQrCode(page) {
+  const url = await page.getByRole("img", { name: "QR code" }).evaluate((element) => {
+    const { x, y, width } = /** @type {SVGSVGElement} */ (element).viewBox.baseVal;
+    const side = element.getBoundingClientRect().width;
+    const canvas = Object.assign(document.createElement("canvas"), { width: side, height: side });
+    const context = /** @type {CanvasRenderingContext2D} */ (canvas.getContext("2d"));
+    context.scale(side / width, side / width);
+    context.translate(-x, -y);
+    context.fill(new Path2D(element.firstElementChild?.getAttribute("d") ?? ""));
+    context.globalCompositeOperation = "destination-over";
+    context.fillStyle = "white";
+    context.fillRect(x, y, width, width);
+    return canvas.toDataURL();
+  });
+  return Buffer.from(url.split(",")[1], "base64");
+}
+
+/**
+ * Encodes a photo of a gradient.
+ * @param {Page} page
+ * @param {{width: number, type: string, quality?: number}} options
+ */
+export async function drawPhoto(page, options) {
+  const url = await page.evaluate(({ width, type, quality }) => {
+    const canvas = Object.assign(document.createElement("canvas"), { width, height: width / 2 });
+    const context = /** @type {CanvasRenderingContext2D} */ (canvas.getContext("2d"));
+    const gradient = context.createRadialGradient(0, 0, 0, 0, 0, width);
+    gradient.addColorStop(0, "orange");
+    gradient.addColorStop(1, "navy");
+    context.fillStyle = gradient;
+    context.fillRect(0, 0, width, width);
+    return canvas.toDataURL(type, quality);
+  }, options);
+  return Buffer.from(url.split(",")[1], "base64");
+}
+
+/**
+ * Carries the QR code on one page to the scanner of another, as an image.
+ * @param {Page} source
+ * @param {Page} target
+ */
+export async function scanQrCode(source, target) {
+  const buffer = await captureQrCode(source);
+  await clickButton(target, "Scan a QR code");
+  await chooseFile(target, "Choose an image", { name: "code.png", mimeType: "image/png", buffer });
+  await target.getByRole("dialog", { name: "Scan a QR code" }).waitFor({ state: "detached" });
+}
+
+/**
+ * Writes a video of the QR code on a page, rotated and with low contrast, for the fake camera.
+ * @param {Page} source
+ * @param {string} videoPath
+ */
+export async function filmQrCode(source, videoPath) {
+  const png = await captureQrCode(source);
+  const luminance = await source.evaluate(
+    async ({ bytes, width, height }) => {
+      const code = await createImageBitmap(new Blob([new Uint8Array(bytes)]));
+      const context = new OffscreenCanvas(width, height).getContext("2d");
+      if (!context) throw new Error("the browser has no 2D canvas");
+      context.fillStyle = "gray";
+      context.fillRect(0, 0, width, height);
+      context.rotate(0.2);
+      context.filter = "contrast(60%) blur(0.6px)";
+      context.drawImage(code, 500, -20, 560, 560);
+      const { data } = context.getImageData(0, 0, width, height);
+      return Array.from({ length: width * height }, (_, index) =>
+        String.fromCharCode(data[4 * index]),
+      ).join("");
+    },
+    { bytes: [...png], ...VIDEO_SIZE },
+  );
+  const header = `YUV4MPEG2 W${VIDEO_SIZE.width} H${VIDEO_SIZE.height} F10:1 Ip A1:1 C420\nFRAME\n`;
+  const chrominance = "\x80".repeat(luminance.length / 2);
+  await writeFile(videoPath, header + luminance + chrominance, "latin1");
+}

@@ -1,0 +1,150 @@
+/** @file The relays and the browser that a test file shares, and the devices and pages of a test. */
+
+import assert from "node:assert/strict";
+import { mkdtemp, readFile, readdir } from "node:fs/promises";
+import { join } from "node:path";
+import { after, test } from "node:test";
+import { IS_FIREFOX, launchBrowser } from "./browsers.js";
+import { Network, TIMEOUT_MS, waitUntil } from "./processes.js";
+
+/** @import {TestContext} from "node:test" */
+/** @import {BrowserContextOptions, Locator, Page} from "playwright-core" */
+/** @import {Device} from "./processes.js" */
+
+export const LAPTOP = { viewport: { width: 1280, height: 800 } };
+export const PHONE = { viewport: { width: 390, height: 800 }, isMobile: true, hasTouch: true };
+
+/** @type {ReturnType<typeof startShared> | null} */
+let shared = null;
+
+async function startShared() {
+  const network = new Network();
+  await network.start();
+  const videoPath = join(network.directory, "camera.y4m");
+  const downloadsPath = await mkdtemp(join(network.directory, "downloads-"));
+  const browser = await launchBrowser(videoPath, downloadsPath).catch(async (error) => {
+    await network.stop();
+    throw error;
+  });
+  return { network, browser, videoPath, downloadsPath };
+}
+
+after(async () => {
+  const { browser, network } = (await shared) ?? {};
+  await browser?.close();
+  await network?.stop();
+});
+
+/** Fails its test on script errors, policy violations and outside requests. */
+export class Fixture {
+  #shared;
+  #screen;
+  /** @type {Page[]} */
+  #pages = [];
+  /** @type {Device[]} */
+  #devices = [];
+  /** @type {string[]} */
+  #violations = [];
+
+  /**
+   * @param {Awaited<ReturnType<typeof startShared>>} resources
+   * @param {BrowserContextOptions} screen
+   */
+  constructor(resources, screen) {
+    this.#shared = resources;
+    this.#screen = screen;
+    this.videoPath = resources.videoPath;
+    this.isPhone = screen === PHONE;
+  }
+
+  /**
+   * @param {Pick<TestContext, "after">} context
+   * @param {BrowserContextOptions} screen The default of `openPage`.
+   */
+  static async start(context, screen = LAPTOP) {
+    const fixture = new Fixture(await (shared ??= startShared()), screen);
+    context.after(() => fixture.#stop());
+    return fixture;
+  }
+
+  /** @type {Network["startDevice"]} */
+  async startDevice(name, options) {
+    const device = await this.#shared.network.startDevice(name, options);
+    this.#devices.push(device);
+    return device;
+  }
+
+  /** @param {string[]} names */
+  startOfflineDevices(names) {
+    return Promise.all(names.map((name) => this.startDevice(name, { isOffline: true })));
+  }
+
+  /** Starts three offline members of one group, so that the test decides what arrives when. */
+  async startGroup(names = ["Amina", "Bao", "Carlos"], title = "Water") {
+    const [amina, bao, carlos] = await this.startOfflineDevices(names);
+    const groupId = await amina.createGroup(title, [bao, carlos]);
+    await Promise.all([bao, carlos].map((device) => device.importFrom(amina)));
+    return { amina, bao, carlos, groupId };
+  }
+
+  /**
+   * @param {Device} device
+   * @param {BrowserContextOptions} options
+   */
+  async openPage(device, options = this.#screen) {
+    const page = await this.#shared.browser.newPage({ locale: "en-GB", ...options });
+    this.#pages.push(page);
+    page.setDefaultTimeout(TIMEOUT_MS);
+    page.on("pageerror", (error) => {
+      if (!error.message.includes("Hoska is not running")) this.#violations.push(`${error.stack}`);
+    });
+    page.on("console", (message) => {
+      // Chromium logs every response with an error status, which the client handles.
+      const isExpected = message.type() !== "error" || message.text().startsWith("Failed to load");
+      if (!isExpected) this.#violations.push(message.text());
+    });
+    page.on("request", (request) => {
+      const isLocal = new URL(request.url()).origin.startsWith("http://127.0.0.1:");
+      if (!isLocal) this.#violations.push(`request to ${request.url()}`);
+    });
+    await page.goto(device.link);
+    return page;
+  }
+
+  /**
+   * Clicks `element` and returns the content of the file that the browser saves. Firefox reports no
+   * download event for a `blob:` URL, so this polls the directory.
+   * @param {Locator} element
+   */
+  async saveDownload(element) {
+    const directory = this.#shared.downloadsPath;
+    const previousNames = await readdir(directory);
+    await element.click();
+    return waitUntil("the file is saved", async () => {
+      const names = (await readdir(directory)).filter((name) => !previousNames.includes(name));
+      if (names.length !== 1 || /\.(crdownload|part)$/.test(names[0])) return null;
+      const content = await readFile(join(directory, names[0]));
+      return content.length > 0 ? content : null;
+    });
+  }
+
+  async #stop() {
+    const violations = [...this.#violations];
+    await Promise.all(this.#pages.map((page) => page.context().close()));
+    await Promise.all(this.#devices.map((device) => device.stop()));
+    assert.deepEqual(violations, []);
+  }
+}
+
+/**
+ * Defines a test for each screen size. Firefox emulates no phone, so it runs only the laptop's.
+ * @param {string} name
+ * @param {(fixture: Fixture, context: TestContext) => Promise<void>} runTest
+ */
+export function testEachScreen(name, runTest) {
+  const screens = IS_FIREFOX ? { laptop: LAPTOP } : { laptop: LAPTOP, phone: PHONE };
+  for (const [screenName, screen] of Object.entries(screens)) {
+    test(`${name} (${screenName})`, async (context) =>
+      runTest(await Fixture.start(context, screen), context));
+  }
+}
