@@ -44,12 +44,15 @@ struct Identity {
     name: Option<String>,
     contact: Option<String>,
     link_request: Option<String>,
+    is_revoked: bool,
 }
 
 #[uniffi::remote(Record)]
 struct LinkedDevice {
     device_id: DeviceId,
     is_live: bool,
+    name: Option<String>,
+    linked_at_ms: Option<u64>,
 }
 
 #[uniffi::remote(Enum)]
@@ -69,13 +72,24 @@ struct NewGroup {
     predecessor: Option<GroupId>,
 }
 
+#[uniffi::remote(Enum)]
+enum Membership {
+    Member,
+    Removed,
+    DeviceRevoked,
+    DevicePending,
+}
+
 #[uniffi::remote(Record)]
 struct GroupSummary {
     group_id: GroupId,
     name: String,
     direct: bool,
     is_member: bool,
+    membership: Membership,
     unread_count: u64,
+    urgent_count: u64,
+    has_composition: bool,
     read_sequence: Sequence,
     last_sequence: Sequence,
 }
@@ -100,6 +114,8 @@ struct Member {
 struct Location {
     latitude: f64,
     longitude: f64,
+    #[uniffi(default)]
+    accuracy_meters: Option<u32>,
 }
 
 #[uniffi::remote(Record)]
@@ -132,6 +148,11 @@ struct Operation {
     relays: Vec<RelayId>,
     error: Option<String>,
     text: Option<String>,
+    parent: Option<EventId>,
+    urgent: bool,
+    location: Option<Location>,
+    attachment: Option<Attachment>,
+    sent_at_ms: Option<u64>,
 }
 
 #[uniffi::remote(Record)]
@@ -177,6 +198,9 @@ struct Message {
     location: Option<Location>,
     attachment: Option<Attachment>,
     acknowledged_by: Vec<UserId>,
+    recipient_count: Option<u32>,
+    is_unread: bool,
+    has_urgent_mark: bool,
 }
 
 #[uniffi::remote(Enum)]

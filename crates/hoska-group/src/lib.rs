@@ -43,6 +43,8 @@ pub use message::{
     Attachment, Content, Location, Message, MessageBatch, MessageDraft, OperationId, open_message,
     seal_message, verify_messages,
 };
-pub use notice::{MAX_SHARED_KEYS, Notice, ReceivedNotice, SharedKey, open_notice, seal_notice};
+pub use notice::{
+    DeviceLabel, MAX_SHARED_KEYS, Notice, ReceivedNotice, SharedKey, open_notice, seal_notice,
+};
 pub use request::{MAX_REQUESTED_IDS, Request, RequestKind};
 pub use revocation_inbox::RevocationInbox;

@@ -8,7 +8,7 @@ use zeroize::Zeroizing;
 use crate::crypto::agreement::AgreementPair;
 use crate::crypto::{ControlKey, Secret, cipher, generate_bytes};
 use crate::error::{AuthorError, Rejection};
-use crate::identity::{Contact, DeviceKeys, DeviceSecrets, LinkToken, UserLog};
+use crate::identity::{Contact, DeviceId, DeviceKeys, DeviceSecrets, LinkToken, UserLog};
 
 /// The most keys that [`crate::Group::share_keys`] puts in one notice.
 pub const MAX_SHARED_KEYS: usize = 2048;
@@ -49,6 +49,33 @@ pub enum Notice {
         /// The messages.
         ids: Vec<EventId>,
     },
+    /// What the sender knows about the devices of its user, for a sibling.
+    DeviceLabels {
+        /// The user's log, which proves that the sender is a sibling.
+        log: UserLog,
+        /// At most one per device.
+        labels: Vec<DeviceLabel>,
+    },
+}
+
+/// What helps a user to recognize a device. It is never part of a contact or a group.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DeviceLabel {
+    /// The device.
+    pub device: DeviceId,
+    /// Empty if the device has no name.
+    pub name: String,
+    /// Increases with each change of `name`.
+    pub name_revision: u32,
+    /// The clock of the device that made the link, in seconds since 1970.
+    pub linked_at_seconds: Option<u64>,
+}
+
+impl DeviceLabel {
+    /// Returns a label without a name or a date.
+    pub fn new(device: DeviceId) -> Self {
+        Self { device, name: String::new(), name_revision: 0, linked_at_seconds: None }
+    }
 }
 
 /// The part of a key event's material that a device may have.
@@ -120,7 +147,7 @@ pub fn open_notice(
             }
             contact.log.verify()?;
         }
-        Notice::UserLog(log) => log.verify()?,
+        Notice::UserLog(log) | Notice::DeviceLabels { log, .. } => log.verify()?,
         Notice::Invitation { .. } | Notice::KeyShare { .. } | Notice::Acknowledgment { .. } => {}
     }
     Ok(received)

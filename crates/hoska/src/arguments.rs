@@ -13,7 +13,11 @@ pub fn parse_name(text: &str) -> Result<String, &'static str> {
 pub fn parse_location(text: &str) -> Result<Location, &'static str> {
     let parse = |degrees: &str| degrees.trim().parse().ok();
     let location = text.split_once(',').and_then(|(latitude, longitude)| {
-        Some(Location { latitude: parse(latitude)?, longitude: parse(longitude)? })
+        Some(Location {
+            latitude: parse(latitude)?,
+            longitude: parse(longitude)?,
+            accuracy_meters: None,
+        })
     });
     location.ok_or("expected two decimal numbers, such as -19.8333,34.85")
 }

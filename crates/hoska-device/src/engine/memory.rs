@@ -88,6 +88,10 @@ impl Memory {
         self.secrets.id().derive_inbox_topic()
     }
 
+    pub fn is_revoked(&self) -> bool {
+        self.contact.as_ref().is_some_and(|contact| !contact.log.is_live(self.secrets.id()))
+    }
+
     /// Returns whether a message sealed now would reflect every reachable removal in `topic`.
     pub fn is_synced(&self, topic: Topic) -> bool {
         let covers_group = |topics: &BTreeSet<Topic>| {

@@ -9,6 +9,9 @@
 //! | `memory` | What outlasts a transaction |
 //! | `commit` | How an operation becomes durable |
 //! | `query` | What applications read |
+//! | `compositions` | Input that the user has not sent yet |
+//! | `device_labels` | Names and link dates of the user's devices |
+//! | `direct` | One direct conversation per contact |
 //! | `repair` | Requests for missing events and keys, and answers to them |
 //! | `replica` | What the sync protocol calls |
 //! | `backup` | Copies of the store |
@@ -17,6 +20,9 @@
 
 pub(crate) mod backup;
 mod commit;
+mod compositions;
+mod device_labels;
+mod direct;
 mod group_commit;
 mod inbound;
 mod memory;
@@ -63,6 +69,12 @@ pub struct Environment {
 impl Default for Environment {
     fn default() -> Self {
         Self { rng: rand::make_rng(), clock: Box::new(SystemTime::now), limits: Limits::default() }
+    }
+}
+
+impl Environment {
+    fn get_unix_seconds(&self) -> u64 {
+        (self.clock)().duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default().as_secs()
     }
 }
 
@@ -201,7 +213,9 @@ impl Engine {
         }
         let row = (codec::encode(secrets), codec::encode(&contact), codec::encode(network));
         let connection = database::create(directory, |connection| {
-            connection.execute("INSERT INTO profile VALUES (?, ?, ?)", row).map(drop)
+            connection.execute("INSERT INTO profile VALUES (?, ?, ?)", row)?;
+            let linked_at_seconds = contact.is_some().then(|| environment.get_unix_seconds());
+            device_labels::insert_own_label(connection, secrets.id(), linked_at_seconds)
         })?;
         Self::load(directory, connection, environment)
     }
@@ -228,6 +242,7 @@ impl Engine {
         };
         engine.transact(|transaction| {
             transaction.load_upload_number()?;
+            transaction.count_migrated_epochs()?;
             transaction.load_blocked_groups()?;
             transaction.load_group_work()
         })?;

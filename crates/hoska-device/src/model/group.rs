@@ -33,6 +33,33 @@ pub struct NewGroup {
     pub predecessor: Option<GroupId>,
 }
 
+/// Whether this device takes part in a group, or why it does not.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+#[serde(rename_all = "snake_case")]
+pub enum Membership {
+    /// The user is a member and this device is live.
+    Member,
+    /// The user has left or was removed.
+    Removed,
+    /// This device was revoked while the user was a member.
+    DeviceRevoked,
+    /// The user is a member, and the group has not admitted this device yet.
+    DevicePending,
+}
+
+impl Membership {
+    /// Describes the state in a sentence without a final period.
+    pub fn describe(self) -> &'static str {
+        match self {
+            Self::Member => "the user is a member of the group",
+            Self::Removed => "the user has left the group or was removed from it",
+            Self::DeviceRevoked => "this device was revoked",
+            Self::DevicePending => "the group has not admitted this device yet",
+        }
+    }
+}
+
 /// An entry of the list of groups.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
@@ -43,12 +70,18 @@ pub struct GroupSummary {
     pub name: String,
     /// Whether it is a direct conversation.
     pub direct: bool,
-    /// False once the user has left or was removed, or this device was revoked.
+    /// Whether `membership` is `member`.
     pub is_member: bool,
-    /// The messages of other users that were applied since the group was marked as read, without
-    /// those that are marked `after_removal`.
+    /// Whether this device takes part, or why it does not.
+    pub membership: Membership,
+    /// The messages of other users that have not been marked as read, without those that are marked
+    /// `after_removal`.
     pub unread_count: u64,
-    /// The `last_sequence` when the group was marked as read. Messages above it are unread.
+    /// The messages that have an urgent mark.
+    pub urgent_count: u64,
+    /// Whether the group's composition has any content.
+    pub has_composition: bool,
+    /// The `last_sequence` when the whole group was marked as read. No message up to it is unread.
     pub read_sequence: Sequence,
     /// The feed sequence of the group's latest event, by which groups sort by activity.
     pub last_sequence: Sequence,

@@ -18,6 +18,8 @@ pub struct Identity {
     pub contact: Option<String>,
     /// What a sibling needs to link this device. `None` once it is linked.
     pub link_request: Option<String>,
+    /// Whether this device knows that it was revoked. It can then only read, export and import.
+    pub is_revoked: bool,
 }
 
 /// One of the user's devices.
@@ -28,4 +30,8 @@ pub struct LinkedDevice {
     pub device_id: DeviceId,
     /// False once the device is revoked.
     pub is_live: bool,
+    /// The name that the user gave it. Only the user's devices know it.
+    pub name: Option<String>,
+    /// When it was linked or created, in milliseconds since 1970, if a sibling has recorded that.
+    pub linked_at_ms: Option<u64>,
 }

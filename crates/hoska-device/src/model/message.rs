@@ -12,6 +12,9 @@ pub struct Location {
     pub latitude: f64,
     /// From -180 to 180.
     pub longitude: f64,
+    /// The radius of uncertainty, if it is known.
+    #[serde(default)]
+    pub accuracy_meters: Option<u32>,
 }
 
 /// A message to send.
@@ -55,6 +58,14 @@ pub struct NewFile {
     pub media_type: String,
     /// Up to [`super::MAX_ATTACHMENT_SIZE`] bytes.
     pub bytes: bytes::Bytes,
+}
+
+impl NewFile {
+    /// Describes the file without its bytes.
+    pub fn to_attachment(&self) -> Attachment {
+        let Self { name, media_type, bytes } = self;
+        Attachment { name: name.clone(), media_type: media_type.clone(), size: bytes.len() as u64 }
+    }
 }
 
 /// How much of an attachment a device has.
@@ -103,6 +114,13 @@ pub struct Message {
     pub attachment: Option<Attachment>,
     /// The users who have this urgent or direct message. Only the sending device knows them.
     pub acknowledged_by: Vec<UserId>,
+    /// The number of other users who were members when the message was sealed. `None` unless this
+    /// device collects its acknowledgments.
+    pub recipient_count: Option<u32>,
+    /// Whether the message counts toward its group's `unread_count` on this device.
+    pub is_unread: bool,
+    /// Whether it is another user's urgent message that has not been dismissed on this device.
+    pub has_urgent_mark: bool,
 }
 
 /// The direction of paging through the display order.
@@ -115,6 +133,22 @@ pub enum Order {
     Ascending,
     /// From the newest message.
     Descending,
+}
+
+/// Selects a page of messages.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::IntoParams), into_params(parameter_in = Query))]
+pub struct MessageQuery {
+    /// The `next_cursor` of the previous page. Absent or empty for the first page.
+    pub cursor: Option<String>,
+    /// The message with which the first page starts. The default is the oldest or the newest.
+    pub from: Option<EventId>,
+    /// The direction. The default is `ascending`.
+    #[serde(default)]
+    pub order: Order,
+    /// Lists only unread messages.
+    #[serde(default)]
+    pub unread: bool,
 }
 
 /// Consecutive messages of a group.

@@ -1,21 +1,25 @@
 //! The values that applications pass to and get from a device. They serialize as the HTTP API.
 
+mod composition;
 mod feed;
 mod group;
 mod identity;
 mod message;
 mod operation;
+mod reading;
 mod status;
 mod transfer;
 
 pub use hoska_group::{DeviceId, OperationId, UserId};
 pub use hoska_wire::{EventId, RelayId};
 
+pub use self::composition::*;
 pub use self::feed::*;
 pub use self::group::*;
 pub use self::identity::*;
 pub use self::message::*;
 pub use self::operation::*;
+pub use self::reading::*;
 pub use self::status::*;
 pub use self::transfer::*;
 

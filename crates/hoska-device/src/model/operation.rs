@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::{EventId, GroupId, OperationId, RelayId};
+use super::{Attachment, EventId, GroupId, Location, OperationId, RelayId};
 
 /// The progress of a send.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -37,4 +37,14 @@ pub struct Operation {
     pub error: Option<String>,
     /// The text of a queued or failed draft.
     pub text: Option<String>,
+    /// The message to which a queued or failed draft replies.
+    pub parent: Option<EventId>,
+    /// Whether it is a queued or failed draft that is urgent.
+    pub urgent: bool,
+    /// The location of a queued or failed draft.
+    pub location: Option<Location>,
+    /// The file of a queued or failed draft.
+    pub attachment: Option<Attachment>,
+    /// When a queued or failed draft was written, in milliseconds since 1970.
+    pub sent_at_ms: Option<u64>,
 }

@@ -103,12 +103,17 @@ impl Device {
         self.call(move |engine| engine.revoke_device(device_id)).await
     }
 
-    /// Like [`Engine::create_group`], after a lookup of the contacts' revocations.
+    /// Like [`Engine::create_group`], after a lookup of the contacts' revocations. If the user has
+    /// a direct conversation with the contact of a direct `group`, it returns that one.
     pub async fn create_group(&self, group: NewGroup) -> Result<GroupId, Error> {
         let (mut admission, group) =
             self.call(move |engine| Ok((engine.prepare_group(&group)?, group))).await?;
         admission.lookups = self.wait_for_precondition(admission.to_precondition()).await?;
-        self.call(move |engine| engine.create_prepared_group(&group, &admission)).await
+        self.call(move |engine| match engine.reuse_direct_group(&group, &admission)? {
+            Some(group_id) => Ok(group_id),
+            None => engine.create_prepared_group(&group, &admission),
+        })
+        .await
     }
 
     /// Like [`Engine::add_members`], after a lookup of the contacts' revocations.

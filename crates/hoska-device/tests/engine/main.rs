@@ -1,6 +1,8 @@
 //! Engines that exchange events directly, in the orders that a network can produce.
 #![allow(clippy::unwrap_used)]
 
+mod compositions;
+mod device_labels;
 mod devices;
 mod joining;
 mod late_messages;
@@ -8,6 +10,8 @@ mod live_commits;
 mod messages;
 mod outbox;
 mod outdated_contacts;
+mod reading;
 mod repair;
+mod status;
 mod store;
 mod support;

@@ -29,7 +29,6 @@ fn draft_of_a_removed_sender_fails_and_keeps_its_text() {
     let [mut alice, mut bob] = ["alice", "bob"].map(Peer::create_user);
     let group = alice.create_group_with(&mut [&mut bob]);
     let operation_id = bob.queue_draft(group, build_message("unsent"));
-    assert!(bob.discard_operation(operation_id).is_err());
     alice.remove(group, &mut bob);
     bob.pull(&mut alice);
     let operation = bob.get_operation(operation_id).unwrap();

@@ -51,6 +51,7 @@ pub enum Notice {
     UserLog(Log),
     KeyShare { _group: Id, keys: Vec<(Id, SharedKey)> },
     Acknowledgment { _group: Id, _ids: Vec<Id> },
+    DeviceLabels { log: Log, _labels: Vec<(Id, String, u32, Option<u64>)> },
 }
 
 #[derive(Clone, Debug, Deserialize)]

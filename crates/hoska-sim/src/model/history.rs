@@ -184,7 +184,10 @@ impl Event {
             }) => logs.iter().chain(former_logs).collect(),
             Body::Control(control) => control.operation.list_logs(),
             Body::Notice { notice: Notice::Link { contact, .. }, .. } => vec![&contact.log],
-            Body::Notice { notice: Notice::UserLog(log), .. } => vec![log],
+            Body::Notice {
+                notice: Notice::UserLog(log) | Notice::DeviceLabels { log, .. },
+                ..
+            } => vec![log],
             Body::Notice { .. } | Body::Message { .. } => Vec::new(),
         }
     }

@@ -26,6 +26,15 @@ pub struct DeviceList {
 pub struct LinkRequest {
     /// The `link_request` of the new device's identity.
     pub link_request: String,
+    /// A name for the new device, which replaces the one that it gave itself.
+    pub name: Option<String>,
+}
+
+/// The name of a device.
+#[derive(Debug, Serialize, Deserialize, ToSchema)]
+pub struct DeviceName {
+    /// Up to 256 bytes. A blank name removes the name.
+    pub name: String,
 }
 
 /// A device that was linked.
@@ -41,6 +50,7 @@ pub(super) fn build_routes() -> Routes {
         .routes(routes!(get_connectivity))
         .routes(routes!(list_devices, link_device))
         .routes(routes!(revoke_device))
+        .routes(routes!(rename_device))
 }
 
 /// Returns who this device is.
@@ -75,9 +85,10 @@ async fn list_devices(
 )]
 async fn link_device(
     State(device): State<Device>,
-    JsonBody(request): JsonBody<LinkRequest>,
+    JsonBody(LinkRequest { link_request, name }): JsonBody<LinkRequest>,
 ) -> Result<Json<LinkResponse>, Error> {
-    let device_id = device.call(move |engine| engine.link_device(&request.link_request)).await?;
+    let device_id =
+        device.call(move |engine| engine.link_named_device(&link_request, name.as_deref())).await?;
     Ok(Json(LinkResponse { device_id }))
 }
 
@@ -93,5 +104,22 @@ async fn revoke_device(
     Path(device_id): Path<DeviceId>,
 ) -> Result<NoContent, Error> {
     device.revoke_device(device_id).await?;
+    Ok(NoContent)
+}
+
+/// Names one of the user's devices. Only the user's devices learn the name.
+#[utoipa::path(
+    put,
+    path = "/v1/devices/{device_id}/name",
+    params(("device_id" = DeviceId, Path)),
+    request_body = DeviceName,
+    responses((status = NO_CONTENT))
+)]
+async fn rename_device(
+    State(device): State<Device>,
+    Path(device_id): Path<DeviceId>,
+    JsonBody(DeviceName { name }): JsonBody<DeviceName>,
+) -> Result<NoContent, Error> {
+    device.call(move |engine| engine.rename_device(device_id, &name)).await?;
     Ok(NoContent)
 }

@@ -66,7 +66,7 @@ pub struct DownloadProgress {
 /// The bytes of a file.
 #[derive(ToSchema)]
 #[schema(value_type = String, format = Binary)]
-struct FileBytes(Vec<u8>);
+pub(super) struct FileBytes(pub Vec<u8>);
 
 impl IntoResponse for FileBytes {
     /// The sender chooses the bytes and their media type. These headers keep a browser from running

@@ -3,9 +3,11 @@
 use axum::Json;
 use axum::extract::State;
 use hoska_device::Device;
-use hoska_device::model::{EventId, GroupId, Message, MessagePage, NewMessage, OperationId, Order};
+use hoska_device::model::{
+    EventId, GroupId, Message, MessagePage, MessageQuery, NewMessage, OperationId, Recipient,
+};
 use serde::{Deserialize, Serialize};
-use utoipa::{IntoParams, ToSchema};
+use utoipa::ToSchema;
 use utoipa_axum::routes;
 
 use super::Routes;
@@ -33,14 +35,11 @@ pub struct SentBatch {
     pub operation_ids: Vec<OperationId>,
 }
 
-#[derive(Deserialize, IntoParams)]
-#[into_params(parameter_in = Query)]
-struct PagePosition {
-    /// The `next_cursor` of the previous page. Absent or empty for the first page.
-    cursor: Option<String>,
-    /// The direction. The default is `ascending`.
-    #[serde(default)]
-    order: Order,
+/// The users to whom a message was addressed.
+#[derive(Debug, Serialize, Deserialize, ToSchema)]
+pub struct Receipts {
+    /// The other members when the message was sealed, by ascending ID.
+    pub recipients: Vec<Recipient>,
 }
 
 pub(super) fn build_routes() -> Routes {
@@ -48,6 +47,7 @@ pub(super) fn build_routes() -> Routes {
         .routes(routes!(list_messages, send_message))
         .routes(routes!(send_batch))
         .routes(routes!(get_message))
+        .routes(routes!(list_recipients))
 }
 
 /// Sends a message.
@@ -90,19 +90,17 @@ async fn send_batch(
 #[utoipa::path(
     get,
     path = "/v1/groups/{group_id}/messages",
-    params(("group_id" = GroupId, Path), PagePosition, Limit),
+    params(("group_id" = GroupId, Path), MessageQuery, Limit),
     responses((status = OK, body = MessagePage))
 )]
 async fn list_messages(
     State(device): State<Device>,
     Path(group_id): Path<GroupId>,
-    Query(PagePosition { cursor, order }): Query<PagePosition>,
+    Query(query): Query<MessageQuery>,
     limit: Limit,
 ) -> Result<Json<MessagePage>, Error> {
-    let cursor = cursor.filter(|cursor| !cursor.is_empty());
-    let page = device.call(move |engine| {
-        engine.list_messages(group_id, cursor.as_deref(), order, limit.get_page_length())
-    });
+    let page =
+        device.call(move |engine| engine.query_messages(group_id, &query, limit.get_page_length()));
     Ok(Json(page.await?))
 }
 
@@ -118,4 +116,19 @@ async fn get_message(
     Path((group_id, event_id)): Path<(GroupId, EventId)>,
 ) -> Result<Json<Message>, Error> {
     Ok(Json(device.call(move |engine| engine.get_message(group_id, event_id)).await?))
+}
+
+/// Lists who has an urgent or direct message that this device sent, and who does not have it yet.
+#[utoipa::path(
+    get,
+    path = "/v1/groups/{group_id}/messages/{event_id}/receipts",
+    params(("group_id" = GroupId, Path), ("event_id" = EventId, Path)),
+    responses((status = OK, body = Receipts))
+)]
+async fn list_recipients(
+    State(device): State<Device>,
+    Path((group_id, event_id)): Path<(GroupId, EventId)>,
+) -> Result<Json<Receipts>, Error> {
+    let recipients = device.call(move |engine| engine.list_recipients(group_id, event_id)).await?;
+    Ok(Json(Receipts { recipients }))
 }

@@ -1,6 +1,7 @@
 //! The HTTP API of a device, with one module per resource. `docs/api.md` describes it.
 
 mod access;
+mod compositions;
 pub mod devices;
 pub mod events;
 mod extract;
@@ -15,6 +16,7 @@ pub mod read_markers;
 mod response;
 mod rosters;
 pub mod transfer;
+pub mod urgent;
 
 use std::sync::Arc;
 
@@ -49,6 +51,8 @@ fn collect_routes() -> Routes {
         .merge(messages::build_routes())
         .merge(files::build_routes())
         .merge(read_markers::build_routes())
+        .merge(urgent::build_routes())
+        .merge(compositions::build_routes())
         .merge(operations::build_routes())
         .merge(feed::build_routes())
         .merge(events::build_routes())

@@ -11,6 +11,7 @@ use utoipa_axum::routes;
 
 use super::Routes;
 use super::extract::{Limit, Path};
+use super::files::FileBytes;
 use crate::Error;
 
 /// Sends that are not saved.
@@ -24,6 +25,7 @@ pub(super) fn build_routes() -> Routes {
     Routes::new()
         .routes(routes!(get_operation, discard_operation))
         .routes(routes!(list_unsaved_operations))
+        .routes(routes!(read_operation_file))
 }
 
 /// Returns a send.
@@ -40,7 +42,7 @@ async fn get_operation(
     Ok(Json(device.call(move |engine| engine.get_operation(operation_id)).await?))
 }
 
-/// Deletes a failed send with its text.
+/// Cancels a queued send, or deletes a failed one. A sealed send cannot be cancelled.
 #[utoipa::path(
     delete,
     path = "/v1/operations/{operation_id}",
@@ -71,4 +73,19 @@ async fn list_unsaved_operations(
         .call(move |engine| engine.list_unsaved_operations(group_id, limit.get_list_length()))
         .await?;
     Ok(Json(OperationList { operations }))
+}
+
+/// Returns the file of a queued or failed send.
+#[utoipa::path(
+    get,
+    path = "/v1/operations/{operation_id}/attachment",
+    params(("operation_id" = OperationId, Path)),
+    responses((status = OK, body = inline(FileBytes), content_type = "application/octet-stream"))
+)]
+async fn read_operation_file(
+    State(device): State<Device>,
+    Path(operation_id): Path<OperationId>,
+) -> Result<FileBytes, Error> {
+    let file = device.call(move |engine| engine.read_operation_file(operation_id)).await?;
+    Ok(FileBytes(file.bytes.into()))
 }

@@ -1,6 +1,7 @@
 //! A blocking client with one method per route of the HTTP API.
 
 mod files;
+mod reading;
 mod transport;
 mod wait;
 
@@ -16,13 +17,12 @@ use ureq::{BodyReader, SendBody};
 
 use self::transport::{Transport, describe_invalid_response, parse_response};
 use crate::Error;
-use crate::api::devices::{DeviceList, LinkRequest, LinkResponse};
+use crate::api::devices::{DeviceList, DeviceName, LinkRequest, LinkResponse};
 use crate::api::events::{EventStatus, MissingList};
 use crate::api::feed::{EVENT_STREAM_TYPE, FeedItem, FeedPage};
 use crate::api::groups::{AffectedGroups, CreatedGroup, GroupList, NewMembers, Removal};
 use crate::api::messages::{MessageBatch, SentBatch, SentMessage};
 use crate::api::operations::OperationList;
-use crate::api::read_markers::ReadMarker;
 use crate::api::transfer::{BackupRequest, ExportRequest, NDJSON_TYPE, SEQUENCE_HEADER};
 use crate::endpoint::Endpoint;
 
@@ -66,7 +66,18 @@ impl Client {
 
     /// Links a device.
     pub fn link_device(&self, link_request: String) -> Result<DeviceId, Error> {
-        Ok(self.0.post::<LinkResponse>("/v1/devices", &LinkRequest { link_request })?.device_id)
+        self.link_named_device(&LinkRequest { link_request, name: None })
+    }
+
+    /// Links a device, and names it if `request` has a name.
+    pub fn link_named_device(&self, request: &LinkRequest) -> Result<DeviceId, Error> {
+        Ok(self.0.post::<LinkResponse>("/v1/devices", request)?.device_id)
+    }
+
+    /// Names one of the user's devices.
+    pub fn rename_device(&self, device_id: DeviceId, name: String) -> Result<(), Error> {
+        let path = format!("/v1/devices/{device_id}/name");
+        self.0.send_json(Method::PUT, &path, &DeviceName { name }).map(drop)
     }
 
     /// Revokes a sibling in every group.
@@ -142,7 +153,7 @@ impl Client {
         self.0.get(&format!("/v1/operations/{operation_id}"))
     }
 
-    /// Deletes a failed send with its text.
+    /// Cancels a queued send, or deletes a failed one.
     pub fn discard_operation(&self, operation_id: OperationId) -> Result<(), Error> {
         self.0.delete(&format!("/v1/operations/{operation_id}")).map(drop)
     }
@@ -160,12 +171,20 @@ impl Client {
         order: Order,
         limit: usize,
     ) -> Result<MessagePage, Error> {
-        let order = match order {
-            Order::Ascending => "ascending",
-            Order::Descending => "descending",
-        };
-        let query = format!("order={order}&limit={limit}&cursor={}", cursor.unwrap_or_default());
-        self.0.get(&format!("/v1/groups/{group_id}/messages?{query}"))
+        let cursor = cursor.map(str::to_owned);
+        let query = MessageQuery { cursor, order, ..MessageQuery::default() };
+        self.query_messages(group_id, &query, limit)
+    }
+
+    /// Lists the messages that `query` selects.
+    pub fn query_messages(
+        &self,
+        group_id: GroupId,
+        query: &MessageQuery,
+        limit: usize,
+    ) -> Result<MessagePage, Error> {
+        let query = serde_urlencoded::to_string(query).map_err(Error::invalid_argument)?;
+        self.0.get(&format!("/v1/groups/{group_id}/messages?limit={limit}&{query}"))
     }
 
     /// Iterates over all messages of a group from the oldest, in pages.
@@ -192,15 +211,6 @@ impl Client {
     /// Returns one message.
     pub fn get_message(&self, group_id: GroupId, event_id: EventId) -> Result<Message, Error> {
         self.0.get(&format!("/v1/groups/{group_id}/messages/{event_id}"))
-    }
-
-    /// Marks a group as read, unless it has more than `max_unread_count` unread messages.
-    pub fn mark_read(
-        &self,
-        group_id: GroupId,
-        max_unread_count: Option<u64>,
-    ) -> Result<GroupSummary, Error> {
-        self.0.post(&format!("/v1/groups/{group_id}/read"), &ReadMarker { max_unread_count })
     }
 
     /// Reads up to `limit` entries of the feed after `after`.

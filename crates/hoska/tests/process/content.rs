@@ -103,7 +103,10 @@ fn urgent_location_arrives_and_its_sender_learns_who_has_it() {
 
     bob.wait_for_text(group_id, "Roof");
     let Message { urgent, location, .. } = get_last_message(&bob, group_id);
-    assert_eq!((urgent, location), (true, Some(Location { latitude: -19.8333, longitude: 34.85 })));
+    assert_eq!(
+        (urgent, location),
+        (true, Some(Location { latitude: -19.8333, longitude: 34.85, accuracy_meters: None }))
+    );
     let list_recipients = || get_last_message(&alice, group_id).acknowledged_by;
     wait_until("only bob has acknowledged", || list_recipients() == [bob.get_user_id()]);
     carol.restart(ONLINE).unwrap();

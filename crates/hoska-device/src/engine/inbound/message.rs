@@ -124,8 +124,10 @@ impl Transaction<'_> {
         let sequence = self.gate.get_counts().last_sequence;
         let bucket = self.edit_bucket(envelope)?;
         bucket.next_counter = bucket.next_counter.max(counter.saturating_add(1));
-        bucket.incoming_count += u64::from(is_incoming);
         bucket.last_sequence = sequence;
+        if is_incoming {
+            self.record_incoming_message(envelope, sequence)?;
+        }
         self.active_groups.insert(group.id());
         if let Some(operation_id) = message.operation_id {
             self.deduplicate_draft(group.id(), author, operation_id, sequence)?;

@@ -39,7 +39,10 @@ impl Transaction<'_> {
             Notice::Link { contact, .. } if is_linked => self.merge_own_log(&contact.log)?,
             Notice::Link { contact, .. } => self.adopt_user(contact)?,
             Notice::UserLog(log) if is_linked => self.receive_log(&log)?,
-            Notice::UserLog(_) => {
+            Notice::DeviceLabels { log, labels } if is_linked => {
+                self.receive_labels(sender, &log, labels)?;
+            }
+            Notice::UserLog(_) | Notice::DeviceLabels { .. } => {
                 let condition = Condition { id: EventId(inbox.0), facet: Facet::LINK };
                 return Ok(self.gate.hold(ready, condition)?);
             }

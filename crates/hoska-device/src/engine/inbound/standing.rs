@@ -35,6 +35,7 @@ impl Transaction<'_> {
     /// Makes `contact` the user of this device, and evaluates what arrived before that.
     pub(super) fn adopt_user(&mut self, contact: Contact) -> Result<(), Error> {
         self.store_contact(contact)?;
+        self.share_labels(|_| true)?;
         let inbox = EventId(self.memory.get_inbox().0);
         self.gate.satisfy(Condition { id: inbox, facet: Facet::LINK })?;
         let query = "SELECT DISTINCT topic FROM control_events";
@@ -66,8 +67,9 @@ impl Transaction<'_> {
     }
 
     /// Adds the entries of `log` to the user's own, and schedules their entry into every group.
-    pub(super) fn merge_own_log(&mut self, log: &UserLog) -> Result<(), Error> {
-        let mut merged = self.get_signer()?.contact.log.clone();
+    pub fn merge_own_log(&mut self, log: &UserLog) -> Result<(), Error> {
+        let previous = self.get_signer()?.contact;
+        let mut merged = previous.log.clone();
         let revocation_count = merged.iter_revoked_devices().count();
         // Anyone can send another user's log, which is not an error of this device.
         if merged.merge(log) == Ok(true) {
@@ -78,6 +80,7 @@ impl Transaction<'_> {
                 self.publish_revocations(&merged)?;
             }
             self.store_own_log(merged)?;
+            self.share_labels(|device| !previous.log.is_live(device))?;
             self.gate.execute("UPDATE groups SET needs_rotation = last_epoch IS NULL", [])?;
             self.limit_rotation_delay(ROTATION_DELAY);
         }
@@ -107,7 +110,8 @@ impl Transaction<'_> {
         if is_live {
             self.schedule_log_delivery(group)
         } else {
-            self.fail_drafts(topic, "the user or this device was removed from the group")
+            let cause = self.get_membership(topic)?.describe();
+            self.fail_drafts(topic, cause)
         }
     }
 

@@ -1,15 +1,28 @@
-//! The unread count of a group: other users' messages above its read marker that are neither marked
-//! `after_removal` nor hidden as duplicates.
+//! Keeps the unread counts and the urgent marks current as messages are applied.
 //!
-//! Each such message is counted when it is applied. This corrects the count when a mark changes or a
-//! duplicate is hidden, so the result does not depend on arrival order.
+//! Each message of another user is counted when it is applied. The count is corrected when an
+//! `after_removal` mark changes or a duplicate is hidden, so it does not depend on arrival order.
 
-use hoska_wire::{EventId, Topic};
+use hoska_wire::{Class, Envelope, EventId, Topic};
 
 use crate::Error;
 use crate::engine::transaction::Transaction;
+use crate::model::Sequence;
 
 impl Transaction<'_> {
+    /// Records another user's message, which was applied at `sequence`.
+    pub(super) fn record_incoming_message(
+        &mut self,
+        envelope: &Envelope,
+        sequence: Sequence,
+    ) -> Result<(), Error> {
+        self.edit_bucket(envelope)?.unread_count += 1;
+        if envelope.header().class == Class::Urgent {
+            self.add_urgent_mark(envelope, sequence)?;
+        }
+        Ok(())
+    }
+
     /// Adds `delta` to the unread count if the message `id` is another user's and has not been read.
     pub fn adjust_unread_count(
         &mut self,
@@ -18,13 +31,9 @@ impl Transaction<'_> {
         delta: i64,
     ) -> Result<(), Error> {
         let Some(message) = self.find_message(topic, id)? else { return Ok(()) };
-        let query = "SELECT read_sequence FROM groups WHERE topic = ?";
-        let read_sequence = self.gate.query_optional(query, [topic.0], |row| row.get(0))?;
-        if message.sequence > read_sequence.unwrap_or(0)
-            && message.author.author.user != self.get_user_id()?
-        {
+        if self.is_incoming_and_unmarked(&message)? {
             let bucket = self.edit_bucket(&message.envelope)?;
-            bucket.incoming_count = bucket.incoming_count.saturating_add_signed(delta);
+            bucket.unread_count = bucket.unread_count.saturating_add_signed(delta);
         }
         Ok(())
     }

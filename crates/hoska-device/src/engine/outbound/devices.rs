@@ -23,6 +23,7 @@ impl Engine {
             transaction.publish_log(log)?;
             let contact = (*transaction.get_signer()?.contact).clone();
             transaction.send_notice(&keys, &Notice::Link { token, contact })?;
+            transaction.record_link_date(device_id)?;
             Ok(device_id)
         })
     }

@@ -1,7 +1,5 @@
 //! The outbox: a send is a durable draft until its group's control events are known to be current.
 
-use std::time::UNIX_EPOCH;
-
 use const_format::formatcp;
 use hoska_gate::{Outcome, State};
 use hoska_group::MAX_NAME_LENGTH;
@@ -17,7 +15,7 @@ use crate::engine::transaction::Transaction;
 use crate::engine::{Engine, check_length};
 use crate::model::{
     GroupId, Location, MAX_ATTACHMENT_SIZE, MAX_PAGE_LENGTH, MAX_TEXT_LENGTH, NewFile, NewMessage,
-    OperationId, OperationState,
+    OperationId,
 };
 
 const KEYED_ID_CONTEXT: &str = "hoska v1 operation id";
@@ -31,9 +29,44 @@ pub struct Draft {
     /// The parent and its key.
     pub parent: Option<(EventId, EventId)>,
     pub class: Class,
-    pub location: Option<Location>,
+    /// The latitude and the longitude.
+    pub coordinates: Option<(f64, f64)>,
     pub file: Option<NewFile>,
     pub sent_at_seconds: u64,
+    /// Stored drafts are migrated by appending bytes, so new fields go last.
+    pub accuracy_meters: Option<u32>,
+}
+
+impl Draft {
+    pub fn get_parent(&self) -> Option<EventId> {
+        self.parent.map(|(id, _)| id)
+    }
+
+    pub fn is_urgent(&self) -> bool {
+        self.class == Class::Urgent
+    }
+
+    pub fn get_location(&self) -> Option<Location> {
+        let (latitude, longitude) = self.coordinates?;
+        Some(Location { latitude, longitude, accuracy_meters: self.accuracy_meters })
+    }
+}
+
+pub fn check_message(text: &str, location: Option<Location>) -> Result<(), Error> {
+    check_length("text", text.len(), MAX_TEXT_LENGTH)?;
+    if let Some(Location { latitude, longitude, .. }) = location
+        && !((-90.0..=90.0).contains(&latitude) && (-180.0..=180.0).contains(&longitude))
+    {
+        let reason = "expected a latitude from -90 to 90 and a longitude from -180 to 180";
+        return Err(Error::from_argument("location", reason));
+    }
+    Ok(())
+}
+
+pub fn check_file(file: &NewFile) -> Result<(), Error> {
+    check_length("file", file.bytes.len(), MAX_ATTACHMENT_SIZE)?;
+    check_length("name", file.name.len(), MAX_NAME_LENGTH)?;
+    check_length("media_type", file.media_type.len(), MAX_NAME_LENGTH)
 }
 
 fn hash_operation_id(context: &str, input: &[u8]) -> OperationId {
@@ -53,17 +86,6 @@ impl Engine {
         self.tune_store(messages.len())?;
         let sends = messages.into_iter().map(|message| (message, None)).collect();
         self.transact(|transaction| transaction.send(group_id, sends))
-    }
-
-    /// Deletes a failed operation with its text. Any other operation may still be delivered.
-    pub fn discard_operation(&mut self, operation_id: OperationId) -> Result<(), Error> {
-        if self.get_operation(operation_id)?.state != OperationState::Failed {
-            return Err(Error::NotPermitted("only a failed operation can be discarded".into()));
-        }
-        self.transact(|transaction| {
-            Ok(transaction.gate.execute("DELETE FROM operations WHERE id = ?", [operation_id.0])?)
-        })?;
-        Ok(())
     }
 
     /// Sends a file with `message` as its caption. Recipients download it on demand.
@@ -90,7 +112,7 @@ impl Engine {
 }
 
 impl Transaction<'_> {
-    fn send(
+    pub fn send(
         &mut self,
         topic: Topic,
         sends: Vec<(NewMessage, Option<NewFile>)>,
@@ -120,9 +142,7 @@ impl Transaction<'_> {
                 continue;
             }
             if standing.last_epoch.is_some() {
-                return Err(Error::NotPermitted(
-                    "this device is not a live member of the group".into(),
-                ));
+                return Err(Error::NotPermitted(self.get_membership(topic)?.describe().into()));
             }
             let draft = self.build_draft(topic, message, file)?;
             let stored_draft = (!can_seal).then(|| codec::encode(&draft));
@@ -140,6 +160,16 @@ impl Transaction<'_> {
             }
         }
         Ok(operation_ids)
+    }
+
+    /// Returns the operation that an earlier send with `idempotency_key` has created.
+    pub fn find_keyed_operation(
+        &self,
+        topic: Topic,
+        idempotency_key: &str,
+    ) -> Result<Option<OperationId>, Error> {
+        let id = self.derive_operation_id(topic, idempotency_key)?;
+        Ok(self.gate.has_row("SELECT 1 FROM operations WHERE id = ?", [id.0])?.then_some(id))
     }
 
     fn derive_operation_id(
@@ -164,31 +194,21 @@ impl Transaction<'_> {
         file: Option<NewFile>,
     ) -> Result<Draft, Error> {
         let NewMessage { text, parent, urgent, location, .. } = message;
-        check_length("text", text.len(), MAX_TEXT_LENGTH)?;
-        if let Some(file) = &file {
-            check_length("file", file.bytes.len(), MAX_ATTACHMENT_SIZE)?;
-            check_length("name", file.name.len(), MAX_NAME_LENGTH)?;
-            check_length("media_type", file.media_type.len(), MAX_NAME_LENGTH)?;
+        check_message(&text, location)?;
+        file.as_ref().map(check_file).transpose()?;
+        if file.is_some() && location.is_some() {
+            return Err(Error::from_argument("location", "a message with a file has none"));
         }
-        if let Some(Location { latitude, longitude }) = location {
-            if file.is_some() {
-                return Err(Error::from_argument("location", "a message with a file has none"));
-            }
-            if !((-90.0..=90.0).contains(&latitude) && (-180.0..=180.0).contains(&longitude)) {
-                let reason = "expected a latitude from -90 to 90 and a longitude from -180 to 180";
-                return Err(Error::from_argument("location", reason));
-            }
-        }
-        let since_epoch = (self.memory.environment.clock)().duration_since(UNIX_EPOCH);
         Ok(Draft {
             text,
             parent: parent
                 .map(|id| self.find_parent_key(topic, id).map(|key_id| (id, key_id)))
                 .transpose()?,
             class: if urgent { Class::Urgent } else { Class::Message },
-            location,
+            coordinates: location.map(|location| (location.latitude, location.longitude)),
             file,
-            sent_at_seconds: since_epoch.unwrap_or_default().as_secs(),
+            sent_at_seconds: self.memory.environment.get_unix_seconds(),
+            accuracy_meters: location.and_then(|location| location.accuracy_meters),
         })
     }
 

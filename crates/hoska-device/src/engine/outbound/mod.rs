@@ -12,4 +12,4 @@ mod unchecked_grants;
 mod uploads;
 
 pub use admission::Admission;
-pub use drafts::Draft;
+pub use drafts::{Draft, check_file, check_message};

@@ -48,7 +48,8 @@ impl Transaction<'_> {
         operation_id: Option<OperationId>,
         draft: Draft,
     ) -> Result<(), Error> {
-        let Draft { text, parent, class, location, file, sent_at_seconds } = draft;
+        let location = draft.get_location();
+        let Draft { text, parent, class, file, sent_at_seconds, .. } = draft;
         let mut current = self.select_key(sealer, parent.map(|(_, key_id)| key_id))?;
         let content = match (file, location) {
             (Some(file), _) => {
@@ -67,7 +68,7 @@ impl Transaction<'_> {
             (None, Some(location)) => Content::Location(Location {
                 latitude_e7: (location.latitude * 1e7).round() as i32,
                 longitude_e7: (location.longitude * 1e7).round() as i32,
-                accuracy_meters: None,
+                accuracy_meters: location.accuracy_meters,
                 label: text,
             }),
             (None, None) => Content::Text(text),

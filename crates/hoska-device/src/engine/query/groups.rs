@@ -1,4 +1,4 @@
-//! The user, its devices and its groups.
+//! The user and its groups.
 
 use hoska_group::Contact;
 use hoska_wire::Topic;
@@ -6,7 +6,7 @@ use hoska_wire::Topic;
 use crate::Error;
 use crate::engine::Engine;
 use crate::engine::transaction::Transaction;
-use crate::model::{GroupDetails, GroupId, GroupSummary, Identity, LinkedDevice, Member, Role};
+use crate::model::{GroupDetails, GroupId, GroupSummary, Identity, Member, Membership, Role};
 
 impl Engine {
     /// Returns who this device is.
@@ -18,15 +18,8 @@ impl Engine {
             name: contact.map(|contact| contact.name.clone()),
             contact: contact.map(Contact::to_string),
             link_request: contact.is_none().then(|| secrets.to_link_request().to_string()),
+            is_revoked: self.memory.is_revoked(),
         })
-    }
-
-    /// Lists the user's devices, revoked ones included.
-    pub fn list_devices(&mut self) -> Result<Vec<LinkedDevice>, Error> {
-        let devices = self.memory.contact.as_ref().ok_or(Error::NotLinked)?.log.devices().iter();
-        Ok(devices
-            .map(|device| LinkedDevice { device_id: device.id, is_live: !device.is_revoked })
-            .collect())
     }
 
     /// Lists the groups in which the user is or was a member, by ID.
@@ -35,6 +28,11 @@ impl Engine {
             let standings = transaction.list_standings()?.into_iter();
             standings.map(|(topic, _)| transaction.get_summary(topic)).collect()
         })
+    }
+
+    /// Returns a group's entry in the list of groups.
+    pub fn get_group_summary(&mut self, group_id: GroupId) -> Result<GroupSummary, Error> {
+        self.transact(|transaction| transaction.get_summary(group_id))
     }
 
     /// Returns a group with its live members.
@@ -59,36 +57,40 @@ impl Engine {
             })
         })
     }
-
-    /// Sets the group's unread count to zero.
-    pub fn mark_read(&mut self, group_id: GroupId) -> Result<(), Error> {
-        self.transact(|transaction| {
-            let summary = transaction.get_summary(group_id)?;
-            if summary.last_sequence > summary.read_sequence {
-                transaction.gate.execute(
-                    "UPDATE groups SET read_count = read_count + ?, read_sequence = ? WHERE topic = ?",
-                    (summary.unread_count, summary.last_sequence, group_id.0),
-                )?;
-            }
-            Ok(())
-        })
-    }
 }
 
 impl Transaction<'_> {
-    fn get_summary(&self, topic: Topic) -> Result<GroupSummary, Error> {
-        let query = "SELECT name, is_direct, last_epoch IS NULL, sum(incoming_count) - read_count,
-                     max(last_sequence), read_sequence FROM groups JOIN buckets USING (topic)
-                     WHERE topic = ? GROUP BY topic";
+    pub fn get_membership(&mut self, topic: Topic) -> Result<Membership, Error> {
+        if self.is_live_in(topic)? {
+            return Ok(Membership::Member);
+        }
+        let group = self.get_joined_group(topic)?;
+        Ok(match group.get_current_view().find_member(self.get_user_id()?) {
+            None => Membership::Removed,
+            Some(_) if self.memory.is_revoked() => Membership::DeviceRevoked,
+            Some(_) => Membership::DevicePending,
+        })
+    }
+
+    pub(super) fn get_summary(&mut self, topic: Topic) -> Result<GroupSummary, Error> {
+        let membership = self.get_membership(topic)?;
+        let (urgent_count, has_composition) =
+            (self.count_urgent_marks(topic)?, self.has_composition(topic)?);
+        let query = "SELECT name, is_direct, sum(unread_count), max(last_sequence), read_sequence
+                     FROM groups JOIN buckets USING (topic) WHERE topic = ? GROUP BY topic";
         let summary = self.gate.query_optional(query, [topic.0], |row| {
+            let (name, direct, unread_count, last_sequence, read_sequence) = row.try_into()?;
             Ok(GroupSummary {
                 group_id: topic,
-                name: row.get(0)?,
-                direct: row.get(1)?,
-                is_member: row.get(2)?,
-                unread_count: row.get(3)?,
-                last_sequence: row.get(4)?,
-                read_sequence: row.get(5)?,
+                name,
+                direct,
+                is_member: membership == Membership::Member,
+                membership,
+                unread_count,
+                urgent_count,
+                has_composition,
+                last_sequence,
+                read_sequence,
             })
         })?;
         summary.ok_or_else(|| Error::from_unknown_id("group", topic))

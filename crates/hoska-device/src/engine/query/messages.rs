@@ -4,6 +4,7 @@
 //! ID index, so a page sorts one epoch at a time.
 
 use std::collections::BTreeSet;
+use std::ops::{Bound, RangeBounds};
 
 use hoska_gate::State;
 use hoska_group::Content;
@@ -16,10 +17,10 @@ use crate::engine::store::buckets::MESSAGE_CLASSES;
 use crate::engine::store::decode;
 use crate::engine::store::records::{Annotation, Position, StoredMessage};
 use crate::engine::transaction::Transaction;
-use crate::model::{Attachment, GroupId, Location, Message, MessagePage, Order, UserId};
+use crate::model::{Attachment, GroupId, Location, Message, MessagePage, MessageQuery, Order};
 
 /// A page ends early at this much text, which bounds its memory.
-const MAX_PAGE_BYTES: usize = 16 << 20;
+pub(super) const MAX_PAGE_BYTES: usize = 16 << 20;
 
 impl Position {
     fn to_cursor(self) -> String {
@@ -46,13 +47,20 @@ impl Engine {
         order: Order,
         limit: usize,
     ) -> Result<MessagePage, Error> {
+        let cursor = cursor.map(str::to_owned);
+        let query = MessageQuery { cursor, order, ..MessageQuery::default() };
+        self.query_messages(group_id, &query, limit)
+    }
+
+    /// Lists up to `limit` messages that `query` selects.
+    pub fn query_messages(
+        &mut self,
+        group_id: GroupId,
+        query: &MessageQuery,
+        limit: usize,
+    ) -> Result<MessagePage, Error> {
         check_limit(limit)?;
-        let invalid_cursor =
-            || Error::from_argument("cursor", "expected the next_cursor of a page");
-        let start = cursor
-            .map(|cursor| Position::parse_cursor(cursor).ok_or_else(invalid_cursor))
-            .transpose()?;
-        self.transact(|transaction| transaction.list_messages(group_id, start, order, limit))
+        self.transact(|transaction| transaction.list_messages(group_id, query, limit))
     }
 
     /// Returns one applied message.
@@ -68,29 +76,31 @@ impl Transaction<'_> {
     fn list_messages(
         &mut self,
         topic: Topic,
-        start: Option<Position>,
-        order: Order,
+        query: &MessageQuery,
         limit: usize,
     ) -> Result<MessagePage, Error> {
-        self.get_joined_group(topic)?;
-        let is_ascending = order == Order::Ascending;
-        let is_after_start = |position: &Position| {
-            start.is_none_or(
-                |start| if is_ascending { *position > start } else { *position < start },
-            )
-        };
+        let start = self.find_page_start(topic, query)?;
+        let is_ascending = query.order == Order::Ascending;
+        let range =
+            if is_ascending { (start, Bound::Unbounded) } else { (Bound::Unbounded, start) };
         let mut page = MessagePage { messages: Vec::new(), next_cursor: None };
         let (mut last_position, mut byte_count) = (None, 0);
-        let mut bound = start
-            .map_or(if is_ascending { 0 } else { Epoch::MAX.into() }, |start| start.epoch.into());
-        while let Some(epoch) = self.find_next_epoch(topic, bound, order)? {
+        let mut bound = match start {
+            Bound::Included(start) | Bound::Excluded(start) => start.epoch.into(),
+            Bound::Unbounded if is_ascending => 0,
+            Bound::Unbounded => Epoch::MAX.into(),
+        };
+        while let Some(epoch) = self.find_next_epoch(topic, bound, query)? {
             let mut positions = self.list_positions(topic, epoch)?;
-            positions.retain(is_after_start);
+            positions.retain(|position| range.contains(position));
             if !is_ascending {
                 positions.reverse();
             }
             for position in positions {
                 let Some(stored) = self.find_shown_message(topic, position)? else { continue };
+                if query.unread && !self.is_unread(&stored)? {
+                    continue;
+                }
                 if page.messages.len() == limit || byte_count > MAX_PAGE_BYTES {
                     page.next_cursor = last_position.map(Position::to_cursor);
                     return Ok(page);
@@ -104,33 +114,61 @@ impl Transaction<'_> {
         Ok(page)
     }
 
-    /// Returns the nearest epoch, from `bound` on, that has messages.
+    fn find_page_start(
+        &mut self,
+        topic: Topic,
+        query: &MessageQuery,
+    ) -> Result<Bound<Position>, Error> {
+        let first = self.find_position(topic, query.from)?;
+        match query.cursor.as_deref().filter(|cursor| !cursor.is_empty()) {
+            None => Ok(first.map_or(Bound::Unbounded, Bound::Included)),
+            Some(cursor) => Position::parse_cursor(cursor).map(Bound::Excluded).ok_or_else(|| {
+                Error::from_argument("cursor", "expected the next_cursor of a page")
+            }),
+        }
+    }
+
+    /// Returns the position of the message `id`, if one is given. An unknown group or ID is an error.
+    pub(super) fn find_position(
+        &mut self,
+        topic: Topic,
+        id: Option<EventId>,
+    ) -> Result<Option<Position>, Error> {
+        self.get_joined_group(topic)?;
+        let Some(id) = id else { return Ok(None) };
+        let StoredMessage { envelope, body, .. } = self.get_stored_message(topic, id)?;
+        Ok(Some(Position { epoch: envelope.header().epoch, counter: body.counter, id }))
+    }
+
+    /// Returns the nearest epoch, from `bound` on, that can have messages for `query`.
     fn find_next_epoch(
         &self,
         topic: Topic,
         bound: i64,
-        order: Order,
+        &MessageQuery { order, unread, .. }: &MessageQuery,
     ) -> Result<Option<Epoch>, Error> {
         let query = match order {
             Order::Ascending => {
-                "SELECT epoch FROM buckets WHERE topic = ? AND class = ? AND epoch >= ? ORDER BY epoch"
+                "SELECT epoch FROM buckets WHERE topic = ? AND class = ? AND epoch >= ?
+                 AND unread_count >= ? ORDER BY epoch"
             }
             Order::Descending => {
-                "SELECT epoch FROM buckets WHERE topic = ? AND class = ? AND epoch <= ? ORDER BY epoch DESC"
+                "SELECT epoch FROM buckets WHERE topic = ? AND class = ? AND epoch <= ?
+                 AND unread_count >= ? ORDER BY epoch DESC"
             }
         };
         let mut epochs: Vec<Epoch> = Vec::new();
         for class in MESSAGE_CLASSES {
             epochs.extend(self.gate.query_optional(
                 query,
-                (topic.0, class as u8, bound),
+                (topic.0, class as u8, bound, u8::from(unread)),
                 |row| row.get::<_, Epoch>(0),
             )?);
         }
         Ok(epochs.into_iter().min_by_key(|&epoch| bound.abs_diff(epoch.into())))
     }
 
-    fn list_positions(&mut self, topic: Topic, epoch: Epoch) -> Result<Vec<Position>, Error> {
+    pub fn list_positions(&mut self, topic: Topic, epoch: Epoch) -> Result<Vec<Position>, Error> {
         let buckets = self.list_buckets(topic, &MESSAGE_CLASSES, epoch)?;
         let prefixes: BTreeSet<_> = buckets
             .iter()
@@ -151,7 +189,7 @@ impl Transaction<'_> {
     }
 
     /// Skips duplicates of a draft, and messages of another key that has the same prefix.
-    fn find_shown_message(
+    pub fn find_shown_message(
         &mut self,
         topic: Topic,
         position: Position,
@@ -178,7 +216,9 @@ impl Transaction<'_> {
         message.ok_or_else(|| Error::from_unknown_id("message", id))
     }
 
-    fn build_message(&self, stored: StoredMessage) -> Result<Message, Error> {
+    pub(super) fn build_message(&self, stored: StoredMessage) -> Result<Message, Error> {
+        let (is_unread, expects_acknowledgments) =
+            (self.is_unread(&stored)?, self.expects_acknowledgments(&stored)?);
         let StoredMessage { sequence, envelope, key, author, body } = stored;
         let member = key.view.view.find_member(author.author.user);
         let id = envelope.id();
@@ -187,7 +227,12 @@ impl Transaction<'_> {
             Content::Location(location) => {
                 let (latitude, longitude) =
                     (f64::from(location.latitude_e7) / 1e7, f64::from(location.longitude_e7) / 1e7);
-                (Some(location.label), Some(Location { latitude, longitude }), None)
+                let accuracy_meters = location.accuracy_meters;
+                (
+                    Some(location.label),
+                    Some(Location { latitude, longitude, accuracy_meters }),
+                    None,
+                )
             }
             Content::Attachment(hoska_group::Attachment {
                 name,
@@ -205,7 +250,7 @@ impl Transaction<'_> {
             }
             None => false,
         };
-        let acknowledgment_query = "SELECT user FROM acknowledgments WHERE id = ?";
+        let urgent = envelope.header().class == Class::Urgent;
         Ok(Message {
             event_id: id,
             sequence,
@@ -217,12 +262,14 @@ impl Transaction<'_> {
             after_removal: self.is_marked_late(id)?,
             follows_gap,
             sent_at_ms: body.sent_at_seconds.saturating_mul(1000),
-            urgent: envelope.header().class == Class::Urgent,
+            urgent,
             location,
             attachment,
-            acknowledged_by: self
-                .gate
-                .query_all(acknowledgment_query, [id.0], |row| row.get(0).map(UserId))?,
+            acknowledged_by: self.list_acknowledging_users(id)?,
+            recipient_count: expects_acknowledgments
+                .then(|| key.view.view.members.len() as u32 - 1),
+            is_unread,
+            has_urgent_mark: urgent && self.has_urgent_mark(id)?,
         })
     }
 }

@@ -5,8 +5,11 @@ mod feed;
 mod groups;
 mod messages;
 mod operations;
+mod receipts;
 mod status;
 mod transfer;
+mod unread;
+mod urgent;
 
 pub use transfer::ExportCursor;
 

@@ -1,4 +1,4 @@
-//! The progress of sends.
+//! The progress of sends, and the drafts of those that are not sealed.
 
 use const_format::formatcp;
 use hoska_wire::{EventId, Topic};
@@ -11,7 +11,7 @@ use crate::engine::outbound::Draft;
 use crate::engine::store::decode;
 use crate::engine::store::operations::{IS_UNSAVED, decode_state};
 use crate::engine::transaction::Transaction;
-use crate::model::{GroupId, Operation, OperationId};
+use crate::model::{GroupId, NewFile, Operation, OperationId};
 
 impl Engine {
     /// Returns a send.
@@ -38,9 +38,42 @@ impl Engine {
             transaction.read_operations(query, (group_id.0, limit))
         })
     }
+
+    /// Returns the file of a queued or failed send.
+    pub fn read_operation_file(&mut self, operation_id: OperationId) -> Result<NewFile, Error> {
+        let (_, draft) = self.transact(|transaction| transaction.get_draft(operation_id))?;
+        draft.file.ok_or_else(|| Error::from_unknown_id("file of operation", operation_id))
+    }
+
+    /// Deletes a queued or failed send with its content. A sealed one may have left the device.
+    pub fn discard_operation(&mut self, operation_id: OperationId) -> Result<(), Error> {
+        self.transact(|transaction| {
+            transaction.get_draft(operation_id)?;
+            transaction.delete_operation(operation_id)
+        })
+    }
 }
 
 impl Transaction<'_> {
+    /// Returns the group and the content of a queued or failed send.
+    pub fn get_draft(&self, id: OperationId) -> Result<(Topic, Draft), Error> {
+        let query = "SELECT topic, draft FROM operations WHERE id = ?";
+        let row = self.gate.query_optional(query, [id.0], |row| {
+            Ok((Topic(row.get(0)?), row.get_ref(1)?.as_blob_or_null()?.map(decode)))
+        })?;
+        match row.ok_or_else(|| Error::from_unknown_id("operation", id))? {
+            (topic, Some(draft)) => Ok((topic, draft?)),
+            (_, None) => Err(Error::NotPermitted(
+                "the message is already sealed, and may have left this device".into(),
+            )),
+        }
+    }
+
+    pub fn delete_operation(&self, id: OperationId) -> Result<(), Error> {
+        self.gate.execute("DELETE FROM operations WHERE id = ?", [id.0])?;
+        Ok(())
+    }
+
     fn read_operations(
         &self,
         query: &str,
@@ -55,12 +88,26 @@ impl Transaction<'_> {
                 relays: Vec::new(),
                 error: row.get("error")?,
                 text: None,
+                parent: None,
+                urgent: false,
+                location: None,
+                attachment: None,
+                sent_at_ms: None,
             };
             let relays = row.get_ref("relays")?.as_blob_or_null()?.map(decode).transpose();
             let draft = row.get_ref("draft")?.as_blob_or_null()?.map(decode::<Draft>).transpose();
             Ok(relays.and_then(|relays| {
-                let text = draft?.map(|draft| draft.text);
-                Ok(Operation { relays: relays.unwrap_or_default(), text, ..operation })
+                let operation = Operation { relays: relays.unwrap_or_default(), ..operation };
+                let Some(draft) = draft? else { return Ok(operation) };
+                Ok(Operation {
+                    parent: draft.get_parent(),
+                    urgent: draft.is_urgent(),
+                    location: draft.get_location(),
+                    attachment: draft.file.as_ref().map(NewFile::to_attachment),
+                    sent_at_ms: Some(draft.sent_at_seconds.saturating_mul(1000)),
+                    text: Some(draft.text),
+                    ..operation
+                })
             }))
         })?;
         operations.into_iter().collect()

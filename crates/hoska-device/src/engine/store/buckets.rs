@@ -25,7 +25,7 @@ pub struct Bucket {
     pub digest: Digest,
     /// One more than the highest counter among the applied messages.
     pub next_counter: u32,
-    pub incoming_count: u64,
+    pub unread_count: u64,
     pub last_sequence: u64,
 }
 
@@ -34,7 +34,7 @@ impl Bucket {
         Ok(Self {
             digest: Digest { count: row.get(4)?, sum: row.get(5)? },
             next_counter: row.get(6)?,
-            incoming_count: row.get(7)?,
+            unread_count: row.get(7)?,
             last_sequence: row.get(8)?,
         })
     }
@@ -62,7 +62,7 @@ impl CachedRow for Bucket {
                 self.digest.count,
                 self.digest.sum,
                 self.next_counter,
-                self.incoming_count,
+                self.unread_count,
                 self.last_sequence,
             ],
         )?;

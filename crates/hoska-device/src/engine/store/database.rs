@@ -19,7 +19,7 @@ pub const JOURNAL_FILE_NAME: &str = "device.db-journal";
 pub const WAL_FILE_NAME: &str = "device.db-wal";
 const PAGE_SIZE: usize = 4096;
 /// Above the number of distinct statements, so that none is ever compiled twice.
-const STATEMENT_CACHE_CAPACITY: usize = 128;
+const STATEMENT_CACHE_CAPACITY: usize = 256;
 
 /// Exclusive locking refuses a second process and needs no shared memory. In WAL mode, only
 /// `synchronous = FULL` syncs every commit, and on Apple systems only with `fullfsync`.
@@ -134,7 +134,8 @@ pub fn create_directory(directory: &Path) -> io::Result<()> {
 /// Copies the whole WAL into the database file, since no other connection can be reading it. This
 /// also syncs commits that a killed process wrote, which must precede showing anything from them.
 pub fn checkpoint(connection: &Connection) -> Result<(), Error> {
-    Ok(connection.execute_batch("PRAGMA wal_checkpoint")?)
+    // ALTER TABLE in a migration opens the temporary database, whose checkpoint would fail.
+    Ok(connection.execute_batch("PRAGMA main.wal_checkpoint")?)
 }
 
 /// Creates an empty file with the mode 0600, which SQLite also gives to its WAL, unless one exists.

@@ -7,6 +7,7 @@ pub(super) mod groups;
 pub(super) mod keyring;
 pub(super) mod operations;
 mod profile;
+mod read_state;
 pub(super) mod records;
 pub(super) mod redo_log;
 mod retention;

@@ -52,7 +52,8 @@ pub fn list_due_notices(
         let recipients = side.devices.iter().filter(|&&device| {
             let record = &simulation.records[device];
             // A log waits for the link.
-            let can_apply = !matches!(notice, Notice::UserLog(_)) || record.has_user;
+            let can_apply = !matches!(notice, Notice::UserLog(_) | Notice::DeviceLabels { .. })
+                || record.has_user;
             record.author.device == *recipient && can_apply
         });
         due.extend(recipients.map(|&device| (device, event.id)));

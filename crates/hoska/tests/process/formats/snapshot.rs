@@ -32,7 +32,14 @@ pub fn read_store(device: &Client, operation_ids: &[OperationId]) -> Value {
 /// Reads what a device shows of a group, without the fields that differ between devices.
 pub fn read_conversation(device: &Client, group_id: GroupId) -> Value {
     let messages = device.list_all_messages(group_id).unwrap().into_iter();
-    let messages = messages.map(|it| Message { sequence: 0, acknowledged_by: Vec::new(), ..it });
+    let messages = messages.map(|message| Message {
+        sequence: 0,
+        acknowledged_by: Vec::new(),
+        recipient_count: None,
+        is_unread: false,
+        has_urgent_mark: false,
+        ..message
+    });
     let members = device.get_group(group_id).unwrap().members;
     json!({ "members": members, "messages": Vec::from_iter(messages) })
 }

@@ -122,7 +122,7 @@ impl Scenario {
         amina.send_file(*group_id, &parameters, ATTACHMENT).unwrap();
         bao.wait_for_text(*group_id, "file");
         read_attachment(bao, *group_id);
-        let location = Some(Location { latitude: -19.75, longitude: 34.5 });
+        let location = Some(Location { latitude: -19.75, longitude: 34.5, accuracy_meters: None });
         let message = NewMessage { urgent: true, location, ..build_message("urgent 水") };
         let operation_id = bao.send_message(*group_id, &message).unwrap();
         wait_until("the urgent message is acknowledged", || {

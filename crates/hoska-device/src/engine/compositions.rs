@@ -1,0 +1,260 @@
+//! Compositions: what the user has entered in a group's composer and not sent yet.
+
+use hoska_wire::{EventId, Topic};
+
+use super::outbound::{check_file, check_message};
+use super::transaction::Transaction;
+use super::{Engine, check_length};
+use crate::Error;
+use crate::model::{
+    Attachment, Composition, CompositionFields, CompositionFile, CompositionSend, GroupId,
+    Location, MAX_COMPOSITION_FILE_COUNT, MAX_COMPOSITION_SIZE, NewFile, NewMessage, OperationId,
+};
+
+impl Engine {
+    /// Returns a group's composition, which is empty by default.
+    pub fn get_composition(&mut self, group_id: GroupId) -> Result<Composition, Error> {
+        self.transact(|transaction| transaction.get_composition(group_id))
+    }
+
+    /// Replaces everything in a group's composition except its files.
+    pub fn set_composition(
+        &mut self,
+        group_id: GroupId,
+        fields: &CompositionFields,
+    ) -> Result<Composition, Error> {
+        self.transact(|transaction| {
+            transaction.store_composition_fields(group_id, fields)?;
+            transaction.get_composition(group_id)
+        })
+    }
+
+    /// Appends a file to a group's composition.
+    pub fn add_composition_file(
+        &mut self,
+        group_id: GroupId,
+        file: NewFile,
+    ) -> Result<CompositionFile, Error> {
+        self.transact(|transaction| transaction.add_composition_file(group_id, file))
+    }
+
+    /// Returns a file of a group's composition.
+    pub fn read_composition_file(
+        &mut self,
+        group_id: GroupId,
+        file_id: &str,
+    ) -> Result<NewFile, Error> {
+        self.transact(|transaction| transaction.read_composition_file(group_id, file_id))
+    }
+
+    /// Removes a file from a group's composition.
+    pub fn remove_composition_file(
+        &mut self,
+        group_id: GroupId,
+        file_id: &str,
+    ) -> Result<(), Error> {
+        self.transact(|transaction| transaction.remove_composition_file(group_id, file_id))
+    }
+
+    /// Sends `request`, clears the composition's fields and removes the sent files, all atomically.
+    ///
+    /// The location is one message and each file is another. The first message has the text and the
+    /// urgency. A repeated `idempotency_key` returns the same operations and changes nothing.
+    pub fn send_composition(
+        &mut self,
+        group_id: GroupId,
+        request: CompositionSend,
+    ) -> Result<Vec<OperationId>, Error> {
+        self.transact(|transaction| transaction.send_composition(group_id, request))
+    }
+
+    /// Cancels a queued or failed send and appends its content to a composition, atomically.
+    /// `group_id` defaults to the send's own group. In any other, the parent is dropped.
+    pub fn edit_operation(
+        &mut self,
+        operation_id: OperationId,
+        group_id: Option<GroupId>,
+    ) -> Result<Composition, Error> {
+        self.transact(|transaction| {
+            let (source, draft) = transaction.get_draft(operation_id)?;
+            let topic = group_id.unwrap_or(source);
+            let mut fields = transaction.get_composition(topic)?.fields;
+            let location = draft.get_location();
+            if fields.location.is_some() && location.is_some() && fields.location != location {
+                let reason = "its composition has another location; send or remove that first";
+                return Err(Error::from_argument("group_id", reason));
+            }
+            fields.location = fields.location.or(location);
+            fields.parent = fields.parent.or(draft.get_parent().filter(|_| topic == source));
+            fields.urgent |= draft.is_urgent();
+            if !fields.text.is_empty() && !draft.text.is_empty() {
+                fields.text.push('\n');
+            }
+            fields.text.push_str(&draft.text);
+            transaction.delete_operation(operation_id)?;
+            transaction.store_composition_fields(topic, &fields)?;
+            draft.file.map(|file| transaction.add_composition_file(topic, file)).transpose()?;
+            transaction.get_composition(topic)
+        })
+    }
+}
+
+impl Transaction<'_> {
+    pub fn has_composition(&self, topic: Topic) -> Result<bool, Error> {
+        let query = "SELECT 1 FROM compositions WHERE topic = ?1
+                     UNION ALL SELECT 1 FROM composition_files WHERE topic = ?1";
+        Ok(self.gate.has_row(query, [topic.0])?)
+    }
+
+    fn get_composition(&mut self, topic: Topic) -> Result<Composition, Error> {
+        self.get_joined_group(topic)?;
+        let query = "SELECT * FROM compositions WHERE topic = ?";
+        let fields = self.gate.query_optional(query, [topic.0], |row| {
+            let coordinates = Option::zip(row.get("latitude")?, row.get("longitude")?);
+            let accuracy_meters = row.get("accuracy_meters")?;
+            Ok(CompositionFields {
+                text: row.get("text")?,
+                parent: row.get::<_, Option<_>>("parent")?.map(EventId),
+                urgent: row.get("is_urgent")?,
+                location: coordinates.map(|(latitude, longitude)| Location {
+                    latitude,
+                    longitude,
+                    accuracy_meters,
+                }),
+            })
+        })?;
+        let query = "SELECT number, name, media_type, length(bytes) FROM composition_files
+                     WHERE topic = ? ORDER BY number";
+        let files = self.gate.query_all(query, [topic.0], |row| {
+            let (number, name, media_type, size) = row.try_into()?;
+            let attachment = Attachment { name, media_type, size };
+            Ok(CompositionFile { file_id: format_file_id(number), attachment })
+        })?;
+        Ok(Composition { fields: fields.unwrap_or_default(), files })
+    }
+
+    fn store_composition_fields(
+        &mut self,
+        topic: Topic,
+        fields: &CompositionFields,
+    ) -> Result<(), Error> {
+        self.get_joined_group(topic)?;
+        let CompositionFields { text, parent, urgent, location } = fields;
+        check_message(text, *location)?;
+        if *fields == CompositionFields::default() {
+            self.gate.execute("DELETE FROM compositions WHERE topic = ?", [topic.0])?;
+            return Ok(());
+        }
+        self.gate.execute(
+            "REPLACE INTO compositions VALUES (?, ?, ?, ?, ?, ?, ?)",
+            (
+                topic.0,
+                text,
+                parent.map(|id| id.0),
+                urgent,
+                location.map(|location| location.latitude),
+                location.map(|location| location.longitude),
+                location.and_then(|location| location.accuracy_meters),
+            ),
+        )?;
+        Ok(())
+    }
+
+    fn add_composition_file(
+        &mut self,
+        topic: Topic,
+        file: NewFile,
+    ) -> Result<CompositionFile, Error> {
+        check_file(&file)?;
+        let files = self.get_composition(topic)?.files;
+        let stored_size: u64 = files.iter().map(|file| file.attachment.size).sum();
+        if files.len() >= MAX_COMPOSITION_FILE_COUNT
+            || stored_size as usize + file.bytes.len() > MAX_COMPOSITION_SIZE
+        {
+            let reason = format!(
+                "a composition has at most {MAX_COMPOSITION_FILE_COUNT} files and {} MiB; \
+                 send the attached files first",
+                MAX_COMPOSITION_SIZE >> 20
+            );
+            return Err(Error::from_argument("file", reason));
+        }
+        let number = self.gate.insert(
+            "INSERT INTO composition_files VALUES (NULL, ?, ?, ?, ?)",
+            (topic.0, &file.name, &file.media_type, &file.bytes[..]),
+        )?;
+        Ok(CompositionFile { file_id: format_file_id(number), attachment: file.to_attachment() })
+    }
+
+    fn read_composition_file(&self, topic: Topic, file_id: &str) -> Result<NewFile, Error> {
+        let file = self.gate.query_optional(
+            "SELECT name, media_type, bytes FROM composition_files WHERE topic = ? AND number = ?",
+            (topic.0, parse_file_id(file_id)),
+            |row| {
+                let (name, media_type, bytes): (_, _, Vec<u8>) = row.try_into()?;
+                Ok(NewFile { name, media_type, bytes: bytes.into() })
+            },
+        )?;
+        file.ok_or_else(|| Error::from_unknown_id("file", file_id))
+    }
+
+    fn remove_composition_file(&self, topic: Topic, file_id: &str) -> Result<(), Error> {
+        let delete = "DELETE FROM composition_files WHERE topic = ? AND number = ?";
+        match self.gate.execute(delete, (topic.0, parse_file_id(file_id)))? {
+            0 => Err(Error::from_unknown_id("file", file_id)),
+            _ => Ok(()),
+        }
+    }
+
+    fn send_composition(
+        &mut self,
+        topic: Topic,
+        request: CompositionSend,
+    ) -> Result<Vec<OperationId>, Error> {
+        let CompositionSend { fields, file_ids, idempotency_key, group_id } = request;
+        let CompositionFields { mut text, parent, urgent, location } = fields;
+        check_length("file_ids", file_ids.len(), MAX_COMPOSITION_FILE_COUNT)?;
+        let destination = group_id.unwrap_or(topic);
+        let has_first_message_without_file = location.is_some() || file_ids.is_empty();
+        let parts = has_first_message_without_file.then_some(None).into_iter();
+        let parts = Vec::from_iter(parts.chain(file_ids.iter().map(Some)));
+        let get_key = |index| Some(derive_part_key(idempotency_key.as_deref()?, index));
+        let mut repeated_ids = Vec::new();
+        for key in (0..parts.len()).filter_map(get_key) {
+            repeated_ids.extend(self.find_keyed_operation(destination, &key)?);
+        }
+        if !repeated_ids.is_empty() {
+            return Ok(repeated_ids);
+        }
+        let mut sends = Vec::new();
+        for (index, file_id) in parts.into_iter().enumerate() {
+            let file = file_id.map(|id| self.read_composition_file(topic, id)).transpose()?;
+            file_id.map(|id| self.remove_composition_file(topic, id)).transpose()?;
+            let message = NewMessage {
+                text: std::mem::take(&mut text),
+                parent,
+                idempotency_key: get_key(index),
+                urgent: urgent && index == 0,
+                location: location.filter(|_| index == 0),
+            };
+            sends.push((message, file));
+        }
+        self.store_composition_fields(topic, &CompositionFields::default())?;
+        self.send(destination, sends)
+    }
+}
+
+/// The first message has `key` itself, so that a blank or long key is refused as in any send.
+fn derive_part_key(key: &str, index: usize) -> String {
+    match index {
+        0 => key.to_owned(),
+        _ => format!("{}/{index}", blake3::hash(key.as_bytes())),
+    }
+}
+
+fn format_file_id(number: i64) -> String {
+    format!("{number:016x}")
+}
+
+fn parse_file_id(file_id: &str) -> Option<i64> {
+    i64::from_str_radix(file_id, 16).ok()
+}

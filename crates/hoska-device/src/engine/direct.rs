@@ -1,0 +1,54 @@
+//! One direct conversation per contact.
+
+use hoska_group::{Contact, UserId};
+use hoska_wire::Topic;
+
+use super::transaction::Transaction;
+use super::{Admission, Engine};
+use crate::Error;
+use crate::model::{GroupId, NewGroup, Role};
+
+impl Engine {
+    /// Returns the existing direct conversation that `group` would duplicate, after adding to it any
+    /// devices that only the new contact has. `admission` is that of [`Self::prepare_group`].
+    pub fn reuse_direct_group(
+        &mut self,
+        group: &NewGroup,
+        admission: &Admission,
+    ) -> Result<Option<GroupId>, Error> {
+        let (true, None, [contact]) = (group.direct, group.predecessor, &group.contacts[..]) else {
+            return Ok(None);
+        };
+        let Contact { log, .. } =
+            contact.parse().map_err(|error| Error::from_argument("contacts", error))?;
+        let existing = self.transact(|transaction| {
+            let Some(topic) = transaction.find_direct_group(log.user_id())? else {
+                return Ok(None);
+            };
+            Ok(Some((topic, transaction.get_joined_group(topic)?.lacks_log_entries(&log))))
+        })?;
+        if let Some((group_id, true)) = existing {
+            let mut update = Admission::parse(&group.contacts)?;
+            update.lookups = admission.lookups.clone();
+            self.admit_members(group_id, &update, Role::Member)?;
+        }
+        Ok(existing.map(|(group_id, _)| group_id))
+    }
+}
+
+impl Transaction<'_> {
+    /// Both users can create one before either invitation arrives. Both then choose the lowest ID.
+    fn find_direct_group(&mut self, peer: UserId) -> Result<Option<Topic>, Error> {
+        if peer == self.get_user_id()? {
+            return Ok(None);
+        }
+        let query =
+            "SELECT topic FROM groups WHERE is_direct AND last_epoch IS NULL ORDER BY topic";
+        for topic in self.gate.query_all(query, [], |row| row.get(0).map(Topic))? {
+            if self.get_joined_group(topic)?.get_current_view().find_member(peer).is_some() {
+                return Ok(Some(topic));
+            }
+        }
+        Ok(None)
+    }
+}

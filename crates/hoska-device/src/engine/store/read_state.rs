@@ -1,0 +1,121 @@
+//! Which messages the user has read on this device. See `journal/read-state.md`.
+//!
+//! A message is unread if it is another user's, is neither marked `after_removal` nor hidden as a
+//! duplicate, and its feed sequence is above the group's `read_sequence` and in no read range of its
+//! epoch. Each bucket counts its unread messages, so a query decrypts only epochs that have some.
+
+use hoska_wire::{Class, Epoch, EventId, Topic};
+
+use super::buckets::MESSAGE_CLASSES;
+use super::records::StoredMessage;
+use crate::Error;
+use crate::engine::transaction::Transaction;
+use crate::model::Sequence;
+
+impl Transaction<'_> {
+    pub fn is_unread(&self, message: &StoredMessage) -> Result<bool, Error> {
+        let id = message.envelope.id();
+        Ok(self.is_incoming_and_unmarked(message)?
+            && !self.is_marked_late(id)?
+            && !self.is_hidden_duplicate(id)?)
+    }
+
+    /// Returns whether `message` is another user's and has not been marked as read.
+    pub fn is_incoming_and_unmarked(&self, message: &StoredMessage) -> Result<bool, Error> {
+        let query = "SELECT 1 FROM groups WHERE topic = ?1 AND (read_sequence >= ?3 OR ?3 >=
+                     (SELECT first_sequence FROM read_ranges WHERE topic = ?1 AND epoch = ?2
+                     AND last_sequence >= ?3 ORDER BY last_sequence LIMIT 1))";
+        let header = message.envelope.header();
+        let parameters = (message.envelope.topic().0, header.epoch, message.sequence);
+        Ok(message.author.author.user != self.get_user_id()?
+            && !self.gate.has_row(query, parameters)?)
+    }
+
+    pub fn mark_message_read(&mut self, message: &StoredMessage) -> Result<(), Error> {
+        if !self.is_incoming_and_unmarked(message)? {
+            return Ok(());
+        }
+        if self.is_unread(message)? {
+            let bucket = self.edit_bucket(&message.envelope)?;
+            bucket.unread_count = bucket.unread_count.saturating_sub(1);
+        }
+        self.gate.execute(
+            "INSERT INTO read_ranges VALUES (?1, ?2, ?3, ?3)",
+            (message.envelope.topic().0, message.envelope.header().epoch, message.sequence),
+        )?;
+        Ok(())
+    }
+
+    /// Replaces the read ranges of an epoch with one that covers all its messages.
+    pub fn mark_epoch_read(&mut self, topic: Topic, epoch: Epoch) -> Result<(), Error> {
+        self.reset_unread_counts(topic, epoch)?;
+        let last_sequence = self.gate.get_counts().last_sequence;
+        self.gate
+            .execute("DELETE FROM read_ranges WHERE topic = ? AND epoch = ?", (topic.0, epoch))?;
+        self.gate.execute(
+            "INSERT INTO read_ranges VALUES (?, ?, ?, 0)",
+            (topic.0, epoch, last_sequence),
+        )?;
+        Ok(())
+    }
+
+    /// Marks all messages as read. `last_sequence` is that of the group's latest event.
+    pub fn mark_group_read(&mut self, topic: Topic, last_sequence: Sequence) -> Result<(), Error> {
+        self.buckets.flush(&self.gate)?;
+        self.gate.execute(
+            "UPDATE groups SET read_sequence = ?2 WHERE topic = ?1 AND read_sequence < ?2",
+            (topic.0, last_sequence),
+        )?;
+        self.gate.execute(
+            "UPDATE buckets SET unread_count = 0 WHERE topic = ? AND unread_count > 0",
+            [topic.0],
+        )?;
+        self.gate.execute("DELETE FROM read_ranges WHERE topic = ?", [topic.0])?;
+        Ok(())
+    }
+
+    /// Merges the read ranges of an epoch that has no unread message. A message that is marked
+    /// `after_removal` prevents that, because it becomes unread if it loses the mark.
+    pub fn merge_read_ranges(&mut self, topic: Topic, epoch: Epoch) -> Result<(), Error> {
+        for (prefix, bucket) in self.list_buckets(topic, &MESSAGE_CLASSES, epoch)? {
+            let (first, last) = EventId::bound_prefix(&prefix.0);
+            let query = "SELECT 1 FROM late_messages WHERE id BETWEEN ? AND ?";
+            if bucket.unread_count > 0 || self.gate.has_row(query, [first.0, last.0])? {
+                return Ok(());
+            }
+        }
+        self.mark_epoch_read(topic, epoch)
+    }
+
+    /// Completes the migration of a version 1 store. Its unread urgent messages get a mark.
+    pub fn count_migrated_epochs(&mut self) -> Result<(), Error> {
+        let query = "DELETE FROM uncounted_epochs RETURNING topic, epoch";
+        for (topic, epoch) in
+            self.gate.query_all(query, [], |row| Ok((Topic(row.get(0)?), row.get(1)?)))?
+        {
+            self.reset_unread_counts(topic, epoch)?;
+            for position in self.list_positions(topic, epoch)? {
+                let Some(message) = self.find_shown_message(topic, position)? else { continue };
+                self.edit_bucket(&message.envelope)?.unread_count +=
+                    u64::from(self.is_unread(&message)?);
+                if message.envelope.header().class == Class::Urgent
+                    && self.is_incoming_and_unmarked(&message)?
+                {
+                    self.add_urgent_mark(&message.envelope, message.sequence)?;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn reset_unread_counts(&mut self, topic: Topic, epoch: Epoch) -> Result<(), Error> {
+        self.buckets.flush(&self.gate)?;
+        for class in MESSAGE_CLASSES {
+            self.gate.execute(
+                "UPDATE buckets SET unread_count = 0 WHERE topic = ? AND class = ? AND epoch = ?",
+                (topic.0, class as u8, epoch),
+            )?;
+        }
+        Ok(())
+    }
+}

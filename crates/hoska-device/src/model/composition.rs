@@ -1,0 +1,65 @@
+//! What the user has entered in a group's composer and not sent yet.
+
+use serde::{Deserialize, Serialize};
+
+use super::{Attachment, EventId, GroupId, Location};
+
+/// The most files in one composition.
+pub const MAX_COMPOSITION_FILE_COUNT: usize = 32;
+/// The largest total size of the files in one composition, in bytes.
+pub const MAX_COMPOSITION_SIZE: usize = 64 << 20;
+
+/// A composition without its files.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+#[serde(default)]
+pub struct CompositionFields {
+    /// Up to [`super::MAX_TEXT_LENGTH`] bytes.
+    pub text: String,
+    /// The message to reply to. Only a send checks it.
+    pub parent: Option<EventId>,
+    /// Whether the message is to be urgent.
+    pub urgent: bool,
+    /// The attached location.
+    pub location: Option<Location>,
+}
+
+/// A file in a composition.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+pub struct CompositionFile {
+    /// Unique on this device.
+    pub file_id: String,
+    /// The name, media type and size.
+    #[serde(flatten)]
+    pub attachment: Attachment,
+}
+
+/// The unsent input of one group. It stays on this device.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+pub struct Composition {
+    /// Everything but the files.
+    #[serde(flatten)]
+    pub fields: CompositionFields,
+    /// The files, in the order in which they were attached.
+    pub files: Vec<CompositionFile>,
+}
+
+/// A request to send a composition. It states the content, so it sends only what the user saw.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+pub struct CompositionSend {
+    /// The text, parent, urgency and location.
+    #[serde(flatten)]
+    pub fields: CompositionFields,
+    /// The files to send. Any others stay in the composition.
+    #[serde(default)]
+    pub file_ids: Vec<String>,
+    /// A repeated key returns the first operations and changes nothing.
+    #[serde(default)]
+    pub idempotency_key: Option<String>,
+    /// The group to send to. The default is that of the composition.
+    #[serde(default)]
+    pub group_id: Option<GroupId>,
+}

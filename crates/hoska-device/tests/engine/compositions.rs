@@ -1,0 +1,123 @@
+use hoska_device::ErrorCategory;
+use hoska_device::model::*;
+
+use crate::support::{Peer, build_message};
+
+const LOCATION: Location =
+    Location { latitude: 23.81, longitude: 90.41, accuracy_meters: Some(2500) };
+
+fn build_file(name: &str) -> NewFile {
+    NewFile { name: name.into(), media_type: "text/plain".into(), bytes: name.repeat(9).into() }
+}
+
+fn build_fields(parent: EventId) -> CompositionFields {
+    let (parent, location) = (Some(parent), Some(LOCATION));
+    CompositionFields { text: "bridge".into(), parent, urgent: true, location }
+}
+
+#[test]
+fn composition_survives_a_crash_and_a_send_keeps_files_that_it_does_not_name() {
+    let [mut alice, mut bob] = ["alice", "bob"].map(Peer::create_user);
+    let group = alice.create_group_with(&mut [&mut bob]);
+    let parent = alice.send_text(group, "parent");
+    alice.set_composition(group, &build_fields(parent)).unwrap();
+    let files =
+        ["a", "b", "c"].map(|name| alice.add_composition_file(group, build_file(name)).unwrap());
+    let mut alice = alice.open_crash_image();
+    let expected = Composition { fields: build_fields(parent), files: files.to_vec() };
+    assert_eq!(alice.get_composition(group).unwrap(), expected);
+
+    let request = CompositionSend {
+        fields: expected.fields,
+        file_ids: files[..2].iter().map(|file| file.file_id.clone()).collect(),
+        idempotency_key: Some("key".into()),
+        group_id: None,
+    };
+    let operation_ids = alice.send_composition(group, request.clone()).unwrap();
+    let mut expected = Composition { files: files[2..].to_vec(), ..Composition::default() };
+    assert_eq!(alice.get_composition(group).unwrap(), expected);
+    expected.fields.text = "typed before the retry".into();
+    alice.set_composition(group, &expected.fields).unwrap();
+    assert_eq!(alice.send_composition(group, request).unwrap(), operation_ids);
+    assert_eq!(alice.get_composition(group).unwrap(), expected);
+
+    bob.pull(&mut alice);
+    let replies = bob.get_messages(group).into_iter().filter(|found| found.parent == Some(parent));
+    let contents = replies.map(|Message { text, urgent, location, attachment, .. }| {
+        (text.unwrap(), urgent, location, attachment.map(|file| file.name))
+    });
+    let expected = [
+        ("bridge".into(), true, Some(LOCATION), None),
+        (String::new(), false, None, Some("a".into())),
+        (String::new(), false, None, Some("b".into())),
+    ];
+    assert_eq!(Vec::from_iter(contents), expected);
+
+    alice.set_composition(group, &CompositionFields::default()).unwrap();
+    assert!(alice.get_group_summary(group).unwrap().has_composition);
+    alice.remove_composition_file(group, &files[2].file_id).unwrap();
+    assert!(!alice.get_group_summary(group).unwrap().has_composition);
+}
+
+#[test]
+fn refused_send_or_file_leaves_the_composition_unchanged() {
+    let mut alice = Peer::create_user("alice");
+    let group = alice.create_group_with(&mut []);
+    let fields = build_fields(EventId([7; 32]));
+    alice.set_composition(group, &fields).unwrap();
+    let mut add_file = || alice.add_composition_file(group, build_file("a"));
+    let file_ids = (0..MAX_COMPOSITION_FILE_COUNT).map(|_| add_file().unwrap().file_id).collect();
+    assert_eq!(add_file().unwrap_err().category(), ErrorCategory::InvalidArgument);
+    let expected = alice.get_composition(group).unwrap();
+    let request = CompositionSend { fields, file_ids, ..CompositionSend::default() };
+    let error = alice.send_composition(group, request).unwrap_err();
+    assert_eq!(error.category(), ErrorCategory::NotFound, "the parent is unknown");
+    assert_eq!(alice.get_composition(group).unwrap(), expected);
+    assert!(alice.list_unsaved_operations(group, 100).unwrap().is_empty());
+}
+
+#[test]
+fn queued_send_shows_its_content_and_is_never_sealed_once_cancelled() {
+    let [mut alice, mut bob] = ["alice", "bob"].map(Peer::create_user);
+    let group = alice.create_group_with(&mut [&mut bob]);
+    let parent = Some(alice.send_text(group, "parent"));
+    let message =
+        NewMessage { parent, urgent: true, location: Some(LOCATION), ..build_message("wrong") };
+    let [wrong, right] =
+        [message, build_message("right")].map(|message| alice.queue_draft(group, message));
+    let operation = alice.get_operation(wrong).unwrap();
+    assert_eq!(
+        (operation.parent, operation.urgent, operation.location),
+        (parent, true, Some(LOCATION))
+    );
+    alice.discard_operation(wrong).unwrap();
+    let mut alice = alice.open_crash_image();
+    bob.pull(&mut alice);
+    assert_eq!(bob.get_texts(group), ["parent", "right"]);
+    assert_eq!(alice.discard_operation(right).unwrap_err().category(), ErrorCategory::NotPermitted);
+    assert_eq!(alice.get_operation(right).unwrap().state, OperationState::Sealed);
+}
+
+#[test]
+fn failed_file_can_be_read_and_moved_to_another_composition() {
+    let [mut alice, mut bob] = ["alice", "bob"].map(Peer::create_user);
+    let (group, other) = (alice.create_group_with(&mut [&mut bob]), bob.create_group_with(&mut []));
+    let message =
+        NewMessage { parent: Some(bob.send_text(group, "parent")), ..build_message("map") };
+    let operation_id = bob.send_file(group, message, build_file("a")).unwrap();
+    alice.remove(group, &mut bob);
+    bob.pull(&mut alice);
+    let Operation { state, attachment, .. } = bob.get_operation(operation_id).unwrap();
+    assert_eq!(
+        (state, attachment),
+        (OperationState::Failed, Some(build_file("a").to_attachment()))
+    );
+    assert_eq!(bob.read_operation_file(operation_id).unwrap(), build_file("a"));
+
+    let typed = CompositionFields { text: "typed".into(), ..CompositionFields::default() };
+    bob.set_composition(other, &typed).unwrap();
+    let Composition { fields, files } = bob.edit_operation(operation_id, Some(other)).unwrap();
+    assert_eq!((fields.text.as_str(), fields.parent), ("typed\nmap", None));
+    assert_eq!(bob.read_composition_file(other, &files[0].file_id).unwrap(), build_file("a"));
+    assert!(bob.get_operation(operation_id).is_err());
+}

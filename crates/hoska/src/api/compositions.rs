@@ -1,0 +1,159 @@
+//! What the user has entered in a group's composer and not sent yet.
+
+use axum::Json;
+use axum::body::Body;
+use axum::extract::State;
+use axum::response::NoContent;
+use hoska_device::Device;
+use hoska_device::model::{
+    Composition, CompositionFields, CompositionFile, CompositionSend, GroupId, MAX_ATTACHMENT_SIZE,
+    NewFile, OperationId,
+};
+use serde::Deserialize;
+use utoipa::{IntoParams, ToSchema};
+use utoipa_axum::routes;
+
+use super::Routes;
+use super::extract::{BodyReader, JsonBody, Path, Query};
+use super::files::{BINARY_TYPE, FileBytes};
+use super::messages::SentBatch;
+use crate::Error;
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+struct FileDescription {
+    /// The file name.
+    name: String,
+    /// The default is `application/octet-stream`.
+    media_type: Option<String>,
+}
+
+/// The composition that receives the content of a send.
+#[derive(Deserialize, ToSchema)]
+struct EditDestination {
+    /// The default is the send's own group. In any other, the parent is dropped.
+    group_id: Option<GroupId>,
+}
+
+pub(super) fn build_routes() -> Routes {
+    Routes::new()
+        .routes(routes!(get_composition, set_composition))
+        .routes(routes!(add_composition_file))
+        .routes(routes!(read_composition_file, remove_composition_file))
+        .routes(routes!(send_composition))
+        .routes(routes!(edit_operation))
+}
+
+/// Returns a group's unsent input.
+#[utoipa::path(
+    get,
+    path = "/v1/groups/{group_id}/composition",
+    params(("group_id" = GroupId, Path)),
+    responses((status = OK, body = Composition))
+)]
+async fn get_composition(
+    State(device): State<Device>,
+    Path(group_id): Path<GroupId>,
+) -> Result<Json<Composition>, Error> {
+    Ok(Json(device.call(move |engine| engine.get_composition(group_id)).await?))
+}
+
+/// Replaces a group's unsent input, except its files.
+#[utoipa::path(
+    put,
+    path = "/v1/groups/{group_id}/composition",
+    params(("group_id" = GroupId, Path)),
+    request_body = CompositionFields,
+    responses((status = OK, body = Composition))
+)]
+async fn set_composition(
+    State(device): State<Device>,
+    Path(group_id): Path<GroupId>,
+    JsonBody(fields): JsonBody<CompositionFields>,
+) -> Result<Json<Composition>, Error> {
+    Ok(Json(device.call(move |engine| engine.set_composition(group_id, &fields)).await?))
+}
+
+/// Appends the request body, up to 16 MiB, to the files of a composition.
+#[utoipa::path(
+    post,
+    path = "/v1/groups/{group_id}/composition/files",
+    params(("group_id" = GroupId, Path), FileDescription),
+    request_body(content = inline(FileBytes), content_type = "application/octet-stream"),
+    responses((status = OK, body = CompositionFile))
+)]
+async fn add_composition_file(
+    State(device): State<Device>,
+    Path(group_id): Path<GroupId>,
+    Query(FileDescription { name, media_type }): Query<FileDescription>,
+    body: Body,
+) -> Result<Json<CompositionFile>, Error> {
+    let bytes = BodyReader::new(body).read_to_end(MAX_ATTACHMENT_SIZE).await?.into();
+    let media_type = media_type.unwrap_or_else(|| BINARY_TYPE.to_owned());
+    let file = NewFile { name, media_type, bytes };
+    Ok(Json(device.call(move |engine| engine.add_composition_file(group_id, file)).await?))
+}
+
+/// Returns a file of a composition.
+#[utoipa::path(
+    get,
+    path = "/v1/groups/{group_id}/composition/files/{file_id}",
+    params(("group_id" = GroupId, Path), ("file_id" = String, Path)),
+    responses((status = OK, body = inline(FileBytes), content_type = "application/octet-stream"))
+)]
+async fn read_composition_file(
+    State(device): State<Device>,
+    Path((group_id, file_id)): Path<(GroupId, String)>,
+) -> Result<FileBytes, Error> {
+    let file = device.call(move |engine| engine.read_composition_file(group_id, &file_id)).await?;
+    Ok(FileBytes(file.bytes.into()))
+}
+
+/// Removes a file from a composition.
+#[utoipa::path(
+    delete,
+    path = "/v1/groups/{group_id}/composition/files/{file_id}",
+    params(("group_id" = GroupId, Path), ("file_id" = String, Path)),
+    responses((status = NO_CONTENT))
+)]
+async fn remove_composition_file(
+    State(device): State<Device>,
+    Path((group_id, file_id)): Path<(GroupId, String)>,
+) -> Result<NoContent, Error> {
+    device.call(move |engine| engine.remove_composition_file(group_id, &file_id)).await?;
+    Ok(NoContent)
+}
+
+/// Sends the content of the request, clears the composition's fields and removes the sent files.
+#[utoipa::path(
+    post,
+    path = "/v1/groups/{group_id}/composition/send",
+    params(("group_id" = GroupId, Path)),
+    request_body = CompositionSend,
+    responses((status = OK, body = SentBatch))
+)]
+async fn send_composition(
+    State(device): State<Device>,
+    Path(group_id): Path<GroupId>,
+    JsonBody(request): JsonBody<CompositionSend>,
+) -> Result<Json<SentBatch>, Error> {
+    let operation_ids =
+        device.call(move |engine| engine.send_composition(group_id, request)).await?;
+    Ok(Json(SentBatch { operation_ids }))
+}
+
+/// Cancels a queued or failed send, and appends its content to a composition.
+#[utoipa::path(
+    post,
+    path = "/v1/operations/{operation_id}/edit",
+    params(("operation_id" = OperationId, Path)),
+    request_body = Option<EditDestination>,
+    responses((status = OK, body = Composition))
+)]
+async fn edit_operation(
+    State(device): State<Device>,
+    Path(operation_id): Path<OperationId>,
+    JsonBody(EditDestination { group_id }): JsonBody<EditDestination>,
+) -> Result<Json<Composition>, Error> {
+    Ok(Json(device.call(move |engine| engine.edit_operation(operation_id, group_id)).await?))
+}
