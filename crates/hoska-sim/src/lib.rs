@@ -15,10 +15,12 @@ mod model;
 mod run;
 pub mod scenario;
 mod simulation;
+mod tally;
 mod trace;
 mod world;
 
-pub use check::{Promise, Violation};
+pub use check::{LateDeliveries, LateDelivery, Promise, Violation};
 pub use run::{run_scenario, run_seed};
 pub use simulation::{Simulation, Summary};
+pub use tally::Tally;
 pub use trace::Verbosity;

@@ -8,12 +8,12 @@ use std::time::Instant;
 
 use clap::Parser;
 use hoska_sim::scenario::{Scenario, shrink_scenario};
-use hoska_sim::{Summary, Verbosity, run_scenario, run_seed};
+use hoska_sim::{Tally, Verbosity, run_scenario, run_seed};
 
 /// Checks Hoska's promises in seeded, deterministic simulations.
 #[derive(Parser)]
 enum Command {
-    /// Runs a range of seeds, and prints each one that fails.
+    /// Runs a range of seeds, prints each one that fails, and summarizes the failures.
     Run {
         /// The first seed.
         #[arg(long, default_value_t = 0)]
@@ -24,6 +24,9 @@ enum Command {
         /// The number of worker processes.
         #[arg(long, default_value = "1")]
         jobs: NonZeroU64,
+        /// Exits with success if the only failures are late deliveries.
+        #[arg(long)]
+        allow_late: bool,
     },
     /// Runs one worker's share of the seeds, and prints the totals as JSON.
     #[command(hide = true)]
@@ -60,7 +63,9 @@ fn main() -> ExitCode {
 
 fn run_command(command: Command) -> Result<(), Box<dyn Error>> {
     match command {
-        Command::Run { first, count, jobs } => run_seeds(first, count, jobs)?,
+        Command::Run { first, count, jobs, allow_late } => {
+            run_seeds(first, count, jobs, allow_late)?
+        }
         Command::Work { first, count, stride } => {
             println!("{}", serde_json::to_string(&run_worker(first, count, stride))?);
         }
@@ -91,42 +96,46 @@ fn load_scenario(source: &str) -> Result<Scenario, Box<dyn Error>> {
 }
 
 /// Uses processes, because threads would contend for SQLite's global locks.
-fn run_seeds(first: u64, count: u64, jobs: NonZeroU64) -> Result<(), Box<dyn Error>> {
+fn run_seeds(
+    first: u64,
+    count: u64,
+    jobs: NonZeroU64,
+    allow_late: bool,
+) -> Result<(), Box<dyn Error>> {
     let start = Instant::now();
     let spawn_worker = |index: u64| {
         let count = count.saturating_sub(index).div_ceil(jobs.get());
-        let arguments = [first.wrapping_add(index), count, jobs.get()].map(|it| it.to_string());
+        let arguments =
+            [first.wrapping_add(index), count, jobs.get()].map(|number| number.to_string());
         let mut command = process::Command::new(std::env::current_exe()?);
         command.arg("work").args(arguments).stdout(Stdio::piped()).spawn()
     };
-    let (mut total, mut failure_count) = (Summary::default(), 0);
+    let mut tally = Tally::default();
     for worker in (0..jobs.get()).map(spawn_worker).collect::<Result<Vec<_>, _>>()? {
         let output = worker.wait_with_output()?;
-        let (summary, count): (Summary, u64) = serde_json::from_slice(&output.stdout)
-            .map_err(|_| format!("a worker has ended without a result: {}", output.status))?;
-        total.add_counts(&summary);
-        failure_count += count;
+        tally.merge(
+            serde_json::from_slice(&output.stdout)
+                .map_err(|_| format!("a worker has ended without a result: {}", output.status))?,
+        );
     }
-    println!("{count} seeds in {:.1?}; totals of those that passed:\n{total}", start.elapsed());
-    match failure_count {
-        0 => Ok(()),
-        _ => Err(format!("{failure_count} of {count} seeds failed").into()),
+    println!("{count} seeds in {:.1?}.\n{tally}", start.elapsed());
+    let (late_count, failure_count) = (tally.count_late_seeds(), tally.count_failed_seeds());
+    if failure_count == 0 && (late_count == 0 || allow_late) {
+        return Ok(());
     }
+    Err(format!("of {count} seeds, {late_count} have late deliveries and {failure_count} violate another promise").into())
 }
 
-/// Returns the totals of the seeds that pass, and the number of those that fail.
-fn run_worker(first: u64, count: u64, stride: u64) -> (Summary, u64) {
-    let (mut total, mut failure_count) = (Summary::default(), 0);
+fn run_worker(first: u64, count: u64, stride: u64) -> Tally {
+    let mut tally = Tally::default();
     for seed in (0..count).map(|index| first.wrapping_add(index * stride)) {
-        match run_seed(seed, Verbosity::Silent).1 {
-            Ok(summary) => total.add_counts(&summary),
-            Err(violation) => {
-                // A single write keeps the lines of different workers apart.
-                let line = format!("seed {seed}: {violation}\n");
-                eprint!("{line}");
-                failure_count += 1;
-            }
+        let result = run_seed(seed, Verbosity::Silent).1;
+        if let Err(violation) = &result {
+            // A single write keeps the lines of different workers apart.
+            let line = format!("seed {seed}: {violation}\n");
+            eprint!("{line}");
         }
+        tally.add_result(seed, result);
     }
-    (total, failure_count)
+    tally
 }

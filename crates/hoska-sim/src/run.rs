@@ -26,16 +26,22 @@ fn run_steps(
     verbosity: Verbosity,
     mut get_next_step: impl FnMut(&Simulation) -> Option<Step>,
 ) -> Result<Summary, Violation> {
+    let mut simulation = None;
     let run = || {
-        let mut simulation = Simulation::new(setup, verbosity);
-        while let Some(step) = get_next_step(&simulation) {
+        let simulation = simulation.insert(Simulation::new(setup, verbosity));
+        while let Some(step) = get_next_step(simulation) {
             simulation.perform(step)?;
         }
         simulation.finish()
     };
-    catch_unwind(AssertUnwindSafe(run)).unwrap_or_else(|payload| {
+    let result = catch_unwind(AssertUnwindSafe(run)).unwrap_or_else(|payload| {
         let message = payload.downcast_ref::<String>().map(String::as_str);
         let message = message.or(payload.downcast_ref::<&str>().copied()).unwrap_or("no message");
         Err(Promise::Soundness.report(format!("panic: {message}")))
+    });
+    let late_deliveries = simulation.and_then(|simulation| simulation.find_late_deliveries());
+    result.map_err(|violation| Violation {
+        late_deliveries: late_deliveries.map(Box::new),
+        ..violation
     })
 }

@@ -12,7 +12,9 @@ pub(crate) mod saved;
 pub(crate) mod ten_seconds;
 
 pub(crate) use removal::Seal;
+use serde::{Deserialize, Serialize};
 pub(crate) use ten_seconds::DELIVERY_TIMEOUT;
+pub use ten_seconds::{LateDeliveries, LateDelivery};
 
 use crate::Simulation;
 
@@ -27,7 +29,7 @@ macro_rules! ensure {
 pub(crate) use ensure;
 
 /// What the system guarantees.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Promise {
     /// An event that is reported as saved is on two relays with its dependencies, and stays.
     Saved,
@@ -57,11 +59,13 @@ pub struct Violation {
     pub promise: Promise,
     /// The evidence.
     pub description: String,
+    /// The late deliveries of the run. They do not end it, so they can precede any violation.
+    pub late_deliveries: Option<Box<LateDeliveries>>,
 }
 
 impl Promise {
     pub(crate) fn report(self, description: impl Into<String>) -> Violation {
-        Violation { promise: self, description: description.into() }
+        Violation { promise: self, description: description.into(), late_deliveries: None }
     }
 }
 

@@ -1,16 +1,13 @@
-//! Which devices and relays can reach each other well enough for the ten-second promise.
+//! Which devices and relays can reach each other without a fault between them.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
 
 use hoska_device::replica::Replica;
-use hoska_wire::Topic;
-use hoska_wire::placement::{HOME_COUNT, get_partition, rank_relays};
 
 use crate::Simulation;
-use crate::model::Id;
 use crate::scenario::Node;
-use crate::world::ProcessState;
+use crate::world::{ProcessState, RelayNode};
 
 /// A relay with slower commits counts as overloaded.
 const MAX_WORKING_COMMIT_DURATION: Duration = Duration::from_millis(200);
@@ -19,28 +16,24 @@ const MAX_WORKING_COMMIT_DURATION: Duration = Duration::from_millis(200);
 pub struct Side {
     /// The running, online devices that have space, and know and reach one of `relays`.
     pub devices: Vec<usize>,
-    /// The working relays: running, in service and not unreliable.
+    /// The working relays: running, in service, honest, not full, not overloaded and not cut off.
     pub relays: Vec<usize>,
-    /// The running relays that are dishonest, full, overloaded, or cut off from only some nodes.
-    pub unreliable_relays: Vec<usize>,
-    /// Until this time, `relays` acknowledged events without storing them.
-    pub discard_end_time: Option<Duration>,
 }
 
-impl Side {
-    /// Returns whether a home of `topic` is among the working relays.
-    pub fn has_home(&self, simulation: &Simulation, topic: Id) -> bool {
-        let world = &simulation.world;
-        let mut homes = rank_relays(&world.operator.directory, get_partition(&Topic(topic.0)));
-        homes.truncate(HOME_COUNT);
-        self.relays.iter().any(|&relay| homes.contains(&world.relays[relay].id))
-    }
+/// Returns whether `relay` is overloaded by its disk.
+pub fn has_slow_disk(relay: &RelayNode) -> bool {
+    relay.commit_duration > MAX_WORKING_COMMIT_DURATION
 }
 
-/// Lists the sides on which delivery is promised: those with a working relay.
+/// Returns whether `relay` has reached its current connection limit.
+pub fn is_refusing_connections(relay: &RelayNode) -> bool {
+    relay.limits.max_connections.is_some() && relay.overload_log.has_refused_connection
+}
+
+/// Lists the sides that have a working relay.
 ///
 /// A relay that has discarded events still claims to be complete without them. It and the devices
-/// that reach it therefore form a further side, on which it need not obtain those events.
+/// that reach it therefore form a further side.
 pub fn list_sides(simulation: &mut Simulation) -> Vec<Side> {
     let world = &mut simulation.world;
     let listed =
@@ -48,9 +41,8 @@ pub fn list_sides(simulation: &mut Simulation) -> Vec<Side> {
     let cut_node = world.network.cut.as_ref().map(|(node, _)| *node);
     let is_unreliable = |index: usize| {
         let relay = &world.relays[index];
-        let is_overloaded = (relay.limits.max_connections.is_some()
-            && relay.overload_log.has_refused_connection)
-            || relay.commit_duration > MAX_WORKING_COMMIT_DURATION
+        let is_overloaded = is_refusing_connections(relay)
+            || has_slow_disk(relay)
             || world.network.links.contains_key(&Node::Relay(index));
         relay.misbehavior.is_some()
             || relay.is_full
@@ -60,11 +52,12 @@ pub fn list_sides(simulation: &mut Simulation) -> Vec<Side> {
     let mut sides = Vec::new();
     for (is_listed, has_discarded) in [(false, false), (true, false), (false, true), (true, true)] {
         let is_present = |node| listed.contains(&node) == is_listed;
-        let (unreliable_relays, mut relays): (Vec<_>, Vec<_>) = (0..world.relays.len())
+        let mut relays: Vec<_> = (0..world.relays.len())
             .filter(|&index| {
                 is_present(Node::Relay(index)) && world.relays[index].state == ProcessState::Running
             })
-            .partition(|&index| is_unreliable(index));
+            .filter(|&index| !is_unreliable(index))
+            .collect();
         relays.retain(|&index| world.operator.is_in_service(world.relays[index].id));
         relays.retain(|&index| world.relays[index].has_discarded == has_discarded);
         if relays.is_empty() {
@@ -85,8 +78,7 @@ pub fn list_sides(simulation: &mut Simulation) -> Vec<Side> {
                 (is_present(Node::Device(index)) && is_working && knows_relay).then_some(index),
             );
         }
-        let discard_end_time = has_discarded.then_some(simulation.discard_end_time);
-        sides.push(Side { devices, relays, unreliable_relays, discard_end_time });
+        sides.push(Side { devices, relays });
     }
     sides
 }

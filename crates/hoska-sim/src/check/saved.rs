@@ -6,7 +6,7 @@ use std::ops::Range;
 use hoska_device::model::Operation;
 use memchr::memmem;
 
-use super::ensure;
+use super::{ensure, ten_seconds};
 use crate::model::{Event, Id};
 use crate::{Promise, Simulation, Violation};
 
@@ -56,7 +56,8 @@ pub fn record_damage(simulation: &mut Simulation, relay: usize, previous_log: &[
             .is_some_and(|range| log.get(range.clone()) != Some(&previous_log[range]))
     };
     let damaged: Vec<_> = simulation.history.iter_events().filter(is_damaged).collect();
-    simulation.world.relays[relay].damaged_ids.extend(damaged.iter().map(|event| event.id));
+    let damaged_ids: Vec<_> = damaged.iter().map(|event| event.id).collect();
+    simulation.world.relays[relay].damaged_ids.extend(&damaged_ids);
     let logs: Vec<_> =
         simulation.world.relays.iter().map(|node| (node.read_log(), &node.damaged_ids)).collect();
     for event in damaged {
@@ -66,6 +67,7 @@ pub fn record_damage(simulation: &mut Simulation, relay: usize, previous_log: &[
             simulation.destroyed_ids.insert(event.id);
         }
     }
+    ten_seconds::record_damage(simulation, relay, &damaged_ids);
 }
 
 /// Checks that the relays still have every saved event whose copies no fault has destroyed.
@@ -84,7 +86,7 @@ pub fn check_survival(simulation: &Simulation) -> Result<(), Violation> {
 }
 
 /// Lists `id` and then everything that it depends on.
-pub fn list_required_events(simulation: &Simulation, id: Id) -> Vec<&Event> {
+fn list_required_events(simulation: &Simulation, id: Id) -> Vec<&Event> {
     let (mut pending, mut visited, mut events) = (vec![id], BTreeSet::new(), Vec::new());
     while let Some(id) = pending.pop() {
         if let Some(event) = simulation.history.find_event(id).filter(|_| visited.insert(id)) {

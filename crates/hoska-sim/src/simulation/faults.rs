@@ -38,6 +38,9 @@ impl Simulation {
             | Step::ResetConnections(node) => Some(node),
             _ => None,
         };
+        if let Some(node) = node.filter(|&node| self.is_instant_fault(node, &step)) {
+            self.deadlines.record_instant_fault(node, &step, self.world.network.now);
+        }
         match node {
             Some(Node::Device(device)) if self.is_usable(device) => {
                 self.inject_device_fault(device, step)?
@@ -199,7 +202,7 @@ impl Simulation {
         }
     }
 
-    /// Follows the runbook, so losing the relay's disk here excuses no loss.
+    /// Follows the runbook, so no loss is exempt because the relay's disk is removed.
     fn remove_relay(&mut self, relay: usize) {
         let node = &mut self.world.relays[relay];
         let status = node
@@ -227,6 +230,23 @@ impl Simulation {
             .filter(|relay| self.world.operator.is_in_service(relay.id));
         if let Some(relay) = relays.min_by_key(|relay| relay.state != ProcessState::Running) {
             relay.set_topology(&topology, self.world.network.now);
+        }
+    }
+
+    /// Returns whether `step` affects `node` without leaving a state that shows the fault.
+    fn is_instant_fault(&self, node: Node, step: &Step) -> bool {
+        match (step, node) {
+            (_, Node::Device(device)) if !self.is_usable(device) => false,
+            (_, Node::Relay(relay)) if !self.is_listed(relay) => false,
+            (Step::RollBack(_), Node::Device(device)) => self.backups.contains_key(&device),
+            (Step::RollBack(_), Node::Relay(relay)) => self.world.relays[relay].backup.is_some(),
+            _ => matches!(
+                step,
+                Step::ResetConnections(_)
+                    | Step::WipeRelay(_)
+                    | Step::CorruptLog(_)
+                    | Step::SetRelayLimits(..)
+            ),
         }
     }
 

@@ -17,11 +17,15 @@ use hoska_wire::EventId;
 pub(crate) use record::{Record, SendCall};
 pub use summary::Summary;
 
+use crate::check::ten_seconds::{Deadlines, has_open_deadlines, update_deadlines};
 use crate::check::{self, Seal};
 use crate::model::{History, Id};
 use crate::scenario::{Setup, Step};
 use crate::world::{Disk, World};
-use crate::{Verbosity, Violation};
+use crate::{LateDeliveries, Promise, Verbosity, Violation};
+
+/// After the last repair, a run waits this much longer than the deadline for late deliveries.
+const MAX_FINAL_DELAY: Duration = Duration::from_secs(90);
 
 /// A world in which every promise is checked after every step and every commit of a device.
 pub struct Simulation {
@@ -39,8 +43,7 @@ pub struct Simulation {
     pub(crate) destroyed_ids: BTreeSet<Id>,
     /// Imported envelopes that no device has sealed.
     pub(crate) forged_ids: BTreeSet<EventId>,
-    /// The last step that may have made a dependency reachable or a device connected.
-    pub(crate) last_change_time: Duration,
+    pub(crate) deadlines: Deadlines,
     /// When the untrusted relay last stopped discarding events.
     pub(crate) discard_end_time: Duration,
     pub(crate) summary: Summary,
@@ -68,7 +71,7 @@ impl Simulation {
             saved_ids: BTreeSet::new(),
             destroyed_ids: BTreeSet::new(),
             forged_ids: BTreeSet::new(),
-            last_change_time: Duration::ZERO,
+            deadlines: Deadlines::default(),
             discard_end_time: Duration::ZERO,
             summary: Summary::default(),
             limits,
@@ -79,13 +82,32 @@ impl Simulation {
         }
     }
 
-    /// Performs one step.
+    /// Performs one step. A late delivery is not an error here; see [`Self::check_deadlines`].
     pub fn perform(&mut self, step: Step) -> Result<(), Violation> {
         self.world.trace.print(self.get_time(), || format!("{step:?}"));
-        if !matches!(step, Step::Wait(_) | Step::Send { .. } | Step::Flood { .. } | Step::Resend(_))
-        {
-            self.last_change_time = self.get_time();
+        if let Step::Wait(_) = step {
+            return self.dispatch_step(step);
         }
+        update_deadlines(self);
+        self.dispatch_step(step)?;
+        self.deadlines.mark_stale();
+        update_deadlines(self);
+        Ok(())
+    }
+
+    /// Returns the deliveries that have been late so far.
+    pub fn find_late_deliveries(&self) -> Option<LateDeliveries> {
+        self.deadlines.find_late_deliveries()
+    }
+
+    /// Returns an error if any delivery has been late so far.
+    pub fn check_deadlines(&self) -> Result<(), Violation> {
+        let Some(deliveries) = self.find_late_deliveries() else { return Ok(()) };
+        let violation = Promise::TenSeconds.report(deliveries.to_string());
+        Err(Violation { late_deliveries: Some(Box::new(deliveries)), ..violation })
+    }
+
+    fn dispatch_step(&mut self, step: Step) -> Result<(), Violation> {
         match step {
             Step::Wait(delay_ms) => self.wait(Duration::from_millis(delay_ms)),
             Step::CreateUser => self.create_user(),
@@ -114,6 +136,7 @@ impl Simulation {
     }
 
     /// Repairs every fault but the untrusted relay, waits ten seconds and makes the final checks.
+    /// It reports late deliveries only if no other promise is violated.
     pub fn finish(&mut self) -> Result<Summary, Violation> {
         loop {
             for step in self.list_repairs() {
@@ -131,7 +154,13 @@ impl Simulation {
                 break;
             }
         }
+        update_deadlines(self);
+        let end_time = self.get_time() + MAX_FINAL_DELAY;
+        while has_open_deadlines(self) && self.get_time() < end_time {
+            self.perform(Step::Wait(1000))?;
+        }
         check::check_final_state(self)?;
+        self.check_deadlines()?;
         self.summary.count("simulated seconds", self.get_time().as_secs());
         for log in self.world.relays.iter().map(|relay| &relay.overload_log) {
             self.summary.count("refusals for overload", log.refusal_counts.values().sum());
@@ -143,15 +172,21 @@ impl Simulation {
 
     fn wait(&mut self, duration: Duration) -> Result<(), Violation> {
         let end_time = self.get_time() + duration;
-        // The earliest deadline is checked on time, and not only at the end of the wait.
-        let deadline = Some(self.last_change_time + check::DELIVERY_TIMEOUT);
-        let deadline = deadline.filter(|time| (self.get_time()..end_time).contains(time));
-        for time in deadline.into_iter().chain([end_time]) {
-            while let Some((device, result)) = self.world.advance(time) {
-                self.observe_commit(device, result)?;
-            }
-            check::ten_seconds::check_deadlines(self)?;
-        }
+        while self.advance(end_time)? {}
         Ok(())
+    }
+
+    /// Runs until a device has run and returns true, or until `limit` and returns false.
+    pub(crate) fn advance(&mut self, limit: Duration) -> Result<bool, Violation> {
+        loop {
+            let update_time = self.deadlines.get_next_update_time();
+            if let Some((device, result)) = self.world.advance(limit.min(update_time)) {
+                return self.observe_commit(device, result).map(|_| true);
+            }
+            if update_time > limit {
+                return Ok(false);
+            }
+            update_deadlines(self);
+        }
     }
 }

@@ -132,10 +132,14 @@ impl Simulation {
         if let Some(event) = self.history.find_event(id).filter(|_| !self.seals.contains_key(&id)) {
             self.world.trace.print(now, || format!("  device {device} seals {}", event.describe()));
             let seal = removal::check_seal(self, device, event)?;
+            let mut call_index = None;
             if let Body::Message { .. } = event.body {
                 let index = at_most_once::find_send_call(self, device, event)?;
                 self.sends[index].events.push(id);
+                // A fork can seal a draft that another device has accepted.
+                call_index = (self.sends[index].device == device).then_some(index);
             }
+            self.deadlines.add_event(event, call_index);
             self.seals.insert(id, seal);
             self.summary.count("events authored", 1);
         } else {
@@ -154,6 +158,7 @@ impl Simulation {
             Change::Flagged => "feed entries: flagged",
         };
         self.summary.count(name, 1);
+        self.deadlines.mark_stale();
         self.records[device].add_entry(entry, self.history.find_event(id), now);
         Ok(())
     }

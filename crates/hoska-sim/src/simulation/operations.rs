@@ -13,11 +13,11 @@ use rand::seq::{IndexedRandom, SliceRandom};
 
 use super::Simulation;
 use super::observe::Outcome;
+use crate::Violation;
 use crate::check::admission::{check_roster, list_reachable_revocations};
 use crate::check::ensure;
 use crate::model::Id;
 use crate::world::corrupt_envelope;
-use crate::{Promise, Violation};
 
 /// A little more than the time for which a device may delay a call.
 const CALL_TIMEOUT: Duration = Duration::from_secs(6);
@@ -43,7 +43,6 @@ impl Simulation {
         device: usize,
         envelopes: &[Envelope],
     ) -> Result<(), Violation> {
-        self.last_change_time = self.get_time();
         let ids = envelopes.iter().map(Envelope::id);
         self.forged_ids
             .extend(ids.clone().filter(|id| self.history.find_event(Id(id.0)).is_none()));
@@ -198,13 +197,10 @@ impl Simulation {
         loop {
             let result = receiver.try_recv();
             if result != Err(TryRecvError::Empty) {
-                self.last_change_time = self.get_time();
                 return Ok(result.unwrap_or_default());
             }
-            let (device, result) = self.world.advance(deadline).ok_or_else(|| {
-                Promise::Soundness.report(format!("device {device} delays a call past its timeout"))
-            })?;
-            self.observe_commit(device, result)?;
+            let has_run = self.advance(deadline)?;
+            ensure!(has_run, Soundness, "device {device} delays a call past its timeout");
         }
     }
 

@@ -16,8 +16,10 @@ pub struct Record {
     pub feed: Vec<FeedEntry>,
     /// The `Applied`, `Opaque` and `Rejected` entries of the feed.
     pub outcomes: BTreeMap<Id, Change>,
-    /// When each event was applied.
+    /// When each event was applied, also as opaque.
     pub apply_times: BTreeMap<Id, Duration>,
+    /// When the first message under each key was applied.
+    pub first_read_times: BTreeMap<Id, Duration>,
     /// The applied control events, by group.
     pub control_events: BTreeMap<Id, EventSet>,
     /// The number of applied messages, by key.
@@ -54,6 +56,7 @@ impl Record {
             feed: Vec::new(),
             outcomes: BTreeMap::new(),
             apply_times: BTreeMap::new(),
+            first_read_times: BTreeMap::new(),
             control_events: BTreeMap::new(),
             message_counts: BTreeMap::new(),
             own_log: Log::new(author.user),
@@ -87,13 +90,18 @@ impl Record {
         if let Change::Applied | Change::Opaque | Change::Rejected = entry.change {
             self.outcomes.insert(Id(entry.event_id.0), entry.change);
         }
-        if let (Change::Applied, Some(event)) = (entry.change, event) {
+        if let (Change::Applied | Change::Opaque, Some(event)) = (entry.change, event) {
             self.apply_times.insert(event.id, now);
+        }
+        if let (Change::Applied, Some(event)) = (entry.change, event) {
             match &event.body {
                 Body::Control(_) => {
                     _ = self.control_events.entry(event.topic).or_default().insert(event.id)
                 }
-                Body::Message { key, .. } => *self.message_counts.entry(*key).or_default() += 1,
+                Body::Message { key, .. } => {
+                    *self.message_counts.entry(*key).or_default() += 1;
+                    self.first_read_times.entry(*key).or_insert(now);
+                }
                 Body::Notice { notice, .. } => {
                     self.has_user |= matches!(notice, Notice::Link { .. })
                 }

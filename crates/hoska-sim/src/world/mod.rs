@@ -21,7 +21,7 @@ pub use disk::Disk;
 use hoska_device::{Committed, Error};
 use hoska_wire::RelayId;
 use hoska_wire::signature::SigningKey;
-pub use link::{Bottleneck, Link};
+pub use link::{Link, count_wire_bytes};
 use network::{Network, Socket, Timer};
 use operator::Operator;
 use rand::SeedableRng;
@@ -51,7 +51,7 @@ pub struct World {
     pub devices: Vec<DeviceNode>,
     pub relays: Vec<RelayNode>,
     pub trace: Trace,
-    setup: Setup,
+    pub setup: Setup,
     relay_ids: Vec<RelayId>,
     /// Incomplete frames, for [`Verbosity::Frames`].
     traced_input: BTreeMap<Socket, BytesMut>,

@@ -108,7 +108,6 @@ impl RelayNode {
     /// Changes the configuration, and restarts the relay if it is running.
     pub fn set_limits(&mut self, limits: RelayLimits, network: &mut Network) {
         (self.limits, self.options.limits) = (limits, build_limits(limits));
-        self.overload_log.quotas.clear();
         self.overload_log.has_refused_connection = false;
         let was_running = self.state == ProcessState::Running;
         self.crash(CrashKind::Kill, network);
@@ -218,7 +217,7 @@ impl RelayNode {
             let mut bytes = Vec::new();
             let state = process.relay.take_output(connection, &mut bytes, now);
             if let Node::Device(device) = network.get_node(socket.get_peer()) {
-                log.record_output(device, &bytes, self.limits.publish_bytes_per_second, now);
+                log.record_output(device, &bytes);
             }
             if let Some(proxy) = process.proxies.get_mut(&socket) {
                 let (misbehavior, forged_ids) = (self.misbehavior, &mut self.forged_ids);

@@ -401,7 +401,6 @@ fn relay_whose_link_is_too_slow_for_the_load() {
     let profile = LinkProfile::from_kilobits(50, 50, 5);
     test_each_relay(|run, relay| {
         run.apply(Step::SetLink(Relay(relay), Some(profile)));
-        // The checker would excuse a sender that stayed at this edge.
         let messages = apply_load(run, FAULT_DURATION_MS);
         apply_load(run, 10_000);
         assert!(get_max_latency(run, messages) < Duration::from_secs(10));

@@ -4,7 +4,10 @@ use std::path::Path;
 use std::{fs, thread};
 
 use hoska_sim::scenario::{FIRST_OVERLOAD_SEED, FIRST_RELAY_FAULT_SEED, Scenario};
-use hoska_sim::{Summary, Verbosity, run_scenario, run_seed};
+use hoska_sim::{Promise, Summary, Verbosity, run_scenario, run_seed};
+
+/// A change of the product shifts every random draw, so one seed could miss the defect of a scenario.
+const SEED_COUNT: u64 = 4;
 
 #[test]
 fn fixed_seeds_keep_every_promise_and_exercise_every_checker() {
@@ -16,10 +19,10 @@ fn fixed_seeds_keep_every_promise_and_exercise_every_checker() {
     }
     for name in [
         "calls refused by a full disk",
-        "deadline checks with a backlog",
+        "deadlines checked",
         "decryptions that must fail",
         "decryptions that must succeed",
-        "deliveries checked at their deadline",
+        "deadlines extended by a backlog",
         "device crashes during a commit",
         "device rollbacks",
         "feed entries: expired",
@@ -51,32 +54,44 @@ fn seed_and_its_scenario_text_reproduce_the_same_trace() {
 
 #[test]
 fn scenarios_that_have_failed_before_keep_every_promise() {
-    // A change of the product shifts every random draw, so one seed could miss the old defect.
-    let threads = [0, 1, 2, 3]
-        .map(|seed_offset| thread::spawn(move || run_stored_scenarios("regressions", seed_offset)));
-    let failures = threads.map(|thread| thread.join().unwrap()).concat();
+    let failures = run_stored_scenarios("regressions", |_| true);
+    assert!(failures.is_empty(), "{failures:#?}");
+}
+
+#[test]
+fn scenarios_that_are_known_to_be_late_keep_every_other_promise() {
+    let failures = run_stored_scenarios("known-failures", |promise| promise != Promise::TenSeconds);
     assert!(failures.is_empty(), "{failures:#?}");
 }
 
 #[test]
 #[ignore = "these fail; see docs/testing.md"]
 fn scenarios_that_are_known_to_fail_keep_every_promise() {
-    let failures = run_stored_scenarios("known-failures", 0);
+    let failures = run_stored_scenarios("known-failures", |_| true);
     assert!(failures.is_empty(), "{failures:#?}");
 }
 
-/// Returns the failures.
-fn run_stored_scenarios(directory_name: &str, seed_offset: u64) -> Vec<String> {
+/// Runs each scenario with [`SEED_COUNT`] seeds, and returns the violations of the selected promises.
+fn run_stored_scenarios(directory_name: &str, is_selected: fn(Promise) -> bool) -> Vec<String> {
     let directory =
         Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/simulation").join(directory_name);
-    let paths = fs::read_dir(directory).unwrap().map(|entry| entry.unwrap().path());
-    let failures = paths.filter_map(|path| {
-        let mut scenario: Scenario = fs::read_to_string(&path).unwrap().parse().unwrap();
-        scenario.setup.seed += seed_offset;
-        let violation = run_scenario(&scenario, Verbosity::Silent).err()?;
-        Some(format!("{}, seed {}: {violation}", path.display(), scenario.setup.seed))
-    });
-    failures.collect()
+    let list_failures = |seed_offset: u64| {
+        let paths = fs::read_dir(&directory).unwrap().map(|entry| entry.unwrap().path());
+        let failures = paths.filter_map(|path| {
+            let mut scenario: Scenario = fs::read_to_string(&path).unwrap().parse().unwrap();
+            scenario.setup.seed += seed_offset;
+            let violation = run_scenario(&scenario, Verbosity::Silent).err()?;
+            is_selected(violation.promise)
+                .then(|| format!("{}, seed {}: {violation}", path.display(), scenario.setup.seed))
+        });
+        failures.collect::<Vec<_>>()
+    };
+    thread::scope(|scope| {
+        let threads = Vec::from_iter(
+            (0..SEED_COUNT).map(|offset| scope.spawn(move || list_failures(offset))),
+        );
+        threads.into_iter().flat_map(|thread| thread.join().unwrap()).collect()
+    })
 }
 
 #[test]

@@ -5,10 +5,13 @@ use std::time::Duration;
 
 use hoska_device::model::{EventState, MAX_PAGE_LENGTH, Message, OperationState, Order, Status};
 use hoska_sim::scenario::{CrashKind, LinkProfile, Node, Setup, Step};
-use hoska_sim::{Simulation, Summary, Verbosity};
+use hoska_sim::{Promise, Simulation, Summary, Verbosity};
 use hoska_wire::Envelope;
 
-pub struct Run(Simulation);
+pub struct Run {
+    simulation: Simulation,
+    allows_late_deliveries: bool,
+}
 
 impl Run {
     /// Starts devices `0..user_count`, of which the first `member_count` have joined a group.
@@ -18,7 +21,10 @@ impl Run {
 
     pub fn start_with(setup: &Setup, user_count: usize, member_count: usize) -> Self {
         // The test harness shows the output only for a failure.
-        let mut run = Self(Simulation::new(setup, Verbosity::Events));
+        let mut run = Self {
+            simulation: Simulation::new(setup, Verbosity::Events),
+            allows_late_deliveries: false,
+        };
         (0..user_count).for_each(|_| run.apply(Step::CreateUser));
         run.apply(Step::CreateGroup {
             device: 0,
@@ -31,7 +37,15 @@ impl Run {
 
     #[track_caller]
     pub fn apply(&mut self, step: Step) {
-        self.0.perform(step).unwrap();
+        self.perform(step).unwrap();
+        if !self.allows_late_deliveries {
+            self.check_deadlines().unwrap();
+        }
+    }
+
+    /// Keeps the other assertions of a test running while its scenario is in `known-failures`.
+    pub fn allow_late_deliveries(&mut self) {
+        self.allows_late_deliveries = true;
     }
 
     #[track_caller]
@@ -62,7 +76,14 @@ impl Run {
 
     #[track_caller]
     pub fn finish(&mut self) -> Summary {
-        self.0.finish().unwrap()
+        match self.simulation.finish() {
+            Err(violation)
+                if self.allows_late_deliveries && violation.promise == Promise::TenSeconds =>
+            {
+                Summary::default()
+            }
+            result => result.unwrap(),
+        }
     }
 
     /// Returns the number of the message.
@@ -194,12 +215,12 @@ impl Deref for Run {
     type Target = Simulation;
 
     fn deref(&self) -> &Simulation {
-        &self.0
+        &self.simulation
     }
 }
 
 impl DerefMut for Run {
     fn deref_mut(&mut self) -> &mut Simulation {
-        &mut self.0
+        &mut self.simulation
     }
 }

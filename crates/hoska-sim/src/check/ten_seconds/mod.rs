@@ -1,95 +1,229 @@
-//! Promise 6. Ten seconds after the last fault or repair, every connected member has every event
-//! that is at least that old and that it could get from a connected member or from its relays.
-//! The time that a link needs for a backlog does not count.
+//! Promise 6. Each pair of an event and a recipient has its own deadline: ten seconds after some
+//! path began to offer the event, plus the time that the links of that path need for their backlog.
+//!
+//! A fault restarts only the paths that it interrupts. A late delivery is recorded and the run
+//! continues, so that it hides no other violation. `docs/testing.md` lists the exemptions.
 
 mod backlog;
-mod notices;
-mod sources;
+mod membership;
+mod paths;
+mod periods;
+mod recipient;
+mod report;
+mod start_times;
 mod storage;
+#[cfg(test)]
+mod tests;
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
-use hoska_device::Limits;
-use hoska_device::model::{EventId, EventState, OperationState};
-
-use self::backlog::extend_cutoff;
-use self::notices::list_due_notices;
-use self::sources::Sources;
-use super::ensure;
-use super::reachability::{Side, list_sides};
-use crate::model::{Event, Id};
-use crate::{Promise, Simulation, Violation};
+use self::backlog::{Backlogs, RateLimit, list_rate_limits};
+use self::membership::find_group;
+use self::paths::Topology;
+use self::periods::Periods;
+use self::recipient::{Recipient, find_completion_time, is_promised};
+use self::report::{Fault, describe_late_delivery, list_faults};
+pub use self::report::{LateDeliveries, LateDelivery};
+use self::start_times::StartTimes;
+use self::storage::RelayContents;
+use crate::Simulation;
+use crate::model::{Body, Event, Id, Notice};
+use crate::scenario::{Node, Step};
 
 pub const DELIVERY_TIMEOUT: Duration = Duration::from_secs(10);
 
-/// Checks every delivery whose deadline has passed.
-pub fn check_deadlines(simulation: &mut Simulation) -> Result<(), Violation> {
-    let world = &simulation.world;
-    let failure_times = world.relays.iter().filter_map(|relay| relay.failure_time);
-    let crash_times = failure_times.chain(world.devices.iter().map(|device| device.crash_time));
-    let last_change_time = crash_times.fold(simulation.last_change_time, Duration::max);
-    let Some(cutoff) = simulation
-        .get_time()
-        .checked_sub(DELIVERY_TIMEOUT)
-        .filter(|time| *time >= last_change_time)
-    else {
-        return Ok(());
-    };
-    for side in list_sides(simulation) {
-        let extended_cutoff = extend_cutoff(simulation, &side, cutoff);
-        let mut due = Vec::new();
-        if extended_cutoff >= last_change_time {
-            check_drafts(simulation, &side, extended_cutoff)?;
-            due = list_due_notices(simulation, &side, extended_cutoff);
-        }
-        for &topic in &simulation.groups {
-            let sources = Sources::new(simulation, &side, topic);
-            if extended_cutoff >= last_change_time {
-                due.extend(sources.list_due_events(topic, extended_cutoff, |_, _| true));
-            }
-            if extended_cutoff < cutoff {
-                due.extend(sources.list_due_events(topic, cutoff, |device, event| {
-                    sources.avoids_backlog(device, event, cutoff)
-                }));
-            }
-        }
-        simulation
-            .summary
-            .count("deadline checks with a backlog", (extended_cutoff < cutoff).into());
-        simulation.summary.count("deliveries checked at their deadline", due.len() as u64);
-        for (device, id) in due {
-            check_delivery(simulation, device, id)?;
-        }
-    }
-    Ok(())
+/// Between steps, changes of reachability are noticed within this time.
+const UPDATE_INTERVAL: Duration = Duration::from_millis(100);
+
+/// Something that a device has to obtain or produce.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Item {
+    Event(Id),
+    /// The secret of a key event that has no wrap for the device.
+    ContentKey(Id),
+    /// The key that decrypts this control event.
+    ControlKey(Id),
+    /// The sealed form of the message with this index.
+    Draft(usize),
 }
 
-fn check_drafts(simulation: &Simulation, side: &Side, cutoff: Duration) -> Result<(), Violation> {
-    for &device in &side.devices {
-        for (&index, (_, state)) in &simulation.records[device].operations {
-            let is_late =
-                *state == OperationState::Queued && simulation.sends[index].time <= cutoff;
-            ensure!(!is_late, TenSeconds, "device {device} has not sealed message {index}");
-        }
-    }
-    Ok(())
+/// Ordered by `time`.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+struct Deadline {
+    time: Duration,
+    start_time: Duration,
 }
 
-fn check_delivery(simulation: &mut Simulation, device: usize, id: Id) -> Result<(), Violation> {
-    if simulation.records[device].is_applied(id) {
-        return Ok(());
+/// The state of the checker.
+#[derive(Default)]
+pub struct Deadlines {
+    topology: Topology,
+    relay_contents: RelayContents,
+    rate_limits: Periods<RateLimit>,
+    faults: Periods<Fault>,
+    /// A recipient, a group, and a device that is live in it by the events that the recipient can reach.
+    members: StartTimes<(usize, Id, usize)>,
+    /// In the order of sealing.
+    event_ids: Vec<Id>,
+    /// By group, in the order of sealing.
+    control_ids: BTreeMap<Id, Vec<Id>>,
+    /// The IDs of invitations and of the keys that they name, by recipient and group.
+    invitations: BTreeMap<(Id, Id), Vec<(Id, Id)>>,
+    /// The index of the send call of each message.
+    call_indexes: BTreeMap<Id, usize>,
+    /// By device, for the reachable items that it lacks.
+    open_deadlines: BTreeMap<(usize, Item), Deadline>,
+    /// The last deadlines of items that devices have obtained.
+    past_deadlines: BTreeMap<(usize, Item), Deadline>,
+    late_deliveries: BTreeMap<(usize, Item), LateDelivery>,
+    /// Whether a step or a feed entry may have changed a deadline since the last update.
+    is_stale: bool,
+    next_update_time: Duration,
+}
+
+impl Deadline {
+    fn start_at(start_time: Duration) -> Self {
+        Self { time: start_time + DELIVERY_TIMEOUT, start_time }
     }
-    let state = simulation.engine(device).get_event_state(EventId(id.0)).ok();
-    // A device has stopped asking for what has outlived a shortened orphan lifetime.
-    if state == Some(EventState::Expired)
-        && simulation.limits.orphan_lifetime < Limits::default().orphan_lifetime
-    {
-        return Ok(());
+}
+
+impl Deadlines {
+    /// Registers a newly sealed event. A message has the `call_index` of its send call.
+    pub fn add_event(&mut self, event: &Event, call_index: Option<usize>) {
+        self.event_ids.push(event.id);
+        self.relay_contents.add_event(event);
+        self.call_indexes.extend(call_index.map(|index| (event.id, index)));
+        match event.body {
+            Body::Control(_) => self.control_ids.entry(event.topic).or_default().push(event.id),
+            Body::Notice { recipient, notice: Notice::Invitation { group, key } } => {
+                self.invitations.entry((recipient, group)).or_default().push((event.id, key));
+            }
+            _ => {}
+        }
     }
-    let missing = simulation.engine(device).list_missing(4)?;
-    let missing: Vec<_> =
-        missing.iter().map(|root| (Id(root.event_id.0), root.reason, root.request_count)).collect();
-    let event = simulation.history.find_event(id).map(Event::describe).unwrap_or_default();
-    Err(Promise::TenSeconds
-        .report(format!("device {device} has state {state:?} for {event}, and misses {missing:?}")))
+
+    pub fn mark_stale(&mut self) {
+        self.is_stale = true;
+    }
+
+    /// Records a fault that has no duration. All but a corrupt log end the connections of `node`.
+    pub fn record_instant_fault(&mut self, node: Node, step: &Step, now: Duration) {
+        if !matches!(step, Step::CorruptLog(_)) {
+            self.topology.interrupt(node);
+        }
+        if !matches!(step, Step::SetRelayLimits(..)) {
+            self.faults
+                .add_instant(Fault { node: Some(node), description: format!("{step:?}") }, now);
+        }
+    }
+
+    /// Returns when [`update_deadlines`] must next run.
+    pub fn get_next_update_time(&self) -> Duration {
+        self.next_update_time
+    }
+
+    pub fn find_late_deliveries(&self) -> Option<LateDeliveries> {
+        let worst = self.late_deliveries.values().max_by_key(|delivery| delivery.lateness)?;
+        Some(LateDeliveries { count: self.late_deliveries.len(), worst: worst.clone() })
+    }
+}
+
+/// Returns whether any device lacks something that is promised to it.
+pub fn has_open_deadlines(simulation: &Simulation) -> bool {
+    let mut items = simulation.deadlines.open_deadlines.keys();
+    items.any(|&(device, item)| is_promised(simulation, device, item))
+}
+
+/// Records that a fault has removed `damaged_ids` from the log of `relay`.
+pub fn record_damage(simulation: &mut Simulation, relay: usize, damaged_ids: &[Id]) {
+    let Simulation { deadlines, world, history, .. } = simulation;
+    deadlines.relay_contents.remove_lost_events(relay, &world.relays[relay], history, damaged_ids);
+}
+
+/// Records the deliveries that are late, and computes the deadlines for the current state.
+pub fn update_deadlines(simulation: &mut Simulation) {
+    let now = simulation.get_time();
+    check_open_deadlines(simulation);
+    let Simulation { deadlines, world, history, .. } = simulation;
+    deadlines.next_update_time = now + UPDATE_INTERVAL;
+    let is_stale = std::mem::take(&mut deadlines.is_stale)
+        | deadlines.topology.update(world)
+        | deadlines.relay_contents.update(&world.relays, history, now);
+    if is_stale {
+        deadlines.rate_limits.update(list_rate_limits(world), now);
+        deadlines.faults.update(list_faults(world), now);
+        compute_deadlines(simulation);
+    }
+}
+
+fn check_open_deadlines(simulation: &mut Simulation) {
+    let now = simulation.get_time();
+    let mut open_deadlines = std::mem::take(&mut simulation.deadlines.open_deadlines);
+    open_deadlines.retain(|&(device, item), &mut deadline| {
+        let completion_time = find_completion_time(simulation, device, item);
+        let lateness = completion_time.unwrap_or(now).saturating_sub(deadline.time);
+        if !lateness.is_zero() && is_promised(simulation, device, item) {
+            let previous = simulation.deadlines.late_deliveries.remove(&(device, item));
+            let mut delivery = match previous {
+                Some(previous)
+                    if previous.deadline == deadline.time || previous.lateness >= lateness =>
+                {
+                    previous
+                }
+                _ => describe_late_delivery(simulation, device, item, deadline),
+            };
+            if lateness >= delivery.lateness {
+                (delivery.lateness, delivery.is_complete) = (lateness, completion_time.is_some());
+            }
+            simulation.deadlines.late_deliveries.insert((device, item), delivery);
+        }
+        if completion_time.is_some() {
+            let has_backlog = deadline.time > deadline.start_time + DELIVERY_TIMEOUT;
+            simulation.summary.count("deadlines checked", 1);
+            simulation.summary.count("deadlines extended by a backlog", has_backlog.into());
+            simulation.deadlines.past_deadlines.insert((device, item), deadline);
+        }
+        completion_time.is_none()
+    });
+    simulation.deadlines.open_deadlines = open_deadlines;
+}
+
+fn compute_deadlines(simulation: &mut Simulation) {
+    let (devices, now) = (0..simulation.records.len(), simulation.get_time());
+    let Deadlines { topology, control_ids, .. } = &simulation.deadlines;
+    let relay_count = simulation.world.relays.len();
+    let relay_paths: Vec<_> =
+        devices.clone().map(|device| topology.list_relay_paths(device, relay_count)).collect();
+    let (mut recipients, mut members) = (Vec::new(), Vec::new());
+    for device in devices.clone().filter(|&device| !relay_paths[device].is_empty()) {
+        let mut paths = relay_paths[device].clone();
+        for source in devices.clone().filter(|&source| source != device) {
+            paths.extend(topology.list_device_paths(
+                source,
+                &relay_paths[source],
+                &relay_paths[device],
+            ));
+        }
+        let groups: BTreeMap<_, _> = control_ids
+            .iter()
+            .filter_map(|(&topic, ids)| Some((topic, find_group(simulation, device, &paths, ids)?)))
+            .collect();
+        for (&topic, group) in &groups {
+            members.extend(group.members.iter().map(|&member| (device, topic, member)));
+        }
+        recipients.push((device, paths, groups));
+    }
+    simulation.deadlines.members.update(members, now);
+
+    let backlogs = &Backlogs::new(simulation, &relay_paths);
+    let mut open_deadlines = BTreeMap::new();
+    for &(device, ref paths, ref groups) in &recipients {
+        let recipient =
+            Recipient { simulation, backlogs, device, paths, groups, deadlines: BTreeMap::new() };
+        let deadlines = recipient.compute_deadlines().into_iter();
+        open_deadlines
+            .extend(deadlines.filter_map(|(item, deadline)| Some(((device, item), deadline?))));
+    }
+    simulation.deadlines.open_deadlines = open_deadlines;
 }

@@ -1,29 +1,91 @@
-//! What the relays of a side store, and what they must accept.
+//! Since when each relay has had an intact copy of each event, according to the bytes of its log.
 
-use crate::Simulation;
-use crate::check::reachability::Side;
-use crate::check::saved::contains_event;
-use crate::model::Event;
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use hoska_relay::storage::Storage;
+
+use crate::model::{Event, History, Id};
 use crate::world::RelayNode;
 
-/// Returns whether `relay` has `event`, or had it before a fault.
-pub fn has_stored(relay: &RelayNode, event: &Event) -> bool {
-    relay.damaged_ids.contains(&event.id) || contains_event(&relay.read_log(), event)
+/// The length of the suffix by which an event is found. It is part of the authentication tag.
+const SUFFIX_LENGTH: usize = 16;
+
+pub struct RelayContents {
+    ids_by_suffix: BTreeMap<Vec<u8>, Id>,
+    /// Whether any suffix starts with these two bytes, which saves most lookups.
+    has_prefix: Vec<bool>,
+    logs: Vec<Log>,
 }
 
-/// Returns whether one working relay of `side` has intact copies of all `events`.
-pub fn is_stored(simulation: &Simulation, side: &Side, events: &[&Event]) -> bool {
-    side.relays.iter().map(|&relay| &simulation.world.relays[relay]).any(|relay| {
-        let log = relay.read_log();
-        events
-            .iter()
-            .all(|event| !relay.damaged_ids.contains(&event.id) && contains_event(&log, event))
-    })
+#[derive(Default)]
+struct Log {
+    scanned_length: u64,
+    store_times: BTreeMap<Id, Duration>,
 }
 
-/// Returns whether a publish of `event` must reach a working relay. An unreliable relay can keep
-/// it from a stand-in by refusing or acknowledging it, but not from a home.
-pub fn can_publish(simulation: &Simulation, side: &Side, event: &Event) -> bool {
-    side.discard_end_time.is_none_or(|time| simulation.seals[&event.id].time > time)
-        && (side.unreliable_relays.is_empty() || side.has_home(simulation, event.topic))
+impl RelayContents {
+    pub fn add_event(&mut self, event: &Event) {
+        let suffix = &event.core_bytes()[event.core_bytes().len() - SUFFIX_LENGTH..];
+        self.has_prefix[get_prefix(suffix)] = true;
+        self.ids_by_suffix.insert(suffix.to_vec(), event.id);
+    }
+
+    pub fn get_store_time(&self, relay: usize, id: Id) -> Option<Duration> {
+        self.logs.get(relay)?.store_times.get(&id).copied()
+    }
+
+    /// Scans what `relays` have appended, and returns whether any log has changed.
+    pub fn update(&mut self, relays: &[RelayNode], history: &History, now: Duration) -> bool {
+        self.logs.resize_with(relays.len(), Log::default);
+        let mut has_changed = false;
+        for (index, relay) in relays.iter().enumerate() {
+            let (start, end) = (self.logs[index].scanned_length, relay.storage.get_log_length());
+            if end < start {
+                self.remove_lost_events(index, relay, history, &[]);
+            } else if end > start {
+                let bytes = relay.storage.read_log(start, (end - start) as usize);
+                for id in self.find_events(&bytes.unwrap_or_default(), history) {
+                    self.logs[index].store_times.entry(id).or_insert(now);
+                }
+                self.logs[index].scanned_length = end;
+            }
+            has_changed |= start != end;
+        }
+        has_changed
+    }
+
+    /// Forgets `damaged_ids` and whatever the log no longer has, until the relay appends them again.
+    pub fn remove_lost_events(
+        &mut self,
+        index: usize,
+        relay: &RelayNode,
+        history: &History,
+        damaged_ids: &[Id],
+    ) {
+        let ids = self.find_events(&relay.read_log(), history);
+        let Some(log) = self.logs.get_mut(index) else { return };
+        log.store_times.retain(|id, _| ids.contains(id) && !damaged_ids.contains(id));
+        log.scanned_length = relay.storage.get_log_length();
+    }
+
+    fn find_events(&self, bytes: &[u8], history: &History) -> BTreeSet<Id> {
+        let windows = bytes.windows(SUFFIX_LENGTH).enumerate();
+        let candidates = windows.filter(|(_, suffix)| self.has_prefix[get_prefix(suffix)]);
+        let ids = candidates.filter_map(|(offset, suffix)| {
+            let event = history.find_event(*self.ids_by_suffix.get(suffix)?)?;
+            bytes[..offset + SUFFIX_LENGTH].ends_with(event.core_bytes()).then_some(event.id)
+        });
+        ids.collect()
+    }
+}
+
+impl Default for RelayContents {
+    fn default() -> Self {
+        Self { ids_by_suffix: BTreeMap::new(), has_prefix: vec![false; 1 << 16], logs: Vec::new() }
+    }
+}
+
+fn get_prefix(suffix: &[u8]) -> usize {
+    u16::from_le_bytes([suffix[0], suffix[1]]).into()
 }
