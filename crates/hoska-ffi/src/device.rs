@@ -57,8 +57,18 @@ impl Device {
     }
 
     /// Links a device to the user and admits it to every group.
-    async fn link_device(&self, link_request: String) -> Result<DeviceId, HoskaError> {
-        self.call(move |engine| engine.link_device(&link_request)).await
+    #[uniffi::method(default(name = None))]
+    async fn link_device(
+        &self,
+        link_request: String,
+        name: Option<String>,
+    ) -> Result<DeviceId, HoskaError> {
+        self.call(move |engine| engine.link_named_device(&link_request, name.as_deref())).await
+    }
+
+    /// Names one of the user's devices. A device can name itself before it is linked.
+    async fn rename_device(&self, device_id: DeviceId, name: String) -> Result<(), HoskaError> {
+        self.call(move |engine| engine.rename_device(device_id, &name)).await
     }
 
     /// Revokes a sibling device in every group.
@@ -106,11 +116,6 @@ impl Device {
     /// Removes a user from every group in which this user may, and returns those groups.
     async fn remove_user(&self, user_id: UserId) -> Result<Vec<GroupId>, HoskaError> {
         self.call(move |engine| engine.remove_user(user_id)).await
-    }
-
-    /// Sets a group's unread count to zero.
-    async fn mark_read(&self, group_id: GroupId) -> Result<(), HoskaError> {
-        self.call(move |engine| engine.mark_read(group_id)).await
     }
 
     /// Sends a message, with or without a connection.
@@ -163,7 +168,12 @@ impl Device {
         self.call(move |engine| engine.list_unsaved_operations(group_id, limit as usize)).await
     }
 
-    /// Deletes a failed send with its text.
+    /// Returns the file of a queued or failed send.
+    async fn read_operation_file(&self, operation_id: OperationId) -> Result<Vec<u8>, HoskaError> {
+        Ok(self.call(move |engine| engine.read_operation_file(operation_id)).await?.bytes.into())
+    }
+
+    /// Cancels a queued send, or deletes a failed one.
     async fn discard_operation(&self, operation_id: OperationId) -> Result<(), HoskaError> {
         self.call(move |engine| engine.discard_operation(operation_id)).await
     }

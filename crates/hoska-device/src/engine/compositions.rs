@@ -29,12 +29,15 @@ impl Engine {
         })
     }
 
-    /// Appends a file to a group's composition.
+    /// Appends a file to a group's composition. A photo or video loses its metadata, as in
+    /// [`NewFile::strip_metadata`], unless `keep_metadata` is set.
     pub fn add_composition_file(
         &mut self,
         group_id: GroupId,
         file: NewFile,
+        keep_metadata: bool,
     ) -> Result<CompositionFile, Error> {
+        let file = if keep_metadata { file } else { file.strip_metadata()? };
         self.transact(|transaction| transaction.add_composition_file(group_id, file))
     }
 

@@ -21,8 +21,8 @@ fn composition_survives_a_crash_and_a_send_keeps_files_that_it_does_not_name() {
     let group = alice.create_group_with(&mut [&mut bob]);
     let parent = alice.send_text(group, "parent");
     alice.set_composition(group, &build_fields(parent)).unwrap();
-    let files =
-        ["a", "b", "c"].map(|name| alice.add_composition_file(group, build_file(name)).unwrap());
+    let files = ["a", "b", "c"]
+        .map(|name| alice.add_composition_file(group, build_file(name), false).unwrap());
     let mut alice = alice.open_crash_image();
     let expected = Composition { fields: build_fields(parent), files: files.to_vec() };
     assert_eq!(alice.get_composition(group).unwrap(), expected);
@@ -65,7 +65,7 @@ fn refused_send_or_file_leaves_the_composition_unchanged() {
     let group = alice.create_group_with(&mut []);
     let fields = build_fields(EventId([7; 32]));
     alice.set_composition(group, &fields).unwrap();
-    let mut add_file = || alice.add_composition_file(group, build_file("a"));
+    let mut add_file = || alice.add_composition_file(group, build_file("a"), false);
     let file_ids = (0..MAX_COMPOSITION_FILE_COUNT).map(|_| add_file().unwrap().file_id).collect();
     assert_eq!(add_file().unwrap_err().category(), ErrorCategory::InvalidArgument);
     let expected = alice.get_composition(group).unwrap();

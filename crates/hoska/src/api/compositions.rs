@@ -9,7 +9,7 @@ use hoska_device::model::{
     Composition, CompositionFields, CompositionFile, CompositionSend, GroupId, MAX_ATTACHMENT_SIZE,
     NewFile, OperationId,
 };
-use serde::Deserialize;
+use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 use utoipa_axum::routes;
 
@@ -19,20 +19,24 @@ use super::files::{BINARY_TYPE, FileBytes};
 use super::messages::SentBatch;
 use crate::Error;
 
-#[derive(Deserialize, IntoParams)]
+/// Describes the file in the body of a request.
+#[derive(Debug, Default, Serialize, Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
-struct FileDescription {
+pub struct FileDescription {
     /// The file name.
-    name: String,
+    pub name: String,
     /// The default is `application/octet-stream`.
-    media_type: Option<String>,
+    pub media_type: Option<String>,
+    /// Keeps the location and other metadata of a photo or video.
+    #[serde(default)]
+    pub keep_metadata: bool,
 }
 
 /// The composition that receives the content of a send.
-#[derive(Deserialize, ToSchema)]
-struct EditDestination {
+#[derive(Debug, Serialize, Deserialize, ToSchema)]
+pub struct EditDestination {
     /// The default is the send's own group. In any other, the parent is dropped.
-    group_id: Option<GroupId>,
+    pub group_id: Option<GroupId>,
 }
 
 pub(super) fn build_routes() -> Routes {
@@ -85,13 +89,17 @@ async fn set_composition(
 async fn add_composition_file(
     State(device): State<Device>,
     Path(group_id): Path<GroupId>,
-    Query(FileDescription { name, media_type }): Query<FileDescription>,
+    Query(FileDescription { name, media_type, keep_metadata }): Query<FileDescription>,
     body: Body,
 ) -> Result<Json<CompositionFile>, Error> {
     let bytes = BodyReader::new(body).read_to_end(MAX_ATTACHMENT_SIZE).await?.into();
     let media_type = media_type.unwrap_or_else(|| BINARY_TYPE.to_owned());
     let file = NewFile { name, media_type, bytes };
-    Ok(Json(device.call(move |engine| engine.add_composition_file(group_id, file)).await?))
+    Ok(Json(
+        device
+            .call(move |engine| engine.add_composition_file(group_id, file, keep_metadata))
+            .await?,
+    ))
 }
 
 /// Returns a file of a composition.

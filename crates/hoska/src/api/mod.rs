@@ -1,7 +1,7 @@
 //! The HTTP API of a device, with one module per resource. `docs/api.md` describes it.
 
 mod access;
-mod compositions;
+pub mod compositions;
 pub mod devices;
 pub mod events;
 mod extract;

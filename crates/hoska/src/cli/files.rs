@@ -47,13 +47,23 @@ impl DownloadCommand {
             }
         })?;
         drop(progress);
-        destination.write_with(|writer| writer.write_all(&bytes))?;
-        if destination.is_stdout() {
-            return Ok(());
-        }
-        let summary = format!("Wrote {} bytes to {}", bytes.len(), self.file.display());
-        output.print(&json!({ "size": bytes.len() }), [summary])
+        write_file(&destination, &self.file, &bytes, output)
     }
+}
+
+/// Writes `bytes` to `destination`, which is at `path`, and reports their size.
+pub fn write_file(
+    destination: &Destination<'_>,
+    path: &Path,
+    bytes: &[u8],
+    output: Output,
+) -> Result<(), Error> {
+    destination.write_with(|writer| writer.write_all(bytes))?;
+    if destination.is_stdout() {
+        return Ok(());
+    }
+    let summary = format!("Wrote {} bytes to {}", bytes.len(), path.display());
+    output.print(&json!({ "size": bytes.len() }), [summary])
 }
 
 /// Sends the file at `path`, with `message` as its caption.

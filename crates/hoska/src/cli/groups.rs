@@ -191,5 +191,11 @@ fn format_group(group: &GroupSummary) -> String {
         GroupSummary { direct: true, .. } => "direct",
         _ => "group",
     };
-    format!("{}  {kind:6}  {}", abbreviate_id(group.group_id), group.name)
+    let remarks = [
+        (!group.is_member).then(|| group.membership.describe().to_owned()),
+        (group.unread_count > 0).then(|| format!("{} unread", group.unread_count)),
+        (group.urgent_count > 0).then(|| format!("{} URGENT", group.urgent_count)),
+    ];
+    let remarks = String::from_iter(remarks.iter().flatten().map(|remark| format!("  [{remark}]")));
+    format!("{}  {kind:6}  {}{remarks}", abbreviate_id(group.group_id), group.name)
 }

@@ -4,7 +4,7 @@ use std::collections::HashMap;
 
 use hoska::Error;
 use hoska::client::Client;
-use hoska_device::model::{GroupDetails, GroupId, Message, UserId};
+use hoska_device::model::{GroupDetails, GroupId, Location, Message, UserId};
 use jiff::Timestamp;
 use jiff::tz::TimeZone;
 use serde::Serialize;
@@ -74,20 +74,47 @@ impl<'a> MessagePrinter<'a> {
             heading += &format!(" in {}", names.group);
         }
         let text = message.text.as_deref().unwrap_or("(content of an unknown type)");
-        let remarks = list_remarks(message).map(|remark| format!("  [{remark}]"));
+        let remarks = list_remarks(message).chain(self.list_missing_recipients(group_id, message)?);
+        let remarks = remarks.map(|remark| format!("  [{remark}]"));
         let text_lines = text.lines().map(|line| format!("    {line}"));
         Ok([heading].into_iter().chain(remarks).chain(text_lines).collect())
     }
+
+    /// The sender of an urgent message must reach these members in another way.
+    fn list_missing_recipients(
+        &self,
+        group_id: GroupId,
+        message: &Message,
+    ) -> Result<Vec<String>, Error> {
+        let recipient_count = message.recipient_count.unwrap_or(0) as usize;
+        if !message.urgent || message.acknowledged_by.len() >= recipient_count {
+            return Ok(Vec::new());
+        }
+        let recipients = self.client.list_recipients(group_id, message.event_id)?.into_iter();
+        let missing = recipients.filter(|user| user.is_member && !user.is_acknowledged);
+        Ok(Vec::from_iter(missing.map(|user| {
+            format!("not yet delivered to {} {}", abbreviate_id(user.user_id), user.name)
+        })))
+    }
+}
+
+/// Omits the decimals that the accuracy does not support.
+pub fn format_location(Location { latitude, longitude, accuracy_meters }: Location) -> String {
+    let Some(meters) = accuracy_meters else { return format!("at {latitude}, {longitude}") };
+    // The fifth decimal of a degree is about one meter.
+    let decimal_count = 5usize.saturating_sub(meters.max(1).ilog10() as usize);
+    format!("at {latitude:.decimal_count$}, {longitude:.decimal_count$} ± {meters} m")
 }
 
 fn list_remarks(message: &Message) -> impl Iterator<Item = String> {
     let Message { urgent, after_removal, follows_gap, parent, location, attachment, .. } = message;
     let remarks = [
         urgent.then(|| "urgent".to_owned()),
+        message.has_urgent_mark.then(|| format!("not dismissed: {}", message.event_id)),
         after_removal.then(|| "may have been sent after the author's removal".to_owned()),
         follows_gap.then(|| "an earlier message of this author is missing".to_owned()),
         parent.map(|parent| format!("reply to {parent}")),
-        location.map(|location| format!("at {}, {}", location.latitude, location.longitude)),
+        location.map(format_location),
         attachment.as_ref().map(|file| {
             format!("file of {} bytes in {}: {}", file.size, message.event_id, file.name)
         }),

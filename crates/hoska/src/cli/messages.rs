@@ -1,25 +1,24 @@
-//! `hoska send`, `hoska read`, `hoska follow` and `hoska outbox`.
+//! `hoska send` and `hoska follow`.
 
+use std::io;
 use std::path::PathBuf;
-use std::sync::mpsc;
 use std::time::Duration;
-use std::{io, thread};
 
 use clap::Args;
 use hoska::api::feed::FeedItem;
-use hoska::api::operations::OperationList;
 use hoska::arguments::parse_location;
-use hoska::client::Client;
 use hoska::{Error, ErrorCode};
 use hoska_device::model::*;
 
 use super::connection::DataDirectory;
 use super::files::send_file;
-use super::groups::{GroupArgument, note_missed_messages};
+use super::groups::GroupArgument;
 use super::input::read_bounded;
 use super::lookup::find_group;
 use super::message_printer::MessagePrinter;
-use super::output::{Output, format_variant};
+use super::outbox::format_operation;
+use super::output::Output;
+use super::reading::note_urgent_marks;
 
 #[derive(Args)]
 pub struct SendCommand {
@@ -52,21 +51,6 @@ pub struct SendCommand {
 }
 
 #[derive(Args)]
-pub struct ReadCommand {
-    #[command(flatten)]
-    group: GroupArgument,
-    /// Print the newest messages, up to this many
-    #[arg(long, default_value_t = 50, value_name = "COUNT")]
-    limit: usize,
-    /// Print every message
-    #[arg(long, conflicts_with = "limit")]
-    all: bool,
-    /// Set the group's unread count to zero
-    #[arg(long)]
-    mark_read: bool,
-}
-
-#[derive(Args)]
 pub struct FollowCommand {
     #[command(flatten)]
     data_directory: DataDirectory,
@@ -75,12 +59,6 @@ pub struct FollowCommand {
     /// Start after this feed sequence [default: the newest]
     #[arg(long, value_name = "SEQUENCE")]
     after: Option<Sequence>,
-}
-
-#[derive(Args)]
-pub struct OutboxCommand {
-    #[command(flatten)]
-    group: GroupArgument,
 }
 
 impl SendCommand {
@@ -111,40 +89,13 @@ impl SendCommand {
     }
 }
 
-impl ReadCommand {
-    pub fn run(self, output: Output) -> Result<(), Error> {
-        let (connection, group_id) = self.group.connect()?;
-        let mut printer = MessagePrinter::new(&connection, output);
-        let group = connection.get_group(group_id)?;
-        note_missed_messages(&group, output);
-        if self.all {
-            let (client, (sender, receiver)) = (Client::clone(&connection), mpsc::sync_channel(0));
-            // The device decrypts the next page while this thread prints.
-            thread::scope(|scope| {
-                scope.spawn(move || {
-                    client.iter_message_pages(group_id).all(|page| sender.send(page).is_ok())
-                });
-                receiver.into_iter().try_for_each(|page| printer.print(group_id, &page?))
-            })?;
-        } else {
-            let mut page =
-                connection.list_messages(group_id, None, Order::Descending, self.limit)?;
-            page.messages.reverse();
-            printer.print(group_id, &page.messages)?;
-        }
-        if self.mark_read {
-            connection.mark_read(group_id, Some(group.summary.unread_count))?;
-        }
-        Ok(())
-    }
-}
-
 impl FollowCommand {
     pub fn run(self, output: Output) -> Result<(), Error> {
         let connection = self.data_directory.connect()?;
         connection.require_running_device("hoska follow")?;
         let filter = self.group.map(|query| find_group(&connection, &query)).transpose()?;
         let after = self.after.map_or_else(|| connection.get_status().map(|it| it.sequence), Ok)?;
+        note_urgent_marks(&connection, output)?;
         let mut printer = MessagePrinter::new(&connection, output);
         printer.shows_group = filter.is_none();
         for item in connection.follow_messages(after)? {
@@ -161,25 +112,6 @@ impl FollowCommand {
         }
         Err(Error::new(ErrorCode::Unavailable, "the device has stopped"))
     }
-}
-
-impl OutboxCommand {
-    pub fn run(self, output: Output) -> Result<(), Error> {
-        let (connection, group_id) = self.group.connect()?;
-        let list = OperationList { operations: connection.list_unsaved_operations(group_id)? };
-        output.print(&list, list.operations.iter().map(format_operation))
-    }
-}
-
-fn format_operation(operation: &Operation) -> String {
-    let fields = [
-        Some(format_variant(&operation.state)),
-        Some(format!("operation {}", operation.operation_id)),
-        operation.event_id.map(|event_id| format!("event {event_id}")),
-        operation.error.clone(),
-        operation.text.as_ref().map(|text| format!("{text:?}")),
-    ];
-    fields.into_iter().flatten().collect::<Vec<_>>().join("  ")
 }
 
 fn read_text_from_stdin() -> Result<String, Error> {

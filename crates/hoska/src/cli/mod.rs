@@ -13,7 +13,9 @@ mod lookup;
 mod message_printer;
 mod messages;
 mod network;
+mod outbox;
 mod output;
+mod reading;
 mod status;
 mod transfer;
 
@@ -65,13 +67,21 @@ enum Command {
     /// Send a message
     Send(messages::SendCommand),
     /// Print a group's messages in display order
-    Read(messages::ReadCommand),
+    Read(reading::ReadCommand),
+    /// Print the urgent messages that have not been dismissed
+    Urgent(reading::UrgentCommand),
+    /// Remove the marks of urgent messages
+    Dismiss(reading::DismissCommand),
     /// Fetch a message's file
     Download(files::DownloadCommand),
     /// Print messages as they are applied
     Follow(messages::FollowCommand),
     /// List a group's messages that are queued, not saved yet, or failed
-    Outbox(messages::OutboxCommand),
+    Outbox(outbox::OutboxCommand),
+    /// Delete a message that is queued or has failed
+    Cancel(outbox::CancelCommand),
+    /// Save the file of a message that is queued or has failed
+    RecoverFile(outbox::RecoverFileCommand),
     /// Show counts of events, and the connections to relays
     Status(status::StatusCommand),
     /// List the events and keys that held events wait for
@@ -135,9 +145,13 @@ impl Command {
             Self::Group(command) => command.run(output),
             Self::Send(command) => command.run(output),
             Self::Read(command) => command.run(output),
+            Self::Urgent(command) => command.run(output),
+            Self::Dismiss(command) => command.run(output),
             Self::Download(command) => command.run(output),
             Self::Follow(command) => command.run(output),
             Self::Outbox(command) => command.run(output),
+            Self::Cancel(command) => command.run(output),
+            Self::RecoverFile(command) => command.run(output),
             Self::Status(command) => command.run(output),
             Self::Held(command) => command.run(output),
             Self::Export(command) => command.run(output),

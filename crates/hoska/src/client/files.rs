@@ -1,12 +1,10 @@
 //! Attachments.
 
-use std::io::Read;
-
 use hoska_device::model::{AttachmentContent, EventId, GroupId, OperationId};
 use ureq::http::{Method, StatusCode, header};
 
 use super::Client;
-use super::transport::{describe_invalid_response, parse_response};
+use super::transport::{parse_response, read_body};
 use crate::Error;
 use crate::api::files::{BINARY_TYPE, DownloadProgress, FileParameters};
 use crate::api::messages::SentMessage;
@@ -42,9 +40,11 @@ impl Client {
             let DownloadProgress { received_count, chunk_count } = parse_response(response)?;
             return Ok(AttachmentContent::Partial { received_count, chunk_count });
         }
-        let mut bytes = Vec::new();
-        let mut reader = response.into_body().into_reader();
-        reader.read_to_end(&mut bytes).map_err(describe_invalid_response)?;
-        Ok(AttachmentContent::Complete(bytes))
+        read_body(response).map(AttachmentContent::Complete)
+    }
+
+    /// Returns the file of a queued or failed send.
+    pub fn read_operation_file(&self, operation_id: OperationId) -> Result<Vec<u8>, Error> {
+        self.0.get_bytes(&format!("/v1/operations/{operation_id}/attachment"))
     }
 }

@@ -1,5 +1,6 @@
 //! A blocking client with one method per route of the HTTP API.
 
+mod compositions;
 mod files;
 mod reading;
 mod transport;
@@ -187,15 +188,16 @@ impl Client {
         self.0.get(&format!("/v1/groups/{group_id}/messages?limit={limit}&{query}"))
     }
 
-    /// Iterates over all messages of a group from the oldest, in pages.
+    /// Iterates over all pages of the messages that `query` selects.
     pub fn iter_message_pages(
         &self,
         group_id: GroupId,
+        mut query: MessageQuery,
     ) -> impl Iterator<Item = Result<Vec<Message>, Error>> {
-        let mut next_cursor = Some(String::new());
+        let mut next_cursor = Some(query.cursor.take().unwrap_or_default());
         std::iter::from_fn(move || {
-            let cursor = next_cursor.take()?;
-            let page = self.list_messages(group_id, Some(&cursor), Order::Ascending, 1000);
+            query.cursor = Some(next_cursor.take()?);
+            let page = self.query_messages(group_id, &query, 1000);
             Some(page.map(|page| {
                 next_cursor = page.next_cursor;
                 page.messages
@@ -205,7 +207,10 @@ impl Client {
 
     /// Lists all messages of a group from the oldest.
     pub fn list_all_messages(&self, group_id: GroupId) -> Result<Vec<Message>, Error> {
-        Ok(self.iter_message_pages(group_id).collect::<Result<Vec<_>, _>>()?.concat())
+        Ok(self
+            .iter_message_pages(group_id, MessageQuery::default())
+            .collect::<Result<Vec<_>, _>>()?
+            .concat())
     }
 
     /// Returns one message.

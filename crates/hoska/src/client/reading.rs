@@ -42,9 +42,13 @@ impl Client {
     }
 
     /// Lists the messages with an urgent mark in one group or in all, latest arrival first.
-    pub fn list_urgent_messages(&self, group_id: Option<GroupId>) -> Result<UrgentMessages, Error> {
-        let query = group_id.map(|id| format!("?group_id={id}")).unwrap_or_default();
-        self.0.get(&format!("/v1/urgent{query}"))
+    pub fn list_urgent_messages(
+        &self,
+        group_id: Option<GroupId>,
+        limit: usize,
+    ) -> Result<UrgentMessages, Error> {
+        let filter = group_id.map(|id| format!("&group_id={id}")).unwrap_or_default();
+        self.0.get(&format!("/v1/urgent?limit={limit}{filter}"))
     }
 
     /// Removes the urgent marks of these messages.

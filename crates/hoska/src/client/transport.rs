@@ -71,6 +71,10 @@ impl Transport {
         parse_response(self.send_request(self.build_request(Method::GET, path), ())?)
     }
 
+    pub fn get_bytes(&self, path: &str) -> Result<Vec<u8>, Error> {
+        read_body(self.send_request(self.build_request(Method::GET, path), ())?)
+    }
+
     pub fn post<T: DeserializeOwned>(&self, path: &str, body: &impl Serialize) -> Result<T, Error> {
         parse_response(self.send_json(Method::POST, path, body)?)
     }
@@ -82,9 +86,13 @@ impl Transport {
 
 pub(super) fn parse_response<T: DeserializeOwned>(response: Response<Body>) -> Result<T, Error> {
     // serde_json parses a reader one byte at a time.
+    serde_json::from_slice(&read_body(response)?).map_err(describe_invalid_response)
+}
+
+pub(super) fn read_body(response: Response<Body>) -> Result<Vec<u8>, Error> {
     let mut body = Vec::new();
     response.into_body().into_reader().read_to_end(&mut body).map_err(describe_invalid_response)?;
-    serde_json::from_slice(&body).map_err(describe_invalid_response)
+    Ok(body)
 }
 
 pub(super) fn describe_invalid_response(error: impl std::fmt::Display) -> Error {

@@ -16,4 +16,5 @@ mod membership;
 mod operator;
 mod relay_faults;
 mod roster;
+mod state;
 mod support;

@@ -1,0 +1,176 @@
+//! `hoska read`, `hoska urgent` and `hoska dismiss`.
+
+use std::sync::mpsc;
+use std::thread;
+
+use clap::Args;
+use hoska::api::read_markers::ReadMarker;
+use hoska::api::urgent::Dismissal;
+use hoska::client::Client;
+use hoska::{Error, ErrorCode};
+use hoska_device::model::*;
+
+use super::connection::DataDirectory;
+use super::groups::{GroupArgument, note_missed_messages};
+use super::lookup::find_group;
+use super::message_printer::MessagePrinter;
+use super::output::Output;
+
+#[derive(Args)]
+pub struct ReadCommand {
+    #[command(flatten)]
+    group: GroupArgument,
+    /// Print up to this many messages, by default the newest
+    #[arg(long, default_value_t = 50, value_name = "COUNT")]
+    limit: usize,
+    /// Print without a limit
+    #[arg(long, conflicts_with = "limit")]
+    all: bool,
+    /// Print only unread messages, from the oldest
+    #[arg(long)]
+    unread: bool,
+    /// Start with this message
+    #[arg(long, value_name = "EVENT_ID")]
+    from: Option<EventId>,
+    /// Mark the printed messages as read
+    #[arg(long)]
+    mark_read: bool,
+}
+
+#[derive(Args)]
+pub struct UrgentCommand {
+    #[command(flatten)]
+    data_directory: DataDirectory,
+    /// The group's name, its ID or a prefix of its ID [default: every group]
+    group: Option<String>,
+    /// Dismiss the printed messages
+    #[arg(long)]
+    dismiss: bool,
+}
+
+#[derive(Args)]
+pub struct DismissCommand {
+    #[command(flatten)]
+    data_directory: DataDirectory,
+    /// The event IDs that `hoska urgent` prints
+    #[arg(required = true, value_name = "EVENT_ID")]
+    event_ids: Vec<EventId>,
+}
+
+impl ReadCommand {
+    pub fn run(self, output: Output) -> Result<(), Error> {
+        let (connection, group_id) = self.group.connect()?;
+        note_missed_messages(&connection.get_group(group_id)?, output);
+        let mut printer = MessagePrinter::new(&connection, output);
+        let mut print_page = |messages: &[Message]| {
+            printer.print(group_id, messages)?;
+            if self.mark_read { mark_page_read(&connection, group_id, messages) } else { Ok(()) }
+        };
+        let query =
+            MessageQuery { from: self.from, unread: self.unread, ..MessageQuery::default() };
+        if self.all {
+            let (client, (sender, receiver)) = (Client::clone(&connection), mpsc::sync_channel(0));
+            // The device decrypts the next page while this thread prints.
+            thread::scope(|scope| {
+                scope.spawn(move || {
+                    client.iter_message_pages(group_id, query).all(|page| sender.send(page).is_ok())
+                });
+                receiver.into_iter().try_for_each(|page| print_page(&page?))
+            })?;
+        } else if self.unread || self.from.is_some() {
+            print_page(&connection.query_messages(group_id, &query, self.limit)?.messages)?;
+        } else {
+            let mut messages =
+                connection.list_messages(group_id, None, Order::Descending, self.limit)?.messages;
+            // A program that asks for JSON relies on the limit, and has `hoska urgent`.
+            if !output.is_json() {
+                append_unread_urgent(&connection, group_id, &mut messages)?;
+            }
+            messages.reverse();
+            print_page(&messages)?;
+        }
+        if self.mark_read {
+            let count = connection.count_unread(group_id, None)?.count;
+            if count > 0 {
+                output.print_note(format!("Still unread: {count}. Print them with --unread."));
+            }
+        }
+        note_urgent_marks(&connection, output)
+    }
+}
+
+impl UrgentCommand {
+    pub fn run(self, output: Output) -> Result<(), Error> {
+        let connection = self.data_directory.connect()?;
+        let group_id = self.group.map(|query| find_group(&connection, &query)).transpose()?;
+        let UrgentMessages { count, messages } =
+            connection.list_urgent_messages(group_id, MAX_PAGE_LENGTH)?;
+        let mut printer = MessagePrinter::new(&connection, output);
+        printer.shows_group = true;
+        let mut event_ids = Vec::new();
+        for GroupMessage { group_id, message } in messages.into_iter().rev() {
+            event_ids.push(message.event_id);
+            printer.print(group_id, &[message])?;
+        }
+        match count - event_ids.len() as u64 {
+            0 if count == 0 => output.print_note("No message has an urgent mark."),
+            0 => {}
+            omitted_count => {
+                output.print_note(format!("Earlier ones not printed: {omitted_count}"))
+            }
+        }
+        if self.dismiss { connection.dismiss_urgent_marks(event_ids) } else { Ok(()) }
+    }
+}
+
+impl DismissCommand {
+    pub fn run(self, output: Output) -> Result<(), Error> {
+        let (connection, event_ids) = (self.data_directory.connect()?, self.event_ids);
+        let marked = connection.list_urgent_messages(None, MAX_PAGE_LENGTH)?.messages;
+        let has_mark = |id: &EventId| marked.iter().any(|entry| entry.message.event_id == *id);
+        if let Some(id) = event_ids.iter().find(|id| !has_mark(id)) {
+            return Err(Error::new(
+                ErrorCode::NotFound,
+                format!("message {id} has no urgent mark"),
+            ));
+        }
+        connection.dismiss_urgent_marks(event_ids.clone())?;
+        let lines = Vec::from_iter(event_ids.iter().map(|id| format!("Dismissed {id}")));
+        output.print(&Dismissal { event_ids }, lines)
+    }
+}
+
+/// Reminds the user of the urgent marks in all groups.
+pub fn note_urgent_marks(client: &Client, output: Output) -> Result<(), Error> {
+    let count = client.list_urgent_messages(None, 1)?.count;
+    if count > 0 {
+        output.print_note(format!("URGENT messages not dismissed: {count}. Run `hoska urgent`."));
+    }
+    Ok(())
+}
+
+/// Adds the unread urgent messages that the display order puts before `newest`, a descending page.
+fn append_unread_urgent(
+    client: &Client,
+    group_id: GroupId,
+    newest: &mut Vec<Message>,
+) -> Result<(), Error> {
+    for GroupMessage { message, .. } in
+        client.list_urgent_messages(Some(group_id), MAX_PAGE_LENGTH)?.messages
+    {
+        if message.is_unread && newest.iter().all(|listed| listed.event_id != message.event_id) {
+            newest.push(message);
+        }
+    }
+    Ok(())
+}
+
+fn mark_page_read(client: &Client, group_id: GroupId, messages: &[Message]) -> Result<(), Error> {
+    let unread = messages.iter().filter(|message| message.is_unread);
+    let event_ids = Vec::from_iter(unread.map(|message| message.event_id));
+    for event_ids in event_ids.chunks(MAX_PAGE_LENGTH) {
+        let marker = ReadMarker { event_ids: Some(event_ids.to_vec()), ..ReadMarker::default() };
+        client.mark_selection_read(group_id, &marker)?;
+    }
+    Ok(())
+}
