@@ -55,6 +55,19 @@ Product at `8de296b`, `hoska-sim run --first N --count 5000`. No seed violated a
 
 The first run reported 8 seeds. The table omits 1216, the checker error above, which was fixed after the run.
 
+All 53 were shrunk. The classes are model-labelled from the remaining steps; most were not diagnosed in the frames.
+
+| Seeds | What remains after shrinking | Example in `known-failures` |
+|---|---|---|
+| 17 | A recipient on 2G uploads a flood, and its own downloads wait for that | `download-behind-an-upload-1000000579` |
+| 13 | A sender on 2G takes over 10 s more than its uplink needs | `upload-on-2g-2000002315` |
+| 13 | A sender stays under a publish quota while another relay has a larger one or none, or does not use all of it | `quota-of-one-relay-2000000606` |
+| 6 | A flood passes through a relay with a narrow link while another path has capacity | `upload-through-two-slow-relays-2000001154` |
+| 2 | A download on 2G, beside a slow or replaying relay | None; seeds 2000001619 and 2000003453 |
+| 2 | One relay is dead, one is full and one discards; the working relay is used too late | `dead-full-and-discarding-relays-4633` |
+
+Most of the first three classes shrink to a flood and one rate limit.
+
 300 ordinary seeds on 12 jobs took 6.6 s with the old check and 7.1 s with the new one, in one run each on a shared machine.
 
 ## Tests that were late
