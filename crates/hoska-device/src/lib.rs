@@ -10,6 +10,7 @@ mod photo;
 pub mod replica;
 mod runtime;
 pub mod sync;
+pub mod text;
 mod thread_pool;
 pub mod transfer;
 

@@ -40,6 +40,6 @@ impl From<Error> for HoskaError {
             ErrorCategory::StorageFull => Self::StorageFull,
             ErrorCategory::Internal => Self::Internal,
         };
-        variant(error.to_string())
+        variant(hoska_device::text::describe_error(error))
     }
 }

@@ -1,25 +1,13 @@
 //! The values of command-line arguments that have a syntax of their own.
 
-use hoska_device::model::Location;
+use hoska_device::text::is_blank;
+pub use hoska_device::text::parse_location;
 use hoska_relay::provision::RelaySpec;
 use hoska_wire::address::{AddressError, check_address};
 
 /// Parses a name by which commands can find a user or a group later.
 pub fn parse_name(text: &str) -> Result<String, &'static str> {
-    if text.trim().is_empty() { Err("a name must not be blank") } else { Ok(text.to_owned()) }
-}
-
-/// Parses `LATITUDE,LONGITUDE`.
-pub fn parse_location(text: &str) -> Result<Location, &'static str> {
-    let parse = |degrees: &str| degrees.trim().parse().ok();
-    let location = text.split_once(',').and_then(|(latitude, longitude)| {
-        Some(Location {
-            latitude: parse(latitude)?,
-            longitude: parse(longitude)?,
-            accuracy_meters: None,
-        })
-    });
-    location.ok_or("expected two decimal numbers, such as -19.8333,34.85")
+    if is_blank(text) { Err("a name must not be blank") } else { Ok(text.to_owned()) }
 }
 
 /// Parses `HOST:PORT`.

@@ -5,6 +5,7 @@ use std::io;
 use std::path::Path;
 
 use hoska_device::ErrorCategory;
+use hoska_device::text::describe_error;
 use hoska_relay::ServeError;
 use hoska_relay::admin::AdminError;
 use hoska_relay::files::FileError;
@@ -60,7 +61,7 @@ pub struct ErrorBody {
 impl Error {
     /// Creates an error.
     pub fn new(code: ErrorCode, message: impl Display) -> Self {
-        Self { code, message: message.to_string() }
+        Self { code, message: describe_error(message) }
     }
 
     /// Creates an error with [`ErrorCode::InvalidArgument`].

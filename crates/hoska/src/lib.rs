@@ -4,7 +4,6 @@
 //! - [`endpoint`] finds a running device, and [`client`] calls its routes.
 //! - [`process`] starts relays and devices as child processes, and [`poll`] waits for them.
 //! - [`arguments`] parses the values that people type.
-//! - [`roster`] reads contacts from a spreadsheet's CSV file.
 //! - [`verify`] checks feeds and relay disks against the guarantees.
 
 pub mod api;
@@ -14,7 +13,6 @@ pub mod endpoint;
 mod error;
 pub mod poll;
 pub mod process;
-pub mod roster;
 pub mod server;
 pub mod verify;
 mod web;

@@ -1,14 +1,33 @@
 //! Serves a device's HTTP API on loopback.
 
+use std::collections::VecDeque;
 use std::net::Ipv4Addr;
+use std::pin::pin;
+use std::sync::Arc;
+use std::time::Duration;
 
-use axum::serve::ListenerExt;
+use axum::Router;
+use axum::serve::Listener;
 use hoska_device::Device;
-use tokio::net::TcpListener;
+use hyper::Request;
+use hyper::body::Incoming;
+use hyper::server::conn::http1;
+use hyper::service::{Service, service_fn};
+use hyper_util::rt::TokioIo;
+use hyper_util::service::TowerToHyperService;
+use rustix::process::{Resource, getrlimit};
+use tokio::net::{TcpListener, TcpStream};
 use tokio::runtime::{Builder, Runtime};
+use tokio::sync::{Notify, oneshot};
 
 use crate::endpoint::Endpoint;
 use crate::{Error, api};
+
+/// A connection is closed unless it sends a complete request head with the token in this time.
+const AUTHENTICATION_TIMEOUT: Duration = Duration::from_secs(10);
+/// With [`MAX_HEAD_SIZE`], this bounds the memory that callers without the token can occupy.
+const MAX_UNAUTHENTICATED_COUNT: u64 = 256;
+const MAX_HEAD_SIZE: usize = 128 << 10;
 
 /// A bound socket for the API of one device.
 pub struct Server {
@@ -35,14 +54,65 @@ impl Server {
     }
 
     /// Accepts connections until the future is dropped.
-    pub async fn serve(self, device: Device) -> Result<(), Error> {
-        // Nagle's algorithm would delay a feed entry until the previous one is acknowledged.
-        let listener = self.listener.tap_io(|stream| {
-            if let Err(error) = stream.set_nodelay(true) {
-                tracing::debug!(%error, "cannot set TCP_NODELAY");
+    pub async fn serve(mut self, device: Device) -> Result<(), Error> {
+        let router = api::build_router(device, &self.endpoint.token);
+        let token: Arc<str> = self.endpoint.token.into();
+        let max_unauthenticated_count = get_max_unauthenticated_count();
+        // Dropping a sender closes its connection, unless that has presented the token.
+        let mut unauthenticated = VecDeque::<oneshot::Sender<()>>::new();
+        loop {
+            let (stream, _) = Listener::accept(&mut self.listener).await;
+            let (eviction_sender, eviction) = oneshot::channel();
+            unauthenticated.retain(|sender| !sender.is_closed());
+            if unauthenticated.len() >= max_unauthenticated_count {
+                unauthenticated.pop_front();
             }
-        });
-        Ok(axum::serve(listener, api::build_router(device, &self.endpoint.token)).await?)
+            unauthenticated.push_back(eviction_sender);
+            tokio::spawn(serve_connection(stream, router.clone(), token.clone(), eviction));
+            // In a burst, a connection must read its request before the next ones can evict it.
+            tokio::task::yield_now().await;
+        }
+    }
+}
+
+/// Leaves three quarters of the file descriptors to the store, the relays and the token's holders.
+fn get_max_unauthenticated_count() -> usize {
+    let descriptor_limit = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
+    (descriptor_limit / 4).min(MAX_UNAUTHENTICATED_COUNT) as usize
+}
+
+/// hyper's own header timeout would also close the idle connections of the token's holders.
+async fn serve_connection(
+    stream: TcpStream,
+    router: Router,
+    token: Arc<str>,
+    eviction: oneshot::Receiver<()>,
+) {
+    // Nagle's algorithm would delay a feed entry until the previous one is acknowledged.
+    if let Err(error) = stream.set_nodelay(true) {
+        tracing::debug!(%error, "cannot set TCP_NODELAY");
+    }
+    let (authentication, router) = (Notify::new(), TowerToHyperService::new(router));
+    let service = service_fn(|request: Request<Incoming>| {
+        if api::has_token(request.headers(), &token) {
+            authentication.notify_one();
+        }
+        router.call(request)
+    });
+    let mut builder = http1::Builder::new();
+    let builder = builder.max_buf_size(MAX_HEAD_SIZE);
+    let mut connection = pin!(builder.serve_connection(TokioIo::new(stream), service));
+    let result = tokio::select! {
+        biased;
+        result = &mut connection => Some(result),
+        () = authentication.notified() => None,
+        _ = tokio::time::timeout(AUTHENTICATION_TIMEOUT, eviction) => return,
+    };
+    if let Err(error) = match result {
+        Some(result) => result,
+        None => connection.await,
+    } {
+        tracing::debug!(%error, "API connection failed");
     }
 }
 

@@ -89,6 +89,10 @@ pub fn time_reads(timer: &Timer, fixture: &Fixture) -> Result {
     let members = device.get_group(fixture.group_id)?.members;
     let contacts: Vec<_> = members.into_iter().map(|member| member.contact).collect();
     routes.time("POST /v1/rosters/parse", contacts.join("\n"))?;
+    routes.time("POST /v1/contacts/parse", json!({ "text": contacts.join("\n") }).to_string())?;
+    routes.time("POST /v1/locations/parse", r#"{"text": "N 23.81 E 90.41"}"#)?;
+    let search = json!({ "query": "elo", "names": vec!["Élodie Ba"; contacts.len()] });
+    routes.time("POST /v1/names/match", search.to_string())?;
     routes.time("POST /v1/qr-codes/encode", json!({ "text": contacts[0] }).to_string())?;
     routes.time("POST /v1/qr-codes/decode?width=640&height=480", vec![0; 640 * 480])
 }

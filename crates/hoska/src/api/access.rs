@@ -19,8 +19,7 @@ pub(super) async fn require_token(
     request: Request,
     next: Next,
 ) -> Response {
-    let token = get_bearer_token(request.headers()).unwrap_or_default();
-    if token.as_bytes().ct_eq(expected_token.as_bytes()).into() {
+    if has_token(request.headers(), &expected_token) {
         return next.run(request).await;
     }
     let message = "Authorization must be \"Bearer TOKEN\", with the token from api.json";
@@ -39,6 +38,11 @@ pub(super) async fn require_local_origin(request: Request, next: Next) -> Respon
     headers.insert(header::CACHE_CONTROL, HeaderValue::from_static("no-store"));
     headers.insert(header::X_CONTENT_TYPE_OPTIONS, HeaderValue::from_static("nosniff"));
     response
+}
+
+pub(crate) fn has_token(headers: &HeaderMap, expected_token: &str) -> bool {
+    let token = get_bearer_token(headers).unwrap_or_default();
+    token.as_bytes().ct_eq(expected_token.as_bytes()).into()
 }
 
 fn get_bearer_token(headers: &HeaderMap) -> Option<&str> {

@@ -1,15 +1,16 @@
 //! Extractors whose rejections have the API's error format, unlike axum's own.
 
+use std::fmt;
 use std::time::Duration;
 
-use axum::body::{Body, BodyDataStream};
+use axum::body::{Body, BodyDataStream, HttpBody};
 use axum::extract::{FromRequest, FromRequestParts, Request};
 use axum::http::request::Parts;
 use bytes::Bytes;
 use futures_util::{StreamExt, TryStreamExt};
 use hoska_device::model::MAX_PAGE_LENGTH;
-use serde::Deserialize;
-use serde::de::DeserializeOwned;
+use serde::de::{self, DeserializeOwned, SeqAccess, Visitor};
+use serde::{Deserialize, Deserializer};
 use utoipa::IntoParams;
 
 use crate::{Error, ErrorCode};
@@ -115,24 +116,55 @@ impl BodyReader {
         })
     }
 
-    /// Returns the whole body, or an error if it exceeds `max_size` bytes.
+    /// Returns the whole body, or an error as soon as it or its `Content-Length` exceeds `max_size`.
     pub async fn read_to_end(mut self, max_size: usize) -> Result<Vec<u8>, Error> {
-        let mut bytes = Vec::new();
-        while let Some(chunk) = self.read_chunk().await? {
-            if bytes.len() + chunk.len() > max_size {
-                self.discard_remainder().await;
-                let message = format!("request body exceeds the limit of {max_size} bytes");
-                return Err(Error::new(ErrorCode::BodyTooLarge, message));
+        let mut size = usize::try_from(HttpBody::size_hint(&self.0).lower()).unwrap_or(usize::MAX);
+        let mut bytes = Vec::with_capacity(if size <= max_size { size } else { 0 });
+        while size <= max_size {
+            let Some(chunk) = self.read_chunk().await? else { return Ok(bytes) };
+            size = bytes.len() + chunk.len();
+            if size <= max_size {
+                bytes.extend_from_slice(&chunk);
             }
-            bytes.extend_from_slice(&chunk);
         }
-        Ok(bytes)
+        tokio::spawn(self.discard_remainder());
+        let message = format!("request body exceeds the limit of {max_size} bytes");
+        Err(Error::new(ErrorCode::BodyTooLarge, message))
     }
 
-    /// Call this before an early error response. Most clients write the whole request before they
+    /// Call this with an early error response. Most clients write the whole request before they
     /// read, so closing the connection would show them a broken pipe instead of the error.
     pub async fn discard_remainder(mut self) {
         let discard = async { while let Some(Ok(_)) = self.0.next().await {} };
         let _ = tokio::time::timeout(DISCARD_TIMEOUT, discard).await;
     }
+}
+
+/// Deserializes up to [`MAX_PAGE_LENGTH`] items. An item can take many times the memory of its
+/// JSON, so the limit on the body is not enough.
+pub(super) fn deserialize_list<'de, D: Deserializer<'de>, T: Deserialize<'de>>(
+    deserializer: D,
+) -> Result<Vec<T>, D::Error> {
+    struct ListVisitor<T>(Vec<T>);
+
+    impl<'de, T: Deserialize<'de>> Visitor<'de> for ListVisitor<T> {
+        type Value = Vec<T>;
+
+        fn expecting(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+            formatter.write_str("a list")
+        }
+
+        fn visit_seq<A: SeqAccess<'de>>(mut self, mut sequence: A) -> Result<Vec<T>, A::Error> {
+            while let Some(item) = sequence.next_element()? {
+                if self.0.len() == MAX_PAGE_LENGTH {
+                    let message = format!("length exceeds the limit of {MAX_PAGE_LENGTH}");
+                    return Err(de::Error::custom(message));
+                }
+                self.0.push(item);
+            }
+            Ok(self.0)
+        }
+    }
+
+    deserializer.deserialize_seq(ListVisitor(Vec::new()))
 }

@@ -31,6 +31,7 @@ pub struct GroupList {
 #[derive(Debug, Serialize, Deserialize, ToSchema)]
 pub struct NewMembers {
     /// The `contact` of each user's identity.
+    #[serde(deserialize_with = "super::extract::deserialize_list")]
     pub contacts: Vec<String>,
     /// The role of all of them. The default is `member`.
     pub role: Option<Role>,

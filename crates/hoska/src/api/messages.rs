@@ -25,6 +25,7 @@ pub struct SentMessage {
 #[derive(Debug, Serialize, Deserialize, ToSchema)]
 pub struct MessageBatch {
     /// Up to 10,000 messages.
+    #[serde(deserialize_with = "super::extract::deserialize_list")]
     pub messages: Vec<NewMessage>,
 }
 

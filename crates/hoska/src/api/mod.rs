@@ -1,6 +1,7 @@
 //! The HTTP API of a device, with one module per resource. `docs/api.md` describes it.
 
 mod access;
+mod blocking;
 pub mod compositions;
 pub mod devices;
 pub mod events;
@@ -14,7 +15,8 @@ pub mod operations;
 mod qr_codes;
 pub mod read_markers;
 mod response;
-mod rosters;
+pub mod rosters;
+mod text;
 pub mod transfer;
 pub mod urgent;
 
@@ -26,6 +28,7 @@ use axum::middleware::{from_fn, from_fn_with_state};
 use hoska_device::Device;
 use utoipa_axum::router::OpenApiRouter;
 
+pub(crate) use self::access::has_token;
 pub use self::extract::{MAX_BATCH_BODY_SIZE, MAX_BODY_SIZE};
 pub use self::openapi::build_openapi_document;
 use crate::{Error, ErrorCode};
@@ -58,6 +61,7 @@ fn collect_routes() -> Routes {
         .merge(events::build_routes())
         .merge(transfer::build_routes())
         .merge(rosters::build_routes())
+        .merge(text::build_routes())
         .merge(qr_codes::build_routes())
         .merge(openapi::build_routes())
 }

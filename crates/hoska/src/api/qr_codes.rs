@@ -10,8 +10,9 @@ use utoipa::{IntoParams, ToSchema};
 use utoipa_axum::routes;
 
 use super::Routes;
+use super::blocking::run_blocking;
 use super::extract::{BodyReader, JsonBody, MAX_BODY_SIZE, Query};
-use crate::{Error, ErrorCode};
+use crate::Error;
 
 /// The text of a QR code.
 #[derive(Deserialize, ToSchema)]
@@ -71,9 +72,7 @@ async fn encode_qr_code(JsonBody(request): JsonBody<QrText>) -> Result<Json<QrMa
 async fn decode_qr_codes(Query(size): Query<ImageSize>, body: Body) -> Result<Json<QrScan>, Error> {
     let pixels = BodyReader::new(body).read_to_end(MAX_BODY_SIZE).await?;
     let (width, height) = (size.width.get().into(), size.height.get().into());
-    // A camera frame takes long enough to delay every other request of the single-threaded runtime.
-    let scan = tokio::task::spawn_blocking(move || decode_texts(width, height, &pixels)).await;
-    let texts = scan.map_err(|error| Error::new(ErrorCode::Internal, error))??;
+    let texts = run_blocking(move || decode_texts(width, height, &pixels)).await??;
     Ok(Json(QrScan { texts }))
 }
 
@@ -91,14 +90,34 @@ fn decode_texts(width: usize, height: usize, pixels: &[u8]) -> Result<Vec<String
         let message = format!("image has {} bytes; expected {width} x {height}", pixels.len());
         return Err(Error::invalid_argument(message));
     }
-    let get_pixel = |x, y| pixels[y * width + x];
-    let mut image = rqrr::PreparedImage::prepare_from_greyscale(width, height, get_pixel);
-    Ok(image.detect_grids().iter().filter_map(|grid| Some(grid.decode().ok()?.1)).collect())
+    // This decoder examines at most 32 finder patterns and 8 codes, which bounds its time.
+    let mut decoder = quircs::Quirc::default();
+    let codes = decoder.identify(width, height, &binarize_image(width, pixels));
+    Ok(codes.filter_map(|code| String::from_utf8(code.ok()?.decode().ok()?.payload).ok()).collect())
+}
+
+/// Makes a pixel black if it is 5% darker than the mean of its part of the row. The decoder has one
+/// threshold for the whole image, which fails under a shadow or a reflection.
+fn binarize_image(width: usize, pixels: &[u8]) -> Vec<u8> {
+    let mut output = Vec::with_capacity(pixels.len());
+    for row in pixels.chunks(width) {
+        let mut sums = vec![0];
+        row.iter().for_each(|&pixel| sums.push(sums[sums.len() - 1] + usize::from(pixel)));
+        output.extend(row.iter().enumerate().map(|(x, &pixel)| {
+            // A window that is not centered would mistake a gradient at the edge for a module.
+            let radius = (width / 16).min(x).min(width - 1 - x);
+            let (start, end) = (x - radius, x + radius + 1);
+            let is_dark = usize::from(pixel) * (end - start) * 20 < (sums[end] - sums[start]) * 19;
+            if is_dark { 0 } else { u8::MAX }
+        }));
+    }
+    output
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::ErrorCode;
 
     #[test]
     fn encoded_text_decodes() {
@@ -111,14 +130,23 @@ mod tests {
             let row = rows.get((y / MODULE_SIZE).checked_sub(MARGIN)?)?;
             row.as_bytes().get((x / MODULE_SIZE).checked_sub(MARGIN)?)
         };
-        let pixels: Vec<u8> = (0..width * width)
-            .map(
-                |index| {
-                    if find_module(index % width, index / width) == Some(&b'1') { 0 } else { 255 }
-                },
-            )
-            .collect();
+        // A shadow makes the light modules on the right darker than the dark ones on the left.
+        let get_pixel = |x, y| {
+            let brightness = if find_module(x, y) == Some(&b'1') { 80 } else { 240 };
+            (brightness - brightness * x * 3 / (4 * width)) as u8
+        };
+        let pixels = Vec::from_iter((0..width * width).map(|it| get_pixel(it % width, it / width)));
         assert_eq!(decode_texts(width, width, &pixels), Ok(vec![text]));
+    }
+
+    #[test]
+    fn image_of_finder_patterns_has_no_text() {
+        const WIDTH: usize = 2048;
+        let get_distance = |offset: usize| (offset / 2 % 8).abs_diff(3);
+        let get_ring = |index: usize| get_distance(index % WIDTH).max(get_distance(index / WIDTH));
+        let get_pixel = |index| if matches!(get_ring(index), 2 | 4) { u8::MAX } else { 0 };
+        let pixels = Vec::from_iter((0..WIDTH * WIDTH).map(get_pixel));
+        assert_eq!(decode_texts(WIDTH, WIDTH, &pixels), Ok(Vec::new()));
     }
 
     #[test]

@@ -1,17 +1,15 @@
 //! `hoska group`.
 
-use std::path::PathBuf;
-
 use clap::{ArgGroup, Args, Subcommand};
 use hoska::api::groups::{AffectedGroups, CreatedGroup, GroupList};
 use hoska::arguments::parse_name;
-use hoska::roster::{MAX_ROSTER_SIZE, parse_roster};
 use hoska::{Error, ErrorCode};
-use hoska_device::model::{GroupDetails, GroupId, GroupSummary, NewGroup, Role, UserId};
+use hoska_device::model::{GroupDetails, GroupId, GroupSummary, NewGroup, Role};
 
 use super::connection::{Connection, DataDirectory};
-use super::input::{read_file, read_recovery_key};
-use super::lookup::{find_group, find_member};
+use super::input::read_recovery_key;
+use super::invitees::{Invitees, Report};
+use super::lookup::{find_group, find_member, find_user};
 use super::output::{Output, abbreviate_id, format_variant};
 
 #[derive(Subcommand)]
@@ -24,7 +22,7 @@ pub enum GroupCommand {
         #[arg(value_parser = parse_name)]
         name: String,
         #[command(flatten)]
-        contacts: Contacts,
+        invitees: Invitees,
         /// Create a conversation with exactly one contact, which never admits another
         #[arg(long)]
         direct: bool,
@@ -42,7 +40,7 @@ pub enum GroupCommand {
         #[command(flatten)]
         group: GroupArgument,
         #[command(flatten)]
-        contacts: Contacts,
+        invitees: Invitees,
         /// Let them add and remove members
         #[arg(long)]
         admin: bool,
@@ -58,8 +56,8 @@ pub enum GroupCommand {
     RemoveEverywhere {
         #[command(flatten)]
         data_directory: DataDirectory,
-        /// The whole user ID
-        user_id: UserId,
+        /// The user's name, user ID or a prefix of the ID
+        user: String,
     },
     /// Leave a group
     Leave {
@@ -79,26 +77,19 @@ pub struct GroupArgument {
     group: String,
 }
 
-#[derive(Args)]
-pub struct Contacts {
-    /// The contacts that `hoska me` prints on the members' devices
-    #[arg(value_name = "CONTACT")]
-    contacts: Vec<String>,
-    /// A CSV file with a column of contacts
-    #[arg(long, value_name = "FILE")]
-    roster: Option<PathBuf>,
-}
-
 impl GroupCommand {
     pub fn run(self, output: Output) -> Result<(), Error> {
         match self {
-            Self::Create { data_directory, name, contacts, direct, predecessor } => {
-                let (contacts, connection) = (contacts.load()?, data_directory.connect()?);
+            Self::Create { data_directory, name, invitees, direct, predecessor } => {
+                let connection = data_directory.connect()?;
                 let predecessor = predecessor.map(|it| find_group(&connection, &it)).transpose()?;
+                let selection = &invitees.select(&connection, None, Role::Member)?;
+                let contacts = selection.contacts.clone();
                 let group_id =
                     connection.create_group(&NewGroup { name, contacts, direct, predecessor })?;
+                selection.print_notes(output);
                 connection.note_pending_upload(output);
-                output.print(&CreatedGroup { group_id }, [group_id])
+                output.print(&Report { result: CreatedGroup { group_id }, selection }, [group_id])
             }
             Self::List(data_directory) => {
                 let list = GroupList { groups: data_directory.connect()?.list_groups()? };
@@ -108,12 +99,18 @@ impl GroupCommand {
                 let (connection, group_id) = group.connect()?;
                 print_group(&connection, group_id, output)
             }
-            Self::Add { group, contacts, admin } => {
-                let (contacts, (connection, group_id)) = (contacts.load()?, group.connect()?);
+            Self::Add { group, invitees, admin } => {
+                let (connection, group_id) = group.connect()?;
                 let role = if admin { Role::Admin } else { Role::Member };
-                connection.add_members(group_id, contacts, role)?;
-                connection.note_pending_upload(output);
-                print_group(&connection, group_id, output)
+                let selection = &invitees.select(&connection, Some(group_id), role)?;
+                if !selection.contacts.is_empty() {
+                    connection.add_members(group_id, selection.contacts.clone(), role)?;
+                    connection.note_pending_upload(output);
+                }
+                selection.print_notes(output);
+                let group = connection.get_group(group_id)?;
+                note_missed_messages(&group, output);
+                output.print(&Report { result: &group, selection }, format_details(&group))
             }
             Self::Remove { group, member } => {
                 let (connection, group_id) = group.connect()?;
@@ -122,8 +119,9 @@ impl GroupCommand {
                 connection.note_pending_upload(output);
                 print_group(&connection, group_id, output)
             }
-            Self::RemoveEverywhere { data_directory, user_id } => {
+            Self::RemoveEverywhere { data_directory, user } => {
                 let connection = data_directory.connect()?;
+                let user_id = find_user(&connection, &user)?;
                 let groups = AffectedGroups { group_ids: connection.remove_user(user_id)? };
                 connection.note_pending_upload(output);
                 output.print(&groups, [format!("Removed from {} groups", groups.group_ids.len())])
@@ -154,25 +152,18 @@ impl GroupArgument {
     }
 }
 
-impl Contacts {
-    fn load(mut self) -> Result<Vec<String>, Error> {
-        if let Some(path) = &self.roster {
-            let roster = parse_roster(&read_file(path, MAX_ROSTER_SIZE)?)
-                .map_err(|error| Error::invalid_argument(error).add_context(path.display()))?;
-            self.contacts.extend(roster);
-        }
-        Ok(self.contacts)
-    }
-}
-
 fn print_group(connection: &Connection, group_id: GroupId, output: Output) -> Result<(), Error> {
     let group = connection.get_group(group_id)?;
     note_missed_messages(&group, output);
+    output.print(&group, format_details(&group))
+}
+
+fn format_details(group: &GroupDetails) -> impl Iterator<Item = String> {
     let members = group.members.iter().map(|member| {
         let (id, role) = (abbreviate_id(member.user_id), format_variant(&member.role));
         format!("  {id}  {role:6}  {}", member.name)
     });
-    output.print(&group, [format_group(&group.summary)].into_iter().chain(members))
+    [format_group(&group.summary)].into_iter().chain(members)
 }
 
 pub fn note_missed_messages(group: &GroupDetails, output: Output) {

@@ -1,15 +1,17 @@
 //! Reads the files and secrets that commands take.
 
 use std::fs::File;
-use std::io::{self, IsTerminal, Read};
+use std::io::{self, BufRead, IsTerminal, Read};
 use std::path::Path;
 
 use hoska::Error;
+use hoska_group::RecoveryKey;
 use hoska_wire::Network;
 
 use super::output::Output;
 
 const MAX_NETWORK_FILE_SIZE: usize = 16 << 20;
+const MAX_KEY_TEXT_SIZE: u64 = 4 << 10;
 
 /// Reads and verifies a network file.
 pub fn read_network_file(path: &Path) -> Result<Network, Error> {
@@ -37,10 +39,12 @@ pub fn read_bounded(reader: impl Read, max_size: usize) -> Result<Vec<u8>, Error
 /// Reads a recovery key from standard input. As an argument, it would stay in the shell's history
 /// and be visible to other users.
 pub fn read_recovery_key(output: Output) -> Result<String, Error> {
-    if io::stdin().is_terminal() {
+    let is_terminal = io::stdin().is_terminal();
+    if is_terminal {
         output.print_note("Type the recovery key, then press Enter:");
     }
-    let mut line = String::new();
-    io::stdin().read_line(&mut line)?;
-    Ok(line.trim().to_owned())
+    let (mut input, mut text) = (io::stdin().lock().take(MAX_KEY_TEXT_SIZE), String::new());
+    // In a file or a pipe, the key may follow other lines or be wrapped.
+    while input.read_line(&mut text)? > 0 && !is_terminal && text.parse::<RecoveryKey>().is_err() {}
+    Ok(text.trim().to_owned())
 }

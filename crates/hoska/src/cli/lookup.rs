@@ -1,11 +1,13 @@
 //! Resolves the names and abbreviated IDs that people type.
 
+use std::collections::BTreeSet;
 use std::fmt::Display;
 use std::str::FromStr;
 
 use hoska::client::Client;
 use hoska::{Error, ErrorCode};
 use hoska_device::model::{GroupId, UserId};
+use hoska_device::text::{fold_case, fold_name, parse_value};
 
 const MIN_PREFIX_LENGTH: usize = 4;
 
@@ -22,30 +24,48 @@ pub fn find_member(client: &Client, group_id: GroupId, query: &str) -> Result<Us
     })
 }
 
+/// Finds a member of any of the user's groups.
+pub fn find_user(client: &Client, query: &str) -> Result<UserId, Error> {
+    find_unique("member", query, || {
+        let mut members = Vec::new();
+        for group in client.list_groups()? {
+            members.extend(client.get_group(group.group_id)?.members);
+        }
+        Ok(members.into_iter().map(|member| (member.user_id, member.name)))
+    })
+}
+
 /// Returns `query` if it is a whole ID, and otherwise the one candidate with that name or ID prefix.
 /// Other users choose names, so neither kind of match takes precedence over the other.
-pub fn find_unique<Id: FromStr + Display, Candidates: Iterator<Item = (Id, String)>>(
+pub fn find_unique<Id: FromStr + Display + PartialEq, Candidates: Iterator<Item = (Id, String)>>(
     kind: &str,
     query: &str,
     list_candidates: impl FnOnce() -> Result<Candidates, Error>,
 ) -> Result<Id, Error> {
-    if let Ok(id) = query.parse() {
+    if let Ok(id) = parse_value(query) {
         return Ok(id);
     }
-    let normalized = query.trim().to_lowercase();
+    let (accented_name, plain_name) = (fold_case(query), fold_name(query));
+    let Ok(prefix) = parse_value::<String>(&accented_name);
     let is_match = |(id, name): &(Id, String)| {
-        name.trim().to_lowercase() == normalized
-            || (normalized.len() >= MIN_PREFIX_LENGTH && id.to_string().starts_with(&normalized))
+        fold_name(name) == plain_name
+            || (prefix.len() >= MIN_PREFIX_LENGTH && id.to_string().starts_with(&prefix))
     };
-    let mut matches: Vec<Id> = list_candidates()?.filter(is_match).map(|(id, _)| id).collect();
-    if matches.len() > 1 {
-        let ids = matches.iter().map(Id::to_string).collect::<Vec<_>>().join(", ");
-        let message = format!("{query:?} matches more than one {kind}; use one of the IDs {ids}");
+    let mut matches = Vec::from_iter(list_candidates()?.filter(is_match));
+    // Typed accents are deliberate. Their absence is not, so "Elodie" may still mean Élodie.
+    let has_accents = |(_, name): &(Id, String)| fold_case(name) == accented_name;
+    if accented_name != plain_name && matches.iter().any(has_accents) {
+        matches.retain(has_accents);
+    }
+    if matches.iter().any(|(id, _)| *id != matches[0].0) {
+        let choices = matches.iter().map(|(id, name)| format!("{id} ({name})"));
+        let choices = Vec::from_iter(BTreeSet::from_iter(choices)).join(", ");
+        let message =
+            format!("\"{query}\" matches more than one {kind}; use one of the IDs {choices}");
         return Err(Error::invalid_argument(message));
     }
-    matches
-        .pop()
-        .ok_or_else(|| Error::new(ErrorCode::NotFound, format!("no {kind} matches {query:?}")))
+    let id = matches.pop().map(|(id, _)| id);
+    id.ok_or_else(|| Error::new(ErrorCode::NotFound, format!("no {kind} matches \"{query}\"")))
 }
 
 #[cfg(test)]
@@ -54,8 +74,12 @@ mod tests {
 
     fn find(query: &str) -> Result<UserId, ErrorCode> {
         let candidates = [(0xaa, "Amina"), (0xbb, "aaaaaa"), (0xcc, "Twin"), (0xdd, "twin")];
-        let candidates = candidates.map(|(byte, name)| (UserId([byte; 32]), name.to_owned()));
-        find_unique("member", query, || Ok(candidates.into_iter())).map_err(|error| error.code)
+        let accented = [(0x11, "Élodie"), (0x11, "Elodie"), (0x22, "Hà"), (0x33, "Ha")];
+        let candidates = candidates
+            .into_iter()
+            .chain(accented)
+            .map(|(byte, name)| (UserId([byte; 32]), name.to_owned()));
+        find_unique("member", query, || Ok(candidates)).map_err(|error| error.code)
     }
 
     #[test]
@@ -63,6 +87,15 @@ mod tests {
         assert_eq!(find("amina"), Ok(UserId([0xaa; 32])));
         assert_eq!(find("BBBB"), Ok(UserId([0xbb; 32])));
         assert_eq!(find("bb"), Err(ErrorCode::NotFound));
+    }
+
+    #[test]
+    fn accents_are_optional_and_decide_between_names_if_typed() {
+        assert_eq!(find("elodie"), Ok(UserId([0x11; 32])));
+        assert_eq!(find("Amína"), Ok(UserId([0xaa; 32])));
+        assert_eq!(find("HA\u{300}"), Ok(UserId([0x22; 32])));
+        assert_eq!(find("Ha"), Err(ErrorCode::InvalidArgument));
+        assert_eq!(find("\u{200f}“১১১১”."), Ok(UserId([0x11; 32])));
     }
 
     #[test]

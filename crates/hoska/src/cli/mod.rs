@@ -1,5 +1,6 @@
 //! The command line, with one module per group of commands. `docs/cli.md` describes it.
 
+mod bidirectional;
 mod cluster;
 mod connection;
 mod daemon;
@@ -9,12 +10,14 @@ mod files;
 mod groups;
 mod identity;
 mod input;
+mod invitees;
 mod lookup;
 mod message_printer;
 mod messages;
 mod network;
 mod outbox;
 mod output;
+mod parser;
 mod reading;
 mod status;
 mod transfer;
@@ -113,7 +116,7 @@ enum Command {
 
 /// Runs the command that the process's arguments name.
 pub fn run() -> ExitCode {
-    let Arguments { json, log_level, command } = Arguments::parse();
+    let Arguments { json, log_level, command } = parser::parse_arguments();
     let is_daemon = matches!(
         command,
         Command::Device(_) | Command::Relay(_) | Command::Cluster(cluster::ClusterCommand::Up(_))

@@ -1,11 +1,13 @@
 //! Everything that commands print. Other users' text cannot control the terminal through it.
 
 use std::fmt::{self, Display, Write as _};
-use std::io::{self, Write as _};
+use std::io::{self, IsTerminal, Write as _};
 
 use hoska::{Error, ErrorBody, ErrorCode};
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 use serde::Serialize;
+
+use super::bidirectional::isolate_directions;
 
 /// Prints results as text or as JSON.
 #[derive(Clone, Copy)]
@@ -34,13 +36,13 @@ impl Output {
     /// Prints a remark for a person to standard error, unless the output is JSON.
     pub fn print_note(self, note: impl Display) {
         if !self.is_json {
-            write_stderr(&escape_text(note));
+            write_stderr(&format_line(note, io::stderr().is_terminal()));
         }
     }
 
     pub fn print_error(self, error: Error) {
         if !self.is_json {
-            write_stderr(&format!("error: {}", escape_text(error)));
+            self.print_note(format_args!("error: {error}"));
         } else if let Ok(json) = format_json(&ErrorBody { error }) {
             write_stderr(&json);
         }
@@ -59,7 +61,9 @@ impl Output {
 
 /// Prints each item as exactly one line, whatever characters it has.
 pub fn print_lines(lines: impl IntoIterator<Item: Display>) -> Result<(), Error> {
-    let text: String = lines.into_iter().map(|line| escape_text(line) + "\n").collect();
+    let is_terminal = io::stdout().is_terminal();
+    let text: String =
+        lines.into_iter().map(|line| format_line(line, is_terminal) + "\n").collect();
     write_stdout(text.as_bytes())
 }
 
@@ -100,6 +104,12 @@ fn write_stderr(line: &str) {
 /// Control characters, line separators, and the characters that reorder the rest of a line.
 fn is_unsafe(character: char) -> bool {
     character.is_control() || matches!(character, '\u{2028}'..='\u{202e}' | '\u{2066}'..='\u{2069}')
+}
+
+/// A program that reads the output gets no characters that the text lacks, except for escapes.
+fn format_line(text: impl Display, is_terminal: bool) -> String {
+    let text = escape_text(text);
+    if is_terminal { isolate_directions(&text).into_owned() } else { text }
 }
 
 fn escape_text(text: impl Display) -> String {

@@ -2,6 +2,7 @@
 
 mod compositions;
 mod files;
+mod invitees;
 mod reading;
 mod transport;
 mod wait;

@@ -15,6 +15,8 @@ mod malformed;
 mod membership;
 mod operator;
 mod relay_faults;
+mod request_limits;
 mod roster;
 mod state;
 mod support;
+mod typed_input;

@@ -26,8 +26,9 @@ impl Admission {
         check_length("contacts", texts.len(), MAX_MEMBERS)?;
         let mut admission = Self { contacts: Vec::new(), lookups: LookupOutcomes::new() };
         for (index, text) in texts.iter().enumerate() {
+            let position = format!("number {} of {}", index + 1, texts.len());
             let build_error =
-                |error| Error::from_argument("contacts", format!("item {index}: {error}"));
+                |error| Error::from_argument("contacts", format!("{position}: {error}"));
             admission.add_contact(text.parse().map_err(build_error)?);
         }
         Ok(admission)

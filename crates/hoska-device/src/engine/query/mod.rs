@@ -3,6 +3,7 @@
 mod attachments;
 mod feed;
 mod groups;
+mod invitees;
 mod messages;
 mod operations;
 mod receipts;

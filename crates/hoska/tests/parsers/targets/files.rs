@@ -75,7 +75,9 @@ pub(super) fn list_rosters() -> Vec<Vec<u8>> {
 }
 
 pub(super) fn parse_roster(input: &[u8]) -> Option<()> {
-    let contacts = hoska::roster::parse_roster(input).ok()?;
-    assert_eq!(hoska::roster::parse_roster(contacts.join("\n").as_bytes()).unwrap(), contacts);
+    let parse = |bytes| hoska_device::text::parse_roster(bytes).map(|list| list.to_texts());
+    let contacts = parse(input).ok()?;
+    let column = contacts.join("\n");
+    assert_eq!(parse(column.as_bytes()).unwrap(), contacts);
     Some(())
 }

@@ -1,0 +1,68 @@
+//! Text as people type, paste and read it. Every interface uses these functions.
+
+mod errors;
+mod location;
+mod names;
+mod roster;
+
+use std::str::FromStr;
+
+use hoska_group::{ParseTextError, find_contacts, normalize_characters};
+
+pub use self::errors::describe_error;
+pub use self::location::parse_location;
+pub use self::names::{fold_case, fold_name, match_names};
+pub use self::roster::{MAX_ROSTER_SIZE, parse_roster};
+use crate::Error;
+use crate::model::{ContactList, ListedContact};
+
+const ENCLOSING_CHARACTERS: &str = " \t\r\n\"'`“”‘’„«»<>()[]";
+const TRAILING_PUNCTUATION: &str = ".,;:،।。";
+
+/// Finds every contact in pasted text. Text that is not blank must have at least one.
+pub fn parse_contacts(text: &str) -> Result<ContactList, Error> {
+    let mut list = ContactList::default();
+    for result in find_contacts(text) {
+        let contact = result.map_err(|error| {
+            let position = list.contacts.last().map_or("the first one".to_owned(), |previous| {
+                format!("the one after {}", previous.contact.name)
+            });
+            Error::from_argument("contacts", format!("{position}: {error}"))
+        })?;
+        list.contacts.push(ListedContact { contact, row: None, label: None });
+    }
+    if list.contacts.is_empty() && !is_blank(text) {
+        return Err(Error::from_argument("contacts", ParseTextError::Prefix("hoska-contact-")));
+    }
+    Ok(list)
+}
+
+/// Parses a number or an ID in any script's digits, without the punctuation around it.
+pub fn parse_value<T: FromStr>(text: &str) -> Result<T, T::Err> {
+    let text = String::from_iter(normalize_characters(text));
+    let is_enclosing = |character| ENCLOSING_CHARACTERS.contains(character);
+    let is_trailing =
+        |character| is_enclosing(character) || TRAILING_PUNCTUATION.contains(character);
+    text.trim_start_matches(is_enclosing).trim_end_matches(is_trailing).parse()
+}
+
+/// Returns whether `text` has only white space and invisible characters.
+pub fn is_blank(text: &str) -> bool {
+    normalize_characters(text).all(char::is_whitespace)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn number_may_have_any_digits_and_surrounding_punctuation() {
+        for text in ["5120", "৫১২০", "٥١٢٠", "５１２０", "\u{200f}5120.", " “5120”, "]
+        {
+            assert_eq!(parse_value::<u64>(text), Ok(5120), "{text}");
+        }
+        for text in ["-5", "−5", ".5", "5.120", "5,120", "5 120", ""] {
+            assert!(parse_value::<u64>(text).is_err(), "{text}");
+        }
+    }
+}

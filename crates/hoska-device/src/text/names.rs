@@ -1,0 +1,77 @@
+//! Compares the names of people and groups as their readers do.
+
+use hoska_group::normalize_characters;
+use icu_normalizer::DecomposingNormalizerBorrowed;
+use icu_properties::props::{CanonicalCombiningClass, EnumeratedProperty, Script};
+
+/// Returns `name` without differences in letter case, white space, invisible characters, Unicode
+/// normalization, and the form of digits, dashes and apostrophes.
+pub fn fold_case(name: &str) -> String {
+    // Upper case merges the two Greek sigmas, and ß with ss.
+    let characters = normalize_characters(name).flat_map(char::to_uppercase);
+    let text: String = characters.flat_map(char::to_lowercase).collect();
+    Vec::from_iter(text.replace(['’', '‘', 'ʼ', 'ʻ'], "'").split_whitespace()).join(" ")
+}
+
+/// Like [`fold_case`], and also without accents.
+pub fn fold_name(name: &str) -> String {
+    let mut folded = String::new();
+    let name = fold_case(name);
+    for character in DecomposingNormalizerBorrowed::new_nfd().normalize_iter(name.chars()) {
+        match character {
+            _ if character.is_ascii() => folded.push(character),
+            // Persian and Arabic keyboards type different code points for the same letters.
+            'ی' | 'ى' => folded.push('ي'),
+            'ک' => folded.push('ك'),
+            // Letters such as ø, ł and ɗ have no decomposition.
+            _ if Script::for_char(character) == Script::Latin => {
+                folded.extend(deunicode::deunicode_char(character).map(str::to_lowercase));
+            }
+            _ if is_accent(character) => {}
+            _ => folded.push(character),
+        }
+    }
+    folded
+}
+
+/// Returns the indices of the `names` that contain `query`, compared by [`fold_name`].
+pub fn match_names(query: &str, names: &[String]) -> Vec<usize> {
+    let query = fold_name(query);
+    (0..names.len()).filter(|&index| fold_name(&names[index]).contains(&query)).collect()
+}
+
+/// The vowel signs of Indic scripts are letters, and have class 0.
+fn is_accent(character: char) -> bool {
+    CanonicalCombiningClass::for_char(character) != CanonicalCombiningClass::NotReordered
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn spellings_of_one_name_are_equal() {
+        for (typed, name) in [
+            ("elodie", "Élodie"),
+            ("E\u{301}LODIE ", "\u{200e}Élodie"),
+            ("nguyen duc", "Nguyễn\u{a0} Đức"),
+            ("lukasz strasse", "Łukasz Straße"),
+            ("isik", "Işık"),
+            ("ismail", "İsmail"),
+            ("n'diaye-ba", "N’Diaye–Bâ"),
+            ("ΝΙΚΟΣ", "Νίκος"),
+            ("احمد علی", "أَحْمَد علي"),
+            ("ward 12", "Ward ১২"),
+        ] {
+            assert_eq!(fold_name(typed), fold_name(name));
+        }
+    }
+
+    #[test]
+    fn search_finds_parts_and_keeps_different_names_apart() {
+        let names = ["Élodie Ba", "Melody", "রিনা", "রানা", "李", "黎"].map(String::from);
+        assert_eq!(match_names("ELOD", &names), [0, 1]);
+        assert_eq!(match_names("রিনা", &names), [2]);
+        assert_eq!(match_names("李", &names), [4]);
+    }
+}

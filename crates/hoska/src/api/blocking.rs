@@ -1,0 +1,20 @@
+//! Runs the parsers that would delay every other request of the single-threaded runtime.
+
+use tokio::sync::Semaphore;
+
+use crate::{Error, ErrorCode};
+
+/// Concurrent requests must not multiply the working memory of a parser.
+static PERMITS: Semaphore = Semaphore::const_new(1);
+
+pub(super) async fn run_blocking<T: Send + 'static>(
+    parse: impl FnOnce() -> T + Send + 'static,
+) -> Result<T, Error> {
+    // The task owns the permit, because it continues after its client has disconnected.
+    let permit = PERMITS.acquire().await;
+    let task = tokio::task::spawn_blocking(move || {
+        let _permit = permit;
+        parse()
+    });
+    task.await.map_err(|error| Error::new(ErrorCode::Internal, error))
+}

@@ -1,0 +1,95 @@
+//! Requests and connections that exceed the limits of the HTTP API.
+
+use std::io::{BufRead, BufReader, Read, Write};
+use std::net::TcpStream;
+use std::process::Command;
+
+use hoska::client::Client;
+use hoska::endpoint::Endpoint;
+use hoska::process::ChildProcess;
+
+use crate::cli::create_store;
+use crate::support::{DeviceExt, Fixture, OFFLINE, TIMEOUT, get_binary};
+
+fn connect(device: &Client) -> BufReader<TcpStream> {
+    let stream = TcpStream::connect(device.endpoint().url.trim_start_matches("http://")).unwrap();
+    stream.set_read_timeout(Some(TIMEOUT)).unwrap();
+    BufReader::new(stream)
+}
+
+/// Sends a request head and `body`, whatever its length, and returns the response's head and body.
+fn send_request(
+    stream: &mut BufReader<TcpStream>,
+    device: &Client,
+    route: &str,
+    content_length: u64,
+    body: &str,
+) -> String {
+    let authorization = format!("Authorization: Bearer {}", device.endpoint().token);
+    let headers = format!("Host: localhost\r\n{authorization}\r\nContent-Length: {content_length}");
+    write!(stream.get_mut(), "{route} HTTP/1.1\r\n{headers}\r\n\r\n{body}").unwrap();
+    let mut response = String::new();
+    while !response.ends_with("\r\n\r\n") {
+        assert_ne!(stream.read_line(&mut response).unwrap(), 0, "{response}");
+    }
+    let length = response.lines().find_map(|line| line.strip_prefix("content-length: "));
+    let length = length.unwrap().parse().unwrap();
+    stream.take(length).read_to_string(&mut response).unwrap();
+    response
+}
+
+#[test]
+fn oversized_content_length_is_refused_without_the_body() {
+    let fixture = Fixture::start(2);
+    let alice = fixture.start_user("alice", OFFLINE);
+    let group = format!("groups/{}", alice.create_group_with("Shelter", &[]));
+    for path in [
+        "groups",
+        "rosters/parse",
+        "qr-codes/decode?width=1&height=1",
+        &format!("{group}/messages/batch"),
+        &format!("{group}/files?name=a&text_size={}", u64::MAX),
+    ] {
+        let route = format!("POST /v1/{path}");
+        let response = send_request(&mut connect(&alice), &alice, &route, 1 << 40, "");
+        assert!(response.starts_with("HTTP/1.1 413") && response.contains("body_too_large"));
+    }
+}
+
+/// The list never ends, so only a limit that applies during parsing can be the error.
+#[test]
+fn parsing_of_a_batch_stops_at_the_limit() {
+    let fixture = Fixture::start(2);
+    let alice = fixture.start_user("alice", OFFLINE);
+    let route = format!("POST /v1/groups/{}/messages/batch", alice.create_group_with("A", &[]));
+    let body = format!(r#"{{"messages":[{}"#, r#"{"text":""},"#.repeat(20_000));
+    let response = send_request(&mut connect(&alice), &alice, &route, body.len() as u64, &body);
+    assert!(response.contains("exceeds the limit of 10000"), "{response}");
+}
+
+#[test]
+fn connections_without_the_token_are_closed_and_do_not_block_the_api() {
+    let fixture = Fixture::start(2);
+    let (directory, _) = create_store(&fixture, "alice", &["--name", "alice"]);
+    let mut command = Command::new("sh");
+    let script = r#"ulimit -n 256 && exec "$0" device --offline --data-dir "$1""#;
+    command.args(["-c", script]).arg(get_binary()).arg(&directory);
+    let _process = ChildProcess::spawn(&mut command, &directory.join("device.log")).unwrap();
+    let endpoint = hoska::poll::wait_until("ready", TIMEOUT, || Endpoint::find(&directory));
+    let device = Client::new(endpoint.unwrap());
+    let expect_status = |stream: &mut _| {
+        assert!(send_request(stream, &device, "GET /v1/status", 0, "").starts_with("HTTP/1.1 200"));
+    };
+    let mut authenticated = connect(&device);
+    expect_status(&mut authenticated);
+
+    let mut idle_streams = Vec::from_iter((0..300).map(|_| connect(&device)));
+    idle_streams[299].get_mut().write_all(b"GET /v1/status HTTP/1.1\r\n").unwrap();
+    expect_status(&mut connect(&device));
+    for stream in &mut idle_streams {
+        assert_eq!(stream.read(&mut [0]).unwrap(), 0);
+    }
+    expect_status(&mut authenticated);
+    let log = std::fs::read_to_string(directory.join("device.log")).unwrap();
+    assert!(!log.contains("Too many open files"), "{log}");
+}

@@ -1,0 +1,89 @@
+//! Arguments as people type and paste them, and the errors that they read.
+
+use std::fs;
+
+use hoska_device::model::{AttachmentContent, MAX_TEXT_LENGTH, Order};
+
+use crate::cli::create_store;
+use crate::support::command::{format_path, run_command, run_json, run_with_input};
+use crate::support::{DeviceExt, Fixture, OFFLINE};
+
+const PHOTO: &[u8] = include_bytes!("../../../hoska-device/tests/photos/fixtures/photo.jpg");
+const STRIPPED_PHOTO: &[u8] =
+    include_bytes!("../../../hoska-device/tests/photos/fixtures/stripped/photo.jpg");
+
+#[test]
+fn text_may_start_with_a_hyphen_and_a_mistyped_option_is_not_sent() {
+    let fixture = Fixture::start(2);
+    let alice = fixture.start_user("alice", OFFLINE);
+    let run = |arguments: &[&str]| run_command(&alice.data_directory, arguments);
+    let group_id = run(&["group", "create", "-1 Dépôt"]).expect_success().trim().parse().unwrap();
+    let texts = ["-5 degrees", "- water", "-hello there", "--urgent is an option", "->"];
+    for text in texts {
+        run(&["send", "-1 depot", text, "--urgent"]).expect_success();
+    }
+    run(&["send", "-1 depot", "--urgnet"]).expect_failure(2, "unexpected argument");
+    run(&["send", "-1 depot", "--location=1.5,2.5", "-u"]).expect_failure(2, "unexpected argument");
+    run(&["send", "-1 depot", "--location", "23,81"]).expect_failure(2, "decimal comma");
+    run(&["send", "--", "-1 depot", "--urgnet"]).expect_success();
+    alice.seal_drafts();
+    assert_eq!(alice.list_texts(group_id), [&texts[..], &["--urgnet"]].concat());
+
+    let parent = alice.get_history(group_id)[0].0;
+    let parent_text = format!("\u{200e}“{}”.", parent.to_string().to_uppercase());
+    run(&["send", "-1 depot", "--location", "N ২৩.৮১ E ৯০.৪১", "--parent", &parent_text])
+        .expect_success();
+    alice.seal_drafts();
+    let message = &alice.list_messages(group_id, None, Order::Descending, 1).unwrap().messages[0];
+    assert_eq!((message.parent, message.location.unwrap().longitude), (Some(parent), 90.41));
+    assert!(run(&["read", "-1 depot", "--limit", "১"]).expect_success().contains("23.81"));
+}
+
+#[test]
+fn pasted_tokens_are_accepted_by_every_command() {
+    let fixture = Fixture::start(2);
+    let (directory, identity) = create_store(&fixture, "alice", &["--name", "Alice"]);
+    let (_, laptop) = create_store(&fixture, "laptop", &["--link"]);
+    let (_, bob) = create_store(&fixture, "bob", &["--name", "Bob"]);
+    let quote = |token: &serde_json::Value| {
+        let (head, tail) = token.as_str().unwrap().split_at(40);
+        format!("Hello,\n> “{}\n> {tail}”.\nThanks", head.replacen('-', "–", 2))
+    };
+    run_json(&directory, &["devices", "link", &quote(&laptop["link_request"])]);
+    let contact = quote(&bob["contact"]);
+    run_json(&directory, &["group", "create", "Shelter", &contact]);
+    let members = &run_json(&directory, &["group", "show", "Shelter"])["members"];
+    assert_eq!(members.as_array().unwrap().len(), 2);
+    run_command(&directory, &["group", "add", "Shelter", &contact, &contact[..100]])
+        .expect_failure(2, "the one after Bob: contact is truncated");
+    let leave = ["group", "leave", "Shelter", "--recovery-key"];
+    run_with_input(&directory, &leave, &quote(&identity["recovery_key"])).expect_success();
+}
+
+#[test]
+fn photo_with_the_longest_caption_has_metadata_only_on_request() {
+    let fixture = Fixture::start(2);
+    let alice = fixture.start_user("alice", OFFLINE);
+    let (group_id, path) = (alice.create_group_with("Shelter", &[]), fixture.get_path("IMG_1"));
+    fs::write(&path, PHOTO).unwrap();
+    let caption = "é".repeat(MAX_TEXT_LENGTH / 2);
+    for (options, expected) in [(&[][..], STRIPPED_PHOTO), (&["--keep-metadata"], PHOTO)] {
+        let arguments = [&["send", "Shelter", "-", "--file", format_path(&path)], options].concat();
+        run_with_input(&alice.data_directory, &arguments, &caption).expect_success();
+        alice.seal_drafts();
+        let (event_id, _, text, _) = alice.get_history(group_id).pop().unwrap();
+        assert_eq!(text.as_ref(), Some(&caption));
+        let content = alice.read_attachment(group_id, event_id).unwrap();
+        assert_eq!(content, AttachmentContent::Complete(expected.to_vec()));
+    }
+}
+
+#[test]
+fn errors_have_no_error_number_and_no_whole_id() {
+    let fixture = Fixture::start(2);
+    let (directory, _) = create_store(&fixture, "alice", &["--name", "Alice"]);
+    let run = |arguments: &[&str]| run_command(&directory, arguments);
+    run(&["group", "show", &"a".repeat(64)]).expect_failure(3, "group aaaaaaaaaaaa was not found");
+    run(&["group", "create", "A", "--roster", "absent.csv"])
+        .expect_failure(3, "absent.csv: No such file or directory\n");
+}
