@@ -37,6 +37,16 @@ pub enum Error {
         /// Its value.
         limit: u64,
     },
+    /// The operation would use the space that is kept for control and urgent events.
+    #[error(
+        "the disk is full, so the device takes only urgent messages and membership changes; free space, or delete files or conversations"
+    )]
+    StorageFull,
+    /// A deletion could destroy the only copy of this many events.
+    #[error(
+        "{0} imported events are not on two relays yet, so this device may have their only copy; connect first, or force the deletion"
+    )]
+    UnsavedImports(u64),
     /// The directory has no store.
     #[error("{} has no device store", .0.display())]
     StoreMissing(PathBuf),
@@ -46,6 +56,15 @@ pub enum Error {
     /// Another process has the store open.
     #[error("the device store in {} is in use by another process", .0.display())]
     StoreLocked(PathBuf),
+    /// The directory has no backup.
+    #[error("{} has no backup", .0.display())]
+    BackupMissing(PathBuf),
+    /// The directory already has a backup.
+    #[error("{} already has a backup", .0.display())]
+    BackupExists(PathBuf),
+    /// A backup fails its integrity check.
+    #[error("the backup {} is truncated or damaged; nothing was restored", .0.display())]
+    DamagedBackup(PathBuf),
     /// Another backup of the store has not finished.
     #[error("another backup of the device store is in progress")]
     BackupInProgress,
@@ -153,14 +172,18 @@ impl Error {
     /// Classifies the error.
     pub fn category(&self) -> ErrorCategory {
         match self {
-            Self::InvalidArgument { .. } => ErrorCategory::InvalidArgument,
-            Self::NotFound { .. } | Self::StoreMissing(_) => ErrorCategory::NotFound,
+            Self::InvalidArgument { .. } | Self::DamagedBackup(_) => ErrorCategory::InvalidArgument,
+            Self::NotFound { .. } | Self::StoreMissing(_) | Self::BackupMissing(_) => {
+                ErrorCategory::NotFound
+            }
             Self::NotPermitted(_) => ErrorCategory::NotPermitted,
             Self::NotLinked
+            | Self::BackupExists(_)
+            | Self::UnsavedImports(_)
             | Self::BackupInProgress
             | Self::StoreExists(_)
             | Self::StoreLocked(_) => ErrorCategory::Conflict,
-            Self::QuotaExceeded { .. } => ErrorCategory::StorageFull,
+            Self::QuotaExceeded { .. } | Self::StorageFull => ErrorCategory::StorageFull,
             Self::Io { source, .. } if source.kind() == std::io::ErrorKind::StorageFull => {
                 ErrorCategory::StorageFull
             }

@@ -14,7 +14,11 @@ pub mod text;
 mod thread_pool;
 pub mod transfer;
 
-pub use engine::{Admission, Committed, Engine, Environment, ExportCursor, GroupCommitter, Limits};
+pub use engine::backup::BackupSecret;
+pub use engine::{
+    Admission, Committed, DeletionCursor, Engine, Environment, ExportCursor, GroupCommitter,
+    Limits, StagedStore, UsageScan,
+};
 pub use error::{Error, ErrorCategory};
 pub use runtime::{
     ConnectFuture, Connector, Device, DeviceOptions, LanOptions, StartError, Stream, TcpConnector,

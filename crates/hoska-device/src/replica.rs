@@ -183,12 +183,14 @@ pub trait Replica {
     /// Returns the presence of each of `ids`, without loading the events.
     fn list_presences(&mut self, ids: &[EventId]) -> Result<Vec<Presence>, Error>;
 
-    /// Loads those of `ids` that are stored and not rejected, in the order given. A key event has
+    /// Loads those of `ids` that are stored and neither rejected nor deleted, in the order given. A key event has
     /// all its wraps if the device can recompute them; see [`Envelope::is_complete`].
     fn load_envelopes(&mut self, ids: &[EventId]) -> Result<Vec<Envelope>, Error>;
 
     /// Passes events from relays, of any topics and with any duplicates, through the gate in one
     /// commit. A few thousand per call amortize it. A cascade may remain as pending work.
+    ///
+    /// A full store commits the control and urgent events, and then fails for the others.
     fn receive(&mut self, envelopes: Vec<Envelope>) -> Result<(), Error>;
 
     /// Lists queued uploads of `class` with a position above `after`, ascending, up to

@@ -8,6 +8,7 @@ mod device;
 mod error;
 mod provision;
 mod reading;
+mod storage;
 mod transfer;
 mod types;
 

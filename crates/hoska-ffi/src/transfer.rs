@@ -1,7 +1,9 @@
 //! Backups, and export and import of encrypted events in the NDJSON format of `hoska export`.
 
+use std::path::Path;
 use std::sync::Arc;
 
+use hoska_device::Engine;
 use hoska_device::model::{ImportCounts, Sequence};
 use hoska_device::transfer::{Exporter, Importer};
 use tokio::sync::Mutex;
@@ -29,13 +31,41 @@ impl Export {
     }
 }
 
+/// The import of a file in progress.
+#[derive(uniffi::Object)]
+pub struct Import(Mutex<Option<Importer>>);
+
+#[uniffi::export(async_runtime = "tokio")]
+impl Import {
+    /// Imports the next bytes of the file. A line may span chunks.
+    async fn write_chunk(&self, chunk: Vec<u8>) -> Result<(), HoskaError> {
+        let mut importer = self.0.lock().await;
+        Ok(importer.as_mut().ok_or_else(describe_finished_import)?.write_chunk(&chunk).await?)
+    }
+
+    /// Returns once every valid event is durable. Fails with `InvalidArgument` if the file is
+    /// empty, truncated, damaged or not an export.
+    async fn finish(&self) -> Result<ImportCounts, HoskaError> {
+        let importer = self.0.lock().await.take().ok_or_else(describe_finished_import)?;
+        let report = importer.finish().await?;
+        match report.defect {
+            Some(defect) => Err(HoskaError::InvalidArgument(defect.message)),
+            None => Ok(report.counts),
+        }
+    }
+}
+
+fn describe_finished_import() -> HoskaError {
+    HoskaError::InvalidArgument("the import has finished".to_owned())
+}
+
 // Imports and backups spawn tasks, and a foreign executor is not a tokio runtime.
 #[uniffi::export(async_runtime = "tokio")]
 impl Device {
     /// Seals queued drafts, and starts an export of held events and of the feed after `after`.
     #[uniffi::method(default(after = 0))]
     async fn start_export(&self, after: Sequence) -> Result<Arc<Export>, HoskaError> {
-        let exporter = Exporter::start(self.0.clone(), after).await?;
+        let exporter = Exporter::start(self.0.clone(), after, true).await?;
         Ok(Arc::new(Export { sequence: exporter.get_sequence(), exporter: exporter.into() }))
     }
 
@@ -46,8 +76,25 @@ impl Device {
         Ok(importer.finish().await?.counts)
     }
 
-    /// Copies the store, with its secret keys, into `directory`.
-    async fn create_backup(&self, directory: String) -> Result<(), HoskaError> {
-        Ok(self.0.create_backup(directory.into()).await?)
+    /// Starts the import of a whole file, which is also checked for damaged and missing lines.
+    fn start_import(&self) -> Arc<Import> {
+        Arc::new(Import(Some(Importer::new(self.0.clone())).into()))
     }
+
+    /// Writes a backup into `directory`, encrypted to `passphrase` or else to the recovery key.
+    #[uniffi::method(default(passphrase = None))]
+    async fn create_backup(
+        &self,
+        directory: String,
+        passphrase: Option<String>,
+    ) -> Result<(), HoskaError> {
+        Ok(self.0.create_backup(directory.into(), passphrase).await?)
+    }
+}
+
+/// Creates a store in `directory` from the directory `backup`. `secret` is the backup's passphrase,
+/// or else the user's recovery key. This function writes to disk and blocks.
+#[uniffi::export]
+fn restore_backup(backup: &str, directory: &str, secret: String) -> Result<(), HoskaError> {
+    Ok(Engine::restore_backup(Path::new(backup), Path::new(directory), |_| Ok(secret))?)
 }

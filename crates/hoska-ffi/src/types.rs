@@ -265,6 +265,10 @@ struct Status {
     pending: u64,
     unsaved: u64,
     sequence: Sequence,
+    carried: u64,
+    unsaved_imports: u64,
+    saved_imports: u64,
+    is_storage_full: bool,
 }
 
 #[uniffi::remote(Enum)]
@@ -282,6 +286,7 @@ struct Missing {
     reason: MissingReason,
     waiting_count: u64,
     request_count: u32,
+    is_carried: bool,
 }
 
 #[uniffi::remote(Record)]

@@ -59,10 +59,11 @@ class BindingsTest(NetworkTestCase):
     async def test_backup_opens_with_the_same_events_and_takes_a_network_file(self) -> None:
         amina = self.create_device("Amina", offline=True)
         group_id = await amina.create_group(hoska.NewGroup(name="Water"))
-        await amina.create_backup(str(self.root / "backup"))
-        hoska.set_network(str(self.root / "backup"), self.network)
+        await amina.create_backup(str(self.root / "backup"), "passphrase")
+        hoska.restore_backup(str(self.root / "backup"), str(self.root / "restored"), "passphrase")
+        hoska.set_network(str(self.root / "restored"), self.network)
 
-        restored = self.open_device("backup", offline=True)
+        restored = self.open_device("restored", offline=True)
         self.assertEqual(await restored.read_feed(0), await amina.read_feed(0))
         self.assertEqual(await restored.get_event_state(group_id), hoska.EventState.APPLIED)
 

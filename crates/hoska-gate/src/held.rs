@@ -1,5 +1,7 @@
 //! Holding events and releasing them.
 
+use std::collections::BTreeMap;
+
 use bytes::Bytes;
 use const_format::formatcp;
 use hoska_wire::{EventId, Topic};
@@ -129,21 +131,50 @@ impl Batch<'_> {
             Waiter::read,
         )?;
         let expired_count = waiters.len();
-        for waiter in waiters {
-            self.delete_waiter(waiter.event.id)?;
-            self.decrement_held_counts(waiter.event.topic)?;
-            self.record_expiry(&waiter.event)?;
-            // Whatever waited for this event is an orphan of its own now.
-            self.execute(
-                formatcp!(
-                    "UPDATE gate_conditions SET state = {ROOT}, due_ms = ?
-                     WHERE id = ? AND facet = 0"
-                ),
-                (self.counters.connected_ms + 1, waiter.event.id.0),
-            )?;
-            self.insert_expired(&waiter.event, number)?;
-        }
+        waiters.iter().try_for_each(|waiter| self.expire_waiter(&waiter.event, number))?;
         Ok(expired_count)
+    }
+
+    /// Expires a held event now, even if it is pinned.
+    pub fn discard_held(&mut self, id: EventId) -> Result<(), Error> {
+        let query = "SELECT * FROM gate_waiters WHERE id = ? AND NOT is_expired";
+        match self.query_optional(query, [id.0], |row| Ok((Waiter::read(row)?, row.get(0)?)))? {
+            Some((Waiter { event, .. }, number)) => {
+                self.expire_waiter(&Event { is_pinned: false, ..event }, number)
+            }
+            None => Ok(()),
+        }
+    }
+
+    fn expire_waiter(&mut self, event: &Event, number: i64) -> Result<(), Error> {
+        self.delete_waiter(event.id)?;
+        self.decrement_held_counts(event.topic)?;
+        self.record_expiry(event)?;
+        // Whatever waited for this event is an orphan of its own now.
+        self.execute(
+            formatcp!(
+                "UPDATE gate_conditions SET state = {ROOT}, due_ms = ? WHERE id = ? AND facet = 0"
+            ),
+            (self.counters.connected_ms + 1, event.id.0),
+        )?;
+        self.insert_expired(event, number)
+    }
+
+    /// Returns the number of held events of each topic that has any.
+    pub fn list_held_counts(&self) -> Result<BTreeMap<Topic, u64>, Error> {
+        let query = "SELECT topic, held_count FROM gate_topics WHERE held_count > 0";
+        let stored = self.query_all(query, [], |row| Ok((Topic(row.get(0)?), row.get(1)?)))?;
+        let mut counts = BTreeMap::from_iter(stored);
+        counts.extend(&self.held_counts);
+        counts.retain(|_, count| *count > 0);
+        Ok(counts)
+    }
+
+    /// Returns whether a held event waits for the outcome of `id`.
+    pub fn has_waiters(&self, id: EventId) -> Result<bool, Error> {
+        let query = "SELECT 1 FROM gate_conditions JOIN gate_held ON condition = number
+                     WHERE gate_conditions.id = ? AND facet = 0 AND is_expired = 0";
+        self.has_row(query, [id.0])
     }
 
     /// Returns whether `id` is held or expired, and not pinned.

@@ -11,6 +11,7 @@
 mod batch;
 mod condition_state;
 mod counters;
+mod deletion;
 mod feed;
 mod filter;
 mod held;

@@ -169,7 +169,7 @@ impl Batch<'_> {
         self.execute(update, (self.compute_due_ms(Duration::ZERO), number)).map(drop)
     }
 
-    fn schedule_condition(
+    pub(crate) fn schedule_condition(
         &mut self,
         condition: Condition,
         topic: Topic,

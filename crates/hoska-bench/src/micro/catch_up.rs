@@ -48,7 +48,7 @@ pub async fn run(Options { messages, cores }: &Options, directory: &Path) -> Res
     let mut recipient = Engine::open(&conversation.recipient_directory, Environment::default())?;
     for (index, cores) in cores.iter().enumerate() {
         let store_directory = directory.join(format!("recipient-{index}"));
-        recipient.create_backup(&store_directory)?;
+        recipient.copy_store(&store_directory)?;
         let task = Task { store_directory, work: Work::CatchUp { message_count: *messages } };
         let Timing { seconds, peak_rss_mib } = task.run_on_cores(cores.get()).await?;
         println!(

@@ -7,14 +7,15 @@
 
 use hoska_gate::Gate;
 use hoska_wire::{Class, Envelope};
-use rusqlite::ffi::SQLITE_IOERR_FSYNC;
+use rusqlite::Connection;
 
 use super::Engine;
 use super::inbound::Source;
-use super::store::database::Workload;
+use super::store::database::{self, Workload};
 use super::store::redo_log::Record;
+use super::store::reserve::Priority;
 use super::transaction::Transaction;
-use crate::Error;
+use crate::{Error, ErrorCategory};
 
 impl Engine {
     /// Runs `operation` atomically and durably. After a failure, memory agrees with the store again.
@@ -26,7 +27,11 @@ impl Engine {
     }
 
     /// Admits envelopes from a relay.
-    pub(super) fn commit_arrivals(&mut self, envelopes: Vec<Envelope>) -> Result<(), Error> {
+    pub(super) fn commit_arrivals(
+        &mut self,
+        envelopes: Vec<Envelope>,
+        priority: Priority,
+    ) -> Result<(), Error> {
         self.tune_store(envelopes.len())?;
         let is_message = |envelope: &Envelope| envelope.header().class != Class::Control;
         // Within a group, a record could overwrite one whose commit has not been synced.
@@ -35,6 +40,7 @@ impl Engine {
             && envelopes.iter().all(is_message);
         let record = is_replayable.then(|| self.redo_log.build_record(&envelopes)).flatten();
         self.transact_with_record(record, |transaction| {
+            transaction.priority = priority;
             transaction.admit_all(envelopes, Source::Relay).map(drop)
         })
     }
@@ -44,8 +50,32 @@ impl Engine {
         if self.redo_log.is_empty() {
             return Ok(());
         }
+        self.commit_maintenance(|_| Ok(()))
+    }
+
+    /// Commits an operation that changes no row.
+    pub(super) fn commit_maintenance(
+        &mut self,
+        operation: impl FnOnce(&Connection) -> Result<(), Error>,
+    ) -> Result<(), Error> {
         self.begin_transaction()?;
+        operation(&self.connection)
+            .and_then(|()| self.reserve.admit_transaction(&self.connection, Priority::Deletion))
+            .inspect_err(|_| self.roll_back_transaction())?;
         self.commit_transaction()
+    }
+
+    /// Frees the space of the WAL, with the help of the reserve if necessary, and refills that.
+    pub(super) fn truncate_wal(&mut self) -> Result<(), Error> {
+        let mut result = Ok(());
+        if !self.backup_source.is_in_use() {
+            if self.reserve.measure_space(&self.connection)?.is_low() {
+                self.reserve.release()?;
+            }
+            result = database::truncate_wal(&self.connection)
+                .map_err(|error| self.sync_state.record_failure(error));
+        }
+        result.and(self.reserve.refill(&self.connection))
     }
 
     /// A `record` must have the envelopes that `operation` admits.
@@ -59,13 +89,13 @@ impl Engine {
         let groups_with_work = self.memory.groups_with_work.clone();
         let (change_count, upload_number) =
             (self.connection.total_changes(), self.memory.last_upload_number);
-        let mut result = self.run_in_savepoint(operation);
+        let mut result = self.run_in_savepoint(false, operation);
         let has_written = self.connection.total_changes() != change_count;
         if has_written {
             // A replay selects records by sequence, and cannot seal the same acknowledgment again.
             let is_replayable = self.get_feed_sequence() > gate.get_counts().last_sequence
                 && self.memory.last_upload_number == upload_number;
-            let record = record.filter(|_| is_replayable);
+            let record = record.filter(|_| is_replayable && !self.reserve.space.is_low());
             result = result.and_then(|value| self.make_durable(record).map(|()| value));
         }
         if self.redo_log.is_empty() {
@@ -78,17 +108,39 @@ impl Engine {
             self.memory.groups_with_work = groups_with_work;
             self.memory.clear_caches();
         }
+        if result.as_ref().is_err_and(|error| error.category() == ErrorCategory::StorageFull)
+            && let Err(error) = self.recover_space()
+        {
+            tracing::debug!(%error, "cannot free the space of a refused transaction");
+        }
         result
     }
 
+    /// A refused transaction may have spilled pages into the WAL, which keeps their space.
+    fn recover_space(&mut self) -> Result<(), Error> {
+        if !self.reserve.measure_space(&self.connection)?.is_low() {
+            return Ok(());
+        }
+        self.commit_deferred()?;
+        self.truncate_wal()
+    }
+
+    /// A replay repeats what is durable already, so it is never refused for lack of space.
     fn run_in_savepoint<T>(
         &mut self,
+        is_replay: bool,
         operation: impl FnOnce(&mut Transaction<'_>) -> Result<T, Error>,
     ) -> Result<T, Error> {
         let mut transaction =
             Transaction::new(self.gate.begin(&self.connection)?, &mut self.memory);
+        let change_count = self.connection.total_changes();
         let value = operation(&mut transaction)?;
-        transaction.commit()?;
+        transaction.commit(|priority| {
+            if is_replay || self.connection.total_changes() == change_count {
+                return Ok(());
+            }
+            self.reserve.admit_transaction(&self.connection, priority)
+        })?;
         Ok(value)
     }
 
@@ -108,6 +160,11 @@ impl Engine {
         }
         self.sync_state
             .configure_transaction(&self.connection, self.workload != Workload::Append)?;
+        // Pages that are written before the commit could not use the reserve.
+        if self.is_spilling == self.reserve.space.is_low() {
+            self.connection.pragma_update(None, "cache_spill", !self.is_spilling)?;
+            self.is_spilling = !self.is_spilling;
+        }
         self.execute_cached("BEGIN")?;
         if self.redo_log.is_empty() {
             return Ok(());
@@ -123,25 +180,36 @@ impl Engine {
     fn replay_records(&mut self) -> Result<(), Error> {
         self.gate = Gate::open(&self.connection, self.memory.environment.limits)?;
         // Beside an older backup, a record can have a message that still needs its acknowledgment.
-        self.run_in_savepoint(|transaction| transaction.load_upload_number())?;
+        self.run_in_savepoint(true, |transaction| transaction.load_upload_number())?;
         for envelopes in self.redo_log.list_records(self.get_feed_sequence())? {
-            self.run_in_savepoint(|transaction| transaction.admit_all(envelopes, Source::Relay))?;
+            self.run_in_savepoint(true, |transaction| {
+                transaction.admit_all(envelopes, Source::Relay)
+            })?;
         }
         Ok(())
     }
 
     fn commit_transaction(&mut self) -> Result<(), Error> {
-        if let Err(error) = self.execute_cached("COMMIT") {
+        let is_low = self.reserve.space.is_low();
+        let release = if is_low { self.reserve.release() } else { Ok(()) };
+        if let Err(error) = release.and_then(|()| self.execute_cached("COMMIT")) {
             // The commit may be on the disk until another overwrites it, and would hide new records.
             self.redo_log.suspend();
             self.roll_back_transaction();
-            self.sync_state.has_failed = matches!(&error, Error::Store(cause)
-                if cause.sqlite_extended_error_code() == Some(SQLITE_IOERR_FSYNC));
-            return self.check_sync().and(Err(error));
+            return Err(self.sync_state.record_failure(error));
         }
         self.sync_state.finish_commit(&self.connection)?;
         self.redo_log.reset();
-        Ok(())
+        let upkeep = match is_low {
+            true => self.truncate_wal(),
+            false if self.reserve.is_complete() => Ok(()),
+            false => self.reserve.refill(&self.connection),
+        };
+        // The transaction has committed, so only a failed fsync may fail it.
+        if let Err(error) = upkeep {
+            tracing::warn!(%error, "cannot restore the reserve of disk space");
+        }
+        self.check_sync()
     }
 
     /// Discards the open transaction. Some errors have ended it already.

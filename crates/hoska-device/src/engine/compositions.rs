@@ -3,6 +3,7 @@
 use hoska_wire::{EventId, Topic};
 
 use super::outbound::{check_file, check_message};
+use super::store::reserve::Priority;
 use super::transaction::Transaction;
 use super::{Engine, check_length};
 use crate::Error;
@@ -38,7 +39,10 @@ impl Engine {
         keep_metadata: bool,
     ) -> Result<CompositionFile, Error> {
         let file = if keep_metadata { file } else { file.strip_metadata()? };
-        self.transact(|transaction| transaction.add_composition_file(group_id, file))
+        self.transact(|transaction| {
+            transaction.priority = Priority::Ordinary;
+            transaction.add_composition_file(group_id, file)
+        })
     }
 
     /// Returns a file of a group's composition.

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use rusqlite::Connection;
+use rusqlite::ffi::SQLITE_IOERR_FSYNC;
 
 use super::Engine;
 use super::store::sqlite;
@@ -33,7 +34,7 @@ pub(super) struct SyncState {
     /// Follows `is_grouping`, but cannot change while a transaction is open.
     is_sync_disabled: bool,
     has_unsynced_commit: bool,
-    pub has_failed: bool,
+    has_failed: bool,
 }
 
 impl GroupCommitter {
@@ -101,6 +102,13 @@ impl SyncState {
         if self.is_grouping { Ok(()) } else { self.sync_wal(connection) }
     }
 
+    /// Returns the error to report for a failed commit. A failed fsync stops the engine.
+    pub fn record_failure(&mut self, error: Error) -> Error {
+        self.has_failed |= matches!(&error, Error::Store(cause)
+            if cause.sqlite_extended_error_code() == Some(SQLITE_IOERR_FSYNC));
+        if self.has_failed { Error::SyncFailed } else { error }
+    }
+
     fn sync_wal(&mut self, connection: &Connection) -> Result<(), Error> {
         if std::mem::take(&mut self.has_unsynced_commit) && !sqlite::try_sync_wal(connection) {
             self.has_failed = true;
@@ -123,6 +131,7 @@ mod tests {
 
     use super::*;
     use crate::Environment;
+    use crate::engine::store::database;
     use crate::model::{MAX_TEXT_LENGTH, NewGroup, NewMessage};
     use crate::replica::Replica;
 
@@ -134,14 +143,14 @@ mod tests {
         let (mut engine, _) =
             Engine::create_user(store.path(), network, "ana", Environment::default()).unwrap();
         let group = engine.create_group(&NewGroup::default()).unwrap();
-        engine.create_backup(copy.path()).unwrap();
+        engine.copy_store(copy.path()).unwrap();
         let mut sender = Engine::open(copy.path(), Environment::default()).unwrap();
         sender.send_messages(group, vec![NewMessage::default()]).unwrap();
         let mut cursor = sender.start_export(engine.get_feed_sequence()).unwrap();
         engine.receive(sender.read_export(&mut cursor).unwrap()).unwrap();
 
         let large = NewMessage { text: "x".repeat(MAX_TEXT_LENGTH), ..NewMessage::default() };
-        engine.set_storage_limit(Some(0)).unwrap();
+        database::set_size_limit(&engine.connection, Some(0)).unwrap();
         let replay = |engine: &mut Engine| {
             engine.send_messages(group, vec![large]).unwrap_err();
             engine.list_groups().unwrap();

@@ -14,7 +14,9 @@
 //! | `direct` | One direct conversation per contact |
 //! | `repair` | Requests for missing events and keys, and answers to them |
 //! | `replica` | What the sync protocol calls |
-//! | `backup` | Copies of the store |
+//! | `backup` | Encrypted copies of the store |
+//! | `storage` | What a full store takes, and what the user deletes |
+//! | `staging` | A new store that appears only once it is complete |
 //! | `group_commit` | One fsync for several transactions |
 //! | `tuning` | The store's settings for each size of transaction |
 
@@ -30,6 +32,8 @@ mod outbound;
 mod query;
 mod repair;
 mod replica;
+mod staging;
+mod storage;
 mod store;
 mod transaction;
 mod tuning;
@@ -50,9 +54,12 @@ use self::backup::BackupSource;
 use self::group_commit::SyncState;
 pub use self::group_commit::{Committed, GroupCommitter};
 use self::memory::Memory;
+pub use self::staging::StagedStore;
+pub use self::storage::{DeletionCursor, UsageScan};
 use self::store::database::{self, Workload};
 use self::store::decode;
 use self::store::redo_log::RedoLog;
+use self::store::reserve::Reserve;
 use crate::model::Sequence;
 use crate::{Error, ErrorCategory};
 
@@ -83,6 +90,7 @@ pub struct Engine {
     /// May have an open transaction, so a write that bypasses [`Self::transact`] is not durable.
     connection: Connection,
     redo_log: RedoLog,
+    reserve: Reserve,
     sync_state: SyncState,
     /// Must be dropped after `connection`.
     backup_source: BackupSource,
@@ -90,6 +98,8 @@ pub struct Engine {
     network: Network,
     memory: Memory,
     workload: Workload,
+    /// Whether SQLite may write the pages of a transaction before its commit.
+    is_spilling: bool,
     /// The number of transactions since one had many new events.
     small_transaction_count: u8,
 }
@@ -150,6 +160,7 @@ impl Engine {
 
     /// Opens a store and locks it against other processes.
     pub fn open(directory: &Path, environment: Environment) -> Result<Self, Error> {
+        Reserve::prepare_open(directory)?;
         Self::load(directory, database::open(directory)?, environment)
     }
 
@@ -172,11 +183,6 @@ impl Engine {
         })?;
         self.network = network;
         Ok(())
-    }
-
-    /// Makes operations fail as on a full disk when the store would grow beyond `max_bytes`.
-    pub fn set_storage_limit(&mut self, max_bytes: Option<u64>) -> Result<(), Error> {
-        database::set_size_limit(&self.connection, max_bytes)
     }
 
     /// Returns whether a cascade, sealable drafts or a rotation remain. It does no I/O.
@@ -232,11 +238,13 @@ impl Engine {
         let mut engine = Self {
             redo_log: RedoLog::open(directory, secrets.id(), gate.get_counts().last_sequence)?,
             gate,
+            reserve: Reserve::open(directory, &connection)?,
             sync_state: SyncState::default(),
             connection,
             backup_source: BackupSource::new(directory),
             network: decode(&network)?,
             workload: Workload::Live,
+            is_spilling: true,
             small_transaction_count: 0,
             memory: Memory::new(environment, secrets, decode(&contact)?),
         };
@@ -246,7 +254,7 @@ impl Engine {
             transaction.load_blocked_groups()?;
             transaction.load_group_work()
         })?;
-        match engine.commit_deferred() {
+        match engine.commit_deferred().and_then(|()| engine.enable_shrinking()) {
             Err(error) if error.category() != ErrorCategory::StorageFull => Err(error),
             _ => Ok(engine),
         }

@@ -45,11 +45,7 @@ impl Replica for Engine {
     }
 
     fn finish_carrying(&mut self, topic: Topic) -> Result<(), Error> {
-        self.transact(|transaction| {
-            Ok(transaction.gate.execute("DELETE FROM carried_topics WHERE topic = ?", [topic.0])?)
-        })?;
-        self.memory.changes.has_new_interests = true;
-        Ok(())
+        self.transact(|transaction| transaction.record_saved_imports(topic))
     }
 
     fn get_first_imported_epoch(&mut self, topic: Topic) -> Result<Epoch, Error> {
@@ -132,6 +128,7 @@ impl Replica for Engine {
             for &id in ids {
                 if transaction.gate.get_state(id)? != Some(State::Settled(Outcome::Rejected))
                     && let Some(envelope) = transaction.find_envelope(id)?
+                    && !envelope.is_pruned()
                 {
                     envelopes.push(transaction.complete_wraps(envelope)?);
                 }
@@ -141,7 +138,7 @@ impl Replica for Engine {
     }
 
     fn receive(&mut self, envelopes: Vec<Envelope>) -> Result<(), Error> {
-        self.commit_arrivals(envelopes)
+        self.commit_by_priority(envelopes, Self::commit_arrivals)
     }
 
     fn list_uploads(
@@ -260,7 +257,9 @@ impl Transaction<'_> {
                 Some(epoch) if !open_topics.contains(&topic) => (TopicMode::Archived, epoch),
                 _ => (TopicMode::Subscribed, Epoch::MAX),
             };
-            let message_epochs = (first_epoch <= last_epoch).then_some(first_epoch..=last_epoch);
+            let is_deleted = mode == TopicMode::Archived && self.is_deleted_group(topic)?;
+            let message_epochs =
+                (first_epoch <= last_epoch && !is_deleted).then_some(first_epoch..=last_epoch);
             interests.insert(topic, build_interest(topic, mode, last_epoch, message_epochs));
         }
         Ok(interests.into_values().collect())

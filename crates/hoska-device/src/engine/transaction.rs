@@ -10,6 +10,7 @@ use super::inbound::{AcknowledgmentQueue, Block, Verifier};
 use super::memory::Memory;
 use super::store::buckets::Bucket;
 use super::store::chains::ChainEnds;
+use super::store::reserve::Priority;
 use super::store::row_cache::RowCache;
 use crate::Error;
 
@@ -31,6 +32,8 @@ impl Facet {
 pub struct Transaction<'a> {
     pub gate: Batch<'a>,
     pub memory: &'a mut Memory,
+    /// How much of a full disk's reserve the transaction may use.
+    pub priority: Priority,
     pub buckets: RowCache<Bucket>,
     pub chains: RowCache<ChainEnds>,
     pub draft_blocks: RowCache<Block>,
@@ -49,6 +52,7 @@ impl<'a> Transaction<'a> {
         Self {
             gate,
             memory,
+            priority: Priority::Essential,
             buckets: RowCache::default(),
             chains: RowCache::default(),
             draft_blocks: RowCache::default(),
@@ -60,8 +64,11 @@ impl<'a> Transaction<'a> {
         }
     }
 
-    /// Writes everything that was deferred, and commits.
-    pub fn commit(mut self) -> Result<(), Error> {
+    /// Writes everything that was deferred, and commits unless `check` then fails.
+    pub fn commit(
+        mut self,
+        check: impl FnOnce(Priority) -> Result<(), Error>,
+    ) -> Result<(), Error> {
         self.update_changed_groups()?;
         self.update_late_marks()?;
         self.send_acknowledgments()?;
@@ -70,6 +77,7 @@ impl<'a> Transaction<'a> {
         self.chains.flush(&self.gate)?;
         self.draft_blocks.flush(&self.gate)?;
         let request_delay = self.gate.get_request_delay()?;
+        check(self.priority)?;
         self.gate.commit()?;
         self.memory.request_delay = request_delay;
         Ok(())

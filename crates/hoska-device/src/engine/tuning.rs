@@ -24,7 +24,9 @@ impl Engine {
             self.sync_state.prepare_journal_change(&self.connection)?;
             // A failure can leave either journal in use, and only this workload is safe with both.
             self.workload = Workload::Append;
-            database::select_journal(&self.connection, workload)?;
+            if let Err(error) = database::select_journal(&self.connection, workload) {
+                return Err(self.sync_state.record_failure(error));
+            }
         }
         database::set_workload(&self.connection, workload)?;
         self.workload = workload;
@@ -41,6 +43,9 @@ impl Engine {
             && self.small_transaction_count <= MAX_SMALL_APPEND_COUNT;
         if self.backup_source.is_in_use() {
             Workload::Backup
+        } else if self.reserve.space.is_low() {
+            // Changing the journal needs space, and each commit is followed by a checkpoint anyway.
+            if self.workload == Workload::Append { Workload::Append } else { Workload::Live }
         } else if is_appending || event_count >= MIN_APPEND_EVENT_COUNT {
             Workload::Append
         } else if event_count as u64 + releasable_count >= MIN_BULK_EVENT_COUNT {

@@ -9,6 +9,7 @@ mod message;
 mod operation;
 mod reading;
 mod status;
+mod storage;
 mod transfer;
 
 pub use hoska_group::{DeviceId, OperationId, UserId};
@@ -23,6 +24,7 @@ pub use self::message::*;
 pub use self::operation::*;
 pub use self::reading::*;
 pub use self::status::*;
+pub use self::storage::*;
 pub use self::transfer::*;
 
 /// The longest message text, in bytes of UTF-8.

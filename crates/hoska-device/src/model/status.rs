@@ -24,6 +24,14 @@ pub struct Status {
     pub unsaved: u64,
     /// The sequence of the last feed entry, or 0.
     pub sequence: Sequence,
+    /// The part of `held` that belongs to groups that the device is not in. It only carries those.
+    pub carried: u64,
+    /// Imported events that two relays are not known to have. They are not part of `unsaved`.
+    pub unsaved_imports: u64,
+    /// Imported events that two relays have. An import while `unsaved_imports` is 0 resets it.
+    pub saved_imports: u64,
+    /// Whether the device takes only control and urgent events, for lack of disk space.
+    pub is_storage_full: bool,
 }
 
 /// Why held events wait.
@@ -55,4 +63,6 @@ pub struct Missing {
     pub waiting_count: u64,
     /// How often it has been requested.
     pub request_count: u32,
+    /// Whether the device is not in the group, and only carries the waiting events.
+    pub is_carried: bool,
 }

@@ -6,6 +6,7 @@ mod discovery;
 mod lan;
 mod progress;
 mod sockets;
+mod storage;
 mod writer;
 
 use std::io;
@@ -129,13 +130,19 @@ impl Device {
         self.call(move |engine| engine.admit_members(group_id, &admission, role)).await
     }
 
-    /// Copies the store into `directory` as it is now, while deliveries and other calls continue.
+    /// Writes the store as it is now into `directory`, encrypted to `passphrase` or else to the
+    /// user's recovery key, for [`Engine::restore_backup`]. Deliveries and other calls continue.
     /// Unlike the other methods, this one needs a tokio runtime.
-    pub async fn create_backup(&self, directory: PathBuf) -> Result<(), Error> {
+    pub async fn create_backup(
+        &self,
+        directory: PathBuf,
+        passphrase: Option<String>,
+    ) -> Result<(), Error> {
+        let recipient = self.call(|engine| engine.select_backup_recipient(passphrase)).await?;
         let snapshot = self.call(Engine::take_snapshot).await?;
         let (device, runtime) = (self.clone(), tokio::runtime::Handle::current());
         let task = tokio::task::spawn_blocking(move || {
-            write_backup(&snapshot, &directory, |offset| {
+            write_backup(&recipient, &directory, |offset| {
                 let snapshot = snapshot.clone();
                 runtime.block_on(device.call(move |engine| engine.read_snapshot(&snapshot, offset)))
             })

@@ -1,6 +1,8 @@
 //! Streams the events of a running device as lines.
 
-use super::line::encode_line;
+use hoska_wire::Envelope;
+
+use super::line::{MAX_NUMBER, Position, encode_fields};
 use crate::model::Sequence;
 use crate::{Device, Engine, Error, ExportCursor};
 
@@ -12,11 +14,49 @@ pub struct Exporter {
     /// `None` at the end.
     cursor: Option<ExportCursor>,
     sequence: Sequence,
+    encoder: Encoder,
+}
+
+/// Numbers the lines. It stays one event behind, because the last line has their count.
+pub(super) struct Encoder {
+    /// `None` without checksums.
+    export: Option<u64>,
+    index: u64,
+    last_envelope: Option<Envelope>,
+}
+
+impl Encoder {
+    pub fn new(export: Option<u64>) -> Self {
+        Self { export, index: 0, last_envelope: None }
+    }
+
+    pub fn push_envelope(&mut self, envelope: Envelope, output: &mut Vec<u8>) {
+        if let Some(previous) = self.last_envelope.replace(envelope) {
+            encode_fields(Some(&previous), self.get_position(None), output);
+            self.index += 1;
+        }
+    }
+
+    pub fn finish(&mut self, output: &mut Vec<u8>) {
+        let position = self.get_position(Some(self.index + 1));
+        if position.is_some() || self.last_envelope.is_some() {
+            encode_fields(self.last_envelope.as_ref(), position, output);
+        }
+    }
+
+    fn get_position(&self, count: Option<u64>) -> Option<Position> {
+        self.export.map(|export| Position { export, index: self.index, count })
+    }
 }
 
 impl Exporter {
     /// Seals queued drafts, and starts an export of held events and of the feed after `after`.
-    pub async fn start(device: Device, after: Sequence) -> Result<Self, Error> {
+    /// With `has_checksums`, which a file needs, an import detects damaged and missing lines.
+    pub async fn start(
+        device: Device,
+        after: Sequence,
+        has_checksums: bool,
+    ) -> Result<Self, Error> {
         // One batch per call lets deliveries continue while many drafts are sealed. The bound
         // covers a catch-up or a sender that never pauses; `start_export` does what remains.
         for _ in 0..MAX_PREPARATION_STEPS {
@@ -27,7 +67,8 @@ impl Exporter {
         let (cursor, sequence) = device
             .call(move |engine| Ok((engine.start_export(after)?, engine.get_feed_sequence())))
             .await?;
-        Ok(Self { device, cursor: Some(cursor), sequence })
+        let encoder = Encoder::new(has_checksums.then(|| rand::random_range(0..=MAX_NUMBER)));
+        Ok(Self { device, cursor: Some(cursor), sequence, encoder })
     }
 
     /// Returns the `after` with which a later export continues this one.
@@ -37,15 +78,21 @@ impl Exporter {
 
     /// Returns the next whole lines, or `None` at the end.
     pub async fn read_chunk(&mut self) -> Result<Option<Vec<u8>>, Error> {
-        let Some(mut cursor) = self.cursor.take() else { return Ok(None) };
-        let (envelopes, cursor) =
-            self.device.call(move |engine| Ok((engine.read_export(&mut cursor)?, cursor))).await?;
-        if envelopes.is_empty() {
-            return Ok(None);
-        }
-        self.cursor = Some(cursor);
         let mut chunk = Vec::new();
-        envelopes.iter().for_each(|envelope| encode_line(envelope, &mut chunk));
-        Ok(Some(chunk))
+        // The cursor stays after an error, so that a later call does not report the end.
+        while chunk.is_empty()
+            && let Some(mut cursor) = self.cursor
+        {
+            let read = move |engine: &mut Engine| Ok((engine.read_export(&mut cursor)?, cursor));
+            let (envelopes, cursor) = self.device.call(read).await?;
+            self.cursor = (!envelopes.is_empty()).then_some(cursor);
+            if envelopes.is_empty() {
+                self.encoder.finish(&mut chunk);
+            }
+            for envelope in envelopes {
+                self.encoder.push_envelope(envelope, &mut chunk);
+            }
+        }
+        Ok((!chunk.is_empty()).then_some(chunk))
     }
 }

@@ -3,12 +3,13 @@
 use std::mem;
 
 use hoska_wire::Envelope;
-use serde::{Deserialize, Serialize};
 use tokio::task::JoinHandle;
 
-use super::line::{LineError, MAX_LINE_LENGTH, decode_line};
+use super::completeness::{Completeness, Verdict};
+use super::line::{LineError, MAX_LINE_LENGTH, decode_fields};
+use super::report::{Defect, ImportReport, InvalidLine};
 use crate::model::ImportCounts;
-use crate::{Device, Error};
+use crate::{Device, Error, ErrorCategory};
 
 /// The most invalid lines that an [`ImportReport`] describes. All of them are counted.
 pub const MAX_REPORTED_LINES: usize = 20;
@@ -17,40 +18,19 @@ const COMMIT_EVENT_COUNT: usize = 4096;
 const COMMIT_BYTE_COUNT: usize = 2 << 20;
 const BYTE_ORDER_MARK: &[u8] = "\u{feff}".as_bytes();
 
-/// A line that an import skipped.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
-pub struct InvalidLine {
-    /// The line number, from 1.
-    pub line: u64,
-    /// The cause.
-    pub reason: String,
-}
-
-/// The outcome of an import.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
-pub struct ImportReport {
-    /// Counts every line that is not blank once.
-    #[serde(flatten)]
-    pub counts: ImportCounts,
-    /// The first invalid lines.
-    #[serde(default, skip_serializing_if = "Vec::is_empty")]
-    pub invalid_lines: Vec<InvalidLine>,
-}
-
 /// Writes NDJSON into a device. It parses one batch while the previous one commits, and needs a
 /// tokio runtime. After an error, earlier batches stay imported, and repeating the import is safe.
 pub struct Importer {
     device: Device,
     decoder: Decoder,
     commit: Option<JoinHandle<Result<ImportCounts, Error>>>,
+    storage_error: Option<Error>,
 }
 
 impl Importer {
     /// Starts an import.
     pub fn new(device: Device) -> Self {
-        Self { device, decoder: Decoder::default(), commit: None }
+        Self { device, decoder: Decoder::default(), commit: None, storage_error: None }
     }
 
     /// Imports the next bytes. A line may span chunks.
@@ -66,10 +46,10 @@ impl Importer {
 
     /// Returns once every event is durable. The cascade that they release may continue.
     pub async fn finish(mut self) -> Result<ImportReport, Error> {
-        self.decoder.finish_line();
+        self.decoder.finish();
         self.start_commit().await?;
         self.wait_for_commit().await?;
-        Ok(self.decoder.report)
+        self.storage_error.map_or(Ok(self.decoder.report), Err)
     }
 
     async fn start_commit(&mut self) -> Result<(), Error> {
@@ -84,7 +64,14 @@ impl Importer {
 
     async fn wait_for_commit(&mut self) -> Result<(), Error> {
         if let Some(commit) = self.commit.take() {
-            let committed = commit.await.map_err(|_| Error::Stopped)??;
+            let committed = match commit.await.map_err(|_| Error::Stopped)? {
+                // A full store still takes the control and urgent events of later batches.
+                Err(error) if error.category() == ErrorCategory::StorageFull => {
+                    self.storage_error = Some(error);
+                    return Ok(());
+                }
+                result => result?,
+            };
             let counts = &mut self.decoder.report.counts;
             counts.accepted += committed.accepted;
             counts.duplicate += committed.duplicate;
@@ -101,6 +88,9 @@ struct Decoder {
     line_count: u64,
     batch: Vec<Envelope>,
     batch_byte_count: usize,
+    valid_line_count: u64,
+    has_line_without_checksum: bool,
+    completeness: Completeness,
     report: ImportReport,
 }
 
@@ -121,15 +111,31 @@ impl Decoder {
         if self.line.len() > MAX_LINE_LENGTH {
             self.record_invalid_line(&LineError::TooLong);
         } else if !text.is_empty() {
-            match decode_line(text) {
-                Ok(envelope) => {
-                    self.batch_byte_count += envelope.bytes().len();
-                    self.batch.push(envelope);
+            match decode_fields(text) {
+                Ok((envelope, position)) => {
+                    self.valid_line_count += 1;
+                    match position {
+                        Some(position) => self.completeness.record_line(position),
+                        None => self.has_line_without_checksum = true,
+                    }
+                    if let Some(envelope) = envelope {
+                        self.batch_byte_count += envelope.bytes().len();
+                        self.batch.push(envelope);
+                    }
                 }
                 Err(error) => self.record_invalid_line(&error),
             }
         }
         self.line.clear();
+    }
+
+    fn finish(&mut self) {
+        self.finish_line();
+        let (report, verdict) = (&mut self.report, self.completeness.get_verdict());
+        report.defect = Defect::detect(self.valid_line_count, report.counts.invalid, &verdict);
+        report.is_verified = report.defect.is_none()
+            && verdict == Verdict::Complete
+            && !self.has_line_without_checksum;
     }
 
     fn record_invalid_line(&mut self, error: &LineError) {
@@ -155,7 +161,8 @@ mod tests {
     use hoska_wire::{Class, EventId, Header, Seal, Topic};
 
     use super::*;
-    use crate::transfer::encode_line;
+    use crate::transfer::export::Encoder;
+    use crate::transfer::{DefectKind, decode_line, encode_line};
 
     fn build_envelope(seed: u8) -> Envelope {
         let header = Header {
@@ -180,7 +187,7 @@ mod tests {
         for chunk in input.as_bytes().chunks(chunk_length) {
             chunk.split_inclusive(|&byte| byte == b'\n').for_each(|it| decoder.push_fragment(it));
         }
-        decoder.finish_line();
+        decoder.finish();
         decoder
     }
 
@@ -192,6 +199,46 @@ mod tests {
             let decoder = decode_in_chunks(&input, chunk_length);
             assert_eq!(decoder.batch, [1, 2, 3].map(build_envelope));
             assert_eq!(decoder.report, ImportReport::default());
+        }
+    }
+
+    fn format_export(export: u64, event_count: u8) -> String {
+        let (mut encoder, mut output) = (Encoder::new(Some(export)), Vec::new());
+        (0..event_count).for_each(|seed| encoder.push_envelope(build_envelope(seed), &mut output));
+        encoder.finish(&mut output);
+        String::from_utf8(output).unwrap()
+    }
+
+    fn find_defect(input: &str) -> Option<DefectKind> {
+        decode_in_chunks(input, 4096).report.defect.map(|defect| defect.kind)
+    }
+
+    #[test]
+    fn every_truncation_and_every_changed_byte_of_an_export_is_a_defect() {
+        for export in [0, 1, 3].map(|event_count| format_export(7, event_count)) {
+            assert!(decode_in_chunks(&export, 4096).report.is_verified);
+            for offset in 0..export.trim_end().len() {
+                assert!(find_defect(&export[..offset]).is_some(), "cut at {offset}");
+                let mut bytes = export.clone().into_bytes();
+                bytes[offset] ^= 1;
+                let damaged = String::from_utf8(bytes).unwrap();
+                assert!(find_defect(&damaged).is_some(), "{damaged}");
+            }
+        }
+        assert_eq!(find_defect(""), Some(DefectKind::Empty));
+        assert_eq!(find_defect("PNG\r\n\u{1a}\n"), Some(DefectKind::NotAnExport));
+    }
+
+    #[test]
+    fn concatenated_exports_are_checked_separately_in_any_order() {
+        let input = format_export(1, 4) + &format_export(2, 4) + &format_export(3, 0);
+        let lines = Vec::from_iter(input.lines().rev());
+        let repeated = [&lines[..], &lines[..]].concat().join("\n");
+        assert!(decode_in_chunks(&repeated, 4096).report.is_verified);
+        for omitted in &lines[1..] {
+            let decoder = decode_in_chunks(&repeated.replace(omitted, ""), 4096);
+            assert_eq!(decoder.report.defect.unwrap().kind, DefectKind::Incomplete);
+            assert_eq!((decoder.batch.len(), decoder.report.counts.invalid), (14, 0));
         }
     }
 

@@ -3,10 +3,15 @@
 //! Both directions stream in bounded chunks. Encoding, parsing and hashing run in the caller's
 //! task, so the writer thread only reads and commits.
 
+mod completeness;
 mod export;
+mod file;
 mod import;
 mod line;
+mod report;
 
 pub use export::Exporter;
-pub use import::{ImportReport, Importer, InvalidLine, MAX_REPORTED_LINES};
+pub use file::VerifiedFile;
+pub use import::{Importer, MAX_REPORTED_LINES};
 pub use line::{LineError, MAX_LINE_LENGTH, decode_line, encode_line};
+pub use report::{Defect, DefectKind, ImportReport, InvalidLine};

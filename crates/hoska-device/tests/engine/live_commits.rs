@@ -111,7 +111,7 @@ fn backup_opens_beside_a_newer_redo_log_of_its_device() {
     let (mut bob, group, envelopes) = prepare_messages(messages);
     let backup = tempfile::tempdir().unwrap();
     bob.receive(envelopes[..1].to_vec()).unwrap();
-    bob.create_backup(backup.path()).unwrap();
+    bob.copy_store(backup.path()).unwrap();
     bob.receive(envelopes[1..2].to_vec()).unwrap();
     // This record has an urgent duplicate, which is new to the backup and so is acknowledged there.
     bob.receive(envelopes[1..].to_vec()).unwrap();

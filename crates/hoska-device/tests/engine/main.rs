@@ -2,6 +2,7 @@
 #![allow(clippy::unwrap_used)]
 
 mod compositions;
+mod deletion;
 mod device_labels;
 mod devices;
 mod joining;

@@ -21,7 +21,7 @@ fn store_is_private_and_refuses_a_second_owner() {
 #[test]
 fn store_of_a_later_format_is_refused() {
     let directory = tempfile::tempdir().unwrap();
-    Peer::create_user("alice").create_backup(directory.path()).unwrap();
+    Peer::create_user("alice").copy_store(directory.path()).unwrap();
     let connection = rusqlite::Connection::open(directory.path().join("device.db")).unwrap();
     connection.pragma_update(None, "user_version", 99).unwrap();
     drop(connection);
@@ -46,8 +46,10 @@ fn disk_that_fills_during_a_cascade_loses_and_repeats_nothing() {
     bob.set_storage_limit(Some(0)).unwrap();
     let large = build_message(&"x".repeat(MAX_TEXT_LENGTH));
     alice.send_messages(group, vec![large; 50]).unwrap();
-    assert_eq!(bob.receive(alice.export()).unwrap_err().category(), ErrorCategory::StorageFull);
-    assert_eq!(bob.get_status().unwrap(), status);
+    let mut messages = alice.export();
+    messages.retain(|envelope| envelope.header().class == hoska_wire::Class::Message);
+    assert_eq!(bob.receive(messages).unwrap_err().category(), ErrorCategory::StorageFull);
+    assert_eq!(bob.get_status().unwrap(), Status { is_storage_full: true, ..status });
 
     bob.set_storage_limit(None).unwrap();
     bob.finish_work();

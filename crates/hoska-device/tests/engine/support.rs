@@ -70,7 +70,7 @@ impl Peer {
     /// Opens a backup of this device's store.
     pub fn restore_backup(&mut self, seed: &str) -> Self {
         let directory = TempDir::new().unwrap();
-        self.create_backup(directory.path()).unwrap();
+        self.copy_store(directory.path()).unwrap();
         Self { engine: Engine::open(directory.path(), build_environment(seed)).unwrap(), directory }
     }
 
@@ -91,7 +91,10 @@ impl Peer {
     }
 
     pub fn restart(self, seed: &str) -> Self {
-        let directory = self.close();
+        Self::open(self.close(), seed)
+    }
+
+    pub fn open(directory: TempDir, seed: &str) -> Self {
         Self { engine: Engine::open(directory.path(), build_environment(seed)).unwrap(), directory }
     }
 

@@ -6,6 +6,7 @@ mod log;
 mod log_entry;
 mod pasted;
 mod recovery;
+mod recovery_agreement;
 mod text;
 
 pub use device::{AgreementKey, DeviceId, DeviceKeys, DeviceSecrets, LinkToken};

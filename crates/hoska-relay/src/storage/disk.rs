@@ -2,9 +2,11 @@
 //! `journal/relay-storage.md` compares this with other engines.
 
 use std::collections::BTreeMap;
+use std::error::Error;
 use std::fmt::Display;
 use std::fs::{self, File};
 use std::io::{self, ErrorKind};
+use std::iter::successors;
 use std::ops::Bound::Included;
 use std::ops::ControlFlow;
 use std::path::{Path, PathBuf};
@@ -87,11 +89,34 @@ fn open_or_replace_index(root: &Path) -> Result<(Database, Keyspace)> {
     if !rebuild_file.exists() {
         match open_index(&path) {
             Ok(index) => return Ok(index),
-            Err(error) => tracing::warn!(%error, "cannot open the index; rebuilding it"),
+            Err(error) if is_damage(&error) => {
+                tracing::warn!(%error, "the index is damaged; rebuilding it");
+            }
+            Err(error) => {
+                return Err(StorageError::Index(format!(
+                    "{error}; if that persists, create {} to rebuild the index",
+                    rebuild_file.display()
+                )));
+            }
         }
     }
     remove_index(root).map_err(StorageError::io("remove the damaged index"))?;
     open_index(&path).map_err(|error| StorageError::Index(error.to_string()))
+}
+
+/// Returns whether `error` is about the index's contents. One about the machine, such as a lack of
+/// descriptors, memory, space or permission, can pass, and a rebuild would read the whole log.
+fn is_damage(error: &fjall::Error) -> bool {
+    use ErrorKind::*;
+    let mut causes = successors(Some(error as &dyn Error), |&cause| cause.source());
+    match causes.find_map(|cause| cause.downcast_ref::<io::Error>()) {
+        // A damaged file can name a missing one, or an invalid offset.
+        Some(cause) if cause.raw_os_error().is_some() => matches!(
+            cause.kind(),
+            NotFound | AlreadyExists | NotADirectory | IsADirectory | InvalidInput
+        ),
+        _ => !matches!(error, fjall::Error::Locked | fjall::Error::Poisoned),
+    }
 }
 
 /// [`REBUILD_FILE`] exists until the removal is durable, so that a partly removed index, which may
@@ -224,7 +249,26 @@ impl Storage for DiskStorage {
 
 #[cfg(test)]
 mod tests {
+    use rustix::io::Errno;
+
     use super::*;
+
+    #[test]
+    fn index_survives_a_transient_error_at_open() {
+        let directory = tempfile::tempdir().unwrap();
+        let (database, index) = open_or_replace_index(directory.path()).unwrap();
+        index.insert("key", "value").unwrap();
+        assert!(open_or_replace_index(directory.path()).is_err(), "the index is locked");
+        drop((database, index));
+        let (_database, index) = open_or_replace_index(directory.path()).unwrap();
+        assert!(index.contains_key("key").unwrap());
+
+        for errno in [Errno::MFILE, Errno::NOMEM, Errno::NOSPC, Errno::ACCESS, Errno::IO] {
+            assert!(!is_damage(&fjall::Error::Io(errno.into())));
+            assert!(!is_damage(&fjall::Error::Storage(io::Error::from(errno).into())));
+        }
+        assert!(is_damage(&fjall::Error::Io(ErrorKind::UnexpectedEof.into())));
+    }
 
     #[test]
     fn rebuild_file_remains_until_the_index_is_removed() {

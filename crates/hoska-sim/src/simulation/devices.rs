@@ -49,7 +49,7 @@ impl Simulation {
         // Pending work may follow the backup in the same commit.
         let record = self.records[device].clone();
         if let Outcome::Accepted(()) =
-            self.call_engine(device, |engine| engine.create_backup(disk.directory()))?
+            self.call_engine(device, |engine| engine.copy_store(disk.directory()))?
         {
             self.backups.insert(device, (disk, record));
         }

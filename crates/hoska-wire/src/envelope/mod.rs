@@ -146,6 +146,12 @@ impl Envelope {
         })
     }
 
+    /// Returns whether a store has deleted the ciphertext of this message or chunk. Only
+    /// [`Self::header_bytes`] remain, which do not hash to the ID and must not leave the device.
+    pub fn is_pruned(&self) -> bool {
+        self.header.class != Class::Control && self.bytes.len() == self.header_length
+    }
+
     /// Returns the event ID.
     pub fn id(&self) -> EventId {
         self.id

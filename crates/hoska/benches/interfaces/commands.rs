@@ -80,18 +80,22 @@ pub fn time_transfers(timer: &Timer, fixture: &Fixture) -> Result {
     timer.time_once("hoska import (duplicates)", || fixture.run_command("import all.ndjson"))?;
     fs::remove_file(fixture.get_path("all.ndjson"))?;
     let directory = fixture.get_path("backup");
-    let create_backup = || Ok(fixture.device.create_backup(&directory)?);
+    let create_backup = || Ok(fixture.device.create_backup(&directory, None)?);
     time_with_sends(timer, fixture, "POST /v1/backup", create_backup)?;
     Ok(fs::remove_dir_all(directory)?)
 }
 
 /// Replaces the stopped device's store with a restored backup in `destination`.
 pub fn time_restore(timer: &Timer, fixture: &Fixture, destination: Option<PathBuf>) -> Result {
-    timer.time_once("hoska backup (device stopped)", || fixture.run_command("backup backup"))?;
+    let passphrase_file = fixture.get_path("passphrase");
+    fs::write(&passphrase_file, "passphrase")?;
+    let mut command = fixture.build_command("backup backup --passphrase");
+    command.stdin(fs::File::open(&passphrase_file)?);
+    timer.time_once("hoska backup (device stopped)", || run_to_completion(&mut command))?;
     fs::remove_dir_all(&fixture.device.data_directory)?;
     let destination = destination.unwrap_or_else(|| fixture.get_path("restored"));
     let mut command = fixture.build_command("restore backup --data-dir");
-    command.arg(std::path::absolute(destination)?);
+    command.arg(std::path::absolute(destination)?).stdin(fs::File::open(&passphrase_file)?);
     timer.time_once("hoska restore", || run_to_completion(&mut command))
 }
 

@@ -16,6 +16,7 @@ mod qr_codes;
 pub mod read_markers;
 mod response;
 pub mod rosters;
+pub mod storage;
 mod text;
 pub mod transfer;
 pub mod urgent;
@@ -59,6 +60,7 @@ fn collect_routes() -> Routes {
         .merge(operations::build_routes())
         .merge(feed::build_routes())
         .merge(events::build_routes())
+        .merge(storage::build_routes())
         .merge(transfer::build_routes())
         .merge(rosters::build_routes())
         .merge(text::build_routes())

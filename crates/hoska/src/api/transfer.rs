@@ -29,14 +29,20 @@ pub struct ExportRequest {
     /// Omits events whose feed entries have this sequence or a lower one.
     #[serde(default)]
     pub after: u64,
+    /// Adds the fields with which an import detects damaged and missing lines. Set it for a file.
+    #[serde(default)]
+    pub checksums: bool,
 }
 
 /// Where to write a backup.
-#[derive(Debug, Serialize, Deserialize, ToSchema)]
+#[derive(Serialize, Deserialize, ToSchema)]
 pub struct BackupRequest {
-    /// The absolute path of a directory without a device store.
+    /// The absolute path of a directory without a backup or a device store.
     #[schema(value_type = String)]
     pub directory: PathBuf,
+    /// Encrypts the backup to this passphrase instead of the user's recovery key.
+    #[serde(default)]
+    pub passphrase: Option<String>,
 }
 
 pub(super) fn build_routes() -> Routes {
@@ -62,7 +68,7 @@ async fn export_events(
     State(device): State<Device>,
     JsonBody(request): JsonBody<ExportRequest>,
 ) -> Result<impl IntoResponse, Error> {
-    let exporter = Exporter::start(device, request.after).await?;
+    let exporter = Exporter::start(device, request.after, request.checksums).await?;
     let sequence = exporter.get_sequence().to_string();
     // An error aborts the chunked response, so a client cannot mistake it for a complete export.
     let chunks = stream::try_unfold(exporter, async |mut exporter| {
@@ -96,7 +102,7 @@ async fn import_events(
     Ok(Json(importer.finish().await?))
 }
 
-/// Copies the store, with its secret keys, into a directory of the device's machine.
+/// Writes an encrypted copy of the store into a directory of the device's machine.
 #[utoipa::path(
     post,
     path = "/v1/backup",
@@ -105,13 +111,13 @@ async fn import_events(
 )]
 async fn create_backup(
     State(device): State<Device>,
-    JsonBody(BackupRequest { directory }): JsonBody<BackupRequest>,
+    JsonBody(BackupRequest { directory, passphrase }): JsonBody<BackupRequest>,
 ) -> Result<NoContent, Error> {
     // The caller does not know the working directory of the device process.
     if directory.is_relative() {
         let message = format!("directory is {directory:?}; expected an absolute path");
         return Err(Error::invalid_argument(message));
     }
-    device.create_backup(directory).await?;
+    device.create_backup(directory, passphrase).await?;
     Ok(NoContent)
 }

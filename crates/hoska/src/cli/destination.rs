@@ -1,11 +1,10 @@
 //! Where `hoska export` and `hoska download` write: a new file, or standard output.
 
-use std::fs::File;
 use std::io::{self, Write};
 use std::path::Path;
 
 use hoska::{Error, ErrorCode};
-use tempfile::NamedTempFile;
+use hoska_device::transfer::VerifiedFile;
 
 /// The file name that stands for standard input or output.
 pub const STANDARD_STREAM: &str = "-";
@@ -50,13 +49,9 @@ impl<'a> Destination<'a> {
         &self,
         write_contents: impl FnOnce(&mut dyn Write) -> io::Result<T>,
     ) -> io::Result<T> {
-        let path = std::path::absolute(self.path)?;
-        let directory = path.parent().ok_or(io::ErrorKind::IsADirectory)?;
-        let mut file = NamedTempFile::new_in(directory)?;
+        let mut file = VerifiedFile::create(self.path)?;
         let value = write_contents(&mut file)?;
-        file.as_file().sync_all()?;
-        if self.may_replace { file.persist(&path) } else { file.persist_noclobber(&path) }?;
-        File::open(directory)?.sync_all()?;
+        file.commit(self.may_replace)?;
         Ok(value)
     }
 }

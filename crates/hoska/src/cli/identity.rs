@@ -7,7 +7,7 @@ use hoska::Error;
 use hoska::api::devices::{DeviceList, LinkResponse};
 use hoska::arguments::parse_name;
 use hoska_device::model::Identity;
-use hoska_device::{Engine, Environment};
+use hoska_device::{Engine, Environment, StagedStore};
 use serde::Serialize;
 use serde_json::json;
 
@@ -15,6 +15,7 @@ use super::connection::DataDirectory;
 use super::input::{read_network_file, read_recovery_key};
 use super::lookup::find_unique;
 use super::output::Output;
+use super::standard_output::write_checked;
 
 #[derive(Args)]
 #[command(group(ArgGroup::new("mode").required(true)))]
@@ -87,8 +88,9 @@ struct NewIdentity {
 
 impl InitCommand {
     pub fn run(self, output: Output) -> Result<(), Error> {
-        let (directory, environment) = (&self.data_directory.path, Environment::default());
         let network = read_network_file(&self.network)?;
+        let store = StagedStore::create(&self.data_directory.path)?;
+        let (directory, environment) = (store.path(), Environment::default());
         let (mut engine, recovery_key) = match &self.name {
             Some(name) if self.recover => {
                 let recovery_key = read_recovery_key(output)?;
@@ -113,7 +115,11 @@ impl InitCommand {
         let identity = engine.get_identity()?;
         let mut lines = format_identity(&identity);
         lines.extend(recovery_key.iter().map(|key| format!("Recovery key: {key}")));
-        output.print(&NewIdentity { identity, recovery_key }, lines)?;
+        let text = output.format(&NewIdentity { identity, recovery_key }, lines)?;
+        write_checked(&text).map_err(|error| {
+            Error::from(error).add_context("no device was created: cannot write standard output")
+        })?;
+        store.commit(engine)?;
         output.print_note(if self.link {
             "Run `hoska devices link` with the link request on another device of the user."
         } else if self.recover {

@@ -19,7 +19,9 @@ mod outbox;
 mod output;
 mod parser;
 mod reading;
+mod standard_output;
 mod status;
+mod storage;
 mod transfer;
 
 use std::io::{self, IsTerminal};
@@ -89,13 +91,16 @@ enum Command {
     Status(status::StatusCommand),
     /// List the events and keys that held events wait for
     Held(status::HeldCommand),
+    /// Show what takes space on this device, and delete it
+    #[command(subcommand)]
+    Storage(storage::StorageCommand),
     /// Write encrypted events to a file
     Export(transfer::ExportCommand),
     /// Read encrypted events from a file
     Import(transfer::ImportCommand),
-    /// Copy the store, with its secret keys, into a directory
+    /// Write a copy of the store, encrypted to the recovery key or a passphrase
     Backup(transfer::BackupCommand),
-    /// Create a device from a backup
+    /// Create a device from a backup, with its recovery key or passphrase on standard input
     Restore(transfer::RestoreCommand),
     /// Run a relay
     Relay(daemon::RelayCommand),
@@ -157,6 +162,7 @@ impl Command {
             Self::RecoverFile(command) => command.run(output),
             Self::Status(command) => command.run(output),
             Self::Held(command) => command.run(output),
+            Self::Storage(command) => command.run(output),
             Self::Export(command) => command.run(output),
             Self::Import(command) => command.run(output),
             Self::Backup(command) => command.run(output),

@@ -30,7 +30,16 @@ impl Output {
         value: &impl Serialize,
         lines: impl IntoIterator<Item: Display>,
     ) -> Result<(), Error> {
-        if self.is_json { print_json(value) } else { print_lines(lines) }
+        write_stdout(self.format(value, lines)?.as_bytes())
+    }
+
+    /// Returns what [`Self::print`] prints.
+    pub fn format(
+        self,
+        value: &impl Serialize,
+        lines: impl IntoIterator<Item: Display>,
+    ) -> Result<String, Error> {
+        Ok(if self.is_json { format_json(value)? + "\n" } else { format_lines(lines) })
     }
 
     /// Prints a remark for a person to standard error, unless the output is JSON.
@@ -61,10 +70,12 @@ impl Output {
 
 /// Prints each item as exactly one line, whatever characters it has.
 pub fn print_lines(lines: impl IntoIterator<Item: Display>) -> Result<(), Error> {
+    write_stdout(format_lines(lines).as_bytes())
+}
+
+fn format_lines(lines: impl IntoIterator<Item: Display>) -> String {
     let is_terminal = io::stdout().is_terminal();
-    let text: String =
-        lines.into_iter().map(|line| format_line(line, is_terminal) + "\n").collect();
-    write_stdout(text.as_bytes())
+    lines.into_iter().map(|line| format_line(line, is_terminal) + "\n").collect()
 }
 
 pub fn print_json(value: &impl Serialize) -> Result<(), Error> {

@@ -40,6 +40,7 @@ impl StatusCommand {
         let connectivity =
             connection.is_device_running().then(|| connection.get_connectivity()).transpose()?;
         let Status { applied, opaque, held, rejected, expired, pending, unsaved, .. } = status;
+        let Status { carried, unsaved_imports, saved_imports, is_storage_full, .. } = status;
         let mut lines = vec![
             format!(
                 "Events:     {applied} applied, {opaque} opaque, {held} held, {rejected} rejected, \
@@ -48,6 +49,18 @@ impl StatusCommand {
             format!("Work:       {pending} pending, {unsaved} unsaved"),
             format!("Connection: {}", format_connectivity(connectivity.as_ref())),
         ];
+        let import_lines = [
+            (carried, "Carrying:  ", "of the held events, for groups that you are not in"),
+            (unsaved_imports, "Imported:  ", "events are not on two relays yet; keep their file"),
+            (saved_imports, "Uploaded:  ", "imported events are on two relays"),
+        ];
+        let import_lines = import_lines.into_iter().filter(|(count, ..)| *count > 0);
+        lines.extend(import_lines.map(|(count, label, text)| format!("{label} {count} {text}")));
+        if is_storage_full {
+            lines.push(
+                "Storage:    full; only urgent messages arrive. See `hoska storage show`.".into(),
+            );
+        }
         let last_error = connectivity.as_ref().and_then(|it| it.last_error.as_ref());
         lines.extend(last_error.map(|error| format!("Last error: {error}")));
         output.print(&StatusReport { status, connectivity }, lines)
@@ -88,7 +101,13 @@ fn format_relays(connectivity: &Connectivity) -> String {
 }
 
 fn format_missing(missing: &Missing) -> String {
-    let Missing { event_id, group_id, reason, waiting_count, request_count } = missing;
+    let Missing { event_id, group_id, reason, waiting_count, request_count, is_carried } = missing;
+    if *is_carried {
+        let group = abbreviate_id(group_id);
+        return format!(
+            "{waiting_count} events are carried for group {group}, which you are not in"
+        );
+    }
     let cause = match reason {
         MissingReason::Event => "event",
         MissingReason::Key => "the secret of key",

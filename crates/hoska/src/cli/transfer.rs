@@ -1,7 +1,7 @@
 //! `hoska export`, `hoska import`, `hoska backup` and `hoska restore`.
 
 use std::fs::File;
-use std::io::{self, BufRead, BufReader, Read, Write};
+use std::io::{self, BufRead, BufReader, IsTerminal, Read, Write};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -9,7 +9,8 @@ use clap::Args;
 use hoska::Error;
 use hoska::client::Client;
 use hoska_device::model::{Sequence, Status};
-use hoska_device::{Engine, Environment};
+use hoska_device::transfer::decode_line;
+use hoska_device::{BackupSecret, Engine};
 use serde_json::json;
 
 use super::connection::DataDirectory;
@@ -17,6 +18,8 @@ use super::destination::{Destination, STANDARD_STREAM};
 use super::output::Output;
 
 const BUFFER_SIZE: usize = 256 << 10;
+/// Above every valid secret, so that a longer line is refused instead of being cut to a valid one.
+const MAX_SECRET_LENGTH: u64 = 64 << 10;
 
 #[derive(Args)]
 pub struct ExportCommand {
@@ -44,8 +47,11 @@ pub struct ImportCommand {
 pub struct BackupCommand {
     #[command(flatten)]
     data_directory: DataDirectory,
-    /// A directory without a device store
+    /// A directory without a backup or a device store
     destination: PathBuf,
+    /// Encrypt to a passphrase from standard input instead of the recovery key
+    #[arg(long)]
+    passphrase: bool,
 }
 
 #[derive(Args)]
@@ -62,11 +68,11 @@ impl ExportCommand {
             Error::new(error.code, format_args!("{error}; --force replaces it"))
         })?;
         let connection = self.data_directory.connect()?;
-        let export = connection.export_events(self.after)?;
+        let export = connection.export_file(self.after)?;
         let sequence = export.sequence;
         let progress = output.start_progress(None, "Exporting: {bytes} ({bytes_per_sec})");
         let reader = progress.wrap_read(export.reader);
-        let event_count = destination.write_with(|writer| copy_lines(reader, writer))?;
+        let event_count = destination.write_with(|writer| copy_events(reader, writer))?;
         drop(progress);
         let summary = format!("Exported {event_count} events. Continue with --after {sequence}.");
         if destination.is_stdout() {
@@ -91,13 +97,23 @@ impl ImportCommand {
             "{} accepted, {} duplicate, {} invalid",
             counts.accepted, counts.duplicate, counts.invalid
         );
-        let causes =
-            report.invalid_lines.iter().map(|it| format!("line {}: {}", it.line, it.reason));
+        let causes = report
+            .invalid_lines
+            .iter()
+            .map(|invalid| format!("line {}: {}", invalid.line, invalid.reason));
         output.print(&report, [summary].into_iter().chain(causes))?;
-        if counts.invalid > 0 {
-            let message =
-                format!("{} invalid lines were skipped; the others were imported", counts.invalid);
-            return Err(Error::invalid_argument(message).add_context(self.file.display()));
+        match connection.get_status()?.unsaved_imports {
+            0 => {}
+            count => output.print_note(format_args!(
+                "{count} imported events are not on two relays yet. Keep the file until \
+                 `hoska status` shows that a connected `hoska device` has uploaded them."
+            )),
+        }
+        if let Some(defect) = report.defect {
+            return Err(Error::invalid_argument(defect.message).add_context(self.file.display()));
+        }
+        if !report.is_verified {
+            output.print_note("The file has no checksums, so missing lines cannot be detected.");
         }
         Ok(())
     }
@@ -117,10 +133,13 @@ impl ImportCommand {
 
 impl BackupCommand {
     pub fn run(self, output: Output) -> Result<(), Error> {
-        self.data_directory.connect()?.create_backup(&self.destination)?;
+        let passphrase =
+            self.passphrase.then(|| read_secret(BackupSecret::Passphrase, output)).transpose()?;
+        self.data_directory.connect()?.create_backup(&self.destination, passphrase)?;
         let line = format!("Wrote {}", self.destination.display());
         output.print(&json!({ "directory": self.destination }), [line])?;
-        output.print_note("The backup is not encrypted: it has this device's keys and messages.");
+        let secret = if self.passphrase { "passphrase" } else { "recovery key" };
+        output.print_note(format_args!("It is encrypted. Restoring it needs the {secret}."));
         Ok(())
     }
 }
@@ -128,21 +147,43 @@ impl BackupCommand {
 impl RestoreCommand {
     pub fn run(self, output: Output) -> Result<(), Error> {
         let directory = &self.data_directory.path;
-        Engine::open(&self.backup, Environment::default())?.copy_store(directory)?;
+        Engine::restore_backup(&self.backup, directory, |secret| read_secret(secret, output))?;
         let line = format!("Restored {}", directory.display());
         output.print(&json!({ "directory": directory }), [line])
     }
 }
 
-/// Returns the number of lines.
-fn copy_lines(reader: impl Read, mut writer: impl Write) -> io::Result<u64> {
-    let (mut reader, mut line_count) = (BufReader::with_capacity(BUFFER_SIZE, reader), 0);
+/// Reads one line of standard input. An argument would be visible to other users.
+fn read_secret(secret: BackupSecret, output: Output) -> Result<String, hoska_device::Error> {
+    let (parameter, name) = match secret {
+        BackupSecret::RecoveryKey => ("recovery_key", "recovery key"),
+        BackupSecret::Passphrase => ("passphrase", "passphrase"),
+    };
+    if io::stdin().is_terminal() {
+        output.print_note(format_args!("Type the {name}, then press Enter:"));
+    }
+    let mut line = String::new();
+    let reason = match io::stdin().lock().take(MAX_SECRET_LENGTH).read_line(&mut line) {
+        Ok(_) if !line.trim().is_empty() => return Ok(line.trim().to_owned()),
+        Ok(_) => format!("expected the {name} on standard input"),
+        Err(error) => format!("cannot read standard input: {error}"),
+    };
+    Err(hoska_device::Error::InvalidArgument { parameter, reason })
+}
+
+/// Copies the lines of an export, and returns the number of events.
+fn copy_events(reader: impl Read, mut writer: impl Write) -> io::Result<u64> {
+    let (mut reader, mut first_line) = (BufReader::with_capacity(BUFFER_SIZE, reader), Vec::new());
+    reader.read_until(b'\n', &mut first_line)?;
+    writer.write_all(&first_line)?;
+    // An export without events has one line too.
+    let mut event_count = u64::from(decode_line(&first_line).is_ok());
     loop {
         let chunk = reader.fill_buf()?;
         if chunk.is_empty() {
-            return Ok(line_count);
+            return Ok(event_count);
         }
-        line_count += chunk.iter().filter(|&&byte| byte == b'\n').count() as u64;
+        event_count += chunk.iter().filter(|&&byte| byte == b'\n').count() as u64;
         writer.write_all(chunk)?;
         let length = chunk.len();
         reader.consume(length);

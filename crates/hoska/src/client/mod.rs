@@ -4,6 +4,7 @@ mod compositions;
 mod files;
 mod invitees;
 mod reading;
+mod storage;
 mod transport;
 mod wait;
 
@@ -288,7 +289,16 @@ impl Client {
 
     /// Seals queued drafts, and exports held events and the events of the feed after `after`.
     pub fn export_events(&self, after: Sequence) -> Result<Export, Error> {
-        let response = self.0.send_json(Method::POST, "/v1/export", &ExportRequest { after })?;
+        self.start_export(&ExportRequest { after, checksums: false })
+    }
+
+    /// Like [`Client::export_events`], with the checksums that a file needs.
+    pub fn export_file(&self, after: Sequence) -> Result<Export, Error> {
+        self.start_export(&ExportRequest { after, checksums: true })
+    }
+
+    fn start_export(&self, request: &ExportRequest) -> Result<Export, Error> {
+        let response = self.0.send_json(Method::POST, "/v1/export", request)?;
         let sequence = (response.headers().get(SEQUENCE_HEADER))
             .and_then(|value| value.to_str().ok()?.parse().ok())
             .ok_or_else(|| describe_invalid_response(format_args!("no {SEQUENCE_HEADER}")))?;
@@ -308,9 +318,11 @@ impl Client {
         parse_response(self.0.send_request(request, SendBody::from_reader(&mut reader))?)
     }
 
-    /// Copies the store into `directory`.
-    pub fn create_backup(&self, directory: &Path) -> Result<(), Error> {
+    /// Writes a backup into `directory`, encrypted to `passphrase` or else to the recovery key.
+    pub fn create_backup(&self, directory: &Path, passphrase: Option<String>) -> Result<(), Error> {
         let directory = std::path::absolute(directory).map_err(Error::for_path(directory))?;
-        self.0.send_json(Method::POST, "/v1/backup", &BackupRequest { directory }).map(drop)
+        self.0
+            .send_json(Method::POST, "/v1/backup", &BackupRequest { directory, passphrase })
+            .map(drop)
     }
 }

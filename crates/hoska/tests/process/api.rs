@@ -222,13 +222,17 @@ fn backup_under_load_is_a_consistent_prefix_and_keeps_the_store_locked() {
     };
     (0..8).for_each(|_| send_batch());
     thread::scope(|scope| {
-        let backup = scope.spawn(|| device.create_backup(&fixture.get_path("backup")).unwrap());
+        let backup =
+            scope.spawn(|| device.create_backup(&fixture.get_path("backup"), None).unwrap());
         while !backup.is_finished() {
             send_batch();
         }
     });
 
-    let restored = fixture.start_device("backup", OFFLINE);
+    let read_key = |_| Ok(fixture.get_recovery_key("alice"));
+    Engine::restore_backup(&fixture.get_path("backup"), &fixture.get_path("restored"), read_key)
+        .unwrap();
+    let restored = fixture.start_device("restored", OFFLINE);
     let (prefix, history) = (restored.get_history(group_id), device.get_history(group_id));
     assert!(prefix.len() >= 800 && history.starts_with(&prefix), "{} messages", prefix.len());
     assert!(device.read_checked_feed().starts_with(&restored.read_checked_feed()));
@@ -241,7 +245,7 @@ fn files_with_secrets_are_private() {
     let fixture = Fixture::start(2);
     let device = fixture.start_user("alice", OFFLINE);
     device.create_group_with("Shelter", &[]);
-    device.create_backup(&fixture.get_path("backup")).unwrap();
+    device.create_backup(&fixture.get_path("backup"), None).unwrap();
     for directory in [&device.data_directory, &fixture.get_path("backup")] {
         for entry in fs::read_dir(directory).unwrap().map(Result::unwrap) {
             let mode = entry.metadata().unwrap().permissions().mode() & 0o777;

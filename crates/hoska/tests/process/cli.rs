@@ -157,7 +157,7 @@ fn backup_of_a_running_device_restores_and_catches_up() {
 
     let restore = ["restore", format_path(&backup)];
     run_command(&alice.data_directory, &restore).expect_failure(5, "already has");
-    run_json(&restored, &restore);
+    run_with_input(&restored, &restore, &fixture.get_recovery_key("alice")).expect_success();
     let restored = fixture.start_device("restored", ONLINE);
     restored.wait_for_text(group_id, "after the backup");
     restored.send_text(group_id, "restored");
@@ -202,7 +202,7 @@ fn errors_name_their_cause_and_have_distinct_exit_codes() {
     run_command(&alice, &["init", "--name=A", "--network", format_path(&network_file)])
         .expect_failure(5, "already has");
     run_command(&alice, &["read", "nothing"]).expect_failure(3, "no group matches");
-    run_command(&alice, &["import", format_path(&junk)]).expect_failure(2, "1 invalid lines");
+    run_command(&alice, &["import", format_path(&junk)]).expect_failure(2, "not a Hoska export");
     run_command(&alice, &["group", "create", " "]).expect_failure(2, "blank");
     run_json(&alice, &["group", "create", "Shelter"]);
     run_command(&alice, &["send", "Shelter", ""]).expect_failure(2, "TEXT is empty");

@@ -9,10 +9,12 @@ mod standing;
 mod unread;
 mod verifier;
 
+use std::collections::BTreeMap;
+
 pub use duplicates::Block;
 use hoska_gate::{Candidate, Event};
 use hoska_group::unwrap_secret;
-use hoska_wire::{Class, Envelope, Seal};
+use hoska_wire::{Class, Envelope, Seal, Topic};
 pub use notice::AcknowledgmentQueue;
 pub use verifier::Verifier;
 
@@ -35,23 +37,27 @@ pub enum Source {
 }
 
 impl Transaction<'_> {
-    /// Passes envelopes through the gate and starts the cascade. Returns how many were not duplicates.
+    /// Passes envelopes through the gate and starts the cascade. Returns how many of each topic
+    /// were not duplicates.
     pub fn admit_all(
         &mut self,
         mut envelopes: Vec<Envelope>,
         source: Source,
-    ) -> Result<u64, Error> {
+    ) -> Result<BTreeMap<Topic, u64>, Error> {
         // In this order, most events find their dependencies applied and are never held.
         envelopes.sort_by_cached_key(|envelope| {
             let header = envelope.header();
             (header.class != Class::Control, header.epoch, header.key_id().is_some())
         });
-        let mut accepted_count = 0;
+        let mut accepted_counts = BTreeMap::new();
         for envelope in envelopes {
-            accepted_count += u64::from(self.admit(envelope, source)?);
+            let topic = envelope.topic();
+            if self.admit(envelope, source)? {
+                *accepted_counts.entry(topic).or_default() += 1;
+            }
         }
         self.run_cascade()?;
-        Ok(accepted_count)
+        Ok(accepted_counts)
     }
 
     /// Returns false for a duplicate. A message remains unresolved until [`Self::run_cascade`].
@@ -62,7 +68,7 @@ impl Transaction<'_> {
         }
         match candidate {
             Some(candidate) => self.process(candidate, envelope).map(|()| true),
-            None => Ok(false),
+            None => self.restore_chunk(&envelope).map(|()| false),
         }
     }
 

@@ -11,6 +11,7 @@ use super::sealing::Sealer;
 use crate::Error;
 use crate::engine::store::buckets::MESSAGE_CLASSES;
 use crate::engine::store::operations::QUEUED;
+use crate::engine::store::reserve::Priority;
 use crate::engine::transaction::Transaction;
 use crate::engine::{Engine, check_length};
 use crate::model::{
@@ -118,6 +119,9 @@ impl Transaction<'_> {
         sends: Vec<(NewMessage, Option<NewFile>)>,
     ) -> Result<Vec<OperationId>, Error> {
         self.get_signer()?;
+        if sends.iter().any(|(message, file)| !message.urgent || file.is_some()) {
+            self.priority = Priority::Ordinary;
+        }
         let standing =
             self.find_standing(topic)?.ok_or_else(|| Error::from_unknown_id("group", topic))?;
         let can_seal = self.is_ready_to_seal(topic) && !self.has_drafts(topic)?;

@@ -47,9 +47,9 @@ impl Transaction<'_> {
         self.insert_upload(envelope, true, operation)
     }
 
-    /// Queues a stored event that relays have lost.
+    /// Queues a stored event that relays have lost, unless the user has deleted it.
     pub fn queue_lost_upload(&mut self, envelope: &Envelope) -> Result<(), Error> {
-        self.insert_upload(envelope, false, None)
+        if envelope.is_pruned() { Ok(()) } else { self.insert_upload(envelope, false, None) }
     }
 
     pub fn list_uploads(

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use hoska_gate::{Outcome, State};
-use hoska_group::Content;
+use hoska_group::{Attachment, Content};
 use hoska_wire::{EventId, Topic};
 
 use crate::Error;
@@ -23,14 +23,22 @@ impl Engine {
 }
 
 impl Transaction<'_> {
+    pub fn get_manifest(&mut self, topic: Topic, id: EventId) -> Result<Attachment, Error> {
+        match self.get_stored_message(topic, id)?.body.content {
+            Content::Attachment(manifest) => Ok(manifest),
+            _ => Err(Error::from_unknown_id("attachment of message", id)),
+        }
+    }
+
     fn read_attachment(&mut self, topic: Topic, id: EventId) -> Result<AttachmentContent, Error> {
-        let Content::Attachment(manifest) = self.get_stored_message(topic, id)?.body.content else {
-            return Err(Error::from_unknown_id("attachment of message", id));
-        };
+        let manifest = self.get_manifest(topic, id)?;
         let chunk_count = manifest.chunks.len();
         let mut received_count = 0;
         for &chunk_id in &manifest.chunks {
             match self.gate.get_state(chunk_id)? {
+                Some(State::Settled(Outcome::Applied)) if self.is_pruned(chunk_id)? => {
+                    self.gate.request_payload(chunk_id, topic)?;
+                }
                 Some(State::Settled(Outcome::Applied)) => received_count += 1,
                 Some(State::Settled(_)) => return Err(describe_invalid_attachment(id)),
                 _ => self.gate.request(chunk_id, topic, Duration::ZERO)?,

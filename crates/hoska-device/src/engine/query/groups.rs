@@ -22,11 +22,16 @@ impl Engine {
         })
     }
 
-    /// Lists the groups in which the user is or was a member, by ID.
+    /// Lists the groups in which the user is or was a member, by ID, except deleted ones.
     pub fn list_groups(&mut self) -> Result<Vec<GroupSummary>, Error> {
         self.transact(|transaction| {
-            let standings = transaction.list_standings()?.into_iter();
-            standings.map(|(topic, _)| transaction.get_summary(topic)).collect()
+            let mut summaries = Vec::new();
+            for (topic, _) in transaction.list_standings()? {
+                if !transaction.is_deleted_group(topic)? {
+                    summaries.push(transaction.get_summary(topic)?);
+                }
+            }
+            Ok(summaries)
         })
     }
 
@@ -73,6 +78,9 @@ impl Transaction<'_> {
     }
 
     pub(super) fn get_summary(&mut self, topic: Topic) -> Result<GroupSummary, Error> {
+        if self.is_deleted_group(topic)? {
+            return Err(Error::from_unknown_id("group", topic));
+        }
         let membership = self.get_membership(topic)?;
         let (urgent_count, has_composition) =
             (self.count_urgent_marks(topic)?, self.has_composition(topic)?);

@@ -31,6 +31,13 @@ impl Engine {
              + (SELECT count(*) FROM withheld_invitations)
              + (SELECT count(*) FROM operations WHERE {IS_QUEUED})"
         );
+        let (carried_counts, unsaved_imports, saved_imports) = self.transact(|transaction| {
+            Ok((
+                transaction.list_carried_counts()?,
+                transaction.count_unsaved_imports(None)?,
+                transaction.count_saved_imports()?,
+            ))
+        })?;
         let counts = self.gate.get_counts();
         Ok(Status {
             applied: counts.applied,
@@ -41,13 +48,19 @@ impl Engine {
             pending: counts.pending,
             unsaved: self.connection.prepare_cached(query)?.query_row([], |row| row.get(0))?,
             sequence: counts.last_sequence,
+            carried: carried_counts.values().sum(),
+            unsaved_imports,
+            saved_imports,
+            is_storage_full: self.reserve.is_full(&self.connection)?,
         })
     }
 
     /// Lists up to `limit` root causes of held events.
     pub fn list_missing(&mut self, limit: usize) -> Result<Vec<Missing>, Error> {
         check_limit(limit)?;
-        let roots = self.transact(|transaction| Ok(transaction.gate.list_roots(limit)?))?;
+        let (roots, own_topics) = self.transact(|transaction| {
+            Ok((transaction.gate.list_roots(limit)?, transaction.list_own_topics()?))
+        })?;
         let missing = roots.into_iter().map(|(root, waiting_count)| Missing {
             event_id: root.condition.id,
             group_id: root.topic,
@@ -59,6 +72,7 @@ impl Engine {
             },
             waiting_count,
             request_count: root.request_count,
+            is_carried: !own_topics.contains(&root.topic),
         });
         Ok(missing.collect())
     }

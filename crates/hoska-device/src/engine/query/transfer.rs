@@ -1,7 +1,5 @@
 //! Export and import: the same envelopes that relays carry, without a connection.
 
-use std::collections::BTreeSet;
-
 use hoska_gate::Change;
 use hoska_wire::{Envelope, EventId};
 
@@ -9,6 +7,7 @@ use crate::Error;
 use crate::engine::Engine;
 use crate::engine::inbound::Source;
 use crate::engine::store::records::parse_envelope;
+use crate::engine::store::reserve::Priority;
 use crate::model::{ImportCounts, Sequence};
 
 const MAX_PAGE_COUNT: usize = 1024;
@@ -70,9 +69,10 @@ impl Engine {
                 {
                     next.after = entry.sequence;
                     if !matches!(entry.change, Change::Expired | Change::Flagged) {
-                        page.push(
-                            transaction.complete_wraps(parse_envelope(entry.id, entry.payload)?)?,
-                        );
+                        let envelope = parse_envelope(entry.id, entry.payload)?;
+                        if !envelope.is_pruned() {
+                            page.push(transaction.complete_wraps(envelope)?);
+                        }
                     }
                 }
             }
@@ -83,23 +83,29 @@ impl Engine {
     }
 
     /// Stores events from a file or another device in one commit. `invalid` is always 0.
+    /// A full store commits the control and urgent events, and then fails for the others.
     pub fn import(&mut self, envelopes: Vec<Envelope>) -> Result<ImportCounts, Error> {
-        let topics: BTreeSet<_> = envelopes.iter().map(Envelope::topic).collect();
+        self.commit_by_priority(envelopes, Self::commit_import)
+    }
+
+    fn commit_import(
+        &mut self,
+        envelopes: Vec<Envelope>,
+        priority: Priority,
+    ) -> Result<ImportCounts, Error> {
         self.tune_store(envelopes.len())?;
         let (total_count, has_retention) = (envelopes.len() as u64, self.has_retention());
         self.transact(|transaction| {
+            transaction.priority = priority;
             let first_epochs =
                 transaction.find_first_new_epochs(if has_retention { &envelopes } else { &[] })?;
-            let accepted = transaction.admit_all(envelopes, Source::Local)?;
+            let accepted_counts = transaction.admit_all(envelopes, Source::Local)?;
             transaction.update_changed_groups()?;
-            for topic in topics.into_iter().filter(|_| accepted > 0) {
-                let insert = "INSERT INTO carried_topics VALUES (?1, ?2)
-                              ON CONFLICT DO UPDATE SET first_epoch = ?2 WHERE first_epoch > ?2";
-                let first_epoch = first_epochs.get(&topic).unwrap_or(&0);
-                transaction.memory.changes.has_new_interests |=
-                    transaction.gate.execute(insert, (topic.0, first_epoch))? > 0;
-                transaction.memory.changes.imported_topics.insert(topic);
+            for (&topic, &event_count) in &accepted_counts {
+                let first_epoch = first_epochs.get(&topic).copied().unwrap_or(0);
+                transaction.record_import(topic, first_epoch, event_count)?;
             }
+            let accepted = accepted_counts.values().sum();
             Ok(ImportCounts { accepted, duplicate: total_count - accepted, invalid: 0 })
         })
     }

@@ -1,13 +1,16 @@
 //! The SQLite file: creation, locking, durability settings and the format version.
 
-use std::fs::{DirBuilder, File, OpenOptions};
+use std::fs::{self, DirBuilder, File, OpenOptions};
 use std::io;
+use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
 use std::path::{self, Path};
 use std::time::Duration;
 
+use const_format::formatcp;
 use rusqlite::backup::Backup;
 use rusqlite::config::DbConfig;
+use rusqlite::types::FromSql;
 use rusqlite::{Connection, ErrorCode};
 
 use super::schema::{self, FORMAT_VERSION};
@@ -17,6 +20,7 @@ use crate::Error;
 pub const FILE_NAME: &str = "device.db";
 pub const JOURNAL_FILE_NAME: &str = "device.db-journal";
 pub const WAL_FILE_NAME: &str = "device.db-wal";
+const REWRITE_FILE_NAME: &str = "device.db-rewrite";
 const PAGE_SIZE: usize = 4096;
 /// Above the number of distinct statements, so that none is ever compiled twice.
 const STATEMENT_CACHE_CAPACITY: usize = 256;
@@ -25,7 +29,6 @@ const STATEMENT_CACHE_CAPACITY: usize = 256;
 /// `synchronous = FULL` syncs every commit, and on Apple systems only with `fullfsync`.
 const SETTINGS: &str = "
     PRAGMA locking_mode = EXCLUSIVE;
-    PRAGMA journal_mode = WAL;
     PRAGMA synchronous = FULL;
     PRAGMA fullfsync = ON;
     PRAGMA temp_store = MEMORY;";
@@ -63,16 +66,36 @@ pub fn set_workload(connection: &Connection, workload: Workload) -> Result<(), E
 
 /// Switches to the journal of `workload`. No transaction may be open.
 pub fn select_journal(connection: &Connection, workload: Workload) -> Result<(), Error> {
-    let expected = if workload == Workload::Append { "truncate" } else { "wal" };
-    let actual: String =
-        connection.pragma_update_and_check(None, "journal_mode", expected, |row| row.get(0))?;
-    if actual != expected {
-        return Err(Error::Corrupt(format!("journal mode is {actual}; expected {expected}")));
-    }
+    set_journal_mode(connection, if workload == Workload::Append { "truncate" } else { "wal" })?;
     // This opens a new WAL.
     checkpoint(connection)?;
     if workload != Workload::Append {
         sqlite::wrap_wal_methods(connection);
+    }
+    Ok(())
+}
+
+fn set_journal_mode(connection: &Connection, expected: &str) -> Result<(), Error> {
+    let actual: Vec<String> =
+        run_pragma(connection, &format!("PRAGMA main.journal_mode = {expected}"))?;
+    if actual != [expected] {
+        return Err(Error::Corrupt(format!("journal mode is {actual:?}; expected {expected}")));
+    }
+    Ok(())
+}
+
+/// Returns the first column of each row. A pragma that writes commits after its last row, and
+/// rusqlite's own methods stop at the first, which drops the error of that commit.
+pub fn run_pragma<T: FromSql>(connection: &Connection, sql: &str) -> Result<Vec<T>, Error> {
+    Ok(connection.prepare(sql)?.query_map([], |row| row.get(0))?.collect::<Result<_, _>>()?)
+}
+
+/// Fails if `directory` has a store. A journal or WAL counts too, because SQLite would replay it
+/// into a new database file.
+pub fn check_absent(directory: &Path) -> Result<(), Error> {
+    let has_contents = |name| directory.join(name).metadata().is_ok_and(|file| file.len() > 0);
+    if [FILE_NAME, JOURNAL_FILE_NAME, WAL_FILE_NAME].into_iter().any(has_contents) {
+        return Err(Error::StoreExists(directory.to_owned()));
     }
     Ok(())
 }
@@ -121,6 +144,54 @@ pub fn set_size_limit(connection: &Connection, max_bytes: Option<u64>) -> Result
     Ok(connection.pragma_update(None, "max_page_count", page_count)?)
 }
 
+/// Returns the bytes of all pages, including those of the open transaction.
+pub fn get_size(connection: &Connection) -> Result<u64, Error> {
+    Ok(query_number(connection, "PRAGMA page_count")? * PAGE_SIZE as u64)
+}
+
+/// Returns the bytes of the pages that deletions have freed and that nothing has reused.
+pub fn get_unused_size(connection: &Connection) -> Result<u64, Error> {
+    Ok(query_number(connection, "PRAGMA freelist_count")? * PAGE_SIZE as u64)
+}
+
+/// Returns false for a file that was created in format version 1, until [`rewrite`].
+pub fn can_shrink(connection: &Connection) -> Result<bool, Error> {
+    Ok(query_number(connection, "PRAGMA auto_vacuum")? != 0)
+}
+
+fn query_number(connection: &Connection, sql: &str) -> Result<u64, Error> {
+    Ok(connection.prepare_cached(sql)?.query_row([], |row| row.get(0))?)
+}
+
+/// Removes up to `page_count` unused pages, by moving the last pages of the file into them.
+pub fn shrink(connection: &Connection, page_count: usize) -> Result<(), Error> {
+    let mut statement = connection.prepare(&format!("PRAGMA incremental_vacuum({page_count})"))?;
+    // Each step removes one page and returns a row without columns.
+    Ok(statement.query_map([], |_| Ok(()))?.collect::<Result<(), _>>()?)
+}
+
+/// Rewrites the database at `path` in one transaction, so that it can [`shrink`]. Plain `VACUUM`
+/// would put its copy, which has the device's keys, into memory or into a shared directory.
+pub fn rewrite(connection: &mut Connection, path: &Path) -> Result<(), Error> {
+    let copy_path = Path::new(".").join(path).with_file_name(REWRITE_FILE_NAME);
+    create_file(&copy_path)?;
+    let mut rewrite = || -> Result<(), Error> {
+        // A killed process may have left a copy, and `VACUUM INTO` needs an empty file.
+        fs::write(&copy_path, []).map_err(|source| Error::from_io(&copy_path, source))?;
+        connection.execute_batch("PRAGMA auto_vacuum = INCREMENTAL")?;
+        connection.execute("VACUUM INTO CAST(? AS TEXT)", [copy_path.as_os_str().as_bytes()])?;
+        let copy = Connection::open(&copy_path)?;
+        Ok(Backup::new(&copy, connection)?.run_to_completion(i32::MAX, Duration::ZERO, None)?)
+    };
+    let result = rewrite();
+    result.and(fs::remove_file(&copy_path).map_err(|source| Error::from_io(&copy_path, source)))
+}
+
+/// Like [`checkpoint`], and then frees the space of the WAL.
+pub fn truncate_wal(connection: &Connection) -> Result<(), Error> {
+    run_pragma::<i64>(connection, "PRAGMA main.wal_checkpoint(TRUNCATE)").map(drop)
+}
+
 /// Creates `directory` and its missing ancestors with the mode 0700, and syncs their entries.
 /// SQLite syncs only the directory that contains the WAL, not that directory's own entry.
 pub fn create_directory(directory: &Path) -> io::Result<()> {
@@ -135,7 +206,7 @@ pub fn create_directory(directory: &Path) -> io::Result<()> {
 /// also syncs commits that a killed process wrote, which must precede showing anything from them.
 pub fn checkpoint(connection: &Connection) -> Result<(), Error> {
     // ALTER TABLE in a migration opens the temporary database, whose checkpoint would fail.
-    Ok(connection.execute_batch("PRAGMA main.wal_checkpoint")?)
+    run_pragma::<i64>(connection, "PRAGMA main.wal_checkpoint").map(drop)
 }
 
 /// Creates an empty file with the mode 0600, which SQLite also gives to its WAL, unless one exists.
@@ -148,19 +219,26 @@ pub fn create_file(path: &Path) -> Result<(), Error> {
     }
 }
 
-/// Opens and locks one database of a store. `page_size` applies if it is empty.
-pub fn open_file(directory: &Path, name: &str, page_size: usize) -> Result<Connection, Error> {
+/// Opens and locks one database of a store. The pragmas in `layout` run if it is empty.
+pub fn open_file(directory: &Path, name: &str, layout: &str) -> Result<Connection, Error> {
     sqlite::disable_memory_statistics();
     // SQLite parses a path that starts with `file:` as a URI. It would then open another file than
     // the one that has the mode 0600 and that backups read.
     let connection = Connection::open(Path::new(".").join(directory).join(name))?;
     connection.busy_timeout(Duration::ZERO)?;
-    let settings = format!("PRAGMA page_size = {page_size}; {SETTINGS}");
-    connection.execute_batch(&settings).map_err(|error| match error.sqlite_error_code() {
-        Some(ErrorCode::DatabaseBusy) => Error::StoreLocked(directory.to_owned()),
-        _ => error.into(),
-    })?;
-    Ok(connection)
+    let configure = || {
+        connection.execute_batch(SETTINGS)?;
+        if get_size(&connection)? == 0 {
+            connection.execute_batch(layout)?;
+        }
+        set_journal_mode(&connection, "wal")
+    };
+    match configure() {
+        Err(Error::Store(error)) if error.sqlite_error_code() == Some(ErrorCode::DatabaseBusy) => {
+            Err(Error::StoreLocked(directory.to_owned()))
+        }
+        result => result.map(|()| connection),
+    }
 }
 
 /// A file with version 0 is left over from an interrupted creation, and is reused.
@@ -176,7 +254,8 @@ fn connect_to_empty(directory: &Path) -> Result<Connection, Error> {
 
 /// Returns the locked connection and the store's format version.
 fn connect(directory: &Path) -> Result<(Connection, u32), Error> {
-    let connection = open_file(directory, FILE_NAME, PAGE_SIZE)?;
+    let layout = formatcp!("PRAGMA page_size = {PAGE_SIZE}; PRAGMA auto_vacuum = INCREMENTAL");
+    let connection = open_file(directory, FILE_NAME, layout)?;
     checkpoint(&connection)?;
     connection.set_prepared_statement_cache_capacity(STATEMENT_CACHE_CAPACITY);
     // Otherwise SQLite compiles some cached statements again whenever a parameter changes.
@@ -198,6 +277,16 @@ mod tests {
         let root = tempfile::tempdir().unwrap();
         assert!(connect(Path::new(&format!("file:{}", root.path().display()))).is_err());
         assert!(!root.path().join(FILE_NAME).exists());
+    }
+
+    #[test]
+    fn error_of_a_commit_after_the_last_row_is_returned() {
+        let connection = Connection::open_in_memory().unwrap();
+        let schema = "PRAGMA foreign_keys = ON; CREATE TABLE nodes
+                      (id PRIMARY KEY, parent REFERENCES nodes DEFERRABLE INITIALLY DEFERRED)";
+        connection.execute_batch(schema).unwrap();
+        let insert = "INSERT INTO nodes VALUES (1, 2) RETURNING id";
+        assert!(run_pragma::<i64>(&connection, insert).is_err());
     }
 
     #[test]

@@ -44,12 +44,13 @@ pub fn parse_envelope(id: EventId, payload: Bytes) -> Result<Envelope, Error> {
 }
 
 impl Transaction<'_> {
-    /// Returns a settled or held event.
+    /// Returns a settled or held event, which may be [pruned](Envelope::is_pruned).
     pub fn find_envelope(&self, id: EventId) -> Result<Option<Envelope>, Error> {
         self.gate.find_payload(id)?.map(|payload| parse_envelope(id, payload)).transpose()
     }
 
-    /// Returns the event `id` if it is an applied message or chunk of the group `topic`.
+    /// Returns the event `id` if it is an applied message or chunk of the group `topic`, and
+    /// the user has not deleted it.
     pub fn find_message(
         &mut self,
         topic: Topic,
@@ -61,9 +62,11 @@ impl Transaction<'_> {
             return Ok(None);
         };
         let envelope = parse_envelope(id, payload)?;
-        let (Annotation::Message { .. } | Annotation::Chunk { .. }, Some(key_id), true) =
-            (decode(&annotation)?, envelope.header().key_id(), envelope.topic() == topic)
-        else {
+        let (Annotation::Message { .. } | Annotation::Chunk { .. }, Some(key_id), true) = (
+            decode(&annotation)?,
+            envelope.header().key_id(),
+            envelope.topic() == topic && !envelope.is_pruned(),
+        ) else {
             return Ok(None);
         };
         let build_error = || Error::Corrupt(format!("applied message {id} is unreadable"));

@@ -6,6 +6,7 @@
 use std::path::Path;
 
 use bytes::Bytes;
+use const_format::formatcp;
 use hoska_group::DeviceId;
 use hoska_wire::{Envelope, codec};
 use rusqlite::Connection;
@@ -14,7 +15,8 @@ use super::{database, decode};
 use crate::model::Sequence;
 use crate::{Error, ErrorCategory};
 
-const FILE_NAME: &str = "redo.db";
+pub const FILE_NAME: &str = "redo.db";
+pub const WAL_FILE_NAME: &str = "redo.db-wal";
 const PAGE_SIZE: usize = 1024;
 /// A row that has a page to itself is replaced without rebalancing its neighbors.
 const MIN_RECORD_LENGTH: usize = PAGE_SIZE / 2;
@@ -118,7 +120,8 @@ impl RedoLog {
 /// Needs free space only if the log does not exist yet.
 fn connect(directory: &Path) -> Result<Connection, Error> {
     database::create_file(&directory.join(FILE_NAME))?;
-    let connection = database::open_file(directory, FILE_NAME, PAGE_SIZE)?;
+    let connection =
+        database::open_file(directory, FILE_NAME, formatcp!("PRAGMA page_size = {PAGE_SIZE}"))?;
     connection.execute_batch(SCHEMA)?;
     super::sqlite::wrap_wal_methods(&connection);
     Ok(connection)

@@ -38,16 +38,21 @@ pub fn disable_memory_statistics() {
     });
 }
 
+/// Returns false if `connection` has a custom VFS, such as the simulator's.
+pub fn is_on_disk(connection: &Connection) -> bool {
+    let vfs = get_pointer::<ffi::sqlite3_vfs>(connection, ffi::SQLITE_FCNTL_VFS_POINTER);
+    // SAFETY: `vfs` is null or valid while `connection` is, and its name is a C string.
+    unsafe { vfs.as_ref().is_some_and(|vfs| CStr::from_ptr(vfs.zName) == c"unix") }
+}
+
 /// Makes `connection` record failed syncs of its open WAL, and use `fdatasync` where it can. SQLite's
 /// `fsync` is as durable, but also commits the modification time to the file system's journal.
 pub fn wrap_wal_methods(connection: &Connection) {
-    let vfs = get_pointer::<ffi::sqlite3_vfs>(connection, ffi::SQLITE_FCNTL_VFS_POINTER);
     let wal = get_pointer::<ffi::sqlite3_file>(connection, ffi::SQLITE_FCNTL_JOURNAL_POINTER);
-    // SAFETY: each pointer is null or valid while `connection` is, and no other thread uses it.
-    let (Some(vfs), Some(wal)) = (unsafe { (vfs.as_ref(), wal.as_mut()) }) else { return };
-    // SAFETY: the name of a VFS is a C string.
-    let is_on_disk = unsafe { CStr::from_ptr(vfs.zName) } == c"unix";
-    let has_fdatasync = is_on_disk && cfg!(any(target_os = "linux", target_os = "android"));
+    // SAFETY: `wal` is null or valid while `connection` is, and no other thread uses it.
+    let Some(wal) = (unsafe { wal.as_mut() }) else { return };
+    let has_fdatasync =
+        is_on_disk(connection) && cfg!(any(target_os = "linux", target_os = "android"));
     // SAFETY: a method table is valid until its file is closed, and `close_wal` drops the reference.
     let original = unsafe { wal.pMethods.as_ref() };
     let Some(original) = original.filter(|methods| !is_wrapped(methods)) else { return };
@@ -80,7 +85,7 @@ fn is_wrapped(methods: &ffi::sqlite3_io_methods) -> bool {
 /// Returns the result of a file control that yields a pointer, or null if it fails.
 fn get_pointer<T>(connection: &Connection, opcode: c_int) -> *mut T {
     let mut pointer = ptr::null_mut::<T>();
-    // SAFETY: the handle is open, and both callers pass an `opcode` that writes one pointer.
+    // SAFETY: the handle is open, and every caller passes an `opcode` that writes one pointer.
     unsafe {
         let output = (&raw mut pointer).cast();
         ffi::sqlite3_file_control(connection.handle(), c"main".as_ptr(), opcode, output);

@@ -14,7 +14,7 @@ use serde_json::Value;
 
 use super::snapshot::{assert_includes, read_attachment, read_conversation, read_store};
 use super::texts::IdentityTexts;
-use crate::support::command::{format_path, run_json};
+use crate::support::command::{format_path, run_json, run_with_input};
 use crate::support::{DeviceExt, OFFLINE, ONLINE, copy_directory, get_binary, wait_until};
 
 pub const ATTACHMENT: &[u8] = b"The well is north of the school.";
@@ -49,6 +49,9 @@ pub struct Expected {
     /// The `next_cursor` after the first message that Bao shows.
     pub cursor: String,
     pub identity_texts: IdentityTexts,
+    /// Bao's recovery key. A backup of version 1 needs none.
+    #[serde(default)]
+    pub backup_key: String,
 }
 
 pub fn check_fixtures(source: &Path) {
@@ -56,7 +59,13 @@ pub fn check_fixtures(source: &Path) {
     let root = temporary_directory.path().join("copy");
     copy_directory(source, &root);
     let expected: Expected = read_json(&root.join("expected.json")).unwrap();
-    run_json(&root.join("restored"), &["restore", format_path(&root.join("backup"))]);
+    let backup = root.join("backup");
+    run_with_input(
+        &root.join("restored"),
+        &["restore", format_path(&backup)],
+        &expected.backup_key,
+    )
+    .expect_success();
     for name in ["device", "restored"] {
         let device = start_device(&root.join(name), OFFLINE);
         check_store(&device, &expected);

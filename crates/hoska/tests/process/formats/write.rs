@@ -59,7 +59,7 @@ pub fn write_fixtures(output_directory: &Path) {
     let sealed = bao.send_text(group_id, "sealed");
     bao.seal_drafts();
     let operation_ids = vec![bao.send_text(group_id, "queued"), sealed, saved, failed];
-    bao.create_backup(&get_output("backup")).unwrap();
+    bao.create_backup(&get_output("backup"), None).unwrap();
     let store = read_store(bao, &operation_ids);
     let cursor =
         bao.list_messages(group_id, None, Order::Ascending, 1).unwrap().next_cursor.unwrap();
@@ -67,7 +67,7 @@ pub fn write_fixtures(output_directory: &Path) {
     copy_without_logs(&bao.data_directory, &get_output("device"));
 
     let mut export = fs::File::create(get_output("export.ndjson")).unwrap();
-    std::io::copy(&mut amina.export_events(0).unwrap().reader, &mut export).unwrap();
+    std::io::copy(&mut amina.export_file(0).unwrap().reader, &mut export).unwrap();
     write_unclean_store(&reader.data_directory, amina, &get_output("unclean"));
     let exported = read_conversation(amina, group_id);
     let network_file = fixture.cluster.operator.get_network_file();
@@ -81,6 +81,7 @@ pub fn write_fixtures(output_directory: &Path) {
         relayed,
         cursor,
         identity_texts,
+        backup_key: fixture.get_recovery_key("Bao"),
     };
     hoska_relay::files::write_json(&get_output("expected.json"), &json!(expected)).unwrap();
 }

@@ -12,6 +12,7 @@ use hoska::process::{DeviceProcess, LocalCluster};
 use hoska_wire::RelayId;
 use tempfile::TempDir;
 
+use self::command::{format_path, run_json};
 pub use self::device::DeviceExt;
 
 pub const TIMEOUT: Duration = Duration::from_secs(90);
@@ -37,9 +38,16 @@ impl Fixture {
     /// Creates a user, and starts its device in the directory `name`.
     pub fn start_user(&self, name: &str, is_offline: bool) -> DeviceProcess {
         let network_file = self.cluster.operator.get_network_file();
-        DeviceProcess::create_store(get_binary(), &self.get_path(name), &network_file, Some(name))
-            .unwrap();
+        let init = ["init", "--name", name, "--network", format_path(&network_file)];
+        let identity = run_json(&self.get_path(name), &init);
+        let key_file = self.get_path(&format!("{name}.recovery-key"));
+        fs::write(key_file, identity["recovery_key"].as_str().unwrap()).unwrap();
         self.start_device(name, is_offline)
+    }
+
+    /// Returns the recovery key of a user that [`Self::start_user`] has created.
+    pub fn get_recovery_key(&self, name: &str) -> String {
+        fs::read_to_string(self.get_path(&format!("{name}.recovery-key"))).unwrap()
     }
 
     /// Starts the store in the directory `name`.

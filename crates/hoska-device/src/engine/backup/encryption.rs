@@ -1,0 +1,104 @@
+//! A backup is the store's database file in the [age](https://c2sp.org/age) format.
+
+use std::io::{self, BufRead, Write};
+use std::path::Path;
+
+use age::stream::{StreamReader, StreamWriter};
+use age::{DecryptError, Decryptor, Encryptor, scrypt, x25519};
+use age_core::primitives::bech32_encode;
+use bech32::Hrp;
+use hoska_group::UserLog;
+use zeroize::Zeroizing;
+
+use crate::Error;
+use crate::engine::{check_length, parse_recovery_key};
+
+/// scrypt takes 128 MiB at this cost. age's default depends on the speed of the encrypting machine,
+/// so a phone could lack the memory to restore a laptop's backup.
+const WORK_FACTOR: u8 = 17;
+const MAX_PASSPHRASE_LENGTH: usize = 1024;
+
+/// The secret that decrypts a backup.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum BackupSecret {
+    /// The user's recovery key.
+    RecoveryKey,
+    /// The passphrase that was given when the backup was created.
+    Passphrase,
+}
+
+/// What a backup is encrypted to.
+pub(crate) struct BackupRecipient(Box<dyn age::Recipient + Send>);
+
+impl BackupRecipient {
+    #[expect(deprecated, reason = "the recovery key has no post-quantum form")]
+    pub fn from_log(log: &UserLog) -> Result<Self, Error> {
+        let key = log.get_recovery_agreement_key().ok_or("the recovery key is invalid");
+        let recipient = key.and_then(|key| {
+            bech32_encode(Hrp::parse_unchecked("age"), &key).parse::<x25519::Recipient>()
+        });
+        Ok(Self(Box::new(recipient.map_err(Error::from_corruption)?)))
+    }
+
+    pub fn from_passphrase(passphrase: String) -> Result<Self, Error> {
+        check_length("passphrase", passphrase.len(), MAX_PASSPHRASE_LENGTH)?;
+        // `hoska restore` reads one line.
+        if passphrase.trim().is_empty() || passphrase.contains(['\r', '\n']) {
+            return Err(Error::from_argument("passphrase", "expected one line that is not blank"));
+        }
+        let mut recipient = scrypt::Recipient::new(passphrase.trim().into());
+        recipient.set_work_factor(WORK_FACTOR);
+        Ok(Self(Box::new(recipient)))
+    }
+
+    pub fn wrap_output<W: Write>(&self, output: W) -> io::Result<StreamWriter<W>> {
+        let recipients = std::iter::once(&*self.0 as &dyn age::Recipient);
+        Encryptor::with_recipients(recipients).map_err(io::Error::other)?.wrap_output(output)
+    }
+}
+
+/// Returns the plaintext of the backup at `path`. Reading it fails at damage or truncation.
+pub(super) fn decrypt_backup<R: BufRead>(
+    path: &Path,
+    input: R,
+    read_secret: impl FnOnce(BackupSecret) -> Result<String, Error>,
+) -> Result<StreamReader<R>, Error> {
+    let decryptor = Decryptor::new_buffered(input).map_err(|error| convert_error(path, error))?;
+    let (parameter, identity): (_, Box<dyn age::Identity>) = if decryptor.is_scrypt() {
+        let passphrase = Zeroizing::new(read_secret(BackupSecret::Passphrase)?);
+        let mut identity = scrypt::Identity::new(passphrase.trim().into());
+        identity.set_max_work_factor(WORK_FACTOR);
+        ("passphrase", Box::new(identity))
+    } else {
+        let key = parse_recovery_key(&Zeroizing::new(read_secret(BackupSecret::RecoveryKey)?))?;
+        let prefix = Hrp::parse_unchecked("AGE-SECRET-KEY-");
+        let mut text = Zeroizing::new(bech32_encode(prefix, &*key.to_agreement_secret()));
+        text.make_ascii_uppercase();
+        let identity = text.parse::<x25519::Identity>();
+        ("recovery_key", Box::new(identity.expect("any 32 bytes are an X25519 key")))
+    };
+    decryptor.decrypt(std::iter::once(&*identity)).map_err(|error| match error {
+        DecryptError::NoMatchingKeys | DecryptError::DecryptionFailed => {
+            let reason = format!("it does not decrypt {}, or that file is damaged", path.display());
+            Error::from_argument(parameter, reason)
+        }
+        error => convert_error(path, error),
+    })
+}
+
+fn convert_error(path: &Path, error: DecryptError) -> Error {
+    match error {
+        DecryptError::Io(source) => convert_read_error(path, source),
+        _ => Error::DamagedBackup(path.to_owned()),
+    }
+}
+
+/// Tells a failed authentication from a failure of the drive.
+pub(super) fn convert_read_error(path: &Path, source: io::Error) -> Error {
+    match source.kind() {
+        io::ErrorKind::InvalidData | io::ErrorKind::UnexpectedEof => {
+            Error::DamagedBackup(path.to_owned())
+        }
+        _ => Error::from_io(path, source),
+    }
+}

@@ -1,0 +1,83 @@
+//! Imported events: those that relays may lack, and those that the device only carries.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use hoska_wire::{Epoch, Topic};
+
+use crate::Error;
+use crate::engine::transaction::Transaction;
+
+impl Transaction<'_> {
+    /// Records that `topic` has gained `event_count` events of which this may be the only copy.
+    pub fn record_import(
+        &mut self,
+        topic: Topic,
+        first_epoch: Epoch,
+        event_count: u64,
+    ) -> Result<(), Error> {
+        let reset = "UPDATE saved_imports SET event_count = 0
+                     WHERE event_count > 0 AND NOT EXISTS (SELECT 1 FROM carried_topics)";
+        self.gate.execute(reset, [])?;
+        let insert = "INSERT INTO carried_topics (topic, first_epoch) VALUES (?1, ?2)
+                      ON CONFLICT DO UPDATE SET first_epoch = ?2 WHERE first_epoch > ?2";
+        self.memory.changes.has_new_interests |=
+            self.gate.execute(insert, (topic.0, first_epoch))? > 0;
+        let update = "UPDATE carried_topics SET event_count = event_count + ? WHERE topic = ?";
+        self.gate.execute(update, (event_count, topic.0))?;
+        self.memory.changes.imported_topics.insert(topic);
+        Ok(())
+    }
+
+    /// Records that two relays have the imported events of `topic`.
+    pub fn record_saved_imports(&mut self, topic: Topic) -> Result<(), Error> {
+        let update = "UPDATE saved_imports SET event_count = event_count + ?";
+        self.gate.execute(update, [self.count_unsaved_imports(Some(topic))?])?;
+        self.forget_imports(topic)
+    }
+
+    /// Stops uploading the imported events of `topic`.
+    pub fn forget_imports(&mut self, topic: Topic) -> Result<(), Error> {
+        self.gate.execute("DELETE FROM carried_topics WHERE topic = ?", [topic.0])?;
+        self.memory.changes.has_new_interests = true;
+        Ok(())
+    }
+
+    /// Counts the imported events of `topic`, or of all topics, that two relays may not have.
+    pub fn count_unsaved_imports(&self, topic: Option<Topic>) -> Result<u64, Error> {
+        let count = match topic {
+            Some(topic) => {
+                let query = "SELECT event_count FROM carried_topics WHERE topic = ?";
+                self.gate.query_optional(query, [topic.0], |row| row.get(0))?
+            }
+            None => {
+                let query = "SELECT ifnull(sum(event_count), 0) FROM carried_topics";
+                self.gate.query_optional(query, [], |row| row.get(0))?
+            }
+        };
+        Ok(count.unwrap_or(0))
+    }
+
+    pub fn count_saved_imports(&self) -> Result<u64, Error> {
+        let query = "SELECT event_count FROM saved_imports";
+        Ok(self.gate.query_optional(query, [], |row| row.get(0))?.unwrap_or(0))
+    }
+
+    /// Lists the inbox and the groups that the device is in or is invited to. It can obtain the
+    /// keys of no other topic, so it only carries their held events.
+    pub fn list_own_topics(&self) -> Result<BTreeSet<Topic>, Error> {
+        let query = "SELECT topic FROM invitations";
+        let invited = self.gate.query_all(query, [], |row| row.get(0).map(Topic))?;
+        let topics = self.list_live_groups()?.into_iter().chain(invited);
+        Ok(topics.chain([self.memory.get_inbox()]).collect())
+    }
+
+    /// Returns the number of held events of each topic that the device only carries.
+    pub fn list_carried_counts(&self) -> Result<BTreeMap<Topic, u64>, Error> {
+        let mut counts = self.gate.list_held_counts()?;
+        if !counts.is_empty() {
+            let own_topics = self.list_own_topics()?;
+            counts.retain(|topic, _| !own_topics.contains(topic));
+        }
+        Ok(counts)
+    }
+}

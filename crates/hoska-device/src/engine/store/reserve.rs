@@ -1,0 +1,222 @@
+//! Disk space that only essential transactions may use. See `journal/full-devices.md`.
+//!
+//! An allocated file holds the space, because other programs fill disks too. When free space is
+//! low, the file is emptied for the duration of each commit.
+
+use std::fs::File;
+use std::io;
+use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
+use std::path::{Path, PathBuf};
+
+use rusqlite::Connection;
+use rustix::fs::{FallocateFlags, fallocate, fstatvfs};
+
+use super::{database, sqlite};
+use crate::Error;
+
+const FILE_NAME: &str = "reserve";
+/// About 3,000 urgent messages with their acknowledgments, above [`DELETION_SIZE`].
+pub const RESERVE_SIZE: u64 = 4 << 20;
+/// The part of the reserve that remains for the WAL of transactions that add no page.
+const DELETION_SIZE: u64 = 1 << 20;
+/// The file never grows into the last free bytes, which the application needs to start.
+const SLACK_SIZE: u64 = 64 << 10;
+/// Live commits leave less than this in the WAL, so they never resize the file.
+const GRANULARITY: u64 = 1 << 20;
+
+/// How much of the reserve a transaction may use to add pages to the store.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Priority {
+    /// None: files, and messages that are not urgent.
+    Ordinary,
+    /// All but [`DELETION_SIZE`]: control and urgent events, read state and bookkeeping.
+    Essential,
+    /// All of it.
+    Deletion,
+}
+
+/// The space of a store, in bytes, including the open transaction.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Space {
+    pub store_size: u64,
+    /// What the database file must grow by at the next checkpoint.
+    checkpoint_size: u64,
+    free_size: u64,
+    reserved_size: u64,
+}
+
+pub struct Reserve {
+    database_path: PathBuf,
+    /// `None` if the store is not on a disk, or if the disk has no room for another file.
+    file: Option<File>,
+    pub size_limit: Option<u64>,
+    /// As of the last transaction that wrote.
+    pub space: Space,
+    /// Whether the last batch of ordinary arrivals was refused.
+    pub has_refused_arrivals: bool,
+}
+
+impl Space {
+    /// Returns whether a commit, or the checkpoint after it, may need the reserve.
+    pub fn is_low(&self) -> bool {
+        self.free_size < RESERVE_SIZE + 2 * self.checkpoint_size
+    }
+
+    /// Returns whether `size` bytes can be written without touching the reserve.
+    pub fn has_free_size(&self, size: u64) -> bool {
+        self.free_size > size + self.checkpoint_size
+    }
+
+    /// Returns the space that remains after the next checkpoint, including the reserve.
+    pub fn get_available_size(&self) -> u64 {
+        self.free_size.saturating_add(self.reserved_size).saturating_sub(self.checkpoint_size)
+    }
+
+    fn get_target_size(&self) -> u64 {
+        RESERVE_SIZE + self.checkpoint_size / GRANULARITY * GRANULARITY
+    }
+}
+
+impl Reserve {
+    /// Frees the reserve of a closed store if opening, which checkpoints and migrates, may need it.
+    pub fn prepare_open(directory: &Path) -> Result<(), Error> {
+        let path = directory.join(FILE_NAME);
+        let release = || {
+            let file = File::options().write(true).open(&path)?;
+            let is_low = get_free_size(&file)? < 2 * get_allocated_size(&file)?;
+            if is_low { release_file(&file) } else { Ok(()) }
+        };
+        match release() {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+            result => result.map_err(|source| Error::from_io(&path, source)),
+        }
+    }
+
+    /// Opens and fills the reserve of the store that `connection` has locked.
+    pub fn open(directory: &Path, connection: &Connection) -> Result<Self, Error> {
+        let path = directory.join(FILE_NAME);
+        let mut options = File::options();
+        options.write(true).create(true).truncate(false).mode(0o600);
+        let file = match sqlite::is_on_disk(connection).then(|| options.open(&path)).transpose() {
+            Err(error) if error.kind() == io::ErrorKind::StorageFull => None,
+            result => result.map_err(|source| Error::from_io(&path, source))?,
+        };
+        let mut reserve = Self {
+            database_path: directory.join(database::FILE_NAME),
+            file,
+            size_limit: None,
+            space: Space::default(),
+            has_refused_arrivals: false,
+        };
+        reserve.refill(connection)?;
+        Ok(reserve)
+    }
+
+    pub fn get_database_path(&self) -> &Path {
+        &self.database_path
+    }
+
+    pub fn measure_space(&self, connection: &Connection) -> Result<Space, Error> {
+        let store_size = database::get_size(connection)?;
+        let Some(file) = &self.file else {
+            return Ok(Space { store_size, free_size: u64::MAX, ..Space::default() });
+        };
+        let measure = || {
+            Ok(Space {
+                store_size,
+                checkpoint_size: store_size.saturating_sub(self.database_path.metadata()?.len()),
+                free_size: get_free_size(file)?,
+                reserved_size: get_allocated_size(file)?,
+            })
+        };
+        measure().map_err(|source| Error::from_io(&self.database_path, source))
+    }
+
+    /// Fails if the open transaction has grown the store into space that `priority` may not use.
+    pub fn admit_transaction(
+        &mut self,
+        connection: &Connection,
+        priority: Priority,
+    ) -> Result<(), Error> {
+        let space = self.measure_space(connection)?;
+        let growth = space.store_size.saturating_sub(self.space.store_size);
+        if growth > 0 && !self.permits_growth(space, growth, priority) {
+            return Err(Error::StorageFull);
+        }
+        self.space = space;
+        Ok(())
+    }
+
+    /// Returns whether the store is refusing ordinary events, or is about to.
+    pub fn is_full(&self, connection: &Connection) -> Result<bool, Error> {
+        let space = self.measure_space(connection)?;
+        Ok(self.has_refused_arrivals
+            || (!self.permits_growth(space, SLACK_SIZE, Priority::Ordinary)
+                && database::get_unused_size(connection)? < SLACK_SIZE))
+    }
+
+    /// Gives the reserve to the file system, until [`Self::refill`].
+    pub fn release(&self) -> Result<(), Error> {
+        let result = self.file.as_ref().map_or(Ok(()), release_file);
+        result.map_err(|source| Error::from_io(&self.database_path, source))
+    }
+
+    /// Returns whether the file had its target size at the last measurement.
+    pub fn is_complete(&self) -> bool {
+        self.file.is_none()
+            || self.space.reserved_size.abs_diff(self.space.get_target_size()) < SLACK_SIZE
+    }
+
+    /// Brings the file as close to its target size as the free space allows.
+    pub fn refill(&mut self, connection: &Connection) -> Result<(), Error> {
+        let previous_size = self.space.reserved_size;
+        self.space = self.measure_space(connection)?;
+        let Some(file) = self.file.as_ref().filter(|_| !self.is_complete()) else { return Ok(()) };
+        let max_size = self.space.free_size + self.space.reserved_size;
+        let size = max_size.saturating_sub(SLACK_SIZE).max(previous_size);
+        let size = size.min(self.space.get_target_size());
+        // The superuser can allocate more than the free size.
+        if let Err(error) =
+            resize_file(file, size).or_else(|_| resize_file(file, size.min(max_size)))
+        {
+            tracing::debug!(%error, size, "cannot allocate the reserve");
+        }
+        self.space = self.measure_space(connection)?;
+        Ok(())
+    }
+
+    /// New pages are in the WAL and the database file at once, so `growth` counts a second time.
+    fn permits_growth(&self, space: Space, growth: u64, priority: Priority) -> bool {
+        let remaining_size = space.get_available_size().saturating_sub(growth);
+        match priority {
+            Priority::Ordinary => {
+                remaining_size >= RESERVE_SIZE
+                    && self.size_limit.is_none_or(|limit| space.store_size <= limit)
+            }
+            Priority::Essential => remaining_size >= DELETION_SIZE,
+            Priority::Deletion => true,
+        }
+    }
+}
+
+fn get_free_size(file: &File) -> io::Result<u64> {
+    let statistics = fstatvfs(file)?;
+    Ok(statistics.f_bavail.saturating_mul(statistics.f_frsize))
+}
+
+fn get_allocated_size(file: &File) -> io::Result<u64> {
+    Ok(file.metadata()?.blocks() * 512)
+}
+
+/// A journaling file system reuses the blocks only once the truncation is committed.
+fn release_file(file: &File) -> io::Result<()> {
+    file.set_len(0)?;
+    file.sync_all()
+}
+
+fn resize_file(file: &File, size: u64) -> io::Result<()> {
+    if size < file.metadata()?.len() {
+        file.set_len(size)?;
+    }
+    Ok(fallocate(file, FallocateFlags::empty(), 0, size)?)
+}

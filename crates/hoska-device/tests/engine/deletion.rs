@@ -1,0 +1,118 @@
+use hoska_device::model::*;
+use hoska_device::replica::Replica;
+use hoska_device::{DeletionCursor, Error};
+use hoska_wire::Class;
+
+use crate::support::{Peer, build_message};
+
+/// Returns the bytes by which the store has shrunk.
+fn delete_content(peer: &mut Peer, deletion: Deletion, is_forced: bool) -> Result<u64, Error> {
+    let (size, mut next) = (peer.get_store_size()?, Some(DeletionCursor::default()));
+    while let Some(cursor) = next {
+        next = peer.run_deletion_step(deletion, is_forced, cursor)?;
+    }
+    while peer.run_shrinking_step()? {}
+    Ok(size.saturating_sub(peer.get_store_size()?))
+}
+
+fn send_file(sender: &mut Peer, group_id: GroupId) -> EventId {
+    let bytes = vec![7; 1 << 20].into();
+    let file = NewFile { name: "map".into(), media_type: "text/plain".into(), bytes };
+    let operation_id = sender.send_file(group_id, build_message("map"), file).unwrap();
+    sender.start_export(0).unwrap();
+    sender.get_operation(operation_id).unwrap().event_id.unwrap()
+}
+
+#[test]
+fn deleted_conversation_keeps_its_feed_and_its_messages_never_return() {
+    let [mut alice, mut bob] = ["alice", "bob"].map(Peer::create_user);
+    let group_id = alice.create_group_with(&mut [&mut bob]);
+    alice.send_messages(group_id, vec![build_message(&"x".repeat(300)); 3000]).unwrap();
+    let parent = alice.send(group_id, NewMessage { urgent: true, ..build_message("parent") });
+    bob.pull(&mut alice);
+    let unsaved = bob.send_text(group_id, "unsaved");
+    let deletion = Deletion::Conversation { group_id };
+    assert!(matches!(delete_content(&mut bob, deletion, true), Err(Error::NotPermitted(_))));
+    alice.remove(group_id, &mut bob);
+    bob.pull(&mut alice);
+
+    let (feed, status) = (bob.read_feed(0, MAX_PAGE_LENGTH).unwrap(), bob.get_status().unwrap());
+    let digests = bob.list_digests(group_id, Class::Message).unwrap();
+    assert!(delete_content(&mut bob, deletion, false).unwrap() > 3000 * 300);
+    let mut bob = bob.restart("restarted");
+    bob.pull(&mut alice);
+    assert_eq!(bob.list_groups().unwrap(), []);
+    assert_eq!(bob.read_feed(0, MAX_PAGE_LENGTH).unwrap(), feed);
+    assert_eq!(bob.get_status().unwrap(), status);
+    assert_eq!(bob.list_digests(group_id, Class::Message).unwrap(), digests);
+    assert_eq!(bob.load_envelopes(&[parent]).unwrap(), []);
+    let messages = bob.export().into_iter().filter(|event| event.header().class != Class::Control);
+    assert_eq!(Vec::from_iter(messages.map(|event| event.id())), [unsaved]);
+
+    alice.add_members(group_id, &[bob.get_contact()], Role::Member).unwrap();
+    alice.send(group_id, NewMessage { parent: Some(parent), ..build_message("reply") });
+    bob.pull(&mut alice);
+    assert_eq!(bob.list_groups().unwrap()[0].unread_count, 1);
+    assert_eq!(bob.get_texts(group_id), ["unsaved", "reply"]);
+}
+
+#[test]
+fn only_copy_of_a_file_is_not_deleted_and_an_import_restores_a_deleted_one() {
+    let [mut alice, mut bob] = ["alice", "bob"].map(Peer::create_user);
+    let group_id = alice.create_group_with(&mut [&mut bob]);
+    let event_id = send_file(&mut alice, group_id);
+    let (file, files) = (Deletion::File { group_id, event_id }, Deletion::Files { group_id });
+    assert!(matches!(delete_content(&mut alice, file, true), Err(Error::NotPermitted(_))));
+    delete_content(&mut alice, files, true).unwrap();
+    let content = alice.read_attachment(group_id, event_id).unwrap();
+    assert!(matches!(content, AttachmentContent::Complete(_)));
+
+    bob.import(alice.export()).unwrap();
+    assert!(matches!(delete_content(&mut bob, files, false), Err(Error::UnsavedImports(65))));
+    bob.finish_carrying(group_id).unwrap();
+    assert!(delete_content(&mut bob, files, false).unwrap() >= 1 << 20);
+    let deleted = AttachmentContent::Partial { received_count: 0, chunk_count: 64 };
+    assert_eq!(bob.read_attachment(group_id, event_id).unwrap(), deleted);
+    let sequence = bob.get_feed_sequence();
+    bob.import(alice.export()).unwrap();
+    bob.finish_work();
+    assert_eq!(bob.read_attachment(group_id, event_id).unwrap(), content);
+    assert_eq!((bob.get_feed_sequence(), bob.get_request_delay()), (sequence, None));
+}
+
+#[test]
+fn deleted_carried_events_are_expired_and_not_requested() {
+    let [mut alice, mut carrier] = ["alice", "carrier"].map(Peer::create_user);
+    let group_id = alice.create_group_with(&mut []);
+    send_file(&mut alice, group_id);
+    let event_count = carrier.import(alice.export()).unwrap().accepted;
+    assert!(delete_content(&mut carrier, Deletion::Carried, true).unwrap() > 1_000_000);
+    let Status { held, expired, unsaved_imports, saved_imports, .. } =
+        carrier.get_status().unwrap();
+    // A notice for Alice's inbox is opaque, so it stays and is still uploaded.
+    assert_eq!((held, expired, unsaved_imports, saved_imports), (0, event_count - 1, 1, 0));
+    assert_eq!(carrier.get_request_delay(), None);
+
+    alice.add_members(group_id, &[carrier.get_contact()], Role::Member).unwrap();
+    alice.send_text(group_id, "welcome");
+    carrier.pull(&mut alice);
+    assert_eq!(carrier.get_texts(group_id), ["welcome"]);
+}
+
+#[test]
+fn store_that_was_created_without_auto_vacuum_shrinks() {
+    let [mut alice, mut bob] = ["alice", "bob"].map(Peer::create_user);
+    let group_id = alice.create_group_with(&mut [&mut bob]);
+    send_file(&mut alice, group_id);
+    bob.pull(&mut alice);
+    let directory = bob.close();
+    let path = directory.path().join("device.db");
+    let connection = rusqlite::Connection::open(&path).unwrap();
+    connection.execute_batch("PRAGMA auto_vacuum = NONE; VACUUM").unwrap();
+    drop(connection);
+
+    let (size, mut bob) = (path.metadata().unwrap().len(), Peer::open(directory, "reopened"));
+    delete_content(&mut bob, Deletion::Files { group_id }, false).unwrap();
+    assert!(path.metadata().unwrap().len() < size - 1_000_000);
+    assert_eq!(bob.restart("again").get_texts(group_id), ["map"]);
+}

@@ -1,0 +1,75 @@
+//! Frees the space of payloads at the caller's request. Every event keeps a state.
+
+use std::time::Duration;
+
+use const_format::formatcp;
+use hoska_wire::{EventId, Topic};
+
+use crate::condition_state::{ABANDONED, ROOT};
+use crate::feed::IS_OUTCOME;
+use crate::{Batch, Condition, Entry, Error};
+
+impl Batch<'_> {
+    /// Gives the outcomes `entries`, which this batch has read, their new and shorter payloads.
+    pub fn shrink_entries(&mut self, entries: &[Entry]) -> Result<(), Error> {
+        // SQLite merges pages after a deletion, but not after an update that shortens a row.
+        for entry in entries {
+            self.execute(
+                "DELETE FROM gate_payloads
+                 WHERE position = (SELECT position FROM gate_log WHERE sequence = ?)",
+                [entry.sequence],
+            )?;
+            self.execute("DELETE FROM gate_log WHERE sequence = ?", [entry.sequence])?;
+        }
+        for Entry { sequence, change, id, annotation, payload } in entries {
+            let row = (sequence, *change as u8, id.0, annotation, &payload[..]);
+            self.execute("INSERT INTO gate_log VALUES (?, ?, ?, ?, NULL, ?)", row)?;
+        }
+        Ok(())
+    }
+
+    /// Returns the length of a settled event's payload, without reading it.
+    pub fn find_payload_length(&self, id: EventId) -> Result<Option<usize>, Error> {
+        let query = formatcp!(
+            "SELECT ifnull(length(payload),
+                 (SELECT length(payload) FROM gate_payloads WHERE position = gate_log.position))
+             FROM gate_log WHERE id = ? AND {IS_OUTCOME}"
+        );
+        self.query_optional(query, [id.0], |row| row.get(0))
+    }
+
+    /// Requests a settled event until [`Self::restore_payload`].
+    pub fn request_payload(&mut self, id: EventId, topic: Topic) -> Result<(), Error> {
+        let condition = Condition { id, facet: Condition::SETTLED };
+        self.schedule_condition(condition, topic, Duration::ZERO).map(drop)
+    }
+
+    /// Reverses [`Self::shrink_entries`] for one event.
+    pub fn restore_payload(&mut self, id: EventId, payload: &[u8]) -> Result<(), Error> {
+        self.replace_payload(id, payload)?;
+        self.satisfy(Condition { id, facet: Condition::SETTLED })
+    }
+
+    /// Lists held events with their topics by ascending ID above `after`, up to `max_count`.
+    pub fn list_held_topics(
+        &self,
+        after: Option<EventId>,
+        max_count: usize,
+    ) -> Result<Vec<(EventId, Topic)>, Error> {
+        self.query_all(
+            "SELECT id, topic FROM gate_held WHERE id > ifnull(?, x'') AND NOT is_expired
+             ORDER BY id LIMIT ?",
+            (after.map(|id| id.0), max_count),
+            |row| Ok((EventId(row.get(0)?), Topic(row.get(1)?))),
+        )
+    }
+
+    /// Stops requesting the roots of `topic` that no held event waits for.
+    pub fn abandon_roots(&mut self, topic: Topic) -> Result<(), Error> {
+        let update = formatcp!(
+            "UPDATE gate_conditions SET state = {ABANDONED} WHERE state = {ROOT} AND topic = ?1
+             AND NOT EXISTS (SELECT 1 FROM gate_held WHERE condition = number AND is_expired = 0)"
+        );
+        self.execute(update, [topic.0]).map(drop)
+    }
+}

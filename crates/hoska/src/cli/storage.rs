@@ -1,0 +1,94 @@
+//! `hoska storage`.
+
+use clap::{Args, Subcommand};
+use hoska::Error;
+use hoska::api::storage::FreedSpace;
+use hoska::client::Client;
+use hoska_device::model::{Deletion, EventId, GroupUsage, StorageUsage};
+use indicatif::HumanBytes;
+
+use super::connection::DataDirectory;
+use super::groups::GroupArgument;
+use super::output::{Output, abbreviate_id};
+
+#[derive(Subcommand)]
+pub enum StorageCommand {
+    /// Show the space that each conversation takes
+    Show(DataDirectory),
+    /// Delete a group's files from this device; they can be downloaded again
+    DeleteFiles {
+        #[command(flatten)]
+        group: GroupArgument,
+        /// Delete only the file of this message
+        event_id: Option<EventId>,
+        #[command(flatten)]
+        options: DeletionOptions,
+    },
+    /// Permanently delete a conversation that the user has left from this device
+    DeleteConversation {
+        #[command(flatten)]
+        group: GroupArgument,
+        #[command(flatten)]
+        options: DeletionOptions,
+    },
+    /// Delete the imported events of groups that the user is not in
+    DeleteCarried {
+        #[command(flatten)]
+        data_directory: DataDirectory,
+        #[command(flatten)]
+        options: DeletionOptions,
+    },
+}
+
+#[derive(Args)]
+pub struct DeletionOptions {
+    /// Delete even if this device may have the only copy of imported events
+    #[arg(long)]
+    force: bool,
+}
+
+impl StorageCommand {
+    pub fn run(self, output: Output) -> Result<(), Error> {
+        let delete = |client: &Client, deletion, options: DeletionOptions| {
+            let freed_size = client.delete_content(deletion, options.force)?;
+            output.print(&FreedSpace { freed_size }, [format!("Freed {}", HumanBytes(freed_size))])
+        };
+        match self {
+            Self::Show(data_directory) => {
+                let usage = data_directory.connect()?.measure_storage()?;
+                output.print(&usage, format_usage(&usage))
+            }
+            Self::DeleteFiles { group, event_id, options } => {
+                let (connection, group_id) = group.connect()?;
+                let deletion = match event_id {
+                    Some(event_id) => Deletion::File { group_id, event_id },
+                    None => Deletion::Files { group_id },
+                };
+                delete(&connection, deletion, options)
+            }
+            Self::DeleteConversation { group, options } => {
+                let (connection, group_id) = group.connect()?;
+                delete(&connection, Deletion::Conversation { group_id }, options)
+            }
+            Self::DeleteCarried { data_directory, options } => {
+                delete(&*data_directory.connect()?, Deletion::Carried, options)
+            }
+        }
+    }
+}
+
+fn format_usage(usage: &StorageUsage) -> Vec<String> {
+    let format_size = |size| format!("{:>11}", HumanBytes(size).to_string());
+    let mut lines = vec![
+        format!("Store:                    {}", format_size(usage.store_size)),
+        format!("Carried for other groups: {}", format_size(usage.carried_size)),
+        format!("{:12} {:>11} {:>11}  Name", "Group", "Messages", "Files"),
+    ];
+    lines.extend(usage.groups.iter().map(|group| {
+        let GroupUsage { group_id, ref name, is_member, message_size, file_size } = *group;
+        let [messages, files] = [message_size, file_size].map(format_size);
+        let state = if is_member { "" } else { "(left) " };
+        format!("{} {messages} {files}  {state}{name}", abbreviate_id(group_id))
+    }));
+    lines
+}
