@@ -21,7 +21,7 @@ use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::UnixStream;
 use tokio::sync::Notify;
 
-pub use link::LinkProfile;
+pub use link::{LinkProfile, Separation};
 
 use crate::channel::{read_message, write_message};
 use crate::clock::{Micros, RunClock};

@@ -12,11 +12,11 @@ use hoska_wire::Network;
 use rayon::prelude::*;
 
 use crate::clock::Micros;
-use crate::device::LinkProfile;
 use crate::device::plan::{ChangeRequest, DevicePlan, Operation, format_name, get_store_directory};
+use crate::device::{LinkProfile, Separation};
 use crate::node::{NetworkAccess, Node, Tracker};
 use crate::provision::{export_events, import_events};
-use crate::scenario::Action;
+use crate::scenario::{Action, TimelineEntry};
 use crate::schedule::{
     Change, ChangeKind, DeviceIndex, GroupIndex, OutageKind, Schedule, SendIndex, UserIndex,
 };
@@ -201,13 +201,25 @@ impl Population<'_> {
                 .filter(|outage| outage.kind == OutageKind::Disconnect)
                 .map(|outage| outage.interval.clone())
                 .collect(),
-            separations: ((0..).zip(self.relay_addresses))
-                .flat_map(|(relay, address)| {
-                    schedule.iter_separations([device.user, relay]).map(|it| (address.clone(), it))
-                })
-                .collect(),
+            separations: self.list_separations(device.user),
             operations,
         })
+    }
+
+    /// Lists the partitions that the user's devices must emulate together with the relays' proxies.
+    fn list_separations(&self, user: UserIndex) -> Vec<Separation> {
+        let scenario = &self.schedule.scenario;
+        let entries = scenario.timeline.iter();
+        let entries = entries.filter(|entry| entry.action.needs_proxy(scenario.packets.is_some()));
+        let list_relays = |entry: &TimelineEntry| -> Vec<_> {
+            ((0..).zip(self.relay_addresses))
+                .filter(|&(relay, _)| {
+                    entry.action.separates([user, relay].map(|it| scenario.get_region(it)))
+                })
+                .map(|(_, address)| (address.clone(), entry.get_interval()))
+                .collect()
+        };
+        entries.flat_map(list_relays).collect()
     }
 
     fn build_request(&self, change: &Change) -> Result<ChangeRequest> {

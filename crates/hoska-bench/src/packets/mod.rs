@@ -49,10 +49,14 @@ impl PacketNetwork {
     pub fn create(schedule: Arc<Schedule>, options: &Packets) -> Result<Self> {
         let scenario = &schedule.scenario;
         let get_class = |device| scenario.links.get(schedule.get_device(device).link_class);
-        let create_link = |device, purpose| {
+        let create_link = |device, is_reference: bool| {
+            let purpose = if is_reference { "reference" } else { "link" };
             let rng = derive_rng(scenario.seed, purpose, u64::from(device));
+            let mut class = get_class(device)?.clone();
+            // A reference has no heartbeat that would keep its mapping.
+            class.nat_timeout_s.take_if(|_| is_reference);
             // The history stands for hours of traffic, which a slow link would take hours to carry.
-            Some(PacketLink::new(get_class(device)?.clone(), scenario.history.is_none(), rng))
+            Some(PacketLink::new(class, scenario.history.is_none(), rng))
         };
         let devices = 0..schedule.devices.len() as DeviceIndex;
         let reference_devices: Arc<[_]> = (devices.clone())
@@ -62,9 +66,9 @@ impl PacketNetwork {
         let hosts: Vec<_> = (relays.map(|relay| (Some(scenario.get_region(relay)), None)))
             .chain(devices.map(|device| {
                 let region = scenario.get_region(schedule.get_device(device).user);
-                (Some(region), create_link(device, "link"))
+                (Some(region), create_link(device, false))
             }))
-            .chain(reference_devices.iter().map(|&device| (None, create_link(device, "reference"))))
+            .chain(reference_devices.iter().map(|&device| (None, create_link(device, true))))
             .collect();
         ensure!(hosts.len() < MAX_HOST_COUNT, "packets supports fewer than {MAX_HOST_COUNT} hosts");
         let namespace = Namespace::open_current()?;

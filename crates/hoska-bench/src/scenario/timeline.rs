@@ -144,6 +144,11 @@ impl Action {
             && (region == source_region || (region == destination_region && !one_way))
     }
 
+    /// Returns true if the action stops TCP between two regions, as losing either direction does.
+    pub fn separates(&self, [first, second]: [u32; 2]) -> bool {
+        self.drops_packets(first, second) || self.drops_packets(second, first)
+    }
+
     /// Returns true if relays must run behind a proxy for the action.
     pub fn needs_proxy(&self, has_packets: bool) -> bool {
         if let Self::Partition { external, .. } = self {

@@ -9,7 +9,7 @@ use super::{
     draw_exponential,
 };
 use crate::clock::{Micros, to_micros};
-use crate::scenario::Action;
+use crate::scenario::{Action, TimelineEntry};
 
 impl Schedule {
     pub(super) fn generate_outages(&mut self) {
@@ -65,14 +65,9 @@ impl Schedule {
         indexes: [u32; 2],
     ) -> impl Iterator<Item = Range<Micros>> + Clone + '_ {
         let regions = indexes.map(|index| self.scenario.get_region(index));
-        self.scenario.timeline.iter().filter_map(move |entry| match entry.action {
-            Action::Partition { region, .. }
-                if (regions[0] == region) != (regions[1] == region) =>
-            {
-                Some(entry.get_interval())
-            }
-            _ => None,
-        })
+        let partitions =
+            self.scenario.timeline.iter().filter(move |it| it.action.separates(regions));
+        partitions.map(TimelineEntry::get_interval)
     }
 }
 
