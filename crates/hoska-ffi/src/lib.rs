@@ -9,6 +9,7 @@ mod error;
 mod provision;
 mod reading;
 mod storage;
+mod text;
 mod transfer;
 mod types;
 

@@ -9,6 +9,9 @@ use super::Reader;
 /// The top-level boxes that playback needs.
 const MEDIA_BOXES: [&[u8; 4]; 7] = [b"ftyp", b"mdat", b"moov", b"moof", b"mfra", b"sidx", b"styp"];
 
+/// Far above the fragments of a video or the tiles of a photo.
+const MAX_BOX_COUNT: usize = 1 << 16;
+
 pub(super) struct MediaBox {
     pub name: [u8; 4],
     start: usize,
@@ -35,7 +38,9 @@ pub(super) fn list_boxes(bytes: &[u8], range: Range<usize>) -> Option<Vec<MediaB
             length => length,
         };
         let content = range.end - reader.0.len()..start.checked_add(length)?;
-        bytes[..range.end].get(content.clone())?;
+        if content.end < content.start || content.end > range.end || boxes.len() == MAX_BOX_COUNT {
+            return None;
+        }
         boxes.push(MediaBox { name, start, content: content.clone() });
         start = content.end;
     }

@@ -4,6 +4,11 @@ use hoska_group::normalize_characters;
 use icu_normalizer::DecomposingNormalizerBorrowed;
 use icu_properties::props::{CanonicalCombiningClass, EnumeratedProperty, Script};
 
+use crate::Error;
+
+/// Normalization can multiply the length of a text.
+const MAX_LENGTH: usize = 16 * hoska_group::MAX_NAME_LENGTH;
+
 /// Returns `name` without differences in letter case, white space, invisible characters, Unicode
 /// normalization, and the form of digits, dashes and apostrophes.
 pub fn fold_case(name: &str) -> String {
@@ -35,9 +40,13 @@ pub fn fold_name(name: &str) -> String {
 }
 
 /// Returns the indices of the `names` that contain `query`, compared by [`fold_name`].
-pub fn match_names(query: &str, names: &[String]) -> Vec<usize> {
+pub fn match_names(query: &str, names: &[String]) -> Result<Vec<usize>, Error> {
+    if names.iter().map(String::len).chain([query.len()]).any(|length| length > MAX_LENGTH) {
+        let reason = format!("the query or a name exceeds the limit of {MAX_LENGTH} bytes");
+        return Err(Error::from_argument("names", reason));
+    }
     let query = fold_name(query);
-    (0..names.len()).filter(|&index| fold_name(&names[index]).contains(&query)).collect()
+    Ok((0..names.len()).filter(|&index| fold_name(&names[index]).contains(&query)).collect())
 }
 
 /// The vowel signs of Indic scripts are letters, and have class 0.
@@ -70,8 +79,8 @@ mod tests {
     #[test]
     fn search_finds_parts_and_keeps_different_names_apart() {
         let names = ["Élodie Ba", "Melody", "রিনা", "রানা", "李", "黎"].map(String::from);
-        assert_eq!(match_names("ELOD", &names), [0, 1]);
-        assert_eq!(match_names("রিনা", &names), [2]);
-        assert_eq!(match_names("李", &names), [4]);
+        assert_eq!(match_names("ELOD", &names).unwrap(), [0, 1]);
+        assert_eq!(match_names("রিনা", &names).unwrap(), [2]);
+        assert_eq!(match_names("李", &names).unwrap(), [4]);
     }
 }

@@ -115,7 +115,9 @@ fn find_payloads(
     starts.push(symbols.len());
     (1..starts.len()).map(move |index| {
         let token = &symbols[starts[index - 1] + prefix.len()..starts[index]];
-        DASH_WIDTHS.into_iter().find_map(|widths| decode_symbols(token, widths))
+        let has_dash = token.iter().any(|symbol| matches!(symbol.character, EN_DASH | EM_DASH));
+        let readings = if has_dash { &DASH_WIDTHS } else { &DASH_WIDTHS[..1] };
+        readings.iter().find_map(|&widths| decode_symbols(token, widths))
     })
 }
 

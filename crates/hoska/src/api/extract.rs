@@ -21,6 +21,8 @@ pub const MAX_BODY_SIZE: usize = 4 << 20;
 pub const MAX_BATCH_BODY_SIZE: usize = 64 << 20;
 
 const DISCARD_TIMEOUT: Duration = Duration::from_secs(2);
+/// A stalled upload must release its part of the memory that all bodies share.
+const CHUNK_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// The parameters in the path.
 pub(super) struct Path<T>(pub T);
@@ -121,7 +123,13 @@ impl BodyReader {
         let mut size = usize::try_from(HttpBody::size_hint(&self.0).lower()).unwrap_or(usize::MAX);
         let mut bytes = Vec::with_capacity(if size <= max_size { size } else { 0 });
         while size <= max_size {
-            let Some(chunk) = self.read_chunk().await? else { return Ok(bytes) };
+            let chunk =
+                tokio::time::timeout(CHUNK_TIMEOUT, self.read_chunk()).await.map_err(|_| {
+                    Error::invalid_argument(format!(
+                        "request body has stalled for {CHUNK_TIMEOUT:?}"
+                    ))
+                })?;
+            let Some(chunk) = chunk? else { return Ok(bytes) };
             size = bytes.len() + chunk.len();
             if size <= max_size {
                 bytes.extend_from_slice(&chunk);

@@ -2,6 +2,7 @@
 
 mod access;
 mod blocking;
+mod body_budget;
 pub mod compositions;
 pub mod devices;
 pub mod events;
@@ -41,6 +42,7 @@ type Routes = OpenApiRouter<Device>;
 pub fn build_router(device: Device, token: &str) -> Router {
     Router::from(collect_routes())
         .method_not_allowed_fallback(reject_method)
+        .route_layer(from_fn(body_budget::reserve_body_memory))
         .route_layer(from_fn_with_state(Arc::from(token), access::require_token))
         .merge(crate::web::build_routes().method_not_allowed_fallback(reject_method))
         .fallback(reject_path)

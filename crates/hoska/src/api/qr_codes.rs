@@ -90,10 +90,15 @@ fn decode_texts(width: usize, height: usize, pixels: &[u8]) -> Result<Vec<String
         let message = format!("image has {} bytes; expected {width} x {height}", pixels.len());
         return Err(Error::invalid_argument(message));
     }
-    // This decoder examines at most 32 finder patterns and 8 codes, which bounds its time.
-    let mut decoder = quircs::Quirc::default();
-    let codes = decoder.identify(width, height, &binarize_image(width, pixels));
-    Ok(codes.filter_map(|code| String::from_utf8(code.ok()?.decode().ok()?.payload).ok()).collect())
+    let find_texts = |pixels: &[u8]| -> Vec<String> {
+        // This decoder examines at most 32 finder patterns and 8 codes, which bounds its time.
+        let mut decoder = quircs::Quirc::default();
+        let codes = decoder.identify(width, height, pixels);
+        codes.filter_map(|code| String::from_utf8(code.ok()?.decode().ok()?.payload).ok()).collect()
+    };
+    // The local threshold is second, because it hollows out the patterns of a code that is large.
+    let texts = find_texts(pixels);
+    Ok(if texts.is_empty() { find_texts(&binarize_image(width, pixels)) } else { texts })
 }
 
 /// Makes a pixel black if it is 5% darker than the mean of its part of the row. The decoder has one
@@ -119,24 +124,31 @@ mod tests {
     use super::*;
     use crate::ErrorCode;
 
-    #[test]
-    fn encoded_text_decodes() {
-        const MODULE_SIZE: usize = 4;
+    /// Returns the width and the pixels of a square image. `shadow` is the percentage of brightness
+    /// that its right edge lacks.
+    fn draw_code(text: &str, module_size: usize, shadow: usize) -> (usize, Vec<u8>) {
         const MARGIN: usize = 4;
-        let text = format!("hoska-contact-{}", "aZ9_-".repeat(120));
-        let rows = encode_rows(&text).unwrap();
-        let width = (rows.len() + 2 * MARGIN) * MODULE_SIZE;
+        let rows = encode_rows(text).unwrap();
+        let width = (rows.len() + 2 * MARGIN) * module_size;
         let find_module = |x: usize, y: usize| {
-            let row = rows.get((y / MODULE_SIZE).checked_sub(MARGIN)?)?;
-            row.as_bytes().get((x / MODULE_SIZE).checked_sub(MARGIN)?)
+            let row = rows.get((y / module_size).checked_sub(MARGIN)?)?;
+            row.as_bytes().get((x / module_size).checked_sub(MARGIN)?)
         };
-        // A shadow makes the light modules on the right darker than the dark ones on the left.
         let get_pixel = |x, y| {
             let brightness = if find_module(x, y) == Some(&b'1') { 80 } else { 240 };
-            (brightness - brightness * x * 3 / (4 * width)) as u8
+            (brightness - brightness * x * shadow / (100 * width)) as u8
         };
-        let pixels = Vec::from_iter((0..width * width).map(|it| get_pixel(it % width, it / width)));
-        assert_eq!(decode_texts(width, width, &pixels), Ok(vec![text]));
+        (width, (0..width * width).map(|index| get_pixel(index % width, index / width)).collect())
+    }
+
+    #[test]
+    fn encoded_text_decodes_at_any_size_and_under_a_shadow() {
+        let screenshots = [1, 22, 50, 120].into_iter().flat_map(|it| [(it, 4, 0), (it, 9, 0)]);
+        for (repetition_count, module_size, shadow) in screenshots.chain([(120, 4, 75)]) {
+            let text = format!("hoska-contact-{}", "aZ9_-".repeat(repetition_count));
+            let (width, pixels) = draw_code(&text, module_size, shadow);
+            assert_eq!(decode_texts(width, width, &pixels), Ok(vec![text]));
+        }
     }
 
     #[test]

@@ -59,6 +59,6 @@ async fn parse_location(JsonBody(request): JsonBody<TypedText>) -> Result<Json<L
     responses((status = OK, body = NameMatches))
 )]
 async fn match_names(JsonBody(search): JsonBody<NameSearch>) -> Result<Json<NameMatches>, Error> {
-    let indices = run_blocking(move || text::match_names(&search.query, &search.names)).await?;
+    let indices = run_blocking(move || text::match_names(&search.query, &search.names)).await??;
     Ok(Json(NameMatches { indices }))
 }

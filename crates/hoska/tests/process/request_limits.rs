@@ -1,9 +1,10 @@
 //! Requests and connections that exceed the limits of the HTTP API.
 
-use std::io::{BufRead, BufReader, Read, Write};
+use std::io::{BufRead, BufReader, ErrorKind, Read, Write};
 use std::net::TcpStream;
 use std::process::Command;
 
+use hoska::api::MAX_BATCH_BODY_SIZE;
 use hoska::client::Client;
 use hoska::endpoint::Endpoint;
 use hoska::process::ChildProcess;
@@ -65,6 +66,33 @@ fn parsing_of_a_batch_stops_at_the_limit() {
     let body = format!(r#"{{"messages":[{}"#, r#"{"text":""},"#.repeat(20_000));
     let response = send_request(&mut connect(&alice), &alice, &route, body.len() as u64, &body);
     assert!(response.contains("exceeds the limit of 10000"), "{response}");
+}
+
+/// `100 Continue` shows that the device has started to read a body.
+#[test]
+fn large_body_waits_for_memory_and_a_message_does_not() {
+    let fixture = Fixture::start(2);
+    let alice = fixture.start_user("alice", OFFLINE);
+    let group_id = alice.create_group_with("Shelter", &[]);
+    let start_batch = || {
+        let (mut stream, token) = (connect(&alice), &alice.endpoint().token);
+        let head = format!(
+            "POST /v1/groups/{group_id}/messages/batch HTTP/1.1\r\nHost: localhost\r\n\
+             Authorization: Bearer {token}\r\nExpect: 100-continue\r\n\
+             Content-Length: {MAX_BATCH_BODY_SIZE}\r\n\r\n"
+        );
+        stream.get_mut().write_all(head.as_bytes()).unwrap();
+        stream
+    };
+    let mut first = start_batch();
+    assert!(first.fill_buf().unwrap().starts_with(b"HTTP/1.1 100"));
+    let mut second = start_batch();
+    alice.send_text(group_id, "not delayed");
+    second.get_ref().set_nonblocking(true).unwrap();
+    assert_eq!(second.fill_buf().unwrap_err().kind(), ErrorKind::WouldBlock);
+    second.get_ref().set_nonblocking(false).unwrap();
+    drop(first);
+    assert!(second.fill_buf().unwrap().starts_with(b"HTTP/1.1 100"));
 }
 
 #[test]

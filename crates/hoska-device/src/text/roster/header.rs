@@ -5,6 +5,7 @@
 use super::Row;
 use crate::text::fold_name;
 
+const MAX_HEADING_LENGTH: usize = 100;
 const CONTACT_WORDS: &str = "contact contacts hoska contacto contato contatto kontakt";
 const NAME_WORDS: &str = "name names surname nom prenom nome nombre apellido nama jina isim \
                           имя الاسم اسم নাম नाम 姓名";
@@ -48,6 +49,9 @@ impl<'a> Header<'a> {
 
 /// Returns whether `cell` has one of `keywords`, and no unknown word.
 fn is_heading(cell: &str, keywords: &str) -> bool {
+    if cell.len() > MAX_HEADING_LENGTH {
+        return false;
+    }
     let cell = fold_name(cell);
     let words = cell.split(|it: char| it.is_whitespace() || it.is_ascii_punctuation());
     let mut words = words.filter(|word| !word.is_empty());

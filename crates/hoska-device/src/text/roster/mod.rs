@@ -19,6 +19,8 @@ pub const MAX_ROSTER_SIZE: usize = 4 << 20;
 /// The most rows that are not blank.
 const MAX_ROW_COUNT: usize = 10_000;
 const MAX_COLUMN_COUNT: usize = 16_384;
+/// Fits the longest contact.
+const MAX_ROW_SIZE: usize = 1 << 20;
 const MAX_REPORTED_ROW_COUNT: usize = 10;
 const MAX_LABEL_LENGTH: usize = 60;
 /// Every contact is longer, because it has several keys and a signature.
@@ -63,7 +65,8 @@ fn detect_separator(text: &str) -> u8 {
 }
 
 fn is_contact_like(cell: &str) -> bool {
-    cell.len() >= MIN_CONTACT_LENGTH && fold_case(cell).contains("hoska-contact-")
+    cell.bytes().filter(u8::is_ascii).count() >= MIN_CONTACT_LENGTH
+        && fold_case(cell).contains("hoska-contact-")
 }
 
 fn read_rows(text: &str, separator: u8) -> Result<Vec<Row>, String> {
@@ -75,6 +78,9 @@ fn read_rows(text: &str, separator: u8) -> Result<Vec<Row>, String> {
         number += 1 + count_empty_lines(text, record.position().map_or(0, |it| it.byte() as usize));
         if record.len() > MAX_COLUMN_COUNT {
             return Err(format!("row {number} has more than {MAX_COLUMN_COUNT} columns"));
+        }
+        if record.as_slice().len() > MAX_ROW_SIZE {
+            return Err(format!("row {number} exceeds the limit of {MAX_ROW_SIZE} bytes"));
         }
         if is_blank(record.as_slice()) {
             continue;
