@@ -1,6 +1,7 @@
 """Read state, urgent marks, compositions and device names through the Python bindings."""
 
 import hoska
+
 from support import NetworkTestCase, create_group, wait_for_messages
 
 
