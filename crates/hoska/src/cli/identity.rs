@@ -1,10 +1,9 @@
-//! `hoska init`, `hoska set-network`, `hoska me` and `hoska devices`.
+//! `hoska init`, `hoska set-network` and `hoska me`.
 
 use std::path::PathBuf;
 
-use clap::{ArgGroup, Args, Subcommand};
+use clap::{ArgGroup, Args};
 use hoska::Error;
-use hoska::api::devices::{DeviceList, LinkResponse};
 use hoska::arguments::parse_name;
 use hoska_device::model::Identity;
 use hoska_device::{Engine, Environment, StagedStore};
@@ -13,7 +12,6 @@ use serde_json::json;
 
 use super::connection::DataDirectory;
 use super::input::{read_network_file, read_recovery_key};
-use super::lookup::find_unique;
 use super::output::Output;
 use super::standard_output::write_checked;
 
@@ -37,6 +35,9 @@ pub struct InitCommand {
     /// The user's newest contact, so that the devices revoked in it cannot revoke the new one
     #[arg(long, value_name = "CONTACT", requires = "recover")]
     previous_contact: Option<String>,
+    /// The name by which the user's devices list this one [default: the host name]
+    #[arg(long, value_name = "NAME", value_parser = parse_name)]
+    device_name: Option<String>,
 }
 
 #[derive(Args)]
@@ -54,29 +55,6 @@ pub struct MeCommand {
     /// Print only the contact, or the link request of an unlinked device
     #[arg(long, conflicts_with = "json")]
     contact: bool,
-}
-
-#[derive(Subcommand)]
-pub enum DevicesCommand {
-    /// List the user's devices
-    List(DataDirectory),
-    /// Link a device to the user, and admit it to every group
-    Link {
-        #[command(flatten)]
-        data_directory: DataDirectory,
-        /// The link request that `hoska init --link` printed
-        link_request: String,
-    },
-    /// Revoke another device of the user in every group
-    ///
-    /// Let `hoska device` catch up first. Members that the revoked device added lose access, and its
-    /// messages are marked as late, unless this device has received them.
-    Revoke {
-        #[command(flatten)]
-        data_directory: DataDirectory,
-        /// The device's ID or a prefix of it
-        device: String,
-    },
 }
 
 #[derive(Serialize)]
@@ -113,6 +91,9 @@ impl InitCommand {
             None => (Engine::create_unlinked(directory, network, environment)?, None),
         };
         let identity = engine.get_identity()?;
+        let get_host_name = || rustix::system::uname().nodename().to_string_lossy().into_owned();
+        engine
+            .rename_device(identity.device_id, &self.device_name.unwrap_or_else(get_host_name))?;
         let mut lines = format_identity(&identity);
         lines.extend(recovery_key.iter().map(|key| format!("Recovery key: {key}")));
         let text = output.format(&NewIdentity { identity, recovery_key }, lines)?;
@@ -151,45 +132,12 @@ impl MeCommand {
     }
 }
 
-impl DevicesCommand {
-    pub fn run(self, output: Output) -> Result<(), Error> {
-        match self {
-            Self::List(data_directory) => {
-                let connection = data_directory.connect()?;
-                let own_id = connection.get_identity()?.device_id;
-                let list = DeviceList { devices: connection.list_devices()? };
-                let lines = list.devices.iter().map(|device| {
-                    let state = if device.is_live { "live" } else { "revoked" };
-                    let suffix = if device.device_id == own_id { " (this device)" } else { "" };
-                    format!("{}  {state}{suffix}", device.device_id)
-                });
-                output.print(&list, lines)
-            }
-            Self::Link { data_directory, link_request } => {
-                let connection = data_directory.connect()?;
-                let device_id = connection.link_device(link_request)?;
-                connection.note_pending_upload(output);
-                output.print(&LinkResponse { device_id }, [format!("Linked {device_id}")])
-            }
-            Self::Revoke { data_directory, device } => {
-                let connection = data_directory.connect()?;
-                let device_id = find_unique("device", &device, || {
-                    let ids = connection.list_devices()?.into_iter().map(|it| it.device_id);
-                    Ok(ids.map(|id| (id, id.to_string())))
-                })?;
-                connection.revoke_device(device_id)?;
-                connection.note_pending_upload(output);
-                output.print(&LinkResponse { device_id }, [format!("Revoked {device_id}")])
-            }
-        }
-    }
-}
-
 fn format_identity(identity: &Identity) -> Vec<String> {
     let fields = [
         ("Name:", identity.name.clone()),
         ("User:", identity.user_id.map(|id| id.to_string())),
         ("Device:", Some(identity.device_id.to_string())),
+        ("State:", identity.is_revoked.then(|| "this device was revoked".to_owned())),
         ("Contact:", identity.contact.clone()),
         ("Link request:", identity.link_request.clone()),
     ];

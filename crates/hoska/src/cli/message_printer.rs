@@ -61,12 +61,9 @@ impl<'a> MessagePrinter<'a> {
             self.names.insert(group_id, Names { group: summary.name, members });
         }
         let names = &self.names[&group_id];
-        let time = (i64::try_from(message.sent_at_ms).ok())
-            .and_then(|milliseconds| Timestamp::from_millisecond(milliseconds).ok())
-            .map(|time| self.time_zone.to_datetime(time).strftime("%F %T").to_string());
         let mut heading = format!(
             "{}  {} {}",
-            time.as_deref().unwrap_or("(invalid time)"),
+            format_time(&self.time_zone, message.sent_at_ms),
             abbreviate_id(message.author_user_id),
             names.members.get(&message.author_user_id).map_or("(former member)", String::as_str),
         );
@@ -96,6 +93,15 @@ impl<'a> MessagePrinter<'a> {
             format!("not yet delivered to {} {}", abbreviate_id(user.user_id), user.name)
         })))
     }
+}
+
+/// Formats another device's clock, which can have any value.
+pub fn format_time(time_zone: &TimeZone, unix_milliseconds: u64) -> String {
+    let time = (i64::try_from(unix_milliseconds).ok())
+        .and_then(|milliseconds| Timestamp::from_millisecond(milliseconds).ok());
+    time.map_or("(invalid time)".to_owned(), |time| {
+        time_zone.to_datetime(time).strftime("%F %T").to_string()
+    })
 }
 
 /// Omits the decimals that the accuracy does not support.

@@ -6,6 +6,7 @@ mod connection;
 mod daemon;
 mod demo;
 mod destination;
+mod devices;
 mod files;
 mod groups;
 mod identity;
@@ -63,9 +64,9 @@ enum Command {
     Web(daemon::WebCommand),
     /// Show this device's IDs, and its contact or link request
     Me(identity::MeCommand),
-    /// List, link and revoke the user's devices
+    /// List, link, name and revoke the user's devices
     #[command(subcommand)]
-    Devices(identity::DevicesCommand),
+    Devices(devices::DevicesCommand),
     /// Create and show groups, and add and remove their members
     #[command(subcommand)]
     Group(groups::GroupCommand),

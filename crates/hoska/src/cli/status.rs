@@ -9,6 +9,7 @@ use serde::Serialize;
 
 use super::connection::DataDirectory;
 use super::output::{Output, abbreviate_id};
+use super::reading::note_urgent_marks;
 
 #[derive(Args)]
 pub struct StatusCommand {
@@ -63,7 +64,11 @@ impl StatusCommand {
         }
         let last_error = connectivity.as_ref().and_then(|it| it.last_error.as_ref());
         lines.extend(last_error.map(|error| format!("Last error: {error}")));
-        output.print(&StatusReport { status, connectivity }, lines)
+        if connection.get_identity()?.is_revoked {
+            lines.push("Device:     revoked; it can only read, export and import".into());
+        }
+        output.print(&StatusReport { status, connectivity }, lines)?;
+        note_urgent_marks(&connection, output)
     }
 }
 

@@ -7,6 +7,7 @@ use hoska::process::DeviceProcess;
 use hoska_device::model::*;
 use serde_json::Value;
 
+use crate::cli::create_store;
 use crate::support::command::*;
 use crate::support::device::build_message;
 use crate::support::{DeviceExt, Fixture, OFFLINE, copy_directory, get_binary};
@@ -127,6 +128,47 @@ fn second_direct_conversation_with_a_contact_is_the_first() {
     let arguments = ["group", "create", "Bob", &bob.get_contact(), "--direct"];
     assert_eq!(run_text(&alice, &arguments), run_text(&alice, &arguments));
     assert_eq!(alice.list_groups().unwrap().len(), 1);
+}
+
+#[test]
+fn devices_are_listed_by_name_and_a_revoked_one_says_so() {
+    let fixture = Fixture::start(2);
+    create_store(&fixture, "laptop", &["--name", "Alice", "--device-name", "Work laptop"]);
+    let (_, identity) = create_store(&fixture, "phone", &["--link"]);
+    let [laptop, phone] = ["laptop", "phone"].map(|name| fixture.start_device(name, OFFLINE));
+    let group_id = laptop.create_group_with("Water", &[]);
+    let request = identity["link_request"].as_str().unwrap();
+    run_text(&laptop, &["devices", "link", request, "--name", "Phone"]);
+    phone.import_from(&laptop);
+    run_text(&phone, &["devices", "rename", "phone", "Red phone"]);
+    laptop.import_from(&phone);
+    assert_eq!(laptop.list_devices().unwrap(), phone.list_devices().unwrap());
+    let list = run_text(&phone, &["devices", "list"]);
+    for name in ["Work laptop", "Red phone"] {
+        assert!(
+            list.lines().any(|line| line.ends_with(name) && line.contains("linked 2")),
+            "{list}"
+        );
+    }
+
+    run_text(&laptop, &["devices", "revoke", "red phone"]);
+    phone.import_from(&laptop);
+    for arguments in [&["me"][..], &["status"], &["group", "list"]] {
+        assert!(run_text(&phone, arguments).contains("revoked"), "{arguments:?}");
+    }
+    let (group, own_id) = (group_id.to_string(), phone.get_user_id().to_string());
+    let (_, unlinked) = create_store(&fixture, "tablet", &["--link"]);
+    let contact = fixture.start_user("bob", OFFLINE).get_contact();
+    for arguments in [
+        &["send", &group, "text"][..],
+        &["group", "create", "New"],
+        &["group", "add", &group, &contact],
+        &["group", "remove", &group, &own_id],
+        &["devices", "link", unlinked["link_request"].as_str().unwrap()],
+        &["devices", "revoke", "work laptop"],
+    ] {
+        run_command(&phone.data_directory, arguments).expect_failure(4, "this device was revoked");
+    }
 }
 
 /// `device` was read in part, and `unclean` has another user's unread urgent message.

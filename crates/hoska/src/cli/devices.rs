@@ -1,0 +1,105 @@
+//! `hoska devices`.
+
+use clap::Subcommand;
+use hoska::Error;
+use hoska::api::devices::{DeviceList, LinkRequest, LinkResponse};
+use hoska::arguments::parse_name;
+use hoska::client::Client;
+use hoska_device::model::{DeviceId, LinkedDevice};
+use jiff::tz::TimeZone;
+
+use super::connection::DataDirectory;
+use super::lookup::find_unique;
+use super::message_printer::format_time;
+use super::output::Output;
+
+#[derive(Subcommand)]
+pub enum DevicesCommand {
+    /// List the user's devices
+    List(DataDirectory),
+    /// Link a device to the user, and admit it to every group
+    Link {
+        #[command(flatten)]
+        data_directory: DataDirectory,
+        /// The link request that `hoska init --link` printed
+        link_request: String,
+        /// Name the new device [default: the name that it gave itself]
+        #[arg(long, value_parser = parse_name)]
+        name: Option<String>,
+    },
+    /// Name one of the user's devices. Only the user's devices learn the name.
+    Rename {
+        #[command(flatten)]
+        data_directory: DataDirectory,
+        /// The device's name, its ID or a prefix of its ID
+        device: String,
+        /// The new name
+        #[arg(value_parser = parse_name)]
+        name: String,
+    },
+    /// Revoke another device of the user in every group
+    ///
+    /// Let `hoska device` catch up first. Members that the revoked device added lose access, and its
+    /// messages are marked as late, unless this device has received them.
+    Revoke {
+        #[command(flatten)]
+        data_directory: DataDirectory,
+        /// The device's name, its ID or a prefix of its ID
+        device: String,
+    },
+}
+
+impl DevicesCommand {
+    pub fn run(self, output: Output) -> Result<(), Error> {
+        match self {
+            Self::List(data_directory) => {
+                let connection = data_directory.connect()?;
+                let own_id = connection.get_identity()?.device_id;
+                let list = DeviceList { devices: connection.list_devices()? };
+                output.print(&list, list.devices.iter().map(|device| format_device(device, own_id)))
+            }
+            Self::Link { data_directory, link_request, name } => {
+                let connection = data_directory.connect()?;
+                let device_id =
+                    connection.link_named_device(&LinkRequest { link_request, name })?;
+                connection.note_pending_upload(output);
+                output.print(&LinkResponse { device_id }, [format!("Linked {device_id}")])
+            }
+            Self::Rename { data_directory, device, name } => {
+                let connection = data_directory.connect()?;
+                let device_id = find_device(&connection, &device)?;
+                connection.rename_device(device_id, name)?;
+                output.print(&LinkResponse { device_id }, [format!("Renamed {device_id}")])
+            }
+            Self::Revoke { data_directory, device } => {
+                let connection = data_directory.connect()?;
+                let device_id = find_device(&connection, &device)?;
+                connection.revoke_device(device_id)?;
+                connection.note_pending_upload(output);
+                output.print(&LinkResponse { device_id }, [format!("Revoked {device_id}")])
+            }
+        }
+    }
+}
+
+fn find_device(client: &Client, query: &str) -> Result<DeviceId, Error> {
+    find_unique("device", query, || {
+        let devices = client.list_devices()?.into_iter();
+        Ok(devices.map(|device| {
+            (device.device_id, device.name.unwrap_or_else(|| device.device_id.to_string()))
+        }))
+    })
+}
+
+fn format_device(device: &LinkedDevice, own_id: DeviceId) -> String {
+    let state = if device.is_live { "live" } else { "revoked" };
+    let suffix = if device.device_id == own_id { " (this device)" } else { "" };
+    let fields = [
+        Some(format!("{}  {state}{suffix}", device.device_id)),
+        device
+            .linked_at_ms
+            .map(|time| format!("linked {}", format_time(&TimeZone::system(), time))),
+        device.name.clone(),
+    ];
+    fields.into_iter().flatten().collect::<Vec<_>>().join("  ")
+}
