@@ -26,6 +26,9 @@ pub enum Error {
     /// The membership rules forbid the operation.
     #[error("operation is not permitted: {0}")]
     NotPermitted(String),
+    /// A send can no longer be cancelled or edited.
+    #[error("the message is already sealed, and may have left this device")]
+    AlreadySealed,
     /// The device does not belong to a user yet.
     #[error("device is not linked to a user")]
     NotLinked,
@@ -138,6 +141,9 @@ impl From<hoska_group::AuthorError> for Error {
             AuthorError::Invalid(Rejection::NotMember(user)) => {
                 Self::from_unknown_id("member", user)
             }
+            AuthorError::Invalid(Rejection::NotLive) => {
+                Self::NotPermitted("the user or this device is not a member of the group".into())
+            }
             AuthorError::Invalid(Rejection::UserCount(_))
             | AuthorError::GroupFull(_)
             | AuthorError::Envelope(_) => Self::from_argument("contacts", error),
@@ -153,6 +159,10 @@ impl Error {
 
     pub(crate) fn from_unknown_id(kind: &'static str, id: impl ToString) -> Self {
         Self::NotFound { kind, id: id.to_string() }
+    }
+
+    pub(crate) fn from_revocation() -> Self {
+        Self::NotPermitted(crate::model::Membership::DeviceRevoked.describe().into())
     }
 
     pub(crate) fn from_io(path: &Path, source: std::io::Error) -> Self {
@@ -176,7 +186,7 @@ impl Error {
             Self::NotFound { .. } | Self::StoreMissing(_) | Self::BackupMissing(_) => {
                 ErrorCategory::NotFound
             }
-            Self::NotPermitted(_) => ErrorCategory::NotPermitted,
+            Self::NotPermitted(_) | Self::AlreadySealed => ErrorCategory::NotPermitted,
             Self::NotLinked
             | Self::BackupExists(_)
             | Self::UnsavedImports(_)

@@ -23,7 +23,11 @@ impl Engine {
         &mut self,
         operation: impl FnOnce(&mut Transaction<'_>) -> Result<T, Error>,
     ) -> Result<T, Error> {
-        self.transact_with_record(None, operation)
+        self.transact_with_record(None, operation).map_err(|error| match error {
+            // Each rule refuses a revoked device in its own terms, which do not name that cause.
+            Error::NotPermitted(_) if self.memory.is_revoked() => Error::from_revocation(),
+            error => error,
+        })
     }
 
     /// Admits envelopes from a relay.

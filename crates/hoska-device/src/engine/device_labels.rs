@@ -42,7 +42,7 @@ impl Engine {
                 return Err(Error::from_unknown_id("device", device_id));
             }
             if transaction.memory.is_revoked() {
-                return Err(Error::NotPermitted("this device was revoked".into()));
+                return Err(Error::from_revocation());
             }
             let mut label = transaction.get_label(device_id)?;
             label.name = name.trim().to_owned();

@@ -81,7 +81,7 @@ pub struct GroupSummary {
     pub urgent_count: u64,
     /// Whether the group's composition has any content.
     pub has_composition: bool,
-    /// The `last_sequence` when the whole group was marked as read. No message up to it is unread.
+    /// No message up to this sequence is unread. Later ones may have been marked individually.
     pub read_sequence: Sequence,
     /// The feed sequence of the group's latest event, by which groups sort by activity.
     pub last_sequence: Sequence,

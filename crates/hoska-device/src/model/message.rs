@@ -139,7 +139,7 @@ pub enum Order {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[cfg_attr(feature = "openapi", derive(utoipa::IntoParams), into_params(parameter_in = Query))]
 pub struct MessageQuery {
-    /// The `next_cursor` of the previous page. Absent or empty for the first page.
+    /// The `next_cursor` of the previous page. Absent for the first page; in a URL it may be empty.
     pub cursor: Option<String>,
     /// The message with which the first page starts. The default is the oldest or the newest.
     pub from: Option<EventId>,

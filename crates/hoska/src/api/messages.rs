@@ -97,9 +97,10 @@ async fn send_batch(
 async fn list_messages(
     State(device): State<Device>,
     Path(group_id): Path<GroupId>,
-    Query(query): Query<MessageQuery>,
+    Query(mut query): Query<MessageQuery>,
     limit: Limit,
 ) -> Result<Json<MessagePage>, Error> {
+    query.cursor.take_if(|cursor| cursor.is_empty());
     let page =
         device.call(move |engine| engine.query_messages(group_id, &query, limit.get_page_length()));
     Ok(Json(page.await?))

@@ -77,7 +77,7 @@ impl Transaction<'_> {
         })
     }
 
-    pub(super) fn get_summary(&mut self, topic: Topic) -> Result<GroupSummary, Error> {
+    pub fn get_summary(&mut self, topic: Topic) -> Result<GroupSummary, Error> {
         if self.is_deleted_group(topic)? {
             return Err(Error::from_unknown_id("group", topic));
         }

@@ -120,7 +120,7 @@ impl Transaction<'_> {
         query: &MessageQuery,
     ) -> Result<Bound<Position>, Error> {
         let first = self.find_position(topic, query.from)?;
-        match query.cursor.as_deref().filter(|cursor| !cursor.is_empty()) {
+        match query.cursor.as_deref() {
             None => Ok(first.map_or(Bound::Unbounded, Bound::Included)),
             Some(cursor) => Position::parse_cursor(cursor).map(Bound::Excluded).ok_or_else(|| {
                 Error::from_argument("cursor", "expected the next_cursor of a page")

@@ -63,9 +63,7 @@ impl Transaction<'_> {
         })?;
         match row.ok_or_else(|| Error::from_unknown_id("operation", id))? {
             (topic, Some(draft)) => Ok((topic, draft?)),
-            (_, None) => Err(Error::NotPermitted(
-                "the message is already sealed, and may have left this device".into(),
-            )),
+            (_, None) => Err(Error::AlreadySealed),
         }
     }
 

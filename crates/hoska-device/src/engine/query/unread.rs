@@ -62,6 +62,7 @@ impl Engine {
                 return transaction.mark_group_read(group_id, last_sequence);
             }
             let end = transaction.find_position(group_id, before)?;
+            let mut partial_epochs = Vec::new();
             for totals in transaction.list_unread_epochs(group_id, end)? {
                 if totals.precedes(end) && totals.last_sequence <= max_sequence {
                     transaction.mark_epoch_read(group_id, totals.epoch)?;
@@ -73,9 +74,9 @@ impl Engine {
                     }
                     Ok(())
                 })?;
-                transaction.merge_read_ranges(group_id, totals.epoch)?;
+                partial_epochs.push(totals.epoch);
             }
-            Ok(())
+            transaction.merge_read_ranges(group_id, partial_epochs)
         })
     }
 
@@ -95,7 +96,7 @@ impl Engine {
                     epochs.insert(message.envelope.header().epoch);
                 }
             }
-            epochs.into_iter().try_for_each(|epoch| transaction.merge_read_ranges(group_id, epoch))
+            transaction.merge_read_ranges(group_id, epochs)
         })
     }
 }

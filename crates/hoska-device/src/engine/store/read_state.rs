@@ -74,17 +74,26 @@ impl Transaction<'_> {
         Ok(())
     }
 
-    /// Merges the read ranges of an epoch that has no unread message. A message that is marked
-    /// `after_removal` prevents that, because it becomes unread if it loses the mark.
-    pub fn merge_read_ranges(&mut self, topic: Topic, epoch: Epoch) -> Result<(), Error> {
-        for (prefix, bucket) in self.list_buckets(topic, &MESSAGE_CLASSES, epoch)? {
-            let (first, last) = EventId::bound_prefix(&prefix.0);
-            let query = "SELECT 1 FROM late_messages WHERE id BETWEEN ? AND ?";
-            if bucket.unread_count > 0 || self.gate.has_row(query, [first.0, last.0])? {
-                return Ok(());
+    /// Merges the read ranges of those `epochs` that have no unread message, and replaces all ranges
+    /// with `read_sequence` if the group has none. A message that is marked `after_removal` prevents
+    /// either, because it becomes unread if it loses the mark.
+    pub fn merge_read_ranges(
+        &mut self,
+        topic: Topic,
+        epochs: impl IntoIterator<Item = Epoch>,
+    ) -> Result<(), Error> {
+        for epoch in epochs {
+            if self.can_merge_epoch(topic, epoch)? {
+                self.mark_epoch_read(topic, epoch)?;
             }
         }
-        self.mark_epoch_read(topic, epoch)
+        self.buckets.flush(&self.gate)?;
+        let summary = self.get_summary(topic)?;
+        let query = "SELECT 1 FROM late_messages WHERE topic = ?";
+        if summary.unread_count == 0 && !self.gate.has_row(query, [topic.0])? {
+            self.mark_group_read(topic, summary.last_sequence)?;
+        }
+        Ok(())
     }
 
     /// Completes the migration of a version 1 store. Its unread urgent messages get a mark.
@@ -106,6 +115,17 @@ impl Transaction<'_> {
             }
         }
         Ok(())
+    }
+
+    fn can_merge_epoch(&mut self, topic: Topic, epoch: Epoch) -> Result<bool, Error> {
+        for (prefix, bucket) in self.list_buckets(topic, &MESSAGE_CLASSES, epoch)? {
+            let (first, last) = EventId::bound_prefix(&prefix.0);
+            let query = "SELECT 1 FROM late_messages WHERE id BETWEEN ? AND ?";
+            if bucket.unread_count > 0 || self.gate.has_row(query, [first.0, last.0])? {
+                return Ok(false);
+            }
+        }
+        Ok(true)
     }
 
     fn reset_unread_counts(&mut self, topic: Topic, epoch: Epoch) -> Result<(), Error> {
