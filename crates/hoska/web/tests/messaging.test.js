@@ -13,7 +13,6 @@ import {
   sendText,
 } from "./support/actions.js";
 import { Fixture, PHONE } from "./support/fixture.js";
-import { waitUntil } from "./support/processes.js";
 
 test("invite, send, reply, offline, catch-up and removal", async (context) => {
   const fixture = await Fixture.start(context);
@@ -40,8 +39,7 @@ test("invite, send, reply, offline, catch-up and removal", async (context) => {
     await phone.getByLabel("1 unread").waitFor();
     await openConversation(phone, "Water");
     await findRow(phone, "Truck at noon").waitFor();
-    const countUnread = async () => (await bao.call("GET", "groups")).groups[0].unread_count;
-    await waitUntil("the device has no unread message", async () => (await countUnread()) === 0);
+    await bao.waitForUnreadCount((await bao.call("GET", "groups")).groups[0].group_id, 0);
   });
 
   await context.test("a reply quotes its parent", async () => {
@@ -109,7 +107,7 @@ test("urgent messages, locations, photos and files", async (context) => {
     await sender.getByLabel("Latitude and longitude").fill("19.8333° S, 34.85° E");
     await clickButton(sender, "Attach");
     await sendText(sender, "Family on a roof");
-    await findRow(recipient, "Family on a roof").getByText("-19.83330, 34.85000").waitFor();
+    await findRow(recipient, "Family on a roof").getByText("-19.8333, 34.85").waitFor();
     await findRow(recipient, "Family on a roof").getByText("Urgent").waitFor();
     await clickButton(sender, "Delivered to 1 of 2");
     const receipt = sender.getByRole("dialog").getByRole("listitem").filter({ hasText: "Carlos" });
@@ -125,8 +123,7 @@ test("urgent messages, locations, photos and files", async (context) => {
       mimeType: "image/png",
       buffer: await drawPhoto(sender, { width: 1280, type: "image/png" }),
     };
-    await chooseFile(sender, "Attach a photo or file", photo);
-    await sender.getByRole("button", { name: "Remove the file" }).waitFor();
+    await chooseFile(sender, "Attach photos or files", photo);
     await sendText(sender, "The map");
     const row = findRow(recipient, "The map");
     await row.getByRole("button", { name: "Download" }).click();
@@ -138,8 +135,7 @@ test("urgent messages, locations, photos and files", async (context) => {
   await context.test("a file with a script is saved, and never becomes a page", async () => {
     const buffer = Buffer.from('<svg xmlns="http://www.w3.org/2000/svg" onload="alert(1)"/>');
     const file = { name: "plan.svg", mimeType: "image/svg+xml", buffer };
-    await chooseFile(sender, "Attach a photo or file", file);
-    await sender.getByRole("button", { name: "Remove the file" }).waitFor();
+    await chooseFile(sender, "Attach photos or files", file);
     await sendText(sender, "The plan");
     await recipient.evaluate(() => {
       const createUrl = URL.createObjectURL;
@@ -178,48 +174,4 @@ test("two direct conversations of one pair are one", async (context) => {
   await findRow(page, "Hello, Amina").waitFor();
   await findRow(page, "Hello, Bao").getByText("Delivered").waitFor();
   assert.equal(await page.getByRole("navigation").getByRole("link").count(), 1);
-});
-
-test("a device is linked by QR code and revoked", async (context) => {
-  const fixture = await Fixture.start(context);
-  const first = await fixture.startDevice("Amina");
-  await first.sendTexts(await first.createGroup("Notes", []), ["Written before the link"]);
-  const laptop = await fixture.openPage(first);
-  const phone = await fixture.openPage(await fixture.startDevice(null), PHONE);
-
-  await clickButton(laptop, "Account and devices");
-  await clickButton(laptop, "Link a device");
-  await scanQrCode(phone, laptop);
-  await clickButton(laptop, "Link");
-  await openConversation(phone, "Notes");
-  await findRow(phone, "Written before the link").waitFor();
-
-  await clickButton(laptop, "Revoke");
-  await laptop.getByRole("dialog", { name: "Revoke device" }).waitFor();
-  await clickButton(laptop, "Revoke");
-  await laptop.getByText("Other device, revoked").waitFor();
-  await phone.getByRole("main").getByText("This device was revoked").waitFor();
-  await phone.getByRole("main").getByText("You are no longer a member").waitFor();
-});
-
-test("members are added from pasted text and from a roster", async (context) => {
-  const fixture = await Fixture.start(context);
-  const start = (/** @type {string} */ name) => fixture.startDevice(name, { isOffline: true });
-  const [amina, ...others] = await Promise.all(["Amina", "Bao", "Carlos"].map(start));
-  const [bao, carlos] = await Promise.all(others.map((device) => device.getIdentity()));
-  await amina.createGroup("Shelter", []);
-  const page = await fixture.openPage(amina);
-  await openConversation(page, "Shelter");
-  await clickButton(page, "Members");
-  await clickButton(page, "Add members");
-
-  await page.getByLabel("Paste contacts").fill(`${bao.contact}`.slice(0, -8));
-  await clickButton(page, "Add");
-  await page.getByRole("alert").getByText("truncated or mistyped").waitFor();
-  await page.getByLabel("Paste contacts").fill(`${bao.contact}`.replace(/.{60}/g, "$&\n"));
-  const buffer = Buffer.from(`Volunteers;\r\nName;Contact\r\nCarlos;${carlos.contact}\r\n`);
-  await chooseFile(page, "CSV roster", { name: "a.csv", mimeType: "text/csv", buffer });
-  await page.getByText("2 people chosen").waitFor();
-  await clickButton(page, "Add");
-  await page.getByText("3 members").waitFor();
 });

@@ -2,8 +2,10 @@
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { formatDay, parsePosition } from "../public/js/format.js";
-import { GroupHistory, mergeHistories } from "../public/js/state/history.js";
+import { splitNumbers } from "../public/js/bidi.js";
+import { formatDay, formatError, formatPosition } from "../public/js/format.js";
+import { mergeFields } from "../public/js/state/composition.js";
+import { WINDOW_RADIUS, mergeHistories, readWindow } from "../public/js/state/history.js";
 import { describeExpired, describeHeld, describeMissed } from "../public/js/state/notices.js";
 import { coalesceRuns } from "../public/js/tasks.js";
 
@@ -23,44 +25,39 @@ function createRandom(seed) {
   return () => (seed = (seed * 48_271) % 2_147_483_647) / 2_147_483_647;
 }
 
-test("a history stays a suffix of the display order, wherever messages arrive", async () => {
-  for (let seed = 1; seed <= 30; seed++) {
+test("a window is a part of the display order with enough rows around its anchor", async () => {
+  for (let seed = 1; seed <= 60; seed++) {
     const random = createRandom(seed * 1_000_003);
-    /** @type {Message[]} */
-    const all = [];
-    /** @type {Set<string>} */
-    let staleIds = new Set();
-    const addMessages = (/** @type {number} */ count) => {
-      for (let index = 0; index < count; index++) {
-        const message = buildMessage(all.length * (random() < 0.9 ? 1 : random()) + random());
-        all.push(message);
-        staleIds.add(message.event_id);
-      }
-      all.sort((a, b) => a.sent_at_ms - b.sent_at_ms);
+    const groupIds = seed % 2 === 0 ? ["a"] : ["a", "b"];
+    const collapsedShare = seed % 3 === 0 ? 0.9 : 0;
+    const all = Array.from({ length: 1 + Math.floor(random() * 3000) }, (_, index) => ({
+      ...buildMessage(index),
+      group_id: groupIds[Math.floor(random() ** 3 * groupIds.length)],
+      after_removal: random() < collapsedShare,
+    }));
+    /** @type {import("../public/js/api.js").Api["listMessages"]} */
+    const listMessages = async (groupId, { order, from, cursor, limit = 0 }) => {
+      const ordered = all.filter(({ group_id }) => group_id === groupId);
+      if (order === "descending") ordered.reverse();
+      const start = Math.max(
+        0,
+        ordered.findIndex(({ event_id }) => event_id === (cursor ?? from)),
+      );
+      const messages = ordered.slice(start, start + limit);
+      return { messages, next_cursor: ordered[start + limit]?.event_id ?? null };
     };
-    const history = new GroupHistory(async (cursor, limit) => {
-      // Messages also arrive between the pages of one refresh.
-      if (random() < 0.3) addMessages(1);
-      const older = all.filter(({ sent_at_ms }) => !cursor || sent_at_ms < Number(cursor));
-      const messages = older.slice(-limit).reverse();
-      return { messages, next_cursor: older.length > limit ? messages[limit - 1].event_id : null };
-    });
+    const anchor = all[Math.floor(random() * all.length)];
+    const { messages, hasOlder, hasNewer } = await readWindow({ listMessages }, groupIds, anchor);
 
-    for (let step = 0; step < 20; step++) {
-      addMessages(Math.floor(random() ** 4 * 300));
-      if (random() < 0.3) await history.loadOlder(70);
-      if (random() < 0.1) history.clear();
-      do {
-        const announcedIds = staleIds;
-        staleIds = new Set();
-        await history.refresh(announcedIds);
-      } while (staleIds.size > 0);
-      const expected = history.hasOlder ? all.slice(-history.messages.length) : all;
-      assert.deepEqual(history.messages, expected, `seed ${seed}, step ${step}`);
-    }
-    while (history.hasOlder) await history.loadOlder(1000);
-    await history.refresh(staleIds);
-    assert(all.every((it) => staleIds.has(it.event_id) || history.messages.includes(it)));
+    const start = all.indexOf(messages[0]);
+    assert.deepEqual(messages, all.slice(start, start + messages.length), `seed ${seed}`);
+    assert.deepEqual([hasOlder, hasNewer], [start > 0, start + messages.length < all.length]);
+    const anchorIndex = messages.indexOf(anchor);
+    const hasEnoughRows = (/** @type {Message[]} */ side) =>
+      side.filter(({ after_removal }) => !after_removal).length >= WINDOW_RADIUS;
+    assert(anchorIndex >= 0, `seed ${seed}`);
+    assert(!hasOlder || hasEnoughRows(messages.slice(0, anchorIndex + 1)), `seed ${seed}`);
+    assert(!hasNewer || hasEnoughRows(messages.slice(anchorIndex)), `seed ${seed}`);
   }
 });
 
@@ -89,7 +86,12 @@ test("requests during a run share one later run, even if a run fails", async () 
 });
 
 test("notices count held messages by reason, and expired ones", () => {
-  const root = { group_id: "", reason: /** @type {const} */ ("key"), request_count: 3 };
+  const root = {
+    group_id: "",
+    reason: /** @type {const} */ ("key"),
+    request_count: 3,
+    is_carried: false,
+  };
   const [notice] = describeHeld([5, 7].map((waiting_count) => ({ ...root, waiting_count })));
   assert.equal(notice.title, "12 messages are waiting for a key");
   assert.match(notice.detail, /Requested 3 times/);
@@ -99,13 +101,51 @@ test("notices count held messages by reason, and expired ones", () => {
   assert.match(describeMissed([{ missed_count: 2 }, { missed_count: 1 }])[0].title, / 3 messages /);
 });
 
-test("positions parse as people type them", () => {
-  for (const text of ["-19.5,34.25", " −19.5  +34.25 ", "19.5° s; 34.25° e", "19.5S 34.25E"]) {
-    assert.deepEqual(parsePosition(text), { latitude: -19.5, longitude: 34.25 }, text);
-  }
-  for (const text of ["", "19.5", "91, 0", "0, 181", "19,5 34,25", "34.25E 19.5S"]) {
-    assert.equal(parsePosition(text), null, text);
-  }
+test("a position has the decimals that its accuracy supports", () => {
+  const format = (/** @type {number | null} */ accuracy_meters) =>
+    formatPosition({ latitude: -23.8123456, longitude: 90.4, accuracy_meters });
+  const expected = [
+    "-23.81235, 90.4",
+    "-23.81235, 90.4",
+    "-23.8123, 90.4",
+    "-23.81, 90.4",
+    "-24, 90",
+  ];
+  assert.deepEqual([null, 0, 30, 2500, 4e9].map(format), expected);
+});
+
+test("only long numbers are isolated", () => {
+  const listNumbers = (/** @type {string} */ text) => {
+    const parts = splitNumbers(text);
+    assert.equal(parts.map((part) => part.text).join(""), text);
+    return parts.filter(({ isNumber }) => isNumber).map((part) => part.text);
+  };
+  assert.deepEqual(listNumbers("a +1 (202) 555–0134. b (+258)84 123 4567, c"), [
+    "+1 (202) 555–0134",
+    "(+258)84 123 4567",
+  ]);
+  assert.deepEqual(listNumbers("3 4 5, 10-20, 1000 - 2000\n3000"), []);
+});
+
+test("the user's and the device's edits of a composition both stay", () => {
+  const merge = (/** @type {string[]} */ ...texts) => {
+    const [base, local, stored] = texts.map((text) => ({
+      text,
+      parent: null,
+      urgent: false,
+      location: null,
+    }));
+    return mergeFields(base, local, stored).text;
+  };
+  assert.equal(merge("", "typed", "stored"), "stored\ntyped");
+  assert.equal(merge("a", "a", "b"), "b");
+  assert.equal(merge("a", "b", "a"), "b");
+  assert.equal(merge("sent", "next", ""), "next");
+});
+
+test("an error is a sentence without system codes or whole IDs", () => {
+  const message = `relay ${"ab".repeat(32)}: Connection refused (os error 111)`;
+  assert.equal(formatError(new Error(message)), "Relay abababababab: Connection refused.");
 });
 
 test("a timestamp past the range of Date is formatted", () => {

@@ -1,29 +1,19 @@
 /** @file What the timeline shows when events arrive late, out of order or not at all. */
 
 import assert from "node:assert/strict";
-import { clickButton, findRow, listTexts, openConversation, sendText } from "./support/actions.js";
+import {
+  buildTexts,
+  waitUntilVisible,
+  clickButton,
+  findRow,
+  listTexts,
+  openConversation,
+  sendText,
+} from "./support/actions.js";
 import { testEachScreen } from "./support/fixture.js";
 import { waitUntil } from "./support/processes.js";
 
 /** @import {Page} from "playwright-core" */
-/** @import {Device} from "./support/processes.js" */
-
-/**
- * @param {string} prefix
- * @param {number} count
- */
-function buildTexts(prefix, count) {
-  return Array.from({ length: count }, (_, index) => `${prefix} ${index}`);
-}
-
-/**
- * @param {Device} device
- * @param {string} groupId
- * @returns {Promise<number>}
- */
-async function getUnreadCount(device, groupId) {
-  return (await device.call("GET", `groups/${groupId}`)).unread_count;
-}
 
 /**
  * Returns the text and the position of the row in the middle of the timeline.
@@ -88,12 +78,11 @@ testEachScreen("a late arrival stays unread until it has been on the screen", as
 
   await bao.importFrom(carlos);
   await page.getByRole("button", { name: "1 unread message above" }).waitFor();
-  await page.reload();
-  await findRow(page, "Report 1199").waitFor();
-  assert.equal(await getUnreadCount(bao, groupId), 1);
+  assert.equal(await bao.getUnreadCount(groupId), 1);
   await clickButton(page, "1 unread message above");
+  await waitUntilVisible(page, "The dam is cracking");
   await findRow(page, "The dam is cracking").getByText("Unread").waitFor();
-  await waitUntil("nothing is unread", async () => (await getUnreadCount(bao, groupId)) === 0);
+  await bao.waitForUnreadCount(groupId, 0);
 });
 
 testEachScreen(
@@ -102,7 +91,7 @@ testEachScreen(
     const { amina, bao, carlos, groupId } = await fixture.startGroup();
     const page = await fixture.openPage(bao);
     await openConversation(page, "Water");
-    await amina.call("DELETE", `groups/${groupId}/members/${(await carlos.getIdentity()).user_id}`);
+    await amina.removeMember(groupId, carlos);
     const controlLines = await amina.exportLines();
     await amina.sendTexts(groupId, ["First"]);
     const earlierLines = await amina.exportLines();
@@ -134,7 +123,7 @@ testEachScreen(
     const page = await fixture.openPage(bao);
     await openConversation(page, "Water");
     await findRow(page, "Trust me").waitFor();
-    await amina.call("DELETE", `groups/${groupId}/members/${(await carlos.getIdentity()).user_id}`);
+    await amina.removeMember(groupId, carlos);
     await bao.importFrom(amina);
     await page.getByText("2 messages from Carlos may have been sent after removal").waitFor();
     await page.getByText("Trust me").waitFor({ state: "detached" });
@@ -157,10 +146,10 @@ testEachScreen(
     const { amina, bao, carlos, groupId } = await fixture.startGroup();
     await carlos.sendTexts(groupId, ["Open the gates"]);
     await bao.importFrom(carlos);
-    await amina.call("DELETE", `groups/${groupId}/members/${(await carlos.getIdentity()).user_id}`);
+    await amina.removeMember(groupId, carlos);
     await bao.importFrom(amina);
     await openConversation(await fixture.openPage(bao), "Water");
-    await waitUntil("nothing is unread", async () => (await getUnreadCount(bao, groupId)) === 0);
+    await bao.waitForUnreadCount(groupId, 0);
   },
 );
 

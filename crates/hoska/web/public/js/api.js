@@ -22,6 +22,15 @@ export function hasErrorCode(error, code) {
   return error instanceof ApiError && error.code === code;
 }
 
+/** What `deleteStoredData` can delete. */
+export const STORAGE_PATHS = {
+  attachment: (/** @type {Model.MessageReference} */ { group_id, event_id }) =>
+    `groups/${group_id}/messages/${event_id}/attachment`,
+  files: (/** @type {string} */ groupId) => `groups/${groupId}/files`,
+  group: (/** @type {string} */ groupId) => `groups/${groupId}`,
+  carried: () => "storage/carried",
+};
+
 export class Api {
   #token;
 
@@ -55,9 +64,20 @@ export class Api {
     return (await this.#requestJson("GET", "devices")).devices;
   }
 
-  /** @param {string} linkRequest */
-  async linkDevice(linkRequest) {
-    await this.#request("POST", "devices", { link_request: linkRequest });
+  /**
+   * @param {string} linkRequest
+   * @param {string} name
+   */
+  async linkDevice(linkRequest, name) {
+    await this.#request("POST", "devices", { link_request: linkRequest, name: name || undefined });
+  }
+
+  /**
+   * @param {string} deviceId
+   * @param {string} name
+   */
+  async renameDevice(deviceId, name) {
+    await this.#request("PUT", `devices/${deviceId}/name`, { name });
   }
 
   /** @param {string} deviceId */
@@ -107,22 +127,42 @@ export class Api {
 
   /**
    * @param {string} groupId
-   * @param {number} maxUnreadCount
+   * @param {{event_ids: string[]} | {before?: string, max_sequence: number}} selection
    */
-  async markRead(groupId, maxUnreadCount) {
-    await this.#request("POST", `groups/${groupId}/read`, { max_unread_count: maxUnreadCount });
+  async markRead(groupId, selection) {
+    await this.#request("POST", `groups/${groupId}/read`, selection);
   }
 
   /**
-   * Lists messages from the newest.
    * @param {string} groupId
-   * @param {string} cursor Empty for the first page.
+   * @param {string} [before] Counts only the messages above this event.
+   * @returns {Promise<number>}
+   */
+  async countUnread(groupId, before) {
+    const path = `groups/${groupId}/unread?${formatQuery({ before })}`;
+    return (await this.#requestJson("GET", path)).count;
+  }
+
+  /**
    * @param {number} limit
+   * @returns {Promise<Model.UrgentList>} The newest arrival first.
+   */
+  listUrgent(limit) {
+    return this.#requestJson("GET", `urgent?limit=${limit}`);
+  }
+
+  /** @param {string[]} eventIds */
+  async dismissUrgentMarks(eventIds) {
+    await this.#request("POST", "urgent/dismiss", { event_ids: eventIds });
+  }
+
+  /**
+   * @param {string} groupId
+   * @param {Model.MessageQuery} query
    * @returns {Promise<Model.MessagePage>}
    */
-  async listMessages(groupId, cursor, limit) {
-    const query = formatQuery({ order: "descending", cursor, limit });
-    const page = await this.#requestJson("GET", `groups/${groupId}/messages?${query}`);
+  async listMessages(groupId, query) {
+    const page = await this.#requestJson("GET", `groups/${groupId}/messages?${formatQuery(query)}`);
     for (const message of page.messages) message.group_id = groupId;
     return page;
   }
@@ -138,21 +178,60 @@ export class Api {
   }
 
   /**
-   * @param {string} groupId
-   * @param {Model.NewMessage} message
+   * @param {Model.MessageReference} message
+   * @returns {Promise<Model.Receipt[]>}
    */
-  async sendMessage(groupId, message) {
-    await this.#request("POST", `groups/${groupId}/messages`, message);
+  async listReceipts({ group_id, event_id }) {
+    const path = `groups/${group_id}/messages/${event_id}/receipts`;
+    return (await this.#requestJson("GET", path)).recipients;
   }
 
   /**
    * @param {string} groupId
-   * @param {Model.NewMessage} message
-   * @param {File} file
+   * @returns {Promise<Model.StoredComposition>}
    */
-  async sendFile(groupId, message, file) {
-    const query = formatQuery({ ...message, name: file.name, media_type: file.type || undefined });
-    await this.#request("POST", `groups/${groupId}/files?${query}`, file);
+  getComposition(groupId) {
+    return this.#requestJson("GET", `groups/${groupId}/composition`);
+  }
+
+  /**
+   * @param {string} groupId
+   * @param {Model.CompositionFields} fields
+   */
+  async saveComposition(groupId, fields) {
+    await this.#requestJson("PUT", `groups/${groupId}/composition`, fields);
+  }
+
+  /**
+   * @param {string} groupId
+   * @param {File} file
+   * @param {boolean} keepsMetadata
+   * @returns {Promise<Model.StoredFile>}
+   */
+  addCompositionFile(groupId, file, keepsMetadata) {
+    const { name, type } = file;
+    const query = formatQuery({
+      name,
+      media_type: type || undefined,
+      keep_metadata: keepsMetadata,
+    });
+    return this.#requestJson("POST", `groups/${groupId}/composition/files?${query}`, file);
+  }
+
+  /**
+   * @param {string} groupId
+   * @param {string} fileId
+   */
+  async deleteCompositionFile(groupId, fileId) {
+    await this.#request("DELETE", `groups/${groupId}/composition/files/${fileId}`);
+  }
+
+  /**
+   * @param {string} groupId
+   * @param {Model.CompositionFields & {file_ids: string[], group_id: string, idempotency_key: string}} request
+   */
+  async sendComposition(groupId, request) {
+    await this.#request("POST", `groups/${groupId}/composition/send`, request);
   }
 
   /**
@@ -178,24 +257,77 @@ export class Api {
     await this.#request("DELETE", `operations/${operationId}`);
   }
 
+  /**
+   * @param {string} operationId
+   * @param {string} groupId The group whose composition gets the operation's content.
+   * @returns {Promise<Model.StoredComposition>}
+   */
+  editOperation(operationId, groupId) {
+    return this.#requestJson("POST", `operations/${operationId}/edit`, { group_id: groupId });
+  }
+
+  /** @param {string} operationId */
+  async readOperationFile(operationId) {
+    return (await this.#request("GET", `operations/${operationId}/attachment`)).blob();
+  }
+
   async exportEvents() {
-    return (await this.#request("POST", "export", {})).blob();
+    const response = await this.#request("POST", "export", { checksums: true });
+    return response.blob().catch(() => {
+      throw new ApiError("internal", "The export was interrupted, and no file was saved.");
+    });
   }
 
   /**
    * @param {File} file
-   * @returns {Promise<{accepted: number, duplicate: number, invalid: number}>}
+   * @returns {Promise<Model.ImportReport>}
    */
   importEvents(file) {
     return this.#requestJson("POST", "import", file);
   }
 
+  /** @returns {Promise<Model.StorageUsage>} */
+  getStorageUsage() {
+    return this.#requestJson("GET", "storage");
+  }
+
   /**
-   * @param {File} file
-   * @returns {Promise<string[]>}
+   * Deletes stored data. It fails with `conflict` if this device may have the only copy.
+   * @param {string} path A result of one of `STORAGE_PATHS`.
+   * @param {boolean} force Deletes also the only copy.
+   * @returns {Promise<number>} The freed bytes.
    */
-  async parseRoster(file) {
-    return (await this.#requestJson("POST", "rosters/parse", file)).contacts;
+  async deleteStoredData(path, force) {
+    return (await this.#requestJson("DELETE", `${path}?${formatQuery({ force })}`)).freed_size;
+  }
+
+  /**
+   * @param {File | string} source A roster or pasted text.
+   * @param {string} [groupId] The group that the people would join.
+   * @returns {Promise<Model.ContactList>}
+   */
+  parseContacts(source, groupId) {
+    const query = formatQuery({ group_id: groupId });
+    return typeof source === "string"
+      ? this.#requestJson("POST", `contacts/parse?${query}`, { text: source })
+      : this.#requestJson("POST", `rosters/parse?${query}`, source);
+  }
+
+  /**
+   * @param {string} text
+   * @returns {Promise<Model.Position>}
+   */
+  parsePosition(text) {
+    return this.#requestJson("POST", "locations/parse", { text });
+  }
+
+  /**
+   * @param {string} query
+   * @param {string[]} names
+   * @returns {Promise<number[]>} The indices of the names that match.
+   */
+  async matchNames(query, names) {
+    return (await this.#requestJson("POST", "names/match", { query, names })).indices;
   }
 
   /**
@@ -257,15 +389,28 @@ export class Api {
       method,
       headers: { Authorization: `Bearer ${this.#token}`, ...headers },
       body: body instanceof Blob ? body : JSON.stringify(body),
-    }).catch(() => {
+    }).catch(async () => {
+      if (body instanceof File && !(await isReadable(body))) {
+        const message = "The file cannot be read. It is a directory, or has changed or moved.";
+        throw new ApiError("invalid_argument", message);
+      }
       throw new ApiError("unreachable", "Hoska is not running on this device.");
     });
     if (response.ok) return response;
     // The HTTP library refuses an oversized request head with an empty body.
-    const message = `The device refused the request: ${response.statusText}.`;
+    const message = "The request is too large for the device.";
     const { error } = await response.json().catch(() => ({ error: { code: "internal", message } }));
     throw new ApiError(error.code, error.message);
   }
+}
+
+/** @param {File} file */
+function isReadable(file) {
+  const reader = file.stream().getReader();
+  return reader.read().then(
+    () => reader.cancel().then(() => true),
+    () => false,
+  );
 }
 
 /** @param {Record<string, unknown>} parameters Those that are `undefined` are omitted. */

@@ -5,8 +5,12 @@
 const TIME_FORMAT = new Intl.DateTimeFormat(undefined, { timeStyle: "short" });
 const DAY_FORMAT = new Intl.DateTimeFormat(undefined, { dateStyle: "full" });
 const SHORT_DAY_FORMAT = new Intl.DateTimeFormat(undefined, { month: "short", day: "numeric" });
+const DATE_FORMAT = new Intl.DateTimeFormat(undefined, { dateStyle: "medium", timeStyle: "short" });
 /** The last instant of a `Date`. An author's clock can claim a later one. */
 const MAX_TIMESTAMP_MS = 8.64e15;
+const METERS_PER_DEGREE = 111_320;
+/** About one meter. */
+const MAX_DECIMAL_COUNT = 5;
 
 /** @param {number} timestampMs */
 function toDate(timestampMs) {
@@ -37,6 +41,11 @@ export function formatTimeOrDay(timestampMs) {
   return format.format(toDate(timestampMs));
 }
 
+/** @param {number} timestampMs */
+export function formatDate(timestampMs) {
+  return DATE_FORMAT.format(toDate(timestampMs));
+}
+
 /**
  * @param {number} count
  * @param {string} singular
@@ -50,7 +59,8 @@ export function formatCount(count, singular, plural = `${singular}s`) {
 export function formatSize(byteCount) {
   if (byteCount < 1024) return `${byteCount} B`;
   if (byteCount < 1024 ** 2) return `${Math.round(byteCount / 1024)} KiB`;
-  return `${(byteCount / 1024 ** 2).toFixed(1)} MiB`;
+  if (byteCount < 1024 ** 3) return `${(byteCount / 1024 ** 2).toFixed(1)} MiB`;
+  return `${(byteCount / 1024 ** 3).toFixed(1)} GiB`;
 }
 
 /**
@@ -61,24 +71,24 @@ export function abbreviateId(id) {
   return id.slice(0, 12);
 }
 
-/** @param {Position} position */
-export function formatPosition({ latitude, longitude }) {
-  return `${latitude.toFixed(5)}, ${longitude.toFixed(5)}`;
+/**
+ * Rounds a position to the decimals that its accuracy supports, without trailing zeros.
+ * @param {Position} position
+ */
+export function roundPosition({ latitude, longitude, accuracy_meters }) {
+  const supportedCount = Math.ceil(Math.log10(METERS_PER_DEGREE / (accuracy_meters ?? 0)));
+  const decimalCount = Math.max(0, Math.min(supportedCount, MAX_DECIMAL_COUNT));
+  return [latitude, longitude].map((degrees) => Number(degrees.toFixed(decimalCount)));
 }
 
-/**
- * Parses decimal degrees such as `-19.83, 34.85` or `19.83° S 34.85° E`.
- * @param {string} text
- * @returns {Position | null}
- */
-export function parsePosition(text) {
-  const degrees = String.raw`([+-]?\d+(?:\.\d+)?)\s*°?`;
-  const pattern = new RegExp(String.raw`^${degrees}\s*([NS])?[\s,;]+${degrees}\s*([EW])?$`);
-  const match = pattern.exec(text.trim().toUpperCase().replaceAll("−", "-"));
-  if (!match) return null;
-  const latitude = match[2] === "S" ? -Math.abs(Number(match[1])) : Number(match[1]);
-  const longitude = match[4] === "W" ? -Math.abs(Number(match[3])) : Number(match[3]);
-  return Math.abs(latitude) <= 90 && Math.abs(longitude) <= 180 ? { latitude, longitude } : null;
+/** @param {Position} position */
+export function formatPosition(position) {
+  return roundPosition(position).join(", ");
+}
+
+/** @param {Position} position */
+export function formatAccuracy({ accuracy_meters }) {
+  return accuracy_meters ? `Accurate to about ${accuracy_meters.toLocaleString()}\u00a0m` : "";
 }
 
 /**

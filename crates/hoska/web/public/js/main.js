@@ -1,6 +1,7 @@
 /** @file Takes the token from the link, and starts the client. */
 
 import { Api } from "./api.js";
+import { hasProtectedDialog } from "./dialogs/dialog.js";
 import { Store } from "./state/store.js";
 import { App } from "./views/app.js";
 import { showError } from "./views/toast.js";
@@ -22,5 +23,8 @@ addEventListener("hashchange", () => readLinkToken() !== null && location.reload
 addEventListener("unhandledrejection", (event) => showError(event.reason));
 
 const store = new Store(new Api(encodeURIComponent(sessionStorage.getItem(TOKEN_KEY) ?? "")));
+addEventListener("beforeunload", (event) => {
+  if (store.hasUnsavedInput || hasProtectedDialog()) event.preventDefault();
+});
 new App(store, document.body);
 store.start();

@@ -7,6 +7,7 @@
  * @property {string | null} name
  * @property {string | null} contact
  * @property {string | null} link_request
+ * @property {boolean} is_revoked
  */
 
 /**
@@ -15,25 +16,29 @@
  * @property {string} name
  * @property {boolean} direct
  * @property {boolean} is_member
+ * @property {"member" | "removed" | "device_revoked" | "device_pending"} membership
  * @property {number} unread_count
  * @property {number} last_sequence
- * @property {number} read_sequence
+ * @property {number} urgent_count
+ * @property {boolean} has_composition
  */
 
 /** @typedef {{user_id: string, name: string, role: "member" | "admin", contact: string}} Member */
-/** @typedef {{device_id: string, is_live: boolean}} LinkedDevice */
-/** @typedef {{latitude: number, longitude: number}} Position */
+/** @typedef {{device_id: string, is_live: boolean, name: string | null, linked_at_ms: number | null}} LinkedDevice */
+/** @typedef {{latitude: number, longitude: number, accuracy_meters?: number | null}} Position */
 /** @typedef {{name: string, media_type: string, size: number}} Attachment */
 /** @typedef {{received_count: number, chunk_count: number}} DownloadProgress */
 
 /**
- * @typedef {object} NewMessage
+ * @typedef {object} CompositionFields
  * @property {string} text
- * @property {string} idempotency_key
+ * @property {string | null} parent
  * @property {boolean} urgent
- * @property {string} [parent]
- * @property {Position} [location]
+ * @property {Position | null} location
  */
+
+/** @typedef {Attachment & {file_id: string}} StoredFile */
+/** @typedef {CompositionFields & {files: StoredFile[]}} StoredComposition */
 
 /**
  * @typedef {object} Message
@@ -52,9 +57,24 @@
  * @property {Position | null} location
  * @property {Attachment | null} attachment
  * @property {string[]} acknowledged_by
+ * @property {number | null} recipient_count Set if this device sent it and collects receipts.
+ * @property {boolean} is_unread
+ * @property {boolean} has_urgent_mark
  */
 
 /** @typedef {{messages: Message[], next_cursor: string | null}} MessagePage */
+/** @typedef {Pick<Message, "group_id" | "event_id">} MessageReference */
+/** @typedef {{count: number, messages: Message[]}} UrgentList */
+/** @typedef {{user_id: string, name: string, is_acknowledged: boolean, is_member: boolean}} Receipt */
+
+/**
+ * @typedef {object} MessageQuery
+ * @property {"ascending" | "descending"} order
+ * @property {string} [from] The event ID of the first message.
+ * @property {string} [cursor]
+ * @property {boolean} [unread]
+ * @property {number} [limit]
+ */
 
 /**
  * @typedef {object} Operation
@@ -64,6 +84,10 @@
  * @property {string[]} relays
  * @property {string | null} error
  * @property {string | null} text
+ * @property {string | null} parent
+ * @property {boolean} urgent
+ * @property {Position | null} location
+ * @property {Attachment | null} attachment
  */
 
 /**
@@ -83,6 +107,10 @@
  * @property {number} expired
  * @property {number} pending
  * @property {number} unsaved
+ * @property {number} unsaved_imports
+ * @property {number} saved_imports
+ * @property {number} carried The part of `held` that belongs to groups that the user is not in.
+ * @property {boolean} is_storage_full
  * @property {number} sequence
  */
 
@@ -92,6 +120,7 @@
  * @property {"event" | "key" | "link" | "quota"} reason
  * @property {number} waiting_count
  * @property {number} request_count
+ * @property {boolean} is_carried
  */
 
 /**
@@ -108,6 +137,31 @@
  * @property {number} lan_peer_count
  * @property {string | null} last_error
  */
+
+/**
+ * Someone in a roster or in pasted text.
+ * @typedef {object} Person
+ * @property {string} user_id
+ * @property {string} name
+ * @property {string} contact
+ * @property {"new" | "unchanged" | "updated" | "duplicate" | "removed"} status
+ * @property {number | null} row The spreadsheet's row.
+ * @property {string | null} label The name in that row.
+ */
+
+/** @typedef {{people: Person[], skipped_rows: {row: number, text: string}[]}} ContactList */
+
+/**
+ * @typedef {object} ImportReport
+ * @property {number} accepted
+ * @property {number} duplicate
+ * @property {number} invalid
+ * @property {boolean} is_verified
+ * @property {{message: string}} [defect]
+ */
+
+/** @typedef {{group_id: string, message_size: number, file_size: number}} GroupUsage */
+/** @typedef {{store_size: number, carried_size: number, groups: GroupUsage[]}} StorageUsage */
 
 export const MAX_ATTACHMENT_SIZE = 16 * 1024 * 1024;
 export const MAX_LIST_LENGTH = 10_000;

@@ -1,6 +1,7 @@
 /** @file What a user does on a page of the web client. */
 
 import { writeFile } from "node:fs/promises";
+import { waitUntil } from "./processes.js";
 
 /** @import {Page} from "playwright-core" */
 
@@ -28,8 +29,7 @@ export function openConversation(page, title) {
  * @param {string} text
  */
 export async function sendText(page, text) {
-  const input = page.getByRole("textbox", { name: "Message" });
-  await input.fill(text);
+  await findComposerInput(page).fill(text);
   await clickButton(page, "Send");
   await findRow(page, text).waitFor();
 }
@@ -142,4 +142,119 @@ export async function filmQrCode(source, videoPath) {
   const header = `YUV4MPEG2 W${VIDEO_SIZE.width} H${VIDEO_SIZE.height} F10:1 Ip A1:1 C420\nFRAME\n`;
   const chrominance = "\x80".repeat(luminance.length / 2);
   await writeFile(videoPath, header + luminance + chrominance, "latin1");
+}
+
+/**
+ * Opens a page of `device` with one conversation open.
+ * @param {import("./fixture.js").Fixture} fixture
+ * @param {import("./processes.js").Device} device
+ */
+export async function openConversationPage(fixture, device, title = "Water") {
+  const page = await fixture.openPage(device);
+  await openConversation(page, title);
+  return page;
+}
+
+/**
+ * Returns to the list of conversations, which a phone does not show beside a conversation.
+ * @param {Page} page
+ */
+export function showConversationList(page) {
+  return page.evaluate(() => void (location.hash = ""));
+}
+
+/** @param {Page} page */
+export function findComposerInput(page) {
+  return page.getByRole("textbox", { name: "Message" });
+}
+
+/** @param {Page} page */
+export function listComposerCards(page) {
+  return page.locator(".composer-extras .lines-title").allTextContents();
+}
+
+/**
+ * @param {string} prefix
+ * @param {number} count
+ */
+export function buildTexts(prefix, count) {
+  return Array.from({ length: count }, (_, index) => `${prefix} ${index}`);
+}
+
+/**
+ * @param {string} name
+ * @param {string | Buffer} content
+ */
+export function buildFile(name, content = `Content of ${name}`, mimeType = "text/plain") {
+  return { name, mimeType, buffer: Buffer.from(content) };
+}
+
+/**
+ * Returns the texts of the rows that are wholly or partly in the timeline's viewport.
+ * @param {Page} page
+ */
+export function listVisibleTexts(page) {
+  return page.getByRole("region", { name: "Messages" }).evaluate((scroller) => {
+    const { top, bottom } = scroller.getBoundingClientRect();
+    const isVisible = (/** @type {DOMRect} */ box) => box.bottom > top && box.top < bottom;
+    const texts = [...scroller.querySelectorAll(".text")];
+    return texts
+      .filter((text) => isVisible(text.getBoundingClientRect()))
+      .map((text) => text.textContent);
+  });
+}
+
+/**
+ * @param {Page} page
+ * @param {string} text
+ */
+export function waitUntilVisible(page, text) {
+  return waitUntil(`"${text}" is on the screen`, async () =>
+    (await listVisibleTexts(page)).includes(text),
+  );
+}
+
+/**
+ * Scrolls down as a reader does, without skipping a row, until `text` is on the screen.
+ * @param {Page} page
+ * @param {string} text
+ */
+export function readDownTo(page, text) {
+  const scroller = page.getByRole("region", { name: "Messages" });
+  return waitUntil(`"${text}" is on the screen`, () =>
+    scroller.evaluate(async (element, text) => {
+      for (let step = 0; step < 20; step++) {
+        const target = [...element.querySelectorAll(".text")].find(
+          (item) => item.textContent === text,
+        );
+        if (target && target.getBoundingClientRect().top < element.getBoundingClientRect().bottom)
+          return true;
+        element.scrollBy(0, element.clientHeight / 2);
+        await new Promise(requestAnimationFrame);
+      }
+      return false;
+    }, text),
+  );
+}
+
+/**
+ * Delays the page's requests whose path contains `pathPart`, and returns the function that ends it.
+ * @param {Page} page
+ * @param {string} method
+ * @param {string} pathPart
+ */
+export async function delayRequests(page, method, pathPart) {
+  const gate = await page.evaluateHandle(
+    ([method, pathPart]) => {
+      const { promise, resolve } = Promise.withResolvers();
+      const { fetch } = window;
+      window.fetch = async (url, options) => {
+        if (options?.method === method && `${url}`.includes(pathPart)) await promise;
+        return fetch(url, options);
+      };
+      return { resolve };
+    },
+    [method, pathPart],
+  );
+  return () => gate.evaluate(({ resolve }) => resolve(null));
 }

@@ -3,6 +3,7 @@
 import assert from "node:assert/strict";
 import { existsSync } from "node:fs";
 import { delimiter, join } from "node:path";
+import { fileURLToPath } from "node:url";
 import { chromium, firefox } from "playwright-core";
 
 const CHROMIUM_PROGRAMS = ["chromium", "chromium-browser", "google-chrome"];
@@ -37,7 +38,7 @@ function findExecutable() {
 }
 
 /** @param {string[]} flags */
-export function buildChromiumOptions(flags) {
+function buildChromiumOptions(flags) {
   return { executablePath: findExecutable(), args: [...CHROMIUM_FLAGS, ...flags] };
 }
 
@@ -60,4 +61,14 @@ export function launchBrowser(videoPath, downloadsPath) {
     `--use-file-for-fake-video-capture=${videoPath}`,
   ];
   return chromium.launch({ ...buildChromiumOptions(flags), downloadsPath });
+}
+
+/**
+ * Launches Chromium with the extension in `extension/`, which needs a profile of its own.
+ * @param {import("playwright-core").BrowserContextOptions} screen
+ */
+export function launchWithExtension(screen) {
+  const flag = `--load-extension=${fileURLToPath(new URL("extension", import.meta.url))}`;
+  const options = { ...buildChromiumOptions([flag]), ignoreDefaultArgs: ["--disable-extensions"] };
+  return chromium.launchPersistentContext("", { ...options, ...screen });
 }

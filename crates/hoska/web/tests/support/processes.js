@@ -1,8 +1,9 @@
 /** @file Runs real relays and devices for the browser tests. */
 
+import assert from "node:assert/strict";
 import { execFile, spawn } from "node:child_process";
 import { once } from "node:events";
-import { mkdtemp, readFile, rm } from "node:fs/promises";
+import { mkdtemp, readFile, rm, writeFile } from "node:fs/promises";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { setTimeout as sleep } from "node:timers/promises";
@@ -38,14 +39,22 @@ class Daemon {
   /**
    * @param {string[]} commandArguments
    * @param {string} readyFile
+   * @param {string[]} wrapper A command that executes its remaining arguments.
    */
-  async start(commandArguments, readyFile) {
+  async start(commandArguments, readyFile, wrapper = []) {
     await this.stop();
     const env = { ...process.env, HOSKA_LOG: "error" };
-    this.#child = spawn(BINARY, commandArguments, { env, stdio: ["ignore", "ignore", "inherit"] });
+    const [program, ...rest] = [...wrapper, BINARY, ...commandArguments];
+    this.#child = spawn(program, rest, { env, stdio: ["ignore", "ignore", "inherit"] });
     await once(this.#child, "spawn");
-    const readJson = () => readFile(readyFile, "utf8").then(JSON.parse, () => null);
+    const path = wrapper.length > 0 ? this.resolvePath(readyFile) : readyFile;
+    const readJson = () => readFile(path, "utf8").then(JSON.parse, () => null);
     return waitUntil(`${readyFile} exists`, readJson);
+  }
+
+  /** @param {string} path A path in the process's mount namespace. */
+  resolvePath(path) {
+    return `/proc/${this.#child?.pid}/root${path}`;
   }
 
   async stop() {
@@ -76,6 +85,30 @@ export class Device {
     if (isOffline) commandArguments.push("--offline");
     const endpoint = await this.#daemon.start(commandArguments, join(this.#directory, "api.json"));
     Object.assign(this, endpoint);
+  }
+
+  /** Restarts on a copy of the directory on a full tmpfs, in a private mount namespace. */
+  async restartOnFullDisk() {
+    const directory = `${this.#directory}-tmpfs`;
+    const script =
+      'mkdir "$1" && mount -t tmpfs -o size=16m disk "$1" && cp -a "$0/." "$1" && shift && exec "$@"';
+    const wrapper = [
+      "unshare",
+      "--map-root-user",
+      "--mount",
+      "sh",
+      "-c",
+      script,
+      this.#directory,
+      directory,
+    ];
+    const commandArguments = ["device", "--data-dir", directory];
+    Object.assign(
+      this,
+      await this.#daemon.start(commandArguments, join(directory, "api.json"), wrapper),
+    );
+    const fillerPath = this.#daemon.resolvePath(join(directory, "filler"));
+    await assert.rejects(writeFile(fillerPath, Buffer.alloc(16 * 1024 ** 2)), { code: "ENOSPC" });
   }
 
   stop() {
@@ -122,6 +155,49 @@ export class Device {
   sendTexts(groupId, texts) {
     const messages = texts.map((text) => ({ text }));
     return this.call("POST", `groups/${groupId}/messages/batch`, { messages });
+  }
+
+  /**
+   * @param {string} groupId
+   * @param {object} message
+   */
+  sendMessage(groupId, message) {
+    return this.call("POST", `groups/${groupId}/messages`, message);
+  }
+
+  /**
+   * @param {string} groupId
+   * @returns {Promise<import("../../public/js/model.js").Message[]>}
+   */
+  async listMessages(groupId) {
+    return (await this.call("GET", `groups/${groupId}/messages`)).messages;
+  }
+
+  /**
+   * @param {string} groupId
+   * @param {Device} member
+   */
+  async removeMember(groupId, member) {
+    await this.call("DELETE", `groups/${groupId}/members/${(await member.getIdentity()).user_id}`);
+  }
+
+  /**
+   * @param {string} groupId
+   * @returns {Promise<number>}
+   */
+  async getUnreadCount(groupId) {
+    return (await this.call("GET", `groups/${groupId}`)).unread_count;
+  }
+
+  /**
+   * @param {string} groupId
+   * @param {number} expected
+   */
+  waitForUnreadCount(groupId, expected) {
+    return waitUntil(
+      `unread_count is ${expected}`,
+      async () => (await this.getUnreadCount(groupId)) === expected,
+    );
   }
 
   /**

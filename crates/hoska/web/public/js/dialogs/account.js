@@ -1,17 +1,27 @@
 /** @file The user's contact and devices. */
 
 import { KeyedList, createBox, createElement, createText } from "../dom.js";
-import { abbreviateId } from "../format.js";
+import { abbreviateId, formatDate } from "../format.js";
 import { createIcon } from "../views/icons.js";
 import { createQrCard } from "../views/qr-code.js";
-import { createAvatar, createButton, createField, createLines } from "../views/widgets.js";
-import { keepUpdated, openDialog, openFormDialog } from "./dialog.js";
+import {
+  createAvatar,
+  createButton,
+  createField,
+  createIconButton,
+  createLines,
+} from "../views/widgets.js";
+import { dispatchInput, keepUpdated, openDialog, openFormDialog } from "./dialog.js";
 import { createScanButton } from "./scanner.js";
+import { openStorageDialog } from "./storage.js";
 
 /** @import {LinkedDevice} from "../model.js" */
 /** @import {Store} from "../state/store.js" */
 
+/** @typedef {LinkedDevice & {key: string, isThis: boolean, canManage: boolean}} DeviceRow */
+
 const LINK_REQUEST_PREFIX = "hoska-link-";
+const NAME_PLACEHOLDER = "Field phone";
 
 /** @param {Store} store */
 export function openOwnContactDialog({ api, identity }) {
@@ -22,80 +32,126 @@ export function openOwnContactDialog({ api, identity }) {
 
 /** @param {Store} store */
 export function openAccountDialog(store) {
-  /** @param {LinkedDevice & {key: string}} device */
-  const renderDevice = ({ device_id, is_live }) => {
-    const isThis = device_id === store.identity?.device_id;
-    const title = isThis ? "This device" : "Other device";
-    return createElement(
+  /** @param {DeviceRow} device */
+  const renderDevice = (device) =>
+    createElement(
       "li",
       { className: "list-row" },
-      createBox("card-icon", createIcon("device")),
-      createLines(is_live ? title : `${title}, revoked`, abbreviateId(device_id)),
-      is_live &&
-        !isThis &&
-        createButton("Revoke", () => confirmRevocation(store, device_id), {
+      ...describeDevice(device),
+      device.canManage &&
+        !device.isThis &&
+        createButton("Revoke", () => confirmRevocation(store, device), {
           className: "link-button is-destructive",
         }),
+      device.canManage && createIconButton("edit", "Rename", () => openRenameDialog(store, device)),
     );
-  };
   const list = createElement("ul");
   const rows = new KeyedList(list, renderDevice);
   const userId = store.ownUserId ?? "";
   const name = store.identity?.name ?? "";
+  const contactButton = createButton("My contact", () => openOwnContactDialog(store), {
+    icon: "qr",
+  });
+  const linkButton = createButton("Link a device", () => openLinkDialog(store), { icon: "plus" });
   const dialog = openDialog(
     "Account and devices",
     createBox(
       "list-row",
       createAvatar(userId, name),
       createLines(createText("", name), abbreviateId(userId)),
-      createButton("My contact", () => openOwnContactDialog(store), { icon: "qr" }),
+      contactButton,
     ),
     createElement("h3", {}, "Devices"),
     list,
     createBox(
       "actions is-leading",
-      createButton("Link a device", () => openLinkDialog(store), { icon: "plus" }),
+      linkButton,
+      createButton("Storage", () => openStorageDialog(store), { icon: "file" }),
     ),
   );
   keepUpdated(dialog, store, async () => {
+    contactButton.hidden = linkButton.hidden = store.isRevoked;
     const devices = await store.api.listDevices();
-    rows.update(devices.map((device) => ({ ...device, key: device.device_id })));
+    rows.update(
+      devices.map((device) => ({
+        ...device,
+        key: device.device_id,
+        isThis: device.device_id === store.identity?.device_id,
+        canManage: device.is_live && !store.isRevoked,
+      })),
+    );
   });
+}
+
+/** @param {DeviceRow} device */
+function describeDevice({ device_id, name, linked_at_ms, is_live, isThis }) {
+  const details = [
+    isThis && "This device",
+    !is_live && "Revoked",
+    linked_at_ms !== null && `Linked ${formatDate(linked_at_ms)}`,
+    abbreviateId(device_id),
+  ];
+  return [
+    createBox("card-icon", createIcon("device")),
+    createLines(createText("", name ?? "Unnamed device"), details.filter(Boolean).join(" · ")),
+  ];
 }
 
 /** @param {Store} store */
 function openLinkDialog(store) {
   const placeholder = `${LINK_REQUEST_PREFIX}…`;
   const input = createElement("textarea", { className: "code-input", required: true, placeholder });
+  const nameInput = createElement("input", { placeholder: NAME_PLACEHOLDER });
   const submit = async () => {
-    await store.api.linkDevice(input.value);
+    await store.api.linkDevice(input.value, nameInput.value.trim());
     await store.reload();
   };
   const text =
     "A linked device reads all of your conversations and writes as you. Link only a device " +
     "that is in your hands, never a code that somebody sent you.";
-  const scanButton = createScanButton(store.api, LINK_REQUEST_PREFIX, (it) => (input.value = it));
+  const scanButton = createScanButton(store.api, LINK_REQUEST_PREFIX, (request) => {
+    input.value = request;
+    dispatchInput(input);
+  });
   openFormDialog(
     { title: "Link a device", submitLabel: "Link", submit },
     createElement("p", {}, text),
     createField("Paste the link request of the new device", input),
     createBox("actions is-leading", scanButton),
+    createField("Name, to recognize it if it is lost", nameInput),
   );
 }
 
 /**
  * @param {Store} store
- * @param {string} deviceId
+ * @param {DeviceRow} device
  */
-function confirmRevocation(store, deviceId) {
+function openRenameDialog(store, { device_id, name }) {
+  const properties = { value: name ?? "", placeholder: NAME_PLACEHOLDER, required: true };
+  const input = createElement("input", { ...properties, autofocus: true });
   const submit = async () => {
-    await store.api.revokeDevice(deviceId);
+    await store.api.renameDevice(device_id, input.value.trim());
     await store.reload();
   };
-  const title = `Revoke device ${abbreviateId(deviceId)}?`;
+  openFormDialog(
+    { title: "Rename the device", submitLabel: "Save", submit },
+    createField("Name", input),
+  );
+}
+
+/**
+ * @param {Store} store
+ * @param {DeviceRow} device
+ */
+function confirmRevocation(store, device) {
+  const submit = async () => {
+    await store.api.revokeDevice(device.device_id);
+    await store.reload();
+  };
   const text = "It keeps the messages that it has, and cannot read new ones. This is permanent.";
   openFormDialog(
-    { title, submitLabel: "Revoke", isDestructive: true, submit },
+    { title: "Revoke the device?", submitLabel: "Revoke", isDestructive: true, submit },
+    createBox("list-row", ...describeDevice(device)),
     createElement("p", {}, text),
   );
 }

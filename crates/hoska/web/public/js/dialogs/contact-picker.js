@@ -1,78 +1,254 @@
 /** @file Collects the people to invite: known users, pasted contacts, QR codes and rosters. */
 
-import { createBox, createElement, createText } from "../dom.js";
+import { KeyedList, createBox, createElement, createText, setChildren } from "../dom.js";
 import { chooseFiles } from "../files.js";
 import { abbreviateId, formatCount, formatError } from "../format.js";
-import { createAvatar, createButton, createField, createLines } from "../views/widgets.js";
+import { TaskQueue, coalesceRuns } from "../tasks.js";
+import { NameFilter } from "../views/name-filter.js";
+import {
+  createAvatar,
+  createButton,
+  createField,
+  createIconButton,
+  createLines,
+} from "../views/widgets.js";
+import { dispatchInput } from "./dialog.js";
 import { createScanButton } from "./scanner.js";
 
-/** @import {Member} from "../model.js" */
+/** @import {ContactList, Member, Person} from "../model.js" */
 /** @import {Store} from "../state/store.js" */
 
-const CONTACT_PREFIX = "hoska-contact-";
+/** @typedef {Pick<ContactList, "people" | "skipped_rows"> & {error: string}} ParseResult */
+/** @typedef {Person & {key: string}} PersonRow */
 
-/**
- * Splits pasted text before each contact. White space within one stays, because mail programs
- * wrap long lines and the device ignores it.
- * @param {string} text
- */
-export function splitContacts(text) {
-  const parts = text.split(new RegExp(`(?=${CONTACT_PREFIX})`));
-  return parts.map((part) => part.replace(/[,;"]/g, "").trim()).filter(Boolean);
-}
+const CONTACT_PREFIX = "hoska-contact-";
+/** In the order of the preview, which starts with what needs a decision. */
+const STATUS_LABELS = {
+  removed: "Removed earlier",
+  duplicate: "Listed twice",
+  new: "Will be added",
+  updated: "Has new or revoked devices",
+  unchanged: "Already a member",
+};
 
 export class ContactPicker {
+  #api;
+  #groupId;
   #input = createElement("textarea", {
+    className: "code-input",
     rows: 2,
     placeholder: `${CONTACT_PREFIX}…`,
     spellcheck: false,
   });
-  #status = createElement("div", { className: "hint", role: "status" });
   /** @type {{user: Member, checkbox: HTMLInputElement}[]} */
   #choices;
+  /** @type {ParseResult} */
+  #pasted = { people: [], skipped_rows: [], error: "" };
+  /** @type {(ParseResult & {name: string})[]} */
+  #rosters = [];
+  /** @type {Set<string>} */
+  #readmittedIds = new Set();
+  #queue = new TaskQueue();
+  #requestParse = coalesceRuns(() => this.#queue.run(() => this.#parsePastedText()), 100);
+  #pasteError = createElement("div", { className: "error", role: "status" });
+  #rosterList = createBox("stack");
+  #summary = createElement("div", { className: "hint", role: "status" });
+  #previewList = createElement("ul", { className: "choices", ariaLabel: "People" });
+  #preview = new KeyedList(this.#previewList, (/** @type {PersonRow} */ person) =>
+    this.#renderPerson(person),
+  );
 
   /**
    * @param {Store} store
    * @param {Member[]} knownUsers
+   * @param {string} [groupId] Absent for a new conversation.
    */
-  constructor(store, knownUsers) {
+  constructor({ api }, knownUsers, groupId) {
+    this.#api = api;
+    this.#groupId = groupId;
     this.#choices = knownUsers.map((user) => ({
       user,
-      checkbox: createElement("input", { type: "checkbox" }),
+      checkbox: createElement("input", { type: "checkbox", onchange: () => this.#render() }),
     }));
-    const importRoster = async () => {
-      const [file] = await chooseFiles({ accept: ".csv,.tsv,.txt" });
-      try {
-        if (file) this.#append(await store.api.parseRoster(file));
-      } catch (error) {
-        this.#status.className = "error";
-        this.#status.textContent = formatError(error);
-      }
+    this.#input.oninput = this.#requestParse;
+    const appendContact = (/** @type {string} */ contact) => {
+      this.#input.value = `${this.#input.value.trim()}\n${contact}`.trim();
+      dispatchInput(this.#input);
     };
-    const sources = createBox(
-      "actions is-leading",
-      createScanButton(store.api, CONTACT_PREFIX, (text) => this.#append([text])),
-      createButton("CSV roster", importRoster, { icon: "upload" }),
-    );
-    this.#input.className = "code-input";
     this.element = createBox(
       "stack",
       knownUsers.length > 0 && this.#createKnownUserList(),
       createField("Paste contacts", this.#input),
-      sources,
-      this.#status,
+      this.#pasteError,
+      createBox(
+        "actions is-leading",
+        createScanButton(api, CONTACT_PREFIX, appendContact),
+        createButton("CSV roster", () => this.#addRoster(), { icon: "upload" }),
+      ),
+      this.#rosterList,
+      this.#summary,
+      this.#previewList,
     );
-    this.element.oninput = () => this.#updateCount();
-    this.#updateCount();
+    this.#render();
   }
 
-  listSelectedUsers() {
+  /**
+   * Returns the contacts to submit, and the people that they add. It fails if any input is invalid,
+   * or if the preview has not yet shown that somebody would be left out.
+   * @param {{includesMembers?: boolean}} options A change of role needs members' contacts too.
+   */
+  async collectContacts({ includesMembers = false } = {}) {
+    const shownIds = this.#listLeftOutIds();
+    await this.#requestParse();
+    if (this.#rosters.some(({ error }) => error))
+      throw new Error("Remove the roster that has errors");
+    if (this.#pasted.error) throw new Error("Correct or delete the pasted text");
+    const leftOutIds = this.#listLeftOutIds();
+    if (leftOutIds.some((userId) => !shownIds.includes(userId))) {
+      throw new Error("Someone in the list was removed earlier. Check it, and submit again");
+    }
+    const people = [this.#pasted, ...this.#rosters].flatMap((source) => source.people);
+    const chosen = people.filter(
+      ({ user_id, status }) =>
+        !leftOutIds.includes(user_id) &&
+        (status !== "unchanged" || includesMembers) &&
+        status !== "duplicate",
+    );
+    const contacts = [...this.#listSelectedUsers(), ...chosen].map(({ contact }) => contact);
+    return { contacts: [...new Set(contacts)], added: this.#listAdded() };
+  }
+
+  #listSelectedUsers() {
     return this.#choices.filter(({ checkbox }) => checkbox.checked).map(({ user }) => user);
   }
 
-  listContacts() {
-    const selected = this.listSelectedUsers().map(({ contact }) => contact);
-    return [...new Set([...selected, ...splitContacts(this.#input.value)])];
+  /** The device finds the duplicates within one source, and this finds those between sources. */
+  #listPeople() {
+    const seenIds = new Set(this.#listSelectedUsers().map(({ user_id }) => user_id));
+    const people = [this.#pasted, ...this.#rosters].flatMap((source) => source.people);
+    return people.map((person) => {
+      const status = seenIds.has(person.user_id) ? "duplicate" : person.status;
+      seenIds.add(person.user_id);
+      return { ...person, status };
+    });
+  }
+
+  /** @param {Person["status"]} status */
+  #listUserIds(status) {
+    const people = this.#listPeople().filter((person) => person.status === status);
+    return people.map(({ user_id }) => user_id);
+  }
+
+  #listLeftOutIds() {
+    return this.#listUserIds("removed").filter((userId) => !this.#readmittedIds.has(userId));
+  }
+
+  #listAdded() {
+    const people = this.#listPeople().filter(
+      ({ status, user_id }) =>
+        status === "new" || (status === "removed" && this.#readmittedIds.has(user_id)),
+    );
+    return [...this.#listSelectedUsers(), ...people];
+  }
+
+  /**
+   * @param {File | string} source
+   * @returns {Promise<ParseResult>}
+   */
+  #parse(source) {
+    return this.#api.parseContacts(source, this.#groupId).then(
+      ({ people, skipped_rows }) => ({ people, skipped_rows, error: "" }),
+      (error) => ({ people: [], skipped_rows: [], error: formatError(error) }),
+    );
+  }
+
+  async #parsePastedText() {
+    this.#pasted = await this.#parse(this.#input.value);
+    this.#render();
+  }
+
+  async #addRoster() {
+    const [file] = await chooseFiles({ accept: ".csv,.tsv,.txt" });
+    await this.#queue.run(async () => {
+      const roster = { name: file.name, ...(await this.#parse(file)) };
+      // A corrected file replaces the one that was refused.
+      this.#rosters = [...this.#rosters.filter(({ error }) => !error), roster];
+    });
+    dispatchInput(this.element);
+    this.#render();
+    this.#previewList.scrollIntoView({ block: "nearest" });
+  }
+
+  #render() {
+    setChildren(this.#pasteError, this.#pasted.error && createText("", this.#pasted.error));
+    setChildren(this.#rosterList, ...this.#rosters.map((roster) => this.#renderRoster(roster)));
+    const order = Object.keys(STATUS_LABELS);
+    const rows = this.#listPeople().map((person, index) => ({ ...person, key: `${index}` }));
+    this.#preview.update(rows.sort((a, b) => order.indexOf(a.status) - order.indexOf(b.status)));
+
+    const counts = {
+      "to update": this.#listUserIds("updated").length,
+      "already in": this.#listUserIds("unchanged").length,
+      "listed twice": this.#listUserIds("duplicate").length,
+      "left out as removed earlier": this.#listLeftOutIds().length,
+    };
+    const parts = Object.entries(counts).flatMap(([label, count]) =>
+      count > 0 ? `${count.toLocaleString()} ${label}` : [],
+    );
+    const addedCount = this.#listAdded().length;
+    this.#summary.textContent =
+      addedCount + parts.length > 0
+        ? `${[`${formatCount(addedCount, "person", "people")} to add`, ...parts].join(", ")}.`
+        : "People find their contact under Account and devices.";
+  }
+
+  /** @param {ParseResult & {name: string}} roster */
+  #renderRoster(roster) {
+    const { name, people, skipped_rows, error } = roster;
+    const lines = createLines(
+      createText("", name),
+      createText("", error || formatCount(people.length, "row")),
+    );
+    for (const { row, text } of skipped_rows) {
+      lines.append(createBox("hint", `Row ${row} is a heading: `, createText("", text)));
+    }
+    const removeRoster = () => {
+      this.#rosters = this.#rosters.filter((other) => other !== roster);
+      this.#render();
+    };
+    return createBox(
+      error ? "card is-failed" : "card",
+      lines,
+      createIconButton("close", `Remove ${name}`, removeRoster),
+    );
+  }
+
+  /** @param {PersonRow} person */
+  #renderPerson({ user_id, name, status, row, label }) {
+    // A contact in the wrong row is visible only if both names are.
+    const detail = createElement(
+      "span",
+      {},
+      STATUS_LABELS[status],
+      row !== null && ` · Row ${row}`,
+      ...(label && label !== name ? [" · ", createText("", label)] : []),
+    );
+    const checkbox = createElement("input", {
+      type: "checkbox",
+      checked: this.#readmittedIds.has(user_id),
+    });
+    checkbox.onchange = () => {
+      this.#readmittedIds[checkbox.checked ? "add" : "delete"](user_id);
+      this.#render();
+    };
+    return createElement(
+      "li",
+      { className: `list-row is-${status}` },
+      createAvatar(user_id, name),
+      createLines(createText("", name), detail),
+      status === "removed" &&
+        createElement("label", { className: "input-row" }, "Readmit", checkbox),
+    );
   }
 
   #createKnownUserList() {
@@ -85,34 +261,15 @@ export class ContactPicker {
         checkbox,
       ),
     );
-    const search = createElement("input", { type: "search", placeholder: "Search" });
-    search.oninput = () => {
-      const query = search.value.trim().toLowerCase();
-      this.#choices.forEach(({ user }, index) => {
-        rows[index].hidden = !user.name.toLowerCase().includes(query);
-      });
-    };
-    // Enter would submit the form with nobody selected.
-    search.onkeydown = (event) => event.key !== "Enter";
+    const names = this.#choices.map(({ user }) => user.name);
+    const filter = new NameFilter(this.#api, () =>
+      names.forEach((name, index) => (rows[index].hidden = !filter.isMatch(name))),
+    );
+    filter.setNames(names);
     return createBox(
       "stack",
-      createField("People you know", search),
+      createField("People you know", filter.element),
       createBox("choices", ...rows),
     );
-  }
-
-  /** @param {string[]} contacts */
-  #append(contacts) {
-    this.#input.value = [this.#input.value.trim(), ...contacts].filter(Boolean).join("\n");
-    this.#updateCount();
-  }
-
-  #updateCount() {
-    const count = this.listContacts().length;
-    this.#status.className = "hint";
-    this.#status.textContent =
-      count > 0
-        ? `${formatCount(count, "person", "people")} chosen.`
-        : "People find their contact under Account and devices.";
   }
 }

@@ -1,38 +1,54 @@
 /** @file Asks for a position, typed or from the browser. */
 
 import { createBox, createElement } from "../dom.js";
-import { formatPosition, parsePosition } from "../format.js";
+import { formatAccuracy, formatPosition } from "../format.js";
 import { createButton, createField } from "../views/widgets.js";
-import { openFormDialog } from "./dialog.js";
+import { dispatchInput, openFormDialog } from "./dialog.js";
 
+/** @import {Api} from "../api.js" */
 /** @import {Position} from "../model.js" */
 
 const POSITION_OPTIONS = { enableHighAccuracy: true, timeout: 30_000 };
 
-/** @param {(position: Position) => void} onChoose */
-export function openLocationDialog(onChoose) {
+/**
+ * @param {Api} api
+ * @param {Position | null} current The location that the message has. A message has at most one.
+ * @param {(position: Position) => void} onChoose
+ */
+export function openLocationDialog(api, current, onChoose) {
   const input = createElement("input", { placeholder: "-19.8333, 34.8500", required: true });
   const status = createElement("div", { className: "hint", role: "status" });
+  /**
+   * The browser's position, until the user edits its text.
+   * @type {Position | null}
+   */
+  let fix = null;
+  input.oninput = () => {
+    fix = null;
+    status.textContent = "";
+  };
   const locate = () => {
+    const typed = input.value;
     status.textContent = "Locating…";
     navigator.geolocation.getCurrentPosition(
-      ({ coords }) => {
-        input.value = formatPosition(coords);
-        status.textContent = `Accurate to about ${Math.round(coords.accuracy)} m.`;
+      ({ coords: { latitude, longitude, accuracy } }) => {
+        // The user has typed coordinates instead of waiting.
+        if (input.value !== typed) return;
+        const position = { latitude, longitude, accuracy_meters: Math.ceil(accuracy) };
+        input.value = formatPosition(position);
+        dispatchInput(input);
+        fix = position;
+        status.textContent = formatAccuracy(position);
       },
       () => (status.textContent = "The browser has no position. Type the coordinates."),
       POSITION_OPTIONS,
     );
   };
-  const submit = () => {
-    const position = parsePosition(input.value);
-    if (!position) {
-      throw new Error("Expected decimal degrees: a latitude up to 90, then a longitude up to 180");
-    }
-    onChoose(position);
-  };
+  const submit = async () => onChoose(fix ?? (await api.parsePosition(input.value)));
+  const replacement = current && `This replaces the attached location, ${formatPosition(current)}.`;
   openFormDialog(
-    { title: "Attach a location", submitLabel: "Attach", submit },
+    { title: "Attach a location", submitLabel: current ? "Replace" : "Attach", submit },
+    replacement && createElement("p", {}, replacement),
     createField("Latitude and longitude", input),
     createBox("actions is-leading", createButton("Use my position", locate, { icon: "pin" })),
     status,

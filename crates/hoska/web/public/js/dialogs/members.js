@@ -5,18 +5,19 @@ import { abbreviateId } from "../format.js";
 import {
   createAvatar,
   createButton,
+  createCheckboxRow,
   createField,
   createIconButton,
   createLines,
 } from "../views/widgets.js";
 import { ContactPicker } from "./contact-picker.js";
-import { keepUpdated, openDialog, openFormDialog } from "./dialog.js";
+import { keepUpdated, openConfirmation, openDialog, openFormDialog, runLocked } from "./dialog.js";
 import { openDirectConversation } from "./new-conversation.js";
 
 /** @import {Member} from "../model.js" */
 /** @import {Store} from "../state/store.js" */
 
-/** @typedef {{key: string, member: Member, isSelf: boolean, canRemove: boolean}} MemberRow */
+/** @typedef {{key: string, member: Member, isSelf: boolean, canRemove: boolean, canWrite: boolean}} MemberRow */
 
 /**
  * @param {Store} store
@@ -24,11 +25,11 @@ import { openDirectConversation } from "./new-conversation.js";
  */
 export function openMembersDialog(store, groupId) {
   /** @param {MemberRow} row */
-  const renderMember = ({ member, isSelf, canRemove }) => {
+  const renderMember = ({ member, isSelf, canRemove, canWrite }) => {
     const { user_id, name, role } = member;
     const details = [isSelf && "You", role === "admin" && "Admin", abbreviateId(user_id)];
     const write = async () => {
-      await openDirectConversation(store, member);
+      await runLocked(dialog, () => openDirectConversation(store, member.contact));
       dialog.close();
     };
     return createElement(
@@ -40,7 +41,7 @@ export function openMembersDialog(store, groupId) {
         createButton("Remove", () => confirmRemoval(store, groupId, member), {
           className: "link-button is-destructive",
         }),
-      !isSelf && createIconButton("send", `Write to ${name}`, write),
+      canWrite && createIconButton("send", `Write to ${name}`, write),
     );
   };
   const list = createElement("ul");
@@ -64,7 +65,13 @@ export function openMembersDialog(store, groupId) {
     rows.update(
       sorted.map((member) => {
         const isSelf = member.user_id === store.ownUserId;
-        return { key: member.user_id, member, isSelf, canRemove: canManage && !isSelf };
+        return {
+          key: member.user_id,
+          member,
+          isSelf,
+          canRemove: canManage && !isSelf,
+          canWrite: !isSelf && !store.isRevoked,
+        };
       }),
     );
   });
@@ -86,18 +93,18 @@ function isOwnRoleAdmin(store, groupId) {
 function openAdditionDialog(store, groupId) {
   const memberIds = new Set(store.findConversation(groupId)?.members.map((it) => it.user_id));
   const candidates = store.listKnownUsers().filter(({ user_id }) => !memberIds.has(user_id));
-  const picker = new ContactPicker(store, candidates);
+  const picker = new ContactPicker(store, candidates, groupId);
   const adminCheckbox = createElement("input", { type: "checkbox" });
   const submit = async () => {
-    const contacts = picker.listContacts();
-    if (contacts.length === 0) throw new Error("Choose at least one person");
+    const { contacts } = await picker.collectContacts({ includesMembers: adminCheckbox.checked });
+    if (contacts.length === 0)
+      throw new Error("Choose at least one person who is not a member yet");
     await store.api.addMembers(groupId, contacts, adminCheckbox.checked ? "admin" : "member");
   };
-  const adminLines = createLines("Make them admins", "Admins add and remove members.");
   openFormDialog(
     { title: "Add members", submitLabel: "Add", submit },
     picker.element,
-    createElement("label", { className: "list-row" }, adminLines, adminCheckbox),
+    createCheckboxRow("Make them admins", "Admins add and remove members.", adminCheckbox),
   );
 }
 
@@ -109,10 +116,7 @@ function openAdditionDialog(store, groupId) {
 function confirmRemoval(store, groupId, { user_id, name }) {
   const submit = () => store.api.removeMember(groupId, user_id);
   const text = "They keep the messages that they have, and cannot read new ones.";
-  openFormDialog(
-    { title: `Remove ${name}?`, submitLabel: "Remove", isDestructive: true, submit },
-    createElement("p", {}, text),
-  );
+  openConfirmation({ title: `Remove ${name}?`, text, submitLabel: "Remove", submit });
 }
 
 /**

@@ -1,13 +1,21 @@
 /** @file The connection, the events that wait, and the transfer of events in files. */
 
-import { KeyedList, createBox, createElement } from "../dom.js";
+import { KeyedList, createBox, createElement, setChildren } from "../dom.js";
 import { chooseFiles, saveFile } from "../files.js";
 import { abbreviateId, formatError, formatSize } from "../format.js";
-import { describeConnection, describeExpired, describeHeld } from "../state/notices.js";
+import {
+  describeConnection,
+  describeExpired,
+  describeHeld,
+  describeImportReport,
+  describeImports,
+  describeStorage,
+} from "../state/notices.js";
 import { createButton, createNotice } from "../views/widgets.js";
-import { keepUpdated, openDialog } from "./dialog.js";
+import { keepUpdated, openDialog, runLocked } from "./dialog.js";
+import { openStorageDialog } from "./storage.js";
 
-/** @import {Api} from "../api.js" */
+/** @import {Notice} from "../state/notices.js" */
 /** @import {Health, Store} from "../state/store.js" */
 
 /** @typedef {{key: string, value: string}} Fact */
@@ -20,11 +28,24 @@ export function openNetworkDialog(store) {
   const facts = new KeyedList(factList, (/** @type {Fact} */ { key, value }) =>
     createBox("", createElement("dt", {}, key), createElement("dd", {}, value)),
   );
-  const dialog = openDialog("Connection", noticeList, factList, createTransferSection(store.api));
+  const storageButton = createButton("Storage", () => openStorageDialog(store), { icon: "file" });
+  const dialog = openDialog(
+    "Connection",
+    noticeList,
+    factList,
+    createBox("actions is-leading", storageButton),
+    createTransferSection(store, (transfer) => runLocked(dialog, transfer)),
+  );
   keepUpdated(dialog, store, () => {
     const { health } = store;
     const held = describeHeld(health?.missing ?? []);
-    notices.update([describeConnection(store), ...held, ...describeExpired(health)]);
+    notices.update([
+      describeConnection(store),
+      ...describeStorage(health),
+      ...describeImports(health),
+      ...held,
+      ...describeExpired(health),
+    ]);
     facts.update(health ? listFacts(health) : []);
   });
 }
@@ -42,38 +63,57 @@ function listFacts({ connectivity, status }) {
     "Local address": connectivity.lan_address,
     "Devices nearby": connectivity.lan_peer_count > 0 ? `${connectivity.lan_peer_count}` : null,
     "Data since start": `${formatSize(received_bytes)} in, ${formatSize(sent_bytes)} out`,
-    "Not yet on two relays": status.unsaved.toLocaleString(),
-    Waiting: status.held.toLocaleString(),
+    "Not yet on two relays": (status.unsaved + status.unsaved_imports).toLocaleString(),
+    Waiting: (status.held - status.carried).toLocaleString(),
+    "Carried for other groups": status.carried > 0 ? status.carried.toLocaleString() : null,
     "Rejected as invalid": status.rejected.toLocaleString(),
-    "Last error": last_error,
+    "Last error": last_error && formatError(last_error),
   };
   return Object.entries(facts).flatMap(([key, value]) => (value === null ? [] : { key, value }));
 }
 
-/** @param {Api} api */
-function createTransferSection(api) {
-  const status = createElement("div", { className: "hint", role: "status" });
+/**
+ * @param {Store} store
+ * @param {(transfer: () => Promise<Notice>) => Promise<Notice>} runInDialog
+ */
+function createTransferSection(store, runInDialog) {
+  const key = "transfer";
+  const status = createElement("div", { role: "status" });
+  /** @param {Notice} notice */
+  const showNotice = (notice) => {
+    setChildren(status, createNotice(notice));
+    status.scrollIntoView({ block: "nearest" });
+  };
   /**
-   * @param {string} activity
-   * @param {() => Promise<string>} transfer Returns the outcome.
+   * @param {"export" | "import"} noun
+   * @param {() => Promise<Notice>} transfer Returns the outcome.
    */
-  const report = async (activity, transfer) => {
-    status.textContent = activity;
-    status.textContent = await transfer().catch(formatError);
+  const reportTransfer = async (noun, transfer) => {
+    showNotice({ key, tone: "busy", title: `The ${noun} is running`, detail: "" });
+    const outcome = await runInDialog(transfer).catch(
+      /** @returns {Notice} */ (error) => ({
+        key,
+        tone: "danger",
+        title: `The ${noun} failed`,
+        detail: formatError(error),
+      }),
+    );
+    await store.reload();
+    showNotice(outcome);
   };
   const exportEvents = () =>
-    report("Exporting…", async () => {
-      const events = await api.exportEvents();
+    reportTransfer("export", async () => {
+      const events = await store.api.exportEvents();
       saveFile(events, `hoska-${new Date().toISOString().slice(0, 10)}.ndjson`);
-      return `Exported ${formatSize(events.size)}.`;
+      const detail =
+        "The browser saves it. Copy it to the stick, and eject that before you pull it.";
+      return { key, tone: "good", title: `Exported ${formatSize(events.size)}`, detail };
     });
   const importEvents = async () => {
     const [file] = await chooseFiles();
-    if (!file) return;
-    await report("Importing…", async () => {
-      const { accepted, duplicate, invalid } = await api.importEvents(file);
-      return `Imported ${accepted} new events. ${duplicate} were known and ${invalid} invalid.`;
-    });
+    await reportTransfer("import", async () =>
+      describeImportReport(await store.api.importEvents(file)),
+    );
   };
   const text =
     "Carry encrypted messages on a USB stick. Any Hoska device can import the file, and " +

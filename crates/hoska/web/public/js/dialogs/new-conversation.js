@@ -5,7 +5,6 @@ import { createField } from "../views/widgets.js";
 import { ContactPicker } from "./contact-picker.js";
 import { openFormDialog } from "./dialog.js";
 
-/** @import {Member} from "../model.js" */
 /** @import {Store} from "../state/store.js" */
 
 /** Shown only after the other user has left. */
@@ -18,25 +17,22 @@ export function openNewConversationDialog(store) {
   const picker = new ContactPicker(store, store.listKnownUsers());
   const submit = async () => {
     const name = nameInput.value.trim();
-    const contacts = picker.listContacts();
+    const { contacts, added } = await picker.collectContacts();
     if (name) return createAndOpen(store, { name, contacts, direct: false });
-    if (contacts.length !== 1) throw new Error("Name the group, or choose exactly one person");
-    return openDirectConversation(store, picker.listSelectedUsers()[0] ?? { contact: contacts[0] });
+    if (added.length !== 1) throw new Error("Name the group, or choose exactly one person");
+    return openDirectConversation(store, added[0].contact);
   };
   const options = { title: "New conversation", submitLabel: "Create", submit };
   openFormDialog(options, createField("Group name", nameInput), picker.element);
 }
 
 /**
+ * Opens the conversation with the user of `contact`. The device creates it only if there is none.
  * @param {Store} store
- * @param {Pick<Member, "contact"> & Partial<Member>} user
+ * @param {string} contact
  */
-export async function openDirectConversation(store, { user_id, contact }) {
-  const existing = store.conversations.find(
-    (it) => it.isMember && it.peer && it.peer.user_id === user_id,
-  );
-  if (existing) location.hash = existing.id;
-  else await createAndOpen(store, { name: DIRECT_NAME, contacts: [contact], direct: true });
+export function openDirectConversation(store, contact) {
+  return createAndOpen(store, { name: DIRECT_NAME, contacts: [contact], direct: true });
 }
 
 /**

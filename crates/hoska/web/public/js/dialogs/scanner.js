@@ -1,6 +1,5 @@
 /** @file Reads a QR code from the camera or from an image file. */
 
-import { hasErrorCode } from "../api.js";
 import { createBox, createElement } from "../dom.js";
 import { chooseFiles, drawScaled } from "../files.js";
 import { sleep } from "../tasks.js";
@@ -34,8 +33,8 @@ async function openScanner(api, prefix, onScan) {
   /** @param {ImageBitmapSource} source */
   const scan = async (source) => {
     const texts = await decodeImage(api, source).catch((error) => {
-      // The file is no image, or the image has too many patterns that resemble a code.
-      if (error instanceof DOMException || hasErrorCode(error, "invalid_argument")) return [];
+      // The file is not an image.
+      if (error instanceof DOMException) return [];
       throw error;
     });
     const text = texts.find((it) => it.startsWith(prefix));

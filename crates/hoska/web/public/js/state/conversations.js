@@ -7,7 +7,6 @@
  * @property {Member[]} members
  * @property {number} missed_count Messages that relays deleted before this device had them.
  * @property {Message | null} lastMessage
- * @property {Message | null} lastUrgentMessage Of another user, among recent arrivals.
  */
 
 /** @typedef {GroupSummary & GroupExtras} Group */
@@ -20,7 +19,10 @@
  * @property {string} title
  * @property {Member | null} peer The other user of a direct conversation.
  * @property {boolean} isDirect
- * @property {boolean} isMember
+ * @property {boolean} isMember Whether this device can send.
+ * @property {GroupSummary["membership"]} membership
+ * @property {number} unreadCount
+ * @property {number} urgentCount
  * @property {Member[]} members
  * @property {Group[]} groups
  * @property {Message | null} lastMessage
@@ -54,6 +56,9 @@ export function buildConversations(groups, ownUserId) {
       peer,
       isDirect: primary.direct,
       isMember: primary.is_member,
+      membership: primary.membership,
+      unreadCount: groups.reduce((sum, group) => sum + group.unread_count, 0),
+      urgentCount: groups.reduce((sum, group) => sum + group.urgent_count, 0),
       members: primary.members,
       groups,
       lastMessage: lastMessages.sort((a, b) => b.sent_at_ms - a.sent_at_ms)[0] ?? null,

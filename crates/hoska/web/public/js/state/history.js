@@ -1,90 +1,99 @@
-/** @file The loaded messages of a conversation: always the newest ones, without holes. */
+/** @file Reads the messages around a position of a conversation's display order. */
 
-/** @import {Message, MessagePage} from "../model.js" */
+/** @import {Api} from "../api.js" */
+/** @import {Message, MessageQuery, MessageReference} from "../model.js" */
 
-/** @typedef {(cursor: string, limit: number) => Promise<MessagePage>} ReadPage From the newest. */
-
-const FIRST_PAGE_LENGTH = 50;
+/** The messages that are loaded on each side of the viewport's middle. */
+export const WINDOW_RADIUS = 150;
 const MAX_PAGE_LENGTH = 1000;
 
-/** A suffix of one group's display order. Calls of its methods must not overlap. */
-export class GroupHistory {
-  /**
-   * Oldest first.
-   * @type {Message[]}
-   */
-  messages = [];
-  /**
-   * Continues before `messages[0]`. It is null if no older message existed.
-   * @type {string | null}
-   */
-  #cursor = "";
-  /** The highest feed sequence of any message that was loaded. */
-  maxSequence = 0;
-  #readPage;
+/**
+ * Consecutive messages, oldest first.
+ * @typedef {{messages: Message[], hasOlder: boolean, hasNewer: boolean}} MessageWindow
+ */
 
-  /** @param {ReadPage} readPage */
-  constructor(readPage) {
-    this.#readPage = async (/** @type {string} */ cursor, /** @type {number} */ limit) => {
-      const page = await readPage(cursor, limit);
-      this.maxSequence = Math.max(this.maxSequence, ...page.messages.map((it) => it.sequence));
-      return page;
-    };
-  }
+/** @typedef {Pick<Api, "listMessages">} MessageSource */
 
-  get hasOlder() {
-    return this.#cursor !== null;
-  }
+/**
+ * Only the device knows where a late arrival belongs, so every change reads a new window.
+ * @param {MessageSource} api
+ * @param {string[]} groupIds
+ * @param {MessageReference | null} anchor Null for the newest messages.
+ * @returns {Promise<MessageWindow>}
+ */
+export async function readWindow(api, groupIds, anchor) {
+  if (groupIds.length > 1 || !anchor) return readSuffix(api, groupIds, anchor);
+  const from = anchor.event_id;
+  const [older, newer] = await Promise.all([
+    readMessages(api, anchor.group_id, { order: "descending", from }, WINDOW_RADIUS),
+    readMessages(api, anchor.group_id, { order: "ascending", from }, WINDOW_RADIUS),
+  ]);
+  const rest = newer.messages.filter(({ event_id }) => event_id !== from);
+  const messages = older.messages.reverse().concat(rest);
+  return { messages, hasOlder: older.hasMore, hasNewer: newer.hasMore };
+}
 
-  /** @param {number} count */
-  async loadOlder(count) {
-    if (this.#cursor === null) return;
-    const page = await this.#readPage(this.#cursor, Math.min(count, MAX_PAGE_LENGTH));
-    this.messages = page.messages.reverse().concat(this.messages);
-    this.#cursor = page.next_cursor;
+/**
+ * Reads from the newest message back to `anchor`. The merged order of several groups is defined
+ * from their ends, so it cannot start in the middle.
+ * @param {MessageSource} api
+ * @param {string[]} groupIds
+ * @param {MessageReference | null} anchor
+ * @returns {Promise<MessageWindow>}
+ */
+async function readSuffix(api, groupIds, anchor) {
+  for (let count = WINDOW_RADIUS; ; count *= 4) {
+    const histories = await Promise.all(
+      groupIds.map(async (groupId) => {
+        const { messages, hasMore } = await readMessages(
+          api,
+          groupId,
+          { order: "descending" },
+          count,
+        );
+        return { messages: messages.reverse(), hasOlder: hasMore };
+      }),
+    );
+    const messages = mergeHistories(histories);
+    const hasOlder = histories.some((history) => history.hasOlder);
+    const anchorIndex = messages.findIndex(({ event_id }) => event_id === anchor?.event_id);
+    const isAnchorCovered = countRows(messages.slice(0, anchorIndex + 1)) >= WINDOW_RADIUS;
+    if (!anchor || !hasOlder || isAnchorCovered) return { messages, hasOlder, hasNewer: false };
   }
+}
 
-  /**
-   * Reads again from the newest message until it has passed every ID of `staleIds` or the oldest
-   * loaded message. Only the device knows where a late arrival belongs in the display order.
-   * @param {Iterable<string>} staleIds Messages that are new or have changed.
-   */
-  async refresh(staleIds) {
-    const remainingIds = new Set(staleIds);
-    const oldestId = this.messages.at(0)?.event_id;
-    /** @type {Message[]} */
-    const fetched = [];
-    let cursor = "";
-    for (let limit = FIRST_PAGE_LENGTH; ; limit = Math.min(4 * limit, MAX_PAGE_LENGTH)) {
-      const { messages, next_cursor } = await this.#readPage(cursor, limit);
-      fetched.push(...messages);
-      for (const { event_id } of messages) remainingIds.delete(event_id);
-      if (!next_cursor || !oldestId || messages.some((it) => it.event_id === oldestId)) {
-        this.messages = fetched.reverse();
-        this.#cursor = next_cursor;
-        return;
-      }
-      const lastId = messages.at(-1)?.event_id;
-      const overlapIndex = this.messages.findLastIndex((it) => it.event_id === lastId);
-      if (overlapIndex >= 0 && remainingIds.size === 0) {
-        this.messages = this.messages.slice(0, overlapIndex).concat(fetched.reverse());
-        return;
-      }
-      cursor = next_cursor;
-    }
+/**
+ * Reads pages until they fill at least `rowCount` rows.
+ * @param {MessageSource} api
+ * @param {string} groupId
+ * @param {MessageQuery} start
+ * @param {number} rowCount
+ */
+async function readMessages(api, groupId, start, rowCount) {
+  /** @type {Message[]} */
+  const messages = [];
+  const limit = Math.min(rowCount, MAX_PAGE_LENGTH);
+  for (let query = start, remainingCount = rowCount; ;) {
+    const page = await api.listMessages(groupId, { ...query, limit });
+    messages.push(...page.messages);
+    remainingCount -= countRows(page.messages);
+    if (!page.next_cursor || remainingCount <= 0) return { messages, hasMore: !!page.next_cursor };
+    query = { order: start.order, cursor: page.next_cursor };
   }
+}
 
-  /** Forgets every message, so that the next refresh loads only the newest page. */
-  clear() {
-    this.messages = [];
-    this.#cursor = "";
-  }
+/**
+ * Any number of `after_removal` messages may collapse into one row, so they do not count.
+ * @param {Message[]} messages
+ */
+function countRows(messages) {
+  return messages.filter((message) => !message.after_removal).length;
 }
 
 /**
  * Interleaves groups by their authors' clocks, and keeps the order within each. The result stops
  * where a group has unloaded messages, because those might belong next.
- * @param {Pick<GroupHistory, "messages" | "hasOlder">[]} histories
+ * @param {Pick<MessageWindow, "messages" | "hasOlder">[]} histories
  * @returns {Message[]} Oldest first.
  */
 export function mergeHistories(histories) {

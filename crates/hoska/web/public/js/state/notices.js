@@ -1,13 +1,13 @@
-/** @file Explains in words why messages are late. */
+/** @file Explains in words why messages are late, and what state the device is in. */
 
-import { formatCount } from "../format.js";
+import { formatCount, formatError } from "../format.js";
 
-/** @import {Missing} from "../model.js" */
+/** @import {GroupSummary, ImportReport, Missing} from "../model.js" */
 /** @import {Health, Store} from "./store.js" */
 
 /**
  * @typedef {object} Notice
- * @property {"connection" | "expired" | "missed" | Missing["reason"]} key
+ * @property {"connection" | "expired" | "missed" | "imports" | "transfer" | "storage" | Missing["reason"]} key
  * @property {"good" | "busy" | "warning" | "danger"} tone
  * @property {string} title
  * @property {string} detail
@@ -20,6 +20,25 @@ const HELD_TEXTS = {
   key: ["for a key", "This device has no copy of the key. Other members send it when online."],
   link: ["for this device to be linked", "Link it from another of your devices."],
   quota: ["for their author to be readmitted", "A removed member has sent too many messages."],
+};
+
+/**
+ * Why this device cannot send to a conversation: a summary and an explanation.
+ * @type {Record<Exclude<GroupSummary["membership"], "member">, [string, string]>}
+ */
+export const MEMBERSHIP_TEXTS = {
+  removed: [
+    "You are no longer a member",
+    "You keep these messages, and cannot read or send new ones.",
+  ],
+  device_revoked: [
+    "This device cannot send",
+    "It was revoked. Your other devices are not affected.",
+  ],
+  device_pending: [
+    "This device has not joined yet",
+    "It joins when it has synchronized with another member.",
+  ],
 };
 
 /**
@@ -41,7 +60,8 @@ export function describeConnection({ failure, health, isRevoked }) {
   }
   const { edge, is_caught_up, backlog_remaining, backlog_downloaded, lan_peer_count } =
     health.connectivity;
-  const { pending, unsaved } = health.status;
+  const { pending } = health.status;
+  const unsaved = health.status.unsaved + health.status.unsaved_imports;
   if (!edge && lan_peer_count > 0) {
     const detail = `Syncing with ${formatCount(lan_peer_count, "device")} nearby. No relay is in reach.`;
     return { key, tone: "warning", title: "Local network only", detail };
@@ -108,4 +128,56 @@ export function describeMissed(groups) {
   const title = `Relays deleted ${formatCount(missedCount, "message")} while this device was away`;
   const detail = "Import another member's export to fill the gap.";
   return [{ key: "missed", tone: "warning", title, detail }];
+}
+
+/**
+ * @param {Health | null} health
+ * @returns {Notice[]}
+ */
+export function describeStorage(health) {
+  if (!health?.status.is_storage_full) return [];
+  const detail = "Urgent messages still arrive. Others wait until you free space.";
+  return [{ key: "storage", tone: "danger", title: "This device is full", detail }];
+}
+
+/**
+ * Tells whoever carries a file whether its events have reached the relays.
+ * @param {Health | null} health
+ * @returns {Notice[]}
+ */
+export function describeImports(health) {
+  const { unsaved_imports = 0, saved_imports = 0 } = health?.status ?? {};
+  if (unsaved_imports > 0) {
+    const count = formatCount(unsaved_imports, "imported event is", "imported events are");
+    const detail = "This device may have the only copy. Keep the file until they are uploaded.";
+    return [{ key: "imports", tone: "warning", title: `${count} not yet on two relays`, detail }];
+  }
+  if (saved_imports === 0) return [];
+  const count = formatCount(saved_imports, "imported event was", "imported events were");
+  const detail = "Two relays have them.";
+  return [{ key: "imports", tone: "good", title: `${count} uploaded`, detail }];
+}
+
+/**
+ * @param {ImportReport} report
+ * @returns {Notice}
+ */
+export function describeImportReport({ accepted, duplicate, invalid, is_verified, defect }) {
+  const key = "transfer";
+  const counts = `Imported ${formatCount(accepted, "new event")}. Already known: ${duplicate.toLocaleString()}.`;
+  if (defect || invalid > 0) {
+    const cause = defect?.message ?? `${formatCount(invalid, "line is", "lines are")} damaged`;
+    const isPartial = accepted + duplicate > 0;
+    const title = isPartial ? "The import is incomplete" : "The import failed";
+    return {
+      key,
+      tone: "danger",
+      title,
+      detail: `${formatError(cause)} ${isPartial ? counts : ""}`,
+    };
+  }
+  if (is_verified)
+    return { key, tone: "good", title: "The whole file was imported", detail: counts };
+  const detail = `${counts} The file has no checksums, so a missing end cannot be detected.`;
+  return { key, tone: "warning", title: "The file was imported", detail };
 }

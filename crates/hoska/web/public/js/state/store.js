@@ -2,37 +2,37 @@
 
 import { ApiError } from "../api.js";
 import { coalesceRuns, sleep } from "../tasks.js";
+import { Composition } from "./composition.js";
 import { buildConversations } from "./conversations.js";
-import { ReadTracker, isIncoming } from "./read-tracker.js";
 
 /** @import {Api} from "../api.js" */
 /** @import * as Model from "../model.js" */
 /** @import {Conversation, Group} from "./conversations.js" */
 
-/** Receipts, held events and connectivity have no feed entries. */
+/** Receipts, held events, connectivity and other clients' read marks have no feed entries. */
 const POLL_INTERVAL_MS = 1000;
 const MIN_REFRESH_INTERVAL_MS = 100;
-/** The newest unread messages of a group that are searched for an urgent one. */
-const MAX_PREVIEW_LENGTH = 200;
+const FORMER_MEMBERSHIPS = ["removed", "device_revoked"];
 
 /** @typedef {{connectivity: Model.Connectivity, status: Model.Status, missing: Model.Missing[]}} Health */
 
 export class Store {
   /** @type {Model.Identity | null} */
   identity = null;
-  isRevoked = false;
   /** @type {Health | null} */
   health = null;
   /** @type {Conversation[]} */
   conversations = [];
   /**
+   * The number of urgent marks, and the message of the newest.
+   * @type {Model.UrgentList}
+   */
+  urgent = { count: 0, messages: [] };
+  /**
    * Why the latest refresh failed.
    * @type {ApiError | null}
    */
   failure = null;
-  /** The last feed entry that `feedListeners` have received or need not receive. */
-  feedSequence = 0;
-  readTracker = new ReadTracker();
   /** @type {Set<() => void>} */
   changeListeners = new Set();
   /** @type {Set<(entries: Model.FeedEntry[]) => void>} */
@@ -40,14 +40,20 @@ export class Store {
 
   /** @type {Map<string, Group>} */
   #groups = new Map();
-  #areGroupsStale = true;
   /**
    * The groups whose members or `after_removal` marks may have changed since they were read.
    * @type {Set<string | null>}
    */
   #staleGroupIds = new Set();
+  /**
+   * By group ID. They outlive their views, so that input survives a failure to store it.
+   * @type {Map<string, Composition>}
+   */
+  #compositions = new Map();
   #isFollowingFeed = false;
-  #requestRefresh = coalesceRuns(() => this.#refresh(), MIN_REFRESH_INTERVAL_MS);
+
+  /** Reads the device's state again. Call it after a write. */
+  reload = coalesceRuns(() => this.#refresh(), MIN_REFRESH_INTERVAL_MS);
 
   /** @param {Api} api */
   constructor(api) {
@@ -58,34 +64,51 @@ export class Store {
     return this.identity?.user_id ?? null;
   }
 
+  get isRevoked() {
+    return !!this.identity?.is_revoked;
+  }
+
+  get hasUnsavedInput() {
+    return [...this.#compositions.values()].some((composition) => composition.hasUnsavedInput);
+  }
+
   start() {
-    setInterval(() => document.hidden || this.#requestRefresh(), POLL_INTERVAL_MS);
-    // Another tab may have moved a read marker.
+    setInterval(() => document.hidden || this.reload(), POLL_INTERVAL_MS);
     document.addEventListener("visibilitychange", () => this.reload());
     this.reload();
   }
 
-  /** Reads the identity and the groups again. Call it after a write. */
-  reload() {
-    this.#areGroupsStale = true;
-    return this.#requestRefresh();
-  }
-
   /** @param {string} groupId */
   findConversation(groupId) {
-    return this.conversations.find(({ groups }) => groups.some((it) => it.group_id === groupId));
+    return this.conversations.find(({ groups }) =>
+      groups.some((group) => group.group_id === groupId),
+    );
   }
 
-  /** Lists the members of all groups except the user, by name. */
+  /** @param {Conversation} conversation */
+  getComposition({ id, groups }) {
+    const groupId = groups.find((group) => group.has_composition)?.group_id ?? id;
+    const composition = this.#compositions.get(groupId) ?? new Composition(this.api, groupId);
+    this.#compositions.set(groupId, composition);
+    return composition;
+  }
+
+  /**
+   * Lists the other members of the user's conversations, by name. The members of one that the user
+   * has left may have been removed since.
+   */
   listKnownUsers() {
-    const members = this.conversations.toReversed().flatMap((it) => it.members);
+    const current = this.conversations.filter(({ isMember }) => isMember);
+    const members = current.reverse().flatMap((conversation) => conversation.members);
     const users = new Map(members.map((member) => [member.user_id, member]));
     users.delete(this.ownUserId ?? "");
     return [...users.values()].sort((a, b) => a.name.localeCompare(b.name));
   }
 
-  notifyChange() {
-    this.changeListeners.forEach((listener) => listener());
+  /** @param {Model.MessageReference} message */
+  async dismissUrgentMark({ event_id }) {
+    await this.api.dismissUrgentMarks([event_id]);
+    await this.reload();
   }
 
   async #refresh() {
@@ -94,40 +117,44 @@ export class Store {
         this.api.getConnectivity(),
         this.api.getStatus(),
       ]);
-      const roots = status.held > 0 ? await this.api.listMissing() : [];
+      const roots = status.held > status.carried ? await this.api.listMissing() : [];
       // The feed starts before the groups are read, so that no change falls between the two.
       if (!this.#isFollowingFeed) this.#followFeed(status.sequence);
       if (connectivity.is_caught_up && this.health?.connectivity.is_caught_up === false) {
         // A catch-up changes `missed_count` without a feed entry.
         this.#staleGroupIds = new Set(this.#groups.keys());
-        this.#areGroupsStale = true;
       }
-      if (this.#areGroupsStale) await this.#readGroups();
-      // No key will ever come for what a group sealed after the user's removal.
-      const missing = roots.filter((root) => this.#groups.get(root.group_id)?.is_member !== false);
+      await this.#readGroups();
+      // No key will ever come for a group that the user is not in.
+      const missing = roots.filter(
+        ({ is_carried, group_id }) =>
+          !is_carried && !FORMER_MEMBERSHIPS.includes(this.#groups.get(group_id)?.membership ?? ""),
+      );
       this.health = { connectivity, status, missing };
       this.failure = null;
+      for (const composition of this.#compositions.values()) {
+        if (composition.hasUnsavedInput) composition.synchronize();
+      }
     } catch (error) {
       if (!(error instanceof ApiError)) throw error;
       this.failure = error;
       this.#groups.clear();
-      this.#areGroupsStale = true;
     }
-    this.notifyChange();
+    this.changeListeners.forEach((listener) => listener());
   }
 
   async #readGroups() {
     const staleGroupIds = this.#staleGroupIds;
     this.#staleGroupIds = new Set();
-    this.#areGroupsStale = false;
     const identity = await this.api.getIdentity();
     const summaries = identity.user_id ? await this.api.listGroups() : [];
-    const devices = identity.user_id ? await this.api.listDevices() : [];
-    this.identity = identity;
-    this.isRevoked = devices.some((it) => it.device_id === identity.device_id && !it.is_live);
+    const hasUrgentMark = summaries.some((summary) => summary.urgent_count > 0);
+    const urgent = hasUrgentMark ? await this.api.listUrgent(1) : { count: 0, messages: [] };
     const groups = await Promise.all(
-      summaries.map((it) => this.#readGroup(it, staleGroupIds.has(it.group_id))),
+      summaries.map((summary) => this.#readGroup(summary, staleGroupIds.has(summary.group_id))),
     );
+    this.identity = identity;
+    this.urgent = urgent;
     this.#groups = new Map(groups.map((group) => [group.group_id, group]));
     this.conversations = buildConversations(groups, identity.user_id);
   }
@@ -138,37 +165,29 @@ export class Store {
    * @returns {Promise<Group>}
    */
   async #readGroup(summary, isStale) {
-    const { group_id, last_sequence, unread_count } = summary;
+    const { group_id, last_sequence } = summary;
     const cached = isStale ? undefined : this.#groups.get(group_id);
     if (cached?.last_sequence === last_sequence) return { ...cached, ...summary };
 
     // New messages may be ones that were missed.
     const { members, missed_count } =
       cached?.missed_count === 0 ? cached : await this.api.getGroup(group_id);
-    const knownCount = cached?.read_sequence === summary.read_sequence ? cached.unread_count : 0;
-    // The user's own messages lie between the unread ones.
-    const limit = Math.max(1, Math.min(4 * (unread_count - knownCount), MAX_PREVIEW_LENGTH));
-    const { messages } = await this.api.listMessages(group_id, "", limit);
-    const urgentMessage = messages.find((it) => it.urgent && isIncoming(it, this.ownUserId));
-    const lastUrgentMessage = urgentMessage ?? cached?.lastUrgentMessage ?? null;
-    const lastMessage = messages.at(0) ?? null;
-    return { ...summary, members, missed_count, lastMessage, lastUrgentMessage };
+    const { messages } = await this.api.listMessages(group_id, { order: "descending", limit: 1 });
+    return { ...summary, members, missed_count, lastMessage: messages.at(0) ?? null };
   }
 
   /** @param {number} after */
   async #followFeed(after) {
     this.#isFollowingFeed = true;
-    this.feedSequence = after;
-    for (;;) {
+    for (let sequence = after; ; await sleep(POLL_INTERVAL_MS)) {
       try {
-        for await (const entries of this.api.followFeed(this.feedSequence)) {
-          this.feedSequence = entries[entries.length - 1].sequence;
+        for await (const entries of this.api.followFeed(sequence)) {
+          sequence = entries[entries.length - 1].sequence;
           this.#handleEntries(entries);
         }
       } catch {
         // Polling reports that the device is unreachable.
       }
-      await sleep(POLL_INTERVAL_MS);
     }
   }
 

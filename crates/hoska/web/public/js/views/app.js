@@ -5,27 +5,32 @@ import { openOwnContactDialog } from "../dialogs/account.js";
 import { createBox, createElement } from "../dom.js";
 import { ConversationView } from "./conversation.js";
 import { createQrCard } from "./qr-code.js";
+import { readScrollPosition } from "./scroll-position.js";
 import { Sidebar } from "./sidebar.js";
+import { showToast } from "./toast.js";
+import { UrgentBar } from "./urgent-bar.js";
 import { createButton } from "./widgets.js";
 
 /** @import {Child} from "../dom.js" */
+/** @import {MessageReference} from "../model.js" */
 /** @import {Store} from "../state/store.js" */
-/** @import {Draft} from "./composer.js" */
+/** @import {Destination} from "../state/thread.js" */
 
 export class App {
   #store;
   #root;
   #sidebar;
+  #urgentBar;
   #main = createElement("main");
   #welcome;
   #screenName = "";
   /** @type {ConversationView | null} */
   #view = null;
   /**
-   * What the user has typed and not sent, by conversation.
-   * @type {Map<string, Draft>}
+   * Where the next conversation opens, if it has this message.
+   * @type {Destination | null}
    */
-  #drafts = new Map();
+  #destination = { message: readScrollPosition() };
 
   /**
    * @param {Store} store
@@ -35,10 +40,34 @@ export class App {
     this.#store = store;
     this.#root = root;
     this.#sidebar = new Sidebar(store);
+    this.#urgentBar = new UrgentBar(store, (message) => this.#showMessage(message));
     this.#welcome = createWelcome(store);
     this.#main.append(this.#welcome);
     store.changeListeners.add(() => this.#update());
     addEventListener("hashchange", () => this.#update());
+    addEventListener("dragover", (event) => hasFiles(event) && event.preventDefault());
+    addEventListener("drop", (event) => this.#handleDrop(event));
+  }
+
+  /** @param {DragEvent} event */
+  #handleDrop(event) {
+    if (!hasFiles(event)) return;
+    // The browser would replace the client with the file.
+    event.preventDefault();
+    if (this.#view && !document.querySelector("dialog")) {
+      this.#view.attachFiles([...(event.dataTransfer?.files ?? [])]);
+    } else {
+      showToast("Drop files into an open conversation.");
+    }
+  }
+
+  /** @param {MessageReference} message */
+  #showMessage(message) {
+    const previousView = this.#view;
+    this.#destination = { message, isHighlighted: true };
+    location.hash = message.group_id;
+    this.#update();
+    if (this.#view === previousView) this.#view?.showMessage(message);
   }
 
   #update() {
@@ -57,7 +86,10 @@ export class App {
         createPanel("Link this device", text, createQrCard(api, request, "link request")),
       ]);
     } else {
-      this.#showScreen("conversations", () => [this.#sidebar.element, this.#main]);
+      this.#showScreen("conversations", () => [
+        this.#urgentBar.element,
+        createBox("panes", this.#sidebar.element, this.#main),
+      ]);
       this.#updateConversations();
     }
   }
@@ -72,23 +104,34 @@ export class App {
   }
 
   #updateConversations() {
-    const { conversations, readTracker } = this.#store;
+    const { conversations, urgent, isRevoked } = this.#store;
     const conversation = this.#store.findConversation(location.hash.slice(1));
     // The ID of a direct conversation changes when another group of the pair arrives.
-    const isOpen = conversation?.groups.some((group) => group.group_id === this.#view?.groupId);
-    if (!isOpen && (conversation || this.#view)) {
+    const hasGroup = (/** @type {string | undefined} */ groupId) =>
+      conversation?.groups.some((group) => group.group_id === groupId);
+    const destination = hasGroup(this.#destination?.message?.group_id) ? this.#destination : null;
+    this.#destination = null;
+    if (!hasGroup(this.#view?.groupId) && (conversation || this.#view)) {
       this.#view?.close();
       this.#view = conversation
-        ? new ConversationView(this.#store, conversation, this.#drafts)
+        ? new ConversationView(this.#store, conversation, destination)
         : null;
       this.#main.replaceChildren(this.#view?.element ?? this.#welcome);
       this.#root.classList.toggle("has-conversation", !!conversation);
       this.#view?.focus();
     }
     this.#sidebar.update(conversation?.id);
-    const unseenCount = readTracker.countUnseen(conversations.flatMap(({ groups }) => groups));
-    document.title = unseenCount > 0 ? `(${unseenCount}) Hoska` : "Hoska";
+    this.#urgentBar.update();
+    this.#welcome.querySelector(".actions")?.toggleAttribute("hidden", isRevoked);
+    const unreadCount = conversations.reduce((sum, { unreadCount }) => sum + unreadCount, 0);
+    const prefixes = [urgent.count > 0 && "URGENT", unreadCount > 0 && `(${unreadCount})`];
+    document.title = [...prefixes.filter(Boolean), "Hoska"].join(" ");
   }
+}
+
+/** @param {DragEvent} event */
+function hasFiles({ dataTransfer }) {
+  return !!dataTransfer?.types.includes("Files");
 }
 
 /**

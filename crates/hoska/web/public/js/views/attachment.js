@@ -6,7 +6,7 @@ import { formatError, formatSize } from "../format.js";
 import { sleep } from "../tasks.js";
 import { openDialog } from "../dialogs/dialog.js";
 import { createIcon } from "./icons.js";
-import { createButton, createLines } from "./widgets.js";
+import { createButton, createIconButton, createLines } from "./widgets.js";
 
 /** @import {Api} from "../api.js" */
 /** @import {Attachment, Message} from "../model.js" */
@@ -17,7 +17,7 @@ const POLL_INTERVAL_MS = 400;
 
 /** The attachments of one conversation that are being fetched or are in memory. */
 export class Downloads {
-  /** @type {Map<string, Download>} */
+  /** @type {Map<string, Download | null>} */
   #downloads = new Map();
   #api;
   #onChange;
@@ -35,7 +35,9 @@ export class Downloads {
   /** The device completes the downloads that it has started. */
   close() {
     this.#isClosed = true;
-    this.#downloads.forEach((download) => "url" in download && URL.revokeObjectURL(download.url));
+    this.#downloads.forEach(
+      (download) => download && "url" in download && URL.revokeObjectURL(download.url),
+    );
   }
 
   /**
@@ -51,6 +53,17 @@ export class Downloads {
   /** @param {Message} message */
   start(message) {
     this.#fetch(message);
+    this.#onChange();
+  }
+
+  /**
+   * Forgets a file that the device has deleted, and does not fetch it again unasked.
+   * @param {Message} message
+   */
+  forget({ event_id }) {
+    const download = this.#downloads.get(event_id);
+    if (download && "url" in download) URL.revokeObjectURL(download.url);
+    this.#downloads.set(event_id, null);
     this.#onChange();
   }
 
@@ -80,40 +93,68 @@ export class Downloads {
 
 /**
  * @param {Attachment} attachment
- * @param {Download | null} download
- * @param {() => void} startDownload
+ * @param {string} detail
  */
-export function renderAttachment({ name, media_type, size }, download, startDownload) {
-  const isPhoto = isRasterImage(media_type);
-  const createContent = (/** @type {string} */ detail) => [
-    createBox("card-icon", createIcon(isPhoto ? "image" : "file")),
+function describeFile({ name, media_type, size }, detail) {
+  return [
+    createBox("card-icon", createIcon(isRasterImage(media_type) ? "image" : "file")),
     createLines(createText("", name), `${formatSize(size)} · ${detail}`),
   ];
+}
+
+/**
+ * @param {Attachment} attachment
+ * @param {Download | null} download
+ * @param {{start: () => void, remove: () => void}} actions
+ */
+export function renderAttachment(attachment, download, actions) {
+  const { name, media_type } = attachment;
   if (download && "url" in download) {
-    if (isPhoto) return renderPhoto(name, download.url);
+    if (isRasterImage(media_type)) return renderPhoto(name, download.url, actions.remove);
     const properties = { className: "card", href: download.url, download: name };
-    return createElement("a", properties, ...createContent("Save"), createIcon("check"));
+    return createBox(
+      "input-row saved-file",
+      createElement("a", properties, ...describeFile(attachment, "Save")),
+      createIconButton("trash", "Delete from this device", actions.remove),
+    );
   }
   if (download && "progress" in download) {
-    const [icon, lines] = createContent("Downloading");
+    const [icon, lines] = describeFile(attachment, "Downloading");
     lines.append(createElement("progress", { value: download.progress, ariaLabel: name }));
     return createBox("card", icon, lines);
   }
-  const button = createButton("", startDownload, { className: "card" });
-  button.append(...createContent(download?.error ?? "Download"), createIcon("download"));
+  const button = createButton("", actions.start, { className: "card" });
+  button.append(...describeFile(attachment, download?.error ?? "Download"), createIcon("download"));
+  return button;
+}
+
+/**
+ * Renders the file of a queued or failed send.
+ * @param {Attachment} attachment
+ * @param {() => unknown} saveCopy
+ */
+export function renderUnsentFile(attachment, saveCopy) {
+  const button = createButton("", saveCopy, { className: "card" });
+  button.append(...describeFile(attachment, "Save a copy"));
   return button;
 }
 
 /**
  * @param {string} name
  * @param {string} url
+ * @param {() => void} deletePhoto
  */
-function renderPhoto(name, url) {
+function renderPhoto(name, url, deletePhoto) {
   const createImage = () => createElement("img", { src: url, alt: name });
   const showPhoto = () => {
     const properties = { className: "button", href: url, download: name };
     const link = createElement("a", properties, createIcon("download"), "Save");
-    openDialog(name, createImage(), createBox("actions", link)).classList.add("is-photo");
+    const deleteButton = createIconButton("trash", "Delete from this device", () => {
+      dialog.close();
+      deletePhoto();
+    });
+    const dialog = openDialog(name, createImage(), createBox("actions", deleteButton, link));
+    dialog.classList.add("is-photo");
   };
   const button = createButton("", showPhoto, { className: "photo" });
   button.append(createImage());

@@ -1,29 +1,28 @@
-/** @file Writes and sends a message, with a parent, a file, a location or the urgent flag. */
+/** @file Writes and sends a message, with a parent, files, a location or the urgent flag. */
 
 import { openLocationDialog } from "../dialogs/location.js";
-import { createBox, createElement, createText, setChildren } from "../dom.js";
-import { chooseFiles, reducePhoto } from "../files.js";
-import { formatError, formatPosition, formatSize, summarizeMessage } from "../format.js";
-import { MAX_ATTACHMENT_SIZE } from "../model.js";
+import { openOriginalPhotoDialog } from "../dialogs/original-photo.js";
+import { KeyedList, createBox, createElement, createText } from "../dom.js";
+import { chooseFiles } from "../files.js";
+import { formatAccuracy, formatPosition, formatSize, summarizeMessage } from "../format.js";
 import { createIcon } from "./icons.js";
 import { createButton, createIconButton, createLines } from "./widgets.js";
 
-/** @import {Child} from "../dom.js" */
-/** @import {Message, Position} from "../model.js" */
+/** @import {Message, Operation} from "../model.js" */
 /** @import {Store} from "../state/store.js" */
 /** @import {Thread} from "../state/thread.js" */
 /** @import {IconName} from "./icons.js" */
 
 /**
- * A message that has not been handed to the device.
- * @typedef {object} Draft
- * @property {string} text
- * @property {string} idempotencyKey Changes with the content, so that a retry cannot send twice.
- * @property {boolean} [isUrgent]
- * @property {Message} [parent]
- * @property {Position} [location]
- * @property {File} [file]
- * @property {File} [originalFile] Set while `file` is a reduced copy of a photo.
+ * A card above the text field.
+ * @typedef {object} Extra
+ * @property {string} key `parent`, `location`, a file ID or the key of an upload.
+ * @property {IconName} icon
+ * @property {string} noun What the card's button removes.
+ * @property {string} title
+ * @property {string} detail
+ * @property {boolean} [isFailed]
+ * @property {boolean} [isPending]
  */
 
 /** On a touch screen, Enter is the only way to start a line, and focus opens the keyboard. */
@@ -32,15 +31,17 @@ const HAS_KEYBOARD = matchMedia("(pointer: fine)");
 export class Composer {
   #store;
   #thread;
-  #drafts;
-  #draftKey;
+  #composition;
   #onSend;
   #isSending = false;
   #input = createElement("textarea", { rows: 1, ariaLabel: "Message", dir: "auto" });
-  #extras = createBox("composer-extras");
+  #extraList = createBox("composer-extras");
+  #extras = new KeyedList(this.#extraList, (/** @type {Extra} */ extra) =>
+    this.#renderExtra(extra),
+  );
   #error = createElement("div", { className: "error", role: "alert" });
   #urgentButton = createIconButton("alert", "Urgent", () => {
-    this.#edit({ isUrgent: !this.#draft.isUrgent });
+    this.#composition.edit({ urgent: !this.#composition.fields.urgent });
     this.focus();
   });
   #sendButton = createIconButton("send", "Send", () => this.#send());
@@ -48,34 +49,42 @@ export class Composer {
   /**
    * @param {Store} store
    * @param {Thread} thread
-   * @param {Map<string, Draft>} drafts Outlives this composer.
    * @param {() => void} onSend
    */
-  constructor(store, thread, drafts, onSend) {
+  constructor(store, thread, onSend) {
     this.#store = store;
     this.#thread = thread;
-    this.#drafts = drafts;
-    this.#draftKey = thread.conversation.peer?.user_id ?? thread.conversation.id;
     this.#onSend = onSend;
+    this.#composition = store.getComposition(thread.conversation);
 
-    this.#input.oninput = () => this.#edit({ text: this.#input.value });
+    this.#input.oninput = () => this.#composition.edit({ text: this.#input.value });
     this.#input.onkeydown = (event) => this.#handleKey(event);
-    this.#input.onpaste = (event) => this.attach(event.clipboardData?.files[0]);
+    this.#input.onpaste = (event) => this.attachFiles([...(event.clipboardData?.files ?? [])]);
     this.#sendButton.classList.add("send-button");
     // Moving the focus would close the on-screen keyboard after every message.
     this.#sendButton.onmousedown = (event) => event.preventDefault();
-    const attachFile = async () => this.attach((await chooseFiles())[0]);
+    const attachFiles = async () => this.attachFiles(await chooseFiles({ multiple: true }));
     const attachLocation = () =>
-      openLocationDialog((location) => this.#edit({ location, file: undefined }));
+      openLocationDialog(store.api, this.#composition.fields.location, (location) =>
+        this.#composition.edit({ location }),
+      );
     const controls = createBox(
       "composer-controls",
-      createIconButton("attach", "Attach a photo or file", attachFile),
+      createIconButton("attach", "Attach photos or files", attachFiles),
       createIconButton("pin", "Attach a location", attachLocation),
       createBox("composer-input", this.#input, this.#urgentButton),
       this.#sendButton,
     );
-    this.element = createBox("composer", this.#error, this.#extras, controls);
-    this.#edit({});
+    this.element = createBox("composer", this.#error, this.#extraList, controls);
+    this.#composition.onChange = () => this.update();
+    store.changeListeners.add(this.#composition.synchronize);
+    this.#composition.synchronize();
+    this.update();
+  }
+
+  close() {
+    this.#store.changeListeners.delete(this.#composition.synchronize);
+    this.#composition.onChange = () => {};
   }
 
   focus() {
@@ -85,73 +94,99 @@ export class Composer {
 
   /** @param {Message} parent */
   startReply(parent) {
-    this.#edit({ parent });
+    this.#composition.edit({ parent: parent.event_id });
     this.#input.focus();
   }
 
-  /** @param {File | undefined} original */
-  async attach(original) {
-    if (!original) return;
-    const reduced = await reducePhoto(original);
-    const file = reduced ?? original;
-    if (file.size > MAX_ATTACHMENT_SIZE) {
-      const limit = formatSize(MAX_ATTACHMENT_SIZE);
-      this.#error.textContent = `The file has ${formatSize(file.size)}. The limit is ${limit}.`;
-      return;
-    }
-    const canSendOriginal = reduced && original.size <= MAX_ATTACHMENT_SIZE;
-    this.#edit({ file, originalFile: canSendOriginal ? original : undefined, location: undefined });
+  /** @param {File[]} files */
+  attachFiles(files) {
+    if (files.length === 0) return;
+    files.forEach((file) => this.#composition.attachFile(file));
     this.focus();
   }
 
-  /** @returns {Draft} */
-  get #draft() {
-    return this.#drafts.get(this.#draftKey) ?? { text: "", idempotencyKey: "" };
+  /** @param {Operation} operation */
+  async restoreOperation({ operation_id }) {
+    await this.#composition.restoreOperation(operation_id);
+    this.focus();
   }
 
-  /** @param {Partial<Draft>} changes */
-  #edit(changes) {
-    const draft = { ...this.#draft, ...changes, idempotencyKey: crypto.randomUUID() };
-    this.#drafts.set(this.#draftKey, draft);
-    if (this.#input.value !== draft.text) this.#input.value = draft.text;
-    this.#input.placeholder = draft.isUrgent ? "Urgent message" : "Message";
+  update() {
+    const { fields, error, isEmpty } = this.#composition;
+    const { isMember } = this.#thread.conversation;
+    // A former member can still copy what it had typed.
+    this.element.hidden = !isMember && isEmpty;
+    if (this.#input.value !== fields.text) this.#input.value = fields.text;
+    this.#input.placeholder = fields.urgent ? "Urgent message" : "Message";
     this.#fitInput();
-    this.#urgentButton.ariaPressed = String(!!draft.isUrgent);
-    this.element.classList.toggle("is-urgent", !!draft.isUrgent);
-    this.#sendButton.disabled = !draft.text.trim() && !draft.file && !draft.location;
-    this.#error.textContent = "";
-    this.#renderExtras(draft);
+    this.#urgentButton.ariaPressed = String(fields.urgent);
+    this.element.classList.toggle("is-urgent", fields.urgent);
+    this.#sendButton.disabled = isEmpty || !isMember;
+    if (this.#error.textContent !== error) this.#error.textContent = error;
+    this.#extras.update(this.#listExtras());
   }
 
+  /** The composer keeps its height meanwhile, because a change would scroll the timeline. */
   #fitInput() {
+    const frame = /** @type {HTMLElement} */ (this.#input.parentElement);
+    frame.style.minHeight = `${frame.offsetHeight}px`;
     this.#input.style.height = "auto";
     if (this.#input.value) this.#input.style.height = `${this.#input.scrollHeight}px`;
+    frame.style.minHeight = "";
   }
 
-  /** @param {Draft} draft */
-  #renderExtras({ parent, file, originalFile, location }) {
-    /** @type {(icon: IconName, title: string, detail: string, field: keyof Draft, action?: Child) => Node} */
-    const createExtra = (icon, title, detail, field, action) =>
-      createBox(
-        "card",
-        createIcon(icon),
-        createLines(createText("", title), createText("", detail)),
-        action,
-        createIconButton("close", `Remove the ${field}`, () => this.#edit({ [field]: undefined })),
+  /** @returns {Extra[]} */
+  #listExtras() {
+    const { fields, files, uploads } = this.#composition;
+    /** @type {Extra[]} */
+    const extras = [];
+    if (fields.parent) {
+      const parent = this.#thread.getParent(fields.parent);
+      const title = parent ? `Reply to ${parent.author_name}` : "Reply";
+      const detail = parent ? summarizeMessage(parent) : "";
+      extras.push({ key: "parent", icon: "reply", noun: "the reply", title, detail });
+    }
+    if (fields.location) {
+      const [title, detail] = [formatPosition(fields.location), formatAccuracy(fields.location)];
+      extras.push({ key: "location", icon: "pin", noun: "the location", title, detail });
+    }
+    for (const { file_id, name, size } of files) {
+      extras.push({
+        key: file_id,
+        icon: "file",
+        noun: name,
+        title: name,
+        detail: formatSize(size),
+      });
+    }
+    for (const { key, file, error } of uploads) {
+      const detail = error ? `Not attached. ${error}` : "Attaching…";
+      const state = { isFailed: !!error, isPending: !error };
+      extras.push({ key, icon: "file", noun: file.name, title: file.name, detail, ...state });
+    }
+    return extras;
+  }
+
+  /** @param {Extra} extra */
+  #renderExtra({ key, icon, noun, title, detail, isFailed, isPending }) {
+    const composition = this.#composition;
+    const remove = () =>
+      key === "parent" || key === "location"
+        ? composition.edit({ [key]: null })
+        : composition.removeFile(key);
+    const original = composition.findOriginalPhoto(key);
+    const chooseOriginal = (/** @type {File} */ photo) =>
+      openOriginalPhotoDialog(photo, (keepsMetadata) =>
+        composition.attachOriginal(key, photo, keepsMetadata),
       );
-    const originalButton =
-      originalFile &&
-      createButton(
-        `Original (${formatSize(originalFile.size)})`,
-        () => this.#edit({ file: originalFile, originalFile: undefined }),
-        { className: "link-button" },
-      );
-    setChildren(
-      this.#extras,
-      parent &&
-        createExtra("reply", `Reply to ${parent.author_name}`, summarizeMessage(parent), "parent"),
-      file && createExtra("file", file.name, formatSize(file.size), "file", originalButton),
-      location && createExtra("pin", "Location", formatPosition(location), "location"),
+    return createBox(
+      isFailed ? "card is-failed" : "card",
+      createIcon(icon),
+      createLines(createText("", title), detail && createText("", detail)),
+      original &&
+        !isPending &&
+        createButton("Original", () => chooseOriginal(original), { className: "link-button" }),
+      !isPending && createIconButton("close", `Remove ${noun}`, remove),
     );
   }
 
@@ -163,36 +198,21 @@ export class Composer {
       event.preventDefault();
       this.#send();
     } else if (event.key === "Escape") {
-      this.#edit({ parent: undefined });
+      this.#composition.edit({ parent: null });
     }
   }
 
-  /** The draft stays until the device has stored the message. */
+  /** The input stays until the device has stored the messages. */
   async #send() {
     if (this.#isSending || this.#sendButton.disabled) return;
-    const { text, idempotencyKey, isUrgent, parent, location, file } = this.#draft;
-    const groupId = parent?.group_id ?? this.#thread.conversation.id;
-    const message = {
-      text: text.trim(),
-      idempotency_key: idempotencyKey,
-      urgent: !!isUrgent,
-      parent: parent?.event_id,
-      location,
-    };
-    const { api } = this.#store;
+    const { parent } = this.#composition.fields;
+    const findDestination = async () =>
+      (parent && (await this.#thread.findMessage(parent))?.group_id) ||
+      this.#thread.conversation.id;
     this.#isSending = true;
-    try {
-      await (file ? api.sendFile(groupId, message, file) : api.sendMessage(groupId, message));
-    } catch (error) {
-      this.#error.textContent = `Not sent. ${formatError(error)}`;
-      return;
-    } finally {
-      this.#isSending = false;
-    }
-    // The user may have started the next message meanwhile.
-    const typed = this.#draft.text;
-    this.#drafts.delete(this.#draftKey);
-    this.#edit({ text: typed.startsWith(text) ? typed.slice(text.length) : typed });
+    const isSent = await this.#composition.send(findDestination);
+    this.#isSending = false;
+    if (!isSent) return;
     this.#onSend();
     await this.#store.reload();
   }

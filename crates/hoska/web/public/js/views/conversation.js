@@ -1,20 +1,45 @@
 /** @file The open conversation: its header, notices, timeline and composer. */
 
+import { hasErrorCode } from "../api.js";
+import { openDialog } from "../dialogs/dialog.js";
 import { openMembersDialog } from "../dialogs/members.js";
 import { openReceiptsDialog } from "../dialogs/receipts.js";
+import {
+  confirmConversationDeletion,
+  confirmFileDeletion,
+  openStorageDialog,
+} from "../dialogs/storage.js";
 import { KeyedList, createBox, createElement, createText } from "../dom.js";
+import { saveFile } from "../files.js";
 import { abbreviateId, formatCount } from "../format.js";
-import { describeConnection, describeHeld, describeMissed } from "../state/notices.js";
+import {
+  MEMBERSHIP_TEXTS,
+  describeConnection,
+  describeHeld,
+  describeMissed,
+  describeStorage,
+} from "../state/notices.js";
 import { Thread } from "../state/thread.js";
 import { Downloads } from "./attachment.js";
 import { Composer } from "./composer.js";
 import { createIcon } from "./icons.js";
 import { Timeline } from "./timeline.js";
-import { createAvatar, createIconButton, createLines, createNotice } from "./widgets.js";
+import { showToast } from "./toast.js";
+import {
+  createAvatar,
+  createButton,
+  createIconButton,
+  createLines,
+  createNotice,
+} from "./widgets.js";
 
+/** @import {MessageReference} from "../model.js" */
 /** @import {Conversation} from "../state/conversations.js" */
+/** @import {Notice} from "../state/notices.js" */
 /** @import {Store} from "../state/store.js" */
-/** @import {Draft} from "./composer.js" */
+/** @import {Destination} from "../state/thread.js" */
+
+/** @typedef {{key: keyof typeof MEMBERSHIP_TEXTS}} MembershipRow */
 
 export class ConversationView {
   #store;
@@ -24,33 +49,49 @@ export class ConversationView {
   #downloads;
   #heading;
   #notices;
-  #formerMemberNote = createBox(
-    "former-member",
-    createIcon("lock"),
-    "You are no longer a member. You keep these messages, and cannot read or send new ones.",
-  );
+  #membershipNote;
 
   /**
    * @param {Store} store
    * @param {Conversation} conversation
-   * @param {Map<string, Draft>} drafts
+   * @param {Destination | null} destination The default is the first unread message.
    */
-  constructor(store, conversation, drafts) {
+  constructor(store, conversation, destination) {
     this.#store = store;
     this.groupId = conversation.id;
-    this.#thread = new Thread(store, conversation, () => this.#updateThread());
-    this.#downloads = new Downloads(store.api, () => this.#timeline.render());
-    this.#composer = new Composer(store, this.#thread, drafts, () => this.#timeline.showNewest());
+    this.#thread = new Thread(store, conversation, destination, (next) => this.#updateThread(next));
+    this.#downloads = new Downloads(store.api, () => this.#timeline.update());
+    this.#composer = new Composer(store, this.#thread, () => {
+      // Scrolling there would lose the reader's position.
+      if (!this.#timeline.isAtEnd) showToast("Your message is at the end of the conversation.");
+    });
     this.#timeline = new Timeline(store, this.#thread, this.#downloads, {
       reply: (message) => this.#composer.startReply(message),
       showReceipts: (message) => openReceiptsDialog(store, message),
-      discard: (operation) => store.api.discardOperation(operation.operation_id),
+      download: (message) => this.#downloads.start(message),
+      deleteDownload: (message) =>
+        confirmFileDeletion(store, message, () => this.#downloads.forget(message)),
+      dismissUrgentMark: (message) => store.dismissUrgentMark(message),
+      discard: ({ operation_id }) =>
+        this.#withdrawOperation(store.api.discardOperation(operation_id)),
+      edit: (operation) => this.#withdrawOperation(this.#composer.restoreOperation(operation)),
+      saveFile: async ({ operation_id, attachment }) =>
+        saveFile(await store.api.readOperationFile(operation_id), attachment?.name ?? ""),
     });
 
     const heading = createBox("heading");
     this.#heading = new KeyedList(heading, renderHeading);
     const notices = createElement("div", { className: "notices", role: "status" });
-    this.#notices = new KeyedList(notices, createNotice);
+    this.#notices = new KeyedList(notices, (/** @type {Notice} */ notice) => {
+      const element = createNotice(notice);
+      if (notice.key === "storage")
+        element.append(createButton("Free space", () => openStorageDialog(store)));
+      return element;
+    });
+    const membershipNote = createBox("");
+    this.#membershipNote = new KeyedList(membershipNote, (/** @type {MembershipRow} */ row) =>
+      this.#renderMembership(row),
+    );
     const backLink = createElement(
       "a",
       { href: "#", className: "icon-button back-link", ariaLabel: "All conversations" },
@@ -65,14 +106,8 @@ export class ConversationView {
       notices,
       this.#timeline.element,
       this.#composer.element,
-      this.#formerMemberNote,
+      membershipNote,
     );
-    this.element.ondragover = () => false;
-    this.element.ondrop = (event) => {
-      const file = event.dataTransfer?.files[0];
-      if (file) event.preventDefault();
-      this.#composer.attach(file);
-    };
     store.changeListeners.add(this.#updateFrame);
     this.#updateFrame();
   }
@@ -81,20 +116,33 @@ export class ConversationView {
     this.#composer.focus();
   }
 
+  /** @param {MessageReference} message */
+  showMessage(message) {
+    this.#thread.jumpTo({ message, isHighlighted: true });
+  }
+
+  /** @param {File[]} files */
+  attachFiles(files) {
+    if (this.#thread.conversation.isMember) this.#composer.attachFiles(files);
+  }
+
   close() {
     this.#store.changeListeners.delete(this.#updateFrame);
+    this.#composer.close();
     this.#thread.close();
     this.#timeline.close();
     this.#downloads.close();
   }
 
-  #updateThread() {
+  /** @param {Destination | null} destination */
+  #updateThread(destination) {
     this.#updateFrame();
-    this.#timeline.update();
+    this.#composer.update();
+    this.#timeline.update(destination);
   }
 
   #updateFrame = () => {
-    const { id, title, peer, isDirect, isMember, members, groups } = this.#thread.conversation;
+    const { id, title, peer, isDirect, membership, members, groups } = this.#thread.conversation;
     const subtitle = peer
       ? `Direct · ${abbreviateId(peer.user_id)}`
       : formatCount(members.length, "member");
@@ -107,11 +155,41 @@ export class ConversationView {
     // A check for new messages is too brief for a banner that moves the timeline.
     const isRoutine =
       ["good", "busy"].includes(connection.tone) && connection.progress === undefined;
-    const gaps = [...describeHeld(missing), ...describeMissed(groups)];
+    const gaps = [
+      ...describeStorage(this.#store.health),
+      ...describeHeld(missing),
+      ...describeMissed(groups),
+    ];
     this.#notices.update(isRoutine ? gaps : [connection, ...gaps]);
-    this.#composer.element.hidden = !isMember;
-    this.#formerMemberNote.hidden = isMember;
+    this.#membershipNote.update(membership === "member" ? [] : [{ key: membership }]);
   };
+
+  /** @param {MembershipRow} row */
+  #renderMembership({ key }) {
+    const deleteConversation = () =>
+      confirmConversationDeletion(this.#store, this.#thread.conversation);
+    return createBox(
+      "former-member",
+      createIcon("lock"),
+      createLines(...MEMBERSHIP_TEXTS[key]),
+      key === "removed" && createButton("Delete", deleteConversation),
+    );
+  }
+
+  /**
+   * Cancels or edits a queued send, which the device may seal at any moment.
+   * @param {Promise<void>} request
+   */
+  async #withdrawOperation(request) {
+    try {
+      await request;
+    } catch (error) {
+      if (!hasErrorCode(error, "not_permitted")) throw error;
+      const text = "It was sent before your request arrived. Send a correction.";
+      openDialog("The message has left", createElement("p", {}, text));
+    }
+    await this.#store.reload();
+  }
 }
 
 /** @param {{key: string, title: string, subtitle: string, isDirect: boolean}} heading */

@@ -18,6 +18,7 @@ const PATHS = {
   device: "M7 3h10v18H7zM11 18h2",
   down: "M12 5v14M6 13l6 6 6-6",
   download: "M12 4v11M7 10l5 5 5-5M4 20h16",
+  edit: "M4 20l1-4L16 5l3 3L8 19zM14 7l3 3",
   file: "M6 3h8l5 5v13H6zM14 3v5h5",
   image: "M3 5h18v14H3zM3 16l5-5 5 5 3-3 5 5M16 9v.1",
   key: "M8 11a4.5 4.5 0 1 0 0 9 4.5 4.5 0 0 0 0-9zM11.5 12.5 20 4M16.5 7.5l3 3",
@@ -29,6 +30,7 @@ const PATHS = {
   qr: "M4 4h6v6H4zM14 4h6v6h-6zM4 20h6v-6H4zM14 14h2v2M20 14v.1M14 20h.1M18 18h2v2",
   reply: "M9 5 3 11l6 6M3 11h11a7 7 0 0 1 7 7v1",
   send: "M4 4l17 8-17 8 3-8zM7 12h6",
+  trash: "M4 7h16M9 7V4h6v3M6 7l1 13h10l1-13",
   up: "M12 19V5M6 11l6-6 6 6",
   upload: "M12 15V4M7 9l5-5 5 5M4 20h16",
 };

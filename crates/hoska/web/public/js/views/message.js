@@ -1,8 +1,15 @@
 /** @file Renders the rows of a timeline. */
 
 import { createBox, createElement, createParagraph, createText } from "../dom.js";
-import { formatCount, formatError, formatPosition, formatTime } from "../format.js";
-import { renderAttachment } from "./attachment.js";
+import {
+  formatAccuracy,
+  formatCount,
+  formatError,
+  formatPosition,
+  formatTime,
+  roundPosition,
+} from "../format.js";
+import { renderAttachment, renderUnsentFile } from "./attachment.js";
 import { createIcon } from "./icons.js";
 import {
   createAvatar,
@@ -16,14 +23,18 @@ import {
 /** @import {Child} from "../dom.js" */
 /** @import {Message, Operation, Position} from "../model.js" */
 /** @import {IconName} from "./icons.js" */
-/** @import {CollapsedRow, DraftRow, MessageRow, Row} from "./rows.js" */
+/** @import {CollapsedRow, DraftRow, MessageRow, Quotation, Row} from "./rows.js" */
 
 /**
  * @typedef {object} RowActions
  * @property {(message: Message) => void} reply
  * @property {(message: Message) => void} showReceipts
  * @property {(message: Message) => void} download
+ * @property {(message: Message) => void} deleteDownload
+ * @property {(message: Message) => unknown} dismissUrgentMark
  * @property {(operation: Operation) => unknown} discard
+ * @property {(operation: Operation) => unknown} edit
+ * @property {(operation: Operation) => unknown} saveFile
  * @property {(eventId: string) => void} reveal
  * @property {(messages: Message[]) => void} expand
  */
@@ -63,10 +74,14 @@ function renderMessage(row, actions) {
     author !== null &&
       !isContinuation &&
       createText(`author ${getColorClass(author_user_id)}`, author),
-    urgent && createBox("tag", createIcon("alert"), "Urgent"),
+    urgent && createUrgentTag(),
     after_removal && createBox("hint", "May have been sent after the author's removal"),
-    renderQuotation(row, actions),
-    attachment && renderAttachment(attachment, row.download, () => actions.download(message)),
+    renderQuotation(row.quotation, message.parent, actions),
+    attachment &&
+      renderAttachment(attachment, row.download, {
+        start: () => actions.download(message),
+        remove: () => actions.deleteDownload(message),
+      }),
     location && renderLocation(location),
     text === null
       ? createBox("hint", "This message needs a newer version of Hoska.")
@@ -75,6 +90,13 @@ function renderMessage(row, actions) {
       progress.state === "sealed" &&
       createBox("hint", `Retrying. ${formatError(progress.error)}`),
     renderFooter(row, actions),
+    message.has_urgent_mark &&
+      createBox(
+        "actions",
+        createButton("Dismiss", () => actions.dismissUrgentMark(message), {
+          className: "button is-destructive",
+        }),
+      ),
   );
   const line = createBox(
     "message",
@@ -101,16 +123,21 @@ function renderMessage(row, actions) {
   );
 }
 
+function createUrgentTag() {
+  return createBox("tag", createIcon("alert"), "Urgent");
+}
+
 /**
- * @param {MessageRow} row
+ * @param {Quotation} quotation
+ * @param {string | null} parentId
  * @param {RowActions} actions
  */
-function renderQuotation({ quotation, message }, actions) {
+function renderQuotation(quotation, parentId, actions) {
   if (quotation === "unreadable") {
     return createBox("quotation hint", "Reply to a message from before you joined");
   }
   if (!quotation) return null;
-  const button = createButton("", () => actions.reveal(message.parent ?? ""), {
+  const button = createButton("", () => actions.reveal(parentId ?? ""), {
     className: "quotation",
   });
   button.append(createLines(createText("", quotation.author), createText("", quotation.summary)));
@@ -120,11 +147,12 @@ function renderQuotation({ quotation, message }, actions) {
 /** @param {Position} position */
 function renderLocation(position) {
   // A `geo:` link opens the user's own map application, and makes no request from this page.
-  const href = `geo:${position.latitude.toFixed(7)},${position.longitude.toFixed(7)}`;
+  const href = `geo:${roundPosition(position).join()}`;
   const text = formatPosition(position);
   const copyButton = createCopyButton("", text);
   Object.assign(copyButton, { className: "icon-button", ariaLabel: "Copy the coordinates" });
-  const lines = createLines(text, createElement("a", { href }, "Open in a map"));
+  const lines = createLines(text, formatAccuracy(position));
+  lines.append(createElement("a", { className: "map-link", href }, "Open in a map"));
   return createBox("card", createBox("card-icon", createIcon("pin")), lines, copyButton);
 }
 
@@ -158,20 +186,28 @@ function renderState(state) {
  * @param {DraftRow} row
  * @param {RowActions} actions
  */
-function renderDraft({ operation }, actions) {
-  const { state, text, error } = operation;
+function renderDraft({ operation, quotation, canEdit }, actions) {
+  const { state, text, error, parent, urgent, location, attachment } = operation;
   const isFailed = state === "failed";
   const bubble = createBox(
     "bubble",
-    text ? createParagraph(text) : createBox("hint", "A file or location"),
+    urgent && createUrgentTag(),
+    renderQuotation(quotation, parent, actions),
+    attachment && renderUnsentFile(attachment, () => actions.saveFile(operation)),
+    location && renderLocation(location),
+    text && createParagraph(text),
     isFailed && createBox("error", formatError(error ?? "cannot be sent")),
-    isFailed &&
-      createBox(
-        "actions",
-        text && createCopyButton("Copy", text),
-        createButton("Discard", () => actions.discard(operation)),
-      ),
     createBox("footer", renderState(state)),
+    createBox(
+      "actions",
+      isFailed &&
+        text &&
+        Object.assign(createCopyButton("Copy", text), { className: "link-button" }),
+      canEdit && createButton("Edit", () => actions.edit(operation), { className: "link-button" }),
+      createButton(isFailed ? "Discard" : "Cancel", () => actions.discard(operation), {
+        className: "link-button is-destructive",
+      }),
+    ),
   );
   return createRow(createBox(`message is-own is-${state}`, bubble));
 }

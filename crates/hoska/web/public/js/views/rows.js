@@ -3,13 +3,16 @@
 import { abbreviateId, formatDay, isSameDay, summarizeMessage } from "../format.js";
 import { findPartitionPoint } from "../search.js";
 
-/** @import {Message, Operation} from "../model.js" */
+/** @import {Message, MessageReference, Operation} from "../model.js" */
 /** @import {Store} from "../state/store.js" */
 /** @import {Thread} from "../state/thread.js" */
 /** @import {Download, Downloads} from "./attachment.js" */
+/** @import {RowList} from "./scroller.js" */
 
 /** Messages of one author that are closer in time than this share a heading. */
 const CONTINUATION_INTERVAL_MS = 5 * 60_000;
+
+/** @typedef {{author: string, summary: string} | "unreadable" | null} Quotation */
 
 /**
  * @typedef {object} MessageRow
@@ -21,7 +24,7 @@ const CONTINUATION_INTERVAL_MS = 5 * 60_000;
  * @property {boolean} isOwn
  * @property {boolean} isContinuation
  * @property {string | null} author Null where the side of the row implies it.
- * @property {{author: string, summary: string} | "unreadable" | null} quotation
+ * @property {Quotation} quotation
  * @property {Pick<Operation, "state" | "relays" | "error"> | null} progress
  * @property {{count: number, total: number} | null} receipts Of an own, urgent message in a group.
  * @property {Download | null} download
@@ -29,9 +32,10 @@ const CONTINUATION_INTERVAL_MS = 5 * 60_000;
  */
 
 /** @typedef {{kind: "collapsed", key: string, messages: Message[]}} CollapsedRow */
-/** @typedef {{kind: "draft", key: string, operation: Operation}} DraftRow */
+/** @typedef {{kind: "draft", key: string, operation: Operation}} DraftItem */
+/** @typedef {DraftItem & {quotation: Quotation, canEdit: boolean}} DraftRow */
 /** @typedef {MessageRow | CollapsedRow | DraftRow} Row */
-/** @typedef {Pick<MessageRow, "kind" | "key" | "message"> | CollapsedRow | DraftRow} Item */
+/** @typedef {Pick<MessageRow, "kind" | "key" | "message"> | CollapsedRow | DraftItem} Item */
 
 export class RowBuilder {
   /**
@@ -41,17 +45,13 @@ export class RowBuilder {
   dividerId = null;
   /** @type {Set<string>} */
   #expandedIds = new Set();
-  /** @type {{messages: Message[], fingerprint: string} | null} */
-  #source = null;
   /** @type {Item[]} */
   #items = [];
-  /** @type {string[]} */
-  #keys = [];
   /**
-   * The rows with an unseen message, ascending.
+   * For each row of messages, the index of its first message in the thread's window.
    * @type {number[]}
    */
-  #unseenIndexes = [];
+  #messageIndexes = [];
   #store;
   #thread;
   #downloads;
@@ -67,56 +67,55 @@ export class RowBuilder {
     this.#downloads = downloads;
   }
 
-  /** @param {Message[]} messages `after_removal` messages that the user has chosen to see. */
+  /** @param {MessageReference[]} messages `after_removal` messages that the user has chosen to see. */
   expand(messages) {
     messages.forEach(({ event_id }) => this.#expandedIds.add(event_id));
-    this.#source = null;
   }
 
   /**
-   * Takes the thread's current messages and drafts, and returns the key of each row. This is linear
-   * in the loaded messages, so it runs only when they have changed, and scrolling never needs it.
+   * Takes the thread's current messages and drafts.
+   * @returns {RowList}
    */
-  listKeys() {
-    const { messages, drafts, conversation } = this.#thread;
-    const markers = conversation.groups.map((group) => group.read_sequence);
-    const fingerprint = JSON.stringify([drafts, markers]);
-    if (this.#source?.messages === messages && this.#source.fingerprint === fingerprint) {
-      return this.#keys;
-    }
-    this.#source = { messages, fingerprint };
+  listRows() {
+    const { window, drafts } = this.#thread;
     this.#items = [];
-    this.#unseenIndexes = [];
-    for (const message of messages) {
+    this.#messageIndexes = [];
+    window.messages.forEach((message, index) => {
       const key = message.event_id;
       const previous = this.#items.at(-1);
-      if (this.#thread.isUnseen(message)) this.#unseenIndexes.push(this.#items.length);
-      if (!message.after_removal || this.#expandedIds.has(key)) {
-        this.#items.push({ kind: "message", key, message });
-      } else if (previous?.kind === "collapsed") {
+      const isCollapsed = message.after_removal && !this.#expandedIds.has(key);
+      if (isCollapsed && previous?.kind === "collapsed") {
         previous.messages.push(message);
-      } else {
-        this.#items.push({ kind: "collapsed", key, messages: [message] });
+        return;
       }
-    }
-    for (const operation of drafts) {
+      this.#items.push(
+        isCollapsed
+          ? { kind: "collapsed", key, messages: [message] }
+          : { kind: "message", key, message },
+      );
+      this.#messageIndexes.push(index);
+    });
+    for (const operation of window.hasNewer ? [] : drafts) {
       this.#items.push({ kind: "draft", key: operation.operation_id, operation });
     }
-    this.#keys = this.#items.map(({ key }) => key);
-    return this.#keys;
+    return { keys: this.#items.map(({ key }) => key), hasMore: window.hasNewer };
+  }
+
+  /** @param {number} rowIndex */
+  getMessageIndex(rowIndex) {
+    return this.#messageIndexes[rowIndex] ?? this.#thread.window.messages.length;
   }
 
   /**
-   * Marks a range of rows as seen, and returns the numbers of loaded, unseen messages around it.
-   * @param {number} start
-   * @param {number} end
+   * Returns the key of the row that has a message.
+   * @param {string} eventId
    */
-  markSeen(start, end) {
-    const first = findPartitionPoint(this.#unseenIndexes, (index) => index < start);
-    const count = findPartitionPoint(this.#unseenIndexes, (index) => index < end) - first;
-    const items = this.#unseenIndexes.splice(first, count).map((index) => this.#items[index]);
-    this.#thread.markSeen(items.flatMap((item) => (item.kind === "message" ? item.message : [])));
-    return { aboveCount: first, belowCount: this.#unseenIndexes.length - first };
+  findKey(eventId) {
+    const messageIndex = this.#thread.window.messages.findIndex(
+      ({ event_id }) => event_id === eventId,
+    );
+    const rowCount = findPartitionPoint(this.#messageIndexes, (index) => index <= messageIndex);
+    return this.#items[Math.max(0, rowCount - 1)]?.key;
   }
 
   /**
@@ -125,7 +124,11 @@ export class RowBuilder {
    */
   buildRow(index) {
     const item = this.#items[index];
-    if (item.kind !== "message") return item;
+    const { isDirect, isMember } = this.#thread.conversation;
+    if (item.kind === "collapsed") return item;
+    if (item.kind === "draft") {
+      return { ...item, quotation: this.#buildQuotation(item.operation), canEdit: isMember };
+    }
     const { message } = item;
     const previous = index > 0 ? this.#items[index - 1] : null;
     const previousMessage = previous?.kind === "message" ? previous.message : null;
@@ -139,11 +142,13 @@ export class RowBuilder {
       previousMessage?.author_user_id === message.author_user_id &&
       Math.abs(message.sent_at_ms - previousMessage.sent_at_ms) < CONTINUATION_INTERVAL_MS &&
       !(isNewDay || hasDivider || message.follows_gap);
-    const { isDirect, isMember } = this.#thread.conversation;
+    const { recipient_count: total, acknowledged_by } = message;
     const isOwn = message.author_user_id === this.#store.ownUserId;
     const progress = this.#thread.getSendProgress(message);
     return {
       ...item,
+      // Reading a message must not replace its element, which may be under the user's finger.
+      message: { ...message, is_unread: false },
       day: isNewDay ? formatDay(message.sent_at_ms) : null,
       hasDivider,
       isOwn,
@@ -151,7 +156,7 @@ export class RowBuilder {
       author: isOwn || isDirect ? null : this.#formatAuthor(message),
       quotation: this.#buildQuotation(message),
       progress,
-      receipts: progress && message.urgent && !isDirect ? this.#countReceipts(message) : null,
+      receipts: total && !isDirect ? { count: acknowledged_by.length, total } : null,
       download: this.#downloads.getDownload(message, progress !== null),
       canReply: isMember,
     };
@@ -169,12 +174,12 @@ export class RowBuilder {
   }
 
   /**
-   * @param {Message} message
-   * @returns {MessageRow["quotation"]}
+   * @param {{parent: string | null}} reply
+   * @returns {Quotation}
    */
-  #buildQuotation({ group_id, parent: parentId }) {
+  #buildQuotation({ parent: parentId }) {
     if (!parentId) return null;
-    const parent = this.#thread.getParent(group_id, parentId);
+    const parent = this.#thread.getParent(parentId);
     if (parent === null) return "unreadable";
     if (!parent) return { author: "…", summary: "…" };
     const isOwn = parent.author_user_id === this.#store.ownUserId;
@@ -182,14 +187,5 @@ export class RowBuilder {
       author: isOwn ? "You" : this.#formatAuthor(parent),
       summary: summarizeMessage(parent),
     };
-  }
-
-  /** @param {Message} message */
-  #countReceipts({ acknowledged_by, author_user_id }) {
-    const recipients = this.#thread.conversation.members.filter(
-      (it) => it.user_id !== author_user_id,
-    );
-    const count = recipients.filter(({ user_id }) => acknowledged_by.includes(user_id)).length;
-    return { count, total: recipients.length };
   }
 }

@@ -15,15 +15,20 @@ const MIN_OVERSCAN_COUNT = 20;
 const END_TOLERANCE_PX = 8;
 const REVEAL_MARGIN_PX = 56;
 
+/**
+ * The keys of the loaded rows, and whether unloaded rows follow them.
+ * @typedef {{keys: string[], hasMore: boolean}} RowList
+ */
+
 /** @template {{key: string}} Row */
 export class Scroller {
   /** Whether the viewport stays at the last row when rows are added. */
   isAtEnd = true;
   #list = createElement("ol", { className: "rows" });
   element = createElement("div", { className: "scroller", tabIndex: 0 }, this.#list);
-  /** @type {string[]} */
-  #keys = [];
-  /** The keys of the rows in the DOM, and the index of the first in `#keys`. */
+  /** @type {RowList} */
+  #loaded = { keys: [], hasMore: false };
+  /** The keys of the rows in the DOM, and the index of the first in `#loaded`. */
   #rendered = { keys: /** @type {string[]} */ ([]), startIndex: 0 };
   #rows;
   #buildRow;
@@ -43,6 +48,10 @@ export class Scroller {
     this.element.addEventListener("scroll", () => this.#handleScroll(), { passive: true });
     this.#resizeObserver.observe(this.element);
     this.#resizeObserver.observe(this.#list);
+  }
+
+  get rowCount() {
+    return this.#loaded.keys.length;
   }
 
   close() {
@@ -67,20 +76,21 @@ export class Scroller {
 
   /**
    * Renders without moving what the user is looking at.
-   * @param {string[]} keys The keys of all rows.
+   * @param {RowList} loaded
    */
-  render(keys = this.#keys) {
+  render(loaded = this.#loaded) {
+    const { keys } = loaded;
     // A scroll event arrives a frame after the position has changed.
     this.#updateIsAtEnd();
     const { start, end } = this.getVisibleRange();
     const { keys: renderedKeys, startIndex } = this.#rendered;
     const visibleKeys = renderedKeys.slice(start - startIndex, end - startIndex);
     const anchorKey = this.isAtEnd ? undefined : visibleKeys.find((key) => keys.includes(key));
-    this.#keys = keys;
     if (anchorKey === undefined) {
-      this.scrollToEnd();
+      this.scrollToEnd(loaded);
       return;
     }
+    this.#loaded = loaded;
     // The bottom edge, because a row gains or loses its heading when its predecessor changes.
     const measureAnchor = () => this.#findElement(anchorKey)?.getBoundingClientRect().bottom ?? 0;
     const previousBottom = measureAnchor();
@@ -88,25 +98,22 @@ export class Scroller {
     this.#setScrollTop(this.element.scrollTop + measureAnchor() - previousBottom);
   }
 
-  /** @param {number} index */
-  getKey(index) {
-    return this.#keys.at(index);
-  }
-
-  scrollToEnd() {
-    this.#renderAround(this.#keys.length - OVERSCAN_COUNT, OVERSCAN_COUNT);
-    this.isAtEnd = true;
+  /** @param {RowList} loaded */
+  scrollToEnd(loaded) {
+    this.#loaded = loaded;
+    this.#renderAround(this.rowCount - OVERSCAN_COUNT, OVERSCAN_COUNT);
+    this.isAtEnd = !loaded.hasMore;
     this.#setScrollTop(this.element.scrollHeight);
   }
 
   /**
    * Scrolls a row to the top, and returns its element.
    * @param {string} key
-   * @param {string[]} keys The keys of all rows.
+   * @param {RowList} loaded
    */
-  scrollToRow(key, keys = this.#keys) {
-    this.#keys = keys;
-    this.#renderAround(keys.indexOf(key), 0);
+  scrollToRow(key, loaded) {
+    this.#loaded = loaded;
+    this.#renderAround(loaded.keys.indexOf(key), 0);
     const row = this.#findElement(key);
     const offset =
       (row?.getBoundingClientRect().top ?? 0) - this.element.getBoundingClientRect().top;
@@ -122,7 +129,7 @@ export class Scroller {
    */
   #renderAround(index, visibleCount) {
     const startIndex = Math.max(0, index - OVERSCAN_COUNT);
-    const keys = this.#keys.slice(startIndex, index + visibleCount + OVERSCAN_COUNT);
+    const keys = this.#loaded.keys.slice(startIndex, index + visibleCount + OVERSCAN_COUNT);
     this.#rendered = { keys, startIndex };
     this.#rows.update(keys.map((_, offset) => this.#buildRow(startIndex + offset)));
   }
@@ -142,7 +149,8 @@ export class Scroller {
 
   #measureIsAtEnd() {
     const { scrollTop, scrollHeight, clientHeight } = this.element;
-    const isLastRendered = this.#rendered.keys.at(-1) === this.#keys.at(-1);
+    const isLastRendered =
+      !this.#loaded.hasMore && this.#rendered.keys.at(-1) === this.#loaded.keys.at(-1);
     return isLastRendered && scrollHeight - scrollTop - clientHeight <= END_TOLERANCE_PX;
   }
 
@@ -158,7 +166,7 @@ export class Scroller {
     const { keys, startIndex } = this.#rendered;
     const endIndex = startIndex + keys.length;
     const isNearStart = startIndex > 0 && start - startIndex < MIN_OVERSCAN_COUNT;
-    const isNearEnd = endIndex < this.#keys.length && endIndex - end < MIN_OVERSCAN_COUNT;
+    const isNearEnd = endIndex < this.rowCount && endIndex - end < MIN_OVERSCAN_COUNT;
     if (isNearStart || isNearEnd) this.render();
     else this.#onViewportChange();
   }

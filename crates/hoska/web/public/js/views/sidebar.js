@@ -5,8 +5,16 @@ import { openNetworkDialog } from "../dialogs/network.js";
 import { openNewConversationDialog } from "../dialogs/new-conversation.js";
 import { KeyedList, createBox, createElement, createText } from "../dom.js";
 import { formatTimeOrDay, summarizeMessage } from "../format.js";
-import { describeConnection, describeExpired, describeHeld } from "../state/notices.js";
+import {
+  MEMBERSHIP_TEXTS,
+  describeConnection,
+  describeExpired,
+  describeHeld,
+  describeImports,
+  describeStorage,
+} from "../state/notices.js";
 import { createIcon } from "./icons.js";
+import { NameFilter } from "./name-filter.js";
 import { createAvatar, createButton, createIconButton, createNotice } from "./widgets.js";
 
 /** @import {Conversation} from "../state/conversations.js" */
@@ -19,9 +27,9 @@ import { createAvatar, createButton, createIconButton, createNotice } from "./wi
  * @property {string} title
  * @property {boolean} isDirect
  * @property {string} time
- * @property {string} preview
- * @property {boolean} isUrgent
- * @property {number} unseenCount
+ * @property {{author?: string, text: string}} preview
+ * @property {number} urgentCount
+ * @property {number} unreadCount
  * @property {boolean} isOpen
  */
 
@@ -29,17 +37,24 @@ export class Sidebar {
   #store;
   /** @type {string | undefined} */
   #openId;
-  #search = createElement("input", { type: "search", placeholder: "Search", ariaLabel: "Search" });
+  #filter;
+  #newButton;
   #list = createElement("ul", { className: "conversations" });
   #entries = new KeyedList(this.#list, renderEntry);
   #emptyState;
   #account;
+  /** Whether imported events have waited for an upload since the user last checked. */
+  #hasPendingImport = false;
   #notices;
 
   /** @param {Store} store */
   constructor(store) {
     this.#store = store;
-    this.#search.oninput = () => this.update(this.#openId);
+    this.#filter = new NameFilter(store.api, () => this.update(this.#openId));
+    this.#filter.element.ariaLabel = "Search";
+    this.#newButton = createIconButton("plus", "New conversation", () =>
+      openNewConversationDialog(store),
+    );
     this.#list.onkeydown = moveFocus;
     this.#emptyState = createBox(
       "empty-state",
@@ -52,7 +67,11 @@ export class Sidebar {
     this.#account = new KeyedList(account, (/** @type {{key: string, name: string}} */ user) =>
       createAvatar(user.key, user.name),
     );
-    const status = createButton("", () => openNetworkDialog(store), { className: "device-status" });
+    const showStatus = () => {
+      this.#hasPendingImport = false;
+      openNetworkDialog(store);
+    };
+    const status = createButton("", showStatus, { className: "device-status" });
     this.#notices = new KeyedList(status, createNotice);
 
     const header = createElement(
@@ -60,14 +79,14 @@ export class Sidebar {
       { className: "bar" },
       createElement("img", { src: "icon.svg", alt: "", width: 28, height: 28 }),
       createElement("h1", {}, "Hoska"),
-      createIconButton("plus", "New conversation", () => openNewConversationDialog(store)),
+      this.#newButton,
       account,
     );
     this.element = createElement(
       "nav",
       { className: "sidebar", ariaLabel: "Conversations" },
       header,
-      createBox("search", this.#search),
+      createBox("search", this.#filter.element),
       createBox("sidebar-list", this.#list, this.#emptyState),
       status,
     );
@@ -75,18 +94,28 @@ export class Sidebar {
 
   /** @param {string | undefined} openId */
   update(openId) {
-    const { conversations, health, identity } = this.#store;
+    const { conversations, health, identity, isRevoked } = this.#store;
     this.#openId = openId;
-    const query = this.#search.value.trim().toLowerCase();
-    const matches = conversations.filter(({ title }) => title.toLowerCase().includes(query));
+    this.#filter.setNames(conversations.map(({ title }) => title));
+    const matches = conversations.filter(({ title }) => this.#filter.isMatch(title));
     this.#entries.update(matches.map((conversation) => this.#buildEntry(conversation)));
-    this.#emptyState.hidden = conversations.length > 0;
+    this.#emptyState.hidden = conversations.length > 0 || isRevoked;
+    this.#newButton.hidden = isRevoked;
     this.#account.update([{ key: identity?.user_id ?? "", name: identity?.name ?? "" }]);
     this.#notices.update([
+      ...describeStorage(health),
+      ...this.#listImportNotices(),
       ...describeExpired(health),
       ...describeHeld(health?.missing ?? []),
       describeConnection(this.#store),
     ]);
+  }
+
+  /** The connection dialog reports an upload until the next import, and the list only once. */
+  #listImportNotices() {
+    const { health } = this.#store;
+    this.#hasPendingImport ||= !!health?.status.unsaved_imports;
+    return this.#hasPendingImport ? describeImports(health) : [];
   }
 
   /**
@@ -94,39 +123,36 @@ export class Sidebar {
    * @returns {Entry}
    */
   #buildEntry(conversation) {
-    const { id, title, peer, isDirect, groups, lastMessage } = conversation;
-    const { readTracker, ownUserId } = this.#store;
-    // An urgent message stays in the list until it is seen, whatever follows it.
-    const urgentMessage = groups.find(
-      (it) => it.lastUrgentMessage && readTracker.isUnseen(it.lastUrgentMessage, it, ownUserId),
-    )?.lastUrgentMessage;
+    const { id, title, peer, isDirect, lastMessage, urgentCount, unreadCount } = conversation;
     return {
       key: id,
       avatarId: peer?.user_id ?? id,
       title,
       isDirect,
       time: lastMessage ? formatTimeOrDay(lastMessage.sent_at_ms) : "",
-      preview: this.#formatPreview({ ...conversation, lastMessage: urgentMessage ?? lastMessage }),
-      isUrgent: !!urgentMessage,
-      unseenCount: readTracker.countUnseen(groups),
+      preview: this.#buildPreview(conversation),
+      urgentCount,
+      unreadCount,
       isOpen: id === this.#openId,
     };
   }
 
   /** @param {Conversation} conversation */
-  #formatPreview({ isMember, isDirect, lastMessage }) {
-    if (!isMember) return "You are no longer a member";
-    if (!lastMessage) return "No messages yet";
-    const summary = summarizeMessage(lastMessage);
-    if (lastMessage.author_user_id === this.#store.ownUserId) return `You: ${summary}`;
-    return isDirect ? summary : `${lastMessage.author_name.split(" ")[0]}: ${summary}`;
+  #buildPreview({ membership, isDirect, lastMessage, groups, id }) {
+    if (membership !== "member") return { text: MEMBERSHIP_TEXTS[membership][0] };
+    const hasComposition = groups.some((group) => group.has_composition);
+    if (hasComposition && id !== this.#openId) return { text: "You have an unsent message" };
+    if (!lastMessage) return { text: "No messages yet" };
+    const text = summarizeMessage(lastMessage);
+    if (lastMessage.author_user_id === this.#store.ownUserId) return { author: "You", text };
+    return isDirect ? { text } : { author: lastMessage.author_name.split(" ")[0], text };
   }
 }
 
 /** @param {Entry} entry */
 function renderEntry(entry) {
-  const { key, title, unseenCount } = entry;
-  const count = unseenCount.toLocaleString();
+  const { key, title, unreadCount, urgentCount, preview } = entry;
+  const count = unreadCount.toLocaleString();
   const badge = createElement("span", { className: "badge", ariaLabel: `${count} unread` }, count);
   const link = createElement(
     "a",
@@ -137,13 +163,15 @@ function renderEntry(entry) {
     createElement(
       "span",
       { className: "conversation-preview" },
-      entry.isUrgent && createIcon("alert"),
-      createText("", entry.preview),
+      urgentCount > 0 &&
+        createBox("tag", createIcon("alert"), `${urgentCount.toLocaleString()} urgent`),
+      preview.author && createElement("span", {}, createText("", preview.author), ":"),
+      createText("", preview.text),
     ),
-    unseenCount > 0 && badge,
+    unreadCount > 0 && badge,
   );
-  link.classList.toggle("is-unread", unseenCount > 0);
-  link.classList.toggle("is-urgent", entry.isUrgent);
+  link.classList.toggle("is-unread", unreadCount > 0);
+  link.classList.toggle("is-urgent", urgentCount > 0);
   return createElement("li", {}, link);
 }
 

@@ -2,21 +2,21 @@
 
 import { createBox } from "../dom.js";
 import { formatCount } from "../format.js";
-import { coalesceRuns } from "../tasks.js";
+import { WINDOW_RADIUS } from "../state/history.js";
 import { renderRow } from "./message.js";
 import { RowBuilder } from "./rows.js";
+import { saveScrollPosition } from "./scroll-position.js";
 import { Scroller } from "./scroller.js";
 import { createButton, createIconButton } from "./widgets.js";
 
-/** @import {Message} from "../model.js" */
 /** @import {Store} from "../state/store.js" */
-/** @import {Thread} from "../state/thread.js" */
+/** @import {Destination, Thread} from "../state/thread.js" */
 /** @import {Downloads} from "./attachment.js" */
 /** @import {RowActions} from "./message.js" */
 /** @import {Row} from "./rows.js" */
 
-/** Older messages load when fewer rows than this are above the viewport. */
-const PREFETCH_ROW_COUNT = 100;
+/** The window moves when fewer rows than this are loaded on one side of the viewport. */
+const PREFETCH_ROW_COUNT = WINDOW_RADIUS / 2;
 /** A row of which only the padding is on the screen has not been seen. */
 const SEEN_INSET_PX = 32;
 
@@ -27,24 +27,26 @@ export class Timeline {
   #scroller;
   #isPositioned = false;
   #buttonState = "";
-  #unreadButton = createButton("", () => this.#showUnseenAbove(), { icon: "up", className: "" });
+  #unreadButton = createButton("", () => this.#thread.jumpTo("first-unread"), {
+    icon: "up",
+    className: "",
+  });
   #unreadLabel = this.#unreadButton.appendChild(new Text());
   #unreadBar;
-  #newestButton = createIconButton("down", "Newest message", () => this.showNewest());
+  #newestButton = createIconButton("down", "Newest message", () =>
+    this.#thread.jumpTo({ message: null }),
+  );
   #newestBadge = this.#newestButton.appendChild(createBox("badge"));
   #emptyNote = createBox(
     "timeline-empty",
     "No messages yet. Members read only what is sent after they join.",
   );
-  #requestOlder = coalesceRuns(async () => {
-    if (this.#needsOlder()) await this.#thread.loadOlder();
-  }, 0);
 
   /**
    * @param {Store} store
    * @param {Thread} thread
    * @param {Downloads} downloads
-   * @param {Pick<RowActions, "reply" | "showReceipts" | "discard">} actions
+   * @param {Omit<RowActions, "reveal" | "expand">} actions
    */
   constructor(store, thread, downloads, actions) {
     this.#thread = thread;
@@ -52,11 +54,13 @@ export class Timeline {
     /** @type {RowActions} */
     const rowActions = {
       ...actions,
-      download: (message) => downloads.start(message),
-      reveal: (eventId) => this.#showParent(eventId),
+      reveal: (eventId) => {
+        const message = thread.getParent(eventId);
+        if (message) thread.jumpTo({ message, isHighlighted: true });
+      },
       expand: (messages) => {
         this.#builder.expand(messages);
-        this.#scroller.scrollToRow(messages[0].event_id, this.#builder.listKeys());
+        this.#scroller.scrollToRow(messages[0].event_id, this.#builder.listRows());
       },
     };
     this.#scroller = new Scroller(
@@ -67,7 +71,9 @@ export class Timeline {
     const { element } = this.#scroller;
     Object.assign(element, { role: "region", ariaLabel: "Messages", onkeydown: moveFocus });
 
-    const dismissButton = createIconButton("close", "Mark as read", () => thread.dismissUnseen());
+    const dismissButton = createIconButton("close", "Mark those above as read", () =>
+      thread.dismissUnreadAbove(this.#getVisibleMessageRange().start),
+    );
     this.#unreadBar = createBox("unread-bar", this.#unreadButton, dismissButton);
     this.#newestButton.classList.add("newest-button");
     this.#unreadBar.hidden = this.#newestButton.hidden = this.#emptyNote.hidden = true;
@@ -75,45 +81,57 @@ export class Timeline {
     this.element = createBox("timeline", element, ...overlays);
   }
 
-  close() {
-    this.#scroller.close();
+  get isAtEnd() {
+    return this.#scroller.isAtEnd;
   }
 
-  /** Shows the thread's current messages. */
-  update() {
-    if (!this.#thread.isLoaded) return;
-    const keys = this.#builder.listKeys();
-    const firstUnseen = this.#isPositioned
-      ? undefined
-      : this.#thread.findUnseenRun(this.#thread.messages);
+  close() {
+    this.#scroller.close();
+    saveScrollPosition(null);
+  }
+
+  /**
+   * Shows the thread's current messages.
+   * @param {Destination | null} destination Null keeps the viewport where it is.
+   */
+  update(destination = null) {
+    if (!destination && !this.#isPositioned) return;
     this.#isPositioned = true;
-    this.#emptyNote.hidden = keys.length > 0;
-    if (firstUnseen) {
-      this.#builder.dividerId = firstUnseen.event_id;
-      this.#scroller.scrollToRow(firstUnseen.event_id, keys);
+    const { message, isFirstUnread, isHighlighted } = destination ?? {};
+    if (message && isFirstUnread) this.#builder.dividerId = message.event_id;
+    if (message && isHighlighted) this.#builder.expand([message]);
+    const rows = this.#builder.listRows();
+    this.#emptyNote.hidden = rows.keys.length > 0;
+    if (message) {
+      const row = this.#scroller.scrollToRow(this.#builder.findKey(message.event_id), rows);
+      if (row instanceof HTMLElement && isHighlighted) highlightRow(row);
+    } else if (destination) {
+      this.#scroller.scrollToEnd(rows);
     } else {
-      this.#scroller.render(keys);
+      this.#scroller.render(rows);
     }
   }
 
-  /** Renders the same messages again. */
-  render() {
-    this.#scroller.render();
-  }
-
-  showNewest() {
-    this.#scroller.scrollToEnd();
+  #getVisibleMessageRange() {
+    const { start, end } = this.#scroller.getVisibleRange(SEEN_INSET_PX);
+    return { start: this.#builder.getMessageIndex(start), end: this.#builder.getMessageIndex(end) };
   }
 
   #handleViewportChange() {
     if (!this.#isPositioned || !this.element.isConnected || document.hidden) return;
-    const { start, end } = this.#scroller.getVisibleRange(SEEN_INSET_PX);
-    this.#thread.isFollowing = this.#scroller.isAtEnd;
-    const { aboveCount: loadedAboveCount, belowCount } = this.#builder.markSeen(start, end);
-    const { hasOlder } = this.#thread;
-    const aboveCount = hasOlder ? this.#thread.countUnseen() - belowCount : loadedAboveCount;
-    this.#updateButtons(aboveCount, belowCount, this.#scroller.isAtEnd);
-    if (this.#needsOlder()) this.#requestOlder();
+    const { messages, hasOlder, hasNewer } = this.#thread.window;
+    const { start, end } = this.#getVisibleMessageRange();
+    const { aboveCount, belowCount } = this.#thread.markSeen(start, end);
+    this.#updateButtons(aboveCount, belowCount, this.isAtEnd);
+    saveScrollPosition(this.isAtEnd ? null : (messages[start] ?? null));
+
+    const rows = this.#scroller.getVisibleRange();
+    const middleIndex = this.#builder.getMessageIndex((rows.start + rows.end) >> 1);
+    const middle = messages[Math.min(middleIndex, messages.length - 1)];
+    this.#thread.anchor = this.isAtEnd ? null : (middle ?? null);
+    const isNearStart = hasOlder && rows.start < PREFETCH_ROW_COUNT;
+    const isNearEnd = hasNewer && this.#scroller.rowCount - rows.end < PREFETCH_ROW_COUNT;
+    if (isNearStart || isNearEnd) this.#thread.recenterWindow();
   }
 
   /**
@@ -126,58 +144,18 @@ export class Timeline {
     const state = [aboveCount, belowCount, isAtEnd].join();
     if (state === this.#buttonState) return;
     this.#buttonState = state;
-    this.#unreadBar.hidden = aboveCount <= 0;
+    this.#unreadBar.hidden = aboveCount === 0;
     this.#unreadLabel.data = `${formatCount(aboveCount, "unread message")} above`;
     this.#newestButton.hidden = isAtEnd;
     this.#newestBadge.hidden = belowCount === 0;
     this.#newestBadge.textContent = belowCount.toLocaleString();
   }
+}
 
-  #needsOlder() {
-    const isNearStart = this.#scroller.getVisibleRange().start < PREFETCH_ROW_COUNT;
-    return isNearStart && this.#thread.hasOlder && this.element.isConnected;
-  }
-
-  async #showUnseenAbove() {
-    const { start } = this.#scroller.getVisibleRange(SEEN_INSET_PX);
-    const firstVisibleKey = this.#scroller.getKey(start);
-    const message = await this.#search((messages) => {
-      const index = messages.findLastIndex(({ event_id }) => event_id === firstVisibleKey);
-      return this.#thread.findUnseenRun(index < 0 ? messages : messages.slice(0, index));
-    });
-    if (message) {
-      this.#builder.dividerId = message.event_id;
-      this.#highlight(message);
-    } else {
-      this.update();
-    }
-  }
-
-  /** @param {string} eventId */
-  async #showParent(eventId) {
-    const parent = await this.#search((all) => all.findLast((it) => it.event_id === eventId));
-    if (!parent) return;
-    if (parent.after_removal) this.#builder.expand([parent]);
-    this.#highlight(parent);
-  }
-
-  /** @type {Thread["search"]} */
-  async #search(find) {
-    this.element.ariaBusy = "true";
-    try {
-      return await this.#thread.search(find);
-    } finally {
-      this.element.ariaBusy = null;
-    }
-  }
-
-  /** @param {Message} message */
-  #highlight({ event_id }) {
-    const row = this.#scroller.scrollToRow(event_id, this.#builder.listKeys());
-    if (row instanceof HTMLElement) row.focus({ preventScroll: true });
-    const highlight = { backgroundColor: "var(--highlight)", offset: 0.3 };
-    row?.animate([highlight], { duration: 2000 });
-  }
+/** @param {HTMLElement} row */
+function highlightRow(row) {
+  row.focus({ preventScroll: true });
+  row.animate([{ backgroundColor: "var(--highlight)", offset: 0.3 }], { duration: 2000 });
 }
 
 /**

@@ -9,6 +9,8 @@ import { showToast } from "./toast.js";
 /** @import {IconName} from "./icons.js" */
 
 const COLOR_COUNT = 8;
+/** @type {Partial<Record<Notice["key"], IconName>>} */
+const NOTICE_ICONS = { expired: "clock", imports: "upload", transfer: "file" };
 
 /**
  * @param {string} label
@@ -77,10 +79,19 @@ export function createField(label, input) {
   return createElement("label", { className: "field" }, createElement("span", {}, label), input);
 }
 
+/**
+ * @param {string} title
+ * @param {string} detail
+ * @param {HTMLInputElement} checkbox
+ */
+export function createCheckboxRow(title, detail, checkbox) {
+  return createElement("label", { className: "list-row" }, createLines(title, detail), checkbox);
+}
+
 /** @param {Notice} notice */
 export function createNotice({ key, tone, title, detail, progress }) {
-  const icon =
-    key === "connection" ? createBox("dot") : createIcon(key === "expired" ? "clock" : "key");
+  const iconName = tone === "danger" ? "alert" : (NOTICE_ICONS[key] ?? "key");
+  const icon = key === "connection" ? createBox("dot") : createIcon(iconName);
   const lines = createLines(title, detail);
   if (progress !== undefined) {
     lines.append(createElement("progress", { value: progress, ariaLabel: title }));
