@@ -6,11 +6,13 @@
 use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::num::NonZeroU32;
+use std::rc::Rc;
 use std::time::Duration;
 
 use hoska_wire::placement::SAVED_RECEIPT_COUNT;
 
 use super::paths::Path;
+use super::queue::{Arrival, Rates, find_longest_backlog};
 use super::{DELIVERY_TIMEOUT, Deadline};
 use crate::Simulation;
 use crate::check::dependencies::is_entitled;
@@ -48,12 +50,15 @@ enum Backlog {
     RelayOutput(usize),
 }
 
+/// By the backlog and the time from which it counts.
+type ArrivalCache = BTreeMap<(Backlog, Duration), Rc<[Arrival]>>;
+
 /// Computes deadlines for one state of a simulation.
 pub struct Backlogs<'a> {
     simulation: &'a Simulation,
     /// The paths from relays to each device.
     relay_paths: &'a [Vec<Path>],
-    byte_counts: RefCell<BTreeMap<(Backlog, Duration), u64>>,
+    arrivals: RefCell<ArrivalCache>,
 }
 
 pub fn list_rate_limits(world: &World) -> Vec<RateLimit> {
@@ -70,7 +75,7 @@ pub fn list_rate_limits(world: &World) -> Vec<RateLimit> {
 
 impl<'a> Backlogs<'a> {
     pub fn new(simulation: &'a Simulation, relay_paths: &'a [Vec<Path>]) -> Self {
-        Self { simulation, relay_paths, byte_counts: RefCell::default() }
+        Self { simulation, relay_paths, arrivals: RefCell::default() }
     }
 
     /// Returns the deadline for an event that has been available on `path` since `start_time`.
@@ -113,41 +118,68 @@ impl<'a> Backlogs<'a> {
         })
     }
 
-    /// Adds the time that each limit needs for its backlog, but no more than the limit has lasted.
+    /// Adds the longest backlog of each limited resource. Traffic that leaves a link idle between
+    /// its events is no backlog, however long it goes on.
     fn extend_deadline(
         &self,
         start_time: Duration,
         find_backlog: impl Fn(Resource) -> Option<Backlog>,
     ) -> Deadline {
-        let (mut extension, mut last_end_time) = (Duration::ZERO, start_time);
+        let mut limits: Vec<(Resource, Backlog, Rates)> = Vec::new();
         for period in self.simulation.deadlines.rate_limits.iter_from(start_time) {
-            if period.start_time > start_time + DELIVERY_TIMEOUT + extension {
+            let RateLimit { resource, bytes_per_second } = period.value;
+            let Some(backlog) = find_backlog(resource) else { continue };
+            let rate = (period.start_time.max(start_time)..period.end_time, bytes_per_second);
+            // A change of the rate continues the same queue.
+            let previous = limits.iter_mut().find(|(other, _, rates)| {
+                *other == resource && rates.last().is_some_and(|last| last.0.end == rate.0.start)
+            });
+            match previous {
+                Some((_, _, rates)) => rates.push(rate),
+                None => limits.push((resource, backlog, vec![rate])),
+            }
+        }
+        let (mut time, mut last_end_time) = (start_time + DELIVERY_TIMEOUT, start_time);
+        for (_, backlog, rates) in limits {
+            let limit_time = rates[0].0.start;
+            if limit_time > time {
                 break;
             }
-            let Some(backlog) = find_backlog(period.value.resource) else { continue };
-            let limit_time = period.start_time.max(start_time);
-            let transfer_time = Duration::from_secs(self.count_bytes(backlog, limit_time))
-                / period.value.bytes_per_second.get();
-            extension += transfer_time.min(period.end_time - limit_time);
-            last_end_time = last_end_time.max(period.end_time);
+            time += find_longest_backlog(&self.list_arrivals(backlog, limit_time), &rates, time);
+            last_end_time = last_end_time.max(rates[rates.len() - 1].0.end);
         }
-        let time = (start_time + extension).min(last_end_time) + DELIVERY_TIMEOUT;
-        Deadline { time, start_time }
+        Deadline { time: time.min(last_end_time.saturating_add(DELIVERY_TIMEOUT)), start_time }
     }
 
-    /// Counts the bytes that were waiting at `time` or have been added since.
-    fn count_bytes(&self, backlog: Backlog, time: Duration) -> u64 {
-        if let Some(&byte_count) = self.byte_counts.borrow().get(&(backlog, time)) {
-            return byte_count;
-        }
-        let events = self.simulation.history.iter_events();
-        let byte_count = events
-            .map(|event| {
-                self.count_copies(backlog, event, time) * count_wire_bytes(event.get_length())
-            })
-            .sum::<usize>() as u64;
-        self.byte_counts.borrow_mut().insert((backlog, time), byte_count);
-        byte_count
+    /// Lists the events that were waiting at `time` or have been added since, in ascending order.
+    fn list_arrivals(&self, backlog: Backlog, time: Duration) -> Rc<[Arrival]> {
+        let mut arrivals = self.arrivals.borrow_mut();
+        let arrivals = arrivals.entry((backlog, time)).or_insert_with(|| {
+            let arrivals = self.simulation.history.iter_events().filter_map(|event| {
+                let copy_count = self.count_copies(backlog, event, time);
+                let byte_count = (copy_count * count_wire_bytes(event.get_length())) as u64;
+                (copy_count > 0)
+                    .then(|| (self.get_arrival_time(backlog, event).max(time), byte_count))
+            });
+            let mut arrivals = Vec::from_iter(arrivals);
+            arrivals.sort_unstable();
+            arrivals.into()
+        });
+        arrivals.clone()
+    }
+
+    /// Returns since when `event` has been at the near end of the link that has `backlog`.
+    fn get_arrival_time(&self, backlog: Backlog, event: &Event) -> Duration {
+        let Simulation { deadlines, records, seals, world, .. } = self.simulation;
+        let time = match backlog {
+            Backlog::Upload(device) => records[device].apply_times.get(&event.id).copied(),
+            Backlog::RelayInput(_) => None,
+            Backlog::Download(_) | Backlog::ControlDownload(_) | Backlog::RelayOutput(_) => (0
+                ..world.relays.len())
+                .filter_map(|relay| deadlines.relay_contents.get_store_time(relay, event.id))
+                .min(),
+        };
+        time.unwrap_or_else(|| seals[&event.id].time)
     }
 
     fn count_copies(&self, backlog: Backlog, event: &Event, time: Duration) -> usize {

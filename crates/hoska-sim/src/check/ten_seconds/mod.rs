@@ -8,6 +8,7 @@ mod backlog;
 mod membership;
 mod paths;
 mod periods;
+mod queue;
 mod recipient;
 mod report;
 mod start_times;

@@ -182,7 +182,8 @@ fn lifting_a_limit_ends_the_extension() {
     let node = Device(RECIPIENT);
     let timeout =
         measure_timeout([limit_link(node), FLOOD, Step::Wait(4000), Step::SetLink(node, None)]);
-    assert_eq!(timeout, Duration::from_secs(4) + DELIVERY_TIMEOUT);
+    // The backlog starts at the first update after a relay has stored the events.
+    assert_eq!(timeout, Duration::from_secs(4) - UPDATE_INTERVAL + DELIVERY_TIMEOUT);
 }
 
 #[test]
@@ -239,4 +240,40 @@ fn late_delivery_does_not_hide_a_later_violation() {
     for row in ["2 TenSeconds", "1 Refusal", "2 60 s or more", "2 with 0"] {
         assert!(tally.to_string().contains(row), "{tally}");
     }
+}
+
+/// Returns when the first delivery to the stalled recipient becomes late, if it does in `steps`.
+fn find_first_late_time(steps: impl IntoIterator<Item = Step>) -> Option<Duration> {
+    let mut simulation = start_stalled_group();
+    steps.into_iter().find_map(|step| {
+        simulation.perform(step).unwrap();
+        simulation.find_late_deliveries().map(|deliveries| deliveries.worst.deadline - SEND_TIME)
+    })
+}
+
+#[test]
+fn traffic_that_the_links_carry_without_a_backlog_extends_nothing() {
+    // Each message keeps either link busy for 0.7 s of its second.
+    let traffic =
+        [Step::Flood { device: SENDER, group: 0, count: 1, text_length: 4000 }, Step::Wait(1000)];
+    let links = [limit_link(Device(SENDER)), limit_link(Device(RECIPIENT))];
+    let time = find_first_late_time(links.into_iter().chain(traffic.into_iter().cycle().take(120)));
+    assert!(time.is_some_and(|time| time < Duration::from_secs(13)), "{time:?}");
+}
+
+#[test]
+fn changes_of_a_rate_do_not_count_a_backlog_again() {
+    let changes = (0..20).flat_map(|index| {
+        let link = LinkProfile::from_kilobits(50 + index % 2, 50, STALL_DELAY.as_millis() as u64);
+        [Step::SetLink(Device(RECIPIENT), Some(link)), Step::Wait(5000)]
+    });
+    let time =
+        find_first_late_time([limit_link(Device(RECIPIENT)), FLOOD].into_iter().chain(changes));
+    assert_eq!(time.map(|time| time.as_secs()), Some(10 + 27));
+}
+
+#[test]
+fn backlog_that_starts_after_a_deadline_does_not_reduce_the_lateness() {
+    let steps = [limit_link(Device(RECIPIENT)), SEND, Step::Wait(12_000), FLOOD];
+    assert_eq!(measure_timeout(steps).as_secs(), 10);
 }
