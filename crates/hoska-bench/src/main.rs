@@ -71,13 +71,6 @@ enum Command {
     Run(RunOptions),
     /// Validate a scenario and print the load that it makes
     Describe(DescribeOptions),
-    /// Compare QUIC with TCP and TLS on packet links, for ten minutes. Needs root
-    Transports {
-        #[arg(value_parser = ["cubic", "bbr"])]
-        congestion_control: String,
-    },
-    /// Measure a server's CPU and memory with either transport
-    TransportCost(packets::transports::cost::Options),
     #[command(hide = true)]
     Worker(WorkerOptions),
 }
@@ -92,9 +85,6 @@ fn main() -> Result<()> {
         .init();
     if let Command::Worker(options) = command {
         return options.run();
-    }
-    if let Command::TransportCost(options) = command {
-        return packets::transports::cost::run(options);
     }
     system::raise_file_limit()?;
     let parent = work_directory.unwrap_or_else(std::env::temp_dir);
@@ -136,12 +126,6 @@ fn prepare_command(command: Command, directory: &Path) -> Result<LocalBoxFuture<
         Command::Describe(options) => {
             async move { commands::describe_scenario(&options) }.boxed_local()
         }
-        Command::Transports { congestion_control } => {
-            packets::unshare_network()?;
-            packets::transports::run(congestion_control).boxed_local()
-        }
-        Command::Worker(_) | Command::TransportCost(_) => {
-            unreachable!("main runs workers without a directory or a runtime")
-        }
+        Command::Worker(_) => unreachable!("main runs workers without a directory or a runtime"),
     })
 }

@@ -5,7 +5,6 @@ mod link;
 mod namespace;
 mod reference;
 mod switch;
-pub mod transports;
 
 use std::net::Ipv4Addr;
 use std::os::fd::RawFd;
