@@ -56,6 +56,8 @@ pub struct Changes {
     pub has_unchecked_grants: bool,
     /// Topics that gained events from a file or another device. Relays may lack those events.
     pub imported_topics: BTreeSet<Topic>,
+    /// Topics that only rounds which start from now on may report as synced or confirmed.
+    pub stale_topics: BTreeSet<Topic>,
 }
 
 /// Whether and how a device stores an event.

@@ -10,6 +10,7 @@ mod client;
 mod confirmations;
 mod connectivity;
 mod dialer;
+mod estimator;
 mod history;
 pub mod lan;
 mod link;
@@ -23,6 +24,7 @@ mod session;
 mod subscriptions;
 mod waits;
 mod window;
+mod work_table;
 
 use std::time::Duration;
 

@@ -5,8 +5,6 @@ use std::time::Duration;
 use super::Time;
 
 const AVERAGING_TIME: Duration = Duration::from_secs(1);
-/// In bytes per second. A connection that shares a full 2G downlink gets twice this.
-const MIN_HIGH_RATE: f64 = 8000.0;
 
 /// A moving average of bytes per second.
 #[derive(Default)]
@@ -19,11 +17,6 @@ impl RateMeter {
     pub fn record_bytes(&mut self, length: usize, now: Time) {
         self.rate = self.get_rate(now) + length as f64 / AVERAGING_TIME.as_secs_f64();
         self.update_time = now;
-    }
-
-    /// Returns whether so much arrives that a slow downlink may be full.
-    pub fn is_high(&self, now: Time) -> bool {
-        self.get_rate(now) >= MIN_HIGH_RATE
     }
 
     pub fn get_rate(&self, now: Time) -> f64 {

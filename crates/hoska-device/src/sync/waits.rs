@@ -70,6 +70,10 @@ impl Waits {
         inboxes.into_iter().for_each(|inbox| lookups.start_lookup(inbox));
     }
 
+    pub fn is_waiting(&self) -> bool {
+        !self.waits.is_empty()
+    }
+
     pub fn record_outcomes(&mut self, outcomes: &LookupOutcomes) {
         for wait in &mut self.waits {
             let awaited = outcomes.iter().filter(|(user, _)| wait.pending_users.remove(user));

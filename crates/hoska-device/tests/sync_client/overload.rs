@@ -133,14 +133,14 @@ fn control_event_is_not_fetched_while_a_round_reads_it() {
 }
 
 #[test]
-fn roles_are_rarely_swapped_while_every_relay_stalls() {
+fn roles_are_not_swapped_while_every_relay_stalls() {
     let (mut world, history) = (World::new(3), History::new(1, 10));
     for relay in &mut world.relays {
         relay.ignore = |frame| matches!(frame, DeviceFrame::Query { .. });
     }
     let joiner = world.add_device(LinkProfile::REFERENCE, &[history.topic]);
     world.run_for(4 * PROMISE);
-    assert_eq!(world.get_connectivity(joiner).failover_count, 2);
+    assert_eq!(world.get_connectivity(joiner).failover_count, 0);
 }
 
 /// Saves 120 groups with the events that `extend_history` adds, and returns their topics and events.

@@ -1,18 +1,16 @@
 //! Dispatches the frames of relays. Nothing here touches the store.
 
-use hoska_wire::frame::{MAX_BROADCAST_LENGTH, RelayFrame, SubscriptionMode};
+use hoska_wire::Class;
+use hoska_wire::frame::{MAX_BROADCAST_LENGTH, RelayFrame};
 use hoska_wire::query::Answer;
-use hoska_wire::{Class, Topic};
 
 use super::Client;
 use crate::sync::link::Phase;
-use crate::sync::reconciler::{Response, SYNCED_CLASSES, UploadPolicy};
+use crate::sync::reconciler::Response;
 use crate::sync::{ConnectionId, Time};
 
 /// Further broadcasts and directories before the next step are dropped. Both are repeated.
 const MAX_PENDING_NOTICES: usize = 64;
-/// The deliveries of a former edge are ignored, and may take half of a slow downlink.
-const MAX_IGNORED_LENGTH: usize = 30_000;
 
 impl Client {
     /// Reports bytes from a connection. Empty `bytes` report progress that the transport cannot
@@ -33,7 +31,7 @@ impl Client {
 
     fn handle_frame(&mut self, connection: ConnectionId, frame: RelayFrame, now: Time) {
         let Some(frame) = self.lookups.filter_frame(connection, frame, now) else { return };
-        match (frame, self.sessions.find_mut(connection)) {
+        match (frame, self.sessions.get_mut(&connection)) {
             (RelayFrame::Welcome, _) => self.links.handle_welcome(connection, now),
             (RelayFrame::Unreachable(relays), _) => {
                 self.links.handle_unreachable(connection, relays, now)
@@ -61,10 +59,8 @@ impl Client {
                     now,
                 );
             }
-            (RelayFrame::Refused { request_id, refusal, .. }, session) => {
-                if let Some(session) = session {
-                    session.reconciler.handle_refusal(request_id, &refusal, now);
-                }
+            (RelayFrame::Refused { request_id, refusal, .. }, _) => {
+                self.reconciler.handle_refusal((connection, request_id), &refusal, now);
                 self.publisher.handle_refusal((connection, request_id), refusal, &self.links, now);
             }
             (RelayFrame::Answer { request_id, answer: Answer::Compare(differences), .. }, _)
@@ -72,39 +68,17 @@ impl Client {
             {
                 self.publisher.handle_probe_answer((connection, request_id), &mut self.links, now);
             }
-            (
-                RelayFrame::Answer { request_id, holder, is_complete, horizon, answer },
-                Some(session),
-            ) => {
-                let response = Response { holder, is_complete, horizon, answer };
-                let (round_trip, arrivals) =
-                    (self.links.get_base_latency(connection), &mut self.arrivals);
-                session.reconciler.handle_answer(request_id, response, round_trip, arrivals, now);
+            (RelayFrame::Answer { request_id, is_complete, horizon, answer, .. }, _) => {
+                let (key, response) =
+                    ((connection, request_id), Response { is_complete, horizon, answer });
+                self.reconciler.handle_answer(key, response, &mut self.arrivals, now);
             }
-            // What a demoted edge still delivers may continue a front coding that its session lacks.
-            (RelayFrame::Deliver { handle, envelope }, Some(session))
-                if session.mode == SubscriptionMode::Deliver =>
-            {
-                let topic = self.subscriptions.find_topic(handle);
-                let envelope = topic.and_then(|_| session.expand_delivery(handle, &envelope));
-                match envelope.filter(|envelope| Some(envelope.topic()) == topic) {
+            (RelayFrame::Deliver { handle, envelope }, Some(session)) => {
+                let Some(topic) = self.subscriptions.find_topic(handle) else { return };
+                match session.expand_delivery(handle, &envelope).filter(|it| it.topic() == topic) {
                     Some(envelope) if envelope.header().class == Class::Bulk => {}
                     Some(envelope) => self.arrivals.push(envelope),
-                    // So may the first deliveries after a second promotion.
-                    None => {
-                        topic.into_iter().for_each(|it| self.handle_resync(connection, it, now))
-                    }
-                }
-            }
-            (RelayFrame::Deliver { envelope, .. }, Some(session)) => {
-                session.ignored_length += envelope.suffix.len();
-                let is_busy =
-                    self.links.get(connection).is_some_and(|it| it.receive_rate.is_high(now));
-                if is_busy
-                    && session.ignored_length > MAX_IGNORED_LENGTH
-                    && self.links.find_slow_relay(now).is_none()
-                {
-                    self.links.fail_link(connection, "former edge keeps delivering", now);
+                    None => self.reconciler.compare_topic(topic, connection, None),
                 }
             }
             (RelayFrame::Announce(announcements), Some(_)) => {
@@ -112,14 +86,14 @@ impl Client {
                     if let Some(topic) = self.subscriptions.find_topic(handle)
                         && !self.audit.add_announcement(connection, topic, ids)
                     {
-                        self.schedule_audits(connection, topic, now);
+                        self.reconciler.compare_topic(topic, connection, None);
                     }
                 }
             }
             (RelayFrame::Resync(handles), Some(_)) => {
                 for handle in handles {
                     if let Some(topic) = self.subscriptions.find_topic(handle) {
-                        self.handle_resync(connection, topic, now);
+                        self.reconciler.compare_topic(topic, connection, None);
                     }
                 }
             }
@@ -132,17 +106,6 @@ impl Client {
                 );
             }
             _ => {}
-        }
-    }
-
-    fn handle_resync(&mut self, connection: ConnectionId, topic: Topic, now: Time) {
-        match &mut self.sessions.edge {
-            Some(edge) if edge.connection == connection => {
-                let homes = self.links.list_reachable_homes(connection, topic);
-                edge.reconciler.set_polled(topic, homes.is_empty());
-                edge.reconciler.schedule_rounds(topic, &SYNCED_CLASSES, UploadPolicy::Confirm, now);
-            }
-            _ => self.schedule_audits(connection, topic, now),
         }
     }
 }

@@ -1,6 +1,5 @@
 //! The sync client: connects the links, the sessions, the publisher and the replica.
 
-mod audits;
 mod catch_up;
 mod frames;
 mod omissions;
@@ -8,8 +7,8 @@ mod preconditions;
 mod recheck;
 mod requests;
 mod sessions;
-mod slow_catch_up;
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -25,7 +24,8 @@ use super::history::History;
 use super::links::Links;
 use super::lookups::Lookups;
 use super::publisher::Publisher;
-use super::session::Sessions;
+use super::reconciler::Reconciler;
+use super::session::Session;
 use super::subscriptions::Subscriptions;
 use super::waits::Waits;
 use super::{ConnectionId, Connectivity, Time, Transport};
@@ -35,6 +35,9 @@ use crate::replica::Replica;
 /// The delay before a catch-up downloads again what the store could not take.
 const STORE_RETRY_DELAY: Duration = Duration::from_secs(1);
 
+/// Lets a device compare this many topics in one round trip.
+const MAX_QUERY_COUNT: usize = 128;
+
 /// Bounds what a slow disk adds to the windows, and so to the latency of live events.
 const MAX_LOCAL_DELAY: Duration = Duration::from_secs(2);
 
@@ -42,7 +45,10 @@ const MAX_LOCAL_DELAY: Duration = Duration::from_secs(2);
 pub struct Client {
     links: Links,
     subscriptions: Subscriptions,
-    sessions: Sessions,
+    sessions: BTreeMap<ConnectionId, Session>,
+    /// The edge and the standby for which the sessions were last updated.
+    roles: (Option<ConnectionId>, Option<ConnectionId>),
+    reconciler: Reconciler,
     confirmations: Confirmations,
     recheck: Recheck,
     publisher: Publisher,
@@ -59,8 +65,6 @@ pub struct Client {
     /// Connected time that the replica has not been told of.
     unreported_time: Duration,
     request_time: Option<Time>,
-    /// When the last successful fetch ended, if it went through the standby.
-    standby_fetch_time: Option<Time>,
     store_retry_time: Option<Time>,
     last_step_time: Option<Time>,
     is_caught_up: bool,
@@ -72,14 +76,15 @@ impl Client {
     /// Creates a client that connects at its first step. `seed` determines all jitter.
     pub fn new(replica: &impl Replica, seed: u64) -> Self {
         let mut rng = StdRng::seed_from_u64(seed);
+        let links =
+            Links::new(replica.get_network(), replica.get_inbox(), StdRng::from_rng(&mut rng));
+        let directory = links.directory().clone();
         Self {
-            links: Links::new(
-                replica.get_network(),
-                replica.get_inbox(),
-                StdRng::from_rng(&mut rng),
-            ),
+            links,
             subscriptions: Subscriptions::default(),
-            sessions: Sessions::default(),
+            sessions: BTreeMap::new(),
+            roles: (None, None),
+            reconciler: Reconciler::new(directory, MAX_QUERY_COUNT, StdRng::from_rng(&mut rng)),
             confirmations: Confirmations::default(),
             recheck: Recheck::default(),
             publisher: Publisher::new(StdRng::from_rng(&mut rng)),
@@ -94,7 +99,6 @@ impl Client {
             has_new_interests: true,
             unreported_time: Duration::ZERO,
             request_time: None,
-            standby_fetch_time: None,
             store_retry_time: None,
             last_step_time: None,
             is_caught_up: false,
@@ -122,7 +126,7 @@ impl Client {
     /// membership stale, so it reconnects and seals nothing until it has caught up.
     pub fn handle_suspension(&mut self, replica: &mut impl Replica) {
         self.links.close_all();
-        self.sessions.edge = None;
+        self.roles = (None, None);
         self.mark_unsynced(replica);
     }
 
@@ -139,11 +143,10 @@ impl Client {
     /// downloads it again. The error appears in [`Connectivity::last_error`].
     pub fn step(&mut self, replica: &mut impl Replica, transport: &mut impl Transport, now: Time) {
         let elapsed = now.saturating_sub(self.last_step_time.replace(now).unwrap_or(now));
-        if self.sessions.edge.is_some() {
+        if self.roles.0.is_some() {
             self.unreported_time += elapsed;
         }
         self.store_retry_time = self.store_retry_time.filter(|time| *time > now);
-        self.expire_queries(now);
         self.links.advance(now);
         let is_receiving = !self.arrivals.is_empty();
         if is_receiving {
@@ -157,26 +160,22 @@ impl Client {
         if let Err(error) = self.publisher.commit_reports(replica, is_receiving, now) {
             self.record_store_error(&error);
         }
-        self.sample_slow_catch_up(now);
         self.advance_waits(now);
     }
 
     /// Returns the latest time for the next [`Client::step`], or `None` if only input needs one.
     pub fn get_deadline(&self) -> Option<Time> {
         let Some(now) = self.last_step_time else { return Some(Time::ZERO) };
-        let session_deadlines = self.sessions.iter().flat_map(|session| {
-            [session.reconciler.get_deadline(), session.get_query_timeout(&self.links, now)]
-        });
-        let history_deadline = self.sessions.edge.as_ref().and(self.history.get_deadline());
         // Nothing that reads the store runs before the retry time.
-        let store_deadlines = session_deadlines.chain([
+        let store_deadlines = [
+            self.reconciler.get_deadline(),
             self.audit.get_deadline(),
             self.confirmations.get_deadline(),
             self.request_time,
             self.lookups.get_deadline(),
-            history_deadline,
-        ]);
-        let store_deadline = self.store_retry_time.or_else(|| store_deadlines.flatten().min());
+            self.links.edge().and(self.history.get_deadline()),
+        ];
+        let store_deadline = self.store_retry_time.or(store_deadlines.into_iter().flatten().min());
         [
             self.links.get_deadline(now),
             self.publisher.get_deadline(),
@@ -192,14 +191,13 @@ impl Client {
     pub fn get_connectivity(&self) -> Connectivity {
         let edge = self.links.edge().and_then(|connection| self.links.get(connection));
         let standby = self.links.standby().and_then(|connection| self.links.get(connection));
-        let reconciler = self.sessions.edge.as_ref().map(|session| &session.reconciler);
         Connectivity {
             edge: edge.map(|link| link.relay),
             standby: standby.map(|link| link.relay),
             round_trip_ms: edge.map(|link| link.round_trip.as_millis() as u64),
             is_caught_up: self.is_caught_up,
-            backlog_remaining: reconciler.map_or(0, |it| it.count_remaining_events()),
-            backlog_downloaded: reconciler.map_or(0, |it| it.downloaded_count),
+            backlog_remaining: self.reconciler.count_remaining_events(),
+            backlog_downloaded: self.reconciler.downloaded_count,
             failover_count: self.links.failover_count,
             received_bytes: self.received_bytes,
             sent_bytes: self.links.sent_bytes,
@@ -218,16 +216,11 @@ impl Client {
         )?;
         if !self.arrivals.is_empty() {
             let arrivals = std::mem::take(&mut self.arrivals);
-            for session in self.sessions.iter_mut() {
-                session.reconciler.check_page_progress(replica, now)?;
-            }
+            self.reconciler.check_pages(replica, now)?;
+            self.reconciler.record_arrivals(&arrivals, now);
             self.recheck.record_arrivals(&arrivals, &self.links);
-            self.audit.measure_catch_up(&arrivals, now);
             let ids = self.audit.select_ids(&arrivals);
             replica.receive(arrivals)?;
-            for session in self.sessions.iter_mut() {
-                session.reconciler.cancel_fetches(&ids, now);
-            }
             self.audit.record_committed(ids);
         }
         if self.store_retry_time.is_some() {
@@ -236,6 +229,7 @@ impl Client {
         while let Some(directory) = self.directories.last() {
             if replica.update_directory(directory.clone())? {
                 self.links.adopt_directory(replica.get_network());
+                self.reconciler.set_directory(self.links.directory().clone());
                 self.history.invalidate_outages();
             }
             self.directories.pop();
@@ -248,9 +242,9 @@ impl Client {
         }
         self.follow_changes(replica, now)?;
         self.schedule_rechecks(now);
-        self.advance_catch_up(replica, now)?;
         self.fetch_omissions(replica, now)?;
         self.request_missing(replica, now)?;
+        self.advance_catch_up(replica, now)?;
         self.advance_lookups(replica, now)?;
         // Finishing a carried topic or expiring orphans may have changed the topics again.
         self.follow_changes(replica, now)
@@ -263,15 +257,11 @@ impl Client {
         now: Time,
     ) {
         self.follow_roles(replica, now);
-        self.collect_changes(replica, now);
+        self.collect_changes(replica);
         if let Err(error) = self.publisher.dispatch(replica, &mut self.links, now) {
             self.record_store_error(&error);
         }
-        for session in self.sessions.iter_mut() {
-            if let Some(link) = self.links.get_mut(session.connection) {
-                session.dispatch_queries(link, now);
-            }
-        }
+        self.reconciler.dispatch_queries(&mut self.links, now);
         for connection in self.directory_requests.drain(..) {
             if let Some(link) = self.links.get_mut(connection) {
                 link.send(&DeviceFrame::Directory(replica.get_network().directory.clone()));
@@ -287,25 +277,11 @@ impl Client {
             .for_each(|topic| self.confirmations.reset_topic(replica, topic));
     }
 
-    fn expire_queries(&mut self, now: Time) {
-        for session in self.sessions.iter() {
-            if session.get_query_timeout(&self.links, now).is_some_and(|time| now >= time) {
-                self.links.handle_stall(session.connection, now);
-            }
-        }
-    }
-
     fn restart_downloads(&mut self, replica: &mut impl Replica, error: &Error, now: Time) {
         self.record_store_error(error);
         self.mark_unsynced(replica);
-        let start_time = *self.store_retry_time.get_or_insert(now + STORE_RETRY_DELAY);
-        for session in self.sessions.iter_mut() {
-            session.restart_rounds(
-                &self.subscriptions,
-                StdRng::from_rng(&mut self.rng),
-                start_time,
-            );
-        }
+        self.store_retry_time.get_or_insert(now + STORE_RETRY_DELAY);
+        self.reconciler.restart_rounds();
     }
 
     fn record_store_error(&mut self, error: &Error) {

@@ -26,7 +26,9 @@ impl Client {
         let state = match self.links.edge() {
             _ if self.links.is_offline => ConnectionState::Offline,
             None => ConnectionState::Connecting,
-            Some(_) if self.is_caught_up && self.is_audited() => ConnectionState::CaughtUp,
+            Some(_) if self.waits.is_waiting() && self.is_caught_up && self.is_audited() => {
+                ConnectionState::CaughtUp
+            }
             Some(_) => ConnectionState::CatchingUp,
         };
         self.waits.advance(state, &mut self.lookups, now);
@@ -34,7 +36,6 @@ impl Client {
 
     /// A saved event may be missing at the one holder with which the edge has compared.
     fn is_audited(&self) -> bool {
-        self.links.directory().relays.len() == 1
-            || self.sessions.auditors.iter().any(|session| session.reconciler.is_caught_up())
+        self.links.directory().relays.len() == 1 || self.reconciler.is_cross_checked()
     }
 }

@@ -5,21 +5,15 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use hoska_wire::frame::Holder;
 use hoska_wire::{Envelope, Topic};
 use rand::RngExt;
 
 use super::Client;
 use crate::sync::Time;
 use crate::sync::links::Links;
-use crate::sync::reconciler::{HolderPreference, SYNCED_CLASSES, UploadPolicy};
 
 /// Each topic is compared once in this time, one after another.
 const RECHECK_PERIOD: Duration = Duration::from_mins(30);
-/// Longer than it normally takes to connect a standby.
-const FIRST_AUDIT_TIMEOUT: Duration = Duration::from_secs(4);
-/// Longer than it normally takes to notice a silent standby and to replace it.
-const AUDIT_TIMEOUT: Duration = Duration::from_secs(6);
 /// Leaves time to confirm a gap and to upload within ten seconds.
 const DISPUTE_INTERVAL: Duration = Duration::from_secs(4);
 /// Limits the rate of repeated comparisons of a device in many groups.
@@ -27,8 +21,6 @@ const MIN_INTERVAL_PER_TOPIC: Duration = Duration::from_millis(500);
 
 #[derive(Default)]
 pub(super) struct Recheck {
-    /// When the edge compares again, unless an auditor is heard before.
-    audit_deadline: Time,
     /// The topics with a disputed home that are compared at `dispute_time`.
     disputed_topics: BTreeSet<Topic>,
     dispute_time: Time,
@@ -37,10 +29,6 @@ pub(super) struct Recheck {
 }
 
 impl Recheck {
-    pub fn handle_new_edge(&mut self, now: Time) {
-        self.audit_deadline = now + FIRST_AUDIT_TIMEOUT;
-    }
-
     pub fn record_arrivals(&mut self, arrivals: &[Envelope], links: &Links) {
         let runs = arrivals.chunk_by(|left, right| left.topic() == right.topic());
         let topics = runs.map(|run| run[0].topic());
@@ -53,7 +41,6 @@ impl Client {
     pub(super) fn schedule_rechecks(&mut self, now: Time) {
         if self.is_caught_up && !self.links.are_relays_busy() {
             self.recheck_next_topic(now);
-            self.replace_audits(now);
             self.recheck_disputed_topics(now);
         }
     }
@@ -61,21 +48,27 @@ impl Client {
     /// Compares a topic when one of its homes becomes disputed, and then after new events. Only
     /// this device may be able to carry those from some holders to the others.
     fn recheck_disputed_topics(&mut self, now: Time) {
-        let (Some(edge), recheck) = (&mut self.sessions.edge, &mut self.recheck) else { return };
+        let recheck = &mut self.recheck;
         let topics = self.links.update_disputes(self.subscriptions.iter_subscribed(), now);
         recheck.disputed_topics.extend(topics);
         if now < recheck.dispute_time || recheck.disputed_topics.is_empty() {
             return;
         }
-        let audit_count = recheck.disputed_topics.len() * self.sessions.auditors.len();
+        let audit_count = recheck.disputed_topics.len() * (self.sessions.len() - 1);
         recheck.dispute_time = now + scale_interval(DISPUTE_INTERVAL, audit_count);
         for topic in std::mem::take(&mut recheck.disputed_topics) {
-            edge.reconciler.schedule_rounds(topic, &SYNCED_CLASSES, UploadPolicy::Confirm, now);
+            for &connection in self.sessions.keys() {
+                self.reconciler.compare_topic(topic, connection, None);
+                let homes = self.links.list_reachable_homes(connection, topic);
+                for home in homes.into_iter().filter(|home| self.links.is_disputed(home)) {
+                    self.reconciler.compare_topic(topic, connection, Some(home));
+                }
+            }
         }
     }
 
     fn recheck_next_topic(&mut self, now: Time) {
-        let (Some(edge), recheck) = (&mut self.sessions.edge, &mut self.recheck) else { return };
+        let (Some(edge), recheck) = (self.links.edge(), &mut self.recheck) else { return };
         let draw_start = || now + self.rng.random_range(RECHECK_PERIOD / 2..RECHECK_PERIOD);
         if now < *recheck.next_time.get_or_insert_with(draw_start) {
             return;
@@ -84,34 +77,7 @@ impl Client {
         recheck.next_time = Some(now + RECHECK_PERIOD / topic_count as u32);
         recheck.topic_index = (recheck.topic_index + 1) % topic_count;
         if let Some(topic) = self.subscriptions.iter_subscribed().nth(recheck.topic_index) {
-            edge.reconciler.schedule_rounds(topic, &SYNCED_CLASSES, UploadPolicy::Confirm, now);
-        }
-    }
-
-    /// Without an auditor, the second comparison goes through the edge, preferably to another holder.
-    fn replace_audits(&mut self, now: Time) {
-        let (Some(edge), recheck) = (&mut self.sessions.edge, &mut self.recheck) else { return };
-        for link in self.links.iter_auditors().filter_map(|id| self.links.get(id)) {
-            if link.has_answered_after(Time::ZERO) {
-                recheck.audit_deadline =
-                    recheck.audit_deadline.max(link.last_progress + AUDIT_TIMEOUT);
-            }
-        }
-        if now < recheck.audit_deadline || self.links.directory().relays.len() < 2 {
-            return;
-        }
-        let topic_count = self.subscriptions.iter_subscribed().count();
-        recheck.audit_deadline = now + scale_interval(AUDIT_TIMEOUT, topic_count);
-        for topic in self.subscriptions.iter_subscribed() {
-            let has_choice = self.links.list_reachable_homes(edge.connection, topic).len() > 1;
-            for class in SYNCED_CLASSES {
-                let first_holder =
-                    edge.reconciler.get_last_holder(topic, class).filter(|_| has_choice);
-                let preferred = first_holder.map(Holder::Except).into_iter().collect();
-                let holders = HolderPreference { preferred, ..HolderPreference::default() };
-                edge.reconciler.prefer_holders(topic, class, holders);
-            }
-            edge.reconciler.schedule_rounds(topic, &SYNCED_CLASSES, UploadPolicy::Confirm, now);
+            self.reconciler.compare_topic(topic, edge, None);
         }
     }
 }

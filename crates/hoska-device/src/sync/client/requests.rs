@@ -3,22 +3,18 @@
 use std::time::Duration;
 
 use hoska_group::RequestKind;
-use hoska_wire::frame::{DeviceFrame, Holder};
-use hoska_wire::placement::HOME_COUNT;
-use hoska_wire::{Class, EventId, Topic};
+use hoska_wire::frame::DeviceFrame;
+use hoska_wire::{Class, EventId};
 use rand::RngExt;
 
 use super::Client;
 use crate::Error;
 use crate::replica::{Replica, Request};
-use crate::sync::reconciler::{Fetch, SYNCED_CLASSES};
-use crate::sync::session::Session;
+use crate::sync::reconciler::SYNCED_CLASSES;
 use crate::sync::{ConnectionId, Time};
 
 /// Bounds the polling rate if the replica has more due requests than it returns at once.
 const MIN_REQUEST_INTERVAL: Duration = Duration::from_millis(50);
-/// A chain of dependencies is fetched one by one, so each fetch starts where the last has succeeded.
-const ROUTE_MEMORY: Duration = Duration::from_secs(2);
 
 impl Client {
     pub(super) fn request_missing(
@@ -26,14 +22,14 @@ impl Client {
         replica: &mut impl Replica,
         now: Time,
     ) -> Result<(), Error> {
-        let Some(delay) = replica.get_request_delay().filter(|_| self.sessions.edge.is_some())
+        let Some(delay) = replica.get_request_delay().filter(|_| self.links.edge().is_some())
         else {
             (self.unreported_time, self.request_time) = (Duration::ZERO, None);
             return Ok(());
         };
         if self.unreported_time >= delay.max(MIN_REQUEST_INTERVAL) {
             for request in replica.poll_requests(self.unreported_time)? {
-                if !self.is_premature(&request, now) {
+                if !self.is_premature(&request) {
                     self.send_request(request, now);
                 }
             }
@@ -47,75 +43,43 @@ impl Client {
     /// Returns whether a running round may still bring the events. After an outage every device
     /// would ask, and the copies and the members' uploads would displace the downloads. Only a first
     /// fetch overtakes a backlog of messages.
-    fn is_premature(&self, request: &Request, now: Time) -> bool {
-        let Some(Session { reconciler, .. }) = &self.sessions.edge else { return false };
-        match request {
+    fn is_premature(&self, request: &Request) -> bool {
+        let is_downloading = |topic, class| self.reconciler.is_downloading(topic, class);
+        match *request {
             Request::Fetch { topic, attempt, .. } => {
-                reconciler.is_downloading(*topic, Class::Control)
-                    || (*attempt > 0 && reconciler.is_downloading(*topic, Class::Message))
+                is_downloading(topic, Class::Control)
+                    || (attempt > 0 && is_downloading(topic, Class::Message))
             }
-            Request::Broadcast { topic, payload } => {
-                SYNCED_CLASSES.iter().any(|class| reconciler.is_comparing(*topic, *class, now))
+            Request::Broadcast { topic, ref payload } => {
+                SYNCED_CLASSES.iter().any(|class| self.reconciler.is_catching_up(topic, *class))
                     && hoska_group::Request::decode(payload)
                         .is_ok_and(|it| it.kind == RequestKind::LostEvents)
             }
         }
     }
 
-    /// Attempts alternate between the edge and the standby, so neither can withhold an event.
-    /// Listeners hear other relays, so each is asked every time.
     fn send_request(&mut self, request: Request, now: Time) {
-        let standby = self.links.standby().filter(|id| self.is_responsive(*id, now));
-        let starts_at_standby =
-            self.standby_fetch_time.is_some_and(|time| now < time + ROUTE_MEMORY);
-        let uses_standby = match request {
-            Request::Fetch { attempt, .. } => (attempt % 2 == 0) == starts_at_standby,
-            Request::Broadcast { .. } => self.rng.random(),
-        };
-        let first_route = standby.filter(|_| uses_standby).or(self.links.edge());
-        let routes = Vec::from_iter(first_route.into_iter().chain(self.links.iter_listeners()));
-        for connection in routes {
-            match request.clone() {
-                Request::Fetch { topic, ids, attempt } => {
-                    let fetch = Fetch {
-                        ids: ids.iter().map(EventId::to_short).collect(),
-                        fallbacks: self.list_holders(topic, attempt),
-                        is_audit: false,
-                        is_repeated: attempt >= 2,
-                        is_probe: false,
-                        has_second_route: Some(connection) == first_route && standby.is_some(),
-                    };
-                    self.start_fetch(connection, topic, fetch);
-                }
-                Request::Broadcast { topic, payload } => {
-                    if let Some(link) = self.links.get_mut(connection) {
-                        link.send(&DeviceFrame::Broadcast { topic, payload });
-                    }
+        match request {
+            Request::Fetch { topic, ids, attempt } => {
+                let ids = ids.iter().map(EventId::to_short).collect();
+                let wrap_hint = self.subscriptions.get_wrap_hint(topic);
+                self.reconciler.fetch_missing(topic, wrap_hint, ids, attempt);
+            }
+            // Neither the edge nor the standby can withhold every attempt. Listeners hear other relays.
+            Request::Broadcast { topic, payload } => {
+                let standby = self.links.standby().filter(|id| self.is_responsive(*id, now));
+                let first = standby.filter(|_| self.rng.random()).or(self.links.edge());
+                let frame = DeviceFrame::Broadcast { topic, payload };
+                for connection in
+                    Vec::from_iter(first.into_iter().chain(self.links.iter_listeners()))
+                {
+                    self.links.send(connection, &frame);
                 }
             }
         }
     }
 
-    pub(super) fn start_fetch(&mut self, connection: ConnectionId, topic: Topic, fetch: Fetch) {
-        let wrap_hint = self.subscriptions.get_wrap_hint(topic);
-        if let Some(session) = self.sessions.find_mut(connection) {
-            session.reconciler.fetch_events(topic, wrap_hint, fetch);
-        }
-    }
-
     pub(super) fn is_responsive(&self, connection: ConnectionId, now: Time) -> bool {
         self.links.get(connection).is_some_and(|link| link.is_responsive(now))
-    }
-
-    /// Lists the holders to ask, last first: the edge's choice, which may be a stand-in, then each
-    /// home, and from the second attempt on one of the other relays in turn.
-    pub(super) fn list_holders(&self, topic: Topic, attempt: u32) -> Vec<Holder> {
-        let relays = self.links.rank_holders(topic);
-        let (homes, others) = relays.split_at(HOME_COUNT.min(relays.len()));
-        let other = attempt
-            .checked_sub(1)
-            .and_then(|index| others.iter().cycle().nth(index as usize % others.len().max(1)));
-        let relays = other.into_iter().chain(homes);
-        relays.map(|relay| Holder::Exactly(*relay)).chain([Holder::Any]).collect()
     }
 }

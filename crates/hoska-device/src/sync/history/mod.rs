@@ -5,7 +5,7 @@
 
 mod request;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -22,7 +22,7 @@ use super::Time;
 use super::link::Phase;
 use super::links::Links;
 use super::publisher::{Publisher, Repair};
-use super::reconciler::{Reconciler, SYNCED_CLASSES, UploadPolicy};
+use super::reconciler::Reconciler;
 use super::subscriptions::Subscriptions;
 use crate::Error;
 use crate::replica::Replica;
@@ -90,10 +90,6 @@ struct Offer {
     first_epoch: Epoch,
     /// `None` once the rounds have been scheduled.
     start_time: Option<Time>,
-    /// The classes whose rounds have not finished.
-    open_classes: BTreeSet<Class>,
-    /// The classes whose running rounds have reported gaps before the offer started.
-    stale_classes: BTreeSet<Class>,
     /// What the stand-in lacks: these events of an epoch, or all of them.
     gaps: BTreeMap<(Class, Epoch), Option<Vec<EventId>>>,
 }
@@ -203,6 +199,7 @@ impl History {
         is_repairing: bool,
         now: Time,
     ) -> Result<(), Error> {
+        let Some(edge) = links.edge() else { return Ok(()) };
         let next = self.outages.iter_mut().min_by_key(|(_, outage)| outage.request_time);
         if let Some((&topic, outage)) = next
             && now >= outage.request_time.max(self.next_request_time)
@@ -210,9 +207,7 @@ impl History {
             let payload = outage.build_request(&sum_classes(replica, topic)?);
             (outage.request_time, self.next_request_time) =
                 (now + outage.get_request_interval(now), now + MIN_REQUEST_GAP);
-            if let Some(edge) = links.edge().and_then(|edge| links.get_mut(edge)) {
-                edge.send(&DeviceFrame::Broadcast { topic, payload });
-            }
+            links.send(edge, &DeviceFrame::Broadcast { topic, payload });
         }
         for (&topic, outage) in &mut self.outages {
             let Some(offer) = &mut outage.offer else { continue };
@@ -222,9 +217,7 @@ impl History {
             if is_repairing {
                 offer.start_time = Some(now + MAX_OFFER_DELAY / 4);
             } else {
-                let is_stale = |class: &Class| reconciler.is_downloading(topic, *class);
-                offer.stale_classes = SYNCED_CLASSES.into_iter().filter(is_stale).collect();
-                reconciler.schedule_rounds(topic, &SYNCED_CLASSES, UploadPolicy::Confirm, now);
+                reconciler.compare_topic(topic, edge, None);
             }
         }
         Ok(())
@@ -254,23 +247,29 @@ impl History {
         }
     }
 
-    /// Queues the uploads of an offer once a round of each class has succeeded at the edge.
-    pub fn finish_round(
+    /// Queues the uploads of the offers whose rounds have ended.
+    pub fn finish_offers(
+        &mut self,
+        replica: &mut impl Replica,
+        reconciler: &Reconciler,
+        publisher: &mut Publisher,
+        now: Time,
+    ) -> Result<(), Error> {
+        let topics = self.outages.keys().copied().filter(|topic| !reconciler.is_comparing(*topic));
+        Vec::from_iter(topics)
+            .into_iter()
+            .try_for_each(|topic| self.finish_offer(replica, publisher, topic, now))
+    }
+
+    fn finish_offer(
         &mut self,
         replica: &mut impl Replica,
         publisher: &mut Publisher,
         topic: Topic,
-        class: Class,
         now: Time,
     ) -> Result<(), Error> {
-        let is_finished = |offer: &mut Offer| {
-            offer.start_time.is_none()
-                && !offer.stale_classes.remove(&class)
-                && offer.open_classes.remove(&class)
-                && offer.open_classes.is_empty()
-        };
         let Some(outage) = self.outages.get_mut(&topic) else { return Ok(()) };
-        let offer = outage.offer.take_if(is_finished);
+        let offer = outage.offer.take_if(|offer| offer.start_time.is_none());
         let Some(Offer { first_epoch, gaps, .. }) = offer else { return Ok(()) };
         outage.last_empty_offer = gaps.is_empty().then_some((first_epoch, now));
         let (digests, mut gaps) = (sum_classes(replica, topic)?, Vec::from_iter(gaps));
@@ -303,13 +302,7 @@ impl History {
                 .last_empty_offer
                 .map_or(now, |(_, time)| now.max(time + EMPTY_OFFER_INTERVAL));
             let start_time = Some(min_time + draw_late_delay(MAX_OFFER_DELAY, &mut self.rng));
-            Offer {
-                first_epoch,
-                start_time,
-                open_classes: SYNCED_CLASSES.into(),
-                stale_classes: BTreeSet::new(),
-                gaps: BTreeMap::new(),
-            }
+            Offer { first_epoch, start_time, gaps: BTreeMap::new() }
         });
         offer.first_epoch = offer.first_epoch.min(first_epoch);
     }

@@ -6,7 +6,9 @@ use std::time::Duration;
 use bytes::BytesMut;
 use hoska_wire::frame::{Refusal, RequestId};
 use hoska_wire::query::Query;
-use hoska_wire::{Class, Credential, Directory, Envelope, Network, Topic, codec};
+use hoska_wire::{
+    Class, Credential, Directory, Envelope, Network, RelayEntry, Topic, WrapHint, codec,
+};
 use rand::rngs::StdRng;
 
 use super::PeerIdentity;
@@ -14,10 +16,9 @@ use super::frame::{PeerFrame, TopicTag, compute_tag};
 use super::responder::answer_query;
 use crate::Error;
 use crate::replica::{PeerReplica, TopicInterest};
-use crate::sync::Time;
-use crate::sync::reconciler::{
-    OutgoingQuery, Reconciler, Report, Response, SYNCED_CLASSES, UploadPolicy,
-};
+use crate::sync::path::{Path, Route};
+use crate::sync::reconciler::{QuerySink, Reconciler, Report, Response};
+use crate::sync::{ConnectionId, Time};
 
 /// The most unanswered queries of either side.
 const MAX_QUERIES: usize = 16;
@@ -28,8 +29,8 @@ const MAX_HELLO_LENGTH: usize = 256;
 const HEARTBEAT_INTERVAL: Duration = Duration::from_secs(3);
 /// Coalesces the comparisons that a stream of new events causes.
 const CHANGE_INTERVAL: Duration = Duration::from_millis(200);
-/// A nominal value that sizes the catch-up window.
-const ROUND_TRIP: Duration = Duration::from_millis(20);
+/// Each peer has a reconciler of its own, with this one connection.
+const CONNECTION: ConnectionId = ConnectionId(0);
 
 /// Why a connection to a peer ends.
 #[derive(Debug, thiserror::Error)]
@@ -45,6 +46,21 @@ pub(super) enum PeerError {
     Store(#[from] Error),
 }
 
+#[derive(Default)]
+struct Output {
+    bytes: Vec<u8>,
+    next_request_id: RequestId,
+}
+
+impl QuerySink for Output {
+    fn send_query(&mut self, _: Path, topic: Topic, _: WrapHint, query: Query) -> RequestId {
+        let request_id = self.next_request_id;
+        self.next_request_id = request_id.wrapping_add(1);
+        codec::write_frame(&PeerFrame::Query { request_id, topic, query }, &mut self.bytes);
+        request_id
+    }
+}
+
 pub(super) struct Peer {
     pub is_authorized: bool,
     /// The topics whose control events have been downloaded from this peer.
@@ -55,7 +71,7 @@ pub(super) struct Peer {
     identity: PeerIdentity,
     is_dialer: bool,
     input: BytesMut,
-    output: Vec<u8>,
+    output: Output,
     own_tags: Option<Vec<TopicTag>>,
     their_inbox: Option<Topic>,
     their_tags: BTreeSet<TopicTag>,
@@ -64,16 +80,30 @@ pub(super) struct Peer {
     queries: VecDeque<(RequestId, Topic, Query)>,
     arrivals: Vec<Envelope>,
     reconciler: Reconciler,
-    next_request_id: RequestId,
     next_heartbeat_time: Time,
     next_change_time: Time,
 }
 
 impl Peer {
     pub fn new(identity: PeerIdentity, is_dialer: bool, network: &Network, rng: StdRng) -> Self {
-        let mut output = Vec::new();
+        let mut output = Output::default();
         let credential_signature = network.credential.signature;
-        codec::write_frame(&PeerFrame::Hello { credential_signature }, &mut output);
+        codec::write_frame(&PeerFrame::Hello { credential_signature }, &mut output.bytes);
+        // To the reconciler, a peer is a network with one relay.
+        let (id, address, zone) = (identity.key, String::new(), String::new());
+        let relays = vec![RelayEntry { id, address, zone, is_draining: false }];
+        let mut reconciler =
+            Reconciler::new(Directory { relays, ..Directory::default() }, MAX_QUERIES, rng);
+        let route = Route {
+            connection: CONNECTION,
+            relay: id,
+            unreachable_relays: Vec::new(),
+            is_responsive: true,
+            round_trip: Duration::ZERO,
+            receive_rate: 0.0,
+        };
+        reconciler.finds_surplus = false;
+        reconciler.set_routes(&[route], Duration::ZERO, Time::ZERO);
         Self {
             is_authorized: false,
             synced_topics: BTreeSet::new(),
@@ -89,8 +119,7 @@ impl Peer {
             downloaded: Vec::new(),
             queries: VecDeque::new(),
             arrivals: Vec::new(),
-            reconciler: Reconciler::new(MAX_QUERIES, rng),
-            next_request_id: 0,
+            reconciler,
             next_heartbeat_time: Time::ZERO,
             next_change_time: Time::ZERO,
         }
@@ -122,11 +151,11 @@ impl Peer {
                 return Err(PeerError::Unauthorized);
             }
             (self.next_heartbeat_time, self.has_new_events) = (now + HEARTBEAT_INTERVAL, false);
-            return Ok(std::mem::take(&mut self.output));
+            return Ok(std::mem::take(&mut self.output.bytes));
         }
         let inbox = replica.get_inbox();
         if std::mem::take(&mut self.has_new_topics) {
-            self.match_topics(inbox, interests, now);
+            self.match_topics(inbox, interests);
         }
         for _ in 0..ANSWERS_PER_STEP {
             let Some((request_id, topic, query)) = self.queries.pop_front() else { break };
@@ -144,7 +173,7 @@ impl Peer {
             self.next_heartbeat_time = now + HEARTBEAT_INTERVAL;
             self.send(&PeerFrame::Heartbeat);
         }
-        Ok(std::mem::take(&mut self.output))
+        Ok(std::mem::take(&mut self.output.bytes))
     }
 
     fn handle_frame(
@@ -178,28 +207,21 @@ impl Peer {
                 self.queries.push_back((request_id, topic, query));
             }
             PeerFrame::Answer { request_id, answer: Some(answer) } => {
-                let response =
-                    Response { holder: self.identity.key, is_complete: true, horizon: 0, answer };
+                let response = Response { is_complete: true, horizon: 0, answer };
                 self.reconciler.handle_answer(
-                    request_id,
+                    (CONNECTION, request_id),
                     response,
-                    ROUND_TRIP,
                     &mut self.arrivals,
                     now,
                 );
             }
             PeerFrame::Answer { request_id, answer: None } => {
                 let refusal = Refusal::Unavailable { retry_after_ms: 0 };
-                self.reconciler.handle_refusal(request_id, &refusal, now);
+                self.reconciler.handle_refusal((CONNECTION, request_id), &refusal, now);
             }
             PeerFrame::Changed => {
                 for TopicInterest { topic, .. } in &self.downloaded {
-                    self.reconciler.schedule_rounds(
-                        *topic,
-                        &SYNCED_CLASSES,
-                        UploadPolicy::Never,
-                        now,
-                    );
+                    self.reconciler.compare_topic(*topic, CONNECTION, None);
                 }
             }
             PeerFrame::Heartbeat => {}
@@ -208,7 +230,7 @@ impl Peer {
     }
 
     /// Announces this device's topics, and downloads those that the peer has announced too.
-    fn match_topics(&mut self, inbox: Topic, interests: &[TopicInterest], now: Time) {
+    fn match_topics(&mut self, inbox: Topic, interests: &[TopicInterest]) {
         let PeerIdentity { binding, .. } = self.identity;
         let groups = interests.iter().filter(|interest| interest.topic != inbox);
         let tags: Vec<_> =
@@ -229,39 +251,26 @@ impl Peer {
         }
         for interest in downloaded.iter().filter(|interest| !self.downloaded.contains(interest)) {
             self.reconciler.set_interest(interest);
-            self.reconciler.schedule_rounds(
-                interest.topic,
-                &SYNCED_CLASSES,
-                UploadPolicy::Never,
-                now,
-            );
         }
         self.downloaded = downloaded;
     }
 
     fn download(&mut self, replica: &mut impl PeerReplica, now: Time) -> Result<(), Error> {
-        self.reconciler.check_page_progress(replica, now)?;
         if !self.arrivals.is_empty() {
+            self.reconciler.check_pages(replica, now)?;
             replica.receive_from_peer(std::mem::take(&mut self.arrivals))?;
         }
-        for report in self.reconciler.advance(replica, |_| false, now)? {
-            if let Report::Finished { topic, class: Class::Control, has_failed: false, .. } = report
+        for report in self.reconciler.advance(replica, &mut self.output, |_| false, now)? {
+            if let Report::Finished { topic, class: Class::Control, .. } = report
                 && self.downloaded.iter().any(|interest| interest.topic == topic)
             {
                 self.synced_topics.insert(topic);
             }
         }
-        let send = |OutgoingQuery { topic, query, .. }| {
-            let request_id = self.next_request_id;
-            self.next_request_id = request_id.wrapping_add(1);
-            codec::write_frame(&PeerFrame::Query { request_id, topic, query }, &mut self.output);
-            request_id
-        };
-        self.reconciler.dispatch_queries(send, true, now);
         Ok(())
     }
 
     fn send(&mut self, frame: &PeerFrame) {
-        codec::write_frame(frame, &mut self.output);
+        codec::write_frame(frame, &mut self.output.bytes);
     }
 }

@@ -2,8 +2,6 @@
 
 use std::time::Duration;
 
-use hoska_wire::RelayId;
-
 use super::{EDGE_HEARTBEAT_INTERVAL, Links, STANDBY_HEARTBEAT_INTERVAL};
 use crate::sync::link::Phase;
 use crate::sync::{ConnectionId, Time};
@@ -17,11 +15,6 @@ const SUSPICION_INTERVAL: Duration = Duration::from_secs(10);
 const MAX_REQUEST_TOLERANCE: Duration = Duration::from_secs(2);
 /// Failovers within this time suggest that every relay is overloaded, so they raise the timeouts.
 pub(super) const FAILOVER_MEMORY: Duration = Duration::from_secs(60);
-const REPEATED_STALL_FACTOR: u32 = 4;
-/// In bytes per second: twice a 2G downlink.
-const MIN_FAST_RATE: f64 = 64_000.0;
-const MIN_2G_ROUND_TRIP: Duration = Duration::from_millis(240);
-const RATE_COMPARISON_MEMORY: Duration = Duration::from_secs(60);
 
 /// A test of whether the edge is silent or the device's own link is.
 #[derive(Clone, Copy)]
@@ -56,75 +49,6 @@ impl Links {
     pub fn is_edge_late(&self, now: Time) -> bool {
         let edge = self.edge.map(|id| &self.links[&id]);
         edge.is_some_and(|it| now > it.get_heartbeat_time() + it.get_base_tolerance() / 2)
-    }
-
-    /// Finds out whether a busy edge or the device's downlink is the bottleneck, from the `rate` in
-    /// bytes per second at which the standby has sent a page meanwhile.
-    pub fn compare_with_standby(&mut self, rate: f64, now: Time) {
-        let edge = self.edge.map(|edge| &self.links[&edge]);
-        let Some(edge) = edge.filter(|edge| edge.receive_rate.is_high(now)) else { return };
-        let is_slow = rate >= MIN_FAST_RATE.max(3.0 * edge.receive_rate.get_rate(now));
-        self.rate_comparison = Some((is_slow.then_some(edge.relay), now + RATE_COMPARISON_MEMORY));
-        if is_slow {
-            self.suspect_edge("edge is much slower than the standby", now);
-        }
-    }
-
-    /// Returns whether the edge is sending at a rate that [`Self::compare_with_standby`] calls fast.
-    pub fn is_edge_fast(&self, now: Time) -> bool {
-        self.edge.is_some_and(|edge| self.links[&edge].receive_rate.get_rate(now) >= MIN_FAST_RATE)
-    }
-
-    pub fn has_2g_round_trip(&self) -> bool {
-        self.edge.is_some_and(|edge| self.links[&edge].round_trip >= MIN_2G_ROUND_TRIP)
-    }
-
-    pub fn has_compared_rates(&self, now: Time) -> bool {
-        self.rate_comparison.is_some_and(|(_, expiry)| now < expiry)
-    }
-
-    /// Returns the relay that a recent comparison has shown to be the bottleneck.
-    pub fn find_slow_relay(&self, now: Time) -> Option<RelayId> {
-        self.rate_comparison.filter(|_| self.has_compared_rates(now))?.0
-    }
-
-    fn is_link_slow(&self) -> bool {
-        self.edge.is_some_and(|edge| !self.links[&edge].is_fast())
-    }
-
-    /// Returns whether the edge sends about its share of a downlink that may be full. What is late
-    /// may then only be queued, and would wait as long at another edge.
-    pub fn is_edge_limited_by_downlink(&self, now: Time) -> bool {
-        let get_rate = |id| self.links[&id].receive_rate.get_rate(now);
-        self.edge.is_some_and(|edge| {
-            self.links[&edge].receive_rate.is_high(now)
-                && 2.0 * get_rate(edge) >= self.standby.map_or(0.0, get_rate)
-        })
-    }
-
-    /// Returns by how much to multiply the edge's query timeout. If the standby has stalled too,
-    /// both are probably overloaded, and each swap discards the answers in flight. On a slow link,
-    /// answers also wait for the deliveries in the edge's socket.
-    pub fn get_stall_factor(&self, now: Time) -> u32 {
-        match self.last_stall {
-            Some((id, time)) if Some(id) == self.standby && now < time + FAILOVER_MEMORY => {
-                REPEATED_STALL_FACTOR
-            }
-            _ if self.is_edge_limited_by_downlink(now) && self.is_link_slow() => {
-                REPEATED_STALL_FACTOR
-            }
-            _ => self.dialer.get_timeout_factor(now),
-        }
-    }
-
-    /// Reacts to a relay that has stopped answering queries.
-    pub fn handle_stall(&mut self, connection: ConnectionId, now: Time) {
-        if self.edge == Some(connection) && self.is_healthy(self.standby, now) {
-            self.last_stall = Some((connection, now));
-            self.swap_roles("edge does not answer queries", now);
-        } else {
-            self.fail_link(connection, "query timed out", now);
-        }
     }
 
     /// Fails over only if the standby answers while the edge stays silent. When the device's own

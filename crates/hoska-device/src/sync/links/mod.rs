@@ -34,8 +34,6 @@ pub(super) struct Links {
     pub failover_count: u64,
     /// How long input has recently waited for this device to read it.
     pub local_delay: Duration,
-    /// The edge if it was much slower than the standby, and when that result expires.
-    rate_comparison: Option<(Option<RelayId>, Time)>,
     /// When a publish that takes seconds has left the uplink, or will have.
     pub long_upload_end: Time,
     pub sent_bytes: u64,
@@ -54,8 +52,6 @@ pub(super) struct Links {
     credential_signature: Signature,
     /// The failovers from an edge that still responded.
     suspicions: RecentCount,
-    /// The edge that was last demoted for not answering queries, and when.
-    last_stall: Option<(ConnectionId, Time)>,
     next_id: u64,
     opened: Vec<(ConnectionId, RelayEntry)>,
     closed: Vec<ConnectionId>,
@@ -69,7 +65,6 @@ impl Links {
             is_offline: false,
             failover_count: 0,
             long_upload_end: Time::ZERO,
-            rate_comparison: None,
             local_delay: Duration::ZERO,
             sent_bytes: 0,
             last_error: None,
@@ -84,7 +79,6 @@ impl Links {
             dialer: Dialer::new(inbox, rng),
             credential_signature: network.credential.signature,
             suspicions: RecentCount::new(FAILOVER_MEMORY),
-            last_stall: None,
             next_id: 0,
             opened: Vec::new(),
             closed: Vec::new(),

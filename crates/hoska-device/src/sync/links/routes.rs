@@ -1,13 +1,50 @@
 //! Which relays the device reaches through each connection, by the reports of those connections.
 
+use hoska_wire::frame::{DeviceFrame, Holder, RequestId};
 use hoska_wire::placement::{HOME_COUNT, SAVED_RECEIPT_COUNT, get_partition, rank_relays};
-use hoska_wire::{RelayId, Topic};
+use hoska_wire::query::Query;
+use hoska_wire::{RelayId, Topic, WrapHint};
 
 use super::Links;
 use crate::sync::link::Link;
+use crate::sync::path::{Path, Route};
+use crate::sync::reconciler::QuerySink;
 use crate::sync::{ConnectionId, Time};
 
+impl QuerySink for Links {
+    fn send_query(
+        &mut self,
+        path: Path,
+        topic: Topic,
+        wrap_hint: WrapHint,
+        query: Query,
+    ) -> RequestId {
+        let holder = Holder::Exactly(path.holder);
+        let build_frame =
+            |request_id| DeviceFrame::Query { request_id, topic, wrap_hint, holder, query };
+        // A request on a connection that has just closed is released with the others.
+        self.get_mut(path.connection).map_or(RequestId::MAX, |link| link.send_request(build_frame))
+    }
+}
+
 impl Links {
+    pub fn send(&mut self, connection: ConnectionId, frame: &DeviceFrame) {
+        self.get_mut(connection).into_iter().for_each(|link| link.send(frame));
+    }
+
+    /// Lists the subscribed connections, edge first.
+    pub fn list_routes(&self, now: Time) -> Vec<Route> {
+        let to_route = |(connection, link): (ConnectionId, &Link)| Route {
+            connection,
+            relay: link.relay,
+            unreachable_relays: link.unreachable_relays.clone(),
+            is_responsive: link.is_responsive(now),
+            round_trip: link.round_trip,
+            receive_rate: link.receive_rate.get_rate(now),
+        };
+        self.iter_subscribed().map(to_route).collect()
+    }
+
     /// Records a report, which is also evidence against the device's own connections to `relays`.
     pub fn handle_unreachable(
         &mut self,

@@ -4,50 +4,70 @@ use hoska_wire::query::{Answer, Difference, MAX_LISTED_IDS, Range};
 use hoska_wire::reconcile::{MAX_SUBRANGES, select_digests, sum_digests};
 use hoska_wire::{Class, Epoch, EventId, Fingerprint, Topic};
 
-use super::round::{Round, UploadPolicy};
-use super::task::{Task, Work};
+use super::plan::RoundRequest;
+use super::task::{Read, Task, Work};
 use super::{Reconciler, Report, Response};
 use crate::Error;
-use crate::replica::Replica;
+use crate::replica::{Presence, Replica};
+use crate::sync::Time;
+use crate::sync::path::Path;
+
+/// The number of events whose presence is looked up at once.
+const PRESENCE_BATCH_COUNT: usize = 64;
 
 impl Reconciler {
-    /// Returns false if no correct holder gives this answer.
     pub(super) fn process_difference(
         &mut self,
         replica: &mut impl Replica,
-        task: &mut Task,
-        response: Response,
-    ) -> Result<bool, Error> {
-        let Some(state) = self.topics.get_mut(&task.topic) else { return Ok(false) };
-        for class in &task.classes {
-            state.get_round(*class).last_holder = Some(response.holder);
+        mut task: Task,
+        path: Path,
+        Response { is_complete, horizon, answer }: Response,
+        now: Time,
+    ) -> Result<(), Error> {
+        if !self.open_tasks.contains(&task.id) {
+            return Ok(());
         }
-
-        self.apply_horizon(replica, task, response.horizon)?;
+        if task.is_bound() {
+            self.record_holder_state(replica, &task, is_complete, horizon)?;
+        }
         let parent = task.derive(Work::Compare(Vec::new()));
-        match (&mut task.work, response.answer) {
+        let is_valid = match (&mut task.work, answer) {
             (Work::Compare(ranges), Answer::Compare(differences)) => {
                 let pairs = || ranges.iter().map(|(range, _)| *range).zip(&differences);
-                if ranges.len() != differences.len() || !pairs().all(is_valid_difference) {
-                    return Ok(false);
+                let is_valid =
+                    ranges.len() == differences.len() && pairs().all(is_valid_difference);
+                if is_valid {
+                    self.list_expired(&parent, horizon);
+                    for (range, difference) in pairs() {
+                        let parent = Task { classes: vec![range.class], ..parent.clone() };
+                        self.follow_difference(replica, &parent, range, difference)?;
+                    }
                 }
-                self.list_expired(&parent, response.horizon);
-                for (range, difference) in pairs() {
-                    let parent =
-                        Task { classes: vec![range.class], ..parent.derive(Work::Compare(vec![])) };
-                    self.follow_difference(replica, &parent, range, difference)?;
-                }
-                Ok(true)
+                is_valid
             }
-            (Work::List(listing), Answer::List { skipped, ids }) if ids.len() <= MAX_LISTED_IDS => {
+            (_, Answer::List { ids, .. }) if ids.len() > MAX_LISTED_IDS => false,
+            (Work::List(listing), Answer::List { skipped, ids }) => {
                 self.follow_list(replica, &parent, listing, skipped, ids)?;
-                Ok(true)
+                true
+            }
+            (&mut Work::Read(read), Answer::List { ids, .. }) if read.is_listed => {
+                if !self.accept_read(&task, path, ids.len(), is_complete) {
+                    return Ok(());
+                }
+                self.follow_listed_read(replica, &parent, read, ids)?;
+                true
             }
             (Work::ListExpired(range), Answer::ListExpired(counts)) => {
-                self.follow_expired(replica, &parent, *range, counts)
+                self.follow_expired(replica, &parent, *range, counts)?
             }
-            _ => Ok(false),
+            _ => false,
+        };
+        if is_valid {
+            self.close_task(&task, now);
+        } else {
+            self.handle_failure(task, path, now);
         }
+        Ok(())
     }
 
     fn follow_difference(
@@ -81,7 +101,7 @@ impl Reconciler {
         let digests = replica.list_digests(topic, class)?;
         for &(epoch, _) in select_digests(&digests, range) {
             if !subranges.iter().any(|(part, _)| (part.first..=part.last).contains(&epoch)) {
-                self.record_surplus(topic, class, epoch, None);
+                self.record_surplus(replica, (topic, class, epoch), None)?;
             }
         }
         let mut comparisons = Vec::new();
@@ -119,13 +139,12 @@ impl Reconciler {
         if !self.is_downloaded(parent.topic, range.class, range.first) {
             return;
         }
-        let mut task = parent.derive(Work::Read { range, skip, end, expected_count });
-        // What a second comparison finds is usually being delivered, so its IDs suffice.
-        let round = self.find_round(parent.topic, range.class);
-        if round.is_some_and(|round| !round.holders.avoided.is_empty()) {
-            task.convert_to_list();
-        }
-        self.enqueue_task(task);
+        // What a further round finds is usually being delivered by the edge, so its IDs suffice.
+        let state = self.topics.get(&parent.topic).map(|it| &it.classes[range.class as usize]);
+        let is_listed = !self.is_catching_up(parent.topic, range.class)
+            || state.is_some_and(|it| it.was_inexact);
+        let read = Read { range, skip, end, expected_count, is_listed };
+        self.enqueue_task(parent.derive(Work::Read(read)));
     }
 
     pub(super) fn is_downloaded(&self, topic: Topic, class: Class, epoch: Epoch) -> bool {
@@ -133,33 +152,51 @@ impl Reconciler {
         range.is_some_and(|range| (range.first..=range.last).contains(&epoch))
     }
 
+    /// Reports that the holder lacks `ids` of an epoch, or all of it.
     pub(super) fn record_surplus(
         &mut self,
-        topic: Topic,
-        class: Class,
-        epoch: Epoch,
+        replica: &mut impl Replica,
+        bucket @ (topic, class, epoch): (Topic, Class, Epoch),
         ids: Option<Vec<EventId>>,
-    ) {
-        let Some(state) = self.topics.get_mut(&topic) else { return };
-        let Round { findings, last_holder, holders, .. } = state.get_round(class);
-        let is_stand_in = last_holder.is_some_and(|holder| holders.stand_ins.contains(&holder));
-        if is_stand_in || epoch < findings.first_uploaded_epoch {
-            return;
+    ) -> Result<(), Error> {
+        let Some(state) = self.topics.get_mut(&topic) else { return Ok(()) };
+        let has_imports = state.interest.has_imports;
+        let class_state = state.get_class(class);
+        let Some(round) = &mut class_state.round else { return Ok(()) };
+        // An import is offered until relays have it, which must not include what cannot be uploaded.
+        if !self.finds_surplus
+            || epoch < round.first_uploaded_epoch
+            || (has_imports && !has_uploadable_event(replica, bucket, ids.as_deref())?)
+        {
+            return Ok(());
         }
-        findings.has_surplus = true;
-        if findings.is_holder_incomplete {
-            self.reports.push(Report::Gap { topic, class, epoch, ids: ids.clone() });
+        round.has_surplus = true;
+        let needs_upload =
+            round.may_upload && round.accepts_uploads(&class_state.plan, has_imports);
+        let path = round.path;
+        self.reports.push(Report::Surplus { topic, class, epoch, ids, path, needs_upload });
+        if needs_upload && class == Class::Message && !has_imports {
+            // Attachments are compared only when there is evidence of a loss.
+            let request = RoundRequest { is_due: false, upload_time: Some(Time::ZERO) };
+            self.request_rounds(topic, &[Class::Bulk], path, request);
         }
-        let required_home = match (findings.upload_policy, findings.is_holder_incomplete) {
-            (UploadPolicy::Never | UploadPolicy::Confirm, _) | (UploadPolicy::IfComplete, true) => {
-                return;
-            }
-            (UploadPolicy::IfHome, true) if !findings.is_best_holder => return,
-            (UploadPolicy::IfHome, true) => *last_holder,
-            _ => None,
-        };
-        self.reports.push(Report::Surplus { topic, class, epoch, ids, required_home });
+        Ok(())
     }
+}
+
+fn has_uploadable_event(
+    replica: &mut impl Replica,
+    (topic, class, epoch): (Topic, Class, Epoch),
+    ids: Option<&[EventId]>,
+) -> Result<bool, Error> {
+    let all_ids = if ids.is_none() { replica.list_ids(topic, class, epoch)? } else { Vec::new() };
+    for ids in ids.unwrap_or(&all_ids).chunks(PRESENCE_BATCH_COUNT) {
+        let presences = replica.list_presences(ids)?;
+        if presences.iter().any(|it| matches!(it, Presence::Settled | Presence::HeldImport)) {
+            return Ok(true);
+        }
+    }
+    Ok(false)
 }
 
 /// Every follow-up must lie within `range` and be smaller, so that a round terminates.

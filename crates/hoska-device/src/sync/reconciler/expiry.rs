@@ -10,24 +10,29 @@ use crate::Error;
 use crate::replica::Replica;
 
 impl Reconciler {
-    /// Keeps the rounds of `task` from uploading below `horizon`, except for imported messages.
-    pub(super) fn apply_horizon(
+    /// Records what an answer to `task` states about its holder. The rounds do not upload below
+    /// `horizon`, except for imported messages.
+    pub(super) fn record_holder_state(
         &mut self,
         replica: &mut impl Replica,
         task: &Task,
+        is_complete: bool,
         mut horizon: Epoch,
     ) -> Result<(), Error> {
         let Some(state) = self.topics.get_mut(&task.topic) else { return Ok(()) };
         if horizon > 0 && state.interest.has_imports {
             horizon = horizon.min(replica.get_first_imported_epoch(task.topic)?);
         }
-        for &class in task.classes.iter().filter(|class| **class != Class::Control) {
-            state.get_round(class).findings.first_uploaded_epoch = horizon;
+        for &class in &task.classes {
+            if let Some(round) = &mut state.get_class(class).round {
+                round.is_holder_complete &= is_complete;
+                round.first_uploaded_epoch = if class == Class::Control { 0 } else { horizon };
+            }
         }
         Ok(())
     }
 
-    /// Asks the holder of `task` for the epochs below `horizon` that this connection has not listed.
+    /// Asks the holder of `task` for the epochs below `horizon` that have not been listed.
     pub(super) fn list_expired(&mut self, task: &Task, horizon: Epoch) {
         if let Some(state) = self.topics.get_mut(&task.topic)
             && let Some(range) = state.get_download_range(Class::Message)

@@ -1,72 +1,154 @@
-//! Fetches of particular events, from one holder after another.
+//! Fetches of particular events outside any round.
 
 use std::collections::BTreeSet;
 
-use hoska_wire::frame::Holder;
-use hoska_wire::{ShortId, Topic, WrapHint};
+use hoska_wire::placement::{HOME_COUNT, get_partition, rank_relays};
+use hoska_wire::{Envelope, ShortId, Topic, WrapHint};
 
-use super::task::{Fetch, Task, Work};
-use super::{Reconciler, Report};
-use crate::sync::Time;
+use super::Reconciler;
+use super::task::{Fetch, PACKET_LENGTH, Task, Work};
+use crate::sync::path::Path;
+use crate::sync::{ConnectionId, Time};
 
 /// Single fetches are dropped above this many queued tasks. The replica repeats its requests.
 const MAX_QUEUED_FETCHES: usize = 4096;
+/// More events in one commit are a backlog on a fast link, which queued fetches do not overlap.
+const MAX_LIVE_ARRIVALS: usize = 256;
+/// While the link may be full, each budget lets one byte in this many be downloaded twice.
+const BYTES_PER_DUPLICATE: usize = 16;
+
+/// Limits the fetches of announced events that may only be queued at the edge. One request for a
+/// whole window is in flight, because only a full window shows whether the announcer is faster.
+#[derive(Default)]
+pub(super) struct DuplicateBudget {
+    spent_length: usize,
+    is_exhausted: bool,
+}
 
 impl Reconciler {
-    /// Fetches events outside any round, starting at the last of `fetch.fallbacks`. It omits the IDs
-    /// of unfinished fetches, because the replica repeats a request faster than a busy relay answers.
-    pub fn fetch_events(&mut self, topic: Topic, wrap_hint: WrapHint, mut fetch: Fetch) {
-        let max_count = MAX_QUEUED_FETCHES / if fetch.is_repeated { 2 } else { 1 };
-        if self.queue.len() >= max_count {
-            return;
+    /// Fetches what held events wait for. From the second `attempt` on, one more relay is asked.
+    pub fn fetch_missing(
+        &mut self,
+        topic: Topic,
+        wrap_hint: WrapHint,
+        ids: Vec<ShortId>,
+        attempt: u32,
+    ) {
+        let extra_holder = attempt.checked_sub(1).and_then(|index| {
+            let relays = rank_relays(self.topology.directory(), get_partition(&topic));
+            let others = relays.get(HOME_COUNT..)?;
+            others.get(index as usize % others.len().max(1)).copied()
+        });
+        let fetch = Fetch { ids, extra_holder, is_repeated: attempt >= 2, ..Fetch::default() };
+        self.start_fetch(topic, wrap_hint, fetch);
+    }
+
+    /// Fetches events that `announcer` has named and the edge has not delivered in time. If no path
+    /// supplies them, the topic is compared through `announcer`.
+    pub fn fetch_announced(&mut self, topic: Topic, announcer: ConnectionId, ids: Vec<ShortId>) {
+        let Some(state) = self.topics.get(&topic) else { return };
+        let fetch = Fetch { ids, announcer: Some(announcer), ..Fetch::default() };
+        if !self.start_fetch(topic, state.interest.wrap_hint, fetch) {
+            self.compare_topic(topic, announcer, None);
+        }
+    }
+
+    /// Omits the IDs of unfinished fetches, and returns false if the queue is full.
+    fn start_fetch(&mut self, topic: Topic, wrap_hint: WrapHint, mut fetch: Fetch) -> bool {
+        if self.queue.len() >= MAX_QUEUED_FETCHES / if fetch.is_repeated { 2 } else { 1 } {
+            return false;
         }
         let mut pending_ids = BTreeSet::<ShortId>::new();
-        for task in self.iter_tasks().filter(|it| it.topic == topic && it.classes.is_empty()) {
+        for task in self.iter_open_tasks().filter(|it| it.topic == topic) {
             if let Work::Fetch(pending) = &task.work
                 && (fetch.is_repeated || !pending.is_repeated)
+                && (fetch.announcer.is_some() || task.classes.is_empty())
             {
                 pending_ids.extend(&pending.ids);
             }
         }
         fetch.ids.retain(|id| !pending_ids.contains(id));
-        if !fetch.ids.is_empty() {
-            let holder = fetch.fallbacks.pop().unwrap_or(Holder::Any);
-            let (classes, work) = (Vec::new(), Work::Fetch(fetch));
-            self.enqueue_task(Task { topic, wrap_hint, holder, classes, rank: 0, work });
+        let (classes, work) = (Vec::new(), Work::Fetch(fetch));
+        self.enqueue_task(Task { id: 0, topic, wrap_hint, classes, rank: 0, work });
+        true
+    }
+
+    /// Ends a fetch that no path has answered with the events.
+    pub(super) fn abandon_fetch(&mut self, task: &Task, now: Time) {
+        if let Work::Fetch(Fetch { announcer: Some(announcer), .. }) = task.work {
+            self.compare_topic(task.topic, announcer, None);
+        }
+        if let Some(round) =
+            task.classes.first().and_then(|it| self.find_round_mut(task.topic, *it))
+        {
+            round.is_holder_complete = false;
+        }
+        self.close_task(task, now);
+    }
+
+    /// Returns whether `task` may be sent on `path` although the edge may deliver the same events.
+    pub(super) fn admits_duplicates(&self, task: &Task, path: Path) -> bool {
+        let Some(index) = self.select_budget(task, path) else { return true };
+        !self.duplicate_budgets[index].is_exhausted
+            && !self.table.iter_items().any(|other| self.select_budget(other, path) == Some(index))
+    }
+
+    /// Charges a page of `length` bytes that `task` has downloaded.
+    pub(super) fn charge_duplicates(&mut self, task: &Task, path: Path, length: usize) {
+        if let Some(index) = self.select_budget(task, path) {
+            let budget = &mut self.duplicate_budgets[index];
+            budget.spent_length += length;
+            budget.is_exhausted |= budget.spent_length >= self.table.get_window(path);
         }
     }
 
-    /// Removes events that have been committed meanwhile from queued fetches and later remainders.
-    pub fn cancel_fetches(&mut self, committed_ids: &[ShortId], now: Time) {
-        if self.iter_tasks().next().is_none() || committed_ids.is_empty() {
+    /// Short fetches have a budget of their own, so that a quiet topic passes the queue of a busy one.
+    pub(super) fn select_budget(&self, task: &Task, path: Path) -> Option<usize> {
+        let is_announced = matches!(task.work, Work::Fetch(Fetch { announcer: Some(_), .. }));
+        let length = task.count_events() as usize * self.get_event_length(task.topic);
+        (is_announced && !self.is_faster_than_edge(path))
+            .then_some(usize::from(length <= PACKET_LENGTH))
+    }
+
+    pub(super) fn is_faster_than_edge(&self, path: Path) -> bool {
+        self.topology.routes().first().is_none_or(|edge| self.is_much_faster(path, edge.connection))
+    }
+
+    /// Removes events from the fetches that wait for them. Call it before committing them.
+    pub fn record_arrivals(&mut self, arrivals: &[Envelope], now: Time) {
+        let length: usize = arrivals.iter().map(|envelope| envelope.bytes().len()).sum();
+        for budget in &mut self.duplicate_budgets {
+            budget.spent_length = budget.spent_length.saturating_sub(length / BYTES_PER_DUPLICATE);
+            budget.is_exhausted &= budget.spent_length > 0;
+        }
+        if self.open_tasks.is_empty() || arrivals.len() > MAX_LIVE_ARRIVALS {
             return;
         }
-        let committed_ids = BTreeSet::from_iter(committed_ids);
-        let requested_ids = self.in_flight.values().flat_map(|request| match &request.task.work {
-            Work::Fetch(fetch) => &fetch.ids[..],
-            _ => &[],
-        });
-        let is_obsolete =
-            |id: &&ShortId| committed_ids.contains(id) || self.obsolete_ids.contains(id);
-        self.obsolete_ids = requested_ids.filter(is_obsolete).copied().collect();
+        let ids = BTreeSet::from_iter(arrivals.iter().map(|envelope| envelope.id().to_short()));
+        for task in self.table.iter_items_mut() {
+            if let Work::Fetch(fetch) = &mut task.work {
+                fetch.committed_ids.extend(fetch.ids.iter().filter(|id| ids.contains(id)));
+            }
+        }
+        self.cancel_queued_ids(&ids, |_| true, now);
+    }
+
+    /// Removes `ids` from the selected fetches that are queued.
+    pub(super) fn cancel_queued_ids(
+        &mut self,
+        ids: &BTreeSet<ShortId>,
+        is_selected: impl Fn(&Fetch) -> bool,
+        now: Time,
+    ) {
         let finished = self.queue.extract_if(.., |_, task| {
             let Work::Fetch(fetch) = &mut task.work else { return false };
-            fetch.ids.retain(|id| !committed_ids.contains(id));
+            if is_selected(fetch) {
+                fetch.ids.retain(|id| !ids.contains(id));
+            }
             fetch.ids.is_empty()
         });
         for (_, task) in Vec::from_iter(finished) {
-            self.finish_task(task, false, now);
-        }
-    }
-
-    /// Asks the next holder of a fetch, if it has one, for `ids`.
-    pub(super) fn fetch_from_fallback(&mut self, task: &Task, ids: Vec<ShortId>) {
-        let (topic, Work::Fetch(fetch)) = (task.topic, &task.work) else { return };
-        let fetch = Fetch { ids, fallbacks: fetch.fallbacks.clone(), ..*fetch };
-        if !fetch.fallbacks.is_empty() {
-            self.fetch_events(topic, task.wrap_hint, fetch);
-        } else if fetch.has_second_route && !fetch.ids.is_empty() {
-            self.reports.push(Report::Unfetched { topic, fetch });
+            self.close_task(&task, now);
         }
     }
 }

@@ -5,10 +5,9 @@
 
 use hoska_wire::query::{MAX_LISTED_IDS, Range};
 use hoska_wire::{Class, Digest, Epoch, Fingerprint, ShortId};
-use rand::seq::SliceRandom;
 
 use super::Reconciler;
-use super::task::{Fetch, Listing, Task, Work};
+use super::task::{Fetch, Listing, Read, Task, Work};
 use crate::Error;
 use crate::replica::Replica;
 
@@ -65,20 +64,50 @@ impl Reconciler {
             return self.list_tail(replica, parent, (class, epoch), expected_count, tail_count);
         }
         if self.is_downloaded(parent.topic, class, epoch) {
-            let mut ids = replica.filter_unknown(ids)?;
-            if self.shuffles_fetches && class == Class::Message {
-                ids.shuffle(&mut self.rng);
-            }
-            if !ids.is_empty() {
-                self.enqueue_task(parent.derive(Work::Fetch(Fetch { ids, ..Fetch::default() })));
-            }
+            self.fetch_unknown(replica, parent, ids)?;
         }
         let unlisted = std::mem::take(&mut listing.unlisted);
         if has_more {
             self.enqueue_task(parent.derive(Work::List(Listing { skip, unlisted, ..*listing })));
         } else if !unlisted.is_empty() {
-            self.record_surplus(parent.topic, class, epoch, Some(unlisted.into_values().collect()));
+            let ids = Some(unlisted.into_values().collect());
+            self.record_surplus(replica, (parent.topic, class, epoch), ids)?;
         }
+        Ok(())
+    }
+
+    pub(super) fn follow_listed_read(
+        &mut self,
+        replica: &mut impl Replica,
+        parent: &Task,
+        read: Read,
+        ids: Vec<ShortId>,
+    ) -> Result<(), Error> {
+        let count = ids.len() as u64;
+        if ids.len() == MAX_LISTED_IDS && read.expected_count >= count {
+            let (skip, expected_count) =
+                (read.skip.saturating_add(count), read.expected_count - count);
+            self.enqueue_task(parent.derive(Work::Read(Read { skip, expected_count, ..read })));
+        } else if let Some(round) = self.find_round_mut(parent.topic, read.range.class) {
+            round.is_exact &= ids.len() < MAX_LISTED_IDS;
+        }
+        self.fetch_unknown(replica, parent, ids)
+    }
+
+    fn fetch_unknown(
+        &mut self,
+        replica: &mut impl Replica,
+        parent: &Task,
+        ids: Vec<ShortId>,
+    ) -> Result<(), Error> {
+        let ids = replica.filter_unknown(ids)?;
+        let is_announced = |fetch: &Fetch| fetch.announcer.is_some();
+        self.cancel_queued_ids(
+            &ids.iter().copied().collect(),
+            is_announced,
+            self.last_advance_time,
+        );
+        self.enqueue_task(parent.derive(Work::Fetch(Fetch { ids, ..Fetch::default() })));
         Ok(())
     }
 }

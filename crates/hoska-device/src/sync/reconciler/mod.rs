@@ -1,4 +1,4 @@
-//! Catch-up over one connection: compares topics with holders and downloads the difference.
+//! Downloads: compares topics with holders, and fetches the difference on whichever paths have room.
 //!
 //! Pages are processed as they arrive, so that the next query leaves before the commit. Everything
 //! that reads the replica or reports progress waits for [`Reconciler::advance`], which the caller
@@ -9,266 +9,346 @@ mod dispatch;
 mod expiry;
 mod fetches;
 mod lists;
-mod pages;
+mod plan;
 mod responses;
-mod round;
-mod samples;
-mod schedule;
+mod rounds;
 mod task;
+mod topic;
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
-use hoska_wire::frame::{Holder, RequestId};
+use hoska_wire::frame::RequestId;
 use hoska_wire::query::{Answer, Query};
-use hoska_wire::{Class, Epoch, EventId, RelayId, ShortId, Topic, WrapHint};
+use hoska_wire::{Class, Directory, Epoch, EventId, RelayId, Topic, WrapHint};
+use rand::RngExt;
 use rand::rngs::StdRng;
 
-pub(super) use self::round::{HolderPreference, UploadPolicy};
-use self::round::{Round, TopicRounds};
-pub(super) use self::task::Fetch;
-use self::task::Task;
-use super::Time;
-use super::window::{Departure, Window};
+use self::fetches::DuplicateBudget;
+use self::plan::RoundRequest;
+use self::responses::PageSample;
+use self::task::{Task, TaskId};
+use self::topic::{INITIAL_EVENT_LENGTH, Round, TopicState};
+use super::path::{Path, Route, Topology};
+use super::work_table::{Limits, Priority, WorkTable};
+use super::{ConnectionId, Time};
 use crate::Error;
 use crate::replica::{Replica, TopicInterest};
 
-/// About one second of a 2G link.
-const INITIAL_WINDOW: usize = 32 << 10;
-/// Enough to fill a 2G link, whatever the measurements say.
-const MIN_WINDOW: usize = 12 << 10;
-/// Bounds the memory of a catch-up, and the size of its commits.
-const MAX_WINDOW: usize = 4 << 20;
-const INITIAL_EVENT_LENGTH: usize = 400;
+/// A correct relay answers or refuses much sooner, unless the answer waits for a full link.
+const EXPIRY_DELAY: Duration = Duration::from_secs(15);
 
 /// The classes that a device downloads without being asked.
 pub(super) const SYNCED_CLASSES: [Class; 3] = [Class::Control, Class::Urgent, Class::Message];
 
 /// An outcome that other parts of the client act on.
 pub(super) enum Report {
-    /// A round has ended, and what it downloaded is committed.
-    Finished { topic: Topic, class: Class, has_failed: bool, complete_holder: Option<RelayId> },
-    /// The holder lacks these events of an epoch, or all of them. They are to be uploaded unless
-    /// `required_home` is a stand-in, to which every member would upload the whole history.
+    /// A round has succeeded, and what it downloaded is committed.
+    Finished {
+        topic: Topic,
+        class: Class,
+        path: Path,
+        /// Whether two disjoint paths with complete holders agree with the device.
+        is_confirmed: bool,
+    },
+    /// The holder lacks these events of an epoch, or all of them.
     Surplus {
         topic: Topic,
         class: Class,
         epoch: Epoch,
         ids: Option<Vec<EventId>>,
-        required_home: Option<RelayId>,
+        path: Path,
+        /// Whether an earlier round has found a gap too, and no other relay will fill it.
+        needs_upload: bool,
     },
-    /// A fetch outside any round has supplied events.
-    Fetched,
-    /// No holder has supplied these events through this connection.
-    Unfetched { topic: Topic, fetch: Fetch },
-    /// An incomplete holder lacks these events of an epoch, or all of them, whatever the policy.
-    Gap { topic: Topic, class: Class, epoch: Epoch, ids: Option<Vec<EventId>> },
-    /// An audit has fetched events that the edge did not deliver.
-    Recovered,
-    /// The holder has these messages, which the device lacks and has not requested.
-    Sampled { topic: Topic, ids: Vec<ShortId> },
-    /// A long page of announced events has arrived at this rate.
-    Measured { bytes_per_second: f64 },
+    /// This connection has supplied announced events, and is much faster than the edge.
+    Recovered(ConnectionId),
 }
 
-/// The fields of a `Query` frame.
-pub(super) struct OutgoingQuery {
-    pub topic: Topic,
-    pub wrap_hint: WrapHint,
-    pub holder: Holder,
-    pub query: Query,
+/// Sends a query and returns its ID.
+pub(super) trait QuerySink {
+    fn send_query(
+        &mut self,
+        path: Path,
+        topic: Topic,
+        wrap_hint: WrapHint,
+        query: Query,
+    ) -> RequestId;
 }
 
 /// The fields of an `Answer` frame.
 pub(super) struct Response {
-    pub holder: RelayId,
     pub is_complete: bool,
     pub horizon: Epoch,
     pub answer: Answer,
 }
 
-struct InFlight {
-    task: Task,
-    reserved_length: usize,
-    departure: Departure,
-}
-
 pub(super) struct Reconciler {
     pub downloaded_count: u64,
-    /// An auditor fetches a list in random order, because other sessions may be fetching it too.
-    pub shuffles_fetches: bool,
-    topics: BTreeMap<Topic, TopicRounds>,
-    /// The rounds that were asked for and have not succeeded since.
+    /// False if the holder downloads for itself, so that what it lacks is ignored.
+    pub finds_surplus: bool,
+    topology: Topology,
+    topics: BTreeMap<Topic, TopicState>,
+    /// The classes that the edge may have skipped events of, until a round succeeds.
     unsettled: BTreeSet<(Topic, Class)>,
+    /// The topics that may need a round, each with the earliest time for it.
+    wakeups: BTreeMap<Topic, Time>,
     /// The topics whose control events drafts wait for.
     preferred_topics: BTreeSet<Topic>,
-    /// The topic whose current round of messages is only a sample.
-    sampled_topic: Option<Topic>,
-    /// No round starts before this time.
-    next_round_time: Option<Time>,
-    /// Ordered by priority, rank and age.
-    queue: BTreeMap<(Class, u32, u64), Task>,
-    next_sequence: u64,
-    in_flight: BTreeMap<RequestId, InFlight>,
-    /// The events of fetches in flight that have been committed meanwhile.
-    obsolete_ids: BTreeSet<ShortId>,
-    max_in_flight: usize,
-    window: Window,
-    /// A moving average. The window would be underused if reservations exceeded the answers.
-    event_length: usize,
-    /// Indexed by priority. A refusal pauses its own priority and the lower ones.
-    paused_until: [Option<Time>; Class::ALL.len()],
-    stall_start: Option<Time>,
-    /// The last ID of each page that is not committed yet.
-    page_samples: Vec<ShortId>,
+    /// Ordered by class, rank and age.
+    queue: BTreeMap<(Class, u32, TaskId), Task>,
+    /// A task may have several requests. The first valid answer closes it.
+    open_tasks: BTreeSet<TaskId>,
+    next_task_id: TaskId,
+    table: WorkTable<Task>,
+    duplicate_budgets: [DuplicateBudget; 2],
+    page_samples: Vec<PageSample>,
     /// Comparisons and lists, which need the replica.
-    deferred: Vec<(Task, Response)>,
+    deferred: Vec<(Task, Path, Response)>,
     reports: Vec<Report>,
+    /// Whether a topic has been woken since the last [`Self::advance`].
+    needs_advance: bool,
+    last_advance_time: Time,
     rng: StdRng,
 }
 
 impl Reconciler {
-    pub fn new(max_in_flight: usize, rng: StdRng) -> Self {
+    /// `max_request_count` bounds the unanswered queries on each connection.
+    pub fn new(directory: Directory, max_request_count: usize, mut rng: StdRng) -> Self {
         Self {
             downloaded_count: 0,
-            shuffles_fetches: false,
+            finds_surplus: true,
+            topology: Topology::new(directory, rng.random()),
             topics: BTreeMap::new(),
             unsettled: BTreeSet::new(),
+            wakeups: BTreeMap::new(),
             preferred_topics: BTreeSet::new(),
-            sampled_topic: None,
-            next_round_time: None,
             queue: BTreeMap::new(),
-            next_sequence: 0,
-            in_flight: BTreeMap::new(),
-            obsolete_ids: BTreeSet::new(),
-            max_in_flight,
-            window: Window::new(INITIAL_WINDOW, MIN_WINDOW..=MAX_WINDOW),
-            event_length: INITIAL_EVENT_LENGTH,
-            paused_until: Default::default(),
-            stall_start: None,
+            open_tasks: BTreeSet::new(),
+            next_task_id: 0,
+            table: WorkTable::new(Limits {
+                min_window: 8 << 10,
+                initial_window: 16 << 10,
+                // Bounds the memory of a catch-up, and the size of its commits.
+                max_window: 4 << 20,
+                max_request_count,
+                expiry_delay: EXPIRY_DELAY,
+            }),
+            duplicate_budgets: Default::default(),
             page_samples: Vec::new(),
             deferred: Vec::new(),
             reports: Vec::new(),
+            needs_advance: false,
+            last_advance_time: Time::ZERO,
             rng,
         }
     }
 
-    /// Adds or updates a topic without scheduling a round.
-    pub fn set_interest(&mut self, interest: &TopicInterest) {
-        let entry = self.topics.entry(interest.topic);
-        entry.or_insert_with(|| TopicRounds::new(interest.clone())).interest = interest.clone();
+    pub fn set_directory(&mut self, directory: Directory) {
+        self.topology.set_directory(directory);
+        self.wake_topics();
     }
 
-    pub fn remove_topic(&mut self, topic: Topic) {
-        self.topics.remove(&topic);
-        self.unsettled.retain(|(other, _)| *other != topic);
-        self.queue.retain(|_, task| task.topic != topic);
-        self.in_flight.retain(|_, request| request.task.topic != topic);
-        self.deferred.retain(|(task, _)| task.topic != topic);
-    }
-
-    /// Directs the next rounds of a class, and returns whether `holders` is a change.
-    pub fn prefer_holders(
-        &mut self,
-        topic: Topic,
-        class: Class,
-        holders: HolderPreference,
-    ) -> bool {
-        self.topics.get_mut(&topic).is_some_and(|state| {
-            let current = &mut state.get_round(class).holders;
-            std::mem::replace(current, holders) != *current
-        })
-    }
-
-    /// While a topic is polled by `Resync`, incomplete answers cause no prompt repetitions.
-    pub fn set_polled(&mut self, topic: Topic, is_polled: bool) {
-        if let Some(state) = self.topics.get_mut(&topic) {
-            state.rounds.iter_mut().for_each(|round| round.is_polled = is_polled);
+    /// Updates the subscribed connections, edge first. A new one compares every topic.
+    pub fn set_routes(&mut self, routes: &[Route], local_delay: Duration, now: Time) {
+        let is_open = |connection| routes.iter().any(|route| route.connection == connection);
+        if !self.topology.routes().iter().all(|route| is_open(route.connection)) {
+            self.table.retain_connections(is_open);
+            for topic in self.topics.values_mut() {
+                topic.listed_horizon = 0;
+                for class in &mut topic.classes {
+                    class.plan.retain_connections(is_open, &mut self.rng, now);
+                }
+            }
+            self.abort_rounds(|_, round| !is_open(round.path.connection));
+        }
+        self.table.latency.local_delay = local_delay;
+        routes.iter().for_each(|route| self.table.latency.record_round_trip(route.round_trip));
+        if self.topology.set_routes(routes) {
+            self.wake_topics();
         }
     }
 
-    /// Returns whether a round is running or due.
-    pub fn is_comparing(&self, topic: Topic, class: Class, now: Time) -> bool {
-        self.find_round(topic, class).is_some_and(|round| {
-            round.task_count > 0 || round.next.is_some_and(|(time, _)| time <= now)
-        })
+    /// Adds or updates a topic, and compares the classes that the change affects.
+    pub fn set_interest(&mut self, new: &TopicInterest) {
+        let get_control = |it: &TopicInterest| (it.mode, it.wrap_hint, it.control_epochs.clone());
+        let old = self.topics.get(&new.topic).map(|state| get_control(&state.interest));
+        let state = self.topics.entry(new.topic).or_insert_with(|| TopicState::new(new.clone()));
+        state.interest = new.clone();
+        state.get_class(Class::Bulk).plan.is_automatic = false;
+        let classes = match (new.has_imports, old == Some(get_control(new))) {
+            (true, _) => &Class::ALL[..],
+            (false, true) => &SYNCED_CLASSES[1..],
+            (false, false) => &SYNCED_CLASSES[..],
+        };
+        self.invalidate(new.topic, classes, None);
+    }
+
+    pub fn remove_topic(&mut self, topic: Topic) {
+        self.abort_rounds(|other, _| other == topic);
+        self.topics.remove(&topic);
+        self.unsettled.retain(|(other, _)| *other != topic);
+    }
+
+    /// Starts a round through `connection` after this call, at `holder` if that is given.
+    pub fn compare_topic(
+        &mut self,
+        topic: Topic,
+        connection: ConnectionId,
+        holder: Option<RelayId>,
+    ) {
+        let Some(holder) = holder else {
+            return self.invalidate(topic, &SYNCED_CLASSES, Some(connection));
+        };
+        let Some(route) = self.topology.find_route(connection) else { return };
+        let path = Path { connection, relay: route.relay, holder };
+        self.request_rounds(
+            topic,
+            &SYNCED_CLASSES,
+            path,
+            RoundRequest { is_due: true, upload_time: None },
+        );
+    }
+
+    /// Discards the rounds of `classes` through `connection`, or through all.
+    pub fn invalidate(
+        &mut self,
+        topic: Topic,
+        classes: &[Class],
+        connection: Option<ConnectionId>,
+    ) {
+        let Some(state) = self.topics.get_mut(&topic) else { return };
+        let is_selected = |other| connection.is_none_or(|connection| connection == other);
+        for &class in classes {
+            let class_state = state.get_class(class);
+            class_state.plan.is_automatic = true;
+            class_state.plan.invalidate(is_selected);
+            if let Some(round) = &mut class_state.round {
+                round.is_outdated |= is_selected(round.path.connection);
+            }
+            if self.topology.routes().first().is_none_or(|edge| is_selected(edge.connection)) {
+                self.unsettled.insert((topic, class));
+            }
+        }
+        self.wake_topic(topic);
+    }
+
+    /// Discards the running and finished rounds, because their downloads were not committed.
+    pub fn restart_rounds(&mut self) {
+        self.abort_rounds(|_, _| true);
+        self.reports.clear();
+        for topic in Vec::from_iter(self.topics.keys().copied()) {
+            self.invalidate(topic, &SYNCED_CLASSES, None);
+        }
+    }
+
+    /// Discards the running and finished rounds of `topic`, so that only later ones confirm it.
+    pub fn restart_topic(&mut self, topic: Topic) {
+        self.abort_rounds(|other, _| other == topic);
+        self.reports
+            .retain(|it| !matches!(it, Report::Finished { topic: other, .. } if *other == topic));
+        self.invalidate(topic, &SYNCED_CLASSES, None);
+    }
+
+    /// Returns whether a round is running, or may be due.
+    pub fn is_comparing(&self, topic: Topic) -> bool {
+        self.wakeups.get(&topic).is_some_and(|time| *time <= self.last_advance_time)
+            || SYNCED_CLASSES.iter().any(|class| self.find_round(topic, *class).is_some())
     }
 
     /// Returns whether a running round is past its first comparison.
     pub fn is_downloading(&self, topic: Topic, class: Class) -> bool {
-        let round = self.find_round(topic, class);
-        round.is_some_and(|round| round.task_count > 0 && round.findings.has_differences)
+        self.find_round(topic, class).is_some_and(|round| round.has_differences)
     }
 
-    /// Returns whether the latest rounds found all of the device's events at complete holders.
+    /// Returns whether the topic has had no successful round since the edge may have skipped events.
+    pub fn is_catching_up(&self, topic: Topic, class: Class) -> bool {
+        self.unsettled.contains(&(topic, class))
+    }
+
+    /// Returns whether two distinct holders have all of the device's events.
     pub fn is_uploaded(&self, topic: Topic) -> bool {
-        self.topics.get(&topic).is_some_and(|state| state.rounds.iter().all(|it| it.is_uploaded))
+        let mut classes = self.topics.get(&topic).into_iter().flat_map(|state| &state.classes);
+        classes.all(|it| !it.plan.is_automatic || it.plan.is_uploaded())
     }
 
-    /// Iterates over the classes of which the latest round found events missing at the holder.
-    pub fn iter_surpluses(&self) -> impl Iterator<Item = (Topic, Class)> {
-        self.topics.iter().flat_map(|(topic, state)| {
-            let rounds = Class::ALL.into_iter().zip(&state.rounds);
-            rounds.filter(|(_, round)| round.has_surplus()).map(|(class, _)| (*topic, class))
-        })
-    }
-
-    pub fn get_last_holder(&self, topic: Topic, class: Class) -> Option<RelayId> {
-        self.find_round(topic, class)?.last_holder
-    }
-
-    pub fn is_inconclusive_repetition(&self, topic: Topic, class: Class) -> bool {
-        self.find_round(topic, class).is_some_and(|round| round.is_inconclusive_repetition())
-    }
-
-    pub fn count_failures(&self, topic: Topic, class: Class) -> u32 {
-        let round = self.find_round(topic, class);
-        round.filter(|round| round.findings.has_failed).map_or(0, |round| round.failure_count)
-    }
-
-    /// Returns whether the latest round of every class has succeeded, and none is downloading.
     pub fn is_caught_up(&self) -> bool {
         self.unsettled.is_empty()
     }
 
+    /// Returns whether every topic has been compared through two connections.
+    pub fn is_cross_checked(&self) -> bool {
+        let mut classes = self.topics.values().flat_map(|state| &state.classes);
+        classes.all(|it| !it.plan.is_automatic || it.plan.is_cross_checked())
+    }
+
     pub fn count_remaining_events(&self) -> u64 {
-        self.iter_tasks()
-            .filter(|task| !task.classes.is_empty())
-            .map(Task::count_events)
-            .fold(0, u64::saturating_add)
+        let tasks = self.iter_open_tasks().filter(|task| !task.classes.is_empty());
+        tasks.map(Task::count_events).fold(0, u64::saturating_add)
     }
 
-    fn find_round(&self, topic: Topic, class: Class) -> Option<&Round> {
-        self.topics.get(&topic).map(|state| &state.rounds[class as usize])
-    }
-
-    fn iter_tasks(&self) -> impl Iterator<Item = &Task> {
-        self.queue.values().chain(self.in_flight.values().map(|request| &request.task))
-    }
-
+    /// A topic that waits for room is woken by an answer or by a timeout of the work table.
     pub fn get_deadline(&self) -> Option<Time> {
-        self.next_round_time.into_iter().chain(self.paused_until.into_iter().flatten()).min()
+        let wakeups = self.wakeups.values().filter(|time| **time > self.last_advance_time);
+        wakeups
+            .copied()
+            .chain(self.table.get_deadline())
+            .chain(self.needs_advance.then_some(Time::ZERO))
+            .min()
     }
 
-    /// Processes comparisons and starts the rounds that are due. After an error the reconciler
-    /// must be replaced.
+    /// Processes comparisons, sends hedges and starts the rounds that are due. After an error, call
+    /// [`Self::restart_rounds`].
     pub fn advance(
         &mut self,
         replica: &mut impl Replica,
+        sink: &mut impl QuerySink,
         is_publishing: impl Fn(Topic) -> bool,
         now: Time,
     ) -> Result<Vec<Report>, Error> {
+        self.last_advance_time = now;
         let groups = replica.get_groups_with_drafts();
         let inbox = (!groups.is_empty()).then(|| replica.get_inbox());
         self.preferred_topics = groups.iter().copied().chain(inbox).collect();
-        for (mut task, response) in std::mem::take(&mut self.deferred) {
-            let is_valid = self.process_difference(replica, &mut task, response)?;
-            self.finish_task(task, !is_valid, now);
+        for (task, path, response) in std::mem::take(&mut self.deferred) {
+            self.process_difference(replica, task, path, response, now)?;
         }
-        if self.next_round_time.take_if(|time| *time <= now).is_some() {
-            for topic in self.topics.keys().copied().collect::<Vec<_>>() {
-                self.start_rounds(replica, topic, &is_publishing, now)?;
-            }
-        }
+        self.table.advance(now).into_iter().for_each(|task| self.requeue_task(task));
+        self.send_hedge(replica, sink, &is_publishing, now)?;
+        self.start_rounds(replica, sink, &is_publishing, 0, now)?;
+        let mut preferred_topics = self.preferred_topics.iter();
+        self.table.is_throttled =
+            preferred_topics.any(|it| self.find_round(*it, Class::Control).is_some());
+        self.dispatch_queries(sink, now);
+        self.start_rounds(replica, sink, &is_publishing, Priority::MAX, now)?;
+        self.needs_advance = false;
         Ok(std::mem::take(&mut self.reports))
+    }
+
+    fn get_event_length(&self, topic: Topic) -> usize {
+        self.topics.get(&topic).map_or(INITIAL_EVENT_LENGTH, |state| state.event_length)
+    }
+
+    fn wake_topics(&mut self) {
+        self.wakeups = self.topics.keys().map(|topic| (*topic, Time::ZERO)).collect();
+        self.needs_advance = true;
+    }
+
+    fn wake_topic(&mut self, topic: Topic) {
+        self.wakeups.insert(topic, Time::ZERO);
+        self.needs_advance = true;
+    }
+
+    fn find_round(&self, topic: Topic, class: Class) -> Option<&Round> {
+        self.topics.get(&topic)?.classes[class as usize].round.as_ref()
+    }
+
+    fn find_round_mut(&mut self, topic: Topic, class: Class) -> Option<&mut Round> {
+        self.topics.get_mut(&topic)?.get_class(class).round.as_mut()
+    }
+
+    fn iter_open_tasks(&self) -> impl Iterator<Item = &Task> {
+        let tasks = self.queue.values().chain(self.table.iter_items());
+        tasks.filter(|task| self.open_tasks.contains(&task.id))
     }
 }

@@ -1,117 +1,242 @@
-//! Answers and refusals, and whether they count as progress.
+//! Checks answers and refusals, and continues after pages.
 
-use std::time::Duration;
+use std::collections::BTreeSet;
 
-use hoska_wire::Envelope;
-use hoska_wire::frame::{Holder, Refusal, RequestId};
-use hoska_wire::query::Answer;
+use bytes::Bytes;
+use hoska_wire::frame::{EnvelopeBatch, Refusal};
+use hoska_wire::query::{Answer, Range};
+use hoska_wire::{Class, Envelope, Epoch, ShortId, Topic};
 
-use super::task::Task;
-use super::task::Work;
-use super::{InFlight, Reconciler, Report, Response};
+use super::task::{Fetch, PageSize, QUERY_OVERHEAD, Read, Task, Work};
+use super::{Reconciler, Report, Response};
 use crate::Error;
 use crate::replica::Replica;
 use crate::sync::Time;
 use crate::sync::backoff::draw_retry_delay;
+use crate::sync::path::Path;
+use crate::sync::work_table::{Request, RequestKey};
+use crate::thread_pool::map_in_parallel;
 
-/// Jitter would dominate the transfer time of a shorter page.
-const MIN_MEASURED_LENGTH: usize = 8000;
+/// A read may overlap the live deliveries by this many pages.
+const MAX_KNOWN_PAGES: u32 = 2;
+
+/// A page of a read that continues.
+pub(super) struct PageSample {
+    topic: Topic,
+    class: Class,
+    path: Path,
+    last_id: ShortId,
+}
+
+/// The valid part of an answer to `Read` or `Fetch`.
+struct Page {
+    envelopes: Vec<Envelope>,
+    remainder: Remainder,
+}
+
+enum Remainder {
+    Read(Option<(Epoch, u64)>),
+    Fetch { missing_ids: Vec<ShortId>, unsearched_ids: Vec<ShortId> },
+}
 
 impl Reconciler {
     /// Processes an answer and appends its events to `arrivals`.
     pub fn handle_answer(
         &mut self,
-        request_id: RequestId,
+        key: RequestKey,
         response: Response,
-        round_trip: Duration,
         arrivals: &mut Vec<Envelope>,
         now: Time,
     ) {
-        let Some(InFlight { mut task, departure, .. }) = self.in_flight.remove(&request_id) else {
-            return;
+        let Some(request) = self.table.get(key) else { return };
+        if !matches!(response.answer, Answer::Read { .. } | Answer::Fetch { .. }) {
+            let length = match &response.answer {
+                Answer::List { ids, .. } => QUERY_OVERHEAD + size_of_val(&ids[..]),
+                _ => request.item.estimate_length(PageSize { length: 0, event_length: 1 }),
+            };
+            let request = self.table.complete(key, length, now);
+            return self.deferred.extend(request.map(|it| (it.item, it.path, response)));
+        }
+        let Some(Page { envelopes, remainder }) = parse_page(&request.item, response.answer) else {
+            return self.handle_refusal(key, &Refusal::Invalid(String::new()), now);
         };
-        if !response.is_complete {
-            self.record_incompleteness(&task);
-        }
-        // After a failover, lists are most of what a device in many busy groups downloads.
-        if let Answer::List { ids, .. } = &response.answer {
-            self.window.record_completion(departure, size_of_val(&ids[..]), round_trip, now);
-        }
-        if let Answer::Compare(_) | Answer::List { .. } | Answer::ListExpired(_) = response.answer {
-            task.holder = Holder::Exactly(response.holder);
-            self.record_progress(now);
-            return self.deferred.push((task, response));
-        }
-        let result = self.process_page(&task, response.answer);
-        let has_failed = result.is_err();
-        if let Ok(envelopes) = result {
-            let length: usize = envelopes.iter().map(|envelope| envelope.bytes().len()).sum();
-            self.window.record_completion(departure, length, round_trip, now);
-            if length >= MIN_MEASURED_LENGTH
-                && matches!(&task.work, Work::Fetch(it) if it.is_audit || it.is_probe)
-            {
-                let transfer_time = now.saturating_sub(departure.time + round_trip);
-                let bytes_per_second = length as f64 / transfer_time.as_secs_f64();
-                self.reports.push(Report::Measured { bytes_per_second });
-            }
-            if let Some(mean_length) = length.checked_div(envelopes.len()) {
-                self.event_length = (3 * self.event_length + mean_length) / 4;
-            }
-            self.downloaded_count += envelopes.len() as u64;
-            self.page_samples.extend(envelopes.last().map(|envelope| envelope.id().to_short()));
-            arrivals.extend(envelopes);
-        }
-        if task.classes.is_empty() {
-            self.record_progress(now);
-        }
-        self.finish_task(task, has_failed, now);
-    }
-
-    pub fn handle_refusal(&mut self, request_id: RequestId, refusal: &Refusal, now: Time) {
-        let Some(InFlight { task, departure, .. }) = self.in_flight.remove(&request_id) else {
-            return;
-        };
-        if let Refusal::Overloaded { retry_after_ms } = refusal {
-            self.window.record_overload(departure);
-            let retry_time = now + draw_retry_delay(*retry_after_ms, &mut self.rng);
-            self.paused_until[task.get_priority() as usize..].fill(Some(retry_time));
-            self.insert_task(task);
-        } else {
-            self.record_progress(now);
-            self.finish_task(task, true, now);
-        }
-    }
-
-    /// Returns since when work has been outstanding without progress. Refusals for overload and
-    /// pages of known events are not progress, because a faulty relay can send them forever.
-    pub fn get_stall_start(&self) -> Option<Time> {
-        self.stall_start
-    }
-
-    /// Call it before the commit of the pages that have arrived.
-    pub fn check_page_progress(
-        &mut self,
-        replica: &mut impl Replica,
-        now: Time,
-    ) -> Result<(), Error> {
-        if !self.page_samples.is_empty()
-            && !replica.filter_unknown(std::mem::take(&mut self.page_samples))?.is_empty()
+        let length: usize = envelopes.iter().map(|envelope| envelope.bytes().len()).sum();
+        let Some(request) = self.table.complete(key, QUERY_OVERHEAD + length, now) else { return };
+        let Request { item: task, path, .. } = request;
+        self.charge_duplicates(&task, path, length);
+        if let Some(mean_length) = length.checked_div(envelopes.len())
+            && let Some(state) = self.topics.get_mut(&task.topic)
         {
-            self.record_progress(now);
+            state.event_length = state.event_length.midpoint(mean_length);
+        }
+        self.downloaded_count += envelopes.len() as u64;
+        match (&task.work, remainder) {
+            _ if !self.open_tasks.contains(&task.id) => {}
+            (&Work::Read(read), Remainder::Read(next))
+                if self.accept_read(&task, path, envelopes.len(), response.is_complete) =>
+            {
+                if let Some(last) = envelopes.last().filter(|_| next.is_some()) {
+                    let (topic, class, last_id) =
+                        (task.topic, read.range.class, last.id().to_short());
+                    self.page_samples.push(PageSample { topic, class, path, last_id });
+                }
+                self.continue_read(&task, read, next, envelopes.len() as u64);
+                self.close_task(&task, now);
+            }
+            (Work::Fetch(fetch), Remainder::Fetch { missing_ids, unsearched_ids }) => {
+                let is_new =
+                    |envelope: &Envelope| !fetch.committed_ids.contains(&envelope.id().to_short());
+                if fetch.announcer.is_some()
+                    && envelopes.iter().any(is_new)
+                    && self.is_faster_than_edge(path)
+                {
+                    self.reports.push(Report::Recovered(path.connection));
+                }
+                // A negative answer completes nothing: the next path is asked.
+                let mut missing = fetch.select_ids(missing_ids);
+                missing.tried_paths.push(path);
+                if !missing.ids.is_empty() {
+                    self.exclude_path(&task, path);
+                }
+                self.enqueue_task(task.derive(Work::Fetch(missing)));
+                self.enqueue_task(task.derive(Work::Fetch(fetch.select_ids(unsearched_ids))));
+                self.close_task(&task, now);
+            }
+            _ => {}
+        }
+        arrivals.extend(envelopes);
+    }
+
+    pub fn handle_refusal(&mut self, key: RequestKey, refusal: &Refusal, now: Time) {
+        let Some(request) = self.table.fail(key) else { return };
+        if let Refusal::Overloaded { retry_after_ms } = refusal {
+            self.table.pause(&request, now + draw_retry_delay(*retry_after_ms, &mut self.rng));
+            self.retry_task(request.item);
+        } else {
+            self.handle_failure(request.item, request.path, now);
+        }
+    }
+
+    /// Moves `task` to another path, or ends its round if only `path` could perform it.
+    pub(super) fn handle_failure(&mut self, mut task: Task, path: Path, now: Time) {
+        if !self.open_tasks.contains(&task.id) {
+            return;
+        }
+        let is_foreign = self.exclude_path(&task, path);
+        match &mut task.work {
+            Work::Fetch(fetch) => fetch.tried_paths.push(path),
+            _ if is_foreign => {}
+            _ => return self.fail_rounds(&task, now),
+        }
+        self.retry_task(task);
+    }
+
+    /// Queues `task` again, unless a hedge or its original is still expected to complete it.
+    fn retry_task(&mut self, task: Task) {
+        if !self.table.iter_pending_items().any(|other| other.id == task.id) {
+            self.requeue_task(task);
+        }
+    }
+
+    /// Gives `path` no further pages of the round of `task`, and returns false if it is the round's own.
+    fn exclude_path(&mut self, task: &Task, path: Path) -> bool {
+        let round = task.classes.first().and_then(|class| self.find_round_mut(task.topic, *class));
+        round
+            .filter(|round| round.path != path)
+            .map(|round| round.excluded_paths.push(path))
+            .is_some()
+    }
+
+    /// Returns whether a page or list of `event_count` events completes a read. Another holder may
+    /// lack some of the range, so the round then has to be repeated.
+    pub(super) fn accept_read(
+        &mut self,
+        task: &Task,
+        path: Path,
+        event_count: usize,
+        is_complete: bool,
+    ) -> bool {
+        let Some(round) = self.find_round_mut(task.topic, task.classes[0]) else { return false };
+        if round.path == path {
+            round.is_holder_complete &= is_complete;
+            return true;
+        }
+        round.is_exact &= event_count == 0;
+        if event_count == 0 || !is_complete {
+            round.excluded_paths.push(path);
+        }
+        if event_count == 0 {
+            self.retry_task(task.clone());
+        }
+        event_count > 0
+    }
+
+    fn continue_read(
+        &mut self,
+        task: &Task,
+        read: Read,
+        next: Option<(Epoch, u64)>,
+        page_count: u64,
+    ) {
+        let Some((first, skip)) = next.filter(|(first, _)| *first <= read.range.last) else {
+            return;
+        };
+        // If the estimate was too low, the pages double.
+        let remaining_count = read.expected_count.saturating_sub(page_count);
+        let expected_count = if remaining_count > 0 { remaining_count } else { 2 * page_count };
+        let range = Range { first, ..read.range };
+        self.enqueue_task(task.derive(Work::Read(Read { range, skip, expected_count, ..read })));
+    }
+
+    /// Ends the rounds whose reads keep supplying known events, which a relay could do forever.
+    /// Call it before committing the pages.
+    pub fn check_pages(&mut self, replica: &mut impl Replica, now: Time) -> Result<(), Error> {
+        for PageSample { topic, class, path, last_id } in std::mem::take(&mut self.page_samples) {
+            if replica.filter_unknown(vec![last_id])?.is_empty()
+                && let Some(round) = self.find_round_mut(topic, class)
+            {
+                round.known_page_count += 1;
+                if round.known_page_count > MAX_KNOWN_PAGES {
+                    self.fail_round(topic, class, path, now);
+                }
+            }
         }
         Ok(())
     }
+}
 
-    /// Makes the rounds of `task` repeat later, at another holder if there is one.
-    pub(super) fn record_incompleteness(&mut self, task: &Task) {
-        if let Some(state) = self.topics.get_mut(&task.topic) {
-            for class in &task.classes {
-                state.get_round(*class).findings.is_holder_incomplete = true;
-            }
+/// Returns `None` if no correct holder gives this answer.
+fn parse_page(task: &Task, answer: Answer) -> Option<Page> {
+    match (&task.work, answer) {
+        (
+            &Work::Read(Read { range, skip, is_listed: false, .. }),
+            Answer::Read { envelopes, next },
+        ) => {
+            let envelopes = parse_envelopes(&envelopes, task.topic)?;
+            let is_in_range = |envelope: &Envelope| {
+                let header = envelope.header();
+                header.class == range.class && (range.first..=range.last).contains(&header.epoch)
+            };
+            let is_stalled = |next| envelopes.is_empty() || next <= (range.first, skip);
+            let is_valid = envelopes.iter().all(is_in_range) && !next.is_some_and(is_stalled);
+            is_valid.then_some(Page { envelopes, remainder: Remainder::Read(next) })
         }
+        (Work::Fetch(Fetch { ids, .. }), Answer::Fetch { envelopes, searched_count }) => {
+            let mut envelopes = parse_envelopes(&envelopes, task.topic)?;
+            let (searched, unsearched) = (ids.split_at_checked(searched_count as usize))
+                .filter(|(searched, _)| !searched.is_empty())?;
+            // A corrupt copy has another ID, so it is dropped and its event stays missing.
+            let mut missing: BTreeSet<ShortId> = searched.iter().copied().collect();
+            envelopes.retain(|envelope| missing.remove(&envelope.id().to_short()));
+            let (missing_ids, unsearched_ids) = (Vec::from_iter(missing), unsearched.to_vec());
+            Some(Page { envelopes, remainder: Remainder::Fetch { missing_ids, unsearched_ids } })
+        }
+        _ => None,
     }
+}
 
-    fn record_progress(&mut self, now: Time) {
-        self.stall_start = self.stall_start.map(|_| now);
-    }
+fn parse_envelopes(page: &EnvelopeBatch, topic: Topic) -> Option<Vec<Envelope>> {
+    let parse =
+        |bytes: &Bytes| Envelope::parse(bytes.clone()).ok().filter(|it| it.topic() == topic);
+    map_in_parallel(&page.expand().ok()?, parse).into_iter().collect()
 }

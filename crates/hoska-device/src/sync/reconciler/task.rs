@@ -1,14 +1,24 @@
-//! The unit of catch-up: one query to one holder.
+//! The items of download work. Each is one query.
 
 use std::collections::BTreeMap;
 
-use hoska_wire::frame::Holder;
 use hoska_wire::query::{MAX_LISTED_IDS, MAX_PAGE_BYTES, Query, Range};
-use hoska_wire::{Class, Epoch, EventId, Fingerprint, ShortId, Topic, WrapHint};
+use hoska_wire::{Class, Epoch, EventId, Fingerprint, RelayId, ShortId, Topic, WrapHint};
 
-/// The assumed length of a difference, per range.
-const EXPECTED_DIFFERENCE_LENGTH: usize = 32;
-const MIN_FETCH_LENGTH: usize = 8 << 10;
+use crate::sync::ConnectionId;
+use crate::sync::path::Path;
+
+/// What a query counts in the windows, apart from ranges, IDs and envelopes. Its own bytes count
+/// four times, because uplinks are that much slower.
+pub(super) const QUERY_OVERHEAD: usize = 380;
+/// The same for one range and its difference.
+const COMPARISON_LENGTH: usize = 110;
+
+/// The payload of one packet. A transfer of this length costs little.
+pub(super) const PACKET_LENGTH: usize = 1400;
+
+/// Tasks are numbered in the order of their creation.
+pub(super) type TaskId = u64;
 
 /// The size of a page.
 #[derive(Clone, Copy)]
@@ -19,15 +29,16 @@ pub(super) struct PageSize {
 }
 
 impl PageSize {
-    fn count_events(self) -> usize {
+    pub fn count_events(self) -> usize {
         (self.length / self.event_length).clamp(1, MAX_LISTED_IDS)
     }
 }
 
+#[derive(Clone)]
 pub(super) struct Task {
+    pub id: TaskId,
     pub topic: Topic,
     pub wrap_hint: WrapHint,
-    pub holder: Holder,
     /// The classes whose rounds are unfinished until this task is. Empty for a single fetch.
     pub classes: Vec<Class>,
     /// The number of newer parts of the same backlog. Topics take turns by rank.
@@ -35,14 +46,30 @@ pub(super) struct Task {
     pub work: Work,
 }
 
+#[derive(Clone)]
 pub(super) enum Work {
     Compare(Vec<(Range, Fingerprint)>),
-    Read { range: Range, skip: u64, end: Option<u64>, expected_count: u64 },
     List(Listing),
-    Fetch(Fetch),
     ListExpired(Range),
+    Read(Read),
+    Fetch(Fetch),
 }
 
+/// A download of all events in a range.
+#[derive(Clone, Copy)]
+pub(super) struct Read {
+    pub range: Range,
+    /// Holders store events in nearly the same order, so at another one it is a good guess.
+    pub skip: u64,
+    pub end: Option<u64>,
+    pub expected_count: u64,
+    /// Whether to list a single epoch and fetch its unknown IDs. Unlike the pages of a read, those
+    /// can be fetched in any order and on any path.
+    pub is_listed: bool,
+}
+
+/// A list that finds the difference within one epoch, in both directions.
+#[derive(Clone)]
 pub(super) struct Listing {
     pub class: Class,
     pub epoch: Epoch,
@@ -55,147 +82,150 @@ pub(super) struct Listing {
     pub unlisted: BTreeMap<ShortId, EventId>,
 }
 
-/// A request for particular events.
+/// A download of particular events.
 #[derive(Clone, Default)]
-pub struct Fetch {
+pub(super) struct Fetch {
     pub ids: Vec<ShortId>,
-    /// The holders to ask, last first, for what the current one lacks.
-    pub fallbacks: Vec<Holder>,
-    /// Whether the edge should have delivered these events.
-    pub is_audit: bool,
-    /// Whether to try the other connection for what no holder supplies through this one.
-    pub has_second_route: bool,
-    /// Whether both connections have been asked before, so that the events may not exist.
+    /// Those of `ids` that have been committed since the query was sent.
+    pub committed_ids: Vec<ShortId>,
+    /// The paths that have not supplied them.
+    pub tried_paths: Vec<Path>,
+    /// The connection that has named them, if the edge should have delivered them.
+    pub announcer: Option<ConnectionId>,
+    /// A relay to ask besides the topic's usual holders.
+    pub extra_holder: Option<RelayId>,
+    /// Whether all paths have been asked before, so that the events may not exist.
     pub is_repeated: bool,
-    /// Whether to stop after one page, which measures the connection.
-    pub is_probe: bool,
+}
+
+impl Fetch {
+    /// Returns a fetch of those of `ids` that are still missing.
+    pub fn select_ids(&self, mut ids: Vec<ShortId>) -> Self {
+        ids.retain(|id| !self.committed_ids.contains(id));
+        Self { ids, committed_ids: Vec::new(), tried_paths: self.tried_paths.clone(), ..*self }
+    }
+
+    /// Returns whether `path` is worth asking.
+    pub fn accepts_path(&self, path: Path) -> bool {
+        let has_tried =
+            |is_similar: &dyn Fn(&Path) -> bool| self.tried_paths.iter().any(is_similar);
+        let is_redundant = self.is_repeated
+            && has_tried(&|other| other.holder == path.holder)
+            && has_tried(&|other| other.connection == path.connection);
+        !is_redundant && !self.tried_paths.contains(&path)
+    }
 }
 
 impl Task {
-    /// Returns a task for the same rounds and holder.
+    /// Returns a task for the same rounds. It gets its own ID when it is queued.
     pub fn derive(&self, work: Work) -> Self {
         Self { classes: self.classes.clone(), work, ..*self }
     }
 
+    /// Returns whether only the path of its round can perform it.
+    pub fn is_bound(&self) -> bool {
+        !matches!(self.work, Work::Read(_) | Work::Fetch(_))
+    }
+
     /// A single fetch unblocks held events, so it goes ahead of any backlog of messages, unless it
     /// is repeated.
-    pub fn get_priority(&self) -> Class {
+    pub fn get_class(&self) -> Class {
         match self.work {
-            Work::Compare(_) => Class::Control,
             Work::Fetch(Fetch { is_repeated: true, .. }) => Class::Bulk,
+            Work::Compare(_) => Class::Control,
             _ => self.classes.first().copied().unwrap_or(Class::Urgent),
         }
     }
 
     pub fn count_events(&self) -> u64 {
         match &self.work {
-            Work::Read { expected_count, .. } => *expected_count,
+            Work::Read(read) => read.expected_count,
             Work::Fetch(fetch) => fetch.ids.len() as u64,
             Work::Compare(_) | Work::List(_) | Work::ListExpired(_) => 0,
         }
     }
 
-    pub fn estimate_answer_length(&self, page: PageSize) -> usize {
-        match &self.work {
-            Work::Compare(ranges) => EXPECTED_DIFFERENCE_LENGTH * (1 + ranges.len()),
-            Work::ListExpired(range) => {
-                ((range.last - range.first) as usize + 1).min(MAX_LISTED_IDS) * size_of::<Epoch>()
+    /// Estimates the bytes of the query and its answer.
+    pub fn estimate_length(&self, page: PageSize) -> usize {
+        let get_list_length =
+            |count: u64| count.min(MAX_LISTED_IDS as u64) as usize * size_of::<ShortId>();
+        QUERY_OVERHEAD
+            + match &self.work {
+                Work::Compare(ranges) => COMPARISON_LENGTH * ranges.len(),
+                Work::ListExpired(range) => get_list_length((range.last - range.first).into()),
+                Work::List(list) => get_list_length(list.expected_count.saturating_sub(list.skip)),
+                Work::Read(read) if read.is_listed => get_list_length(read.expected_count),
+                Work::Read(_) | Work::Fetch(_) => {
+                    let length = self.count_events().saturating_mul(page.event_length as u64);
+                    length.min(page.length.max(page.event_length) as u64) as usize
+                }
             }
-            Work::List(listing) => {
-                listing.expected_count.saturating_sub(listing.skip).min(MAX_LISTED_IDS as u64)
-                    as usize
-                    * size_of::<ShortId>()
-            }
-            Work::Read { .. } | Work::Fetch(_) => {
-                let length = self.count_events().saturating_mul(page.event_length as u64);
-                length.min(page.length as u64) as usize
-            }
-        }
     }
 
     /// Reduces the task to about one page and returns the rest, which can be read in parallel.
-    /// Of messages it keeps the newest epochs. Control events are read in order, because each
-    /// depends on earlier ones.
+    /// Of messages it keeps the newest. Control events are read in order, because each depends on
+    /// earlier ones.
     pub fn split_off_rest(&mut self, page: PageSize) -> Option<Self> {
         let (page_count, mut rank) = (page.count_events(), self.rank);
         let rest = match &mut self.work {
-            Work::Read { range, skip, expected_count, .. } if range.class != Class::Control => {
-                let epoch_count = u64::from(range.last - range.first) + 1;
-                let count_per_epoch = expected_count.div_ceil(epoch_count).max(1);
+            Work::Read(read) => {
+                let epoch_count = u64::from(read.range.last - read.range.first) + 1;
+                let count_per_epoch = read.expected_count.div_ceil(epoch_count).max(1);
                 let kept_epoch_count = (page_count as u64 / count_per_epoch).max(1);
-                if kept_epoch_count >= epoch_count {
+                if kept_epoch_count >= epoch_count || read.range.class == Class::Control {
                     return None;
                 }
-                let older = Range { last: range.last - kept_epoch_count as Epoch, ..*range };
-                let older_count = expected_count.saturating_sub(kept_epoch_count * count_per_epoch);
-                range.first = older.last + 1;
-                *expected_count -= older_count;
-                let skip = std::mem::take(skip);
+                let range =
+                    Range { last: read.range.last - kept_epoch_count as Epoch, ..read.range };
+                let older_count =
+                    read.expected_count.saturating_sub(kept_epoch_count * count_per_epoch);
+                read.range.first = range.last + 1;
+                read.expected_count -= older_count;
                 rank = rank.saturating_add(1);
-                Work::Read { range: older, skip, end: None, expected_count: older_count.max(1) }
-            }
-            Work::Fetch(fetch) if fetch.is_probe => {
-                fetch.ids.truncate(page_count);
-                return None;
+                Work::Read(Read {
+                    range,
+                    skip: std::mem::take(&mut read.skip),
+                    end: None,
+                    expected_count: older_count.max(1),
+                    ..*read
+                })
             }
             Work::Fetch(fetch) if fetch.ids.len() > page_count => {
-                let ids = match self.classes[..] {
-                    [Class::Urgent | Class::Message] => {
-                        let newest = fetch.ids.split_off(fetch.ids.len() - page_count);
-                        std::mem::replace(&mut fetch.ids, newest)
-                    }
-                    _ => fetch.ids.split_off(page_count),
+                let ids = if self.classes == [Class::Control] {
+                    fetch.ids.split_off(page_count)
+                } else {
+                    let newest = fetch.ids.split_off(fetch.ids.len() - page_count);
+                    std::mem::replace(&mut fetch.ids, newest)
                 };
-                Work::Fetch(Fetch { ids, fallbacks: fetch.fallbacks.clone(), ..*fetch })
+                Work::Fetch(fetch.select_ids(ids))
             }
             _ => return None,
         };
         Some(Self { rank, ..self.derive(rest) })
     }
 
-    /// Replaces a read of one epoch of messages that is longer than `window` with a list. Its pages
-    /// would be sequential and oldest first, whereas listed IDs can be fetched in any order.
-    pub fn convert_long_read(&mut self, window: PageSize) {
-        if self.count_events() > 2 * window.count_events() as u64 {
-            self.convert_to_list();
-        }
-    }
-
-    /// Replaces a read of one epoch of messages with a list.
-    pub fn convert_to_list(&mut self) {
-        if let Work::Read { range: Range { class, first, last }, skip, expected_count, .. } =
-            self.work
-            && class != Class::Control
-            && first == last
-        {
-            let (expected_count, unlisted) = (expected_count.saturating_add(skip), BTreeMap::new());
-            self.work = Work::List(Listing {
-                class,
-                epoch: first,
-                skip,
-                is_guess: false,
-                expected_count,
-                unlisted,
-            });
+    /// Lists an epoch of more than `max_count` events, whose pages would be sequential.
+    pub fn convert_long_read(&mut self, max_count: usize) {
+        if let Work::Read(read) = &mut self.work {
+            read.is_listed |= read.expected_count > max_count as u64;
+            read.is_listed &= read.range.first == read.range.last;
         }
     }
 
     pub fn build_query(&self, page: PageSize) -> Query {
-        let max_bytes = match self.work {
-            // A small backlog reserves little of the window, so its page must be small too.
-            Work::Read { .. } => (2 * self.estimate_answer_length(page)).min(page.length),
-            // A remainder costs a round trip, but unexpectedly long events must not fill the link.
-            _ => 2 * self.estimate_answer_length(page).max(MIN_FETCH_LENGTH).min(page.length),
-        }
-        .min(MAX_PAGE_BYTES as usize) as u32;
+        // A remainder costs a round trip, but unexpectedly long events must not fill the link.
+        let max_bytes = (2 * page.length).min(MAX_PAGE_BYTES as usize) as u32;
         match &self.work {
             Work::Compare(ranges) => Query::Compare(ranges.clone()),
-            Work::Read { range, skip, end, .. } => {
-                Query::Read { range: *range, skip: *skip, end: *end, max_bytes }
+            &Work::Read(Read { range, skip, is_listed: true, .. }) => {
+                Query::List { class: range.class, epoch: range.first, skip }
             }
-            Work::List(Listing { class, epoch, skip, .. }) => {
-                Query::List { class: *class, epoch: *epoch, skip: *skip }
+            &Work::Read(Read { range, skip, end, .. }) => {
+                // A short read reserves little of the window, so its page must be short too.
+                let max_bytes = max_bytes.min(2 * self.estimate_length(page) as u32);
+                Query::Read { range, skip, end, max_bytes }
             }
+            &Work::List(Listing { class, epoch, skip, .. }) => Query::List { class, epoch, skip },
             Work::ListExpired(range) => Query::ListExpired { first: range.first },
             Work::Fetch(fetch) => Query::Fetch { ids: fetch.ids.clone(), max_bytes },
         }
