@@ -8,6 +8,7 @@ mod commands;
 mod coverage;
 mod fixture;
 mod routes;
+mod storage;
 mod timer;
 
 use std::path::PathBuf;
@@ -41,6 +42,7 @@ fn main() -> Result {
     commands::time_streams(&timer, &fixture, message_count)?;
     routes::time_writes(&timer, &fixture)?;
     commands::time_transfers(&timer, &fixture)?;
+    storage::time_storage(&timer, &fixture)?;
     timer.time("hoska device (after SIGKILL)", |_| Ok(fixture.device.restart(true)?))?;
     fixture.device.process.stop()?;
     commands::time_interactive(&timer, &fixture, "stopped")?;

@@ -15,11 +15,12 @@ use serde_json::json;
 
 use super::connection::DataDirectory;
 use super::destination::{Destination, STANDARD_STREAM};
+use super::input::read_recovery_key;
 use super::output::Output;
 
 const BUFFER_SIZE: usize = 256 << 10;
-/// Above every valid secret, so that a longer line is refused instead of being cut to a valid one.
-const MAX_SECRET_LENGTH: u64 = 64 << 10;
+/// Above every valid passphrase, so that a longer line is refused instead of being cut to a valid one.
+const MAX_PASSPHRASE_LINE_LENGTH: u64 = 64 << 10;
 
 #[derive(Args)]
 pub struct ExportCommand {
@@ -153,22 +154,27 @@ impl RestoreCommand {
     }
 }
 
-/// Reads one line of standard input. An argument would be visible to other users.
 fn read_secret(secret: BackupSecret, output: Output) -> Result<String, hoska_device::Error> {
-    let (parameter, name) = match secret {
-        BackupSecret::RecoveryKey => ("recovery_key", "recovery key"),
-        BackupSecret::Passphrase => ("passphrase", "passphrase"),
+    let (parameter, result) = match secret {
+        BackupSecret::RecoveryKey => ("recovery_key", read_recovery_key(output)),
+        BackupSecret::Passphrase => ("passphrase", read_passphrase(output)),
     };
-    if io::stdin().is_terminal() {
-        output.print_note(format_args!("Type the {name}, then press Enter:"));
-    }
-    let mut line = String::new();
-    let reason = match io::stdin().lock().take(MAX_SECRET_LENGTH).read_line(&mut line) {
-        Ok(_) if !line.trim().is_empty() => return Ok(line.trim().to_owned()),
-        Ok(_) => format!("expected the {name} on standard input"),
+    let reason = match result {
+        Ok(text) if !text.is_empty() => return Ok(text),
+        Ok(_) => "expected it on standard input".to_owned(),
         Err(error) => format!("cannot read standard input: {error}"),
     };
     Err(hoska_device::Error::InvalidArgument { parameter, reason })
+}
+
+/// Reads one line of standard input. An argument would be visible to other users.
+fn read_passphrase(output: Output) -> Result<String, Error> {
+    if io::stdin().is_terminal() {
+        output.print_note("Type the passphrase, then press Enter:");
+    }
+    let mut line = String::new();
+    io::stdin().lock().take(MAX_PASSPHRASE_LINE_LENGTH).read_line(&mut line)?;
+    Ok(line.trim().to_owned())
 }
 
 /// Copies the lines of an export, and returns the number of events.

@@ -172,14 +172,8 @@ impl Reserve {
         let previous_size = self.space.reserved_size;
         self.space = self.measure_space(connection)?;
         let Some(file) = self.file.as_ref().filter(|_| !self.is_complete()) else { return Ok(()) };
-        let max_size = self.space.free_size + self.space.reserved_size;
-        let size = max_size.saturating_sub(SLACK_SIZE).max(previous_size);
-        let size = size.min(self.space.get_target_size());
-        // The superuser can allocate more than the free size.
-        if let Err(error) =
-            resize_file(file, size).or_else(|_| resize_file(file, size.min(max_size)))
-        {
-            tracing::debug!(%error, size, "cannot allocate the reserve");
+        if let Err(error) = resize_file(file, self.space, previous_size) {
+            tracing::debug!(%error, "cannot allocate the reserve");
         }
         self.space = self.measure_space(connection)?;
         Ok(())
@@ -214,9 +208,15 @@ fn release_file(file: &File) -> io::Result<()> {
     file.sync_all()
 }
 
-fn resize_file(file: &File, size: u64) -> io::Result<()> {
-    if size < file.metadata()?.len() {
-        file.set_len(size)?;
-    }
-    Ok(fallocate(file, FallocateFlags::empty(), 0, size)?)
+/// Leaves [`SLACK_SIZE`] free, unless the file had that space before it was released.
+fn resize_file(file: &File, space: Space, previous_size: u64) -> io::Result<()> {
+    let allocate = |size| fallocate(file, FallocateFlags::empty(), 0, size);
+    let target_size = space.get_target_size();
+    // ext4 allocates what it can, which for the superuser is more than the free size. tmpfs
+    // allocates all or nothing.
+    let result = allocate(target_size + SLACK_SIZE)
+        .or_else(|_| allocate((space.free_size + space.reserved_size).min(target_size)));
+    let size = file.metadata()?.len();
+    file.set_len(size.saturating_sub(SLACK_SIZE).max(previous_size).min(size).min(target_size))?;
+    Ok(result?)
 }

@@ -1,6 +1,6 @@
 //! Runs the command line.
 
-use std::io::Write;
+use std::io::{ErrorKind, Write};
 use std::path::Path;
 use std::process::{Command, Stdio};
 
@@ -30,7 +30,9 @@ pub fn run_command(data_directory: &Path, arguments: &[&str]) -> Outcome {
 
 pub fn run_with_input(data_directory: &Path, arguments: &[&str], input: &str) -> Outcome {
     let mut child = build_command(data_directory, arguments).spawn().unwrap();
-    child.stdin.take().unwrap().write_all(input.as_bytes()).unwrap();
+    // A command that fails early does not read its input.
+    let written = child.stdin.take().unwrap().write_all(input.as_bytes());
+    assert!(written.err().is_none_or(|error| error.kind() == ErrorKind::BrokenPipe));
     let output = child.wait_with_output().unwrap();
     Outcome {
         exit_code: output.status.code(),
