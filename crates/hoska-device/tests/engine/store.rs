@@ -56,3 +56,14 @@ fn disk_that_fills_during_a_cascade_loses_and_repeats_nothing() {
     assert_eq!(bob.get_texts(group), texts);
     assert_eq!(bob.count_feed_entries(|entry| entry.kind == EventKind::Message), texts.len());
 }
+
+#[test]
+fn full_store_imports_urgent_messages_among_duplicates_without_an_error() {
+    let [mut alice, mut bob] = ["alice", "bob"].map(Peer::create_user);
+    let group = alice.create_group_with(&mut [&mut bob]);
+    alice.send_text(group, "ordinary");
+    bob.pull(&mut alice);
+    bob.set_storage_limit(Some(0)).unwrap();
+    alice.send(group, NewMessage { urgent: true, ..build_message(&"x".repeat(MAX_TEXT_LENGTH)) });
+    assert_eq!(bob.import(alice.export()).unwrap().accepted, 1);
+}

@@ -1,5 +1,6 @@
 //! Which events a full store still takes.
 
+use hoska_gate::State;
 use hoska_wire::{Class, Envelope};
 
 use crate::engine::Engine;
@@ -19,7 +20,7 @@ impl Engine {
     }
 
     /// Calls `commit` with all `envelopes`. If they do not fit, it calls it again with those that may
-    /// use the reserve, and fails unless those are all.
+    /// use the reserve, and fails unless the others are duplicates.
     pub(in crate::engine) fn commit_by_priority<T>(
         &mut self,
         envelopes: Vec<Envelope>,
@@ -33,10 +34,9 @@ impl Engine {
                 return result;
             }
         };
-        let total_count = envelopes.len();
-        let essential = self.select_essential(envelopes)?;
-        if essential.len() == total_count {
-            return commit(self, essential, Priority::Essential);
+        let (essential, is_rest_stored) = self.select_essential(&envelopes)?;
+        if is_rest_stored {
+            return commit(self, envelopes, Priority::Essential);
         }
         self.reserve.has_refused_arrivals |= !matches!(error, Error::QuotaExceeded { .. });
         if !essential.is_empty() {
@@ -45,20 +45,29 @@ impl Engine {
         Err(error)
     }
 
-    /// An urgent reply cannot be shown before its parent, so what held events wait for counts too.
-    /// Events that the device only carries never use the reserve.
-    fn select_essential(&mut self, envelopes: Vec<Envelope>) -> Result<Vec<Envelope>, Error> {
+    /// Returns the events that may use the reserve, and whether all others are duplicates. An urgent
+    /// reply cannot be shown before its parent, so what held events wait for counts too. Events that
+    /// the device only carries never do.
+    fn select_essential(&mut self, envelopes: &[Envelope]) -> Result<(Vec<Envelope>, bool), Error> {
         self.transact(|transaction| {
-            let (own_topics, mut essential) = (transaction.list_own_topics()?, Vec::new());
+            let own_topics = transaction.list_own_topics()?;
+            let (mut essential, mut is_rest_stored) = (Vec::new(), true);
             for envelope in envelopes {
+                let id = envelope.id();
                 if own_topics.contains(&envelope.topic())
                     && (envelope.header().class <= Class::Urgent
-                        || transaction.gate.has_waiters(envelope.id())?)
+                        || transaction.gate.has_waiters(id)?)
                 {
-                    essential.push(envelope);
+                    essential.push(envelope.clone());
+                } else if is_rest_stored {
+                    is_rest_stored = match transaction.gate.get_state(id)? {
+                        None | Some(State::Expired) => false,
+                        Some(State::Held) => true,
+                        Some(State::Settled(_)) => !transaction.is_pruned(id)?,
+                    };
                 }
             }
-            Ok(essential)
+            Ok((essential, is_rest_stored))
         })
     }
 }

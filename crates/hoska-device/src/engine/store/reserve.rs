@@ -172,7 +172,7 @@ impl Reserve {
         let previous_size = self.space.reserved_size;
         self.space = self.measure_space(connection)?;
         let Some(file) = self.file.as_ref().filter(|_| !self.is_complete()) else { return Ok(()) };
-        if let Err(error) = resize_file(file, self.space, previous_size) {
+        if let Err(error) = resize_file(file, self.space.get_target_size(), previous_size) {
             tracing::debug!(%error, "cannot allocate the reserve");
         }
         self.space = self.measure_space(connection)?;
@@ -193,6 +193,17 @@ impl Reserve {
     }
 }
 
+impl Drop for Reserve {
+    /// Takes the slack back, or each start on a disk that keeps filling would cost that much.
+    fn drop(&mut self) {
+        if let Some(file) = self.file.as_ref().filter(|_| !self.is_complete())
+            && let Err(error) = resize_file(file, RESERVE_SIZE, RESERVE_SIZE)
+        {
+            tracing::debug!(%error, "cannot allocate the reserve");
+        }
+    }
+}
+
 fn get_free_size(file: &File) -> io::Result<u64> {
     let statistics = fstatvfs(file)?;
     Ok(statistics.f_bavail.saturating_mul(statistics.f_frsize))
@@ -209,13 +220,13 @@ fn release_file(file: &File) -> io::Result<()> {
 }
 
 /// Leaves [`SLACK_SIZE`] free, unless the file had that space before it was released.
-fn resize_file(file: &File, space: Space, previous_size: u64) -> io::Result<()> {
+fn resize_file(file: &File, target_size: u64, previous_size: u64) -> io::Result<()> {
     let allocate = |size| fallocate(file, FallocateFlags::empty(), 0, size);
-    let target_size = space.get_target_size();
+    let max_size = get_free_size(file)? + get_allocated_size(file)?;
     // ext4 allocates what it can, which for the superuser is more than the free size. tmpfs
     // allocates all or nothing.
-    let result = allocate(target_size + SLACK_SIZE)
-        .or_else(|_| allocate((space.free_size + space.reserved_size).min(target_size)));
+    let result =
+        allocate(target_size + SLACK_SIZE).or_else(|_| allocate(max_size.min(target_size)));
     let size = file.metadata()?.len();
     file.set_len(size.saturating_sub(SLACK_SIZE).max(previous_size).min(size).min(target_size))?;
     Ok(result?)
