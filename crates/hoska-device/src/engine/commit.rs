@@ -57,7 +57,7 @@ impl Engine {
         self.commit_maintenance(|_| Ok(()))
     }
 
-    /// Commits an operation that changes no row.
+    /// Commits the open transaction after an operation that changes no row.
     pub(super) fn commit_maintenance(
         &mut self,
         operation: impl FnOnce(&Connection) -> Result<(), Error>,
@@ -93,14 +93,17 @@ impl Engine {
         let groups_with_work = self.memory.groups_with_work.clone();
         let (change_count, upload_number) =
             (self.connection.total_changes(), self.memory.last_upload_number);
-        let mut result = self.run_in_savepoint(false, operation);
+        let is_unmeasured =
+            record.as_ref().is_some_and(|record| self.reserve.defer_measurement(record.get_size()));
+        let mut result = self.run_in_savepoint(is_unmeasured, operation);
         let has_written = self.connection.total_changes() != change_count;
         if has_written {
             // A replay selects records by sequence, and cannot seal the same acknowledgment again.
             let is_replayable = self.get_feed_sequence() > gate.get_counts().last_sequence
                 && self.memory.last_upload_number == upload_number;
             let record = record.filter(|_| is_replayable && !self.reserve.space.is_low());
-            result = result.and_then(|value| self.make_durable(record).map(|()| value));
+            result =
+                result.and_then(|value| self.make_durable(record, is_unmeasured).map(|()| value));
         }
         if self.redo_log.is_empty() {
             self.roll_back_transaction();
@@ -129,10 +132,10 @@ impl Engine {
         self.truncate_wal()
     }
 
-    /// A replay repeats what is durable already, so it is never refused for lack of space.
+    /// An unmeasured operation, such as a replay, is never refused for lack of space.
     fn run_in_savepoint<T>(
         &mut self,
-        is_replay: bool,
+        is_unmeasured: bool,
         operation: impl FnOnce(&mut Transaction<'_>) -> Result<T, Error>,
     ) -> Result<T, Error> {
         let mut transaction =
@@ -140,7 +143,7 @@ impl Engine {
         let change_count = self.connection.total_changes();
         let value = operation(&mut transaction)?;
         transaction.commit(|priority| {
-            if is_replay || self.connection.total_changes() == change_count {
+            if is_unmeasured || self.connection.total_changes() == change_count {
                 return Ok(());
             }
             self.reserve.admit_transaction(&self.connection, priority)
@@ -148,12 +151,12 @@ impl Engine {
         Ok(value)
     }
 
-    fn make_durable(&mut self, record: Option<Record>) -> Result<(), Error> {
+    fn make_durable(&mut self, record: Option<Record>, is_unmeasured: bool) -> Result<(), Error> {
         let sequence = self.get_feed_sequence();
         if record.is_some_and(|record| self.redo_log.append(&record, sequence)) {
             return Ok(());
         }
-        self.commit_transaction()
+        if is_unmeasured { self.commit_maintenance(|_| Ok(())) } else { self.commit_transaction() }
     }
 
     /// Opens a transaction unless one is open, and replays into it what a crash or an error undid.

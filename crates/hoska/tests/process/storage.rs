@@ -27,7 +27,9 @@ fn run_in_namespace(test: impl FnOnce()) {
     }
     let mut command = Command::new("unshare");
     command.args(["--map-root-user", "--mount"]).arg(std::env::current_exe().unwrap());
-    command.args(["--exact", std::thread::current().name().unwrap()]).env(NAMESPACE_VARIABLE, "1");
+    command
+        .args(["--ignored", "--exact", std::thread::current().name().unwrap()])
+        .env(NAMESPACE_VARIABLE, "1");
     let output = command.output().unwrap();
     let log = String::from_utf8_lossy(&[output.stdout, output.stderr].concat()).into_owned();
     assert!(output.status.success() && log.contains("1 passed"), "{log}");
@@ -80,6 +82,7 @@ fn download_file(device: &Client, group_id: GroupId, event_id: EventId) {
 }
 
 #[test]
+#[ignore = "needs the right to create a user namespace"]
 fn device_on_a_disk_that_another_program_fills_receives_urgent_messages_and_frees_space() {
     run_in_namespace(|| {
         let fixture = Fixture::start(2);
@@ -154,6 +157,7 @@ fn device_on_a_disk_that_another_program_fills_receives_urgent_messages_and_free
 }
 
 #[test]
+#[ignore = "needs the right to create a user namespace"]
 fn device_that_fills_its_own_disk_takes_urgent_messages_from_relays_and_files() {
     run_in_namespace(|| {
         let fixture = Fixture::start(2);

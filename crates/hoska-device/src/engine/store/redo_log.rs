@@ -38,6 +38,12 @@ const SCHEMA: &str = "
 /// The envelopes of one operation.
 pub struct Record(Vec<Bytes>);
 
+impl Record {
+    pub fn get_size(&self) -> usize {
+        self.0.iter().map(Bytes::len).sum()
+    }
+}
+
 pub struct RedoLog {
     /// `None` if the disk had no space to create the file. Nothing can be appended then.
     connection: Option<Connection>,

@@ -50,8 +50,10 @@ pub struct Reserve {
     /// `None` if the store is not on a disk, or if the disk has no room for another file.
     file: Option<File>,
     pub size_limit: Option<u64>,
-    /// As of the last transaction that wrote.
+    /// As of the last measured transaction.
     pub space: Space,
+    /// The live messages that have arrived since then.
+    unmeasured_size: u64,
     /// Whether the last batch of ordinary arrivals was refused.
     pub has_refused_arrivals: bool,
 }
@@ -106,6 +108,7 @@ impl Reserve {
             file,
             size_limit: None,
             space: Space::default(),
+            unmeasured_size: 0,
             has_refused_arrivals: false,
         };
         reserve.refill(connection)?;
@@ -143,8 +146,15 @@ impl Reserve {
         if growth > 0 && !self.permits_growth(space, growth, priority) {
             return Err(Error::StorageFull);
         }
-        self.space = space;
+        (self.space, self.unmeasured_size) = (space, 0);
         Ok(())
+    }
+
+    /// Returns whether `size` bytes of live messages may skip [`Self::admit_transaction`], whose
+    /// system calls would add about a tenth to the CPU time of each delivery.
+    pub fn defer_measurement(&mut self, size: usize) -> bool {
+        self.unmeasured_size += size as u64;
+        self.unmeasured_size < SLACK_SIZE && self.size_limit.is_none() && !self.space.is_low()
     }
 
     /// Returns whether the store is refusing ordinary events, or is about to.
