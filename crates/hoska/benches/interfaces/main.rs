@@ -8,6 +8,7 @@ mod commands;
 mod coverage;
 mod fixture;
 mod routes;
+mod state;
 mod storage;
 mod timer;
 
@@ -38,6 +39,7 @@ fn main() -> Result {
     let timer = Timer::start(&format!("{message_count} messages"));
     let mut fixture = Fixture::prepare(&timer, message_count)?;
     routes::time_reads(&timer, &fixture)?;
+    state::time_state(&timer, &fixture)?;
     commands::time_interactive(&timer, &fixture, "running")?;
     commands::time_streams(&timer, &fixture, message_count)?;
     routes::time_writes(&timer, &fixture)?;

@@ -98,20 +98,31 @@ impl Transaction<'_> {
 
     /// Completes the migration of a version 1 store. Its unread urgent messages get a mark.
     pub fn count_migrated_epochs(&mut self) -> Result<(), Error> {
-        let query = "DELETE FROM uncounted_epochs RETURNING topic, epoch";
-        for (topic, epoch) in
-            self.gate.query_all(query, [], |row| Ok((Topic(row.get(0)?), row.get(1)?)))?
-        {
-            self.reset_unread_counts(topic, epoch)?;
-            for position in self.list_positions(topic, epoch)? {
-                let Some(message) = self.find_shown_message(topic, position)? else { continue };
-                self.edit_bucket(&message.envelope)?.unread_count +=
-                    u64::from(self.is_unread(&message)?);
-                if message.envelope.header().class == Class::Urgent
+        let query = "DELETE FROM uncounted_epochs RETURNING *";
+        let epochs: Vec<(_, _, bool)> = self.gate.query_all(query, [], |row| row.try_into())?;
+        for (topic, epoch, has_read_messages) in epochs {
+            let topic = Topic(topic);
+            if has_read_messages {
+                self.recount_epoch(topic, epoch)?;
+            }
+            for id in self.list_ids(topic, Class::Urgent, epoch)? {
+                if let Some(message) = self.find_message(topic, id)?
                     && self.is_incoming_and_unmarked(&message)?
                 {
                     self.add_urgent_mark(&message.envelope, message.sequence)?;
                 }
+            }
+        }
+        Ok(())
+    }
+
+    fn recount_epoch(&mut self, topic: Topic, epoch: Epoch) -> Result<(), Error> {
+        self.reset_unread_counts(topic, epoch)?;
+        for position in self.list_positions(topic, epoch)? {
+            if let Some(message) = self.find_shown_message(topic, position)?
+                && self.is_unread(&message)?
+            {
+                self.edit_bucket(&message.envelope)?.unread_count += 1;
             }
         }
         Ok(())
