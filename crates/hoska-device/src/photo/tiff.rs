@@ -9,10 +9,6 @@ const ENTRY_LENGTH: usize = 12;
 const ORIENTATION: usize = 0x0112;
 /// The pointers to the Exif and GPS directories.
 const METADATA_DIRECTORIES: [usize; 2] = [0x8769, 0x8825];
-/// The description, make, model, software, time, artist, computer, XMP, copyright, IPTC, Photoshop
-/// resources, serial number, and DNG's copy of the maker note.
-const METADATA_TAGS: [usize; 13] =
-    [270, 271, 272, 305, 306, 315, 316, 700, 33432, 33723, 34377, 50735, 50740];
 
 struct Tiff<'a>(&'a [u8]);
 
@@ -56,7 +52,7 @@ pub(super) fn strip_tiff(bytes: &[u8]) -> Option<Vec<u8>> {
                     overwrite(entry?.locate_external_value(), &[])?;
                 }
                 overwrite(child, &[])?;
-            } else if METADATA_TAGS.contains(&entry.tag) {
+            } else if is_metadata_tag(entry.tag) {
                 overwrite(entry.locate_external_value(), &[])?;
             } else {
                 kept_entries.push(bytes.get(entry.offset..entry.offset + ENTRY_LENGTH)?);
@@ -72,6 +68,17 @@ pub(super) fn strip_tiff(bytes: &[u8]) -> Option<Vec<u8>> {
         offset = tiff.read_integer(link)?;
     }
     Some(output)
+}
+
+fn is_metadata_tag(tag: usize) -> bool {
+    // The document name, description, make, model, software, time, artist and computer.
+    matches!(tag, 269..=272 | 305 | 306 | 315 | 316)
+        // XMP, the copyright, IPTC and Photoshop resources.
+        || matches!(tag, 700 | 33432 | 33723 | 34377)
+        // Exif tags, which TIFF/EP puts into the image's own directory.
+        || matches!(tag, 36864..=37723 | 40091..=42111)
+        // DNG's serial number and its copy of the maker note.
+        || matches!(tag, 50735 | 50740)
 }
 
 impl Entry {
