@@ -84,7 +84,7 @@ impl Transaction<'_> {
                 state: decode_state(row.get("state")?),
                 event_id: row.get::<_, Option<_>>("event_id")?.map(EventId),
                 relays: Vec::new(),
-                error: row.get("error")?,
+                error: row.get::<_, Option<String>>("error")?.map(crate::text::describe_error),
                 text: None,
                 parent: None,
                 urgent: false,

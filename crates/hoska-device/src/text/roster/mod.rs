@@ -10,7 +10,7 @@ use std::cmp::Reverse;
 use hoska_group::{Contact, ParseTextError};
 
 use self::header::Header;
-use super::{fold_case, is_blank};
+use super::is_blank;
 use crate::Error;
 use crate::model::{ContactList, ListedContact, SkippedRow};
 
@@ -23,8 +23,8 @@ const MAX_COLUMN_COUNT: usize = 16_384;
 const MAX_ROW_SIZE: usize = 1 << 20;
 const MAX_REPORTED_ROW_COUNT: usize = 10;
 const MAX_LABEL_LENGTH: usize = 60;
-/// Every contact is longer, because it has several keys and a signature.
-const MIN_CONTACT_LENGTH: usize = 100;
+/// Longer than the words of a title, and shorter than the lines of a wrapped contact.
+const MIN_WRAPPED_LINE_LENGTH: usize = 40;
 
 const SEPARATORS: [u8; 4] = [b',', b';', b'\t', b'|'];
 /// The first bytes of XLSX, ODS and Numbers files, and of XLS files.
@@ -64,9 +64,11 @@ fn detect_separator(text: &str) -> u8 {
     SEPARATORS.into_iter().min_by_key(measure_contact_cells).unwrap_or(b',')
 }
 
+/// Also true for a damaged contact. It reads only ASCII, because normalizing every cell is slow.
 fn is_contact_like(cell: &str) -> bool {
-    cell.bytes().filter(u8::is_ascii).count() >= MIN_CONTACT_LENGTH
-        && fold_case(cell).contains("hoska-contact-")
+    let characters = cell.chars().filter(char::is_ascii_alphanumeric);
+    cell.split_whitespace().any(|word| word.len() >= MIN_WRAPPED_LINE_LENGTH)
+        && String::from_iter(characters).to_ascii_lowercase().contains("hoskacontact")
 }
 
 fn read_rows(text: &str, separator: u8) -> Result<Vec<Row>, String> {
