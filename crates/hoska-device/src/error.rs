@@ -174,9 +174,9 @@ impl Error {
     }
 
     /// Returns whether the group's state forbids an event, which no retry can change: the device is
-    /// not live, or the event would exceed a limit of the format.
+    /// not live, a user is unknown, or the event would exceed a limit of the format.
     pub(crate) fn is_refused_by_rules(&self) -> bool {
-        matches!(self, Self::NotPermitted(_) | Self::InvalidArgument { .. })
+        matches!(self, Self::NotPermitted(_) | Self::InvalidArgument { .. } | Self::NotFound { .. })
     }
 
     /// Classifies the error.

@@ -76,6 +76,7 @@ struct NewGroup {
 enum Membership {
     Member,
     Removed,
+    Dropped,
     DeviceRevoked,
     DevicePending,
 }
@@ -87,6 +88,8 @@ struct GroupSummary {
     direct: bool,
     is_member: bool,
     membership: Membership,
+    is_closed: bool,
+    needs_upgrade: bool,
     unread_count: u64,
     urgent_count: u64,
     has_composition: bool,
@@ -100,6 +103,25 @@ struct GroupDetails {
     predecessor: Option<GroupId>,
     missed_count: u64,
     members: Vec<Member>,
+    dropped_users: Vec<DroppedUser>,
+    queued_changes: Vec<QueuedChange>,
+}
+
+#[uniffi::remote(Record)]
+struct DroppedUser {
+    user_id: UserId,
+    name: String,
+    role: Role,
+    added_by_user_id: UserId,
+    added_by_device_id: DeviceId,
+}
+
+#[uniffi::remote(Record)]
+struct QueuedChange {
+    user_id: UserId,
+    name: String,
+    role: Option<Role>,
+    error: Option<String>,
 }
 
 #[uniffi::remote(Record)]
@@ -276,7 +298,7 @@ enum MissingReason {
     Event,
     Key,
     Link,
-    Quota,
+    Upgrade,
 }
 
 #[uniffi::remote(Record)]

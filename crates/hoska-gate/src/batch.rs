@@ -21,7 +21,7 @@ pub struct Batch<'a> {
     pub(crate) held_counts: BTreeMap<Topic, u64>,
     /// The IDs of candidates that have no state yet.
     pub(crate) unresolved: HashSet<EventId>,
-    outcomes: OutcomeCache,
+    pub(crate) outcomes: OutcomeCache,
     pub(crate) filter: AbsenceFilter,
     is_committed: bool,
 }

@@ -11,6 +11,10 @@ use crate::{Batch, Error, Outcome, PAYLOAD_HEAD_LENGTH};
 /// The condition of the partial index `gate_log_by_id`, which a query must repeat to use it.
 pub(crate) const IS_OUTCOME: &str = "change < 3";
 
+/// Added to the stored change of an outcome that [`Batch::reopen`] has withdrawn, which takes the
+/// entry out of that index.
+pub(crate) const SUPERSEDED_OFFSET: u8 = 4;
+
 /// What a feed entry records. The values are stored.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Change {
@@ -45,8 +49,8 @@ impl FromSql for Change {
     fn column_result(value: ValueRef<'_>) -> FromSqlResult<Self> {
         match value.as_i64()? {
             0 => Ok(Self::Applied),
-            1 => Ok(Self::Opaque),
-            2 => Ok(Self::Rejected),
+            1 | 5 => Ok(Self::Opaque),
+            2 | 6 => Ok(Self::Rejected),
             3 => Ok(Self::Expired),
             4 => Ok(Self::Flagged),
             other => Err(FromSqlError::OutOfRange(other)),

@@ -222,7 +222,7 @@ impl Batch<'_> {
         self.insert_waiter(event, self.insert_payload(get_head(&event.payload))?, number, true)
     }
 
-    fn insert_payload(&self, payload: &[u8]) -> Result<i64, Error> {
+    pub(crate) fn insert_payload(&self, payload: &[u8]) -> Result<i64, Error> {
         self.insert("INSERT OR ROLLBACK INTO gate_payloads VALUES (NULL, ?)", [payload])
     }
 

@@ -17,6 +17,7 @@ mod filter;
 mod held;
 mod orphans;
 mod outcome_cache;
+mod reopening;
 mod sql;
 
 use std::time::Duration;
@@ -162,6 +163,13 @@ impl Candidate {
             Origin::Released { position } => Some(position),
             Origin::New | Origin::Expired => None,
         }
+    }
+}
+
+impl Ready {
+    /// Returns the event.
+    pub fn event(&self) -> &Event {
+        self.0.event()
     }
 }
 

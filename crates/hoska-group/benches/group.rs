@@ -2,6 +2,7 @@
 //!
 //! `cargo bench -p hoska-group -- [messages|history]`. Every run checks its results.
 
+use crate::KeyOptions;
 use std::error::Error;
 use std::time::{Duration, Instant};
 
@@ -156,7 +157,7 @@ fn measure_history(users: &[User], rng: &mut StdRng) -> Result<()> {
     let (mut history, _) = History::create(creator, &[], rng)?;
     // Replay skips wraps, so the rotations come first, while their wraps are cheap to compute.
     for _ in 0..ROTATION_COUNT {
-        history.append(history.group.rotate_key(creator, &[], None, rng)?)?;
+        history.append(history.group.rotate_key(creator, KeyOptions::default(), rng)?)?;
     }
     let contacts: Vec<_> = users[1..].iter().map(|user| user.contact.clone()).collect();
     history.append(history.group.grant(creator, &contacts, Role::Member, rng)?)?;
@@ -181,7 +182,9 @@ fn measure_history(users: &[User], rng: &mut StdRng) -> Result<()> {
     report("evaluate a view that is not cached", keys.len(), || {
         Ok(keys.iter().filter_map(|&id| history.group.get_key_view(id)).count())
     })?;
-    report("author a rotation", 1, || Ok(history.group.rotate_key(creator, &[], None, rng)?))?;
+    report("author a rotation", 1, || {
+        Ok(history.group.rotate_key(creator, KeyOptions::default(), rng)?)
+    })?;
 
     if let Some(before) = read_resident_kib() {
         let copies: Vec<Group> = (0..50).map(|_| history.replay(false)).collect::<Result<_>>()?;

@@ -4,10 +4,12 @@ use hoska_wire::signature::{InvalidSignature, PublicKey, Signature};
 use hoska_wire::{Class, Envelope, EventId, Seal, Topic, codec};
 use serde::{Deserialize, Serialize};
 
+use crate::amendment::Amendment;
 use crate::crypto::ControlKey;
 use crate::crypto::cipher::{self, Plaintext};
 use crate::error::Rejection;
-use crate::identity::{Author, Contact, LastSeen, UserId, UserLog};
+use crate::extension::Extension;
+use crate::identity::{Author, Contact, DeviceKeys, LastSeen, UserId, UserLog};
 
 /// The most users in one event, and the most members that an admin's own grant may lead to.
 pub const MAX_MEMBERS: usize = 1000;
@@ -81,6 +83,45 @@ pub(crate) enum Operation {
         last_seen: Vec<LastSeen>,
         recovery_signature: Option<Signature>,
     },
+    /// Each item is an [`Amendment`], of this release or a later one.
+    Amend {
+        authority: EventId,
+        items: Vec<Extension>,
+    },
+}
+
+/// The number of variants of [`Operation`].
+const OPERATION_COUNT: u32 = 6;
+
+impl Operation {
+    /// Returns the event that holds the author's grant. Create and key events have none.
+    pub(crate) fn find_authority(&self) -> Option<EventId> {
+        match *self {
+            Self::Create { .. } | Self::Rotate { .. } => None,
+            Self::Grant { authority, .. }
+            | Self::Remove { authority, .. }
+            | Self::Leave { authority, .. }
+            | Self::Amend { authority, .. } => Some(authority),
+        }
+    }
+
+    fn is_unsupported(&self) -> bool {
+        match self {
+            Self::Create { contacts, .. } => {
+                contacts.iter().any(|contact| contact.log.is_unsupported())
+            }
+            Self::Rotate { logs, former_logs, .. } => {
+                logs.iter().chain(former_logs).any(UserLog::is_unsupported)
+            }
+            Self::Grant { grants, .. } => {
+                grants.iter().any(|(contact, _)| contact.log.is_unsupported())
+            }
+            Self::Remove { .. } | Self::Leave { .. } => false,
+            Self::Amend { items, .. } => {
+                items.iter().any(|item| item.is_critical && item.decode::<Amendment>().is_none())
+            }
+        }
+    }
 }
 
 /// A decrypted control event that has not been validated.
@@ -96,7 +137,7 @@ impl ControlEvent {
     ///
     /// `control_key` is the event's own for a create or key event, and that of the header's key for
     /// a membership event. Check it with [`ControlKey::matches`] first: only then is an error the
-    /// event's fault.
+    /// event's fault. [`Rejection::Unsupported`] never is.
     pub fn open(envelope: &Envelope, control_key: &ControlKey) -> Result<Self, Rejection> {
         let header = envelope.header();
         if header.class != Class::Control {
@@ -106,13 +147,22 @@ impl ControlEvent {
             return Err(Rejection::Undecryptable);
         }
         let plaintext = cipher::open(envelope, control_key.as_bytes())?;
-        let body: ControlBody = codec::decode(&plaintext.body)?;
+        let body: ControlBody = match codec::decode(&plaintext.body) {
+            Ok(body) => body,
+            Err(_) => return Err(classify_undecodable(&plaintext.body)),
+        };
+        if body.operation.is_unsupported() {
+            return Err(Rejection::Unsupported);
+        }
         match (&header.seal, &body.operation) {
             (Seal::Root { .. }, Operation::Create { .. })
             | (Seal::Key(_), Operation::Rotate { .. })
             | (
                 Seal::Member { .. },
-                Operation::Grant { .. } | Operation::Remove { .. } | Operation::Leave { .. },
+                Operation::Grant { .. }
+                | Operation::Remove { .. }
+                | Operation::Leave { .. }
+                | Operation::Amend { .. },
             ) => {}
             _ => return Err(Rejection::HeaderMismatch("seal")),
         }
@@ -140,8 +190,44 @@ impl ControlEvent {
         }
     }
 
+    /// Returns true for a grant, removal, leave or amendment.
+    pub fn is_membership_event(&self) -> bool {
+        self.body.operation.find_authority().is_some()
+    }
+
+    /// Lists the items of an amendment that this release understands.
+    pub(crate) fn list_amendments(&self) -> Vec<Amendment> {
+        match &self.body.operation {
+            Operation::Amend { items, .. } => items.iter().filter_map(Extension::decode).collect(),
+            _ => Vec::new(),
+        }
+    }
+
     pub(crate) fn verify_signature(&self, signer: &PublicKey) -> Result<(), InvalidSignature> {
         self.plaintext.verify(&self.envelope, signer)
+    }
+}
+
+/// Returns the author of a control event that [`ControlEvent::open`] finds unsupported, if
+/// `find_keys` knows that author and the signature is its own.
+pub fn authenticate_unsupported(
+    envelope: &Envelope,
+    control_key: &ControlKey,
+    find_keys: impl FnOnce(Author) -> Option<DeviceKeys>,
+) -> Option<Author> {
+    let mut plaintext = cipher::open(envelope, control_key.as_bytes()).ok()?;
+    let author = postcard::take_from_bytes(&plaintext.body).ok().map(|(author, _)| author);
+    let author = author.filter(|&author| {
+        find_keys(author).is_some_and(|keys| plaintext.verify(envelope, &keys.signing_key).is_ok())
+    });
+    plaintext.erase();
+    author
+}
+
+fn classify_undecodable(body: &[u8]) -> Rejection {
+    match postcard::take_from_bytes::<(Author, u32)>(body) {
+        Ok(((_, OPERATION_COUNT..), _)) => Rejection::Unsupported,
+        _ => Rejection::Malformed,
     }
 }
 

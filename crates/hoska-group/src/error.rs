@@ -17,6 +17,10 @@ pub enum Rejection {
     /// The plaintext is not a body of the kind that the header announces.
     #[error("event body is malformed")]
     Malformed,
+    /// Not a verdict: only a later release can evaluate the event. Hold it until
+    /// [`crate::EXTENSION_LEVEL`] grows.
+    #[error("event needs a later release of Hoska")]
+    Unsupported,
     /// The signature of the event, or of a user log inside it, is invalid.
     #[error("signature is invalid")]
     InvalidSignature,
@@ -41,7 +45,7 @@ pub enum Rejection {
     #[error("author is not a live device of a member")]
     NotLive,
     /// The author's grant does not have the admin role.
-    #[error("only an admin may grant or remove")]
+    #[error("only an admin may change the group or its members")]
     NotAdmin,
     /// The target of a removal is an admin that is not junior to the author.
     #[error("admin {0} is not junior to the author")]
@@ -49,6 +53,9 @@ pub enum Rejection {
     /// The target of a removal, or the owner of a user log, is not a member.
     #[error("user {0} is not a member")]
     NotMember(UserId),
+    /// The target of a demotion is not an admin.
+    #[error("user {0} is not an admin")]
+    TargetNotAdmin(UserId),
     /// One event names a user twice.
     #[error("user {0} is listed more than once")]
     DuplicateUser(UserId),
@@ -62,7 +69,7 @@ pub enum Rejection {
     #[error("a direct conversation has exactly two fixed users")]
     DirectConversation,
     /// The creator's leave is not signed by the creator's recovery key.
-    #[error("the group's creator needs the recovery key to leave")]
+    #[error("leave lacks a valid signature by the recovery key of the group's creator")]
     RecoveryKeyRequired,
     /// The parent is not a message of this group under the reply's key or an ancestor of it.
     #[error("parent {0} is not a message under the reply's key or an earlier one")]
@@ -96,6 +103,12 @@ pub enum AuthorError {
     /// The grant would make the group too large.
     #[error("group would have {0} members; the limit is {MAX_MEMBERS}")]
     GroupFull(usize),
+    /// The group would have members and no admin.
+    #[error("the last admin must make another member admin, or close the group")]
+    LastAdmin,
+    /// An admin has closed the group.
+    #[error("the group is closed")]
+    Closed,
     /// The recipient's X25519 key has low order, so nothing can be sealed to it.
     #[error("recipient's agreement key is invalid")]
     InvalidRecipient,

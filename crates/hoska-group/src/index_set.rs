@@ -36,7 +36,7 @@ impl IndexSet {
         self.0.get(position).is_some_and(|&(start, _)| start as usize <= index)
     }
 
-    pub(crate) fn iter(&self) -> impl Iterator<Item = usize> + '_ {
+    pub(crate) fn iter(&self) -> impl Iterator<Item = usize> + Clone + '_ {
         self.0.iter().flat_map(|&(start, end)| start as usize..end as usize)
     }
 

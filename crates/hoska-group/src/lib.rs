@@ -10,13 +10,16 @@
 //! | Receive messages | [`Group::get_key_view`], [`MessageBatch`], [`Group::check_parent`] |
 //! | Send a message | [`Group::select_key`], [`Group::rotate_key`], [`seal_message`] |
 //! | Change membership | [`create_group`], [`Group::grant`], [`Group::remove`], [`Group::leave`] |
+//! | Exclude before a sync, and decide after it | [`Group::remove_unsynced`], [`Group::decide`] |
 //! | Update an old contact | [`RevocationInbox`], [`UserLog::merge`] |
 //! | Mark late messages | [`Group::find_cutoffs`] |
 //! | Repair | [`Request`], [`Group::is_responder`], [`Group::share_keys`], [`Notice`] |
 
+mod amendment;
 mod control;
 mod crypto;
 mod error;
+mod extension;
 mod group;
 mod identity;
 mod index_set;
@@ -28,17 +31,25 @@ mod revocation_inbox;
 #[cfg(test)]
 mod tests;
 
-pub use control::{ControlEvent, GroupInfo, MAX_MEMBERS, MAX_NAME_LENGTH, Removal, Role};
+pub use control::{
+    ControlEvent, GroupInfo, MAX_MEMBERS, MAX_NAME_LENGTH, Removal, Role, authenticate_unsupported,
+};
 pub use crypto::{ContentKey, ControlKey, Secret, rebuild_wraps, unwrap_secret};
 pub use error::{AuthorError, Rejection};
-pub use group::{Authored, Group, KeySelection, KeyUsage, MAX_MESSAGES_PER_KEY, create_group};
+pub use extension::{EXTENSION_LEVEL, Extension};
+pub use group::{
+    Authored, Group, KeyOptions, KeySelection, KeyUsage, MAX_MESSAGES_PER_KEY, create_group,
+};
 pub use identity::{
-    AgreementKey, Author, Contact, DeviceId, DeviceKeys, DeviceSecrets, GroupCutoff, LastSeen,
-    LinkRequest, LinkToken, LinkedDevice, LocalDevice, LogError, LogSigner, MAX_LIVE_DEVICES,
-    MAX_LOG_ENTRIES, MAX_LOG_SIZE, ParseTextError, RecoveryKey, RevocationTarget, UserId, UserLog,
+    AgreementKey, Author, Contact, DeviceId, DeviceKeys, DeviceSecrets, Generation, GroupCutoff,
+    LastSeen, LinkRequest, LinkToken, LinkedDevice, LocalDevice, LogError, LogSigner,
+    MAX_LIVE_DEVICES, MAX_LOG_ENTRIES, MAX_LOG_SIZE, ParseTextError, RecoveryKey, RevocationTarget,
+    UserId, UserLog,
 };
 pub use identity::{find_contacts, normalize_characters};
-pub use membership::{Cutoff, KeyView, Member, RosterEntry, View};
+pub use membership::{
+    Cutoff, Decision, DroppedUser, KeyView, Member, RosterEntry, SyncProgress, View,
+};
 pub use message::{
     Attachment, Content, Location, Message, MessageBatch, MessageDraft, OperationId, open_message,
     seal_message, verify_messages,

@@ -8,6 +8,7 @@ use zeroize::Zeroizing;
 use crate::crypto::agreement::AgreementPair;
 use crate::crypto::{ControlKey, Secret, cipher, generate_bytes};
 use crate::error::{AuthorError, Rejection};
+use crate::extension::Extension;
 use crate::identity::{Contact, DeviceId, DeviceKeys, DeviceSecrets, LinkToken, UserLog};
 
 /// The most keys that [`crate::Group::share_keys`] puts in one notice.
@@ -56,6 +57,15 @@ pub enum Notice {
         /// At most one per device.
         labels: Vec<DeviceLabel>,
     },
+    /// The recipient's user has lost its membership through an event that it may be unable to read.
+    Dropped {
+        /// The group.
+        group: Topic,
+        /// That event. The notice ends when the recipient has applied it.
+        cause: EventId,
+    },
+    /// A notice of a later release. Nothing depends on a notice, so it is held until an upgrade.
+    Extension(Extension),
 }
 
 /// What helps a user to recognize a device. It is never part of a contact or a group.
@@ -145,10 +155,19 @@ pub fn open_notice(
             if *token != recipient.to_link_request().token || !contact.log.is_live(recipient.id()) {
                 return Err(Rejection::UnsolicitedLink);
             }
-            contact.log.verify()?;
+            check_log(&contact.log)?;
         }
-        Notice::UserLog(log) | Notice::DeviceLabels { log, .. } => log.verify()?,
-        Notice::Invitation { .. } | Notice::KeyShare { .. } | Notice::Acknowledgment { .. } => {}
+        Notice::UserLog(log) | Notice::DeviceLabels { log, .. } => check_log(log)?,
+        Notice::Invitation { .. }
+        | Notice::KeyShare { .. }
+        | Notice::Acknowledgment { .. }
+        | Notice::Dropped { .. }
+        | Notice::Extension(_) => {}
     }
     Ok(received)
+}
+
+fn check_log(log: &UserLog) -> Result<(), Rejection> {
+    log.verify()?;
+    if log.is_unsupported() { Err(Rejection::Unsupported) } else { Ok(()) }
 }

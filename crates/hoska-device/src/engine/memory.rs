@@ -5,7 +5,7 @@ use std::num::NonZeroUsize;
 use std::sync::Arc;
 use std::time::Duration;
 
-use hoska_group::{Contact, DeviceId, DeviceSecrets, Group};
+use hoska_group::{Contact, DeviceId, DeviceSecrets, Group, SyncProgress};
 use hoska_wire::{EventId, Topic};
 use lru::LruCache;
 
@@ -33,6 +33,8 @@ pub struct Memory {
     pub log_delegates: BTreeSet<(Topic, DeviceId)>,
     /// Groups that may have drafts to seal or a rotation to make once they are synced.
     pub groups_with_work: BTreeSet<Topic>,
+    /// Groups whose review continues once they are in `confirmed_topics`.
+    pub groups_awaiting_history: BTreeSet<Topic>,
     /// Groups with a grant of this device for which no lookup has ended.
     pub groups_awaiting_lookups: BTreeSet<Topic>,
     pub synced_topics: BTreeSet<Topic>,
@@ -40,7 +42,7 @@ pub struct Memory {
     pub confirmed_topics: BTreeSet<Topic>,
     /// Like `synced_topics`, for other devices on a LAN instead of relays.
     pub peer_synced_topics: BTreeSet<Topic>,
-    /// The connected time until groups that need a rotation become work.
+    /// The connected time until groups that need a rotation or review become work.
     pub rotation_delay: Option<Duration>,
     /// The connected time until the gate has a root to request.
     pub request_delay: Option<Duration>,
@@ -63,6 +65,7 @@ impl Memory {
             groups_with_current_logs: BTreeSet::new(),
             log_delegates: BTreeSet::new(),
             groups_with_work: BTreeSet::new(),
+            groups_awaiting_history: BTreeSet::new(),
             groups_awaiting_lookups: BTreeSet::new(),
             synced_topics: BTreeSet::new(),
             confirmed_topics: BTreeSet::new(),
@@ -90,6 +93,17 @@ impl Memory {
 
     pub fn is_revoked(&self) -> bool {
         self.contact.as_ref().is_some_and(|contact| !contact.log.is_live(self.secrets.id()))
+    }
+
+    /// Returns how much of `topic` is known to be what relays have.
+    pub fn get_sync_progress(&self, topic: Topic) -> SyncProgress {
+        if !self.synced_topics.contains(&topic) || !self.synced_topics.contains(&self.get_inbox()) {
+            SyncProgress::FilesOnly
+        } else if self.confirmed_topics.contains(&topic) {
+            SyncProgress::Messages
+        } else {
+            SyncProgress::Control
+        }
     }
 
     /// Returns whether a message sealed now would reflect every reachable removal in `topic`.

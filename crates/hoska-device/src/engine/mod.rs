@@ -145,7 +145,11 @@ impl Engine {
         let recovery_key = parse_recovery_key(recovery_key)?;
         let secrets = DeviceSecrets::generate(&mut environment.rng);
         let log = match previous_contact {
-            None => UserLog::create(&recovery_key, secrets.public_keys()),
+            None => UserLog::recover(
+                &recovery_key,
+                secrets.public_keys(),
+                environment.get_unix_seconds(),
+            ),
             Some(text) => {
                 let Contact { mut log, .. } = text
                     .parse()
@@ -252,6 +256,7 @@ impl Engine {
             transaction.load_upload_number()?;
             transaction.count_migrated_epochs()?;
             transaction.load_blocked_groups()?;
+            transaction.reevaluate_after_upgrade()?;
             transaction.load_group_work()
         })?;
         match engine.commit_deferred().and_then(|()| engine.enable_shrinking()) {

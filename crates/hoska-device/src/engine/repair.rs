@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, HashSet};
 use std::time::{Duration, SystemTime};
 
 use hoska_gate::{Condition, Root};
-use hoska_group::{Author, MAX_REQUESTED_IDS, RequestKind};
+use hoska_group::{Author, MAX_REQUESTED_IDS, Notice, RequestKind};
 use hoska_wire::{EventId, Topic};
 
 use super::transaction::{Facet, Transaction};
@@ -87,6 +87,20 @@ impl Transaction<'_> {
             return Ok(());
         };
         let now = (self.memory.environment.clock)();
+        if let Some(dropped) = group.find_dropped_user(request.requester.user) {
+            let device = dropped.contact.log.find_device(request.requester.device);
+            return match device.zip(dropped.causes.first()) {
+                Some((device, &cause))
+                    if self
+                        .memory
+                        .answer_log
+                        .record_answer(now, (request.requester, cause, false)) =>
+                {
+                    self.send_notice(&device.keys, &Notice::Dropped { group: topic, cause })
+                }
+                _ => Ok(()),
+            };
+        }
         let mut key_ids = Vec::new();
         for id in request.ids {
             match request.kind {

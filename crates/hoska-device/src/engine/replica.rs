@@ -74,6 +74,9 @@ impl Replica for Engine {
     fn set_history_confirmed(&mut self, topic: Topic, is_confirmed: bool) {
         if is_confirmed {
             self.memory.confirmed_topics.insert(topic);
+            if self.memory.groups_awaiting_history.remove(&topic) {
+                self.memory.groups_with_work.insert(topic);
+            }
         } else {
             self.memory.confirmed_topics.remove(&topic);
         }

@@ -1,6 +1,6 @@
 //! One atomic operation on the store, with the caches that last as long as it does.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
 use hoska_gate::Batch;
 use hoska_group::Author;
@@ -24,8 +24,8 @@ impl Facet {
     pub const SECRET: u8 = 2;
     /// The link of this device to a user; the ID is that of the inbox.
     pub const LINK: u8 = 3;
-    /// A change of the group's members; the ID is that of the group.
-    pub const MEMBERSHIP: u8 = 4;
+    /// A later release, or any other reason to evaluate an event again; the ID is the topic.
+    pub const UPGRADE: u8 = 4;
 }
 
 /// A gate batch with the device's own tables. The modules of the engine each add their methods.
@@ -43,8 +43,8 @@ pub struct Transaction<'a> {
     pub changed_groups: BTreeSet<Topic>,
     /// Groups with new messages, whose keys may be due for rotation.
     pub active_groups: BTreeSet<Topic>,
-    /// Authors whose `after_removal` marks may be out of date, with their number of marks.
-    pub late_authors: BTreeMap<(Topic, Author), u64>,
+    /// Authors whose `after_removal` marks may be out of date.
+    pub late_authors: BTreeSet<(Topic, Author)>,
 }
 
 impl<'a> Transaction<'a> {
@@ -60,7 +60,7 @@ impl<'a> Transaction<'a> {
             acknowledgments: AcknowledgmentQueue::new(),
             changed_groups: BTreeSet::new(),
             active_groups: BTreeSet::new(),
-            late_authors: BTreeMap::new(),
+            late_authors: BTreeSet::new(),
         }
     }
 

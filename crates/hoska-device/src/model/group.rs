@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::{GroupId, Sequence, UserId};
+use super::{DeviceId, GroupId, Sequence, UserId};
 
 /// What a member may do.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -14,6 +14,24 @@ pub enum Role {
     Member,
     /// Also adds members, and removes members and junior admins.
     Admin,
+}
+
+impl From<Role> for hoska_group::Role {
+    fn from(role: Role) -> Self {
+        match role {
+            Role::Member => Self::Member,
+            Role::Admin => Self::Admin,
+        }
+    }
+}
+
+impl From<hoska_group::Role> for Role {
+    fn from(role: hoska_group::Role) -> Self {
+        match role {
+            hoska_group::Role::Member => Self::Member,
+            hoska_group::Role::Admin => Self::Admin,
+        }
+    }
 }
 
 /// A group to create.
@@ -42,6 +60,9 @@ pub enum Membership {
     Member,
     /// The user has left or was removed.
     Removed,
+    /// The user has lost its membership without being removed by anyone entitled to: whoever added
+    /// it was excluded first, or its removal was backdated. Its drafts wait for a readmission.
+    Dropped,
     /// This device was revoked while the user was a member.
     DeviceRevoked,
     /// The user is a member, and the group has not admitted this device yet.
@@ -54,6 +75,7 @@ impl Membership {
         match self {
             Self::Member => "the user is a member of the group",
             Self::Removed => "the user has left the group or was removed from it",
+            Self::Dropped => "the user's membership is suspended until an admin confirms it",
             Self::DeviceRevoked => "this device was revoked",
             Self::DevicePending => "the group has not admitted this device yet",
         }
@@ -74,6 +96,10 @@ pub struct GroupSummary {
     pub is_member: bool,
     /// Whether this device takes part, or why it does not.
     pub membership: Membership,
+    /// Whether an admin has closed the group, so that nobody can send.
+    pub is_closed: bool,
+    /// Whether the group has an event that only a later release understands. Drafts wait until then.
+    pub needs_upgrade: bool,
     /// The messages of other users that have not been marked as read, without those that are marked
     /// `after_removal`.
     pub unread_count: u64,
@@ -101,6 +127,40 @@ pub struct GroupDetails {
     pub missed_count: u64,
     /// The live members, by ascending ID.
     pub members: Vec<Member>,
+    /// The users whose `membership` is `dropped`, by ascending ID.
+    pub dropped_users: Vec<DroppedUser>,
+    /// This device's additions and leaves that wait for earlier drafts, or have failed, oldest first.
+    pub queued_changes: Vec<QueuedChange>,
+}
+
+/// A user who has lost its membership without being removed by anyone entitled to.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+pub struct DroppedUser {
+    /// The user.
+    pub user_id: UserId,
+    /// The name that the user chose.
+    pub name: String,
+    /// The role that it had.
+    pub role: Role,
+    /// Who added it. Check this before readmitting: a stolen device's accomplice is dropped too.
+    pub added_by_user_id: UserId,
+    /// The device that added it.
+    pub added_by_device_id: DeviceId,
+}
+
+/// One user's part of a membership change that is not sealed yet.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+pub struct QueuedChange {
+    /// The user who is added, or the own user for a leave.
+    pub user_id: UserId,
+    /// That user's name.
+    pub name: String,
+    /// The role of an added user. `None` for a leave.
+    pub role: Option<Role>,
+    /// Why the change can never be sealed.
+    pub error: Option<String>,
 }
 
 /// A live member of a group.

@@ -20,7 +20,7 @@ pub struct Status {
     pub expired: u64,
     /// Nonzero exactly while the gate has events to release.
     pub pending: u64,
-    /// Queued drafts, and own events that fewer than two relays have acknowledged.
+    /// Queued drafts and membership changes, and own events that fewer than two relays have acknowledged.
     pub unsaved: u64,
     /// The sequence of the last feed entry, or 0.
     pub sequence: Sequence,
@@ -45,8 +45,8 @@ pub enum MissingReason {
     Key,
     /// The notice is for a user, and this device has not been linked yet.
     Link,
-    /// The author is no longer live and has exhausted its quota of late messages.
-    Quota,
+    /// Only a later release understands the event.
+    Upgrade,
 }
 
 /// A root cause of held events.

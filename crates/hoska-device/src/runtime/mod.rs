@@ -101,7 +101,18 @@ impl Device {
     /// five seconds for relays, and not at all if it has been without one for that long.
     pub async fn revoke_device(&self, device_id: DeviceId) -> Result<(), Error> {
         self.wait_for_precondition(Precondition::CatchUp).await?;
-        self.call(move |engine| engine.revoke_device(device_id)).await
+        self.exclude(move |engine| engine.revoke_device(device_id)).await
+    }
+
+    /// Runs a call that removes or demotes a user or revokes a device, and then waits at most five
+    /// seconds for the catch-up after which the device decides which of their events stand.
+    pub async fn exclude<T: Send + 'static>(
+        &self,
+        operation: impl FnOnce(&mut Engine) -> Result<T, Error> + Send + 'static,
+    ) -> Result<T, Error> {
+        let result = self.call(operation).await?;
+        self.wait_for_precondition(Precondition::CatchUp).await?;
+        Ok(result)
     }
 
     /// Like [`Engine::create_group`], after a lookup of the contacts' revocations. If the user has

@@ -62,7 +62,7 @@ fn revocation_seen_in_one_group_binds_sends_in_another() {
 }
 
 #[test]
-fn another_member_delivers_a_revocation_that_voids_its_own_user() {
+fn revocation_from_a_device_that_lacks_the_group_keeps_its_user_in_it() {
     for is_notice_first in [false, true] {
         let [mut alice, mut bob, mut carol, mut mallory] =
             ["alice", "bob", "carol", "mallory"].map(Peer::create_user);
@@ -86,23 +86,23 @@ fn another_member_delivers_a_revocation_that_voids_its_own_user() {
             carol.pull(&mut mallory);
         }
 
-        // The tablet has not synced the group, so its revocation covers no grant.
+        // The tablet has not synced the group, so its sibling carries the revocation.
         tablet.revoke_device(phone.get_device_id()).unwrap();
         bob.pull(&mut tablet);
-        let operation_id = bob.queue_draft(group, build_message("refused"));
+        let operation_id = bob.queue_draft(group, build_message("sent"));
         phone.pull(&mut bob);
-        assert_eq!(bob.get_operation(operation_id).unwrap().state, OperationState::Failed);
+        assert_eq!(bob.get_operation(operation_id).unwrap().state, OperationState::Sealed);
 
-        carol.deliver(bob.export().into_iter().filter(|it| it.topic() != group).collect());
+        carol.pull(&mut bob);
         carol.pull(&mut mallory);
         alice.deliver(carol.export().into_iter().filter(|it| it.topic() == group).collect());
         alice.send_text(group, "after");
         for peer in [&mut phone, &mut mallory, &mut carol] {
             peer.pull(&mut alice);
         }
-        assert_eq!(carol.get_texts(group), ["before", "after"]);
+        assert_eq!(carol.get_texts(group), ["before", "sent", "after"]);
         assert_eq!(phone.get_texts(group), ["before"]);
-        assert_eq!(mallory.get_texts(group), ["before"]);
+        assert!(alice.get_member_names(group).contains(&"bob".to_owned()));
         bob.revoke_device(tablet.get_device_id()).expect("the group must not block a revocation");
     }
 }

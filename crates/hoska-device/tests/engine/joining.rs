@@ -64,7 +64,7 @@ fn join_after_history(round_count: usize, member_count: usize) {
         history.extend(history.get_group().grant(local, &[visitor], Role::Member, rng).unwrap());
         history.extend(history.get_group().remove(local, vec![removal], rng).unwrap());
         for _ in 0..18 {
-            history.extend(history.get_group().rotate_key(local, &[], None, rng).unwrap());
+            history.extend(history.get_group().rotate_key(local, Default::default(), rng).unwrap());
         }
     }
     let mut joiner = Peer::create_user("joiner");

@@ -53,6 +53,7 @@ fn gap_that_the_remover_had_hides_nothing_below_it() {
     let [first, second, _] = ["1", "2", "3"].map(|text| bob.send_text(group, text));
     alice.deliver(withhold(withhold(bob.export(), first).0, second).0);
     alice.remove(group, &mut bob);
+    alice.finish_sync(group);
     restored_bob.send_text(group, "backdated");
     alice.pull(&mut restored_bob);
     assert_eq!(alice.get_late_texts(group), ["backdated"]);
@@ -63,6 +64,7 @@ fn readmission_clears_the_marks() {
     let [mut alice, mut bob] = ["alice", "bob"].map(Peer::create_user);
     let group = alice.create_group_with(&mut [&mut bob]);
     alice.remove(group, &mut bob);
+    alice.finish_sync(group);
     bob.send_text(group, "late");
     alice.pull(&mut bob);
     assert_eq!(alice.get_late_texts(group), ["late"]);
@@ -113,4 +115,29 @@ fn admin_who_joined_later_does_not_mark_a_history_it_could_not_read() {
     alice.pull(&mut dave);
     assert_eq!(alice.get_group(group).unwrap().members.len(), 2);
     assert!(alice.get_late_texts(group).is_empty());
+}
+
+#[test]
+fn marks_do_not_depend_on_the_arrival_order_of_a_long_chain() {
+    let [mut alice, mut bob, mut carol, mut dave] =
+        ["alice", "bob", "carol", "dave"].map(Peer::create_user);
+    let group = alice.create_group_with(&mut [&mut bob, &mut carol, &mut dave]);
+    let covered = bob.send_text(group, "covered");
+    alice.pull(&mut bob);
+    alice.remove(group, &mut bob);
+    for _ in 0..3 {
+        bob.send_messages(group, vec![build_message("late"); 7000]).unwrap();
+    }
+    let (late_envelopes, covered_envelope) = withhold(bob.export(), covered);
+
+    carol.deliver(withhold(alice.export(), covered).0);
+    late_envelopes.chunks(100).for_each(|envelopes| carol.deliver(envelopes.to_vec()));
+    carol.deliver(vec![covered_envelope]);
+    dave.pull(&mut alice);
+    dave.deliver(late_envelopes);
+    for peer in [&mut carol, &mut dave] {
+        assert_eq!(peer.get_status().unwrap().held, 0);
+        assert_eq!(get_unread_count(peer), 1);
+        assert!(!peer.get_message(group, covered).unwrap().after_removal);
+    }
 }

@@ -1,10 +1,12 @@
 //! Engines that exchange events directly, in the orders that a network can produce.
 #![allow(clippy::unwrap_used)]
 
+mod administration;
 mod compositions;
 mod deletion;
 mod device_labels;
 mod devices;
+mod exclusions;
 mod joining;
 mod late_messages;
 mod live_commits;

@@ -109,7 +109,7 @@ fn sibling_publishes_a_revocation_whose_author_reaches_no_relay() {
 }
 
 #[test]
-fn contact_that_voids_its_own_grant_is_refused_and_its_revocation_still_binds() {
+fn regrant_with_a_revocation_keeps_the_earlier_grants_of_the_revoked_device() {
     let [mut alice, mut bob] = ["alice", "bob"].map(Peer::create_user);
     let mut laptop = alice.link_sibling("laptop");
     laptop.pull(&mut alice);
@@ -122,10 +122,10 @@ fn contact_that_voids_its_own_grant_is_refused_and_its_revocation_still_binds() 
     bob.pull(&mut alice);
     bob.add_members(group, &[laptop.get_contact()], Role::Member).unwrap();
 
-    // The laptop has never seen the group, so its revocation voids Bob's admin grant.
+    // The laptop has never seen the group.
     laptop.revoke_device(alice.get_device_id()).unwrap();
-    let result = bob.add_members(group, &[laptop.get_contact()], Role::Member);
-    assert!(matches!(&result, Err(Error::NotPermitted(it)) if it.contains("admin")), "{result:?}");
+    bob.add_members(group, &[laptop.get_contact()], Role::Admin).unwrap();
+    assert!(bob.get_group(group).unwrap().members.iter().all(|member| member.role == Role::Admin));
     bob.send_text(group, "secret");
     alice.pull(&mut bob);
     assert!(alice.get_texts(group).is_empty());

@@ -47,10 +47,16 @@ pub fn withhold(mut envelopes: Vec<Envelope>, id: EventId) -> (Vec<Envelope>, En
 
 impl Peer {
     pub fn create_user(name: &str) -> Self {
+        Self::create_recoverable_user(name).0
+    }
+
+    /// Returns the device and the recovery key.
+    pub fn create_recoverable_user(name: &str) -> (Self, String) {
         let directory = TempDir::new().unwrap();
         let created =
             Engine::create_user(directory.path(), build_network(), name, build_environment(name));
-        Self { engine: created.unwrap().0, directory }
+        let (engine, recovery_key) = created.unwrap();
+        (Self { engine, directory }, recovery_key)
     }
 
     pub fn create_unlinked(name: &str) -> Self {
@@ -144,6 +150,24 @@ impl Peer {
         self.set_control_synced(group_id, true);
         let users = self.list_unchecked_users().unwrap().into_iter().map(|it| it.user_id());
         self.finish_lookups(&users.map(|user| (user, LookupOutcome::Complete)).collect()).unwrap();
+    }
+
+    /// Confirms the whole group, as relays would, until every review has had its time.
+    pub fn finish_sync(&mut self, group_id: GroupId) {
+        for _ in 0..12 {
+            self.poll_requests(std::time::Duration::from_secs(60)).unwrap();
+            self.mark_synced(group_id);
+            self.set_history_confirmed(group_id, true);
+            self.finish_work();
+        }
+    }
+
+    /// Returns the names of the members, sorted.
+    pub fn get_member_names(&mut self, group_id: GroupId) -> Vec<String> {
+        let members = self.get_group(group_id).unwrap().members;
+        let mut names = Vec::from_iter(members.into_iter().map(|member| member.name));
+        names.sort();
+        names
     }
 
     pub fn export(&mut self) -> Vec<Envelope> {

@@ -29,7 +29,7 @@ pub(super) struct CandidateKey {
 impl Group {
     pub(super) fn get_frontier(&self) -> &Frontier {
         self.frontier.get_or_init(|| {
-            let heads = self.select_dependencies(None);
+            let heads = self.select_dependencies(&[]);
             let epoch = self.dag.compute_key_epoch(&heads) - 1;
             let keys = self.dag.list_maximal_keys(&heads).into_iter().filter(|&index| {
                 let node = &self.dag[index];
@@ -41,7 +41,7 @@ impl Group {
     }
 
     /// Returns events whose combined past has the current state and includes `required`.
-    pub(super) fn select_dependencies(&self, required: Option<NodeIndex>) -> Vec<NodeIndex> {
+    pub(super) fn select_dependencies(&self, required: &[NodeIndex]) -> Vec<NodeIndex> {
         let mut heads = self.list_live_heads();
         heads.extend(required);
         self.add_revocation_heads(&mut heads);
@@ -50,6 +50,23 @@ impl Group {
         }
         let heads = self.dag.select_maximal(heads.into_iter());
         if heads.len() <= MAX_DEPENDENCIES { heads } else { self.limit_heads(heads, required) }
+    }
+
+    /// Replaces each of `heads` that follows one of `avoided` by its dependencies.
+    pub(super) fn avoid_events(
+        &self,
+        heads: &[NodeIndex],
+        avoided: &[NodeIndex],
+    ) -> Vec<NodeIndex> {
+        let (mut pending, mut remaining) = (BTreeSet::from_iter(heads.iter().copied()), Vec::new());
+        while let Some(index) = pending.pop_last() {
+            if avoided.iter().any(|&event| self.dag.precedes(event, index)) {
+                pending.extend(&self.dag[index].dependencies);
+            } else {
+                remaining.push(index);
+            }
+        }
+        self.dag.select_maximal(remaining.into_iter())
     }
 
     fn has_current_state(&self, heads: &[NodeIndex]) -> bool {
@@ -97,17 +114,17 @@ impl Group {
 
     /// Leaves surplus heads to later rotations. A chain of partial merges would be simpler, but
     /// its first keys would be wrapped for members that the omitted heads remove.
-    fn limit_heads(
-        &self,
-        mut heads: Vec<NodeIndex>,
-        required: Option<NodeIndex>,
-    ) -> Vec<NodeIndex> {
-        let is_required = |head| required.is_some_and(|index| self.dag.precedes(index, head));
+    fn limit_heads(&self, mut heads: Vec<NodeIndex>, required: &[NodeIndex]) -> Vec<NodeIndex> {
+        let is_required = |head| required.iter().any(|&index| self.dag.precedes(index, head));
         heads.sort_by_key(|&head| (!is_required(head), std::cmp::Reverse(self.dag[head].epoch)));
         let mut change_sets = BTreeSet::new();
         let (mut selected, redundant): (Vec<_>, Vec<_>) =
             heads.into_iter().partition(|&head| change_sets.insert(&self.dag[head].changes));
-        self.drop_unnecessary_heads(&mut selected, 1, MAX_DEPENDENCIES);
+        self.drop_unnecessary_heads(
+            &mut selected,
+            required.len().clamp(1, MAX_DEPENDENCIES / 2),
+            MAX_DEPENDENCIES,
+        );
         if selected.len() == change_sets.len() {
             let spare_count = MAX_DEPENDENCIES.saturating_sub(selected.len());
             selected.extend(redundant.into_iter().take(spare_count));

@@ -5,7 +5,7 @@ use hoska_wire::EventId;
 use super::Group;
 use super::dag::NodeIndex;
 use crate::crypto::ControlKey;
-use crate::identity::UserLog;
+use crate::identity::{Author, GroupCutoff, LastSeen, UserLog};
 use crate::membership::{Evaluation, View};
 
 impl Group {
@@ -13,6 +13,13 @@ impl Group {
     pub(crate) fn evaluate_past(&self, dependencies: &[EventId], logs: &[UserLog]) -> View {
         let changes = self.dag.merge_changes(&self.find_indices(dependencies));
         Evaluation::new(&self.ledger, &changes, logs).build_view()
+    }
+
+    /// Returns this group's part of a revocation of format version 1.
+    pub(crate) fn build_cutoff(&self, target: Author, last_seen: Vec<LastSeen>) -> GroupCutoff {
+        let heads = Evaluation::new(&self.ledger, &self.collect_changes(), &[])
+            .list_cutoff_heads(target.user);
+        GroupCutoff { group: self.id, heads, last_seen }
     }
 
     pub(crate) fn list_held_keys(&self, dependencies: &[EventId]) -> Vec<(EventId, ControlKey)> {

@@ -45,7 +45,7 @@ impl Group {
     /// Returns true if `log` is a member's and changes the devices that the group knows for it.
     pub fn lacks_log_entries(&self, log: &UserLog) -> bool {
         let member = self.get_current_view().find_member(log.user_id());
-        member.is_some_and(|member| member.log.to_union(log).devices() != member.log.devices())
+        member.is_some_and(|member| member.log.lacks_entries_of(log))
     }
 
     /// If `log` voids every grant of its own user, no device of that user can author a key event

@@ -1,5 +1,6 @@
 //! The applied control events of one group, and the queries on them.
 
+mod amend;
 mod apply;
 mod author;
 mod dag;
@@ -9,6 +10,7 @@ mod inspection;
 mod logs;
 mod send;
 mod sharing;
+mod transaction;
 
 use std::collections::VecDeque;
 use std::sync::{Arc, Mutex, OnceLock, PoisonError};
@@ -16,15 +18,16 @@ use std::sync::{Arc, Mutex, OnceLock, PoisonError};
 pub use author::{Authored, create_group};
 use hoska_wire::{Class, Envelope, Epoch, EventId, Topic};
 pub use send::{KeySelection, KeyUsage, MAX_MESSAGES_PER_KEY};
+pub use transaction::KeyOptions;
 
 use self::dag::{Dag, NodeIndex};
 use self::frontier::Frontier;
 use crate::control::GroupInfo;
 use crate::crypto::ControlKey;
 use crate::error::Rejection;
-use crate::identity::{Author, GroupCutoff, LastSeen, UserId};
+use crate::identity::{Author, UserId};
 use crate::index_set::IndexSet;
-use crate::membership::{Cutoff, Evaluation, KeyView, Ledger, RosterEntry, View};
+use crate::membership::{Cutoff, DroppedUser, Evaluation, KeyView, Ledger, RosterEntry, View};
 
 /// A view of 690 devices takes about 30 KB, and traffic is under the last few keys.
 const CACHED_VIEW_COUNT: usize = 4;
@@ -61,7 +64,7 @@ impl Group {
         self.id
     }
 
-    /// Returns the name, the kind and the predecessor.
+    /// Returns the first name, the kind and the predecessor.
     pub fn info(&self) -> &GroupInfo {
         &self.info
     }
@@ -117,7 +120,38 @@ impl Group {
     /// Returns the epoch below which `user` is entitled to no key, or `None` if it has no grant.
     /// A grant that arrives later can lower it.
     pub fn find_first_epoch(&self, user: UserId) -> Option<Epoch> {
-        self.ledger.find_first_epoch(user)
+        Evaluation::new(&self.ledger, &self.collect_changes(), &[]).find_first_epoch(user)
+    }
+
+    /// Returns the current name.
+    pub fn get_name(&self) -> &str {
+        self.get_current_view().name.as_deref().unwrap_or(&self.info.name)
+    }
+
+    /// Returns true if `user` may read the messages under `key`.
+    pub fn is_entitled(&self, user: UserId, key: &KeyView) -> bool {
+        key.has_member(user) || !self.select_restored_keys(user, vec![key.id]).is_empty()
+    }
+
+    /// Lists the keys to which a restoration entitles `user`.
+    pub fn list_restored_keys(&self, user: UserId) -> Vec<EventId> {
+        if !self.ledger.has_restorations(user) {
+            return Vec::new();
+        }
+        self.select_restored_keys(user, self.list_keys())
+    }
+
+    /// Returns `user` if it is no member although nobody with the right to do so has removed it.
+    pub fn find_dropped_user(&self, user: UserId) -> Option<DroppedUser> {
+        Evaluation::new(&self.ledger, &self.collect_changes(), &[]).find_dropped_user(user)
+    }
+
+    /// Lists the users for whom [`Self::find_dropped_user`] has a result, by ID.
+    pub fn list_dropped_users(&self) -> Vec<DroppedUser> {
+        let (changes, view) = (self.collect_changes(), self.get_current_view());
+        let mut evaluation = Evaluation::new(&self.ledger, &changes, &[]);
+        let users = self.iter_granted_users().filter(|&user| view.find_member(user).is_none());
+        users.filter_map(|user| evaluation.find_dropped_user(user)).collect()
     }
 
     /// Returns true if both events are applied and `later` is `earlier` or causally follows it.
@@ -150,7 +184,7 @@ impl Group {
         self.ledger.collect_authors().into_iter().filter(|author| !self.is_live(*author)).collect()
     }
 
-    /// Returns the cutoffs of `author`: none if it is live, and at least one otherwise.
+    /// Returns the cutoffs of `author`: none if it is live, or while its exclusion is undecided.
     ///
     /// A message is `after_removal` unless **every** cutoff covers it. So an extra leave or
     /// revocation by the author or an accomplice can mark more messages, but never fewer.
@@ -161,11 +195,15 @@ impl Group {
         Evaluation::new(&self.ledger, &self.collect_changes(), &[]).list_cutoffs(author)
     }
 
-    /// Returns this group's part of a revocation of `target`, whose last messages are `last_seen`.
-    pub fn build_cutoff(&self, target: Author, last_seen: Vec<LastSeen>) -> GroupCutoff {
-        let heads = Evaluation::new(&self.ledger, &self.collect_changes(), &[])
-            .list_cutoff_heads(target.user);
-        GroupCutoff { group: self.id, heads, last_seen }
+    fn select_restored_keys(&self, user: UserId, mut key_ids: Vec<EventId>) -> Vec<EventId> {
+        let changes = self.collect_changes();
+        let mut evaluation = Evaluation::new(&self.ledger, &changes, &[]);
+        key_ids.retain(|&id| {
+            self.dag
+                .find_key(id)
+                .is_some_and(|key| evaluation.is_restored(user, &self.dag[key].changes))
+        });
+        key_ids
     }
 
     fn collect_changes(&self) -> IndexSet {

@@ -12,13 +12,21 @@ use crate::request::Request;
 const FIRST_UNRANKED_ATTEMPT: u32 = 12;
 
 impl Group {
-    /// Returns true if `holder` should answer this attempt of `request`.
+    /// Returns true if `holder` should answer this attempt of `request`. A dropped user gets only
+    /// a [`Notice::Dropped`].
     ///
     /// The other live devices are ranked by a hash. Attempt 0 selects the first of them, attempt 1
     /// the next two, attempt 2 the next four, and so on; after the last the cycle repeats. Attempts
     /// from 12 on select them all.
     pub fn is_responder(&self, holder: Author, request: &Request) -> bool {
-        if holder == request.requester || !self.is_live(holder) || !self.is_live(request.requester)
+        let requester = request.requester;
+        let is_dropped = || {
+            self.find_dropped_user(requester.user)
+                .is_some_and(|dropped| dropped.contact.log.is_live(requester.device))
+        };
+        if holder == requester
+            || !self.is_live(holder)
+            || !(self.is_live(requester) || is_dropped())
         {
             return false;
         }
@@ -30,11 +38,11 @@ impl Group {
             derive_hash("hoska v1 responder rank", &[requester, &author.user.0, &author.device.0])
         };
         let roster = self.get_current_view().iter_roster();
-        let device_count = roster.len();
-        let others = roster.map(|entry| entry.author).filter(|&other| other != request.requester);
+        let other_count = roster.len() - usize::from(self.is_live(requester));
+        let others = roster.map(|entry| entry.author).filter(|&other| other != requester);
         let holder_order = compute_rank_hash(holder);
         let rank = others.filter(|&other| compute_rank_hash(other) < holder_order).count();
-        let slice_count = (device_count - 1).ilog2() + 1;
+        let slice_count = other_count.ilog2() + 1;
         (rank + 1).ilog2() == request.attempt % slice_count
     }
 
@@ -54,7 +62,7 @@ impl Group {
         let select_key = |&key_id: &EventId| {
             let control_key = self.get_control_key(key_id)?;
             let is_entitled = |_: &Secret| {
-                self.get_key_view(key_id).is_some_and(|key| key.is_entitled(recipient.user))
+                self.get_key_view(key_id).is_some_and(|key| self.is_entitled(recipient.user, &key))
             };
             let secret = get_secret(key_id).filter(is_entitled);
             Some((

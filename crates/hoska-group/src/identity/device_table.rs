@@ -11,6 +11,8 @@ use crate::index_set::IndexSet;
 pub(crate) struct DeviceTable {
     /// The links that are not void.
     pub(super) links: BTreeMap<DeviceId, Vec<Link>>,
+    /// The void links, each with the revocations that make it so.
+    pub(super) void_links: BTreeMap<DeviceId, Vec<(usize, Vec<Revocation>)>>,
     pub(super) revocations: BTreeMap<DeviceId, Vec<Revocation>>,
 }
 
@@ -20,6 +22,7 @@ pub(super) struct Link {
     pub(super) is_by_recovery_key: bool,
 }
 
+#[derive(Clone)]
 pub(crate) struct Revocation {
     pub(crate) index: usize,
     /// `None` is the recovery key.
@@ -44,6 +47,44 @@ impl DeviceTable {
         let mut links = links.peekable();
         links.peek()?;
         Some(self.select_revocations(signer, links))
+    }
+
+    /// Returns every revocation that excludes `device`, judged by the links that `is_in_past`
+    /// selects. The flag is true for a revocation of `device`, and false for one that voids its link.
+    pub(crate) fn list_exclusions(
+        &self,
+        device: DeviceId,
+        is_in_past: impl Fn(usize) -> bool,
+    ) -> Vec<(&Revocation, bool)> {
+        if let Some(revocations) = self.list_signer_revocations(device, &is_in_past) {
+            return revocations.into_iter().map(|revocation| (revocation, true)).collect();
+        }
+        let links = self.void_links.get(&device).into_iter().flatten();
+        let causes = links.filter(|(index, _)| is_in_past(*index)).flat_map(|(_, causes)| causes);
+        let direct = self.revocations.get(&device).into_iter().flatten();
+        causes.map(|cause| (cause, false)).chain(direct.map(|direct| (direct, true))).collect()
+    }
+
+    /// Returns whether `device` has a link, void or not, that `is_in_past` selects.
+    pub(crate) fn has_link(&self, device: DeviceId, is_in_past: impl Fn(usize) -> bool) -> bool {
+        let links = self.links.get(&device).into_iter().flatten().map(|link| link.index);
+        let void_links = self.void_links.get(&device).into_iter().flatten().map(|link| link.0);
+        links.chain(void_links).any(is_in_past)
+    }
+
+    /// Returns the distinct revocations that make the link at `index` by `signer` void.
+    pub(super) fn list_void_causes(
+        &self,
+        signer: DeviceId,
+        index: usize,
+        is_in_past: impl Fn(usize) -> bool,
+    ) -> Vec<Revocation> {
+        let mut exclusions = self.list_exclusions(signer, is_in_past);
+        exclusions
+            .retain(|(revocation, is_direct)| !(*is_direct && revocation.past.contains(index)));
+        exclusions.sort_by_key(|(revocation, _)| revocation.index);
+        exclusions.dedup_by_key(|(revocation, _)| revocation.index);
+        exclusions.into_iter().map(|(revocation, _)| revocation.clone()).collect()
     }
 
     /// Returns the revocations that count against `device` itself.

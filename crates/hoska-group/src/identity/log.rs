@@ -8,11 +8,15 @@ use hoska_wire::signature::{InvalidSignature, PublicKey};
 use hoska_wire::{EventId, Topic, codec};
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 
-use super::log_entry::{Action, Entry, EntryGraph, EntryId, Statement};
+use super::log_entry::{
+    Action, Entry, EntryGraph, EntryId, Generation, Statement, compute_generation,
+    discard_superseded,
+};
 use super::{
     DeviceId, DeviceKeys, DeviceSecrets, DeviceTable, GroupCutoff, LinkedDevice, RecoveryKey,
     UserId,
 };
+use crate::amendment::ExclusionId;
 
 /// The most links and revocations in one serialized log.
 pub const MAX_LOG_ENTRIES: usize = 256;
@@ -38,8 +42,8 @@ struct EvaluatedLog {
     entries: Vec<(EntryId, Entry)>,
     /// Sorted by ID.
     devices: Vec<LinkedDevice>,
-    /// The indices in `entries` of the revocations that count.
-    revocations: Vec<usize>,
+    /// That of the log's resets, or 0 if it has none.
+    generation: Generation,
 }
 
 /// A device as one log links it.
@@ -88,6 +92,10 @@ pub enum LogError {
     /// The user has [`MAX_LIVE_DEVICES`] already.
     #[error("user has {MAX_LIVE_DEVICES} live devices already; revoke one first")]
     TooManyDevices,
+    /// A reset or recovery has a parent, a signing device or the generation 0, or an entry is older
+    /// than the log's reset.
+    #[error("user log has an invalid reset or recovery")]
+    InvalidRoot,
     /// An entry is repeated or does not follow its parents.
     #[error("user log entries are repeated or out of causal order")]
     Unordered,
@@ -96,16 +104,58 @@ pub enum LogError {
 impl UserLog {
     /// Creates a user whose only device is `device`. Only [`Self::verify`] checks its keys.
     pub fn create(recovery_key: &RecoveryKey, device: DeviceKeys) -> Self {
-        let mut log = Self(Arc::new(EvaluatedLog {
-            recovery_key: recovery_key.0.public_key(),
-            user_id: recovery_key.user_id(),
-            entries: Vec::new(),
-            devices: Vec::new(),
-            revocations: Vec::new(),
-        }));
-        log.append_entry(LogSigner::Recovery(recovery_key), Action::Link(device))
-            .expect("the recovery key may link any device to an empty log");
-        log
+        Self::from_root(recovery_key, Action::Link(device))
+            .expect("the recovery key may link any device to an empty log")
+    }
+
+    /// Starts a log that adds `device` to whatever the user has, unless that has a reset of
+    /// `generation` or higher. Use the time in seconds since 1970.
+    pub fn recover(recovery_key: &RecoveryKey, device: DeviceKeys, generation: Generation) -> Self {
+        Self::from_root(
+            recovery_key,
+            Action::Recover { generation: generation.max(1), keys: device },
+        )
+        .expect("the recovery key may link any device to an empty log")
+    }
+
+    /// Excludes every device but `kept`, whatever any device has done or does, and discards the
+    /// history. Use the time in seconds since 1970 as `min_generation`, so that the reset also wins
+    /// over the resets and recoveries that this log lacks.
+    pub fn reset(
+        &mut self,
+        recovery_key: &RecoveryKey,
+        kept: Vec<DeviceKeys>,
+        min_generation: Generation,
+    ) -> Result<(), LogError> {
+        if recovery_key.user_id() != self.user_id() {
+            return Err(LogError::WrongUser(recovery_key.user_id()));
+        }
+        let highest = self.iter_actions().filter_map(Action::find_generation).max().unwrap_or(0);
+        let generation = min_generation.max(highest.saturating_add(1));
+        *self = Self::from_root(recovery_key, Action::Reset { generation, kept })?;
+        Ok(())
+    }
+
+    /// Returns the generation of the log's reset, or 0.
+    pub fn generation(&self) -> Generation {
+        self.0.generation
+    }
+
+    /// Returns whether the log has a revocation or a reset.
+    pub fn has_exclusions(&self) -> bool {
+        self.iter_actions().any(Action::is_exclusion)
+    }
+
+    /// Returns whether the log has a critical entry that this release does not understand.
+    pub fn is_unsupported(&self) -> bool {
+        self.iter_actions()
+            .any(|action| matches!(action, Action::Extension(extension) if extension.is_critical))
+    }
+
+    /// Returns whether merging `other`, a log of the same user, would change the devices or the
+    /// generation.
+    pub fn lacks_entries_of(&self, other: &Self) -> bool {
+        other.generation() > self.generation() || self.to_union(other).devices() != self.devices()
     }
 
     /// Returns the user ID.
@@ -125,16 +175,17 @@ impl UserLog {
         self.devices().iter().filter(|device| !device.is_revoked).take(MAX_LIVE_DEVICES)
     }
 
-    /// Iterates over the target of each revocation.
+    /// Iterates over the revoked devices that the log still has.
     pub fn iter_revoked_devices(&self) -> impl Iterator<Item = DeviceId> {
-        self.iter_all_revocations().map(|(device, _)| device)
+        self.devices().iter().filter(|device| device.is_revoked).map(|device| device.id)
     }
 
     /// Returns what a revocation of `device` in this log applies to.
     pub fn to_revocation_target(&self, device: DeviceId) -> RevocationTarget {
         let has_recovery_link = self.0.entries.iter().any(|(_, Entry { statement, .. })| {
             statement.signer.is_none()
-                && matches!(statement.action, Action::Link(keys) if keys.derive_id() == device)
+                && matches!(statement.action,
+                    Action::Link(keys) | Action::Recover { keys, .. } if keys.derive_id() == device)
         });
         RevocationTarget { device, has_recovery_link }
     }
@@ -150,7 +201,7 @@ impl UserLog {
         let is_missing = |&&RevocationTarget { device, has_recovery_link }: &&RevocationTarget| {
             union.find_device(device).is_some()
                 && (has_recovery_link || !union.to_revocation_target(device).has_recovery_link)
-                && self.iter_revocations(device).next().is_none()
+                && self.iter_revoked_devices().all(|revoked| revoked != device)
         };
         targets.iter().find(is_missing).map(|target| target.device)
     }
@@ -182,28 +233,39 @@ impl UserLog {
         self.append_entry(signer, Action::Link(device))
     }
 
-    /// Revokes `device`. In a group that `cutoffs` omits, its messages are marked, and its grants
-    /// and those of the devices that it revoked become void, so the signer should sync first.
-    pub fn revoke_device(
+    /// Revokes `device`, and voids the links that it signs outside this log.
+    pub fn revoke_device(&mut self, signer: LogSigner, device: DeviceId) -> Result<(), LogError> {
+        self.append_entry(signer, Action::Revoke(device))
+    }
+
+    /// Revokes `device` as format version 1 did, and as a modified client still can.
+    #[cfg(test)]
+    pub(crate) fn revoke_with_cutoffs(
         &mut self,
         signer: LogSigner,
         device: DeviceId,
         mut cutoffs: Vec<GroupCutoff>,
     ) -> Result<(), LogError> {
         cutoffs.retain(|cutoff| !cutoff.heads.is_empty() || !cutoff.last_seen.is_empty());
-        self.append_entry(signer, Action::Revoke { device, cutoffs })
+        self.append_entry(signer, Action::RevokeWithCutoffs { device, cutoffs })
     }
 
-    /// Adds the entries of `other` and returns true if they change [`Self::devices`]. Otherwise it
-    /// adds nothing, so a revoked device cannot fill the log with void links.
+    /// Appends an entry of a later release.
+    #[cfg(test)]
+    pub(crate) fn append_extension(&mut self, signer: LogSigner, extension: crate::Extension) {
+        self.append_entry(signer, Action::Extension(extension)).unwrap();
+    }
+
+    /// Adds the entries of `other` and returns true if [`Self::lacks_entries_of`] does. Otherwise
+    /// it adds nothing, so a revoked device cannot fill the log with void links.
     pub fn merge(&mut self, other: &Self) -> Result<bool, LogError> {
         if other.user_id() != self.user_id() {
             return Err(LogError::WrongUser(other.user_id()));
         }
-        let union = self.to_union(other);
-        if union.devices() == self.devices() {
+        if !self.lacks_entries_of(other) {
             return Ok(false);
         }
+        let union = self.to_union(other);
         union.check_limits()?;
         *self = union;
         Ok(true)
@@ -215,7 +277,7 @@ impl UserLog {
         for (id, Entry { statement, signature }) in &self.0.entries {
             let signing_key = signing_keys.get(&statement.signer).ok_or(InvalidSignature)?;
             signing_key.verify(ENTRY_CONTEXT, &[&id.0], signature)?;
-            if let Action::Link(keys) = statement.action {
+            for keys in statement.action.list_linked_keys() {
                 signing_keys.insert(Some(keys.derive_id()), keys.signing_key);
             }
         }
@@ -227,38 +289,71 @@ impl UserLog {
         codec::encode(self).len()
     }
 
-    /// Returns true if the log has a revocation that `other` lacks.
-    pub(crate) fn has_revocation_outside(&self, other: Option<&Self>) -> bool {
-        let other_ids = other.map(Self::collect_ids).unwrap_or_default();
-        self.0.entries.iter().any(|(id, entry)| {
-            matches!(entry.statement.action, Action::Revoke { .. }) && !other_ids.contains(id)
-        })
+    /// Returns true if the log has a revocation or reset that `other` lacks and does not supersede.
+    pub fn has_revocation_outside(&self, other: Option<&Self>) -> bool {
+        let Some(other) = other else { return self.has_exclusions() };
+        let (union, other_ids) = (other.to_union(self), other.collect_ids());
+        let mut entries = union.0.entries.iter();
+        entries.any(|(id, entry)| entry.statement.action.is_exclusion() && !other_ids.contains(id))
     }
 
     pub(crate) fn recovery_key(&self) -> &PublicKey {
         &self.0.recovery_key
     }
 
-    /// Iterates over the cutoffs of each revocation of `target`.
-    pub(crate) fn iter_revocations(
-        &self,
-        target: DeviceId,
-    ) -> impl Iterator<Item = &[GroupCutoff]> {
-        let revocations = self.iter_all_revocations();
-        revocations.filter_map(move |(device, cutoffs)| (device == target).then_some(cutoffs))
-    }
-
     pub(crate) fn build_device_table(&self) -> DeviceTable {
         EntryGraph::new(&self.0.entries).expect("a log is in causal order").build_device_table()
     }
 
+    /// Returns the cutoffs for `group` of the entry at `index`, or `None` if it leaves them open.
+    pub(crate) fn find_cutoffs(
+        &self,
+        index: usize,
+        group: Topic,
+    ) -> Option<impl Iterator<Item = &GroupCutoff>> {
+        match &self.0.entries[index].1.statement.action {
+            Action::RevokeWithCutoffs { cutoffs, .. } => {
+                Some(cutoffs.iter().filter(move |cutoff| cutoff.group == group))
+            }
+            _ => None,
+        }
+    }
+
     /// Iterates over the heads that the entry at `index` lists for `group`.
     pub(crate) fn iter_heads(&self, index: usize, group: Topic) -> impl Iterator<Item = &EventId> {
-        let cutoffs = match &self.0.entries[index].1.statement.action {
-            Action::Revoke { cutoffs, .. } => &cutoffs[..],
-            Action::Link(_) => &[],
-        };
-        cutoffs.iter().filter(move |cutoff| cutoff.group == group).flat_map(|cutoff| &cutoff.heads)
+        self.find_cutoffs(index, group).into_iter().flatten().flat_map(|cutoff| &cutoff.heads)
+    }
+
+    pub(crate) fn get_exclusion_id(&self, index: usize) -> ExclusionId {
+        ExclusionId(self.0.entries[index].0.0)
+    }
+
+    pub(crate) fn is_reset(&self, index: usize) -> bool {
+        matches!(self.0.entries[index].1.statement.action, Action::Reset { .. })
+    }
+
+    /// Iterates over the indices of the resets, and of the revocations without cutoffs.
+    pub(crate) fn iter_open_exclusions(&self) -> impl Iterator<Item = usize> {
+        let is_open = |action: &Action| matches!(action, Action::Revoke(_) | Action::Reset { .. });
+        self.iter_actions()
+            .enumerate()
+            .filter_map(move |(index, action)| is_open(action).then_some(index))
+    }
+
+    /// Lists the entries that exclude `device`, judged by the links that `is_counted` selects. The
+    /// flag is true for a revocation of `device` itself. `table` must be this log's.
+    pub(crate) fn list_exclusions(
+        &self,
+        table: &DeviceTable,
+        device: DeviceId,
+        is_counted: impl Fn(usize) -> bool,
+    ) -> Vec<(usize, bool)> {
+        if !table.has_link(device, &is_counted) {
+            let resets = (0..self.0.entries.len()).filter(|&index| self.is_reset(index));
+            return resets.map(|index| (index, false)).collect();
+        }
+        let exclusions = table.list_exclusions(device, is_counted).into_iter();
+        exclusions.map(|(revocation, is_direct)| (revocation.index, is_direct)).collect()
     }
 
     /// Returns true if `other` has the entry at `index`.
@@ -277,22 +372,26 @@ impl UserLog {
         if known_ids.len() + added.len() == other.0.entries.len() {
             return other.clone();
         }
-        let entries: Vec<_> = self.0.entries.iter().chain(added).cloned().collect();
-        let graph = EntryGraph::new(&entries).expect("both logs are in causal order");
-        let (devices, revocations) = graph.list_devices_and_revocations();
-        Self(Arc::new(EvaluatedLog { entries, devices, revocations, ..*self.0 }))
+        let mut entries: Vec<_> = self.0.entries.iter().chain(added).cloned().collect();
+        discard_superseded(&mut entries);
+        let devices =
+            EntryGraph::new(&entries).expect("both logs are in causal order").list_devices();
+        let generation = self.generation().max(other.generation());
+        Self(Arc::new(EvaluatedLog { entries, devices, generation, ..*self.0 }))
     }
 
-    fn iter_all_revocations(&self) -> impl Iterator<Item = (DeviceId, &[GroupCutoff])> {
-        let actions = self.0.revocations.iter().map(|&it| &self.0.entries[it].1.statement.action);
-        actions.filter_map(|action| match action {
-            Action::Revoke { device, cutoffs } => Some((*device, &cutoffs[..])),
-            Action::Link(_) => None,
-        })
+    fn iter_actions(&self) -> impl Iterator<Item = &Action> {
+        self.0.entries.iter().map(|(_, entry)| &entry.statement.action)
     }
 
     fn collect_ids(&self) -> BTreeSet<EntryId> {
         self.0.entries.iter().map(|(id, _)| *id).collect()
+    }
+
+    fn from_root(recovery_key: &RecoveryKey, action: Action) -> Result<Self, LogError> {
+        let mut log = Self::from_entries(recovery_key.0.public_key(), Vec::new())?;
+        log.append_entry(LogSigner::Recovery(recovery_key), action)?;
+        Ok(log)
     }
 
     fn append_entry(&mut self, signer: LogSigner, action: Action) -> Result<(), LogError> {
@@ -319,11 +418,16 @@ impl UserLog {
         let mut entries: Vec<_> =
             entries.into_iter().map(|entry| (entry.statement.derive_id(user_id), entry)).collect();
         entries.shrink_to_fit();
+        let entry_count = entries.len();
+        discard_superseded(&mut entries);
+        if entries.len() != entry_count {
+            return Err(LogError::InvalidRoot);
+        }
         let graph = EntryGraph::new(&entries)?;
         graph.validate()?;
-        let (devices, revocations) = graph.list_devices_and_revocations();
+        let (devices, generation) = (graph.list_devices(), compute_generation(&entries));
         let log =
-            Self(Arc::new(EvaluatedLog { recovery_key, user_id, entries, devices, revocations }));
+            Self(Arc::new(EvaluatedLog { recovery_key, user_id, entries, devices, generation }));
         log.check_limits()?;
         Ok(log)
     }

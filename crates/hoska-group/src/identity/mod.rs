@@ -14,7 +14,7 @@ pub(crate) use device_table::{DeviceTable, Revocation};
 pub use log::{
     LogError, LogSigner, MAX_LIVE_DEVICES, MAX_LOG_ENTRIES, MAX_LOG_SIZE, RevocationTarget, UserLog,
 };
-pub use log_entry::{GroupCutoff, LastSeen, LinkedDevice};
+pub use log_entry::{Generation, GroupCutoff, LastSeen, LinkedDevice};
 pub use pasted::{find_contacts, normalize_characters};
 pub use recovery::{RecoveryKey, UserId};
 use serde::{Deserialize, Serialize};

@@ -9,7 +9,7 @@ use zeroize::Zeroizing;
 
 use super::ParseTextError;
 use super::pasted::find_recovery_payload;
-use super::text::{decode_payload, encode_payload};
+use super::text::{KEY_FORMAT_VERSION, decode_payload, encode_payload};
 use crate::crypto::derive_hash;
 
 const DIGITS_PER_BLOCK: usize = 8;
@@ -43,7 +43,7 @@ impl RecoveryKey {
 
     /// Returns hexadecimal digits: the format version, eight blocks of secret, and a checksum.
     pub fn to_text(&self) -> String {
-        let bytes = encode_payload(self.0.seed());
+        let bytes = encode_payload(KEY_FORMAT_VERSION, self.0.seed());
         let (version, rest) = bytes.split_at(1);
         let blocks = [version].into_iter().chain(rest.chunks(DIGITS_PER_BLOCK / 2));
         blocks.map(hex::encode).collect::<Vec<_>>().join("-")
@@ -55,7 +55,11 @@ impl FromStr for RecoveryKey {
 
     /// Parses [`RecoveryKey::to_text`] as people paste it or copy it from paper.
     fn from_str(text: &str) -> Result<Self, Self::Err> {
-        let seed = Zeroizing::new(decode_payload("recovery key", &find_recovery_payload(text)?)?);
+        let seed = Zeroizing::new(decode_payload(
+            "recovery key",
+            KEY_FORMAT_VERSION,
+            &find_recovery_payload(text)?,
+        )?);
         Ok(Self(SigningKey::from_seed(&seed)))
     }
 }

@@ -16,7 +16,10 @@ use crate::crypto::derive_prefix;
 
 pub(super) const CONTACT_PREFIX: &str = "hoska-contact-";
 const LINK_REQUEST_PREFIX: &str = "hoska-link-";
-const FORMAT_VERSION: u8 = 1;
+/// That of link requests and recovery keys.
+pub(super) const KEY_FORMAT_VERSION: u8 = 1;
+/// Version 2 has more kinds of log entries than version 1, and is otherwise the same.
+const CONTACT_FORMAT_VERSION: u8 = 2;
 pub(super) const CHECKSUM_LENGTH: usize = 4;
 pub(super) const CHECKSUM_CONTEXT: &str = "hoska v1 text checksum";
 
@@ -51,8 +54,11 @@ pub enum ParseTextError {
     #[error("{0} is truncated or mistyped")]
     Corrupt(&'static str),
     /// Another release wrote the text.
-    #[error("{0} has format version {1}; expected {FORMAT_VERSION}")]
+    #[error("{0} has format version {1}, which this release of Hoska does not support")]
     UnsupportedVersion(&'static str, u8),
+    /// The contact's user log has a critical entry of a later release.
+    #[error("contact needs a later release of Hoska")]
+    UnsupportedEntry,
     /// The contact's user log is not authentic.
     #[error("contact has an invalid signature")]
     InvalidSignature,
@@ -63,7 +69,7 @@ pub enum ParseTextError {
 
 impl fmt::Display for Contact {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        formatter.write_str(&encode_text(CONTACT_PREFIX, self))
+        formatter.write_str(&encode_text(CONTACT_PREFIX, CONTACT_FORMAT_VERSION, self))
     }
 }
 
@@ -71,15 +77,19 @@ impl FromStr for Contact {
     type Err = ParseTextError;
 
     fn from_str(text: &str) -> Result<Self, Self::Err> {
-        let contact: Self = decode_text(CONTACT_PREFIX, "contact", text)?;
+        let contact: Self = decode_text(CONTACT_PREFIX, "contact", CONTACT_FORMAT_VERSION, text)?;
         contact.log.verify().map_err(|_| ParseTextError::InvalidSignature)?;
-        Ok(contact)
+        if contact.log.is_unsupported() {
+            Err(ParseTextError::UnsupportedEntry)
+        } else {
+            Ok(contact)
+        }
     }
 }
 
 impl fmt::Display for LinkRequest {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        formatter.write_str(&encode_text(LINK_REQUEST_PREFIX, self))
+        formatter.write_str(&encode_text(LINK_REQUEST_PREFIX, KEY_FORMAT_VERSION, self))
     }
 }
 
@@ -87,30 +97,32 @@ impl FromStr for LinkRequest {
     type Err = ParseTextError;
 
     fn from_str(text: &str) -> Result<Self, Self::Err> {
-        decode_text(LINK_REQUEST_PREFIX, "link request", text)
+        decode_text(LINK_REQUEST_PREFIX, "link request", KEY_FORMAT_VERSION, text)
     }
 }
 
-fn encode_text(prefix: &str, value: &impl Serialize) -> String {
-    format!("{prefix}{}", URL_SAFE_NO_PAD.encode(encode_payload(value)))
+fn encode_text(prefix: &str, version: u8, value: &impl Serialize) -> String {
+    format!("{prefix}{}", URL_SAFE_NO_PAD.encode(encode_payload(version, value)))
 }
 
 fn decode_text<T: DeserializeOwned>(
     prefix: &'static str,
     kind: &'static str,
+    max_version: u8,
     text: &str,
 ) -> Result<T, ParseTextError> {
-    decode_payload(kind, &find_single_payload(prefix, kind, text)?)
+    decode_payload(kind, max_version, &find_single_payload(prefix, kind, text)?)
 }
 
 /// Returns the format version, `value` and a checksum, which every text form contains.
-pub(super) fn encode_payload(value: &impl Serialize) -> Zeroizing<Vec<u8>> {
-    let encoding = Zeroizing::new(codec::encode(&(FORMAT_VERSION, value)));
+pub(super) fn encode_payload(version: u8, value: &impl Serialize) -> Zeroizing<Vec<u8>> {
+    let encoding = Zeroizing::new(codec::encode(&(version, value)));
     Zeroizing::new([&encoding[..], &compute_checksum(&encoding)].concat())
 }
 
 pub(super) fn decode_payload<T: DeserializeOwned>(
     kind: &'static str,
+    max_version: u8,
     bytes: &[u8],
 ) -> Result<T, ParseTextError> {
     let (&version, encoding) = bytes
@@ -118,7 +130,7 @@ pub(super) fn decode_payload<T: DeserializeOwned>(
         .filter(|(encoding, checksum)| **checksum == compute_checksum(encoding))
         .and_then(|(encoding, _)| encoding.split_first())
         .ok_or(ParseTextError::Corrupt(kind))?;
-    if version != FORMAT_VERSION {
+    if !(1..=max_version).contains(&version) {
         return Err(ParseTextError::UnsupportedVersion(kind, version));
     }
     codec::decode(encoding).map_err(|_| ParseTextError::Corrupt(kind))
@@ -135,7 +147,7 @@ mod tests {
 
     #[test]
     fn text_of_a_later_version_is_refused_as_such() {
-        let bytes = [&[2][..], &compute_checksum(&[2])].concat();
+        let bytes = [&[3][..], &compute_checksum(&[3])].concat();
         let payload = URL_SAFE_NO_PAD.encode(&bytes);
         for (kind, error) in [
             ("contact", format!("{CONTACT_PREFIX}{payload}").parse::<Contact>().err()),
@@ -145,7 +157,7 @@ mod tests {
             ),
             ("recovery key", hex::encode(&bytes).parse::<RecoveryKey>().err()),
         ] {
-            assert_eq!(error, Some(ParseTextError::UnsupportedVersion(kind, 2)));
+            assert_eq!(error, Some(ParseTextError::UnsupportedVersion(kind, 3)));
         }
     }
 }

@@ -1,12 +1,15 @@
-//! Which events of one user's devices the revocations in its log cover.
+//! Which events of one user's devices the revocations and resets in one generation of its log cover.
 
 use std::collections::BTreeMap;
 
 use super::ledger::{ChangeIndex, Ledger};
+use super::objection::{Exclusion, Origin};
 use crate::identity::{DeviceTable, Revocation, UserLog};
+use crate::index_set::IndexSet;
 
 pub(super) struct Coverage<'a> {
     ledger: &'a Ledger,
+    past: &'a IndexSet,
     log: UserLog,
     table: DeviceTable,
     /// The heads that count, by the index of their revocation.
@@ -18,11 +21,12 @@ impl<'a> Coverage<'a> {
     /// Otherwise a stolen device could list a head, and release it after its revocation.
     pub(super) fn new(
         ledger: &'a Ledger,
+        past: &'a IndexSet,
         log: UserLog,
         is_admissible: impl Fn(ChangeIndex) -> bool,
     ) -> Self {
-        let mut coverage =
-            Self { ledger, table: log.build_device_table(), log, heads: BTreeMap::new() };
+        let table = log.build_device_table();
+        let mut coverage = Self { ledger, past, table, log, heads: BTreeMap::new() };
         // A depth-first traversal. A revocation on the stack has no heads, so a cycle gets none.
         let (mut roots, mut stack) =
             (Vec::from_iter(coverage.table.iter_revocations()), Vec::new());
@@ -34,7 +38,7 @@ impl<'a> Coverage<'a> {
             });
             let Some(revocations) = revocations else { continue };
             if let Some(next) =
-                revocations.iter().find(|it| !coverage.heads.contains_key(&it.index))
+                revocations.iter().find(|other| !coverage.heads.contains_key(&other.index))
             {
                 stack.extend([revocation, next]);
                 continue;
@@ -42,33 +46,55 @@ impl<'a> Coverage<'a> {
             let heads = coverage.log.iter_heads(index, ledger.group);
             let mut heads =
                 Vec::from_iter(heads.filter_map(|id| ledger.change_indices.get(id).copied()));
-            heads.retain(|&head| is_admissible(head) && coverage.is_covered(head, &revocations));
+            heads.retain(|&head| {
+                is_admissible(head)
+                    && revocations.iter().all(|other| coverage.is_covered(head, other.index, true))
+            });
             coverage.heads.insert(index, heads);
         }
         coverage
     }
 
-    /// Returns true if `grant` follows a link of its device that is not void, and every revocation
-    /// of that device covers it.
-    pub(super) fn is_grant_covered(&self, grant: ChangeIndex) -> bool {
-        let (ledger, author) = (self.ledger, self.ledger.changes[grant].author);
-        let is_in_past = |link| {
-            let logs = ledger.users.get(&author.user).into_iter().flat_map(|record| &record.logs);
-            let mut logs = logs.filter(|(change, _)| ledger.precedes(*change, grant)).rev();
-            logs.any(|(_, log)| self.log.is_entry_in(link, log))
+    /// Lists the entries that exclude the device that authored `change` and do not cover `change`.
+    pub(super) fn list_objections(&self, change: ChangeIndex) -> Vec<Exclusion> {
+        let (ledger, author) = (self.ledger, self.ledger.changes[change].author);
+        // A reset links the kept devices again, so their later revocations count too.
+        let is_counted = |link| {
+            let mut logs = ledger.iter_logs(author.user, &ledger.changes[change].past).rev();
+            self.log.is_reset(link) || logs.any(|(_, log)| self.log.is_entry_in(link, log))
         };
-        let revocations = self.table.list_signer_revocations(author.device, is_in_past);
-        revocations.is_some_and(|revocations| self.is_covered(grant, &revocations))
+        let entries = self.log.list_exclusions(&self.table, author.device, is_counted).into_iter();
+        entries
+            .filter(|&(index, is_direct)| !self.is_covered(change, index, is_direct))
+            .map(|(index, _)| ledger.describe_entry(&self.log, index, self.past))
+            .collect()
     }
 
     pub(super) fn iter_heads(&self) -> impl Iterator<Item = ChangeIndex> {
         self.heads.values().flatten().copied()
     }
 
-    fn is_covered(&self, change: ChangeIndex, revocations: &[&Revocation]) -> bool {
-        revocations.iter().all(|revocation| {
-            let mut heads = self.heads.get(&revocation.index).into_iter().flatten();
-            heads.any(|&head| self.ledger.precedes(change, head))
-        })
+    /// An entry without cutoffs covers what precedes *every* event that carries it, so that a
+    /// backdated carrier can suspend a change but never admit one.
+    fn is_covered(&self, change: ChangeIndex, index: usize, is_direct: bool) -> bool {
+        let follows = |&later: &ChangeIndex| self.ledger.precedes(change, later);
+        if self.log.find_cutoffs(index, self.ledger.group).is_some() {
+            return is_direct && self.heads.get(&index).into_iter().flatten().any(follows);
+        }
+        self.ledger.describe_entry(&self.log, index, self.past).carriers.iter().all(follows)
+    }
+}
+
+impl Ledger {
+    /// Describes the revocation or reset at `index` of `log`.
+    pub(super) fn describe_entry(&self, log: &UserLog, index: usize, past: &IndexSet) -> Exclusion {
+        let user = log.user_id();
+        let logs = self.iter_logs(user, past).filter(|(_, other)| log.is_entry_in(index, other));
+        Exclusion {
+            id: log.get_exclusion_id(index),
+            user,
+            carriers: logs.map(|(change, _)| *change).collect(),
+            origin: Origin::Log(log.generation()),
+        }
     }
 }

@@ -1,9 +1,12 @@
 //! Which messages of an author that is no longer live were seen before its removal.
 
+use std::collections::BTreeMap;
+
 use hoska_wire::Epoch;
 
 use super::Evaluation;
 use super::ledger::ChangeIndex;
+use super::objection::Exclusion;
 use crate::identity::{Author, DeviceId, LastSeen, UserId};
 
 /// What one removal or revocation vouches for. The default covers nothing.
@@ -17,53 +20,88 @@ pub struct Cutoff {
 }
 
 impl Evaluation<'_> {
-    /// Returns the cutoffs of `author`, which is not live. The result is never empty.
+    /// Returns the cutoffs of `author`, which is not live. There are none while it is undecided
+    /// which of its messages stand.
     pub(crate) fn list_cutoffs(&mut self, author: Author) -> Vec<Cutoff> {
-        let log = self.merge_logs(author.user);
-        let Some(log) = log.filter(|log| log.find_device(author.device).is_some()) else {
+        let mut lenient = self.relax_undecided();
+        let is_member = !lenient.list_live_grants(author.user).is_empty();
+        let mut causes = lenient.list_device_cutoffs(author);
+        if !is_member {
+            causes.extend(lenient.list_removal_cutoffs(author));
+        } else if causes.is_empty() && lenient.find_live_device(author).is_none() {
             return vec![Cutoff::default()];
-        };
-        let mut cutoffs = self.list_removal_cutoffs(author);
-        cutoffs.extend(log.iter_revocations(author.device).map(|groups| {
-            let groups = groups.iter().filter(|cutoff| cutoff.group == self.ledger.group);
-            let last_seen =
-                select_device(groups.flat_map(|cutoff| &cutoff.last_seen), author.device);
-            Cutoff { last_seen, exempt_below_epoch: 0 }
-        }));
-        if cutoffs.is_empty() { vec![Cutoff::default()] } else { cutoffs }
+        }
+        causes.into_iter().flatten().collect()
+    }
+
+    /// Returns the cutoffs of each entry that excludes the device since its last link.
+    fn list_device_cutoffs(&mut self, author: Author) -> Vec<Vec<Cutoff>> {
+        let (ledger, mut causes) = (self.ledger, Vec::new());
+        for log in self.list_generations(author.user).iter().rev() {
+            let table = log.build_device_table();
+            for (index, is_direct) in log.list_exclusions(&table, author.device, |_| true) {
+                let exclusion = ledger.describe_entry(log, index, self.past);
+                causes.push(match log.find_cutoffs(index, ledger.group) {
+                    Some(cutoffs) if is_direct => {
+                        let messages = cutoffs.flat_map(|cutoff| &cutoff.last_seen);
+                        let last_seen = select_device(messages, author.device);
+                        vec![Cutoff { last_seen, exempt_below_epoch: 0 }]
+                    }
+                    None if self.is_entry_open(&exclusion) => {
+                        self.list_decided_cutoffs(&exclusion, author)
+                    }
+                    _ => vec![Cutoff::default()],
+                });
+            }
+            if table.has_link(author.device, |_| true) {
+                break;
+            }
+        }
+        causes
     }
 
     /// A removal counts if it ends a grant that is not void, and no such grant follows it. So a
     /// user whose grants are all void gains nothing by leaving. If concurrent branches end each
     /// other's regrants, a grant follows every removal, and the last removals count instead.
-    fn list_removal_cutoffs(&mut self, author: Author) -> Vec<Cutoff> {
-        if !self.list_live_grants(author.user).is_empty() {
-            return Vec::new();
-        }
-        let ledger = self.ledger;
-        let grants = self.iter_grants(author.user).map(|grant| grant.change);
+    fn list_removal_cutoffs(&mut self, author: Author) -> Vec<Vec<Cutoff>> {
+        let (ledger, user) = (self.ledger, author.user);
+        let grants = self.iter_grants(user).map(|grant| grant.change);
         let grants: Vec<_> = grants.filter(|&grant| !self.is_void(grant)).collect();
-        let removals = ledger.users.get(&author.user).into_iter().flat_map(|user| &user.removals);
-        let removals = removals
-            .filter(|(removal, _)| grants.iter().any(|&grant| ledger.ends_grant(*removal, grant)));
+        let removals = grants.iter().flat_map(|&grant| self.iter_ending_removals(user, grant));
+        let removals = BTreeMap::from_iter(removals.map(|removal| (removal.change, removal)));
         let is_followed = |removal: ChangeIndex, changes: &[ChangeIndex]| {
             changes.iter().any(|&later| later != removal && ledger.precedes(removal, later))
         };
-        let indices: Vec<_> = removals.clone().map(|(removal, _)| *removal).collect();
+        let indices = Vec::from_iter(removals.keys().copied());
         let are_all_followed = indices.iter().all(|&removal| is_followed(removal, &grants));
         let superseding = if are_all_followed { &indices } else { &grants };
-        let cutoffs: Vec<_> = removals
-            .filter(|(removal, _)| !is_followed(*removal, superseding))
-            .map(|(removal, last_seen)| {
-                let last_seen = select_device(last_seen.iter(), author.device);
-                let remover = ledger.changes[*removal].author.user;
-                let is_exempting = last_seen.is_empty() && remover != author.user;
-                let exempt_below_epoch =
-                    if is_exempting { self.find_admission_epoch(remover, *removal) } else { 0 };
-                Cutoff { last_seen, exempt_below_epoch }
+        let causes: Vec<_> = (removals.into_values())
+            .filter(|removal| !is_followed(removal.change, superseding))
+            .map(|removal| match &removal.last_seen {
+                None => self.list_decided_cutoffs(&ledger.describe_removal(user, removal), author),
+                Some(last_seen) if ledger.changes[removal.change].author.user == user => {
+                    let last_seen = select_device(last_seen.iter(), author.device);
+                    vec![Cutoff { last_seen, exempt_below_epoch: 0 }]
+                }
+                Some(last_seen) => vec![self.build_cutoff(removal.change, last_seen, author)],
             })
             .collect();
-        if cutoffs.is_empty() { vec![Cutoff::default()] } else { cutoffs }
+        if causes.is_empty() { vec![vec![Cutoff::default()]] } else { causes }
+    }
+
+    /// A void cutoff counts too, because a further one can only mark more messages.
+    fn list_decided_cutoffs(&mut self, exclusion: &Exclusion, author: Author) -> Vec<Cutoff> {
+        let is_decided = self.has_final_cutoff(exclusion);
+        let cutoffs = self.iter_cutoffs(exclusion).filter(|cutoff| cutoff.is_final || !is_decided);
+        cutoffs.map(|cutoff| self.build_cutoff(cutoff.change, &cutoff.last_seen, author)).collect()
+    }
+
+    fn build_cutoff(&self, change: ChangeIndex, last_seen: &[LastSeen], target: Author) -> Cutoff {
+        let last_seen = select_device(last_seen.iter(), target.device);
+        let decider = self.ledger.changes[change].author.user;
+        let exempt_below_epoch =
+            if last_seen.is_empty() { self.find_admission_epoch(decider, change) } else { 0 };
+        Cutoff { last_seen, exempt_below_epoch }
     }
 
     /// Returns the first epoch of the membership that `user` had when it authored `change`.

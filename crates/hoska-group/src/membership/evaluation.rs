@@ -1,12 +1,15 @@
 //! Answers questions about one causal past, touching only the changes that each answer needs.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::rc::Rc;
 
 use hoska_wire::EventId;
 
 use super::coverage::Coverage;
-use super::ledger::{ChangeIndex, Grant, Ledger};
-use crate::identity::{Author, DeviceKeys, UserId, UserLog};
+use super::ledger::{CREATE_INDEX, ChangeIndex, Grant, Ledger, RemovalRecord};
+use super::objection::{Exclusion, Leniency};
+use crate::control::Role;
+use crate::identity::{Author, DeviceKeys, Generation, UserId, UserLog};
 use crate::index_set::IndexSet;
 
 /// The state that a causally closed set of changes gives, computed on demand.
@@ -15,10 +18,13 @@ pub(crate) struct Evaluation<'a> {
     pub(super) past: &'a IndexSet,
     /// The logs of an event that the ledger has not recorded.
     extra_logs: &'a [UserLog],
-    merged_logs: BTreeMap<UserId, Option<UserLog>>,
-    void_flags: BTreeMap<ChangeIndex, bool>,
-    /// By a user and the change that holds its grant. `None` if the user has revoked nothing.
-    coverages: BTreeMap<(UserId, ChangeIndex), Option<Coverage<'a>>>,
+    pub(super) leniency: Leniency,
+    generations: BTreeMap<UserId, Rc<[UserLog]>>,
+    pub(super) void_flags: BTreeMap<ChangeIndex, bool>,
+    pub(super) objections: BTreeMap<ChangeIndex, Rc<[Exclusion]>>,
+    pub(super) valid_ratifications: Option<BTreeSet<ChangeIndex>>,
+    /// By a user, the change that holds its grant, and a generation of its log.
+    pub(super) coverages: BTreeMap<(UserId, ChangeIndex, Generation), Coverage<'a>>,
 }
 
 impl<'a> Evaluation<'a> {
@@ -27,22 +33,42 @@ impl<'a> Evaluation<'a> {
             ledger,
             past,
             extra_logs,
-            merged_logs: BTreeMap::new(),
+            leniency: Leniency::default(),
+            generations: BTreeMap::new(),
             void_flags: BTreeMap::new(),
+            objections: BTreeMap::new(),
+            valid_ratifications: None,
             coverages: BTreeMap::new(),
         }
     }
 
+    /// Returns an evaluation of the same past with `leniency`.
+    pub(super) fn to_lenient(&self, leniency: Leniency) -> Self {
+        Self { leniency, ..Self::new(self.ledger, self.past, self.extra_logs) }
+    }
+
     /// Returns the union of the logs of `user`.
     pub(crate) fn merge_logs(&mut self, user: UserId) -> Option<UserLog> {
+        self.list_generations(user).last().cloned()
+    }
+
+    /// Returns, for each generation of the logs of `user`, their union up to that one. A reset
+    /// discards earlier revocations, but the changes that those have voided must stay void.
+    pub(super) fn list_generations(&mut self, user: UserId) -> Rc<[UserLog]> {
         let merge = || {
-            let recorded = self.ledger.users.get(&user).into_iter().flat_map(|record| &record.logs);
-            let recorded = recorded.filter(|(change, _)| self.past.contains(*change));
+            let recorded = self.ledger.iter_logs(user, self.past).map(|(_, log)| log);
             let extra = self.extra_logs.iter().filter(|log| log.user_id() == user);
-            let logs = recorded.map(|(_, log)| log).chain(extra).cloned();
-            logs.reduce(|merged, log| merged.to_union(&log))
+            let mut logs = Vec::from_iter(recorded.chain(extra));
+            logs.sort_by_key(|log| log.generation());
+            let mut unions = Vec::<UserLog>::new();
+            for log in logs {
+                let union = unions.last().map_or_else(|| log.clone(), |last| last.to_union(log));
+                unions.pop_if(|last| last.generation() == union.generation());
+                unions.push(union);
+            }
+            unions.into()
         };
-        self.merged_logs.entry(user).or_insert_with(merge).clone()
+        self.generations.entry(user).or_insert_with(merge).clone()
     }
 
     /// Returns the keys of a live device, even if its user is no member.
@@ -61,8 +87,7 @@ impl<'a> Evaluation<'a> {
     /// Iterates over the grants of `user`, ended and void ones included.
     pub(super) fn iter_grants(&self, user: UserId) -> impl Iterator<Item = &'a Grant> + use<'a> {
         let past = self.past;
-        let grants = self.ledger.users.get(&user).into_iter().flat_map(|record| &record.grants);
-        grants.filter(move |grant| past.contains(grant.change))
+        self.ledger.get_record(user).grants.iter().filter(move |grant| past.contains(grant.change))
     }
 
     /// Returns true if the grant of `user` in the change `grant` is neither ended nor void.
@@ -70,46 +95,53 @@ impl<'a> Evaluation<'a> {
         self.iter_ending_removals(user, grant).next().is_none() && !self.is_void(grant)
     }
 
+    /// Returns the role that demotions have left to a grant of `user`.
+    pub(super) fn get_role(&self, user: UserId, grant: &Grant) -> Role {
+        let is_demoted = || self.iter_demotions(user, grant.change).next().is_some();
+        if grant.role == Role::Member || is_demoted() { Role::Member } else { Role::Admin }
+    }
+
     /// Iterates over the removals that end the grant of `user` in the change `grant`.
     pub(super) fn iter_ending_removals(
         &self,
         user: UserId,
         grant: ChangeIndex,
-    ) -> impl Iterator<Item = ChangeIndex> + use<'a> {
+    ) -> impl Iterator<Item = &'a RemovalRecord> + use<'a> {
+        self.iter_effective_removals(user, grant).filter(|removal| !removal.is_demotion)
+    }
+
+    /// Iterates over the demotions of the grant of `user` in the change `grant`.
+    pub(super) fn iter_demotions(
+        &self,
+        user: UserId,
+        grant: ChangeIndex,
+    ) -> impl Iterator<Item = &'a RemovalRecord> + use<'a> {
+        self.iter_effective_removals(user, grant).filter(|removal| removal.is_demotion)
+    }
+
+    fn iter_effective_removals(
+        &self,
+        user: UserId,
+        grant: ChangeIndex,
+    ) -> impl Iterator<Item = &'a RemovalRecord> + use<'a> {
         let (ledger, past) = (self.ledger, self.past);
-        let removals = ledger.users.get(&user).into_iter().flat_map(|record| &record.removals);
-        let removals = removals.rev().map(|(removal, _)| *removal);
-        removals.filter(move |&removal| past.contains(removal) && ledger.ends_grant(removal, grant))
+        let is_root = grant == CREATE_INDEX && user == ledger.get_creator();
+        ledger.get_record(user).removals.iter().rev().filter(move |removal| {
+            past.contains(removal.change)
+                && ledger.ends_grant(removal.change, grant)
+                && (!is_root || ledger.has_creator_resigned(removal.change, past))
+        })
     }
 
-    /// Returns true if the grants in the change `grant`, or any that authorize them, were made
-    /// after their author's cutoff. Authority chains can be long, so this does not recurse.
-    pub(super) fn is_void(&mut self, grant: ChangeIndex) -> bool {
-        let mut chain = Vec::new();
-        let mut current = grant;
-        let is_void = loop {
-            if let Some(&is_void) = self.void_flags.get(&current) {
-                break is_void;
-            }
-            let Some(authority) = self.ledger.changes[current].authority else { break false };
-            chain.push(current);
-            if self.is_after_cutoff(current, authority) {
-                break true;
-            }
-            current = authority;
-        };
-        self.void_flags.extend(chain.into_iter().map(|change| (change, is_void)));
-        is_void
-    }
-
-    /// Returns the heads with which a revocation of any device of `user` voids no grant in this
-    /// past: each device's last grants under each authority, and the heads of earlier revocations.
+    /// Returns the heads with which a revocation of format version 1 voids no grant of `user` in
+    /// this past: each device's last grants under each authority, and the heads of earlier ones.
+    #[cfg(test)]
     pub(crate) fn list_cutoff_heads(&mut self, user: UserId) -> Vec<EventId> {
         let (ledger, past) = (self.ledger, self.past);
         let mut heads = self.collect_counted_heads(user);
         let mut last_grants = BTreeMap::<_, Vec<_>>::new();
         for (index, change) in ledger.changes.iter().enumerate().rev() {
-            let is_own_grant = change.is_grant && change.author.user == user;
+            let is_own_grant = change.granted_role.is_some() && change.author.user == user;
             if is_own_grant && past.contains(index) && !self.is_void(index) {
                 let later = last_grants.entry((change.author, change.authority)).or_default();
                 if later.iter().any(|&later| ledger.precedes(index, later)) {
@@ -131,25 +163,10 @@ impl<'a> Evaluation<'a> {
     }
 
     fn collect_counted_heads(&mut self, user: UserId) -> BTreeSet<ChangeIndex> {
-        let log = self.merge_logs(user).filter(|log| log.has_revocation_outside(None));
-        let Some(log) = log else { return BTreeSet::new() };
-        Coverage::new(self.ledger, log, |head| self.past.contains(head)).iter_heads().collect()
-    }
-
-    /// Once `authority` has ended, only heads in the past of each removal count. Otherwise its
-    /// user could keep a grant void until an admin has removed all others, and then release a head.
-    fn is_after_cutoff(&mut self, grant: ChangeIndex, authority: ChangeIndex) -> bool {
-        let (ledger, past) = (self.ledger, self.past);
-        let user = ledger.changes[grant].author.user;
-        let removals = Vec::from_iter(self.iter_ending_removals(user, authority));
-        let is_admissible = |change| {
-            past.contains(change)
-                && removals.iter().all(|&removal| ledger.precedes(change, removal))
+        let Some(log) = self.merge_logs(user).filter(UserLog::has_exclusions) else {
+            return BTreeSet::new();
         };
-        let Some(log) = self.merge_logs(user).filter(|_| is_admissible(grant)) else { return true };
-        let coverage = self.coverages.entry((user, authority)).or_insert_with(|| {
-            log.has_revocation_outside(None).then(|| Coverage::new(ledger, log, is_admissible))
-        });
-        coverage.as_ref().is_some_and(|coverage| !coverage.is_grant_covered(grant))
+        let coverage = Coverage::new(self.ledger, self.past, log, |head| self.past.contains(head));
+        coverage.iter_heads().collect()
     }
 }

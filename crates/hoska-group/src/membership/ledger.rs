@@ -5,9 +5,10 @@ use std::sync::Arc;
 
 use hoska_wire::{Epoch, EventId, Topic};
 
-use super::Evaluation;
-use crate::control::{ControlEvent, Operation, Role};
-use crate::identity::{Author, Contact, DeviceId, LastSeen, UserId, UserLog};
+use super::objection::{Exclusion, Origin};
+use crate::amendment::ExclusionId;
+use crate::control::Role;
+use crate::identity::{Author, DeviceId, Generation, LastSeen, UserId, UserLog};
 use crate::index_set::IndexSet;
 
 /// A position in [`Ledger::changes`]. It depends on arrival order, so no rule may compare two.
@@ -15,6 +16,9 @@ pub(super) type ChangeIndex = usize;
 
 /// Orders grants from the most senior: by causal depth, then event ID, then operation index.
 pub(super) type Rank = (Epoch, EventId, usize);
+
+/// The create event is the first change of every ledger.
+pub(super) const CREATE_INDEX: ChangeIndex = 0;
 
 /// Every applied change of one group.
 #[derive(Clone, Debug)]
@@ -25,9 +29,12 @@ pub(crate) struct Ledger {
     pub(super) change_indices: BTreeMap<EventId, ChangeIndex>,
     pub(super) users: BTreeMap<UserId, UserRecord>,
     /// The logs that count in no view. A revocation in them voids no grant.
-    former_logs: BTreeMap<UserId, Vec<(ChangeIndex, UserLog)>>,
+    pub(super) former_logs: BTreeMap<UserId, Vec<(ChangeIndex, UserLog)>>,
     /// The pairs of a removal and a concurrent grant that it does not end.
-    exempt_grants: BTreeSet<(ChangeIndex, ChangeIndex)>,
+    pub(super) exempt_grants: BTreeSet<(ChangeIndex, ChangeIndex)>,
+    pub(super) ratifying_changes: Vec<ChangeIndex>,
+    pub(super) renames: Vec<(ChangeIndex, Arc<str>)>,
+    pub(super) closures: Vec<ChangeIndex>,
 }
 
 #[derive(Clone, Debug)]
@@ -37,7 +44,10 @@ pub(super) struct Change {
     pub(super) author: Author,
     /// The change that holds the author's grant. Create and key events have none.
     pub(super) authority: Option<ChangeIndex>,
-    pub(super) is_grant: bool,
+    /// The highest role that a grant event gives.
+    pub(super) granted_role: Option<Role>,
+    /// Whether it has only cutoffs, which affect no grant.
+    pub(super) is_cutoff: bool,
     /// Includes the change itself.
     pub(super) past: Arc<IndexSet>,
 }
@@ -47,13 +57,52 @@ pub(super) struct Change {
 pub(super) struct UserRecord {
     pub(super) logs: Vec<(ChangeIndex, UserLog)>,
     pub(super) grants: Vec<Grant>,
-    pub(super) removals: Vec<(ChangeIndex, Vec<LastSeen>)>,
+    pub(super) removals: Vec<RemovalRecord>,
+    pub(super) ratifications: Vec<Ratification>,
+    pub(super) cutoffs: Vec<CutoffRecord>,
+    /// Each with the changes whose successors it entitles the user to.
+    pub(super) restorations: Vec<(ChangeIndex, Vec<ChangeIndex>)>,
 }
+
+/// A removal, leave or demotion.
+#[derive(Clone, Debug)]
+pub(super) struct RemovalRecord {
+    pub(super) change: ChangeIndex,
+    /// `None` if it is open.
+    pub(super) last_seen: Option<Vec<LastSeen>>,
+    pub(super) is_demotion: bool,
+    /// Whether it is a leave for which the creator would need the recovery key.
+    pub(super) is_irrevocable: bool,
+}
+
+#[derive(Clone, Debug)]
+pub(super) struct Ratification {
+    pub(super) change: ChangeIndex,
+    pub(super) exclusions: Vec<ExclusionId>,
+    pub(super) rejected: BTreeSet<ChangeIndex>,
+}
+
+#[derive(Clone, Debug)]
+pub(super) struct CutoffRecord {
+    pub(super) change: ChangeIndex,
+    pub(super) exclusions: Vec<ExclusionId>,
+    pub(super) last_seen: Vec<LastSeen>,
+    pub(super) is_final: bool,
+}
+
+static EMPTY_RECORD: UserRecord = UserRecord {
+    logs: Vec::new(),
+    grants: Vec::new(),
+    removals: Vec::new(),
+    ratifications: Vec::new(),
+    cutoffs: Vec::new(),
+    restorations: Vec::new(),
+};
 
 #[derive(Clone, Debug)]
 pub(super) struct Grant {
     pub(super) change: ChangeIndex,
-    operation_index: usize,
+    pub(super) operation_index: usize,
     pub(super) role: Role,
     pub(super) name: Arc<str>,
 }
@@ -67,6 +116,9 @@ impl Ledger {
             users: BTreeMap::new(),
             former_logs: BTreeMap::new(),
             exempt_grants: BTreeSet::new(),
+            ratifying_changes: Vec::new(),
+            renames: Vec::new(),
+            closures: Vec::new(),
         }
     }
 
@@ -78,61 +130,6 @@ impl Ledger {
     pub(crate) fn iter_changes_outside(&self, past: &IndexSet) -> impl Iterator<Item = EventId> {
         let outside = self.changes.iter().enumerate().filter(|(index, _)| !past.contains(*index));
         outside.map(|(_, change)| change.id)
-    }
-
-    /// Records a valid `event` that follows the changes in `past`. Returns the changes of its view.
-    pub(crate) fn record(&mut self, event: &ControlEvent, past: Arc<IndexSet>) -> Arc<IndexSet> {
-        let (author, operation) = (event.author(), &event.body.operation);
-        let authority = match operation {
-            Operation::Rotate { logs, former_logs, .. }
-                if logs.is_empty() && former_logs.is_empty() =>
-            {
-                return past;
-            }
-            Operation::Create { .. } | Operation::Rotate { .. } => None,
-            Operation::Grant { authority, .. }
-            | Operation::Remove { authority, .. }
-            | Operation::Leave { authority, .. } => self.change_indices.get(authority).copied(),
-        };
-        let index = self.changes.len();
-        let past = Arc::new(past.with_index(index));
-        self.change_indices.insert(event.id(), index);
-        self.changes.push(Change {
-            id: event.id(),
-            epoch: event.envelope.header().epoch,
-            author,
-            authority,
-            is_grant: matches!(operation, Operation::Grant { .. }),
-            past: past.clone(),
-        });
-        match operation {
-            Operation::Create { contacts, .. } => {
-                let roles = [Role::Admin].into_iter().chain(std::iter::repeat(Role::Member));
-                self.record_grants(index, contacts.iter().zip(roles));
-            }
-            Operation::Rotate { logs, former_logs, .. } => {
-                logs.iter().for_each(|log| self.record_log(index, log));
-                for log in former_logs {
-                    self.former_logs.entry(log.user_id()).or_default().push((index, log.clone()));
-                }
-            }
-            Operation::Grant { grants, .. } => {
-                self.record_grants(index, grants.iter().map(|(contact, role)| (contact, *role)));
-            }
-            Operation::Remove { removals, .. } => {
-                self.record_removals(index, removals.iter().map(|r| (r.user, &r.last_seen)));
-            }
-            Operation::Leave { last_seen, .. } => {
-                self.record_removals(index, [(author.user, last_seen)].into_iter());
-            }
-        }
-        past
-    }
-
-    /// Returns the epoch below which no key has `user` in its view.
-    pub(crate) fn find_first_epoch(&self, user: UserId) -> Option<Epoch> {
-        let grants = self.users.get(&user)?.grants.iter();
-        grants.map(|grant| self.changes[grant.change].epoch + 1).min()
     }
 
     /// Lists the devices that a grant did not know because it is concurrent with their link, each
@@ -179,11 +176,11 @@ impl Ledger {
         self.users.keys().copied()
     }
 
-    /// Returns the users of whom some log shows a revoked device.
+    /// Returns the users of whom some log has a revocation or reset.
     pub(crate) fn collect_revoking_users(&self) -> BTreeSet<UserId> {
         let logs = self.users.values().map(|record| &record.logs).chain(self.former_logs.values());
         logs.flatten()
-            .filter(|(_, log)| log.devices().iter().any(|device| device.is_revoked))
+            .filter(|(_, log)| log.has_exclusions())
             .map(|(_, log)| log.user_id())
             .collect()
     }
@@ -205,6 +202,70 @@ impl Ledger {
         counted.into_iter().chain(self.former_logs.get(&user)).flatten()
     }
 
+    /// Returns true if `past` has every change of `changes` except cutoffs.
+    pub(crate) fn has_all_but_cutoffs(&self, past: &IndexSet, changes: &IndexSet) -> bool {
+        past == changes
+            || changes.iter().all(|index| past.contains(index) || self.changes[index].is_cutoff)
+    }
+
+    pub(crate) fn get_creator(&self) -> UserId {
+        self.changes[CREATE_INDEX].author.user
+    }
+
+    pub(crate) fn has_restorations(&self, user: UserId) -> bool {
+        !self.get_record(user).restorations.is_empty()
+    }
+
+    pub(super) fn get_record(&self, user: UserId) -> &UserRecord {
+        self.users.get(&user).unwrap_or(&EMPTY_RECORD)
+    }
+
+    /// Iterates over the logs of `user` that count in `past`, each with the change that carries it.
+    pub(super) fn iter_logs<'a>(
+        &'a self,
+        user: UserId,
+        past: &'a IndexSet,
+    ) -> impl DoubleEndedIterator<Item = &'a (ChangeIndex, UserLog)> {
+        self.get_record(user).logs.iter().filter(|(change, _)| past.contains(*change))
+    }
+
+    pub(super) fn compute_generation(&self, user: UserId, past: &IndexSet) -> Generation {
+        self.iter_logs(user, past).map(|(_, log)| log.generation()).max().unwrap_or(0)
+    }
+
+    /// Iterates over the membership events by `user` in `past`.
+    pub(super) fn iter_changes_by<'a>(
+        &'a self,
+        user: UserId,
+        past: &'a IndexSet,
+    ) -> impl Iterator<Item = ChangeIndex> + use<'a> {
+        past.iter().filter(move |&index| {
+            self.changes[index].author.user == user && self.changes[index].authority.is_some()
+        })
+    }
+
+    /// Iterates over `change` and the grants that authorize it.
+    pub(super) fn iter_authority_chain(
+        &self,
+        change: ChangeIndex,
+    ) -> impl Iterator<Item = ChangeIndex> {
+        std::iter::successors(Some(change), |&change| self.changes[change].authority)
+    }
+
+    pub(super) fn describe_removal(&self, user: UserId, removal: &RemovalRecord) -> Exclusion {
+        let Change { id, author, .. } = self.changes[removal.change];
+        let origin = Origin::Event { author: author.user, is_demotion: removal.is_demotion };
+        Exclusion { id: ExclusionId(id.0), user, carriers: vec![removal.change], origin }
+    }
+
+    /// Returns false if `change` grants an admin role that is senior to `authority`. An admin could
+    /// otherwise outrank others with a grant that a former admin backdates for it.
+    pub(super) fn can_ratify(&self, authority: ChangeIndex, change: ChangeIndex) -> bool {
+        let (authority, change) = (&self.changes[authority], &self.changes[change]);
+        change.granted_role != Some(Role::Admin)
+            || (authority.epoch, authority.id) < (change.epoch, change.id)
+    }
+
     pub(super) fn get_rank(&self, grant: &Grant) -> Rank {
         let change = &self.changes[grant.change];
         (change.epoch, change.id, grant.operation_index)
@@ -219,69 +280,5 @@ impl Ledger {
     /// depends only on the two causal pasts, so no later event undoes a removal.
     pub(super) fn ends_grant(&self, removal: ChangeIndex, grant: ChangeIndex) -> bool {
         !self.precedes(removal, grant) && !self.exempt_grants.contains(&(removal, grant))
-    }
-
-    fn record_log(&mut self, change: ChangeIndex, log: &UserLog) {
-        let logs = &mut self.users.entry(log.user_id()).or_default().logs;
-        // A regrant usually repeats the previous log, whose entries can then be shared.
-        let shared = logs.last().map(|(_, last)| last).filter(|last| *last == log).unwrap_or(log);
-        let shared = shared.clone();
-        logs.reserve_exact(1);
-        logs.push((change, shared));
-    }
-
-    fn record_grants<'a>(
-        &mut self,
-        change: ChangeIndex,
-        grants: impl Iterator<Item = (&'a Contact, Role)>,
-    ) {
-        let mut pairs = BTreeSet::new();
-        for (operation_index, (contact, role)) in grants.enumerate() {
-            self.record_log(change, &contact.log);
-            let record = self.users.entry(contact.log.user_id()).or_default();
-            record.grants.reserve_exact(1);
-            record.grants.push(Grant {
-                change,
-                operation_index,
-                role,
-                name: contact.name[..].into(),
-            });
-            pairs.extend(record.removals.iter().map(|(removal, _)| (*removal, change)));
-        }
-        self.resolve_conflicts(pairs);
-    }
-
-    fn record_removals<'a>(
-        &mut self,
-        change: ChangeIndex,
-        removals: impl Iterator<Item = (UserId, &'a Vec<LastSeen>)>,
-    ) {
-        let mut pairs = BTreeSet::new();
-        for (user, last_seen) in removals {
-            let record = self.users.entry(user).or_default();
-            record.removals.push((change, last_seen.clone()));
-            pairs.extend(record.grants.iter().map(|grant| (change, grant.change)));
-        }
-        self.resolve_conflicts(pairs);
-    }
-
-    /// Decides each concurrent pair of a removal and a grant once, when the second is applied. All
-    /// pairs in their pasts are decided by then, so the recursive rule needs no recursion.
-    fn resolve_conflicts(&mut self, pairs: BTreeSet<(ChangeIndex, ChangeIndex)>) {
-        for (removal, grant) in pairs {
-            if self.precedes(removal, grant) || self.precedes(grant, removal) {
-                continue;
-            }
-            let Change { author, authority, past, .. } = &self.changes[removal];
-            // The removal itself is excluded, because a leave ends its own authority.
-            let combined =
-                IndexSet::from_union([&**past, &self.changes[grant].past]).without_index(removal);
-            let mut evaluation = Evaluation::new(self, &combined, &[]);
-            let is_authorized = evaluation.find_live_device(*author).is_some()
-                && authority.is_some_and(|grant| evaluation.is_grant_live(author.user, grant));
-            if !is_authorized {
-                self.exempt_grants.insert((removal, grant));
-            }
-        }
     }
 }

@@ -5,12 +5,19 @@
 
 mod coverage;
 mod cutoff;
+mod decision;
+mod dropped;
 mod evaluation;
+mod handover;
 mod ledger;
+mod objection;
 mod permission;
+mod recording;
 mod view;
 
 pub use cutoff::Cutoff;
+pub use decision::{Decision, SyncProgress};
+pub use dropped::DroppedUser;
 pub(crate) use evaluation::Evaluation;
 pub(crate) use ledger::Ledger;
 pub use view::{KeyView, Member, RosterEntry, View};

@@ -6,15 +6,13 @@ use hoska_wire::EventId;
 use hoska_wire::signature::Signature;
 
 use super::Evaluation;
-use super::ledger::{Grant, Rank};
+use super::ledger::{CREATE_INDEX, Grant, Rank};
+use crate::amendment::Amendment;
 use crate::control::{
     CREATOR_LEAVE_CONTEXT, ControlEvent, GroupInfo, MAX_MEMBERS, MAX_NAME_LENGTH, Operation, Role,
 };
 use crate::error::Rejection;
 use crate::identity::{Author, Contact, DeviceKeys, UserId, UserLog};
-
-/// The create event is the first change of every ledger.
-const CREATE_INDEX: usize = 0;
 
 impl<'a> Evaluation<'a> {
     /// Checks the author, operation and signatures of `event` against this past, which for a key
@@ -52,12 +50,81 @@ impl<'a> Evaluation<'a> {
             Operation::Remove { authority, removals } => {
                 let rank = self.find_admin_rank(author.user, *authority)?;
                 check_users(removals.iter().map(|removal| removal.user))?;
-                removals.iter().try_for_each(|removal| self.check_target(removal.user, rank))
+                removals.iter().try_for_each(|removal| {
+                    let grants = self.list_live_grants(removal.user);
+                    self.check_target(removal.user, &grants, rank)
+                })
             }
             Operation::Leave { authority, recovery_signature, .. } => {
                 self.find_authority(author.user, *authority)?;
-                self.check_creator_leave(event, recovery_signature.as_ref())
+                if self.needs_recovery_key(author.user) {
+                    self.check_recovery_signature(event, recovery_signature.as_ref())?;
+                }
+                Ok(())
             }
+            Operation::Amend { authority, .. } => {
+                self.find_authority(author.user, *authority)?;
+                let mut targets = BTreeSet::new();
+                for amendment in event.list_amendments() {
+                    let target = self.check_amendment(event, &amendment, *authority, is_direct)?;
+                    if let Some(user) = target.filter(|&user| !targets.insert(user)) {
+                        return Err(Rejection::DuplicateUser(user));
+                    }
+                }
+                Ok(())
+            }
+        }
+    }
+
+    /// Returns the most senior live grant of `user` that has the admin role.
+    pub(super) fn find_admin_grant(&mut self, user: UserId) -> Option<&'a Grant> {
+        let mut grants = self.list_live_grants(user).into_iter();
+        grants.find(|grant| self.get_role(user, grant) == Role::Admin)
+    }
+
+    /// Returns the user that `amendment` excludes, if any.
+    fn check_amendment(
+        &mut self,
+        event: &ControlEvent,
+        amendment: &Amendment,
+        authority: EventId,
+        is_direct: bool,
+    ) -> Result<Option<UserId>, Rejection> {
+        let author = event.author().user;
+        match *amendment {
+            Amendment::Remove { .. } | Amendment::Demote { .. } | Amendment::Close if is_direct => {
+                Err(Rejection::DirectConversation)
+            }
+            // The target may be dropped, which a ratification would otherwise undo.
+            Amendment::Remove { user } => {
+                let rank = self.find_admin_rank(author, authority)?;
+                let is_ended =
+                    |grant: &Grant| self.iter_ending_removals(user, grant.change).count() > 0;
+                let grants =
+                    Vec::from_iter(self.iter_grants(user).filter(|grant| !is_ended(grant)));
+                self.check_target(user, &grants, rank).map(|()| Some(user))
+            }
+            Amendment::Demote { user } => {
+                let rank = self.find_admin_rank(author, authority)?;
+                let grant = self.find_admin_grant(user).ok_or(Rejection::TargetNotAdmin(user))?;
+                if user != author {
+                    self.check_target(user, &[grant], rank)?;
+                }
+                Ok(Some(user))
+            }
+            Amendment::Leave { recovery_signature: None } => Ok(Some(author)),
+            Amendment::Leave { recovery_signature: Some(ref signature) } => {
+                self.check_recovery_signature(event, Some(signature)).map(|()| Some(author))
+            }
+            Amendment::Cutoff { user, .. } if user == author => Ok(None),
+            Amendment::Ratify { user, .. }
+            | Amendment::Cutoff { user, .. }
+            | Amendment::Restore { user, .. } => {
+                self.find_admin_rank(author, authority)?;
+                self.iter_grants(user).next().map(|_| None).ok_or(Rejection::NotMember(user))
+            }
+            Amendment::Close => self.find_admin_rank(author, authority).map(|_| None),
+            Amendment::Rename { .. } => Ok(None),
         }
     }
 
@@ -67,18 +134,19 @@ impl<'a> Evaluation<'a> {
         self.find_live_device(author)
     }
 
-    /// Without this check, the creator's revoked phone could backdate a leave that voids every
-    /// later grant and leaves no admin to repair them.
-    fn check_creator_leave(
+    /// Without this rule, the creator's revoked phone could backdate a leave that voids every later
+    /// grant and leaves no admin to repair them.
+    pub(crate) fn needs_recovery_key(&self, user: UserId) -> bool {
+        user == self.ledger.get_creator()
+            && self.iter_ending_removals(user, CREATE_INDEX).all(|removal| !removal.is_irrevocable)
+    }
+
+    fn check_recovery_signature(
         &mut self,
         event: &ControlEvent,
         signature: Option<&Signature>,
     ) -> Result<(), Rejection> {
         let user = event.author().user;
-        let is_creator = self.ledger.changes[CREATE_INDEX].author.user == user;
-        if !is_creator || !self.is_grant_live(user, CREATE_INDEX) {
-            return Ok(());
-        }
         let (Some(log), Some(key_id), Some(signature)) =
             (self.merge_logs(user), event.envelope.header().key_id(), signature)
         else {
@@ -97,13 +165,20 @@ impl<'a> Evaluation<'a> {
 
     fn find_admin_rank(&mut self, user: UserId, authority: EventId) -> Result<Rank, Rejection> {
         let grant = self.find_authority(user, authority)?;
-        (grant.role == Role::Admin).then(|| self.ledger.get_rank(grant)).ok_or(Rejection::NotAdmin)
+        (self.get_role(user, grant) == Role::Admin)
+            .then(|| self.ledger.get_rank(grant))
+            .ok_or(Rejection::NotAdmin)
     }
 
-    fn check_target(&mut self, target: UserId, author_rank: Rank) -> Result<(), Rejection> {
-        let grants = self.list_live_grants(target);
+    fn check_target(
+        &self,
+        target: UserId,
+        grants: &[&Grant],
+        author_rank: Rank,
+    ) -> Result<(), Rejection> {
         let is_senior = |grant: &&Grant| {
-            grant.role == Role::Admin && self.ledger.get_rank(grant) <= author_rank
+            self.get_role(target, grant) == Role::Admin
+                && self.ledger.get_rank(grant) <= author_rank
         };
         if grants.is_empty() {
             Err(Rejection::NotMember(target))

@@ -39,9 +39,13 @@ pub struct RosterEntry {
 pub struct View {
     /// Sorted by user ID.
     pub members: Vec<Member>,
+    /// The name in the deepest rename that is not void, if there is one.
+    pub name: Option<Arc<str>>,
+    /// Whether an admin has closed the group. Honest devices then seal no message and grant nobody.
+    pub is_closed: bool,
     /// For each live device, its index in `members` and in that member's [`UserLog::devices`].
     roster: Vec<(u32, u32)>,
-    /// Covers the live grants, and the members' linked devices with their revocation flags.
+    /// Covers the live grants with their roles, and the members' generations and linked devices.
     pub(crate) state_hash: [u8; 32],
 }
 
@@ -90,8 +94,8 @@ impl View {
 }
 
 impl KeyView {
-    /// Returns true if `user` may read the messages under this key.
-    pub fn is_entitled(&self, user: UserId) -> bool {
+    /// Returns true if `user` is a member in the key's view. See also [`crate::Group::is_entitled`].
+    pub fn has_member(&self, user: UserId) -> bool {
         self.view.find_member(user).is_some()
     }
 
@@ -110,29 +114,41 @@ impl Evaluation<'_> {
             let grants = self.list_live_grants(user);
             let (Some(oldest), Some(newest)) = (grants.first(), grants.last()) else { continue };
             let Some(log) = self.merge_logs(user) else { continue };
-            let senior = grants.iter().find(|grant| grant.role == Role::Admin).unwrap_or(oldest);
+            let admin_grant = grants.iter().find(|grant| self.get_role(user, grant) == Role::Admin);
+            let (senior, role) =
+                admin_grant.map_or((oldest, Role::Member), |grant| (grant, Role::Admin));
             let grant = ledger.changes[senior.change].id;
 
-            // Each item of the state is a one-byte tag and a 32-byte ID.
+            // A user's state is one-byte tags with 32-byte IDs, and then its generation.
             let mut push_item = |tag: u8, id: &[u8; 32]| {
                 state.push(tag);
                 state.extend_from_slice(id);
             };
             push_item(b'U', &user.0);
             for grant in &grants {
-                push_item(b'G', &ledger.changes[grant.change].id.0);
+                let tag = if self.get_role(user, grant) == Role::Admin { b'A' } else { b'M' };
+                push_item(tag, &ledger.changes[grant.change].id.0);
             }
             for device in log.devices() {
                 push_item(if device.is_revoked { b'R' } else { b'L' }, &device.id.0);
             }
 
+            state.push(b'N');
+            state.extend(log.generation().to_le_bytes());
+
             let live_devices =
                 (0..).zip(log.devices()).filter(|(_, device)| log.is_live(device.id));
             roster.extend(live_devices.map(|(index, _)| (members.len() as u32, index)));
-            members.push(Member { user, name: newest.name.clone(), role: senior.role, grant, log });
+            members.push(Member { user, name: newest.name.clone(), role, grant, log });
         }
         members.shrink_to_fit();
         roster.shrink_to_fit();
-        View { members, roster, state_hash: blake3::hash(&state).into() }
+        let past = self.past;
+        let mut stands = |change| past.contains(change) && !self.is_void(change);
+        let is_closed = ledger.closures.iter().any(|&change| stands(change));
+        let name = (ledger.renames.iter().filter(|(change, _)| stands(*change)))
+            .max_by_key(|(change, _)| (ledger.changes[*change].epoch, ledger.changes[*change].id))
+            .map(|(_, name)| name.clone());
+        View { members, name, is_closed, roster, state_hash: blake3::hash(&state).into() }
     }
 }

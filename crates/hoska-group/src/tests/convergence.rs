@@ -61,7 +61,9 @@ fn run_step(device: &mut Device, other: &Device, rng: &mut SeededRng) -> Option<
         12 => _ = device.leave(),
         13 => {
             let logs = [other.log.clone()];
-            _ = device.commit(|group, local, rng| group.rotate_key(local, &logs, None, rng));
+            _ = device.commit(|group, local, rng| {
+                group.rotate_key(local, KeyOptions { logs: &logs, ..KeyOptions::default() }, rng)
+            });
         }
         14 => _ = device.try_send("hello", None),
         _ => {

@@ -96,12 +96,12 @@ impl Device {
         Self { secrets, log, rng: self.back_up().rng, ..Self::new(&self.name) }
     }
 
-    /// Revokes `target` with a cutoff at what this device has applied, without telling the group.
+    /// Revokes `target` in format version 1, with a cutoff at what this device has applied, without telling the group.
     pub(super) fn revoke(&mut self, target: &Self) {
         let cutoff =
             self.group().build_cutoff(target.author(), Vec::from_iter(target.last_message));
         let signer = LogSigner::Device(&self.secrets);
-        self.log.revoke_device(signer, target.secrets.id(), vec![cutoff]).unwrap();
+        self.log.revoke_with_cutoffs(signer, target.secrets.id(), vec![cutoff]).unwrap();
     }
 
     pub(super) fn local(&self) -> LocalDevice<'_> {
@@ -170,13 +170,36 @@ impl Device {
         self.commit(|group, local, rng| group.remove(local, vec![removal], rng))
     }
 
+    pub(super) fn remove_unsynced(&mut self, target: &Self) {
+        self.commit(|group, local, rng| group.remove_unsynced(local, target.user(), rng)).unwrap();
+    }
+
+    /// Makes every due decision, having seen the last messages of `authors`. Returns how many.
+    pub(super) fn decide(&mut self, progress: SyncProgress, authors: &[&Self]) -> usize {
+        let add_last_seen = |decision: Decision| {
+            let targets = authors.iter().filter(|author| author.user() == decision.user);
+            let last_seen = targets.filter_map(|target| target.last_message).collect();
+            (decision, last_seen)
+        };
+        let decisions = self.group().list_decisions(self.user(), progress, &[]);
+        let decisions = Vec::from_iter(decisions.into_iter().map(add_last_seen));
+        let decision_count = decisions.len();
+        if decision_count > 0 {
+            self.commit(|group, local, rng| group.decide(local, decisions, progress, &[], rng))
+                .unwrap();
+        }
+        decision_count
+    }
+
     pub(super) fn leave(&mut self) -> Result<Authored, AuthorError> {
         let last_seen = Vec::from_iter(self.last_message);
         self.commit(|group, local, rng| group.leave(local, last_seen, None, rng))
     }
 
     pub(super) fn rotate_key(&mut self) -> EventId {
-        self.commit(|group, local, rng| group.rotate_key(local, &[], None, rng)).unwrap().secrets[0]
+        self.commit(|group, local, rng| group.rotate_key(local, KeyOptions::default(), rng))
+            .unwrap()
+            .secrets[0]
             .0
     }
 
@@ -210,7 +233,13 @@ impl Device {
     ) -> Result<Envelope, AuthorError> {
         let parent_key = parent.and_then(|parent| parent.header().key_id());
         if self.select_key(parent_key)?.is_none() {
-            self.commit(|group, local, rng| group.rotate_key(local, &[], parent_key, rng))?;
+            self.commit(|group, local, rng| {
+                group.rotate_key(
+                    local,
+                    KeyOptions { required: parent_key.as_slice(), ..KeyOptions::default() },
+                    rng,
+                )
+            })?;
         }
         let key = self.select_key(parent_key)?.expect("one rotation satisfies the send rule");
         let message_count = self.message_counts.entry(key.id).or_default();

@@ -65,7 +65,10 @@ fn cutoff_of_a_revocation_is_the_same_whoever_delivers_it() {
     bob.pull(&phone);
     assert_eq!(bob.list_member_names(), ["alice", "bob", "mallory"]);
     // The key event that delivers the revocation has the grant in its past.
-    bob.commit(|group, local, rng| group.rotate_key(local, &[laptop.log], None, rng)).unwrap();
+    bob.commit(|group, local, rng| {
+        group.rotate_key(local, KeyOptions { logs: &[laptop.log], ..KeyOptions::default() }, rng)
+    })
+    .unwrap();
     assert_eq!(bob.list_member_names(), ["alice", "bob"]);
 }
 
@@ -76,7 +79,7 @@ fn revocation_that_omits_a_group_voids_every_later_grant_there() {
     phone.pull(&laptop);
     phone
         .log
-        .revoke_device(LogSigner::Device(&phone.secrets), laptop.secrets.id(), vec![])
+        .revoke_with_cutoffs(LogSigner::Device(&phone.secrets), laptop.secrets.id(), vec![])
         .unwrap();
     phone.rotate_key();
     assert_eq!(phone.list_member_names(), ["alice", "bob"], "the create event's grants stay");
@@ -92,7 +95,7 @@ fn revocation_with_heads_that_never_arrive_blocks_nothing() {
     };
     laptop
         .log
-        .revoke_device(LogSigner::Device(&laptop.secrets), phone.secrets.id(), vec![cutoff])
+        .revoke_with_cutoffs(LogSigner::Device(&laptop.secrets), phone.secrets.id(), vec![cutoff])
         .unwrap();
     let message = laptop.send("hello");
     bob.pull(&laptop);
@@ -108,8 +111,14 @@ fn grant_becomes_live_when_the_head_that_covers_it_arrives() {
     phone.grant(&Device::new("dave"), Role::Member).unwrap();
     laptop.pull(&phone);
     laptop.revoke(&phone);
-    bob.commit(|group, local, rng| group.rotate_key(local, &[laptop.log.clone()], None, rng))
-        .unwrap();
+    bob.commit(|group, local, rng| {
+        group.rotate_key(
+            local,
+            KeyOptions { logs: &[laptop.log.clone()], ..KeyOptions::default() },
+            rng,
+        )
+    })
+    .unwrap();
     assert_eq!(bob.list_member_names(), ["alice", "bob"]);
     bob.pull(&laptop);
     assert_eq!(bob.list_member_names(), ["alice", "bob", "carol", "dave"]);
@@ -159,7 +168,13 @@ fn user_with_only_the_recovery_key_returns_with_the_help_of_any_member() {
 
     let mut phone = lost_phone.recover();
     let authored = bob
-        .commit(|group, local, rng| group.rotate_key(local, &[phone.log.clone()], None, rng))
+        .commit(|group, local, rng| {
+            group.rotate_key(
+                local,
+                KeyOptions { logs: &[phone.log.clone()], ..KeyOptions::default() },
+                rng,
+            )
+        })
         .unwrap();
     assert!(open_notice(&authored.invitations[0], &phone.secrets).is_ok());
     phone.receive(&bob.applied);

@@ -152,7 +152,7 @@ fn joiner_cannot_replay_an_old_key_to_become_entitled_to_it() {
 
     alice.control_keys.insert(replay.id(), control_key.clone());
     alice.receive([&replay]);
-    assert!(alice.group().get_key_view(replay.id()).unwrap().is_entitled(mallory.user()));
+    assert!(alice.group().get_key_view(replay.id()).unwrap().has_member(mallory.user()));
     mallory.request_keys(&alice);
     assert!(!mallory.key_secrets.values().any(|secret| secret.matches(old_key.header())));
     assert_ne!(alice.find_send_key(), Some(replay.id()));

@@ -53,7 +53,7 @@ fn joiner_opens_the_key_of_a_rotator_that_never_returns() {
 
     carol.request_keys(&alice);
     assert!(carol.held.is_empty() && !carol.key_secrets.contains_key(&concurrent_key));
-    assert!(!carol.group().get_key_view(concurrent_key).unwrap().is_entitled(carol.user()));
+    assert!(!carol.group().get_key_view(concurrent_key).unwrap().has_member(carol.user()));
 }
 
 #[test]

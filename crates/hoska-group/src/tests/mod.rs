@@ -4,6 +4,7 @@ mod confidentiality;
 mod convergence;
 mod device;
 mod devices;
+mod extensions;
 mod forgery;
 mod goals;
 mod keys;

@@ -52,7 +52,7 @@ fn revocation_inbox_of_any_contact_opens_only_the_users_own_log() {
     let (inbox, phone) = (RevocationInbox::new(&laptop.log), laptop.link_sibling());
     laptop
         .log
-        .revoke_device(LogSigner::Device(&laptop.secrets), phone.secrets.id(), vec![])
+        .revoke_with_cutoffs(LogSigner::Device(&laptop.secrets), phone.secrets.id(), vec![])
         .unwrap();
     let recipient = RevocationInbox::new(&laptop.log).public_keys();
     let [own, foreign] = [laptop.log.clone(), bob.log.clone()].map(|log| {

@@ -74,7 +74,7 @@ fn two_concurrent_removals_of_one_member_do_not_cancel_out() {
     carol.receive(&removals[1].events[..1]);
     assert_eq!(carol.find_send_key(), None);
     carol.pull(&alice);
-    assert!(!carol.select_key(None).unwrap().unwrap().is_entitled(xavier.user()));
+    assert!(!carol.select_key(None).unwrap().unwrap().has_member(xavier.user()));
 }
 
 #[test]
@@ -164,8 +164,7 @@ fn rotation_over_more_heads_than_a_header_holds_excludes_removed_members() {
     let mut rotate = || {
         bob.group().clone().rotate_key(
             LocalDevice { secrets: &bob.secrets, log: &bob.log },
-            &[],
-            None,
+            KeyOptions::default(),
             &mut bob.rng,
         )
     };
@@ -174,13 +173,18 @@ fn rotation_over_more_heads_than_a_header_holds_excludes_removed_members() {
     alice.receive(&concurrent);
     for parent_key in [concurrent.first(), concurrent.last()].map(|key| key.unwrap().id()) {
         let mut copy = alice.back_up();
-        let authored =
-            copy.commit(|group, local, rng| group.rotate_key(local, &[], Some(parent_key), rng));
+        let authored = copy.commit(|group, local, rng| {
+            group.rotate_key(
+                local,
+                KeyOptions { required: &[parent_key], ..KeyOptions::default() },
+                rng,
+            )
+        });
         assert!(copy.group().follows(authored.unwrap().secrets[0].0, parent_key));
     }
     let authored = alice.remove(&carol).unwrap();
     assert_eq!(authored.events.last().unwrap().header().dependencies.len(), MAX_DEPENDENCIES);
-    assert!(!alice.select_key(None).unwrap().unwrap().is_entitled(carol.user()));
+    assert!(!alice.select_key(None).unwrap().unwrap().has_member(carol.user()));
     alice.rotate_key();
     assert_eq!(alice.group().list_heads().len(), 1);
 }
@@ -197,12 +201,12 @@ fn rotation_keeps_the_necessary_change_among_more_changes_than_a_header_holds() 
     dave.link_sibling();
     events.extend((0..MAX_DEPENDENCIES + 9).flat_map(|_| {
         let local = LocalDevice { secrets: &dave.secrets, log: &dave.log };
-        dave.group().clone().rotate_key(local, &[], None, &mut dave.rng).unwrap().events
+        dave.group().clone().rotate_key(local, KeyOptions::default(), &mut dave.rng).unwrap().events
     }));
     alice.receive(&events);
     let key_id = alice.rotate_key();
     assert_eq!(alice.find_send_key(), Some(key_id));
-    assert!(!alice.group().get_key_view(key_id).unwrap().is_entitled(carol.user()));
+    assert!(!alice.group().get_key_view(key_id).unwrap().has_member(carol.user()));
 }
 
 #[test]

@@ -7,7 +7,11 @@ use super::{Device, assert_refused, create_members};
 use crate::*;
 
 fn revoke(signer: &mut Device, target: &Device) -> Result<(), LogError> {
-    signer.log.revoke_device(LogSigner::Device(&signer.secrets), target.secrets.id(), Vec::new())
+    signer.log.revoke_with_cutoffs(
+        LogSigner::Device(&signer.secrets),
+        target.secrets.id(),
+        Vec::new(),
+    )
 }
 
 #[test]
@@ -61,7 +65,7 @@ fn revoked_device_cannot_revoke_a_recovered_one_by_linking_its_keys() {
     revoke(&mut phone, &replacement).unwrap();
     for union in [laptop.log.to_union(&phone.log), phone.log.to_union(&laptop.log)] {
         assert!(union.is_live(id));
-        assert_eq!(union.iter_revocations(id).count(), 0);
+        assert_eq!(union.iter_revoked_devices().filter(|&revoked| revoked == id).count(), 0);
     }
 }
 
@@ -169,7 +173,7 @@ fn device_with_a_signing_key_of_small_order_is_neither_linked_nor_admitted() {
 fn inflate_log(device: &mut Device) -> Result<(), LogError> {
     let (target, heads) = (device.link_sibling().secrets.id(), vec![EventId([0; 32]); 10_000]);
     let cutoff = GroupCutoff { group: device.group().id(), heads, last_seen: Vec::new() };
-    device.log.revoke_device(LogSigner::Device(&device.secrets), target, vec![cutoff])
+    device.log.revoke_with_cutoffs(LogSigner::Device(&device.secrets), target, vec![cutoff])
 }
 
 #[test]
@@ -179,7 +183,11 @@ fn inflated_logs_of_members_and_former_members_block_no_rotation() {
     others[4..].iter().for_each(|other| drop(alice.remove(other).unwrap()));
     others.iter_mut().for_each(|other| inflate_log(other).unwrap());
     let logs = others.each_ref().map(|other| other.log.clone());
-    alice.commit(|group, local, rng| group.rotate_key(local, &logs, None, rng)).unwrap();
+    alice
+        .commit(|group, local, rng| {
+            group.rotate_key(local, KeyOptions { logs: &logs, ..KeyOptions::default() }, rng)
+        })
+        .unwrap();
     assert!(!logs.iter().any(|log| alice.group().lacks_log_entries(log)));
     assert!(alice.find_send_key().is_some());
     assert!(matches!(inflate_log(&mut others[0]), Err(LogError::TooLarge(_))));

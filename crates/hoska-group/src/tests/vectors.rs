@@ -6,6 +6,7 @@ use hoska_wire::{Envelope, codec};
 use serde_json::{Value, json};
 
 use super::Device;
+use super::{create_members, promote};
 use crate::crypto::cipher;
 use crate::*;
 
@@ -43,6 +44,34 @@ fn describe_event(
     })
 }
 
+/// Returns the events of a second group, which has each amendment and each kind of log entry.
+fn generate_amendments() -> Vec<Value> {
+    let [mut dave, mut erin, frank] = create_members(["dave", "erin", "frank"]);
+    promote(&mut dave, &mut erin);
+    erin.grant(&Device::new("grace"), Role::Member).unwrap();
+    erin.send("hello");
+    dave.commit(|group, local, rng| group.demote(local, erin.user(), rng)).unwrap();
+    dave.remove_unsynced(&frank);
+    dave.pull(&erin);
+    let phone = dave.link_sibling();
+    let kept = vec![dave.secrets.public_keys(), phone.secrets.public_keys()];
+    dave.log.reset(&dave.recovery_key, kept, 1_800_000_000).unwrap();
+    dave.log.revoke_device(LogSigner::Device(&dave.secrets), phone.secrets.id()).unwrap();
+    let recovered = DeviceSecrets::generate(&mut dave.rng).public_keys();
+    dave.log.merge(&UserLog::recover(&dave.recovery_key, recovered, 1_800_000_001)).unwrap();
+    dave.rotate_key();
+    dave.decide(SyncProgress::Messages, &[&erin]);
+    dave.commit(|group, local, rng| group.rename(local, "depot", rng)).unwrap();
+    dave.commit(|group, local, rng| group.close(local, rng)).unwrap();
+    dave.commit(|group, local, rng| group.leave_unsynced(local, None, rng)).unwrap();
+    let describe = |(index, event): (usize, &Envelope)| {
+        let key = dave.open_control(event).unwrap().control_key.clone();
+        let secret = dave.key_secrets.get(&event.id());
+        describe_event(&format!("second group {index}"), event, key.as_bytes(), secret)
+    };
+    dave.applied.iter().enumerate().map(describe).collect()
+}
+
 fn generate_vectors() -> Value {
     let [mut alice, mut bob, carol] = ["alice", "bob", "carol"].map(Device::new);
     let devices = [&alice, &bob, &carol].map(describe_device);
@@ -73,6 +102,8 @@ fn generate_vectors() -> Value {
     };
     let key = bob.secrets.agreement_pair().derive_as_recipient("hoska v1 inbox key", ephemeral_key);
     events.push(describe_event("invitation", &invitation, &key.unwrap(), None));
+
+    events.extend(generate_amendments());
 
     let request = Request {
         kind: RequestKind::Keys,

@@ -30,7 +30,7 @@ fn revoke_with_withheld_head(signer: &mut Device, target: &mut Device) {
     let cutoffs = vec![target.group().build_cutoff(target.author(), Vec::new())];
     signer.log = target.log.clone();
     let log_signer = LogSigner::Device(&signer.secrets);
-    signer.log.revoke_device(log_signer, target.secrets.id(), cutoffs).unwrap();
+    signer.log.revoke_with_cutoffs(log_signer, target.secrets.id(), cutoffs).unwrap();
     signer.rotate_key();
 }
 

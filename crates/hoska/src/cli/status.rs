@@ -117,7 +117,7 @@ fn format_missing(missing: &Missing) -> String {
         MissingReason::Event => "event",
         MissingReason::Key => "the secret of key",
         MissingReason::Link => "a link to a user, in inbox",
-        MissingReason::Quota => "the readmission of an author with too many late messages, to",
+        MissingReason::Upgrade => "a later release of Hoska, to read",
     };
     format!(
         "{waiting_count} events of group {} wait for {cause} {event_id} (requested {request_count} times)",

@@ -24,6 +24,12 @@ impl Transaction<'_> {
         };
         let event = match ControlEvent::open(envelope, &control_key) {
             Ok(event) => event,
+            Err(Rejection::Unsupported) => {
+                // Its author may be unknown until its dependencies are applied.
+                let dependencies = envelope.header().iter_dependencies();
+                let Some(ready) = self.gate.check(candidate, dependencies)? else { return Ok(()) };
+                return self.hold_unsupported(ready, envelope, &control_key);
+            }
             Err(rejection) => return self.reject_control(candidate, rejection),
         };
         self.add_held_keys(envelope.topic(), &event)?;
@@ -49,8 +55,19 @@ impl Transaction<'_> {
         };
         match ControlEvent::open(envelope, &control_key) {
             Ok(event) => self.apply_control(ready, envelope, &event, control_key),
+            Err(Rejection::Unsupported) => self.hold_unsupported(ready, envelope, &control_key),
             Err(rejection) => self.reject_control(ready.into(), rejection),
         }
+    }
+
+    fn hold_unsupported(
+        &mut self,
+        ready: Ready,
+        envelope: &Envelope,
+        control_key: &ControlKey,
+    ) -> Result<(), Error> {
+        self.record_unsupported(envelope, control_key)?;
+        self.hold_for_upgrade(ready.into())
     }
 
     /// Adds the control keys that `event` holds to the keyring, unless their events are applied.
@@ -73,6 +90,7 @@ impl Transaction<'_> {
     ) -> Result<(), Error> {
         let (id, topic) = (envelope.id(), envelope.topic());
         let live_siblings = self.list_live_siblings(topic)?;
+        self.record_if_distrusted(topic, event, ready.event().is_pinned)?;
         if let Err(rejection) = self.update_group(topic, event)? {
             return self.reject_control(ready.into(), rejection);
         }
@@ -82,6 +100,7 @@ impl Transaction<'_> {
         self.edit_bucket(envelope)?.last_sequence = sequence;
         self.delete_control_candidates(id)?;
         self.close_invitations(id)?;
+        self.clear_blockers(topic, id)?;
         self.invite_concurrent_devices(topic, id)?;
         self.share_concurrent_key(topic, id, &live_siblings)
     }
@@ -112,6 +131,7 @@ impl Transaction<'_> {
 
     fn reject_control(&mut self, candidate: Candidate, rejection: Rejection) -> Result<(), Error> {
         self.close_invitations(candidate.event().id)?;
+        self.clear_blockers(candidate.event().topic, candidate.event().id)?;
         Ok(self.gate.reject(candidate, &rejection.to_string())?)
     }
 

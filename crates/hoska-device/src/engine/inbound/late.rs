@@ -2,15 +2,12 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use hoska_group::{Author, Cutoff, Group};
+use hoska_group::{Author, Cutoff, Group, Message};
 use hoska_wire::{Epoch, EventId, Topic};
 
 use crate::Error;
 use crate::engine::store::chains::{Link, get_previous_link};
 use crate::engine::transaction::Transaction;
-
-/// Further messages of an author with this many marks are held, and eventually expire.
-const MAX_MARKS_PER_AUTHOR: u64 = 20_000;
 
 /// How the walk along a chain has reached a message, weakest first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -24,13 +21,24 @@ enum Reach {
 }
 
 impl Transaction<'_> {
-    /// Tracks an author that is not live. Returns false if its message exceeds the quota.
-    pub(super) fn admit_late_message(
+    /// Returns true if a new message extends a marked one under the same key, and no cutoff lists
+    /// it. It is then marked too, without a walk along the chain of an author who keeps sending.
+    pub(super) fn extends_marked_message(
         &mut self,
-        topic: Topic,
+        group: &Group,
         author: Author,
+        id: EventId,
+        message: &Message,
     ) -> Result<bool, Error> {
-        Ok(self.track_late_author(topic, author)? < MAX_MARKS_PER_AUTHOR)
+        let Some(previous) = get_previous_link(message) else { return Ok(false) };
+        let ends = self.edit_chain(group.id(), author)?;
+        let is_listed = |cutoff: &Cutoff| cutoff.last_seen.iter().any(|seen| seen.id == id);
+        Ok(ends.tips.contains(&previous)
+            && !ends.gaps.contains(&(message.sequence, id))
+            && previous.1.key_prefix() == id.key_prefix()
+            && !self.late_authors.contains(&(group.id(), author))
+            && self.is_marked_late(previous.1)?
+            && !group.find_cutoffs(author).iter().any(is_listed))
     }
 
     /// Tracks every author whose marks a change of `group` can affect.
@@ -40,7 +48,7 @@ impl Transaction<'_> {
             self.gate.query_all(query, [group.id().0], |row| row.try_into())?;
         for author in self.list_authors(group.id())? {
             if !group.is_live(author) || marked.contains(&(author.user.0, author.device.0)) {
-                self.track_late_author(group.id(), author)?;
+                self.late_authors.insert((group.id(), author));
             }
         }
         Ok(())
@@ -48,7 +56,7 @@ impl Transaction<'_> {
 
     /// Brings the marks of the tracked authors up to date, with a feed entry for each change.
     pub fn update_late_marks(&mut self) -> Result<(), Error> {
-        while let Some(((topic, author), _)) = self.late_authors.pop_first() {
+        while let Some((topic, author)) = self.late_authors.pop_first() {
             let Some(group) = self.find_group(topic)? else { continue };
             let mut uncovered = BTreeSet::new();
             for cutoff in group.find_cutoffs(author) {
@@ -60,16 +68,7 @@ impl Transaction<'_> {
                 self.gate.query_all(query, key, |row| row.get(0).map(EventId))?,
             );
             for &id in uncovered.symmetric_difference(&marked) {
-                if marked.contains(&id) {
-                    self.gate.execute("DELETE FROM late_messages WHERE id = ?", [id.0])?;
-                } else {
-                    let insert = "INSERT INTO late_messages VALUES (?, ?, ?, ?)";
-                    self.gate.execute(insert, (id.0, key.0, key.1, key.2))?;
-                }
-                if !self.is_hidden_duplicate(id)? {
-                    self.adjust_unread_count(topic, id, if marked.contains(&id) { 1 } else { -1 })?;
-                }
-                self.gate.record_flag(id)?;
+                self.set_late_mark(topic, author, id, !marked.contains(&id))?;
             }
         }
         Ok(())
@@ -80,17 +79,23 @@ impl Transaction<'_> {
         Ok(self.gate.has_row(query, [id.0])?)
     }
 
-    /// Returns the author's number of marks.
-    fn track_late_author(&mut self, topic: Topic, author: Author) -> Result<u64, Error> {
-        if let Some(&mark_count) = self.late_authors.get(&(topic, author)) {
-            return Ok(mark_count);
+    pub(super) fn set_late_mark(
+        &mut self,
+        topic: Topic,
+        author: Author,
+        id: EventId,
+        is_marked: bool,
+    ) -> Result<(), Error> {
+        if is_marked {
+            let insert = "INSERT INTO late_messages VALUES (?, ?, ?, ?)";
+            self.gate.execute(insert, (id.0, topic.0, author.user.0, author.device.0))?;
+        } else {
+            self.gate.execute("DELETE FROM late_messages WHERE id = ?", [id.0])?;
         }
-        let mark_count = self.gate.query_optional(
-            "SELECT count(*) FROM late_messages WHERE topic = ? AND user = ? AND device = ?",
-            (topic.0, author.user.0, author.device.0),
-            |row| row.get(0),
-        )?;
-        Ok(*self.late_authors.entry((topic, author)).or_insert(mark_count.unwrap_or(0)))
+        if !self.is_hidden_duplicate(id)? {
+            self.adjust_unread_count(topic, id, if is_marked { -1 } else { 1 })?;
+        }
+        Ok(self.gate.record_flag(id)?)
     }
 
     /// Walks back from the tips and from the cutoff together, by descending sequence, until every

@@ -88,10 +88,8 @@ impl Transaction<'_> {
             return Ok(self.gate.settle(ready, &codec::encode(&annotation))?);
         }
         let is_live = group.is_live(author.author);
-        if !is_live && !self.admit_late_message(group.id(), author.author)? {
-            let condition = Condition { id: EventId(group.id().0), facet: Facet::MEMBERSHIP };
-            return Ok(self.gate.hold(ready, condition)?);
-        }
+        let is_marked = !is_live
+            && self.extends_marked_message(&group, author.author, envelope.id(), message)?;
         let is_incoming = self.get_author().is_some_and(|own| own.user != author.author.user);
         if is_live
             && is_incoming
@@ -106,7 +104,13 @@ impl Transaction<'_> {
             (author.author, author.grant),
             message,
             is_incoming,
-        )
+        )?;
+        if is_marked {
+            self.set_late_mark(group.id(), author.author, envelope.id(), true)?;
+        } else if !is_live {
+            self.late_authors.insert((group.id(), author.author));
+        }
+        Ok(())
     }
 
     fn record_message(

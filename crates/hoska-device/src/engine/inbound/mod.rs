@@ -1,16 +1,19 @@
 //! From an envelope to its outcome. Own events take the same path as received ones.
 
+mod blockers;
 mod control;
 mod duplicates;
 mod late;
 mod message;
 mod notice;
+mod reevaluation;
 mod standing;
 mod unread;
 mod verifier;
 
 use std::collections::BTreeMap;
 
+pub use blockers::Blocker;
 pub use duplicates::Block;
 use hoska_gate::{Candidate, Event};
 use hoska_group::unwrap_secret;

@@ -3,7 +3,9 @@
 use std::collections::BTreeMap;
 
 use hoska_gate::{Candidate, Condition};
-use hoska_group::{DeviceId, DeviceKeys, Notice, ReceivedNotice, RosterEntry, open_notice};
+use hoska_group::{
+    DeviceId, DeviceKeys, Notice, ReceivedNotice, Rejection, RosterEntry, open_notice,
+};
 use hoska_wire::{Envelope, EventId, Topic, codec};
 
 use crate::Error;
@@ -31,6 +33,7 @@ impl Transaction<'_> {
         }
         let ReceivedNotice { sender, notice } = match open_notice(envelope, &self.memory.secrets) {
             Ok(received) => received,
+            Err(Rejection::Unsupported) => return self.hold_for_upgrade(ready.into()),
             Err(rejection) => return Ok(self.gate.reject(ready, &rejection.to_string())?),
         };
         let is_linked = self.memory.contact.is_some();
@@ -46,6 +49,8 @@ impl Transaction<'_> {
                 let condition = Condition { id: EventId(inbox.0), facet: Facet::LINK };
                 return Ok(self.gate.hold(ready, condition)?);
             }
+            Notice::Dropped { group, cause } => self.record_drop(group, cause, sender)?,
+            Notice::Extension(_) => return self.hold_for_upgrade(ready.into()),
             Notice::KeyShare { keys, .. } => {
                 keys.iter().try_for_each(|(key_id, key)| self.add_candidate(*key_id, key))?;
             }
@@ -110,7 +115,7 @@ impl Transaction<'_> {
             return Ok(());
         };
         for entry in group.get_current_view().iter_roster() {
-            if entry.keys == sender && key.view.is_entitled(entry.author.user) {
+            if entry.keys == sender && group.is_entitled(entry.author.user, &key.view) {
                 let insert = "INSERT OR IGNORE INTO acknowledgments VALUES (?, ?)";
                 self.gate.execute(insert, (id.0, entry.author.user.0))?;
             }

@@ -12,6 +12,7 @@ use rand::RngExt;
 use crate::Error;
 use crate::engine::store::groups::Standing;
 use crate::engine::transaction::{Facet, Transaction};
+use crate::model::Membership;
 
 /// The sibling that changed the log has usually rotated in every group. Its key events get this
 /// long to arrive before this device rotates too.
@@ -27,7 +28,6 @@ impl Transaction<'_> {
             group.list_revoking_logs().iter().try_for_each(|log| self.record_revocations(log))?;
             self.update_standing(&group)?;
             self.track_late_authors(&group)?;
-            self.gate.satisfy(Condition { id: EventId(topic.0), facet: Facet::MEMBERSHIP })?;
         }
         Ok(())
     }
@@ -70,19 +70,21 @@ impl Transaction<'_> {
     pub fn merge_own_log(&mut self, log: &UserLog) -> Result<(), Error> {
         let previous = self.get_signer()?.contact;
         let mut merged = previous.log.clone();
-        let revocation_count = merged.iter_revoked_devices().count();
         // Anyone can send another user's log, which is not an error of this device.
         if merged.merge(log) == Ok(true) {
-            if !merged.is_live(self.memory.secrets.id()) {
-                self.changed_groups.extend(self.list_live_groups()?);
-            } else if merged.iter_revoked_devices().count() > revocation_count {
+            let own_device = self.memory.secrets.id();
+            if merged.is_live(own_device) != previous.log.is_live(own_device) {
+                self.changed_groups
+                    .extend(self.list_standings()?.into_iter().map(|(topic, _)| topic));
+            }
+            if merged.is_live(own_device) && merged.has_revocation_outside(Some(&previous.log)) {
                 // The sibling that revoked may never reach a relay.
                 self.publish_revocations(&merged)?;
             }
             self.store_own_log(merged)?;
             self.share_labels(|device| !previous.log.is_live(device))?;
             self.gate.execute("UPDATE groups SET needs_rotation = last_epoch IS NULL", [])?;
-            self.limit_rotation_delay(ROTATION_DELAY);
+            self.limit_work_delay(ROTATION_DELAY);
         }
         Ok(())
     }
@@ -107,12 +109,33 @@ impl Transaction<'_> {
                 self.gate.resume_requests(topic)?;
             }
         }
+        self.store_properties(group)?;
+        self.reevaluate_restored_messages(group)?;
         if is_live {
-            self.schedule_log_delivery(group)
+            self.schedule_log_delivery(group)?;
+            self.schedule_review(group)?;
         } else {
-            let cause = self.get_membership(topic)?.describe();
-            self.fail_drafts(topic, cause)
+            self.end_review(topic)?;
         }
+        match self.find_send_refusal(topic)? {
+            Some(cause) => self.fail_drafts(topic, cause),
+            // The change may have ended a block.
+            None if self.has_outbox_entries(topic)? => {
+                self.memory.groups_with_work.insert(topic);
+                Ok(())
+            }
+            None => Ok(()),
+        }
+    }
+
+    /// Returns why this device can never seal a message in the group. A dropped user's drafts wait.
+    pub fn find_send_refusal(&mut self, topic: Topic) -> Result<Option<&'static str>, Error> {
+        if self.is_closed(topic)? {
+            return Ok(Some("the group is closed"));
+        }
+        let membership = self.get_membership(topic)?;
+        let can_queue = matches!(membership, Membership::Member | Membership::Dropped);
+        Ok((!can_queue).then(|| membership.describe()))
     }
 
     /// After a grant of an outdated contact, members that lack the revocation seal for its device.
@@ -128,11 +151,12 @@ impl Transaction<'_> {
             return Ok(());
         };
         self.require_rotation(group.id())?;
-        self.limit_rotation_delay(delay);
+        self.limit_work_delay(delay);
         Ok(())
     }
 
-    fn limit_rotation_delay(&mut self, max_delay: Duration) {
+    /// Makes the groups that need a rotation or review work within `max_delay` of connected time.
+    pub fn limit_work_delay(&mut self, max_delay: Duration) {
         let delay = self.memory.rotation_delay.get_or_insert(max_delay);
         *delay = max_delay.min(*delay);
     }

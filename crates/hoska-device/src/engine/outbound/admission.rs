@@ -24,14 +24,19 @@ impl Admission {
     /// Parses the contacts of a grant.
     pub fn parse(texts: &[String]) -> Result<Self, Error> {
         check_length("contacts", texts.len(), MAX_MEMBERS)?;
+        let parse = |(index, text): (usize, &String)| {
+            text.parse().map_err(|error| {
+                let position = format!("number {} of {}", index + 1, texts.len());
+                Error::from_argument("contacts", format!("{position}: {error}"))
+            })
+        };
+        Ok(Self::from_contacts(texts.iter().enumerate().map(parse).collect::<Result<_, _>>()?))
+    }
+
+    pub(super) fn from_contacts(contacts: Vec<Contact>) -> Self {
         let mut admission = Self { contacts: Vec::new(), lookups: LookupOutcomes::new() };
-        for (index, text) in texts.iter().enumerate() {
-            let position = format!("number {} of {}", index + 1, texts.len());
-            let build_error =
-                |error| Error::from_argument("contacts", format!("{position}: {error}"));
-            admission.add_contact(text.parse().map_err(build_error)?);
-        }
-        Ok(admission)
+        contacts.into_iter().for_each(|contact| admission.add_contact(contact));
+        admission
     }
 
     /// Returns the lookups that should precede the create or grant.

@@ -1,9 +1,11 @@
 //! Submits the control events and notices that this device authors.
 
 use hoska_group::{
-    Author, AuthorError, Authored, ControlEvent, DeviceKeys, Group, Notice, seal_notice,
+    Author, AuthorError, Authored, ControlEvent, DeviceKeys, Group, LocalDevice, Notice,
+    seal_notice,
 };
-use hoska_wire::{Envelope, EventId, codec};
+use hoska_wire::{Envelope, EventId, Topic, codec};
+use rand::rngs::StdRng;
 
 use crate::Error;
 use crate::engine::inbound::Source;
@@ -11,7 +13,21 @@ use crate::engine::store::records::Annotation;
 use crate::engine::transaction::Transaction;
 
 impl Transaction<'_> {
-    /// Applies and queues the events of one operation. A sibling that they admit gets the keyring.
+    /// Submits the events that `author` returns for the group and this device.
+    pub(super) fn author_events(
+        &mut self,
+        topic: Topic,
+        author: impl FnOnce(&Group, LocalDevice, &mut StdRng) -> Result<Authored, AuthorError>,
+    ) -> Result<(), Error> {
+        let (signer, group) = (self.get_signer()?, self.get_joined_group(topic)?);
+        let authored = author(&group, signer.as_local(), &mut self.memory.environment.rng)?;
+        // Without this reference, the group changes in place instead of being copied.
+        drop(group);
+        self.submit(authored)
+    }
+
+    /// Applies and queues the events of one operation. A sibling that they admit gets the keyring,
+    /// and a restored user the keys that it has missed.
     pub fn submit(&mut self, authored: Authored) -> Result<(), Error> {
         let Authored { group: topic, events, secrets, invitations } = authored;
         let previous_view = self.find_group(topic)?.map(|group| group.get_current_view().clone());
@@ -35,8 +51,12 @@ impl Transaction<'_> {
         };
         let group = self.get_joined_group(topic)?;
         for entry in group.get_current_view().iter_roster() {
-            if entry.author.user == own.user && previous_view.find_index(entry.author).is_none() {
-                self.share_keys(&group, entry.author, &group.list_keys())?;
+            if previous_view.find_index(entry.author).is_none() {
+                let key_ids = match entry.author.user {
+                    user if user == own.user => group.list_keys(),
+                    user => group.list_restored_keys(user),
+                };
+                self.share_keys(&group, entry.author, &key_ids)?;
             }
         }
         Ok(())
@@ -54,10 +74,7 @@ impl Transaction<'_> {
             secrets.insert(key_id, self.find_secret(key_id)?);
         }
         // A revocation that is known only from another group already ends the right to keys.
-        let known_log = match self.get_signer()?.contact {
-            own if own.log.user_id() == recipient.user => Some(own.log.clone()),
-            _ => self.find_revoking_log(recipient.user)?,
-        };
+        let known_log = self.find_known_log(recipient.user)?;
         if known_log.is_some_and(|log| !group.is_live_with_log(recipient, &log)) {
             return Ok(());
         }

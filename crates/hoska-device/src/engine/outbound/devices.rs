@@ -1,10 +1,10 @@
 //! Linking and revoking the user's devices.
 
-use hoska_group::{Author, LinkRequest, LogError, LogSigner, Notice, RevocationInbox, UserLog};
+use hoska_group::{LinkRequest, LogError, LogSigner, Notice, RevocationInbox, UserLog};
 
 use crate::Error;
-use crate::engine::Engine;
 use crate::engine::transaction::Transaction;
+use crate::engine::{Engine, parse_recovery_key};
 use crate::model::DeviceId;
 
 impl Engine {
@@ -21,6 +21,11 @@ impl Engine {
             }
             log.link_device(LogSigner::Device(&signer.secrets), keys).map_err(convert_log_error)?;
             transaction.publish_log(log)?;
+            for topic in transaction.list_live_groups()? {
+                if !transaction.delegate_log_delivery(topic)? {
+                    transaction.rotate_if_logs_are_missing(topic)?;
+                }
+            }
             let contact = (*transaction.get_signer()?.contact).clone();
             transaction.send_notice(&keys, &Notice::Link { token, contact })?;
             transaction.record_link_date(device_id)?;
@@ -28,10 +33,10 @@ impl Engine {
         })
     }
 
-    /// Revokes a sibling and rotates in every group. Revoking it again changes nothing.
+    /// Revokes a sibling. Revoking it again changes nothing.
     ///
-    /// The sibling's grants that this device has not applied become void, and such messages are
-    /// marked `after_removal`. [`crate::Device::revoke_device`] therefore catches up first.
+    /// From now on this device seals nothing that the sibling can read. Each group gets the
+    /// revocation when it is synced or exported, so that the sibling's saved events stand.
     pub fn revoke_device(&mut self, device_id: DeviceId) -> Result<(), Error> {
         self.transact(|transaction| {
             let signer = transaction.get_signer()?;
@@ -41,16 +46,29 @@ impl Engine {
                 Some(device) if device.is_revoked => return Ok(()),
                 Some(_) => {}
             }
-            let target = Author { user: log.user_id(), device: device_id };
-            let mut cutoffs = Vec::new();
-            for (topic, _) in transaction.list_standings()? {
-                let last_seen = transaction.list_last_seen(topic, |author| *author == target)?;
-                cutoffs.push(transaction.get_joined_group(topic)?.build_cutoff(target, last_seen));
-            }
-            log.revoke_device(LogSigner::Device(&signer.secrets), device_id, cutoffs)
+            log.revoke_device(LogSigner::Device(&signer.secrets), device_id)
                 .map_err(convert_log_error)?;
-            transaction.publish_revocations(&log)?;
-            transaction.publish_log(log)
+            transaction.publish_exclusion(log)
+        })
+    }
+
+    /// Excludes every device of the user but this one and `kept`, whatever a stolen device has done
+    /// or does. It also shrinks the user's contact to those devices.
+    pub fn reset_devices(&mut self, recovery_key: &str, kept: &[DeviceId]) -> Result<(), Error> {
+        let recovery_key = parse_recovery_key(recovery_key)?;
+        self.transact(|transaction| {
+            let signer = transaction.get_signer()?;
+            let mut log = signer.contact.log.clone();
+            let mut keys = vec![signer.secrets.public_keys()];
+            for &id in kept {
+                let device =
+                    log.find_device(id).ok_or_else(|| Error::from_unknown_id("device", id))?;
+                keys.extend((!keys.contains(&device.keys)).then_some(device.keys));
+            }
+            let generation = transaction.memory.environment.get_unix_seconds();
+            log.reset(&recovery_key, keys, generation)
+                .map_err(|error| Error::from_argument("recovery_key", error))?;
+            transaction.publish_exclusion(log)
         })
     }
 }
@@ -61,19 +79,27 @@ impl Transaction<'_> {
         self.send_notice(&RevocationInbox::new(log).public_keys(), &Notice::UserLog(log.clone()))
     }
 
-    /// Stores the user's new log, and takes it to every group and to every sibling that was live
-    /// before. A revoked one then stops accepting sends that nobody would see.
+    fn publish_exclusion(&mut self, log: UserLog) -> Result<(), Error> {
+        self.publish_revocations(&log)?;
+        self.publish_log(log)?;
+        for topic in self.list_live_groups()? {
+            self.require_rotation(topic)?;
+            self.start_local_review(topic)?;
+        }
+        Ok(())
+    }
+
+    /// Stores the user's new log, and sends it to every sibling that was live before or that a reset
+    /// keeps. A revoked one then stops accepting sends that nobody would see.
     fn publish_log(&mut self, log: UserLog) -> Result<(), Error> {
         let previous = self.get_signer()?.contact;
         self.store_own_log(log.clone())?;
-        for topic in self.list_live_groups()? {
-            if !self.delegate_log_delivery(topic)? {
-                self.rotate_if_logs_are_missing(topic)?;
-            }
-        }
-        let notice = Notice::UserLog(log);
+        let revived = log
+            .iter_live_devices()
+            .filter(|device| previous.log.iter_revoked_devices().any(|id| id == device.id));
+        let notice = Notice::UserLog(log.clone());
         // This device's own copy keeps a restore from an older backup from undoing a revocation.
-        for device in previous.log.iter_live_devices() {
+        for device in previous.log.iter_live_devices().chain(revived) {
             self.send_notice(&device.keys, &notice)?;
         }
         Ok(())

@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use super::sealing::Sealer;
 use crate::Error;
+use crate::engine::inbound::Blocker;
 use crate::engine::store::buckets::MESSAGE_CLASSES;
 use crate::engine::store::operations::QUEUED;
 use crate::engine::store::reserve::Priority;
@@ -122,9 +123,8 @@ impl Transaction<'_> {
         if sends.iter().any(|(message, file)| !message.urgent || file.is_some()) {
             self.priority = Priority::Ordinary;
         }
-        let standing =
-            self.find_standing(topic)?.ok_or_else(|| Error::from_unknown_id("group", topic))?;
-        let can_seal = self.is_ready_to_seal(topic) && !self.has_drafts(topic)?;
+        let (refusal, blocker) = (self.find_send_refusal(topic)?, self.find_blocker(topic)?);
+        let can_seal = self.is_ready_to_seal(topic)? && !self.has_outbox_entries(topic)?;
         let mut sealer = Sealer::new(topic);
         // Consecutive IDs keep the index inserts of a batch adjacent, here and on every recipient.
         // The content is hashed too, because recipients hide one of two drafts with the same ID, and
@@ -145,16 +145,16 @@ impl Transaction<'_> {
             if keyed_id.is_some() && self.gate.has_row(query, [id.0])? {
                 continue;
             }
-            if standing.last_epoch.is_some() {
-                return Err(Error::NotPermitted(self.get_membership(topic)?.describe().into()));
+            if let Some(refusal) = refusal {
+                return Err(Error::NotPermitted(refusal.into()));
             }
             let draft = self.build_draft(topic, message, file)?;
             let stored_draft = (!can_seal).then(|| codec::encode(&draft));
             let position = self.gate.insert(
                 formatcp!(
-                    "INSERT INTO operations (id, topic, state, draft) VALUES (?, ?, {QUEUED}, ?)"
+                    "INSERT INTO operations (id, topic, state, draft, error) VALUES (?, ?, {QUEUED}, ?, ?)"
                 ),
-                (id.0, topic.0, stored_draft),
+                (id.0, topic.0, stored_draft, blocker.map(Blocker::describe)),
             )?;
             if can_seal {
                 // Only a key lets a restored device repeat a send that was never queued.

@@ -1,4 +1,4 @@
-//! What a group defers until it is synced: sealing its queued drafts, and a due rotation.
+//! What a group defers until it is synced: sealing its outbox, a due rotation and a review.
 
 use const_format::formatcp;
 use hoska_wire::Topic;
@@ -18,65 +18,73 @@ impl Transaction<'_> {
     /// Seals a bounded batch of drafts and makes a due rotation, in one group that is synced.
     pub fn run_group_work(&mut self) -> Result<(), Error> {
         let mut groups = self.memory.groups_with_work.iter().copied();
-        match groups.find(|&topic| self.is_ready_to_seal(topic)) {
+        match groups.find(|&topic| self.memory.is_synced(topic)) {
             Some(topic) => self.run_group_work_step(topic),
             None => Ok(()),
         }
-    }
-
-    /// Seals every draft of a group under the control events that are applied, synced or not.
-    pub fn seal_all_drafts(&mut self, topic: Topic) -> Result<(), Error> {
-        while self.has_drafts(topic)? {
-            self.seal_drafts(topic)?;
-        }
-        Ok(())
     }
 
     /// Does one bounded step of the work of a group, synced or not.
     pub fn run_group_work_step(&mut self, topic: Topic) -> Result<(), Error> {
         self.update_changed_groups()?;
         self.rotate_if_due(topic)?;
-        self.seal_drafts(topic)?;
-        if !self.has_drafts(topic)? {
+        self.run_review(topic)?;
+        // A readmission can release events, which may include a removal.
+        if self.gate.get_counts().pending > 0 {
+            return Ok(());
+        }
+        if self.find_blocker(topic)?.is_none() {
+            self.seal_outbox(topic)?;
+        }
+        if !self.has_outbox_entries(topic)? || self.find_blocker(topic)?.is_some() {
             self.memory.groups_with_work.remove(&topic);
         }
         Ok(())
     }
 
-    /// Marks the groups that have drafts or need a rotation as having work.
+    /// Marks the groups that have an outbox, or need a rotation or review, as having work.
     pub fn load_group_work(&mut self) -> Result<(), Error> {
         let query = formatcp!(
             "SELECT topic FROM groups WHERE needs_rotation OR EXISTS
-             (SELECT 1 FROM operations WHERE topic = groups.topic AND {IS_QUEUED})"
+             (SELECT 1 FROM operations WHERE topic = groups.topic AND {IS_QUEUED})
+             OR topic IN (SELECT topic FROM queued_changes WHERE error IS NULL)"
         );
         self.memory
             .groups_with_work
             .extend(self.gate.query_all(query, [], |row| row.get(0).map(Topic))?);
-        Ok(())
+        self.load_reviews()
     }
 
-    /// Fails the group's drafts. They keep their text.
+    /// Fails the group's drafts, which keep their text, and its queued changes.
     pub fn fail_drafts(&mut self, topic: Topic, cause: &str) -> Result<(), Error> {
         let update = formatcp!(
             "UPDATE operations SET state = {FAILED}, error = ? WHERE topic = ? AND {IS_QUEUED}"
         );
         self.gate.execute(update, (cause, topic.0))?;
-        self.memory.groups_with_work.remove(&topic);
+        let update = "UPDATE queued_changes SET error = ? WHERE topic = ? AND error IS NULL";
+        self.gate.execute(update, (cause, topic.0))?;
         Ok(())
     }
 
     /// A pending cascade may be about to apply a removal, so it defers sealing too.
-    pub(super) fn is_ready_to_seal(&self, topic: Topic) -> bool {
-        self.memory.is_synced(topic) && self.gate.get_counts().pending == 0
+    pub(super) fn is_ready_to_seal(&mut self, topic: Topic) -> Result<bool, Error> {
+        Ok(self.memory.is_synced(topic)
+            && self.gate.get_counts().pending == 0
+            && self.find_blocker(topic)?.is_none())
     }
 
-    pub(super) fn has_drafts(&self, topic: Topic) -> Result<bool, Error> {
-        let query = formatcp!("SELECT 1 FROM operations WHERE topic = ? AND {IS_QUEUED}");
+    pub fn has_outbox_entries(&self, topic: Topic) -> Result<bool, Error> {
+        let query = formatcp!(
+            "SELECT 1 FROM operations WHERE topic = ?1 AND {IS_QUEUED}
+             UNION ALL SELECT 1 FROM queued_changes WHERE topic = ?1 AND error IS NULL"
+        );
         Ok(self.gate.has_row(query, [topic.0])?)
     }
 
-    fn seal_drafts(&mut self, topic: Topic) -> Result<(), Error> {
+    /// Seals a bounded batch of drafts and queued changes, in the order of their calls.
+    pub(super) fn seal_outbox(&mut self, topic: Topic) -> Result<(), Error> {
         let mut sealer = Sealer::new(topic);
+        let change_position = self.find_first_change_position(topic)?;
         let mut byte_count = 0;
         for _ in 0..MAX_SEALED_COUNT {
             let query = formatcp!(
@@ -85,6 +93,10 @@ impl Transaction<'_> {
             );
             let next: Option<(i64, [u8; 16], Vec<u8>)> =
                 self.gate.query_optional(query, [topic.0], |row| row.try_into())?;
+            let next_position = next.as_ref().map_or(i64::MAX, |(position, ..)| *position);
+            if change_position.is_some_and(|position| position < next_position) {
+                return self.seal_first_change(topic);
+            }
             let Some((position, id, draft)) = next.filter(|_| byte_count < MAX_SEALED_BYTES) else {
                 break;
             };

@@ -1,10 +1,12 @@
 //! Creating groups, and adding and removing members.
 
 use hoska_group::{
-    AuthorError, GroupInfo, Notice, RecoveryKey, Rejection, Removal, UserLog, create_group,
+    AuthorError, GroupInfo, KeyOptions, Notice, RecoveryKey, Rejection, SyncProgress, UserLog,
+    create_group,
 };
 
 use super::Admission;
+use super::queued_changes::QueuedChange;
 use crate::Error;
 use crate::engine::transaction::Transaction;
 use crate::engine::{Engine, parse_recovery_key};
@@ -44,10 +46,13 @@ impl Engine {
         })
     }
 
-    /// Adds members in one event. For a current member, this promotes it or updates its devices.
+    /// Adds members in one event. For a current member, this promotes it or updates its devices. A
+    /// dropped user also gets the messages that it has missed.
     ///
     /// Any member may update the devices of current members, because their logs are signed. A group's
     /// only admin can therefore return with the recovery key.
+    ///
+    /// New members wait until the drafts that the group has now are sealed.
     ///
     /// It knows only the revocations in this store. [`crate::Device::add_members`] asks relays first.
     pub fn add_members(
@@ -66,51 +71,17 @@ impl Engine {
         admission: &Admission,
         role: Role,
     ) -> Result<(), Error> {
-        let role = match role {
-            Role::Member => hoska_group::Role::Member,
-            Role::Admin => hoska_group::Role::Admin,
-        };
         // The contacts' revocations bind this device even if the grant is refused.
         self.transact(|transaction| {
             admission.iter_logs().try_for_each(|log| transaction.record_revocations(log))
         })?;
-        self.transact(|transaction| {
-            let contacts = transaction.update_contacts(admission)?;
-            // The rotation may already carry these logs.
-            let is_device_update = {
-                let group = transaction.get_joined_group(group_id)?;
-                role == hoska_group::Role::Member
-                    && !contacts.is_empty()
-                    && contacts.iter().all(|contact| group.lacks_log_entries(&contact.log))
-            };
-            transaction.rotate_before_membership_event(group_id)?;
-            let (signer, group) =
-                (transaction.get_signer()?, transaction.get_joined_group(group_id)?);
-            let (local, rng) = (signer.as_local(), &mut transaction.memory.environment.rng);
-            let authored = match group.grant(local, &contacts, role, rng) {
-                Err(AuthorError::Invalid(Rejection::NotAdmin)) if is_device_update => {
-                    let logs: Vec<_> = contacts.into_iter().map(|contact| contact.log).collect();
-                    group.rotate_key(local, &logs, None, rng)?
-                }
-                result => result?,
-            };
-            drop(group);
-            transaction.submit_admission(authored, admission)?;
-            let group = transaction.get_joined_group(group_id)?;
-            let lacks_role = |&user: &UserId| {
-                group.get_current_view().find_member(user).is_none_or(|member| member.role < role)
-            };
-            match admission.iter_logs().map(UserLog::user_id).find(lacks_role) {
-                Some(user) => Err(Error::NotPermitted(format!(
-                    "the grant to user {user} would be void, because a revocation in its contacts \
-                     voids the admin grant that authorizes it"
-                ))),
-                None => Ok(()),
-            }
-        })
+        self.transact(|transaction| transaction.admit_members(group_id, admission, role.into()))
     }
 
-    /// Removes a member or leaves. Only a group's creator needs `recovery_key`, to leave.
+    /// Removes a member or a dropped user at once, or leaves after the drafts that the group has now.
+    ///
+    /// Which of the user's earlier events stand is decided when an entitled device has synced. The
+    /// last admin cannot leave. With `recovery_key`, the creator's leave cannot be undone.
     pub fn remove_member(
         &mut self,
         group_id: GroupId,
@@ -119,7 +90,11 @@ impl Engine {
     ) -> Result<(), Error> {
         let recovery_key = recovery_key.map(parse_recovery_key).transpose()?;
         self.transact(|transaction| {
-            transaction.remove_member(group_id, user_id, recovery_key.as_ref())
+            if user_id == transaction.get_user_id()? {
+                transaction.request_leave(group_id, recovery_key.as_ref())
+            } else {
+                transaction.remove_member(group_id, user_id)
+            }
         })
     }
 
@@ -131,18 +106,10 @@ impl Engine {
             }
             let mut group_ids = Vec::new();
             for topic in transaction.list_live_groups()? {
-                if transaction
-                    .get_joined_group(topic)?
-                    .get_current_view()
-                    .find_member(user_id)
-                    .is_none()
-                {
-                    continue;
-                }
-                match transaction.remove_member(topic, user_id, None) {
+                match transaction.remove_member(topic, user_id) {
                     Ok(()) => group_ids.push(topic),
                     // Permission is checked before the removal writes anything.
-                    Err(Error::NotPermitted(_)) => {}
+                    Err(Error::NotPermitted(_) | Error::NotFound { .. }) => {}
                     Err(error) => return Err(error),
                 }
             }
@@ -152,31 +119,134 @@ impl Engine {
 }
 
 impl Transaction<'_> {
-    fn remove_member(
+    pub(super) fn admit_members(
         &mut self,
         topic: GroupId,
-        user: UserId,
-        recovery_key: Option<&RecoveryKey>,
+        admission: &Admission,
+        role: hoska_group::Role,
     ) -> Result<(), Error> {
+        let (contacts, group) = (self.update_contacts(admission)?, self.get_joined_group(topic)?);
+        let users = || admission.iter_logs().map(UserLog::user_id);
+        let has_joiner = users().any(|user| group.get_current_view().find_member(user).is_none());
+        let is_redundant = |contact: &hoska_group::Contact| {
+            group.is_admin(contact.log.user_id()) && !group.lacks_log_entries(&contact.log)
+        };
+        if role == hoska_group::Role::Member
+            && !contacts.is_empty()
+            && contacts.iter().all(is_redundant)
+        {
+            return Err(Error::NotPermitted(format!(
+                "{} is already an admin; change the role to make an admin a member",
+                contacts[0].name
+            )));
+        }
+        drop(group);
+        users().try_for_each(|user| self.cancel_queued_grants(topic, user, true).map(drop))?;
+        if !(has_joiner && self.has_unsealed_work(topic)?) {
+            return self.grant(topic, admission, role);
+        }
+        // The events are discarded. They show that the grant is permitted now.
+        let (signer, group) = (self.get_signer()?, self.get_joined_group(topic)?);
+        group.grant(signer.as_local(), &contacts, role, &mut self.memory.environment.rng)?;
+        self.queue_change(topic, &QueuedChange::Grant { contacts, role })
+    }
+
+    pub(super) fn grant(
+        &mut self,
+        topic: GroupId,
+        admission: &Admission,
+        role: hoska_group::Role,
+    ) -> Result<(), Error> {
+        self.check_not_blocked(topic)?;
+        let contacts = self.update_contacts(admission)?;
+        // The rotation may already carry these logs.
+        let is_device_update = {
+            let group = self.get_joined_group(topic)?;
+            role == hoska_group::Role::Member
+                && !contacts.is_empty()
+                && contacts.iter().all(|contact| group.lacks_log_entries(&contact.log))
+        };
         self.rotate_before_membership_event(topic)?;
-        let signer = self.get_signer()?;
-        let is_leave = user == signer.contact.log.user_id();
-        if is_leave {
-            // The drafts were written by a member, and would otherwise fail.
-            self.seal_all_drafts(topic)?;
-        }
-        let last_seen = self.list_last_seen(topic, |author| author.user == user)?;
-        let group = self.get_joined_group(topic)?;
-        if group.get_current_view().find_member(user).is_none() {
-            return Err(AuthorError::from(Rejection::NotMember(user)).into());
-        }
-        let rng = &mut self.memory.environment.rng;
-        let authored = if is_leave {
-            group.leave(signer.as_local(), last_seen, recovery_key, rng)?
-        } else {
-            group.remove(signer.as_local(), vec![Removal { user, last_seen }], rng)?
+        let (signer, group) = (self.get_signer()?, self.get_joined_group(topic)?);
+        let (local, rng) = (signer.as_local(), &mut self.memory.environment.rng);
+        let authored = match group.grant(local, &contacts, role, rng) {
+            Err(AuthorError::Invalid(Rejection::NotAdmin)) if is_device_update => {
+                let logs: Vec<_> = contacts.into_iter().map(|contact| contact.log).collect();
+                group.rotate_key(local, KeyOptions { logs: &logs, ..KeyOptions::default() }, rng)?
+            }
+            result => result?,
         };
         drop(group);
-        self.submit(authored)
+        self.submit_admission(authored, admission)?;
+        let group = self.get_joined_group(topic)?;
+        let lacks_role = |&user: &UserId| {
+            group.get_current_view().find_member(user).is_none_or(|member| member.role < role)
+        };
+        match admission.iter_logs().map(UserLog::user_id).find(lacks_role) {
+            Some(user) => Err(Error::NotPermitted(format!(
+                "the grant to user {user} would be void, because a revocation in its contacts \
+                 voids the admin grant that authorizes it"
+            ))),
+            None => Ok(()),
+        }
+    }
+
+    fn remove_member(&mut self, topic: GroupId, user: UserId) -> Result<(), Error> {
+        let group = self.get_joined_group(topic)?;
+        let is_granted = group.get_current_view().find_member(user).is_some()
+            || group.find_dropped_user(user).is_some();
+        drop(group);
+        if is_granted {
+            self.rotate_before_membership_event(topic)?;
+            self.author_events(topic, |group, local, rng| group.remove_unsynced(local, user, rng))?;
+            self.start_local_review(topic)?;
+        }
+        if self.cancel_queued_grants(topic, user, false)? || is_granted {
+            Ok(())
+        } else {
+            Err(AuthorError::from(Rejection::NotMember(user)).into())
+        }
+    }
+
+    fn request_leave(
+        &mut self,
+        topic: GroupId,
+        recovery_key: Option<&RecoveryKey>,
+    ) -> Result<(), Error> {
+        self.get_joined_group(topic)?;
+        if !self.has_unsealed_work(topic)? || self.find_blocker(topic)?.is_some() {
+            return self.leave(topic, recovery_key);
+        }
+        if recovery_key.is_some() {
+            return Err(Error::NotPermitted(
+                "the group has queued messages, and a leave with the recovery key cannot wait for \
+                 them; connect or export first"
+                    .into(),
+            ));
+        }
+        self.get_joined_group(topic)?.check_successor(self.get_user_id()?)?;
+        self.queue_change(topic, &QueuedChange::Leave)
+    }
+
+    pub(super) fn leave(
+        &mut self,
+        topic: GroupId,
+        recovery_key: Option<&RecoveryKey>,
+    ) -> Result<(), Error> {
+        let (signer, group) = (self.get_signer()?, self.get_joined_group(topic)?);
+        let user = signer.contact.log.user_id();
+        group.check_successor(user)?;
+        // A sibling's events may be in transit, and then an admin has to decide instead.
+        let has_all_own_events = self.memory.get_sync_progress(topic) == SyncProgress::Messages
+            && signer.contact.log.iter_live_devices().count() == 1;
+        let is_final =
+            has_all_own_events && (recovery_key.is_some() || !group.needs_recovery_key(user));
+        drop(group);
+        self.rotate_before_membership_event(topic)?;
+        let last_seen = self.list_last_seen(topic, |author| author.user == user)?;
+        self.author_events(topic, |group, local, rng| match is_final {
+            true => group.leave(local, last_seen, recovery_key, rng),
+            false => group.leave_unsynced(local, recovery_key, rng),
+        })
     }
 }

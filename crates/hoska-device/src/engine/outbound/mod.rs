@@ -1,11 +1,14 @@
 //! From a call to signed events that are applied locally and queued for upload.
 
+mod administration;
 mod admission;
 mod control;
 mod devices;
 mod drafts;
 mod group_work;
 mod membership;
+mod queued_changes;
+mod reviews;
 mod rotation;
 mod sealing;
 mod unchecked_grants;

@@ -1,6 +1,6 @@
 //! Replaces a key whose message count is high, or whose group lacks a link or a revocation.
 
-use hoska_group::{Group, Notice, UserId, UserLog};
+use hoska_group::{Group, KeyOptions, Notice, UserId, UserLog};
 use hoska_wire::{EventId, Topic};
 
 use crate::Error;
@@ -9,12 +9,12 @@ use crate::engine::transaction::Transaction;
 impl Transaction<'_> {
     /// Authors a key event that follows `parent_key` and has every log entry that this device knows.
     pub fn rotate_key(&mut self, topic: Topic, parent_key: Option<EventId>) -> Result<(), Error> {
-        let (signer, group) = (self.get_signer()?, self.get_joined_group(topic)?);
-        let logs = self.list_revoking_logs(group.iter_granted_users())?;
-        let rng = &mut self.memory.environment.rng;
-        let authored = group.rotate_key(signer.as_local(), &logs, parent_key, rng)?;
-        drop(group);
-        self.submit(authored)
+        let users = Vec::from_iter(self.get_joined_group(topic)?.iter_granted_users());
+        let (logs, distrusted) =
+            (self.list_revoking_logs(users.into_iter())?, self.list_distrusted(topic, false)?);
+        let options =
+            KeyOptions { logs: &logs, required: parent_key.as_slice(), distrusted: &distrusted };
+        self.author_events(topic, |group, local, rng| group.rotate_key(local, options, rng))
     }
 
     /// Rotates if this device knows of a link or revocation that the group lacks. Call it before

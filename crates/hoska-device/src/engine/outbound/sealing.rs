@@ -88,7 +88,7 @@ impl Transaction<'_> {
         let event_id = self.submit_message(&current.key, position, &message)?;
         self.gate.execute(
             formatcp!(
-                "UPDATE operations SET state = {SEALED}, event_id = ?, draft = NULL
+                "UPDATE operations SET state = {SEALED}, event_id = ?, draft = NULL, error = NULL
                  WHERE position = ?"
             ),
             (event_id.0, position),

@@ -5,8 +5,11 @@ use hoska_wire::Topic;
 
 use crate::Error;
 use crate::engine::Engine;
+use crate::engine::inbound::Blocker;
 use crate::engine::transaction::Transaction;
-use crate::model::{GroupDetails, GroupId, GroupSummary, Identity, Member, Membership, Role};
+use crate::model::{
+    DroppedUser, GroupDetails, GroupId, GroupSummary, Identity, Member, Membership,
+};
 
 impl Engine {
     /// Returns who this device is.
@@ -47,18 +50,24 @@ impl Engine {
             let members = group.get_current_view().members.iter().map(|member| Member {
                 user_id: member.user,
                 name: member.name.to_string(),
-                role: match member.role {
-                    hoska_group::Role::Member => Role::Member,
-                    hoska_group::Role::Admin => Role::Admin,
-                },
+                role: member.role.into(),
                 contact: Contact { name: member.name.to_string(), log: member.log.clone() }
                     .to_string(),
+            });
+            let dropped_users = group.list_dropped_users().into_iter().map(|dropped| DroppedUser {
+                user_id: dropped.contact.log.user_id(),
+                name: dropped.contact.name,
+                role: dropped.role.into(),
+                added_by_user_id: dropped.granted_by.user,
+                added_by_device_id: dropped.granted_by.device,
             });
             Ok(GroupDetails {
                 summary: transaction.get_summary(group_id)?,
                 predecessor: group.info().predecessor,
                 missed_count: transaction.count_missed_messages(group_id)?,
                 members: members.collect(),
+                dropped_users: dropped_users.collect(),
+                queued_changes: transaction.describe_queued_changes(group_id)?,
             })
         })
     }
@@ -66,6 +75,9 @@ impl Engine {
 
 impl Transaction<'_> {
     pub fn get_membership(&mut self, topic: Topic) -> Result<Membership, Error> {
+        if self.find_blocker(topic)? == Some(Blocker::Dropped) {
+            return Ok(Membership::Dropped);
+        }
         if self.is_live_in(topic)? {
             return Ok(Membership::Member);
         }
@@ -82,6 +94,8 @@ impl Transaction<'_> {
             return Err(Error::from_unknown_id("group", topic));
         }
         let membership = self.get_membership(topic)?;
+        let (is_closed, needs_upgrade) =
+            (self.is_closed(topic)?, self.find_blocker(topic)? == Some(Blocker::Unsupported));
         let (urgent_count, has_composition) =
             (self.count_urgent_marks(topic)?, self.has_composition(topic)?);
         let query = "SELECT name, is_direct, sum(unread_count), max(last_sequence), read_sequence
@@ -94,6 +108,8 @@ impl Transaction<'_> {
                 direct,
                 is_member: membership == Membership::Member,
                 membership,
+                is_closed,
+                needs_upgrade,
                 unread_count,
                 urgent_count,
                 has_composition,

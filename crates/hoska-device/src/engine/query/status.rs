@@ -29,6 +29,8 @@ impl Engine {
         let query = formatcp!(
             "SELECT (SELECT count(*) FROM uploads WHERE is_own)
              + (SELECT count(*) FROM withheld_invitations)
+             + (SELECT count(*) FROM queued_changes WHERE error IS NULL)
+             + (SELECT count(*) FROM groups JOIN reviews USING (topic) WHERE is_local AND needs_rotation)
              + (SELECT count(*) FROM operations WHERE {IS_QUEUED})"
         );
         let (carried_counts, unsaved_imports, saved_imports) = self.transact(|transaction| {
@@ -67,7 +69,7 @@ impl Engine {
             reason: match root.condition.facet {
                 Condition::SETTLED => MissingReason::Event,
                 Facet::LINK => MissingReason::Link,
-                Facet::MEMBERSHIP => MissingReason::Quota,
+                Facet::UPGRADE => MissingReason::Upgrade,
                 _ => MissingReason::Key,
             },
             waiting_count,

@@ -99,6 +99,7 @@ impl Engine {
             transaction.priority = priority;
             let first_epochs =
                 transaction.find_first_new_epochs(if has_retention { &envelopes } else { &[] })?;
+            transaction.cut_off_before_import()?;
             let accepted_counts = transaction.admit_all(envelopes, Source::Local)?;
             transaction.update_changed_groups()?;
             for (&topic, &event_count) in &accepted_counts {

@@ -72,10 +72,23 @@ impl Transaction<'_> {
         self.gate.execute(
             "INSERT INTO groups (topic, name, is_direct, first_epoch, last_epoch)
              VALUES (?1, ?2, ?3, ?4, ?5) ON CONFLICT DO UPDATE SET first_epoch = ?4, last_epoch = ?5",
-            (group.id().0, &info.name, info.is_direct, standing.first_epoch, standing.last_epoch),
+            (group.id().0, group.get_name(), info.is_direct, standing.first_epoch, standing.last_epoch),
         )?;
         self.memory.changes.has_new_interests = true;
         Ok(())
+    }
+
+    /// Stores what lists show, so that they load no group.
+    pub fn store_properties(&mut self, group: &Group) -> Result<(), Error> {
+        self.gate.execute(
+            "UPDATE groups SET name = ?2, is_closed = ?3 WHERE topic = ?1 AND (name, is_closed) != (?2, ?3)",
+            (group.id().0, group.get_name(), group.get_current_view().is_closed),
+        )?;
+        Ok(())
+    }
+
+    pub fn is_closed(&self, topic: Topic) -> Result<bool, Error> {
+        Ok(self.gate.has_row("SELECT 1 FROM groups WHERE topic = ? AND is_closed", [topic.0])?)
     }
 
     /// Records durably that the group may lack log entries that this device has.

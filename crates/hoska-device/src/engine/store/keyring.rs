@@ -26,7 +26,7 @@ pub struct ReadKey {
 pub enum KeyAccess {
     /// The event is not an applied key of the group.
     Invalid,
-    /// The user is not a member in the key's view.
+    /// The user is not entitled to the key.
     Unentitled(Epoch),
     /// The secret has not arrived, or the device does not know its user yet.
     Missing,
@@ -38,11 +38,9 @@ impl Transaction<'_> {
         if let Some(access) = self.memory.key_accesses.get(&(topic, key_id)) {
             return Ok(access.clone());
         }
-        let Some(view) = self.find_group(topic)?.and_then(|group| group.get_key_view(key_id))
-        else {
-            return Ok(KeyAccess::Invalid);
-        };
-        let access = match self.get_author().map(|author| view.is_entitled(author.user)) {
+        let Some(group) = self.find_group(topic)? else { return Ok(KeyAccess::Invalid) };
+        let Some(view) = group.get_key_view(key_id) else { return Ok(KeyAccess::Invalid) };
+        let access = match self.get_author().map(|author| group.is_entitled(author.user, &view)) {
             None => return Ok(KeyAccess::Missing),
             Some(false) => KeyAccess::Unentitled(view.epoch),
             Some(true) => {

@@ -8,10 +8,18 @@ use crate::Error;
 use crate::engine::transaction::Transaction;
 
 impl Transaction<'_> {
-    /// Returns the user's log as merged from all sources, if it revokes a device.
+    /// Returns the user's log as merged from all sources, if it has a revocation or reset.
     pub fn find_revoking_log(&self, user: UserId) -> Result<Option<UserLog>, Error> {
         let query = "SELECT log FROM revoking_users WHERE user = ?";
         query_decoded(&self.gate, query, [user.0])
+    }
+
+    /// Like [`Self::find_revoking_log`], and for the own user its whole log.
+    pub fn find_known_log(&self, user: UserId) -> Result<Option<UserLog>, Error> {
+        match &self.memory.contact {
+            Some(own) if own.log.user_id() == user => Ok(Some(own.log.clone())),
+            _ => self.find_revoking_log(user),
+        }
     }
 
     /// Returns whether any log revokes `device` of `log`, even one that was too large to merge.
@@ -48,11 +56,17 @@ impl Transaction<'_> {
     /// Stores the revocations of `log`, whose signatures must be verified.
     pub fn record_revocations(&mut self, log: &UserLog) -> Result<(), Error> {
         let user = log.user_id();
-        let (has_changed, merged) = match self.find_revoking_log(user)? {
-            None => (Ok(log.iter_revoked_devices().next().is_some()), log.clone()),
+        let known = self.find_revoking_log(user)?;
+        if known.as_ref().is_some_and(|known| known.generation() < log.generation()) {
+            // A reset can keep a device that a stolen one has revoked.
+            self.gate.execute("DELETE FROM revoked_devices WHERE user = ?", [user.0])?;
+        }
+        let (has_changed, merged) = match known {
+            None => (Ok(log.has_exclusions()), log.clone()),
             Some(mut known) => (known.merge(log), known),
         };
-        for device in log.iter_revoked_devices() {
+        for device in log.iter_revoked_devices().filter(|_| log.generation() == merged.generation())
+        {
             let has_recovery_link = log.to_revocation_target(device).has_recovery_link;
             let insert = "INSERT OR IGNORE INTO revoked_devices VALUES (?, ?, ?, ?)";
             self.gate

@@ -66,7 +66,7 @@ impl Coalition {
             let heads = (0..rng.random_range(0..3)).map(|_| choose_recent(events, rng).0.id());
             let (heads, last_seen) = (heads.collect(), list_late_messages(user));
             let cutoff = GroupCutoff { group: complete.id(), heads, last_seen };
-            log.revoke_device(signer, keys.derive_id(), vec![cutoff]).ok()?;
+            log.revoke_with_cutoffs(signer, keys.derive_id(), vec![cutoff]).ok()?;
         } else {
             log.link_device(signer, keys).ok()?;
         }

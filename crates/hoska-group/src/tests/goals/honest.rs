@@ -42,7 +42,7 @@ impl HonestUser {
         while let Some(target) = self.find_unknown_device() {
             let cutoffs = vec![history.honest.build_cutoff(target, Vec::new())];
             let signer = LogSigner::Device(&self.user.devices[self.device_index]);
-            self.log.revoke_device(signer, target.device, cutoffs).unwrap();
+            self.log.revoke_with_cutoffs(signer, target.device, cutoffs).unwrap();
             history.logs[self.user.index].push(self.log.clone());
         }
         if history.honest.lacks_log_entries(&self.log) {

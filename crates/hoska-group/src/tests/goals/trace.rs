@@ -37,6 +37,10 @@ pub(super) fn print_history(history: &History) {
                 format!("remove user {}", get_user(removals[0].user).index)
             }
             Operation::Leave { .. } => "leave".to_owned(),
+            Operation::Amend { items, .. } => format!(
+                "amend {:?}",
+                Vec::from_iter(items.iter().map(Extension::decode::<crate::amendment::Amendment>))
+            ),
         };
         let user = get_user(body.author.user);
         let author = (user.index, user.find_device_index(body.author.device));

@@ -1,1 +1,51 @@
 -- Format version 2: membership.
+
+ALTER TABLE groups ADD COLUMN is_closed INTEGER NOT NULL DEFAULT 0;
+
+-- The extension level at which held and ignored events were last evaluated.
+CREATE TABLE extension_level (level INTEGER NOT NULL) STRICT;
+INSERT INTO extension_level VALUES (0);
+
+-- Groups in which this device should decide about an exclusion, or tell a user that it is dropped.
+CREATE TABLE reviews (
+    topic         BLOB PRIMARY KEY,
+    is_local      INTEGER NOT NULL,  -- this device has made the exclusion
+    is_due        INTEGER NOT NULL,  -- otherwise another device still has time to decide
+    attempt_count INTEGER NOT NULL DEFAULT 0
+) STRICT, WITHOUT ROWID;
+
+-- Membership events that arrived when this device had already excluded their authors.
+CREATE TABLE distrusted_changes (
+    topic       BLOB NOT NULL,
+    id          BLOB NOT NULL,
+    is_imported INTEGER NOT NULL,  -- otherwise from a relay, so it may have been saved in time
+    PRIMARY KEY (topic, id)
+) STRICT, WITHOUT ROWID;
+
+-- The dropped users that this device has told.
+CREATE TABLE notified_users (
+    topic BLOB NOT NULL,
+    user  BLOB NOT NULL,
+    cause BLOB NOT NULL,
+    PRIMARY KEY (topic, user)
+) STRICT, WITHOUT ROWID;
+
+-- A live device has vouched for an event that this one cannot apply and must not seal without.
+CREATE TABLE send_blockers (
+    topic  BLOB NOT NULL,
+    user   BLOB NOT NULL,
+    device BLOB NOT NULL,
+    kind   INTEGER NOT NULL,  -- Blocker
+    id     BLOB NOT NULL,
+    PRIMARY KEY (topic, user, device, kind)
+) STRICT, WITHOUT ROWID;
+
+-- Grants and leaves that wait for the drafts before them.
+CREATE TABLE queued_changes (
+    position        INTEGER PRIMARY KEY,
+    topic           BLOB NOT NULL,
+    after_operation INTEGER NOT NULL,  -- a position in operations
+    change          BLOB NOT NULL,
+    error           TEXT               -- set if it can never be sealed
+) STRICT;
+CREATE INDEX queued_changes_by_topic ON queued_changes (topic);

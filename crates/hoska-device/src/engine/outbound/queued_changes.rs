@@ -1,0 +1,141 @@
+//! Grants and leaves that wait for the drafts before them.
+//!
+//! A grant that overtook a draft would let its user read what was written before it joined, and a
+//! leave would make the draft fail. A removal never waits.
+
+use const_format::formatcp;
+use hoska_group::{Contact, Role, UserId};
+use hoska_wire::{Topic, codec};
+use serde::{Deserialize, Serialize};
+
+use super::Admission;
+use crate::engine::store::decode;
+use crate::engine::store::operations::IS_QUEUED;
+use crate::engine::transaction::Transaction;
+use crate::{Error, model};
+
+/// A membership change as it is stored until it is sealed.
+#[derive(Debug, Serialize, Deserialize)]
+pub enum QueuedChange {
+    Grant { contacts: Vec<Contact>, role: Role },
+    Leave,
+}
+
+/// A row of `queued_changes`.
+struct QueueEntry {
+    position: i64,
+    change: QueuedChange,
+    /// Why it can never be sealed.
+    error: Option<String>,
+}
+
+impl Transaction<'_> {
+    /// Seals the group's outbox if the group is synced, and returns whether anything remains.
+    pub(super) fn has_unsealed_work(&mut self, topic: Topic) -> Result<bool, Error> {
+        while self.is_ready_to_seal(topic)? && self.has_outbox_entries(topic)? {
+            self.seal_outbox(topic)?;
+        }
+        self.has_outbox_entries(topic)
+    }
+
+    pub(super) fn queue_change(
+        &mut self,
+        topic: Topic,
+        change: &QueuedChange,
+    ) -> Result<(), Error> {
+        let insert = formatcp!(
+            "INSERT INTO queued_changes VALUES (NULL, ?1,
+             (SELECT ifnull(max(position), 0) FROM operations WHERE topic = ?1 AND {IS_QUEUED}), ?2, NULL)"
+        );
+        self.gate.execute(insert, (topic.0, codec::encode(change)))?;
+        self.memory.groups_with_work.insert(topic);
+        Ok(())
+    }
+
+    /// Lists the group's queued and failed changes for each user, oldest first.
+    pub fn describe_queued_changes(&self, topic: Topic) -> Result<Vec<model::QueuedChange>, Error> {
+        let mut changes = Vec::new();
+        for QueueEntry { change, error, .. } in self.list_queued_changes(topic)? {
+            let (contacts, role) = match change {
+                QueuedChange::Grant { contacts, role } => (contacts, Some(role.into())),
+                QueuedChange::Leave => (vec![(*self.get_signer()?.contact).clone()], None),
+            };
+            changes.extend(contacts.into_iter().map(|Contact { name, log }| model::QueuedChange {
+                user_id: log.user_id(),
+                name,
+                role,
+                error: error.clone(),
+            }));
+        }
+        Ok(changes)
+    }
+
+    fn list_queued_changes(&self, topic: Topic) -> Result<Vec<QueueEntry>, Error> {
+        let query = "SELECT position, change, error FROM queued_changes
+                     WHERE topic = ? ORDER BY position";
+        let rows: Vec<(i64, Vec<u8>, Option<String>)> =
+            self.gate.query_all(query, [topic.0], |row| row.try_into())?;
+        let parse = |(position, change, error): (_, Vec<u8>, _)| {
+            Ok(QueueEntry { position, change: decode(&change)?, error })
+        };
+        rows.into_iter().map(parse).collect()
+    }
+
+    /// Returns the position of the last draft before the group's first queued change.
+    pub(super) fn find_first_change_position(&self, topic: Topic) -> Result<Option<i64>, Error> {
+        let query = "SELECT after_operation FROM queued_changes
+                     WHERE topic = ? AND error IS NULL ORDER BY position";
+        Ok(self.gate.query_optional(query, [topic.0], |row| row.get(0))?)
+    }
+
+    pub(super) fn seal_first_change(&mut self, topic: Topic) -> Result<(), Error> {
+        let mut entries = self.list_queued_changes(topic)?.into_iter();
+        let Some(entry) = entries.find(|entry| entry.error.is_none()) else { return Ok(()) };
+        let result = match entry.change {
+            QueuedChange::Grant { contacts, role } => {
+                self.grant(topic, &Admission::from_contacts(contacts), role)
+            }
+            QueuedChange::Leave => self.leave(topic, None),
+        };
+        match result {
+            Err(error) if error.is_refused_by_rules() => {
+                let update = "UPDATE queued_changes SET error = ? WHERE position = ?";
+                Ok(self.gate.execute(update, (error.to_string(), entry.position)).map(drop)?)
+            }
+            result => result.and_then(|()| self.delete_queued_change(entry.position)),
+        }
+    }
+
+    /// Takes `user` out of the queued grants, or only out of the failed ones. Returns whether it was
+    /// in any.
+    pub(super) fn cancel_queued_grants(
+        &mut self,
+        topic: Topic,
+        user: UserId,
+        only_failed: bool,
+    ) -> Result<bool, Error> {
+        let mut has_cancelled = false;
+        for mut entry in self.list_queued_changes(topic)? {
+            let QueuedChange::Grant { contacts, .. } = &mut entry.change else { continue };
+            let is_target = |contact: &mut Contact| contact.log.user_id() == user;
+            if only_failed && entry.error.is_none()
+                || contacts.extract_if(.., is_target).count() == 0
+            {
+                continue;
+            }
+            has_cancelled = true;
+            if contacts.is_empty() {
+                self.delete_queued_change(entry.position)?;
+            } else {
+                let update = "UPDATE queued_changes SET change = ? WHERE position = ?";
+                self.gate.execute(update, (codec::encode(&entry.change), entry.position))?;
+            }
+        }
+        Ok(has_cancelled)
+    }
+
+    fn delete_queued_change(&self, position: i64) -> Result<(), Error> {
+        self.gate.execute("DELETE FROM queued_changes WHERE position = ?", [position])?;
+        Ok(())
+    }
+}

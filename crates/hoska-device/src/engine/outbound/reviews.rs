@@ -1,0 +1,226 @@
+//! Decides which events of an excluded user or device stand, once this device has all that were
+//! saved before the exclusion, and tells the users who are dropped. See `journal/open-exclusions.md`.
+
+use std::time::Duration;
+
+use hoska_group::{Author, ControlEvent, DroppedUser, Group, Notice, SyncProgress};
+use hoska_wire::{EventId, Topic};
+use rand::RngExt;
+
+use crate::Error;
+use crate::engine::transaction::{Facet, Transaction};
+
+/// The device that has made an exclusion gets this long to decide before another one does.
+const REVIEW_DELAY: Duration = Duration::from_secs(3);
+/// Other devices wait longer, by a random part of this much per admin, so that few decide at once.
+const REVIEW_JITTER_PER_ADMIN: Duration = Duration::from_millis(500);
+/// A review waits for missing keys, but anyone can publish a key event that nobody can open.
+const KEY_WAIT_INTERVAL: Duration = Duration::from_secs(1);
+const MAX_KEY_WAIT_COUNT: u32 = 8;
+
+impl Transaction<'_> {
+    /// Schedules the review of an exclusion that this device has just made.
+    pub(super) fn start_local_review(&mut self, topic: Topic) -> Result<(), Error> {
+        self.gate.execute("REPLACE INTO reviews VALUES (?, 1, 1, 0)", [topic.0])?;
+        self.request_fresh_sync(topic);
+        Ok(())
+    }
+
+    /// Schedules a review if `group`, which has changed, needs one from this device.
+    pub fn schedule_review(&mut self, group: &Group) -> Result<(), Error> {
+        let (topic, user) = (group.id(), self.get_user_id()?);
+        if self.has_review(topic)? {
+            return Ok(());
+        }
+        let decisions = group.list_decisions(user, SyncProgress::Messages, &[]);
+        if decisions.is_empty() && self.list_unnotified(group)?.is_empty() {
+            return Ok(());
+        }
+        self.gate.execute("INSERT INTO reviews VALUES (?, 0, 0, 0)", [topic.0])?;
+        let members = group.get_current_view().members.iter();
+        let admin_count = members.filter(|member| group.is_admin(member.user)).count() as u32;
+        let jitter =
+            (REVIEW_JITTER_PER_ADMIN * admin_count).mul_f32(self.memory.environment.rng.random());
+        self.limit_work_delay(REVIEW_DELAY + jitter);
+        Ok(())
+    }
+
+    /// Makes every scheduled review work of its group.
+    pub(super) fn load_reviews(&mut self) -> Result<(), Error> {
+        let rows: Vec<([u8; 32], bool)> =
+            self.gate.query_all("SELECT topic, is_due FROM reviews", [], |row| row.try_into())?;
+        for (topic, is_due) in rows {
+            self.memory.groups_with_work.insert(Topic(topic));
+            if !is_due {
+                self.gate.execute("UPDATE reviews SET is_due = 1 WHERE topic = ?", [topic])?;
+                self.request_fresh_sync(Topic(topic));
+            }
+        }
+        Ok(())
+    }
+
+    /// Decides what the group's sync progress allows. The review ends when nothing is left.
+    pub(super) fn run_review(&mut self, topic: Topic) -> Result<(), Error> {
+        let query = "SELECT attempt_count FROM reviews WHERE topic = ? AND is_due";
+        let attempt_count =
+            self.gate.query_optional(query, [topic.0], |row| row.get::<_, u32>(0))?;
+        let Some(attempt_count) = attempt_count else { return Ok(()) };
+        if !self.is_live_in(topic)? {
+            return self.end_review(topic);
+        }
+        let progress = self.memory.get_sync_progress(topic);
+        if progress > SyncProgress::FilesOnly
+            && attempt_count < MAX_KEY_WAIT_COUNT
+            && self.gate.has_roots(topic, Facet::CONTROL_KEY..=Facet::SECRET)?
+        {
+            let update = "UPDATE reviews SET attempt_count = attempt_count + 1 WHERE topic = ?";
+            self.gate.execute(update, [topic.0])?;
+            self.limit_work_delay(KEY_WAIT_INTERVAL);
+            return Ok(());
+        }
+        match self.decide_exclusions(topic, progress) {
+            Err(error) if error.is_refused_by_rules() => return self.end_review(topic),
+            result => result?,
+        }
+        let group = self.get_joined_group(topic)?;
+        // On relays, other members tell a dropped user only when it asks for a key.
+        let is_sender = progress == SyncProgress::FilesOnly || group.is_admin(self.get_user_id()?);
+        self.notify_dropped_users(&group, is_sender)?;
+        if group.list_decisions(self.get_user_id()?, SyncProgress::Messages, &[]).is_empty() {
+            return self.end_review(topic);
+        }
+        self.memory.groups_awaiting_history.insert(topic);
+        Ok(())
+    }
+
+    /// Gives each exclusion of this device a provisional cutoff, which the events that follow in a
+    /// file are then outside of.
+    pub fn cut_off_before_import(&mut self) -> Result<(), Error> {
+        let query = "SELECT topic FROM reviews WHERE is_local";
+        for topic in self.gate.query_all(query, [], |row| row.get(0).map(Topic))? {
+            if self.is_live_in(topic)? && !self.delegate_log_delivery(topic)? {
+                match self.decide_exclusions(topic, SyncProgress::FilesOnly) {
+                    Err(error) if error.is_refused_by_rules() => {}
+                    result => result?,
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Records a membership event, before it is applied, if this device has excluded its author.
+    pub fn record_if_distrusted(
+        &mut self,
+        topic: Topic,
+        event: &ControlEvent,
+        is_imported: bool,
+    ) -> Result<(), Error> {
+        let Some(own) = self.get_author().filter(|_| event.is_membership_event()) else {
+            return Ok(());
+        };
+        let author = event.author();
+        let query = "SELECT 1 FROM reviews WHERE topic = ? AND is_local";
+        let is_imported = is_imported && self.gate.has_row(query, [topic.0])?;
+        let other_log =
+            if author.user == own.user { None } else { self.find_revoking_log(author.user)? };
+        if !is_imported && other_log.as_ref().is_none_or(|log| log.is_live(author.device)) {
+            return Ok(());
+        }
+        if self.is_live_in(topic)? && self.is_excluded(topic, author)? {
+            let insert = "INSERT OR IGNORE INTO distrusted_changes VALUES (?, ?, ?)";
+            self.gate.execute(insert, (topic.0, event.id().0, is_imported))?;
+        }
+        Ok(())
+    }
+
+    /// Lists the distrusted changes of a group, or only those that came in a file.
+    pub(super) fn list_distrusted(
+        &self,
+        topic: Topic,
+        only_imported: bool,
+    ) -> Result<Vec<EventId>, Error> {
+        let query = "SELECT id FROM distrusted_changes WHERE topic = ? AND is_imported >= ?";
+        Ok(self.gate.query_all(query, (topic.0, only_imported), |row| row.get(0).map(EventId))?)
+    }
+
+    /// Tells each dropped user once. It may be unable to read the event that has dropped it.
+    fn notify_dropped_users(&mut self, group: &Group, is_sender: bool) -> Result<(), Error> {
+        for (dropped, cause) in self.list_unnotified(group)? {
+            let row = (group.id().0, dropped.contact.log.user_id().0, cause.0);
+            self.gate.execute("REPLACE INTO notified_users VALUES (?, ?, ?)", row)?;
+            for device in dropped.contact.log.iter_live_devices().filter(|_| is_sender) {
+                self.send_notice(&device.keys, &Notice::Dropped { group: group.id(), cause })?;
+            }
+        }
+        Ok(())
+    }
+
+    fn list_unnotified(&self, group: &Group) -> Result<Vec<(DroppedUser, EventId)>, Error> {
+        let mut unnotified = Vec::new();
+        for dropped in group.list_dropped_users() {
+            let Some(&cause) = dropped.causes.first() else { continue };
+            let query = "SELECT 1 FROM notified_users WHERE topic = ? AND user = ? AND cause = ?";
+            if !self
+                .gate
+                .has_row(query, (group.id().0, dropped.contact.log.user_id().0, cause.0))?
+            {
+                unnotified.push((dropped, cause));
+            }
+        }
+        Ok(unnotified)
+    }
+
+    fn decide_exclusions(&mut self, topic: Topic, progress: SyncProgress) -> Result<(), Error> {
+        self.rotate_if_logs_are_missing(topic)?;
+        let (signer, distrusted) = (self.get_signer()?, self.list_distrusted(topic, true)?);
+        let list_decisions = |transaction: &mut Self| {
+            let group = transaction.get_joined_group(topic)?;
+            Ok::<_, Error>(group.list_decisions(
+                signer.contact.log.user_id(),
+                progress,
+                &distrusted,
+            ))
+        };
+        if list_decisions(self)?.is_empty() {
+            return Ok(());
+        }
+        self.rotate_before_membership_event(topic)?;
+        let mut decisions = Vec::new();
+        for decision in list_decisions(self)? {
+            let last_seen = self.list_last_seen(topic, |author| author.user == decision.user)?;
+            decisions.push((decision, last_seen));
+        }
+        self.author_events(topic, |group, local, rng| {
+            group.decide(local, decisions, progress, &distrusted, rng)
+        })
+    }
+
+    fn is_excluded(&mut self, topic: Topic, author: Author) -> Result<bool, Error> {
+        let group = self.get_joined_group(topic)?;
+        Ok(match self.find_known_log(author.user)? {
+            Some(log) => !group.is_live_with_log(author, &log),
+            None => !group.is_live(author),
+        })
+    }
+
+    fn has_review(&self, topic: Topic) -> Result<bool, Error> {
+        Ok(self.gate.has_row("SELECT 1 FROM reviews WHERE topic = ?", [topic.0])?)
+    }
+
+    pub fn end_review(&mut self, topic: Topic) -> Result<(), Error> {
+        if self.gate.execute("DELETE FROM reviews WHERE topic = ?", [topic.0])? > 0 {
+            self.gate.execute("DELETE FROM distrusted_changes WHERE topic = ?", [topic.0])?;
+        }
+        self.memory.groups_awaiting_history.remove(&topic);
+        Ok(())
+    }
+
+    /// A live connection can lag, so only rounds that start now show what was saved until now.
+    fn request_fresh_sync(&mut self, topic: Topic) {
+        let memory = &mut *self.memory;
+        memory.synced_topics.remove(&topic);
+        memory.confirmed_topics.remove(&topic);
+        memory.changes.stale_topics.insert(topic);
+        memory.groups_with_work.insert(topic);
+    }
+}

@@ -1,0 +1,58 @@
+//! The membership operations that travel as extensions. `docs/protocol.md` has their rules.
+
+use hoska_wire::signature::Signature;
+use hoska_wire::{EventId, define_id};
+use serde::{Deserialize, Serialize};
+
+use crate::extension::Extension;
+use crate::identity::{LastSeen, UserId};
+
+define_id!(
+    /// The ID of the event or log entry that removes or demotes a user, or revokes a device.
+    ExclusionId,
+    32
+);
+
+/// `Remove`, `Leave` and `Demote` are *open*: they take effect at once, and leave it to a later
+/// `Ratify` and `Cutoff` which earlier events of their target stand.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Amendment {
+    Remove {
+        user: UserId,
+    },
+    Leave {
+        recovery_signature: Option<Signature>,
+    },
+    Demote {
+        user: UserId,
+    },
+    /// The changes by `user` in this event's past stand, except `rejected`.
+    Ratify {
+        user: UserId,
+        exclusions: Vec<ExclusionId>,
+        rejected: Vec<EventId>,
+    },
+    /// The messages that `last_seen` reaches stand. A provisional cutoff is for files, and counts
+    /// only until there is a final one.
+    Cutoff {
+        user: UserId,
+        exclusions: Vec<ExclusionId>,
+        last_seen: Vec<LastSeen>,
+        is_final: bool,
+    },
+    /// `user` may read under the keys that follow one of the changes `since`, which dropped it.
+    Restore {
+        user: UserId,
+        since: Vec<EventId>,
+    },
+    Rename {
+        name: String,
+    },
+    Close,
+}
+
+impl Amendment {
+    pub(crate) fn to_extension(&self) -> Extension {
+        Extension::encode(self, !matches!(self, Self::Rename { .. }))
+    }
+}

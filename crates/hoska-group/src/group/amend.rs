@@ -1,0 +1,191 @@
+//! Authors amendments: open exclusions, the decisions about them, and a group's properties.
+
+use hoska_wire::EventId;
+use rand::CryptoRng;
+
+use super::transaction::Transaction;
+use super::{Authored, Group};
+use crate::amendment::Amendment;
+use crate::control::{CREATOR_LEAVE_CONTEXT, MAX_NAME_LENGTH, Operation, Role};
+use crate::error::{AuthorError, Rejection};
+use crate::identity::{LastSeen, LocalDevice, RecoveryKey, UserId};
+use crate::membership::{Decision, Evaluation, SyncProgress};
+
+impl Group {
+    /// Removes another user, member or dropped, and rotates. [`Self::decide`] must follow.
+    pub fn remove_unsynced(
+        &self,
+        local: LocalDevice,
+        user: UserId,
+        rng: &mut (impl CryptoRng + ?Sized),
+    ) -> Result<Authored, AuthorError> {
+        let mut transaction = Transaction::new(self.clone(), local, rng);
+        // The frontier can lack a void grant.
+        let grant = self.find_dropped_user(user).map(|dropped| dropped.grant);
+        let key_id = transaction.prepare_membership_key(grant.as_slice())?;
+        transaction.append_under(key_id, |authority| {
+            build_amendment(authority, &[Amendment::Remove { user }])
+        })?;
+        transaction.rotate_and_finish(&Vec::from_iter(self.get_current_view().iter_roster()))
+    }
+
+    /// Removes the device's own user, and leaves it to an admin which of its events stand. Without
+    /// `recovery_key`, a creator can undo this by revoking the device.
+    pub fn leave_unsynced(
+        &self,
+        local: LocalDevice,
+        recovery_key: Option<&RecoveryKey>,
+        rng: &mut (impl CryptoRng + ?Sized),
+    ) -> Result<Authored, AuthorError> {
+        let mut transaction = Transaction::new(self.clone(), local, rng);
+        transaction.append_membership(|key_id, authority| {
+            let sign = |key: &RecoveryKey| key.0.sign(CREATOR_LEAVE_CONTEXT, &[&key_id.0]);
+            let leave = Amendment::Leave { recovery_signature: recovery_key.map(sign) };
+            Operation::Amend { authority, items: vec![leave.to_extension()] }
+        })?;
+        Ok(transaction.authored)
+    }
+
+    /// Takes the admin role from a junior admin or from the device's own user.
+    pub fn demote(
+        &self,
+        local: LocalDevice,
+        user: UserId,
+        rng: &mut (impl CryptoRng + ?Sized),
+    ) -> Result<Authored, AuthorError> {
+        self.amend(local, Amendment::Demote { user }, rng)
+    }
+
+    /// Renames the group.
+    pub fn rename(
+        &self,
+        local: LocalDevice,
+        name: &str,
+        rng: &mut (impl CryptoRng + ?Sized),
+    ) -> Result<Authored, AuthorError> {
+        // Recipients would ignore these faults instead of rejecting the event.
+        if name.len() > MAX_NAME_LENGTH {
+            return Err(Rejection::NameTooLong(name.len()).into());
+        }
+        if !self.is_admin(local.log.user_id()) {
+            return Err(Rejection::NotAdmin.into());
+        }
+        self.amend(local, Amendment::Rename { name: name.to_owned() }, rng)
+    }
+
+    /// Closes the group for good.
+    pub fn close(
+        &self,
+        local: LocalDevice,
+        rng: &mut (impl CryptoRng + ?Sized),
+    ) -> Result<Authored, AuthorError> {
+        self.amend(local, Amendment::Close, rng)
+    }
+
+    /// Returns true if `user` is a member with the admin role.
+    pub fn is_admin(&self, user: UserId) -> bool {
+        self.get_current_view().find_member(user).is_some_and(|member| member.role == Role::Admin)
+    }
+
+    /// Returns true if `user` can use [`Self::leave`] only with its recovery key.
+    pub fn needs_recovery_key(&self, user: UserId) -> bool {
+        Evaluation::new(&self.ledger, &self.collect_changes(), &[]).needs_recovery_key(user)
+    }
+
+    /// Fails if the group would have members but no admin once `user` is none.
+    pub fn check_successor(&self, user: UserId) -> Result<(), AuthorError> {
+        let view = self.get_current_view();
+        let mut others = view.members.iter().filter(|member| member.user != user).peekable();
+        let is_needed = self.is_admin(user)
+            && !self.info.is_direct
+            && !view.is_closed
+            && others.peek().is_some();
+        if is_needed && others.all(|member| member.role != Role::Admin) {
+            return Err(AuthorError::LastAdmin);
+        }
+        Ok(())
+    }
+
+    /// Lists what a device of `user` should decide about open exclusions at `progress`.
+    ///
+    /// `distrusted` are the changes that it does not accept: those of which it knows that they were
+    /// not saved before their author's exclusion.
+    pub fn list_decisions(
+        &self,
+        user: UserId,
+        progress: SyncProgress,
+        distrusted: &[EventId],
+    ) -> Vec<Decision> {
+        let (changes, frontier) =
+            (self.collect_changes(), self.dag.merge_changes(&self.get_frontier().heads));
+        Evaluation::new(&self.ledger, &changes, &[])
+            .list_decisions(user, progress, distrusted, &frontier)
+    }
+
+    /// Authors the results of [`Self::list_decisions`], each with its user's last messages. If that
+    /// readmits users, it entitles them to the keys that they have missed, and rotates.
+    pub fn decide(
+        &self,
+        local: LocalDevice,
+        decisions: Vec<(Decision, Vec<LastSeen>)>,
+        progress: SyncProgress,
+        distrusted: &[EventId],
+        rng: &mut (impl CryptoRng + ?Sized),
+    ) -> Result<Authored, AuthorError> {
+        let (decisions, last_seen): (Vec<_>, Vec<_>) = decisions.into_iter().unzip();
+        let changes = self.collect_changes();
+        let plan =
+            Evaluation::new(&self.ledger, &changes, &[]).plan_ratification(&decisions, distrusted);
+        let mut transaction = Transaction::new(self.clone(), local, rng);
+        let key_id = transaction.prepare_membership_key(&plan.required)?;
+        let dag = &transaction.group.dag;
+        let key_past = dag.merge_changes(dag.find_key(key_id).as_slice());
+        let mut amendments = plan.restorations.clone();
+        for (Decision { user, ratified, cut_off, .. }, last_seen) in
+            decisions.into_iter().zip(last_seen)
+        {
+            if !ratified.is_empty() {
+                let rejected = plan.list_rejected(&transaction.group.ledger, user, &key_past);
+                amendments.push(Amendment::Ratify { user, exclusions: ratified, rejected });
+            }
+            if !cut_off.is_empty() {
+                let is_final = progress == SyncProgress::Messages;
+                amendments.push(Amendment::Cutoff {
+                    user,
+                    exclusions: cut_off,
+                    last_seen,
+                    is_final,
+                });
+            }
+        }
+        transaction.append_under(key_id, |authority| build_amendment(authority, &amendments))?;
+        if plan.restorations.is_empty() {
+            return Ok(transaction.authored);
+        }
+        transaction.rotate_and_finish(&Vec::from_iter(self.get_current_view().iter_roster()))
+    }
+
+    fn amend(
+        &self,
+        local: LocalDevice,
+        amendment: Amendment,
+        rng: &mut (impl CryptoRng + ?Sized),
+    ) -> Result<Authored, AuthorError> {
+        let mut transaction = Transaction::new(self.clone(), local, rng);
+        transaction.append_amendments(&[amendment])?;
+        Ok(transaction.authored)
+    }
+}
+
+impl<R: CryptoRng + ?Sized> Transaction<'_, R> {
+    pub(super) fn append_amendments(
+        &mut self,
+        amendments: &[Amendment],
+    ) -> Result<EventId, AuthorError> {
+        self.append_membership(|_, authority| build_amendment(authority, amendments))
+    }
+}
+
+fn build_amendment(authority: EventId, amendments: &[Amendment]) -> Operation {
+    Operation::Amend { authority, items: amendments.iter().map(Amendment::to_extension).collect() }
+}

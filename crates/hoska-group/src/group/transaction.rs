@@ -1,0 +1,224 @@
+//! Seals a sequence of control events, and validates each on a copy of the group.
+
+use hoska_wire::envelope::{MAX_DEPENDENCIES, hash_wraps};
+use hoska_wire::{Class, Envelope, EventId, Header, KeySeal, Seal, codec};
+use rand::CryptoRng;
+use zeroize::Zeroizing;
+
+use super::dag::NodeIndex;
+use super::{Authored, Group};
+use crate::control::{ControlBody, ControlEvent, Operation};
+use crate::crypto::wraps::compute_wraps;
+use crate::crypto::{ControlKey, Secret, cipher, generate_bytes};
+use crate::error::{AuthorError, Rejection};
+use crate::identity::{LocalDevice, UserLog};
+use crate::membership::{Evaluation, RosterEntry};
+use crate::notice::{Notice, seal_notice};
+
+/// What a new key event carries and follows, beyond the device's own log and its frontier.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct KeyOptions<'a> {
+    /// Other users' logs. The key carries those for which [`Group::lacks_log_entries`] or
+    /// [`Group::lacks_former_revocation`] is true.
+    pub logs: &'a [UserLog],
+    /// Events that it must follow, such as the key of a reply's parent.
+    pub required: &'a [EventId],
+    /// Changes that arrived from a device that was known to be revoked. A key that carries the
+    /// revocation does not follow them, because it would then cover them.
+    pub distrusted: &'a [EventId],
+}
+
+/// A sequence of new events, and a copy of the group that has applied them.
+pub(super) struct Transaction<'a, R: ?Sized> {
+    pub(super) group: Group,
+    local: LocalDevice<'a>,
+    rng: &'a mut R,
+    pub(super) authored: Authored,
+}
+
+impl<'a, R: CryptoRng + ?Sized> Transaction<'a, R> {
+    pub(super) fn new(group: Group, local: LocalDevice<'a>, rng: &'a mut R) -> Self {
+        let (events, secrets, invitations) = Default::default();
+        Self {
+            authored: Authored { group: group.id, events, secrets, invitations },
+            group,
+            local,
+            rng,
+        }
+    }
+
+    pub(super) fn append_key(&mut self, options: KeyOptions) -> Result<EventId, AuthorError> {
+        let group = &self.group;
+        let heads = self.select_heads(options)?;
+        let changes = group.dag.merge_changes(&heads);
+        let [logs, former_logs] = group.select_logs(self.local.log, options.logs, &changes);
+        let view = if logs.is_empty() {
+            group.evaluate_view(&changes)
+        } else {
+            Evaluation::new(&group.ledger, &changes, &logs).build_view().into()
+        };
+        view.find_index(self.local.to_author()).ok_or(Rejection::NotLive)?;
+
+        let held_keys = group.dag.list_held_keys(&heads);
+        let body = encode_body(self.local, Operation::Rotate { held_keys, logs, former_logs });
+        let mut header = Header {
+            topic: group.id,
+            class: Class::Control,
+            epoch: group.dag.compute_key_epoch(&heads),
+            // Replaced below: the commitments cover the other fields.
+            seal: Seal::Root { control_commitment: [0; 32] },
+            dependencies: group.dag.to_sorted_ids(heads.iter().copied()),
+            nonce: generate_bytes(self.rng),
+        };
+        let secret = Secret::from_bytes(self.local.secrets.generate_hedged(
+            &header.encode(),
+            &body,
+            self.rng,
+        ));
+        let control_key = secret.derive_control_key();
+        let wraps = compute_wraps(group.id, &view, &secret);
+        header.seal = Seal::Key(Box::new(KeySeal {
+            ephemeral_key: secret.derive_ephemeral_pair().public_key,
+            control_commitment: control_key.commit_to(&header),
+            content_commitment: secret.derive_content_key().commit_to(&header),
+            wraps_hash: hash_wraps(&wraps),
+        }));
+        let envelope = seal_control(&header, &control_key, self.local, &body)?.with_wraps(wraps)?;
+        let id = self.append_event(envelope, &control_key)?;
+        self.authored.secrets.push((id, secret));
+        Ok(id)
+    }
+
+    fn select_heads(&self, options: KeyOptions) -> Result<Vec<NodeIndex>, Rejection> {
+        let group = &self.group;
+        let find_index = |&id| group.dag.find_index(id).ok_or(Rejection::InvalidDependency(id));
+        let required: Vec<_> = options.required.iter().map(find_index).collect::<Result<_, _>>()?;
+        let heads = group.select_dependencies(&group.dag.select_maximal(required.into_iter()));
+        let distrusted = options.distrusted.iter().filter_map(|&id| group.dag.find_index(id));
+        let avoided =
+            Vec::from_iter(distrusted.filter(|&index| group.is_live(*group.dag[index].author)));
+        if avoided.is_empty() || !options.required.is_empty() {
+            return Ok(heads);
+        }
+        // Omitting what follows those changes must not bring back anyone, nor omit this device.
+        let earlier = group.avoid_events(&heads, &avoided);
+        let view = group.evaluate_view(&group.dag.merge_changes(&earlier));
+        let is_safe = earlier.len() <= MAX_DEPENDENCIES
+            && view.find_member(self.local.log.user_id()).is_some()
+            && view.iter_roster().all(|entry| group.is_live(entry.author));
+        Ok(if is_safe { earlier } else { heads })
+    }
+
+    /// Returns a key under which this device can seal a membership event that follows `required`.
+    pub(super) fn prepare_membership_key(
+        &mut self,
+        required: &[EventId],
+    ) -> Result<EventId, AuthorError> {
+        let follows_all =
+            |&key_id: &EventId| required.iter().all(|&id| self.group.follows(key_id, id));
+        match self.find_membership_key().filter(follows_all) {
+            Some(key_id) => Ok(key_id),
+            None => self.append_key(KeyOptions { required, ..KeyOptions::default() }),
+        }
+    }
+
+    /// Appends the event that `build_operation` returns for its key and the author's grant.
+    pub(super) fn append_membership(
+        &mut self,
+        build_operation: impl FnOnce(EventId, EventId) -> Operation,
+    ) -> Result<EventId, AuthorError> {
+        let key_id = self.prepare_membership_key(&[])?;
+        self.append_under(key_id, |authority| build_operation(key_id, authority))
+    }
+
+    /// Like [`Self::append_membership`], under the result of [`Self::prepare_membership_key`].
+    pub(super) fn append_under(
+        &mut self,
+        key_id: EventId,
+        build_operation: impl FnOnce(EventId) -> Operation,
+    ) -> Result<EventId, AuthorError> {
+        let key = self.group.get_key_view(key_id).zip(self.group.get_control_key(key_id).cloned());
+        let (key, control_key) = key.ok_or(Rejection::InvalidDependency(key_id))?;
+        let authority =
+            key.view.find_entry(self.local.to_author()).ok_or(Rejection::NotLive)?.grant;
+        let mut header = Header {
+            topic: key.group,
+            class: Class::Control,
+            epoch: key.epoch,
+            seal: Seal::Member { key_id },
+            dependencies: Vec::new(),
+            nonce: [0; 24],
+        };
+        let body = encode_body(self.local, build_operation(authority));
+        header.nonce = self.local.secrets.generate_hedged(&header.encode(), &body, self.rng);
+        self.append_event(seal_control(&header, &control_key, self.local, &body)?, &control_key)
+    }
+
+    /// Returns a key that follows every change of the frontier but cutoffs. The same state is not
+    /// enough: a user who was added and removed since the key has learned its control key.
+    fn find_membership_key(&self) -> Option<EventId> {
+        if self.group.lacks_log_entries(self.local.log) {
+            return None;
+        }
+        let (dag, frontier) = (&self.group.dag, self.group.get_frontier());
+        let changes = dag.merge_changes(&frontier.heads);
+        let mut keys = frontier.keys.iter().map(|key| &dag[key.index]);
+        keys.find(|key| self.group.ledger.has_all_but_cutoffs(&key.changes, &changes))
+            .map(|key| key.id)
+    }
+
+    fn append_event(
+        &mut self,
+        envelope: Envelope,
+        key: &ControlKey,
+    ) -> Result<EventId, AuthorError> {
+        let id = envelope.id();
+        self.group.apply(&ControlEvent::open(&envelope, key)?)?;
+        self.authored.events.push(envelope);
+        Ok(id)
+    }
+
+    /// Rotates, and invites the devices of the new key that `previous_roster` lacks.
+    pub(super) fn rotate_and_finish(
+        mut self,
+        previous_roster: &[RosterEntry],
+    ) -> Result<Authored, AuthorError> {
+        let key_id = self.append_key(KeyOptions::default())?;
+        self.finish(key_id, previous_roster)
+    }
+
+    /// Invites the devices of the final key `key_id` that `previous_roster` lacks.
+    pub(super) fn finish(
+        mut self,
+        key_id: EventId,
+        previous_roster: &[RosterEntry],
+    ) -> Result<Authored, AuthorError> {
+        let notice = Notice::Invitation { group: self.group.id, key_id };
+        for entry in self.group.get_current_view().iter_roster() {
+            let is_new =
+                previous_roster.binary_search_by_key(&entry.author, |old| old.author).is_err();
+            if is_new && entry.author != self.local.to_author() {
+                match seal_notice(self.local.secrets, &entry.keys, &notice, self.rng) {
+                    Ok(invitation) => self.authored.invitations.push(invitation),
+                    // One member's unusable device must not block the group.
+                    Err(AuthorError::InvalidRecipient) => {}
+                    Err(error) => return Err(error),
+                }
+            }
+        }
+        Ok(self.authored)
+    }
+}
+
+pub(super) fn encode_body(local: LocalDevice, operation: Operation) -> Zeroizing<Vec<u8>> {
+    Zeroizing::new(codec::encode(&ControlBody { author: local.to_author(), operation }))
+}
+
+pub(super) fn seal_control(
+    header: &Header,
+    control_key: &ControlKey,
+    local: LocalDevice,
+    body: &[u8],
+) -> Result<Envelope, AuthorError> {
+    Ok(cipher::seal(header, control_key.as_bytes(), local.secrets.signing_key(), body)?)
+}

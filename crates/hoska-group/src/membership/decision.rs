@@ -1,0 +1,230 @@
+//! The open exclusions of a past, and what an honest device decides about them.
+
+use std::collections::BTreeSet;
+
+use hoska_wire::EventId;
+
+use super::Evaluation;
+use super::ledger::{ChangeIndex, CutoffRecord};
+use super::objection::{Exclusion, Leniency, Origin};
+use crate::amendment::{Amendment, ExclusionId};
+use crate::control::Role;
+use crate::identity::UserId;
+use crate::index_set::IndexSet;
+
+/// How much of a group a device knows to be current, least first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum SyncProgress {
+    /// It exchanges files, and cannot know more than it has.
+    FilesOnly,
+    /// It has the control events that relays have.
+    Control,
+    /// It has the messages too.
+    Messages,
+}
+
+/// What one user may decide now about the open exclusions of another, or of itself.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Decision {
+    /// The target of the exclusions.
+    pub user: UserId,
+    /// Whether the deciding user has made one of them. Others give it time to decide first.
+    pub is_own: bool,
+    pub(crate) ratified: Vec<ExclusionId>,
+    pub(crate) cut_off: Vec<ExclusionId>,
+}
+
+/// The changes that a ratification must follow, and the users whom it readmits.
+pub(crate) struct RatificationPlan {
+    pub(crate) required: Vec<EventId>,
+    pub(crate) restorations: Vec<Amendment>,
+    rejected: Vec<ChangeIndex>,
+}
+
+impl<'a> Evaluation<'a> {
+    /// Lists what `decider` should decide at `progress`. It ratifies none of `distrusted`.
+    ///
+    /// An exclusion outside `frontier` changes nothing, so a removed user cannot force a decision.
+    pub(crate) fn list_decisions(
+        &mut self,
+        decider: UserId,
+        progress: SyncProgress,
+        distrusted: &[EventId],
+        frontier: &IndexSet,
+    ) -> Vec<Decision> {
+        let authority = self.find_admin_grant(decider).map(|grant| grant.change);
+        let mut decisions = Vec::new();
+        for &user in
+            self.ledger.users.keys().filter(|&&user| authority.is_some() || user == decider)
+        {
+            let mut decision =
+                Decision { user, is_own: false, ratified: Vec::new(), cut_off: Vec::new() };
+            let mut exclusions = self.list_open_exclusions(user);
+            exclusions
+                .retain(|open| open.carriers.iter().any(|&carrier| frontier.contains(carrier)));
+            for exclusion in exclusions {
+                let needs_ratification = progress > SyncProgress::FilesOnly
+                    && authority.is_some()
+                    && self.awaits_ratification(&exclusion);
+                let needs_cutoff = self.awaits_cutoff(&exclusion, progress);
+                decision.ratified.extend(needs_ratification.then_some(exclusion.id));
+                decision.cut_off.extend(needs_cutoff.then_some(exclusion.id));
+                decision.is_own |=
+                    (needs_ratification || needs_cutoff) && exclusion.get_author() == decider;
+            }
+            // A ratification closes its exclusions, so a partial one would drop honest members.
+            if let Some(authority) = authority.filter(|_| !decision.ratified.is_empty()) {
+                let mut lenient = self.relax(std::slice::from_ref(&decision), distrusted);
+                let suspended = self.list_suspended(user, &mut lenient);
+                if !suspended.into_iter().all(|change| self.ledger.can_ratify(authority, change)) {
+                    decision.ratified.clear();
+                }
+            }
+            if !decision.ratified.is_empty() || !decision.cut_off.is_empty() {
+                decisions.push(decision);
+            }
+        }
+        decisions
+    }
+
+    /// Accepts each change that would stand without the exclusions of `decisions`.
+    pub(crate) fn plan_ratification(
+        &mut self,
+        decisions: &[Decision],
+        distrusted: &[EventId],
+    ) -> RatificationPlan {
+        let (ledger, mut lenient) = (self.ledger, self.relax(decisions, distrusted));
+        let (required, restorations, rejected) = Default::default();
+        let mut plan = RatificationPlan { required, restorations, rejected };
+        for decision in decisions.iter().filter(|decision| !decision.ratified.is_empty()) {
+            let suspended = self.list_suspended(decision.user, &mut lenient);
+            plan.required.extend(suspended.into_iter().map(|change| ledger.changes[change].id));
+            let changes = ledger.iter_changes_by(decision.user, self.past);
+            plan.rejected.extend(
+                changes.filter(|&change| !lenient.list_sustained_objections(change).is_empty()),
+            );
+        }
+        if plan.required.is_empty() {
+            return plan;
+        }
+        for &user in ledger.users.keys() {
+            if let Some(dropped) = self.find_dropped_user(user)
+                && let Some(grant) = lenient.list_live_grants(user).first()
+            {
+                plan.required.push(ledger.changes[grant.change].id);
+                plan.restorations.push(Amendment::Restore { user, since: dropped.causes });
+            }
+        }
+        plan
+    }
+
+    /// Returns an evaluation in which nothing is void only because its exclusion is undecided.
+    pub(super) fn relax_undecided(&mut self) -> Self {
+        let mut exclusions = BTreeSet::new();
+        for &user in self.ledger.users.keys() {
+            let open = self.list_open_exclusions(user).into_iter();
+            let undecided = open.filter(|exclusion| {
+                self.awaits_ratification(exclusion) && self.iter_cutoffs(exclusion).next().is_none()
+            });
+            exclusions.extend(undecided.map(|exclusion| exclusion.id));
+        }
+        self.to_lenient(Leniency { exclusions, exceptions: BTreeSet::new() })
+    }
+
+    /// Returns true if the exclusion leaves its cutoffs to the group. A log entry does not if it
+    /// arrives with the user, whose excluded devices then never had a key.
+    pub(super) fn is_entry_open(&self, exclusion: &Exclusion) -> bool {
+        let ledger = self.ledger;
+        exclusion.carriers.iter().all(|&carrier| {
+            let mut logs = ledger.iter_logs(exclusion.user, &ledger.changes[carrier].past);
+            logs.any(|(earlier, _)| *earlier != carrier)
+        })
+    }
+
+    /// Iterates over the cutoffs that name and follow `exclusion`.
+    pub(super) fn iter_cutoffs<'b>(
+        &self,
+        exclusion: &'b Exclusion,
+    ) -> impl Iterator<Item = &'a CutoffRecord> + use<'a, 'b> {
+        let (ledger, past) = (self.ledger, self.past);
+        ledger.get_record(exclusion.user).cutoffs.iter().filter(move |cutoff| {
+            past.contains(cutoff.change)
+                && cutoff.exclusions.contains(&exclusion.id)
+                && exclusion.carriers.iter().any(|&carrier| ledger.precedes(carrier, cutoff.change))
+        })
+    }
+
+    /// Returns true if `exclusion` has a final cutoff that is not void.
+    pub(super) fn has_final_cutoff(&mut self, exclusion: &Exclusion) -> bool {
+        self.iter_cutoffs(exclusion).any(|cutoff| cutoff.is_final && !self.is_void(cutoff.change))
+    }
+
+    fn list_open_exclusions(&mut self, user: UserId) -> Vec<Exclusion> {
+        let (ledger, past) = (self.ledger, self.past);
+        let removals = ledger.get_record(user).removals.iter();
+        let mut exclusions: Vec<_> = removals
+            .filter(|removal| removal.last_seen.is_none() && past.contains(removal.change))
+            .map(|removal| ledger.describe_removal(user, removal))
+            .collect();
+        if ledger.iter_logs(user, past).any(|(_, log)| log.has_exclusions()) {
+            for log in self.list_generations(user).iter() {
+                let entries = log.iter_open_exclusions();
+                let entries = entries.map(|index| ledger.describe_entry(log, index, past));
+                exclusions.extend(entries.filter(|exclusion| self.is_entry_open(exclusion)));
+            }
+        }
+        exclusions
+    }
+
+    /// Even a void ratification closes an exclusion. Otherwise voiding it would make an honest
+    /// admin accept whatever the target has backdated since.
+    fn awaits_ratification(&self, exclusion: &Exclusion) -> bool {
+        let mut ratifications = self.ledger.get_record(exclusion.user).ratifications.iter();
+        self.iter_grants(exclusion.user).any(|grant| grant.role == Role::Admin)
+            && !ratifications.any(|ratification| {
+                self.past.contains(ratification.change)
+                    && ratification.exclusions.contains(&exclusion.id)
+            })
+    }
+
+    fn awaits_cutoff(&mut self, exclusion: &Exclusion, progress: SyncProgress) -> bool {
+        !matches!(exclusion.origin, Origin::Event { is_demotion: true, .. })
+            && match progress {
+                SyncProgress::FilesOnly => self.iter_cutoffs(exclusion).next().is_none(),
+                SyncProgress::Control => false,
+                SyncProgress::Messages => !self.has_final_cutoff(exclusion),
+            }
+    }
+
+    fn relax(&self, decisions: &[Decision], distrusted: &[EventId]) -> Self {
+        let indices = distrusted.iter().filter_map(|id| self.ledger.change_indices.get(id));
+        self.to_lenient(Leniency {
+            exclusions: decisions.iter().flat_map(|decision| &decision.ratified).copied().collect(),
+            exceptions: indices.copied().collect(),
+        })
+    }
+
+    /// Lists the changes by `user` that have an objection here and stand in `lenient`.
+    fn list_suspended(&mut self, user: UserId, lenient: &mut Self) -> Vec<ChangeIndex> {
+        let changes = self.ledger.iter_changes_by(user, self.past);
+        changes
+            .filter(|&change| {
+                !lenient.is_void(change) && !self.list_sustained_objections(change).is_empty()
+            })
+            .collect()
+    }
+}
+
+impl RatificationPlan {
+    /// Lists the changes by `user` that a ratification which follows `past` must reject.
+    pub(crate) fn list_rejected(
+        &self,
+        ledger: &super::Ledger,
+        user: UserId,
+        past: &IndexSet,
+    ) -> Vec<EventId> {
+        let changes = ledger.iter_changes_by(user, past);
+        let rejected = changes.filter(|change| self.rejected.contains(change));
+        rejected.map(|change| ledger.changes[change].id).collect()
+    }
+}

@@ -1,0 +1,97 @@
+//! Users who have lost their membership although nobody with the right to do so removed them.
+
+use std::collections::BTreeSet;
+
+use hoska_wire::{Epoch, EventId};
+
+use super::Evaluation;
+use super::ledger::{ChangeIndex, RemovalRecord};
+use super::objection::Origin;
+use crate::control::Role;
+use crate::identity::{Author, Contact, UserId};
+use crate::index_set::IndexSet;
+
+/// A user whose grant is void, or whose removal is.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct DroppedUser {
+    /// The user's name and devices.
+    pub contact: Contact,
+    /// The role of its last grant.
+    pub role: Role,
+    /// The event that holds that grant.
+    pub grant: EventId,
+    /// The author of that grant. An accomplice of a stolen device looks like any dropped user.
+    pub granted_by: Author,
+    /// The changes that have dropped it.
+    pub causes: Vec<EventId>,
+}
+
+impl Evaluation<'_> {
+    /// Returns `user` if it is dropped.
+    pub(crate) fn find_dropped_user(&mut self, user: UserId) -> Option<DroppedUser> {
+        if !self.list_live_grants(user).is_empty() {
+            return None;
+        }
+        let ledger = self.ledger;
+        let (mut grants, mut causes) = (Vec::new(), BTreeSet::new());
+        for grant in self.iter_grants(user) {
+            let removals = Vec::from_iter(self.iter_ending_removals(user, grant.change));
+            if removals.iter().all(|removal| self.is_backdated(user, removal)) {
+                grants.push(grant);
+            }
+        }
+        // An earlier grant may have been void through an absence that a later one has not restored.
+        let grant = grants.into_iter().max_by_key(|grant| ledger.get_rank(grant))?;
+        causes.extend(self.iter_ending_removals(user, grant.change).map(|removal| removal.change));
+        for change in ledger.iter_authority_chain(grant.change) {
+            let objections = self.list_sustained_objections(change).into_iter();
+            let carriers = objections.flat_map(|objection| objection.carriers);
+            causes.extend(carriers.filter(|&carrier| !ledger.precedes(change, carrier)));
+        }
+        let mut causes = Vec::from_iter(causes.into_iter().map(|cause| ledger.changes[cause].id));
+        causes.sort_unstable();
+        Some(DroppedUser {
+            contact: Contact { name: grant.name.to_string(), log: self.merge_logs(user)? },
+            role: self.get_role(user, grant),
+            grant: ledger.changes[grant.change].id,
+            granted_by: ledger.changes[grant.change].author,
+            causes,
+        })
+    }
+
+    /// Returns true if a restoration entitles `user` to a key whose past is `key_past`.
+    pub(crate) fn is_restored(&mut self, user: UserId, key_past: &IndexSet) -> bool {
+        let (ledger, record) = (self.ledger, self.ledger.get_record(user));
+        record.restorations.iter().any(|(change, since)| {
+            // The restoring admin has not judged a removal that it did not know.
+            let is_unknown = |removal: &RemovalRecord| {
+                !removal.is_demotion
+                    && key_past.contains(removal.change)
+                    && !ledger.precedes(removal.change, *change)
+            };
+            self.past.contains(*change)
+                && !key_past.contains(*change)
+                && since.iter().any(|&cause| key_past.contains(cause))
+                && !record.removals.iter().any(is_unknown)
+                && !self.is_void(*change)
+        })
+    }
+
+    /// Returns the epoch below which `user` is entitled to no key.
+    pub(crate) fn find_first_epoch(&self, user: UserId) -> Option<Epoch> {
+        let epoch = |change: ChangeIndex| self.ledger.changes[change].epoch;
+        let restored =
+            self.ledger.get_record(user).restorations.iter().flat_map(|(_, since)| since);
+        let granted = self.iter_grants(user).map(|grant| epoch(grant.change) + 1);
+        granted.chain(restored.map(|&cause| epoch(cause))).min()
+    }
+
+    /// Two leaves of one user do not cover each other, so only its device can discredit a leave.
+    fn is_backdated(&mut self, user: UserId, removal: &RemovalRecord) -> bool {
+        if self.ledger.changes[removal.change].author.user != user {
+            return self.is_void(removal.change);
+        }
+        let objections = self.list_sustained_objections(removal.change);
+        objections.iter().any(|objection| matches!(objection.origin, Origin::Log(_)))
+    }
+}
