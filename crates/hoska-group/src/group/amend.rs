@@ -9,7 +9,7 @@ use crate::amendment::Amendment;
 use crate::control::{CREATOR_LEAVE_CONTEXT, MAX_NAME_LENGTH, Operation, Role};
 use crate::error::{AuthorError, Rejection};
 use crate::identity::{LastSeen, LocalDevice, RecoveryKey, UserId};
-use crate::membership::{Decision, Evaluation, SyncProgress};
+use crate::membership::{Decision, Evaluation, RatificationPlan, SyncProgress};
 
 impl Group {
     /// Removes another user, member or dropped, and rotates. [`Self::decide`] must follow.
@@ -132,37 +132,48 @@ impl Group {
         distrusted: &[EventId],
         rng: &mut (impl CryptoRng + ?Sized),
     ) -> Result<Authored, AuthorError> {
-        let (decisions, last_seen): (Vec<_>, Vec<_>) = decisions.into_iter().unzip();
-        let changes = self.collect_changes();
-        let plan =
-            Evaluation::new(&self.ledger, &changes, &[]).plan_ratification(&decisions, distrusted);
+        let plan = self.plan_ratification(&decisions, distrusted);
         let mut transaction = Transaction::new(self.clone(), local, rng);
         let key_id = transaction.prepare_membership_key(&plan.required)?;
-        let dag = &transaction.group.dag;
-        let key_past = dag.merge_changes(dag.find_key(key_id).as_slice());
-        let mut amendments = plan.restorations.clone();
-        for (Decision { user, ratified, cut_off, .. }, last_seen) in
-            decisions.into_iter().zip(last_seen)
-        {
-            if !ratified.is_empty() {
-                let rejected = plan.list_rejected(&transaction.group.ledger, user, &key_past);
-                amendments.push(Amendment::Ratify { user, exclusions: ratified, rejected });
-            }
-            if !cut_off.is_empty() {
-                let is_final = progress == SyncProgress::Messages;
-                amendments.push(Amendment::Cutoff {
-                    user,
-                    exclusions: cut_off,
-                    last_seen,
-                    is_final,
-                });
-            }
-        }
+        let amendments = transaction.group.list_decision_items(&plan, decisions, progress, key_id);
         transaction.append_under(key_id, |authority| build_amendment(authority, &amendments))?;
         if plan.restorations.is_empty() {
             return Ok(transaction.authored);
         }
         transaction.rotate_and_finish(&Vec::from_iter(self.get_current_view().iter_roster()))
+    }
+
+    pub(crate) fn plan_ratification(
+        &self,
+        decisions: &[(Decision, Vec<LastSeen>)],
+        distrusted: &[EventId],
+    ) -> RatificationPlan {
+        let decisions = Vec::from_iter(decisions.iter().map(|(decision, _)| decision.clone()));
+        Evaluation::new(&self.ledger, &self.collect_changes(), &[])
+            .plan_ratification(&decisions, distrusted)
+    }
+
+    /// Lists the items of a decision under `key_id`, which follows what `plan` requires.
+    pub(crate) fn list_decision_items(
+        &self,
+        plan: &RatificationPlan,
+        decisions: Vec<(Decision, Vec<LastSeen>)>,
+        progress: SyncProgress,
+        key_id: EventId,
+    ) -> Vec<Amendment> {
+        let key_past = self.dag.merge_changes(self.dag.find_key(key_id).as_slice());
+        let mut items = plan.restorations.clone();
+        for (Decision { user, ratified, cut_off, .. }, last_seen) in decisions {
+            if !ratified.is_empty() {
+                let rejected = plan.list_rejected(&self.ledger, user, &key_past);
+                items.push(Amendment::Ratify { user, exclusions: ratified, rejected });
+            }
+            if !cut_off.is_empty() {
+                let is_final = progress == SyncProgress::Messages;
+                items.push(Amendment::Cutoff { user, exclusions: cut_off, last_seen, is_final });
+            }
+        }
+        items
     }
 
     fn amend(
@@ -186,6 +197,6 @@ impl<R: CryptoRng + ?Sized> Transaction<'_, R> {
     }
 }
 
-fn build_amendment(authority: EventId, amendments: &[Amendment]) -> Operation {
+pub(crate) fn build_amendment(authority: EventId, amendments: &[Amendment]) -> Operation {
     Operation::Amend { authority, items: amendments.iter().map(Amendment::to_extension).collect() }
 }

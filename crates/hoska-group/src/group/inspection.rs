@@ -26,8 +26,9 @@ impl Group {
         self.dag.list_held_keys(&self.find_indices(dependencies))
     }
 
-    pub(crate) fn list_frontier_heads(&self) -> Vec<EventId> {
-        self.dag.to_sorted_ids(self.get_frontier().heads.iter().copied())
+    /// Lists the dependencies of a new key event that follows `required`.
+    pub(crate) fn list_key_dependencies(&self, required: &[EventId]) -> Vec<EventId> {
+        self.dag.to_sorted_ids(self.select_dependencies(&self.find_indices(required)).into_iter())
     }
 
     fn find_indices(&self, ids: &[EventId]) -> Vec<NodeIndex> {

@@ -15,6 +15,8 @@ mod transaction;
 use std::collections::VecDeque;
 use std::sync::{Arc, Mutex, OnceLock, PoisonError};
 
+#[cfg(test)]
+pub(crate) use amend::build_amendment;
 pub use author::{Authored, create_group};
 use hoska_wire::{Class, Envelope, Epoch, EventId, Topic};
 pub use send::{KeySelection, KeyUsage, MAX_MESSAGES_PER_KEY};

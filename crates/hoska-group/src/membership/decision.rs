@@ -178,9 +178,10 @@ impl<'a> Evaluation<'a> {
 
     /// Even a void ratification closes an exclusion. Otherwise voiding it would make an honest
     /// admin accept whatever the target has backdated since.
-    fn awaits_ratification(&self, exclusion: &Exclusion) -> bool {
+    fn awaits_ratification(&mut self, exclusion: &Exclusion) -> bool {
         let mut ratifications = self.ledger.get_record(exclusion.user).ratifications.iter();
-        self.iter_grants(exclusion.user).any(|grant| grant.role == Role::Admin)
+        self.iter_grants(exclusion.user)
+            .any(|grant| grant.role == Role::Admin && !self.is_void(grant.change))
             && !ratifications.any(|ratification| {
                 self.past.contains(ratification.change)
                     && ratification.exclusions.contains(&exclusion.id)

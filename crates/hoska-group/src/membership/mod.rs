@@ -16,6 +16,7 @@ mod recording;
 mod view;
 
 pub use cutoff::Cutoff;
+pub(crate) use decision::RatificationPlan;
 pub use decision::{Decision, SyncProgress};
 pub use dropped::DroppedUser;
 pub(crate) use evaluation::Evaluation;

@@ -97,17 +97,24 @@ impl Evaluation<'_> {
             .map(|removal| ledger.describe_removal(user, removal))
             .collect();
 
-        // Once `authority` has ended, only heads in the past of each removal count. Otherwise its
-        // user could keep a grant void until an admin has removed all others, and release a head.
-        let is_admissible = |head| {
+        // Once `authority` has ended or a reset has come, only heads in the past of each count.
+        // Otherwise a user could keep a grant void until all others are removed, and release a head.
+        let is_admissible = |head, generation| {
+            let mut resets =
+                ledger.iter_logs(user, past).filter(|(_, log)| log.generation() > generation);
             past.contains(head)
                 && removals.iter().all(|removal| ledger.precedes(head, removal.change))
+                && resets.all(|&(carrier, _)| ledger.precedes(head, carrier))
         };
         let own_generation = ledger.compute_generation(user, &ledger.changes[change].past);
         for log in self.list_generations(user).iter() {
             if log.generation() >= own_generation && log.has_exclusions() {
                 let coverage = self.coverages.entry((user, authority, log.generation()));
-                let build = || Coverage::new(ledger, past, log.clone(), is_admissible);
+                let build = || {
+                    Coverage::new(ledger, past, log.clone(), |head| {
+                        is_admissible(head, log.generation())
+                    })
+                };
                 objections.extend(coverage.or_insert_with(build).list_objections(change));
             }
         }

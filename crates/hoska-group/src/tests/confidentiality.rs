@@ -187,3 +187,70 @@ fn copies_of_a_device_with_the_same_random_numbers_share_no_nonce_and_no_secret(
     });
     assert_ne!(notices[0].header().seal, notices[1].header().seal);
 }
+
+#[test]
+fn openly_removed_admin_and_its_accomplice_decrypt_nothing_before_or_after_the_decision() {
+    let [mut alice, mut bob] = create_members(["alice", "bob"]);
+    let [mut carol, mut mallory] = ["carol", "mallory"].map(Device::new);
+    promote(&mut alice, &mut bob);
+    bob.grant(&carol, Role::Member).unwrap();
+    let earlier = bob.send("earlier");
+    alice.remove_unsynced(&bob);
+    alice.pull(&bob);
+    let start = alice.applied.len();
+    let suspended = alice.send("while carol is suspended");
+    assert_eq!(alice.decide(SyncProgress::Messages, &[&bob]), 1);
+    let decision = alice.applied[start..].to_vec();
+
+    bob.grant(&mallory, Role::Admin).unwrap();
+    mallory.pull(&bob);
+    alice.pull(&bob);
+    assert_eq!(alice.decide(SyncProgress::Messages, &[&bob]), 0);
+    carol.receive(&alice.applied);
+    [&mut bob, &mut carol, &mut mallory]
+        .into_iter()
+        .for_each(|device| _ = device.request_keys(&alice));
+    assert!(carol.can_read(&suspended));
+    let sealed = [seal_every_kind(&mut alice), decision, vec![suspended]].concat();
+    assert_boundary(&[&bob, &mallory], &alice, &[earlier], &sealed);
+}
+
+#[test]
+fn devices_that_a_reset_omits_decrypt_nothing_whatever_they_revoke() {
+    let [mut laptop, mut bob] = create_members(["alice", "bob"]);
+    let mut phone = laptop.link_sibling();
+    let mut tablet = phone.link_sibling();
+    tablet.rotate_key();
+    let earlier = tablet.send("earlier");
+    laptop.pull(&tablet);
+    let kept = vec![laptop.secrets.public_keys()];
+    laptop.log.reset(&laptop.recovery_key, kept, 1).unwrap();
+    laptop.rotate_key();
+    phone.revoke(&laptop);
+    phone.rotate_key();
+    bob.pull(&laptop);
+    bob.pull(&phone);
+    [&mut phone, &mut tablet].into_iter().for_each(|device| _ = device.request_keys(&bob));
+    let message = bob.send("after");
+    laptop.receive(&bob.applied);
+    assert!(laptop.can_read(&message));
+    let sealed = [seal_every_kind(&mut laptop), vec![message]].concat();
+    assert_boundary(&[&phone, &tablet], &laptop, &[earlier], &sealed);
+}
+
+#[test]
+fn restored_user_decrypts_its_ejection_but_not_a_later_absence() {
+    let [mut alice, mut bob, mut carol] = create_members(["alice", "bob", "carol"]);
+    promote(&mut alice, &mut bob);
+    alice.remove(&bob).unwrap();
+    bob.remove(&carol).unwrap();
+    alice.pull(&bob);
+    let ejected = alice.send("while ejected");
+    alice.grant(&carol, Role::Member).unwrap();
+    alice.remove(&carol).unwrap();
+    let absent = alice.send("while removed");
+    alice.grant(&carol, Role::Member).unwrap();
+    carol.receive(&alice.applied);
+    carol.request_keys(&alice);
+    assert_boundary(&[&carol], &alice, &[ejected], &[absent]);
+}

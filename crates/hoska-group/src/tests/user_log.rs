@@ -192,3 +192,34 @@ fn inflated_logs_of_members_and_former_members_block_no_rotation() {
     assert!(alice.find_send_key().is_some());
     assert!(matches!(inflate_log(&mut others[0]), Err(LogError::TooLarge(_))));
 }
+
+#[test]
+fn highest_reset_wins_and_equal_ones_intersect_in_any_order() {
+    let mut laptop = Device::new("alice");
+    let [phone, tablet] = [(); 2].map(|()| laptop.link_sibling());
+    let recovered = laptop.recover();
+    let reset = |kept: &[&Device], generation| {
+        let (mut log, kept) =
+            (laptop.log.clone(), kept.iter().map(|device| device.secrets.public_keys()));
+        log.reset(&laptop.recovery_key, kept.collect(), generation).unwrap();
+        log
+    };
+    let recover = |generation| {
+        UserLog::recover(&laptop.recovery_key, recovered.secrets.public_keys(), generation)
+    };
+    let first = reset(&[&laptop, &phone], 5);
+    let cases: [(UserLog, &[&Device]); 5] = [
+        (laptop.log.clone(), &[&laptop, &phone]),
+        (reset(&[&tablet], 6), &[&tablet]),
+        (reset(&[&laptop, &tablet], 5), &[&laptop]),
+        (recover(5), &[&laptop, &phone]),
+        (recover(6), &[&laptop, &phone, &recovered]),
+    ];
+    for (second, expected) in cases {
+        let union = first.to_union(&second);
+        assert_eq!(union, second.to_union(&first));
+        assert_eq!(codec::decode(&codec::encode(&union)), Ok(union.clone()));
+        assert_eq!(union.iter_live_devices().count(), expected.len());
+        assert!(expected.iter().all(|device| union.is_live(device.secrets.id())));
+    }
+}

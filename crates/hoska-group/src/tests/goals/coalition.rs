@@ -5,6 +5,7 @@ use rand::RngExt;
 use rand::seq::{IndexedRandom, IteratorRandom};
 
 use super::history::*;
+use crate::amendment::{Amendment, ExclusionId};
 use crate::control::Operation;
 use crate::tests::device::SeededRng;
 use crate::*;
@@ -19,15 +20,22 @@ pub(super) struct Coalition {
     device_count: usize,
     log_entry_probability: f64,
     removal_probability: f64,
+    /// The share of amendments among its membership events, and of their kinds of log entries.
+    amendment_probability: Option<f64>,
 }
 
 impl Coalition {
-    pub(super) fn new(users: Vec<&'static User>, rng: &mut SeededRng) -> Self {
+    pub(super) fn new(
+        users: Vec<&'static User>,
+        has_amendments: bool,
+        rng: &mut SeededRng,
+    ) -> Self {
         Self {
             users,
             device_count: rng.random_range(2..=COALITION_DEVICE_COUNT),
             log_entry_probability: rng.random_range(0.1..0.5),
             removal_probability: rng.random_range(0.0..0.6),
+            amendment_probability: has_amendments.then(|| rng.random_range(0.1..0.7)),
         }
     }
 
@@ -42,10 +50,21 @@ impl Coalition {
             let log = choose_recent(&history.logs[user.index], &mut history.rng).clone();
             let logs = Vec::from_iter(history.rng.random_bool(0.3).then_some(log));
             if let Some((entry, key_id)) = append_key(history, logs) {
-                let operation = self.generate_operation(history, entry, key_id);
-                history.append_membership(entry.author, key_id, operation);
+                if self.choose_amendment(&mut history.rng) {
+                    let items = [(); 2].map(|()| generate_amendment(history, entry));
+                    let item_count = history.rng.random_range(1..=items.len());
+                    _ = history.try_append_amendment(entry, key_id, &items[..item_count]);
+                    return;
+                }
+                if let Some(operation) = self.generate_operation(history, entry, key_id) {
+                    history.append_membership(entry.author, key_id, operation);
+                }
             }
         }
+    }
+
+    fn choose_amendment(&self, rng: &mut SeededRng) -> bool {
+        self.amendment_probability.is_some_and(|probability| rng.random_bool(probability))
     }
 
     /// Adds an entry to any version of the log of `user`, or to the union of two.
@@ -62,7 +81,18 @@ impl Coalition {
         let signer = signers.chain(recovery).choose(rng)?;
         let known_keys = other.devices().iter().map(|device| device.keys);
         let keys = devices.iter().map(DeviceSecrets::public_keys).chain(known_keys).choose(rng)?;
-        if log.is_live(keys.derive_id()) {
+        let is_open = self.choose_amendment(rng);
+        if is_open && !user.is_honest() && rng.random_bool(0.4) {
+            let generation = rng.random_range(1..4);
+            if rng.random() {
+                return Some(log.to_union(&UserLog::recover(&user.recovery_key, keys, generation)));
+            }
+            let kept =
+                devices.iter().filter(|_| rng.random()).map(DeviceSecrets::public_keys).collect();
+            log.reset(&user.recovery_key, kept, generation).ok()?;
+        } else if is_open && log.is_live(keys.derive_id()) {
+            log.revoke_device(signer, keys.derive_id()).ok()?;
+        } else if log.is_live(keys.derive_id()) {
             let heads = (0..rng.random_range(0..3)).map(|_| choose_recent(events, rng).0.id());
             let (heads, last_seen) = (heads.collect(), list_late_messages(user));
             let cutoff = GroupCutoff { group: complete.id(), heads, last_seen };
@@ -78,7 +108,7 @@ impl Coalition {
         history: &mut History,
         RosterEntry { author, grant: authority, .. }: RosterEntry,
         key_id: EventId,
-    ) -> Operation {
+    ) -> Option<Operation> {
         let History { rng, logs, key_views, complete, .. } = history;
         let (view, user) = (&key_views[&key_id], get_user(author.user));
         let is_admin = view.find_member(user.id).unwrap().role == Role::Admin;
@@ -92,17 +122,43 @@ impl Coalition {
         let target = target.filter(|_| !is_admin || rng.random_bool(self.removal_probability));
         let Some(target) = target else {
             let contact = to_contact(choose_recent(logs.choose(rng).unwrap(), rng));
-            return Operation::Grant { authority, grants: vec![(contact, choose_role(rng))] };
+            let grants = vec![(contact, choose_role(rng))];
+            return is_admin.then_some(Operation::Grant { authority, grants });
         };
         let last_seen = list_late_messages(get_user(target.user));
-        if target.user == user.id {
+        Some(if target.user == user.id {
             Operation::Leave { authority, last_seen, recovery_signature: None }
         } else {
             Operation::Remove {
                 authority,
                 removals: vec![Removal { user: target.user, last_seen }],
             }
-        }
+        })
+    }
+}
+
+/// Returns any amendment, which names every exclusion and change that the history has.
+fn generate_amendment(history: &mut History, entry: RosterEntry) -> Amendment {
+    let History { rng, events, logs, .. } = history;
+    let target =
+        if rng.random() { get_user(entry.author.user) } else { USERS.choose(rng).unwrap() };
+    let (user, ids) = (target.id, Vec::from_iter(events.iter().map(|(envelope, _)| envelope.id())));
+    let entries = logs[target.index]
+        .iter()
+        .flat_map(|log| log.iter_open_exclusions().map(|index| log.get_exclusion_id(index)));
+    let exclusions = entries.chain(ids.iter().map(|id| ExclusionId(id.0))).collect();
+    match rng.random_range(0..8) {
+        0 => Amendment::Remove { user },
+        1 => Amendment::Leave { recovery_signature: None },
+        2 => Amendment::Demote { user },
+        3 => Amendment::Cutoff {
+            user,
+            exclusions,
+            last_seen: list_late_messages(target),
+            is_final: rng.random(),
+        },
+        4 => Amendment::Restore { user, since: ids },
+        _ => Amendment::Ratify { user, exclusions, rejected: Vec::new() },
     }
 }
 

@@ -5,8 +5,10 @@ use std::sync::LazyLock;
 
 use hoska_wire::{Class, Envelope, EventId, Header, KeySeal, Seal, codec};
 
+use crate::amendment::Amendment;
 use crate::control::{ControlBody, Operation};
 use crate::crypto::{cipher, generate_bytes};
+use crate::group::build_amendment;
 use crate::tests::device::SeededRng;
 use crate::*;
 
@@ -138,6 +140,22 @@ impl History {
         let epoch = self.complete.get_epoch(key_id).unwrap();
         let header = Header { epoch, seal: Seal::Member { key_id }, ..self.build_header() };
         self.append_event(&header, ControlBody { author, operation })
+    }
+
+    /// Appends a withheld amendment, unless it is invalid.
+    pub(super) fn try_append_amendment(
+        &mut self,
+        RosterEntry { author, grant, .. }: RosterEntry,
+        key_id: EventId,
+        items: &[Amendment],
+    ) -> Result<EventId, Rejection> {
+        let epoch = self.complete.get_epoch(key_id).unwrap();
+        let header = Header { epoch, seal: Seal::Member { key_id }, ..self.build_header() };
+        let body = ControlBody { author, operation: build_amendment(grant, items) };
+        let event = seal_event(&header, &self.event_buffer.control_key, &body);
+        self.complete.apply(&event)?;
+        self.events.push((event.envelope.clone(), body));
+        Ok(event.id())
     }
 
     /// Lists the withheld events in the pasts of `heads`, dependencies first.

@@ -24,6 +24,7 @@ use crate::*;
 const DEFAULT_SEED_COUNT: usize = 3000;
 /// One seed in this many signs and validates its events, which takes most of its time.
 const VALIDATION_INTERVAL: usize = 50;
+const MAX_DECISION_ROUNDS: usize = 8;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 enum Violation {
@@ -35,6 +36,8 @@ enum Violation {
     RotationForced,
     LateMessageUnmarked,
     ViewsDiffer,
+    RatificationForced,
+    DecisionRepeated,
 }
 
 fn require_goal(is_met: bool, violation: Violation) -> Result<(), Violation> {
@@ -48,25 +51,33 @@ struct Scenario {
     honest_users: [HonestUser; HONEST_USER_COUNT],
     /// The keys that the coalition could have obtained from a wrap or a key request.
     exposed_keys: BTreeSet<EventId>,
+    has_amendments: bool,
 }
 
 impl Scenario {
     fn new(seed: usize) -> Self {
+        Self::with_operations(seed, !seed.is_multiple_of(4))
+    }
+
+    /// Without `has_amendments`, both sides use only the operations of format version 1.
+    fn with_operations(seed: usize, has_amendments: bool) -> Self {
         let mut rng = SeededRng::new(&format!("goals {seed}"));
         let user_count = rng.random_range(1..=3);
         let users = Vec::from_iter((0..user_count).map(|_| USERS.choose(&mut rng).unwrap()));
+        let is_open = has_amendments && rng.random_bool(0.8);
         let mut honest_users: [_; HONEST_USER_COUNT] = std::array::from_fn(|index| {
-            HonestUser::new(&USERS[index], users.iter().any(|user| user.index == index))
+            HonestUser::new(&USERS[index], users.iter().any(|user| user.index == index), is_open)
         });
         let logs = USERS.each_ref().map(|user| match honest_users.get(user.index) {
             Some(honest_user) => honest_user.log.clone(),
             None => UserLog::create(&user.recovery_key, user.devices[0].public_keys()),
         });
-        let (coalition, creator) = (Coalition::new(users.clone(), &mut rng), &mut honest_users[0]);
+        let (coalition, creator) =
+            (Coalition::new(users.clone(), has_amendments, &mut rng), &mut honest_users[0]);
         let is_validated = seed.is_multiple_of(VALIDATION_INTERVAL);
         let mut history = History::new(rng, creator.local().to_author(), &logs, is_validated);
         creator.grant_user(&mut history, &logs[users[0].index], Role::Admin);
-        Self { history, coalition, honest_users, exposed_keys: BTreeSet::new() }
+        Self { history, coalition, honest_users, exposed_keys: BTreeSet::new(), has_amendments }
     }
 
     /// Runs random steps of both sides, expels the coalition, and then lets only the coalition act.
@@ -83,9 +94,10 @@ impl Scenario {
                 _ => self.coalition.run_step(&mut self.history),
             }
         }
-        let expelled = self.expel_coalition()?;
+        let Some(expelled) = self.expel_coalition()? else { return Ok(()) };
         let regranted = self.history.rng.random_bool(0.5).then(|| self.regrant_honest_user());
         self.honest_users[0].rotate_key(&mut self.history);
+        self.decide()?;
 
         for _ in 0..self.history.rng.random_range(0..15) {
             self.coalition.run_step(&mut self.history);
@@ -103,7 +115,8 @@ impl Scenario {
     fn run_honest_step(&mut self) {
         let Self { history, honest_users, .. } = self;
         let index = history.rng.random_range(0..HONEST_USER_COUNT);
-        match history.rng.random_range(0..5) {
+        match history.rng.random_range(0..5 + i32::from(self.has_amendments)) {
+            5 => _ = honest_users[index].decide(history),
             0 => honest_users[index].revoke_unknown_devices(history),
             // A fork of its log arrives in a notice.
             1 => {
@@ -128,19 +141,35 @@ impl Scenario {
         self.record_exposed_keys();
     }
 
-    /// Revokes and removes only what the honest users see as live. Returns the removed devices.
-    fn expel_coalition(&mut self) -> Result<Vec<Author>, Violation> {
-        for index in 0..HONEST_USER_COUNT {
-            self.revoke_unknown_devices(index)?;
-            self.delegate_log_delivery(index);
-            self.record_exposed_keys();
-        }
+    /// Revokes and removes only what the honest users see as live. Returns the removed devices, or
+    /// `None` if a stolen device has handed the group over before its revocation.
+    fn expel_coalition(&mut self) -> Result<Option<Vec<Author>>, Violation> {
         let mut expelled = Vec::new();
         loop {
+            let honest = &self.history.honest;
+            let creator = honest.get_current_view().find_member(USERS[0].id);
+            if creator.is_none_or(|creator| {
+                creator.grant.0 != honest.id().0 || creator.role != Role::Admin
+            }) {
+                return Ok(None);
+            }
+            let event_count = self.history.events.len();
+            for index in 0..HONEST_USER_COUNT {
+                self.revoke_unknown_devices(index)?;
+                self.delegate_log_delivery(index);
+                self.record_exposed_keys();
+            }
+            // A ratification can readmit users, and with them their stolen devices.
+            self.decide()?;
+            if self.history.events.len() > event_count {
+                continue;
+            }
             let view = self.history.honest.get_current_view();
             let mut members = collect_members(view);
             let targets = members.iter().filter(|&&user| !get_user(user).is_honest());
-            let Some(&user) = targets.choose(&mut self.history.rng) else { return Ok(expelled) };
+            let Some(&user) = targets.choose(&mut self.history.rng) else {
+                return Ok(Some(expelled));
+            };
             expelled.extend(view.iter_roster().map(|it| it.author).filter(|it| it.user == user));
             self.honest_users[0].remove_user(&mut self.history, user);
             members.remove(&user);
@@ -148,6 +177,18 @@ impl Scenario {
             require_goal(actual == members, Violation::OtherMemberExpelled)?;
             self.record_exposed_keys();
         }
+    }
+
+    /// Lets the creator decide until nothing is open.
+    fn decide(&mut self) -> Result<(), Violation> {
+        let decide = |_: &usize| {
+            let has_decided = self.honest_users[0].decide(&mut self.history);
+            self.record_exposed_keys();
+            has_decided
+        };
+        // A ratification can bring further open exclusions into the frontier.
+        let round_count = (0..MAX_DECISION_ROUNDS).take_while(decide).count();
+        require_goal(round_count < MAX_DECISION_ROUNDS, Violation::DecisionRepeated)
     }
 
     fn revoke_unknown_devices(&mut self, user_index: usize) -> Result<(), Violation> {
@@ -169,7 +210,7 @@ impl Scenario {
         let delegates = self.history.honest.list_log_delegates(&log).unwrap_or_default();
         for user in &mut self.honest_users {
             if delegates.iter().any(|delegate| delegate.author == user.local().to_author()) {
-                user.rotate_with_logs(&mut self.history, vec![log.clone()]);
+                user.rotate_with_logs(&mut self.history, vec![log.clone()], &[]);
             }
         }
     }
@@ -219,6 +260,17 @@ impl Scenario {
             cutoffs.any(|cutoff| cutoff.last_seen.iter().all(|it| it.id != LATE_MESSAGE_ID))
         };
         require_goal(expelled.iter().all(is_marked), Violation::LateMessageUnmarked)?;
+        let has_changed = view.state_hash != previous_view.state_hash;
+        self.check_send_rule()?;
+
+        // Voiding one of its own earlier cutoffs costs one honest cutoff, which can only mark more.
+        let decisions = self.history.honest.list_decisions(USERS[0].id, SyncProgress::Control, &[]);
+        require_goal(decisions.is_empty() || has_changed, Violation::RatificationForced)?;
+        self.decide()?;
+        require_goal(
+            !has_coalition(self.history.honest.get_current_view()),
+            Violation::CoalitionDeviceLive,
+        )?;
         self.check_send_rule()
     }
 
@@ -229,13 +281,19 @@ impl Scenario {
         require_goal(is_met, Violation::ExposedKeySelected)
     }
 
-    /// A live device can request every applied key of whose view its user is a member.
+    /// A live device can request every applied key to which its user is entitled.
     fn record_exposed_keys(&mut self) {
         let History { honest, key_views, .. } = &self.history;
         let authors = honest.get_current_view().iter_roster().map(|entry| entry.author);
         let requesters = Vec::from_iter(authors.filter(|&author| is_coalition_device(author)));
+        let restored_keys = BTreeSet::from_iter(requesters.iter().flat_map(|requester| {
+            honest.list_restored_keys(requester.user).into_iter().map(|id| (requester.user, id))
+        }));
         for (&id, view) in key_views {
-            let is_entitled = |requester: &Author| view.find_member(requester.user).is_some();
+            let is_entitled = |requester: &Author| {
+                view.find_member(requester.user).is_some()
+                    || restored_keys.contains(&(requester.user, id))
+            };
             if !self.exposed_keys.contains(&id)
                 && (has_coalition(view)
                     || honest.contains(id) && requesters.iter().any(is_entitled))
@@ -294,15 +352,20 @@ fn expelled_coalition_gains_nothing_from_further_events() {
 
 #[test]
 fn regrant_follows_the_removal_of_an_admin_whose_grant_a_revocation_covers() {
-    assert_eq!(Scenario::new(870_308).check_goals(), Ok(()));
+    assert_eq!(Scenario::with_operations(870_308, false).check_goals(), Ok(()));
 }
 
 #[test]
 fn removal_follows_the_heads_of_each_revocation_by_its_target() {
-    assert_eq!(Scenario::new(103_661).check_goals(), Ok(()));
+    assert_eq!(Scenario::with_operations(103_661, false).check_goals(), Ok(()));
 }
 
 #[test]
 fn another_member_delivers_a_revocation_that_voids_its_own_user() {
-    assert_eq!(Scenario::new(794_200).check_goals(), Ok(()));
+    assert_eq!(Scenario::with_operations(794_200, false).check_goals(), Ok(()));
+}
+
+#[test]
+fn late_head_revives_no_grant_after_a_reset() {
+    assert_eq!(Scenario::new(5667).check_goals(), Ok(()));
 }

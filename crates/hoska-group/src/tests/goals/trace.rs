@@ -3,6 +3,7 @@
 use hoska_wire::EventId;
 
 use super::history::{History, get_user};
+use crate::amendment::Amendment;
 use crate::control::Operation;
 use crate::*;
 
@@ -20,9 +21,23 @@ pub(super) fn print_history(history: &History) {
         });
         let (devices, revocations) = (Vec::from_iter(devices), Vec::from_iter(revocations));
         format!(
-            "user {}, (device, is live) {devices:?}, (revoker, heads) {revocations:?}",
-            user.index
+            "user {} generation {}, (device, is live) {devices:?}, (revoker, heads) {revocations:?}",
+            user.index,
+            log.generation()
         )
+    };
+    let format_amendment = |amendment| match amendment {
+        Amendment::Remove { user } => format!("remove {}", get_user(user).index),
+        Amendment::Demote { user } => format!("demote {}", get_user(user).index),
+        Amendment::Ratify { user, rejected, .. } => {
+            let rejected = Vec::from_iter(rejected.into_iter().map(find_index));
+            format!("ratify {} except {rejected:?}", get_user(user).index)
+        }
+        Amendment::Cutoff { user, is_final, .. } => {
+            format!("cutoff {} {is_final}", get_user(user).index)
+        }
+        Amendment::Restore { user, .. } => format!("restore {}", get_user(user).index),
+        other => format!("{other:?}"),
     };
     for (index, (envelope, body)) in history.events.iter().enumerate() {
         let operation = match &body.operation {
@@ -39,7 +54,7 @@ pub(super) fn print_history(history: &History) {
             Operation::Leave { .. } => "leave".to_owned(),
             Operation::Amend { items, .. } => format!(
                 "amend {:?}",
-                Vec::from_iter(items.iter().map(Extension::decode::<crate::amendment::Amendment>))
+                Vec::from_iter(items.iter().filter_map(Extension::decode).map(format_amendment))
             ),
         };
         let user = get_user(body.author.user);
