@@ -4,6 +4,7 @@ pub(crate) mod admission;
 pub(crate) mod at_most_once;
 mod convergence;
 pub(crate) mod dependencies;
+pub(crate) mod expectations;
 pub(crate) mod held;
 mod reachability;
 pub(crate) mod refusal;
@@ -47,6 +48,14 @@ pub enum Promise {
     Refusal,
     /// The same events give the same members and messages.
     Convergence,
+    /// A member whom nobody has removed stays a member, or is told.
+    StaysOrIsTold,
+    /// A message or grant that was saved before its author's exclusion is not marked or voided.
+    SavedStands,
+    /// A removal that was saved before a sender reconnects binds it while one relay is faulty.
+    SavedRemovalBinds,
+    /// Nobody can decrypt a message that was written before its author added them.
+    DraftBeforeGrant,
     /// Not a stated promise: no panic, no unexpected error, and only valid events are authored.
     Soundness,
 }
@@ -83,5 +92,6 @@ pub(crate) fn check_final_state(simulation: &mut Simulation) -> Result<(), Viola
         held::check_states(simulation, device)?;
     }
     convergence::check_devices(simulation)?;
+    expectations::check_synced_state(simulation)?;
     refusal::check_outboxes(simulation)
 }

@@ -6,6 +6,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use super::ensure;
+use super::expectations::check_secrecy;
 use crate::model::{Adversary, Author, Body, Event, EventSet, History, Id, Log, View};
 use crate::{Simulation, Violation};
 
@@ -64,6 +65,8 @@ pub fn check_ciphertexts(simulation: &mut Simulation) -> Result<(), Violation> {
     let mut adversary = Adversary::new(history);
     for (author, device) in authors {
         let decrypted = adversary.decrypt_all(author.device);
+        let check_count = check_secrecy(simulation, author, &decrypted)?;
+        simulation.summary.count("decryptions that users expect to fail", check_count);
         let links = history.merge_all_logs(author.user).select_links(author.device);
         for event in history.iter_events() {
             let seal = &simulation.seals[&event.id];

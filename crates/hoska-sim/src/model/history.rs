@@ -99,6 +99,18 @@ impl History {
         log
     }
 
+    /// Returns whether the log in some event, or the union of all, excludes the device of `author`.
+    pub fn was_ever_cut_off(&self, author: Author) -> bool {
+        let mut logs = self.iter_events().flat_map(Event::list_logs);
+        logs.any(|log| log.user == author.user && log.is_revoked(author.device))
+            || !self.merge_all_logs(author.user).is_live(author.device)
+    }
+
+    /// Returns whether the event `key` has a wrap that the device of `author` can open.
+    pub fn has_wrap(&self, key: Id, author: Author) -> bool {
+        self.devices[&author.device].unwrap_secret(&self.events[&key].envelope).is_some()
+    }
+
     /// Iterates over the notices in the revocation inbox of `user`.
     pub fn iter_revocation_notices(&self, user: Id) -> impl Iterator<Item = &Event> {
         let topic = self.revocation_inboxes.get(&user).and_then(|key| Some(key.as_ref()?.inbox));

@@ -49,6 +49,11 @@ impl Control {
         }
     }
 
+    /// Returns whether the event is a removal or leave of `user`.
+    pub fn removes(&self, user: Id) -> bool {
+        self.find_removal(user).is_some()
+    }
+
     fn get_authority(&self) -> Option<Id> {
         match self.operation {
             Operation::Create { .. } | Operation::Rotate { .. } => None,

@@ -8,7 +8,7 @@ use rand::RngExt;
 
 use super::Simulation;
 use crate::Violation;
-use crate::check::{held, saved};
+use crate::check::{expectations, held, saved};
 use crate::scenario::{CrashKind, Misbehavior, Node, RelayLimits, Step};
 use crate::world::{Link, ProcessState};
 
@@ -111,6 +111,17 @@ impl Simulation {
     }
 
     fn inject_device_fault(&mut self, device: usize, step: Step) -> Result<(), Violation> {
+        let node = &self.world.devices[device];
+        let is_reconnecting = match step {
+            Step::SetOffline { is_offline: false, .. } => {
+                node.is_offline && self.find_edge(device).is_none()
+            }
+            Step::Start(_) => matches!(node.state, ProcessState::Stopped(_)),
+            _ => false,
+        };
+        if is_reconnecting {
+            expectations::record_reconnection(self, device);
+        }
         let (node, network) = (&mut self.world.devices[device], &mut self.world.network);
         match step {
             Step::SetOffline { is_offline, .. } => {

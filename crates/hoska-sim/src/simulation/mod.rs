@@ -17,6 +17,7 @@ use hoska_wire::EventId;
 pub(crate) use record::{Record, SendCall};
 pub use summary::Summary;
 
+use crate::check::expectations::{self, Expectations};
 use crate::check::ten_seconds::{Deadlines, has_open_deadlines, update_deadlines};
 use crate::check::{self, Seal};
 use crate::model::{History, Id};
@@ -44,6 +45,7 @@ pub struct Simulation {
     /// Imported envelopes that no device has sealed.
     pub(crate) forged_ids: BTreeSet<EventId>,
     pub(crate) deadlines: Deadlines,
+    pub(crate) expectations: Expectations,
     /// When the untrusted relay last stopped discarding events.
     pub(crate) discard_end_time: Duration,
     pub(crate) summary: Summary,
@@ -72,6 +74,7 @@ impl Simulation {
             destroyed_ids: BTreeSet::new(),
             forged_ids: BTreeSet::new(),
             deadlines: Deadlines::default(),
+            expectations: Expectations::default(),
             discard_end_time: Duration::ZERO,
             summary: Summary::default(),
             limits,
@@ -85,6 +88,7 @@ impl Simulation {
     /// Performs one step. A late delivery is not an error here; see [`Self::check_deadlines`].
     pub fn perform(&mut self, step: Step) -> Result<(), Violation> {
         self.world.trace.print(self.get_time(), || format!("{step:?}"));
+        expectations::record_step(self, &step);
         if let Step::Wait(_) = step {
             return self.dispatch_step(step);
         }
@@ -156,7 +160,9 @@ impl Simulation {
         }
         update_deadlines(self);
         let end_time = self.get_time() + MAX_FINAL_DELAY;
-        while has_open_deadlines(self) && self.get_time() < end_time {
+        while self.get_time() < end_time
+            && (has_open_deadlines(self) || expectations::check_synced_state(self).is_err())
+        {
             self.perform(Step::Wait(1000))?;
         }
         check::check_final_state(self)?;

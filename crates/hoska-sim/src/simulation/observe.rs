@@ -5,7 +5,7 @@ use hoska_device::replica::Replica;
 use hoska_device::{Committed, Engine, Error};
 
 use super::Simulation;
-use crate::check::{at_most_once, dependencies, held, refusal, removal, saved};
+use crate::check::{at_most_once, dependencies, expectations, held, refusal, removal, saved};
 use crate::model::{Body, Id};
 use crate::scenario::CrashKind;
 use crate::{Promise, Violation};
@@ -141,6 +141,9 @@ impl Simulation {
             }
             self.deadlines.add_event(event, call_index);
             self.seals.insert(id, seal);
+            if call_index.is_some() {
+                expectations::record_message(self, device, id);
+            }
             self.summary.count("events authored", 1);
         } else {
             let reason = entry.reason.as_deref().unwrap_or_default();
@@ -160,7 +163,7 @@ impl Simulation {
         self.summary.count(name, 1);
         self.deadlines.mark_stale();
         self.records[device].add_entry(entry, self.history.find_event(id), now);
-        Ok(())
+        expectations::check_mark(self, device, id)
     }
 
     pub(crate) fn observe_operations(&mut self, device: usize) -> Result<(), Violation> {

@@ -6,7 +6,7 @@ use std::time::Duration;
 use hoska_device::model::{DeviceId, NewGroup, Role, UserId};
 use hoska_device::replica::LookupOutcomes;
 use hoska_device::sync::Precondition;
-use hoska_device::{Admission, Error};
+use hoska_device::{Admission, Engine, Error};
 use hoska_wire::{Envelope, Topic};
 use rand::RngExt;
 use rand::seq::{IndexedRandom, SliceRandom};
@@ -16,7 +16,8 @@ use super::observe::Outcome;
 use crate::Violation;
 use crate::check::admission::{check_roster, list_reachable_revocations};
 use crate::check::ensure;
-use crate::model::Id;
+use crate::check::expectations::{Exclusion, ExclusionKind, GrantCall};
+use crate::model::{Author, Id};
 use crate::world::corrupt_envelope;
 
 /// A little more than the time for which a device may delay a call.
@@ -25,6 +26,8 @@ const CALL_TIMEOUT: Duration = Duration::from_secs(6);
 impl Simulation {
     /// Seals a device's drafts and returns all its events, or nothing if the export fails.
     pub fn export_events(&mut self, device: usize) -> Result<Vec<Envelope>, Violation> {
+        self.record_file_exchange(device);
+        self.expectations.exporting_device = Some(device);
         let outcome = self.call_engine(device, |engine| {
             let (mut cursor, mut envelopes) = (engine.start_export(0)?, Vec::new());
             loop {
@@ -34,6 +37,7 @@ impl Simulation {
                 }
             }
         })?;
+        self.expectations.exporting_device = None;
         Ok(if let Outcome::Accepted(envelopes) = outcome { envelopes } else { Vec::new() })
     }
 
@@ -43,6 +47,7 @@ impl Simulation {
         device: usize,
         envelopes: &[Envelope],
     ) -> Result<(), Violation> {
+        self.record_file_exchange(device);
         let ids = envelopes.iter().map(Envelope::id);
         self.forged_ids
             .extend(ids.clone().filter(|id| self.history.find_event(Id(id.0)).is_none()));
@@ -130,6 +135,13 @@ impl Simulation {
         admission.lookups = self.wait_for_precondition(device, admission.to_precondition())?;
         let outcome = self
             .call_engine(device, |engine| engine.admit_members(Topic(topic.0), &admission, role))?;
+        if !matches!(outcome, Outcome::Refused) {
+            let record = &mut self.records[device];
+            let message_indexes = record.operations.keys().copied().collect();
+            let call = GrantCall { device, group: topic, user, message_indexes };
+            record.grant_calls.push(call.clone());
+            self.expectations.grant_calls.push(call);
+        }
         if let (Outcome::Accepted(()), Some(view)) = (outcome, self.find_view(device, group)) {
             let users = if is_admin { &view.admins } else { &view.members };
             ensure!(
@@ -154,7 +166,8 @@ impl Simulation {
         };
         let user = record.author.user;
         let recovery_key = self.recovery_keys[&user].clone();
-        let outcome = self.call_engine(device, |engine| {
+        let exclusion = Exclusion::new(self, ExclusionKind::Removal(topic), device, user);
+        let outcome = self.call_exclusion(exclusion, |engine| {
             engine.remove_member(Topic(topic.0), UserId(user.0), Some(&recovery_key))
         })?;
         if let (Outcome::Accepted(()), Some(view)) = (outcome, self.find_view(device, group)) {
@@ -169,17 +182,41 @@ impl Simulation {
     }
 
     pub(super) fn revoke_device(&mut self, device: usize, target: usize) -> Result<(), Violation> {
-        let Some(target) = self.records.get(target).map(|record| record.author.device) else {
+        let Some(Author { user, device: target }) =
+            self.records.get(target).map(|record| record.author)
+        else {
             return Ok(());
         };
+        let exclusion = Exclusion::new(self, ExclusionKind::Devices, device, user);
         self.wait_for_precondition(device, Precondition::CatchUp)?;
         if let Outcome::Accepted(()) =
-            self.call_engine(device, |engine| engine.revoke_device(DeviceId(target.0)))?
+            self.call_exclusion(exclusion, |engine| engine.revoke_device(DeviceId(target.0)))?
         {
             self.summary.count("revocations", 1);
             self.records[device].revoked_devices.insert(target);
         }
         Ok(())
+    }
+
+    /// Makes the call that `exclusion` describes, and keeps `exclusion` unless the call is refused.
+    fn call_exclusion(
+        &mut self,
+        exclusion: Exclusion,
+        call: impl FnOnce(&mut Engine) -> Result<(), Error>,
+    ) -> Result<Outcome<()>, Violation> {
+        let device = exclusion.device;
+        self.expectations.exclusions.push(exclusion);
+        let outcome = self.call_engine(device, call)?;
+        if let Outcome::Refused = outcome {
+            self.expectations.exclusions.pop();
+        }
+        Ok(outcome)
+    }
+
+    fn record_file_exchange(&mut self, device: usize) {
+        if let Some(record) = self.records.get(device) {
+            self.expectations.file_times.insert(record.author.device, self.world.network.now);
+        }
     }
 
     /// Lets time pass until the device's client ends the wait, or the device is not running.

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use hoska_device::model::{Change, FeedEntry, NewMessage, OperationId, OperationState, Status};
 
+use crate::check::expectations::GrantCall;
 use crate::model::{Author, Body, Event, EventSet, Id, Log, Notice};
 
 /// A rollback of the device's store rolls this back too.
@@ -33,6 +34,8 @@ pub struct Record {
     /// The events that an import has confirmed, or that were seen in some state.
     pub received_ids: BTreeSet<Id>,
     pub status: Status,
+    /// The calls by which the device has added users.
+    pub grant_calls: Vec<GrantCall>,
 }
 
 /// One message that an application has tried to send.
@@ -64,6 +67,7 @@ impl Record {
             operations: BTreeMap::new(),
             received_ids: BTreeSet::new(),
             status: Status::default(),
+            grant_calls: Vec::new(),
         }
     }
 

@@ -1,6 +1,7 @@
 //! Draws random steps that are possible in the current state of a simulation.
 
 mod faults;
+mod mishaps;
 mod operations;
 mod overload;
 
@@ -51,11 +52,22 @@ const OVERLOAD_DRAWERS: [(Drawer, u32); 4] = [
     (Generator::draw_reconnect_storm, 1),
 ];
 
+/// Like [`DRAWERS`], for membership changes that race with honest work.
+const MISHAP_DRAWERS: [(Drawer, u32); 4] = [
+    (Generator::draw_stale_exclusion, 8),
+    (Generator::draw_device_replacement, 3),
+    (Generator::draw_drafts_and_grant, 3),
+    (Generator::draw_reconnection, 3),
+];
+
 /// Seeds from this one on enable every kind of relay fault, so that those overlap.
 pub const FIRST_RELAY_FAULT_SEED: u64 = 1_000_000_000;
 
 /// Seeds from this one on enable every kind of overload instead.
 pub const FIRST_OVERLOAD_SEED: u64 = 2_000_000_000;
+
+/// Seeds from this one on enable every kind of membership mishap instead.
+pub const FIRST_MISHAP_SEED: u64 = 3_000_000_000;
 
 pub struct Generator {
     pub setup: Setup,
@@ -86,7 +98,9 @@ impl Generator {
             .iter_mut()
             .for_each(|(_, weight)| *weight *= [0, 0, 0, 1, 1, 3][rng.random_range(0..6)]);
         drawers.push((Self::draw_send, 20));
-        if seed >= FIRST_OVERLOAD_SEED {
+        if seed >= FIRST_MISHAP_SEED {
+            drawers.extend(MISHAP_DRAWERS);
+        } else if seed >= FIRST_OVERLOAD_SEED {
             drawers.extend(OVERLOAD_DRAWERS.map(|(draw, _)| (draw, 3)));
             drawers.push((Self::draw_long_wait, 3));
         } else if seed >= FIRST_RELAY_FAULT_SEED {

@@ -1,0 +1,75 @@
+//! A member whom nobody has removed stays a member, or is told.
+
+use std::collections::BTreeSet;
+
+use hoska_device::ErrorCategory;
+use hoska_device::model::Role;
+use hoska_wire::Topic;
+
+use super::calls::iter_grants;
+use crate::check::ensure;
+use crate::model::Id;
+use crate::{Simulation, Violation};
+
+/// What a connected device that nobody has excluded shows of one group.
+pub struct Screen {
+    pub device: usize,
+    pub user: Id,
+    /// Whether it shows that it takes part.
+    pub is_member: bool,
+    pub is_admin: bool,
+    pub members: BTreeSet<Id>,
+}
+
+/// Reads `topic` on those of `devices` that show it and that nobody has excluded.
+pub fn read_screens(
+    simulation: &mut Simulation,
+    topic: Id,
+    devices: &[usize],
+) -> Result<Vec<Screen>, Violation> {
+    let mut screens = Vec::new();
+    for &device in devices {
+        let author = simulation.records[device].author;
+        let mut exclusions = simulation.expectations.exclusions.iter();
+        if exclusions.any(|exclusion| exclusion.affects(&simulation.history, topic, author)) {
+            continue;
+        }
+        let details = match simulation.engine(device).get_group(Topic(topic.0)) {
+            Err(error) if error.category() == ErrorCategory::NotFound => continue,
+            result => result?,
+        };
+        let members = details.members.iter();
+        screens.push(Screen {
+            device,
+            user: author.user,
+            is_member: details.summary.is_member,
+            is_admin: (members.clone())
+                .any(|member| Id(member.user_id.0) == author.user && member.role == Role::Admin),
+            members: members.map(|member| Id(member.user_id.0)).collect(),
+        });
+    }
+    Ok(screens)
+}
+
+/// Checks that no device shows that it takes part while another member has dropped its user.
+pub fn check_members(
+    simulation: &Simulation,
+    topic: Id,
+    screens: &[Screen],
+) -> Result<(), Violation> {
+    let screens = screens.iter().filter(|screen| screen.is_member);
+    for Screen { device, user, .. } in screens.clone() {
+        for observer in screens.clone() {
+            let record = &simulation.records[observer.device];
+            let mut grants = iter_grants(&simulation.history, topic, *user);
+            ensure!(
+                observer.members.contains(user) || !grants.any(|grant| record.is_applied(grant.id)),
+                StaysOrIsTold,
+                "nobody has removed device {device} from {topic:?}, and it shows that it is a \
+                 member, but device {} has dropped its user",
+                observer.device
+            );
+        }
+    }
+    Ok(())
+}
