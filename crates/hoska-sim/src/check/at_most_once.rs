@@ -1,4 +1,5 @@
 //! Promise 4. The feed only grows, and has one outcome per event and one message per send.
+//! Only an opaque event can have a second outcome, when it is applied.
 
 use hoska_device::model::{Change, FeedEntry};
 
@@ -20,8 +21,10 @@ pub fn check_entry(
         entry.sequence
     );
     let outcome = record.outcomes.get(&id).filter(|_| entry.change != Change::Flagged);
+    // `dependencies` checks that a restoration has entitled the device to it meanwhile.
+    let is_restored = (outcome, entry.change) == (Some(&Change::Opaque), Change::Applied);
     ensure!(
-        outcome.is_none(),
+        outcome.is_none() || is_restored,
         AtMostOnce,
         "device {device} has {:?} for {id:?} after {outcome:?}",
         entry.change

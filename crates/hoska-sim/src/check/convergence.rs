@@ -2,12 +2,12 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use hoska_device::model::{self, MAX_PAGE_LENGTH, Order, Role};
+use hoska_device::model::{self, MAX_PAGE_LENGTH, Membership, Order, Role};
 use hoska_device::{Engine, Error};
 use hoska_wire::Topic;
 
 use super::ensure;
-use crate::model::{Author, Body, Event, EventSet, History, Id, LastSeen, Message};
+use crate::model::{Author, Body, Event, EventSet, History, Id, Message};
 use crate::simulation::Record;
 use crate::{Simulation, Violation};
 
@@ -102,11 +102,26 @@ fn check_members(
         Convergence,
         "device {device} shows the members {shown:?}; expected {expected:?}"
     );
-    let is_member = details.summary.is_member;
+    let dropped_users = details.dropped_users.iter().map(|user| Id(user.user_id.0)).collect();
+    let shown = (&details.summary.name, details.summary.is_closed, &dropped_users);
+    let expected = (&view.name, view.is_closed, &view.dropped_users);
     ensure!(
-        is_member == (view.roster.contains(&record.author) && !record.is_cut_off()),
+        shown == expected,
         Convergence,
-        "device {device} shows is_member = {is_member}"
+        "device {device} shows (name, is_closed, dropped_users) = {shown:?}; expected {expected:?}"
+    );
+    let is_live = view.roster.contains(&record.author) && !record.is_cut_off();
+    let is_correct = match details.summary.membership {
+        Membership::Member => is_live,
+        Membership::Dropped => record.is_dropped(history, topic),
+        _ => !is_live,
+    };
+    ensure!(
+        is_correct
+            && details.summary.is_member == (details.summary.membership == Membership::Member),
+        Convergence,
+        "device {device} shows {:?}",
+        details.summary
     );
     Ok(())
 }
@@ -152,52 +167,14 @@ fn sort_messages<'a>(
     messages
 }
 
-/// Returns `after_removal` for those messages of `author` for which it is the same under every
-/// choice of the removals that count.
 fn derive_marks(
     history: &History,
     record: &Record,
     topic: Id,
     author: Author,
 ) -> BTreeMap<Id, bool> {
-    let events = &record.control_events[&topic];
-    let view = history.evaluate_view(events);
     let messages =
         iter_messages(history, record, topic).filter(|(event, _)| event.device == author.device);
-    let links: BTreeMap<_, _> =
-        messages.map(|(event, message)| (event.id, message.previous)).collect();
-    if view.roster.contains(&author) {
-        return links.keys().map(|id| (*id, false)).collect();
-    }
-    let removals =
-        events.iter().filter_map(|&id| history.get_control(id).find_removal(author.user));
-    let revocations =
-        view.logs[&author.user].iter_revocations(author.device).map(|(_, cutoffs)| {
-            cutoffs
-                .iter()
-                .find(|cutoff| cutoff.group == topic)
-                .map_or(&[][..], |cutoff| &cutoff.last_seen)
-        });
-    let walk = |last_seen: &[LastSeen]| -> Option<BTreeSet<Id>> {
-        let tips = last_seen.iter().filter(|seen| seen.device == author.device);
-        let covered =
-            tips.flat_map(|tip| std::iter::successors(Some(tip.id), |id| *links.get(id)?));
-        let covered: BTreeSet<_> = covered.collect();
-        // An empty list, or a walk that reaches a missing message, also covers by epoch.
-        (!covered.is_empty() && covered.iter().all(|id| links.contains_key(id))).then_some(covered)
-    };
-    let Some(walks) = removals.chain(revocations).map(walk).collect::<Option<Vec<_>>>() else {
-        return BTreeMap::new();
-    };
-    let has_void_link_or_grant = !view.logs[&author.user].is_linked(author.device)
-        || events.iter().any(|&id| {
-            history.get_control(id).list_grants().iter().any(|(user, _)| *user == author.user)
-                && history.is_void(id, events, &view.logs)
-        });
-    let derive_mark = |id: &Id| match walks.iter().filter(|covered| covered.contains(id)).count() {
-        0 => Some((*id, true)),
-        count if count == walks.len() && !has_void_link_or_grant => Some((*id, false)),
-        _ => None,
-    };
-    links.keys().filter_map(derive_mark).collect()
+    let links = messages.map(|(event, message)| (event.id, message.previous)).collect();
+    history.derive_marks(author, &record.control_events[&topic], &links)
 }

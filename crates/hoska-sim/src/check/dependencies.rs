@@ -46,8 +46,13 @@ pub fn check_entry(
                 "device {device} lists only {listed:?} for {}",
                 event.describe()
             );
+            // A device keeps a key that it got under a restoration that has become void.
+            let was_restored = |key| {
+                let events = &record.control_events[&event.topic];
+                simulation.history.iter_restorations(record.author.user, key, events).count() > 0
+            };
             ensure!(
-                is_entitled,
+                is_entitled || event.key.is_some_and(was_restored),
                 Removal,
                 "device {device} is not entitled to {}",
                 event.describe()
@@ -85,13 +90,13 @@ pub fn check_entry(
     Ok(())
 }
 
-/// A user may read under a key exactly when the user is a member in that key's view.
+/// A user may read under a key if it is a member in that key's view, or a restoration covers it.
 pub fn is_entitled(simulation: &Simulation, device: usize, event: &Event) -> bool {
     let author = simulation.records[device].author;
     match event.body {
         Body::Control(_) => true,
         Body::Message { key, .. } => {
-            simulation.history.get_view(key).members.contains(&author.user)
+            simulation.records[device].is_entitled(&simulation.history, event.topic, key)
         }
         Body::Notice { recipient, .. } => [recipient, event.device].contains(&author.device),
     }

@@ -1,7 +1,8 @@
 //! Promise 7. A send that was accepted is saved or fails visibly, and one that was refused is gone.
 
-use hoska_device::model::{Operation, OperationState};
+use hoska_device::model::{Membership, Operation, OperationState};
 use hoska_device::{Error, ErrorCategory};
+use hoska_wire::Topic;
 
 use super::ensure;
 use super::reachability::list_sides;
@@ -65,8 +66,17 @@ pub fn check_outboxes(simulation: &mut Simulation) -> Result<(), Violation> {
     }
     for device in list_sides(simulation).into_iter().flat_map(|side| side.devices) {
         simulation.observe_operations(device)?;
-        for (index, (_, state)) in &simulation.records[device].operations {
-            let is_final = matches!(state, OperationState::Saved | OperationState::Failed);
+        for (index, (_, state)) in simulation.records[device].operations.clone() {
+            let topic = simulation.sends[index].group;
+            let is_final = match state {
+                OperationState::Saved | OperationState::Failed => true,
+                // The draft waits for a readmission, and the device says so.
+                OperationState::Queued => {
+                    simulation.engine(device).get_group_summary(Topic(topic.0))?.membership
+                        == Membership::Dropped
+                }
+                OperationState::Sealed => false,
+            };
             ensure!(is_final, Refusal, "message {index} is still {state:?} on device {device}");
         }
     }

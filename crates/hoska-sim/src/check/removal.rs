@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use super::ensure;
 use super::expectations::check_secrecy;
-use crate::model::{Adversary, Author, Body, Event, EventSet, History, Id, Log, View};
+use crate::model::{Adversary, Author, Body, Event, History, Id, Log, Notice, SharedKey, View};
 use crate::{Simulation, Violation};
 
 const MAX_MESSAGES_PER_KEY: u32 = 500;
@@ -15,9 +15,9 @@ const MAX_MESSAGES_PER_KEY: u32 = 500;
 /// What an event's author had applied when it sealed the event.
 pub struct Seal {
     pub time: Duration,
-    control_events: EventSet,
     view: Rc<View>,
     revoked_devices: BTreeSet<Id>,
+    reset_logs: BTreeMap<Id, Log>,
 }
 
 /// Checks an event that `device` has just authored, and returns its circumstances.
@@ -40,6 +40,12 @@ pub fn check_seal(
             control_events.extend(event.key.is_none().then_some(event.id));
         }
         Body::Message { key, .. } => {
+            ensure!(
+                !history.evaluate_view(&control_events).is_closed,
+                Soundness,
+                "device {device} seals {} in a closed group",
+                event.describe()
+            );
             let message_count = record.message_counts.get(&key).copied().unwrap_or(0);
             ensure!(
                 message_count < MAX_MESSAGES_PER_KEY,
@@ -47,10 +53,32 @@ pub fn check_seal(
                 "device {device} seals under {key:?} after {message_count} messages"
             );
         }
-        Body::Notice { .. } => {}
+        Body::Notice { .. } => check_share(simulation, device, event)?,
     }
     let (time, view) = (simulation.get_time(), history.evaluate_view(&control_events));
-    Ok(Seal { time, control_events, view, revoked_devices: record.revoked_devices.clone() })
+    let (revoked_devices, reset_logs) = (record.revoked_devices.clone(), record.reset_logs.clone());
+    Ok(Seal { time, view, revoked_devices, reset_logs })
+}
+
+/// Checks that `device` gives another user only the secrets to which that user is entitled.
+fn check_share(simulation: &Simulation, device: usize, event: &Event) -> Result<(), Violation> {
+    let Body::Notice { recipient, notice: Notice::KeyShare { group, keys } } = &event.body else {
+        return Ok(());
+    };
+    let record = &simulation.records[device];
+    let authors = simulation.records.iter().map(|record| record.author);
+    let mut others = authors.filter(|author| author.user != record.author.user);
+    let Some(Author { user, .. }) = others.find(|author| author.device == *recipient) else {
+        return Ok(());
+    };
+    for (key, _) in keys.iter().filter(|(_, key)| matches!(key, SharedKey::Secret(_))) {
+        ensure!(
+            simulation.history.is_entitled(user, *key, &record.control_events[group]),
+            Removal,
+            "device {device} shares the secret of {key:?} with {user:?}, who is not entitled to it"
+        );
+    }
+    Ok(())
 }
 
 /// Checks every pair of a device and a group event.
@@ -67,18 +95,25 @@ pub fn check_ciphertexts(simulation: &mut Simulation) -> Result<(), Violation> {
         let decrypted = adversary.decrypt_all(author.device);
         let check_count = check_secrecy(simulation, author, &decrypted)?;
         simulation.summary.count("decryptions that users expect to fail", check_count);
-        let links = history.merge_all_logs(author.user).select_links(author.device);
+        let generations = history.list_generations(author.user);
         for event in history.iter_events() {
             let seal = &simulation.seals[&event.id];
             let (is_excluded, key) = match event.body {
                 Body::Notice { .. } => continue,
-                Body::Message { key, .. } => (!seal.view.members.contains(&author.user), key),
+                Body::Message { key, .. } => {
+                    // `check_share` has checked that a restoration was not void for the sharer.
+                    let is_restored = || {
+                        let events = history.list_control_events(event.topic);
+                        history.iter_restorations(author.user, key, &events).count() > 0
+                    };
+                    (!seal.view.members.contains(&author.user) && !is_restored(), key)
+                }
                 Body::Control(_) => (
                     is_removed_for_good(history, event.topic, seal, author.user),
                     event.key.unwrap_or(event.id),
                 ),
             };
-            if is_excluded || is_cut_off(seal, author, &links) {
+            if is_excluded || is_cut_off(seal, author, &generations) {
                 ensure!(
                     !decrypted.contains(&event.id),
                     Removal,
@@ -101,24 +136,30 @@ pub fn check_ciphertexts(simulation: &mut Simulation) -> Result<(), Violation> {
     Ok(())
 }
 
-/// Returns whether the sealer knew that the device is revoked, or would have found its link void.
-fn is_cut_off(seal: &Seal, author: Author, links: &Log) -> bool {
-    let mut log = links.clone();
-    seal.view.logs.get(&author.user).into_iter().for_each(|known| log.merge(known));
-    seal.revoked_devices.contains(&author.device)
-        || (links.is_linked(author.device) && !log.is_live(author.device))
+/// Returns whether the sealer knew that the device is revoked or reset, or would have found its link
+/// void. `generations` has the user's complete log for each generation.
+fn is_cut_off(seal: &Seal, author: Author, generations: &[Log]) -> bool {
+    let Author { user, device } = author;
+    let logs = seal.view.logs.get(&user).into_iter().chain(seal.reset_logs.get(&user));
+    let mut known_log = Log::from_union(user, logs);
+    let count = generations.partition_point(|it| it.get_generation() <= known_log.get_generation());
+    let (known, later) = generations.split_at(count);
+    // A later reset can keep the device, which then gets its user's keys again.
+    if later.iter().any(|log| log.is_live(device)) {
+        return false;
+    }
+    let Some(links) = known.iter().rfind(|log| log.has_link(device)) else { return false };
+    let links = links.select_links(device);
+    known_log.merge(&links);
+    seal.revoked_devices.contains(&device)
+        || (links.is_linked(device) && !known_log.is_live(device))
 }
 
 /// Any member gets every control key, so control events are protected only from users whose every
 /// grant, also any concurrent or later one, the sealer knew to be ended.
 fn is_removed_for_good(history: &History, topic: Id, seal: &Seal, user: Id) -> bool {
     history.iter_events().filter(|event| event.topic == topic).all(|event| match &event.body {
-        Body::Control(control)
-            if control.list_grants().iter().any(|(target, _)| *target == user) =>
-        {
-            seal.control_events.contains(&event.id)
-                && history.is_grant_ended(user, event.id, &seal.control_events)
-        }
+        Body::Control(control) if control.grants(user) => seal.view.is_grant_ended(user, event.id),
         _ => true,
     })
 }

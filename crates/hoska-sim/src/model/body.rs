@@ -1,7 +1,7 @@
 //! The decrypted part of an event. Fields with a leading underscore only complete the encoding.
 
-use serde::de::DeserializeOwned;
-use serde::{Deserialize, Serialize};
+use serde::de::{DeserializeOwned, Error};
+use serde::{Deserialize, Deserializer};
 
 use super::crypto::Key;
 use super::envelope::take;
@@ -17,11 +17,26 @@ pub struct ControlBody {
 /// `authority` is the event that holds the author's grant.
 #[derive(Clone, Debug, Deserialize)]
 pub enum Operation {
-    Create { _name: String, _is_direct: bool, _predecessor: Option<Id>, contacts: Vec<Contact> },
+    Create { name: String, is_direct: bool, _predecessor: Option<Id>, contacts: Vec<Contact> },
     Rotate { held_keys: Vec<(Id, Key)>, logs: Vec<Log>, former_logs: Vec<Log> },
     Grant { authority: Id, grants: Vec<(Contact, Role)> },
     Remove { authority: Id, removals: Vec<(Id, Vec<LastSeen>)> },
     Leave { authority: Id, last_seen: Vec<LastSeen>, _recovery_signature: Option<Signature> },
+    Amend { authority: Id, items: Vec<Amendment> },
+}
+
+/// An item of [`Operation::Amend`]. The simulated devices author no unknown kind.
+#[derive(Clone, Debug, Deserialize)]
+#[serde(remote = "Self")]
+pub enum Amendment {
+    Remove { user: Id },
+    Leave { recovery_signature: Option<Signature> },
+    Demote { user: Id },
+    Ratify { user: Id, exclusions: Vec<Id>, rejected: Vec<Id> },
+    Cutoff { user: Id, exclusions: Vec<Id>, last_seen: Vec<LastSeen>, is_final: bool },
+    Restore { user: Id, since: Vec<Id> },
+    Rename { name: String },
+    Close,
 }
 
 #[derive(Clone, Debug, Deserialize)]
@@ -36,8 +51,8 @@ pub enum Role {
     Admin,
 }
 
-/// A message that a removal or revocation vouches for.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+/// A message that a removal or cutoff covers.
+#[derive(Clone, Copy, Debug, Deserialize)]
 pub struct LastSeen {
     pub device: Id,
     _sequence: u64,
@@ -49,9 +64,10 @@ pub enum Notice {
     Invitation { group: Id, key: Id },
     Link { _token: [u8; 16], contact: Contact },
     UserLog(Log),
-    KeyShare { _group: Id, keys: Vec<(Id, SharedKey)> },
+    KeyShare { group: Id, keys: Vec<(Id, SharedKey)> },
     Acknowledgment { _group: Id, _ids: Vec<Id> },
     DeviceLabels { log: Log, _labels: Vec<(Id, String, u32, Option<u64>)> },
+    Dropped { group: Id, cause: Id },
 }
 
 #[derive(Clone, Debug, Deserialize)]
@@ -81,8 +97,23 @@ impl Operation {
             Self::Create { contacts, .. } => contacts.iter().map(|contact| &contact.log).collect(),
             Self::Rotate { logs, .. } => logs.iter().collect(),
             Self::Grant { grants, .. } => grants.iter().map(|(contact, _)| &contact.log).collect(),
-            Self::Remove { .. } | Self::Leave { .. } => Vec::new(),
+            Self::Remove { .. } | Self::Leave { .. } | Self::Amend { .. } => Vec::new(),
         }
+    }
+
+    pub fn list_amendments(&self) -> &[Amendment] {
+        if let Self::Amend { items, .. } = self { items } else { &[] }
+    }
+}
+
+/// Decodes the extension that contains the amendment.
+impl<'de> Deserialize<'de> for Amendment {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        let (is_critical, payload) = <(bool, &[u8])>::deserialize(deserializer)?;
+        Self::deserialize(&mut postcard::Deserializer::from_bytes(payload))
+            .ok()
+            .filter(|item| is_critical != matches!(item, Self::Rename { .. }))
+            .ok_or_else(|| D::Error::custom("an amendment has an invalid payload or is_critical"))
     }
 }
 

@@ -21,7 +21,6 @@ pub struct History {
     control_keys: BTreeMap<Id, Key>,
     content_keys: BTreeMap<Id, Key>,
     pub(super) view_cache: RefCell<BTreeMap<EventSet, Rc<View>>>,
-    pub(super) ending_cache: RefCell<BTreeMap<(Id, Id), bool>>,
 }
 
 pub struct Event {
@@ -92,18 +91,29 @@ impl History {
         self.events.values()
     }
 
-    /// Returns the union of the logs of `user` in all events.
-    pub fn merge_all_logs(&self, user: Id) -> Log {
-        let mut log = Log::new(user);
-        self.iter_events().flat_map(Event::list_logs).for_each(|other| log.merge(other));
-        log
+    /// Lists every control event of the group `topic`.
+    pub fn list_control_events(&self, topic: Id) -> EventSet {
+        let events = self.iter_events().filter(|event| matches!(event.body, Body::Control(_)));
+        events.filter(|event| event.topic == topic).map(|event| event.id).collect()
     }
 
-    /// Returns whether the log in some event, or the union of all, excludes the device of `author`.
+    /// Returns the union of the logs of `user` in all events.
+    pub fn merge_all_logs(&self, user: Id) -> Log {
+        Log::from_union(user, self.iter_events().flat_map(Event::list_logs))
+    }
+
+    /// Returns, for each generation of `user`, the union of its logs in all events up to that one.
+    pub fn list_generations(&self, user: Id) -> Vec<Log> {
+        Log::list_generations(user, &Vec::from_iter(self.iter_events().flat_map(Event::list_logs)))
+    }
+
+    /// Returns whether the log in some event, or of some generation, excludes the device of `author`.
     pub fn was_ever_cut_off(&self, author: Author) -> bool {
         let mut logs = self.iter_events().flat_map(Event::list_logs);
         logs.any(|log| log.user == author.user && log.is_revoked(author.device))
-            || !self.merge_all_logs(author.user).is_live(author.device)
+            || (self.list_generations(author.user).iter())
+                .skip_while(|log| !log.has_link(author.device))
+                .any(|log| !log.is_live(author.device))
     }
 
     /// Returns whether the event `key` has a wrap that the device of `author` can open.

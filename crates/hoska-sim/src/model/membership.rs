@@ -3,64 +3,61 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 
-use super::body::{LastSeen, Operation, Role};
-use super::{Author, Control, EventSet, History, Id, Log};
+use super::body::{Amendment, Operation, Role};
+use super::{Author, EventSet, History, Id, Log};
 
 /// The state that a set of control events gives.
 #[derive(Debug, Default)]
 pub struct View {
     /// The users with a live grant.
     pub members: BTreeSet<Id>,
-    /// The members with a live admin grant.
+    /// The members with a live admin grant that is not demoted.
     pub admins: BTreeSet<Id>,
+    /// The users who are no members although no entitled user has removed them.
+    pub dropped_users: BTreeSet<Id>,
     /// The live devices of the members.
     pub roster: BTreeSet<Author>,
     /// The merged log of every user who has or had a grant.
     pub logs: BTreeMap<Id, Log>,
+    pub name: String,
+    pub is_closed: bool,
+    /// By user and granting event.
+    pub(super) grants: BTreeMap<(Id, Id), Grant>,
+    pub(super) void_events: EventSet,
 }
 
-impl Control {
-    /// Lists the users that the event admits.
-    pub fn list_grants(&self) -> Vec<(Id, Role)> {
-        match &self.operation {
-            Operation::Create { contacts, .. } => {
-                let get_role =
-                    |user| if user == self.author.user { Role::Admin } else { Role::Member };
-                contacts
-                    .iter()
-                    .map(|contact| (contact.log.user, get_role(contact.log.user)))
-                    .collect()
-            }
-            Operation::Grant { grants, .. } => {
-                grants.iter().map(|(contact, role)| (contact.log.user, *role)).collect()
-            }
-            _ => Vec::new(),
-        }
+#[derive(Debug)]
+pub(super) struct Grant {
+    pub role: Role,
+    /// The position in its event.
+    pub index: usize,
+    /// The removals and leaves that end it.
+    pub removals: Vec<Id>,
+    pub demotions: Vec<Id>,
+}
+
+impl View {
+    /// Returns whether the grant of `user` in the event `grant` is neither ended nor void.
+    pub(super) fn is_grant_live(&self, user: Id, grant: Id) -> bool {
+        self.grants.get(&(user, grant)).is_some_and(|state| state.removals.is_empty())
+            && !self.void_events.contains(&grant)
     }
 
-    /// Returns the messages that the event vouches for, if it removes `user`.
-    pub fn find_removal(&self, user: Id) -> Option<&[LastSeen]> {
-        match &self.operation {
-            Operation::Remove { removals, .. } => {
-                removals.iter().find(|(target, _)| *target == user).map(|(_, seen)| &seen[..])
-            }
-            Operation::Leave { last_seen, .. } if self.author.user == user => Some(last_seen),
-            _ => None,
-        }
+    /// Returns whether a removal ends the grant of `user` in the event `grant`.
+    pub fn is_grant_ended(&self, user: Id, grant: Id) -> bool {
+        self.grants.get(&(user, grant)).is_some_and(|state| !state.removals.is_empty())
     }
 
-    /// Returns whether the event is a removal or leave of `user`.
-    pub fn removes(&self, user: Id) -> bool {
-        self.find_removal(user).is_some()
+    /// Iterates over the grants of `user`, each with its event.
+    pub(super) fn iter_grants(&self, user: Id) -> impl Iterator<Item = (Id, &Grant)> {
+        let grants = self.grants.iter().filter(move |((target, _), _)| *target == user);
+        grants.map(|((_, id), grant)| (*id, grant))
     }
+}
 
-    fn get_authority(&self) -> Option<Id> {
-        match self.operation {
-            Operation::Create { .. } | Operation::Rotate { .. } => None,
-            Operation::Grant { authority, .. }
-            | Operation::Remove { authority, .. }
-            | Operation::Leave { authority, .. } => Some(authority),
-        }
+impl Grant {
+    pub fn has_admin_role(&self) -> bool {
+        self.role == Role::Admin && self.demotions.is_empty()
     }
 }
 
@@ -70,19 +67,32 @@ impl History {
         if let Some(view) = self.view_cache.borrow().get(events) {
             return view.clone();
         }
-        let mut view = View { logs: self.merge_logs(events), ..View::default() };
-        for &grant in events {
-            for (user, role) in self.get_control(grant).list_grants() {
-                if self.is_grant_live(user, grant, events, &view.logs) {
-                    view.members.insert(user);
-                    view.admins.extend((role == Role::Admin).then_some(user));
-                }
-            }
+        let mut view = View { grants: self.evaluate_grants(events), ..View::default() };
+        for &(user, _) in view.grants.keys() {
+            let merge_logs = || Log::from_union(user, self.iter_logs(user, events));
+            view.logs.entry(user).or_insert_with(merge_logs);
         }
+        let objections = self.list_sustained_objections(events, &view, |_, _| false);
+        view.void_events = objections.keys().copied().collect();
+        for (&(user, id), grant) in &view.grants {
+            if view.is_grant_live(user, id) {
+                view.members.insert(user);
+                view.admins.extend(grant.has_admin_role().then_some(user));
+            }
+            let is_void_removal = |removal: &Id| {
+                objections.get(removal).is_some_and(|objections| {
+                    self.get_control(*removal).author.user != user
+                        || objections.iter().any(|objection| objection.generation.is_some())
+                })
+            };
+            view.dropped_users.extend(grant.removals.iter().all(is_void_removal).then_some(user));
+        }
+        view.dropped_users = &view.dropped_users - &view.members;
         for &user in &view.members {
             let devices = view.logs[&user].list_live_devices();
             view.roster.extend(devices.into_iter().map(|device| Author { user, device }));
         }
+        self.evaluate_properties(events, &mut view);
         let view = Rc::new(view);
         self.view_cache.borrow_mut().insert(events.clone(), view.clone());
         view
@@ -93,103 +103,85 @@ impl History {
         self.evaluate_view(&self.get_control(id).past)
     }
 
-    /// Returns whether the author of the control event `id` had the right to make it.
-    pub fn is_authorized(&self, id: Id) -> bool {
-        let control = self.get_control(id);
-        let Some(authority) = control.get_authority() else {
-            return self.get_view(id).roster.contains(&control.author);
-        };
-        let mut past = control.past.clone();
-        past.remove(&id);
-        let (view, user) = (self.evaluate_view(&past), control.author.user);
-        // A lower rank is more senior.
-        let find_admin_rank = |user: Id, grant: Id| {
-            let grants = self.get_control(grant).list_grants();
-            let index = grants.iter().position(|&entry| entry == (user, Role::Admin))?;
-            let rank = (self.find_event(grant)?.epoch, grant, index);
-            self.is_grant_live(user, grant, &past, &view.logs).then_some(rank)
-        };
-        view.roster.contains(&control.author)
-            && match (&control.operation, find_admin_rank(user, authority)) {
-                (Operation::Leave { .. }, _) => true,
-                (_, None) => false,
-                (Operation::Remove { removals, .. }, Some(rank)) => {
-                    removals.iter().all(|(target, _)| {
-                        let mut ranks =
-                            past.iter().filter_map(|&grant| find_admin_rank(*target, grant));
-                        view.members.contains(target) && ranks.all(|target_rank| target_rank > rank)
-                    })
-                }
-                (_, Some(_)) => true,
+    fn evaluate_properties(&self, events: &EventSet, view: &mut View) {
+        let mut ids = Vec::from_iter(events.difference(&view.void_events).copied());
+        ids.sort_by_key(|&id| self.get_rank(id));
+        for operation in ids.into_iter().map(|id| &self.get_control(id).operation) {
+            if let Operation::Create { name, .. } = operation {
+                view.name.clone_from(name);
             }
-    }
-
-    /// Returns whether a removal among `events` ends the grant of `user` in the event `grant`.
-    pub fn is_grant_ended(&self, user: Id, grant: Id, events: &EventSet) -> bool {
-        events.iter().any(|&removal| self.ends_grant(user, removal, grant))
-    }
-
-    /// A grant is void if its author's own grant or device was cut off without it in the past. Once
-    /// that own grant has ended, a revocation's head counts only in the past of each removal.
-    pub fn is_void(&self, grant: Id, events: &EventSet, logs: &BTreeMap<Id, Log>) -> bool {
-        let control = self.get_control(grant);
-        let Some(authority) = control.get_authority() else { return false };
-        let Author { user, device } = control.author;
-        let removals = events.iter().filter(|&&it| self.ends_grant(user, it, authority));
-        let is_admissible = |id| {
-            events.contains(&id) && removals.clone().all(|&removal| self.precedes(id, removal))
-        };
-        let reaches = |head, event| is_admissible(head) && self.precedes(event, head);
-        let is_in_past = |link| {
-            let mut logs =
-                control.past.iter().flat_map(|&id| self.get_control(id).operation.list_logs());
-            logs.any(|log| log.has_entry(link))
-        };
-        let covers_grant = |revocation| logs[&user].covers_event(&[revocation], grant, &reaches);
-        !is_admissible(grant)
-            || !logs[&user].check_signer(device, &is_in_past, &covers_grant)
-            || self.is_void(authority, events, logs)
-    }
-
-    fn is_grant_live(
-        &self,
-        user: Id,
-        grant: Id,
-        events: &EventSet,
-        logs: &BTreeMap<Id, Log>,
-    ) -> bool {
-        !self.is_grant_ended(user, grant, events) && !self.is_void(grant, events, logs)
-    }
-
-    /// A removal ends every grant of its target, except one that follows it and one for which the
-    /// removal's own grant or device is not live in their two causal pasts combined.
-    fn ends_grant(&self, user: Id, removal: Id, grant: Id) -> bool {
-        let control = self.get_control(removal);
-        if control.find_removal(user).is_none() || self.precedes(removal, grant) {
-            return false;
+            for item in operation.list_amendments() {
+                match item {
+                    Amendment::Rename { name } => view.name.clone_from(name),
+                    Amendment::Close => view.is_closed = true,
+                    _ => {}
+                }
+            }
         }
-        if let Some(&is_ended) = self.ending_cache.borrow().get(&(removal, grant)) {
-            return is_ended;
+    }
+
+    pub(super) fn evaluate_grants(&self, events: &EventSet) -> BTreeMap<(Id, Id), Grant> {
+        let mut grants = BTreeMap::new();
+        for &id in events {
+            let control = self.get_control(id);
+            for (index, (user, role)) in control.list_grants().into_iter().enumerate() {
+                let is_original = control.get_authority().is_none() && user == control.author.user;
+                let select = |is_exclusion: &dyn Fn(Id) -> bool| {
+                    let exclusions = events.iter().copied().filter(|&exclusion| {
+                        is_exclusion(exclusion)
+                            && self.applies_to_grant(user, exclusion, id)
+                            && (!is_original || self.follows_resignation(user, exclusion, events))
+                    });
+                    exclusions.collect()
+                };
+                let removals = select(&|id| self.get_control(id).removes(user));
+                let demotions = select(&|id| self.get_control(id).demotes(user));
+                grants.insert((user, id), Grant { role, index, removals, demotions });
+            }
         }
+        grants
+    }
+
+    /// A removal or demotion of `user` applies to every grant, except one that follows it and one
+    /// for which its author lacks the right in their two causal pasts combined.
+    fn applies_to_grant(&self, user: Id, exclusion: Id, grant: Id) -> bool {
+        if self.precedes(exclusion, grant) || self.precedes(grant, exclusion) {
+            return self.precedes(grant, exclusion);
+        }
+        let control = self.get_control(exclusion);
         let mut combined = &control.past | &self.get_control(grant).past;
-        combined.remove(&removal);
-        let (logs, remover) = (self.merge_logs(&combined), control.author);
-        let is_live = |authority| self.is_grant_live(remover.user, authority, &combined, &logs);
-        let is_ended = logs[&remover.user].is_live(remover.device)
-            && control.get_authority().is_some_and(is_live);
-        self.ending_cache.borrow_mut().insert((removal, grant), is_ended);
-        is_ended
+        combined.remove(&exclusion);
+        let (view, author) = (self.evaluate_view(&combined), control.author);
+        view.logs[&author.user].is_live(author.device)
+            && control.get_authority().is_some_and(|authority| {
+                view.is_grant_live(author.user, authority)
+                    && (user == author.user
+                        || view.grants[&(author.user, authority)].demotions.is_empty())
+            })
     }
 
-    fn precedes(&self, earlier: Id, later: Id) -> bool {
-        self.get_control(later).past.contains(&earlier)
-    }
-
-    fn merge_logs(&self, events: &EventSet) -> BTreeMap<Id, Log> {
-        let mut logs = BTreeMap::new();
-        for log in events.iter().flat_map(|&id| self.get_control(id).operation.list_logs()) {
-            logs.entry(log.user).or_insert_with(|| Log::new(log.user)).merge(log);
-        }
-        logs
+    /// Returns whether `exclusion` is or follows a leave or demotion by `creator` that counts.
+    fn follows_resignation(&self, creator: Id, exclusion: Id, events: &EventSet) -> bool {
+        self.get_control(exclusion).past.iter().any(|&id| {
+            let resignation = self.get_control(id);
+            let is_final = resignation.find_last_seen(creator).is_some()
+                || (resignation.operation.list_amendments().iter())
+                    .any(|item| matches!(item, Amendment::Leave { recovery_signature: Some(_) }));
+            let is_contested_by = |&other: &Id| {
+                let change = self.get_control(other);
+                let is_concurrent = !self.precedes(id, other) && !self.precedes(other, id);
+                let excludes_device = |log: &&Log| {
+                    let logs = self.iter_logs(creator, &resignation.past).chain([*log]);
+                    log.user == creator
+                        && !Log::from_union(creator, logs).is_live(resignation.author.device)
+                };
+                change.author.user == creator
+                    && is_concurrent
+                    && change.operation.list_logs().iter().any(excludes_device)
+            };
+            resignation.author.user == creator
+                && (resignation.removes(creator) || resignation.demotes(creator))
+                && (is_final || !events.iter().any(is_contested_by))
+        })
     }
 }

@@ -5,16 +5,21 @@
 
 mod adversary;
 mod body;
+mod control;
 mod crypto;
+mod cutoffs;
+mod entitlement;
 mod envelope;
 mod history;
 mod membership;
+mod objections;
+mod permission;
 mod user_log;
 
 use std::fmt;
 
 pub use adversary::Adversary;
-pub use body::{LastSeen, Message, Notice};
+pub use body::{Message, Notice, SharedKey};
 pub use crypto::DeviceKey;
 pub use history::{Body, Control, Event, EventSet, History};
 pub use membership::View;

@@ -1,12 +1,11 @@
-//! A user's links and revocations, and the devices that they give.
+//! A user's links, revocations and resets, and the devices that they give.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
 use super::Id;
-use super::body::LastSeen;
 use super::crypto::{DeviceKey, Key, derive_device_id, derive_hash};
 
 pub type Signature = [[u8; 32]; 2];
@@ -27,32 +26,70 @@ struct Entry {
     /// `None` is the recovery key.
     signer: Option<Id>,
     action: Action,
+    /// Derived from `action` once, because hashing dominates the evaluation.
+    #[serde(skip)]
+    linked_devices: Vec<Id>,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
 enum Action {
-    Link { signing_key: Key, agreement_key: Key },
-    Revoke { device: Id, cutoffs: Vec<Cutoff> },
+    Link(DeviceKeys),
+    RevokeWithCutoffs(Unsupported),
+    Revoke(Id),
+    Recover { generation: u64, keys: DeviceKeys },
+    Reset { generation: u64, kept: Vec<DeviceKeys> },
 }
 
-/// What a revocation accepts from its target in one group.
+/// The signing key and the agreement key.
+type DeviceKeys = (Key, Key);
+
+/// Fails to decode. Only an earlier release writes the variant that contains it.
 #[derive(Clone, Serialize, Deserialize)]
-pub struct Cutoff {
-    pub group: Id,
-    pub heads: Vec<Id>,
-    pub last_seen: Vec<LastSeen>,
-}
+enum Unsupported {}
 
 impl Log {
     pub fn new(user: Id) -> Self {
         Self { user, recovery_key: None, entries: BTreeMap::new() }
     }
 
-    /// Adds the entries of `other` if it belongs to the same user.
+    /// Returns the union of those of `logs` that belong to `user`.
+    pub fn from_union<'a>(user: Id, logs: impl IntoIterator<Item = &'a Self>) -> Self {
+        let mut union = Self::new(user);
+        logs.into_iter().for_each(|log| union.merge(log));
+        union
+    }
+
+    /// Returns, for each generation among the `logs` of `user`, the union of the logs up to it.
+    pub fn list_generations(user: Id, logs: &[&Self]) -> Vec<Self> {
+        let logs = || logs.iter().copied().filter(|log| log.user == user);
+        let generations = BTreeSet::from_iter(logs().map(Self::get_generation));
+        let unite =
+            |last| Self::from_union(user, logs().filter(|log| log.get_generation() <= last));
+        generations.into_iter().map(unite).collect()
+    }
+
+    /// Adds the entries of `other` if it belongs to the same user, less what a reset discards.
     pub fn merge(&mut self, other: &Self) {
-        for (id, entry) in other.entries.iter().filter(|_| other.user == self.user) {
+        if other.user != self.user {
+            return;
+        }
+        for (id, entry) in &other.entries {
             self.entries.entry(*id).or_insert_with(|| entry.clone());
         }
+        if let generation @ 1.. = self.get_generation() {
+            let ids = self.entries.keys().copied();
+            let retained = BTreeSet::from_iter(ids.filter(|&id| self.is_retained(id, generation)));
+            self.entries.retain(|id, _| retained.contains(id));
+        }
+    }
+
+    /// Returns the generation of the highest reset, or 0.
+    pub fn get_generation(&self) -> u64 {
+        let generations = self.entries.values().filter_map(|entry| match entry.action {
+            Action::Reset { generation, .. } => Some(generation),
+            _ => None,
+        });
+        generations.max().unwrap_or(0)
     }
 
     /// Returns the log with only the entries on which the links of `device` depend.
@@ -67,8 +104,7 @@ impl Log {
     }
 
     pub fn list_live_devices(&self) -> Vec<Id> {
-        let devices = self.entries.values().filter_map(Entry::get_linked_device);
-        devices.filter(|&device| self.is_live(device)).collect()
+        self.list_devices().into_iter().filter(|&device| self.is_live(device)).collect()
     }
 
     pub fn is_live(&self, device: Id) -> bool {
@@ -81,91 +117,95 @@ impl Log {
 
     /// Returns whether `device` has a link that is not void.
     pub fn is_linked(&self, device: Id) -> bool {
-        self.iter_links(device).any(|link| self.is_valid_link(link))
+        self.iter_links(device).any(|link| !self.is_void_link(link))
     }
 
     pub fn is_revoked(&self, device: Id) -> bool {
-        self.iter_revocations(device).next().is_some()
+        !self.select_revocations(device, &Vec::from_iter(self.iter_links(device))).is_empty()
     }
 
     pub fn iter_revoked_devices(&self) -> impl Iterator<Item = Id> {
-        self.entries.values().filter_map(|entry| match entry.action {
-            Action::Revoke { device, .. } => self.is_revoked(device).then_some(device),
-            Action::Link { .. } => None,
-        })
+        self.list_devices().into_iter().filter(|&device| self.is_revoked(device))
     }
 
-    /// Iterates over the entries that revoke `target`, each with its cutoffs.
-    pub fn iter_revocations(&self, target: Id) -> impl Iterator<Item = (Id, &[Cutoff])> {
-        self.select_revocations(target, self.iter_links(target).collect())
-    }
-
-    /// Returns whether `accepts_revocation` holds for every revocation of `signer`, as seen from
-    /// the links that `is_in_past` selects. It is false if those are all void.
-    pub(super) fn check_signer(
-        &self,
-        signer: Id,
-        is_in_past: &dyn Fn(Id) -> bool,
-        accepts_revocation: &dyn Fn(Id) -> bool,
-    ) -> bool {
-        let links = Vec::from_iter(self.iter_links(signer).filter(|&link| is_in_past(link)));
-        links.iter().any(|&link| self.is_valid_link(link))
-            && self.select_revocations(signer, links).all(|(id, _)| accepts_revocation(id))
+    /// Lists the entries that exclude `device`, by its resets and the links that `is_in_past` selects.
+    pub(super) fn list_exclusions(&self, device: Id, is_in_past: &dyn Fn(Id) -> bool) -> Vec<Id> {
+        let links = self.iter_links(device).filter(|&link| is_in_past(link) || self.is_reset(link));
+        let links = Vec::from_iter(links);
+        if links.is_empty() {
+            return self.entries.keys().copied().filter(|&id| self.is_reset(id)).collect();
+        }
+        let mut exclusions = self.select_revocations(device, &links);
+        if links.iter().all(|&link| self.is_void_link(link)) {
+            exclusions.extend(links.iter().flat_map(|&link| self.list_void_causes(link)));
+        }
+        exclusions
     }
 
     pub(super) fn has_entry(&self, id: Id) -> bool {
         self.entries.contains_key(&id)
     }
 
-    /// Returns whether the revocation `chain[0]` has a head for which `reaches(head, event)` holds
-    /// and that the revocations of its signer cover. The rest of `chain` detects cycles.
-    pub(super) fn covers_event(
-        &self,
-        chain: &[Id],
-        event: Id,
-        reaches: &dyn Fn(Id, Id) -> bool,
-    ) -> bool {
-        let Action::Revoke { cutoffs, .. } = &self.entries[&chain[0]].action else { return false };
-        let is_covering = |&head: &Id| {
-            let covers_head = |next| self.covers_event(&[&[next], chain].concat(), head, reaches);
-            reaches(head, event) && self.check_entry_signer(chain[0], &covers_head)
-        };
-        !chain[1..].contains(&chain[0]) && cutoffs.iter().flat_map(|it| &it.heads).any(is_covering)
-    }
-
-    /// If the recovery key signed some of `links`, only a revocation that follows one counts.
-    fn select_revocations(
-        &self,
-        target: Id,
-        mut links: Vec<Id>,
-    ) -> impl Iterator<Item = (Id, &[Cutoff])> {
-        links.retain(|link| self.entries[link].signer.is_none());
-        let is_effective =
-            move |id| links.is_empty() || links.iter().any(|&link| self.precedes(link, id));
-        self.entries.iter().filter_map(move |(id, entry)| match &entry.action {
-            Action::Revoke { device, cutoffs } if *device == target && is_effective(*id) => {
-                Some((*id, &cutoffs[..]))
-            }
-            _ => None,
+    fn is_retained(&self, id: Id, highest: u64) -> bool {
+        self.entries.get(&id).is_some_and(|Entry { parents, action, .. }| match *action {
+            Action::Reset { generation, .. } => generation == highest,
+            Action::Recover { generation, .. } => generation > highest,
+            _ => !parents.is_empty() && parents.iter().all(|&id| self.is_retained(id, highest)),
         })
     }
 
-    /// A link by a revoked device outside the revocation's past is void, and so are the links by
-    /// the device that it links.
-    fn is_valid_link(&self, link: Id) -> bool {
-        self.check_entry_signer(link, &|revocation| self.precedes(link, revocation))
+    fn is_reset(&self, id: Id) -> bool {
+        matches!(self.entries[&id].action, Action::Reset { .. })
     }
 
-    fn check_entry_signer(&self, entry: Id, accepts_revocation: &dyn Fn(Id) -> bool) -> bool {
-        self.entries[&entry].signer.is_none_or(|signer| {
-            self.check_signer(signer, &|link| self.precedes(link, entry), accepts_revocation)
-        })
+    fn list_devices(&self) -> BTreeSet<Id> {
+        self.entries.values().flat_map(Entry::iter_linked_devices).collect()
+    }
+
+    /// If the recovery key signed some of `links`, only a revocation that follows one counts. A
+    /// reset revokes the devices that only other resets keep.
+    fn select_revocations(&self, target: Id, links: &[Id]) -> Vec<Id> {
+        let is_recovery =
+            |link: &&Id| self.entries[*link].signer.is_none() && !self.is_reset(**link);
+        let recoveries = Vec::from_iter(links.iter().filter(is_recovery));
+        let is_kept = self.iter_links(target).any(|link| self.is_reset(link));
+        let revocations = self.entries.iter().filter(|(id, entry)| {
+            let is_revocation = match entry.action {
+                Action::Revoke(device) => device == target,
+                Action::Reset { .. } => {
+                    is_kept && entry.iter_linked_devices().all(|device| device != target)
+                }
+                _ => false,
+            };
+            is_revocation
+                && (recoveries.is_empty()
+                    || recoveries.iter().any(|&&link| self.precedes(link, **id)))
+        });
+        revocations.map(|(id, _)| *id).collect()
+    }
+
+    fn is_void_link(&self, link: Id) -> bool {
+        !self.list_void_causes(link).is_empty()
+    }
+
+    /// Lists the revocations of the signer of `link` that do not follow it, and those that void
+    /// that signer. The signer is judged by its links in the past of `link`.
+    fn list_void_causes(&self, link: Id) -> Vec<Id> {
+        let Some(signer) = self.entries[&link].signer else { return Vec::new() };
+        let links = Vec::from_iter(self.iter_links(signer).filter(|&id| self.precedes(id, link)));
+        let mut causes = self.select_revocations(signer, &links);
+        causes.retain(|&revocation| !self.precedes(link, revocation));
+        let signer_causes = Vec::from_iter(links.iter().map(|&id| self.list_void_causes(id)));
+        if signer_causes.iter().all(|causes| !causes.is_empty()) {
+            causes.extend(signer_causes.concat());
+        }
+        causes
     }
 
     fn iter_links(&self, device: Id) -> impl Iterator<Item = Id> {
         let entries = self.entries.iter();
         entries
-            .filter(move |(_, entry)| entry.get_linked_device() == Some(device))
+            .filter(move |(_, entry)| entry.iter_linked_devices().any(|linked| linked == device))
             .map(|(id, _)| *id)
     }
 
@@ -176,16 +216,22 @@ impl Log {
 }
 
 impl Entry {
-    fn get_linked_device(&self) -> Option<Id> {
-        let Action::Link { signing_key, agreement_key } = &self.action else { return None };
-        Some(derive_device_id(signing_key, agreement_key))
+    fn iter_linked_devices(&self) -> impl Iterator<Item = Id> {
+        self.linked_devices.iter().copied()
     }
 }
 
 impl From<(Key, Vec<(Entry, Signature)>)> for Log {
     fn from((recovery_key, entries): (Key, Vec<(Entry, Signature)>)) -> Self {
         let user = Id(derive_hash("hoska v1 user id", &[&recovery_key]));
-        let identify = |(entry, _): (Entry, Signature)| {
+        let identify = |(mut entry, _): (Entry, Signature)| {
+            let linked_keys = match &entry.action {
+                Action::Link(keys) | Action::Recover { keys, .. } => std::slice::from_ref(keys),
+                Action::Reset { kept, .. } => kept,
+                _ => &[],
+            };
+            entry.linked_devices =
+                linked_keys.iter().map(|keys| derive_device_id(&keys.0, &keys.1)).collect();
             let mut encoding = Vec::new();
             postcard::to_extend(&entry, &mut encoding).expect("writing to a Vec cannot fail");
             (Id(derive_hash("hoska v1 log entry id", &[&user.0, &encoding])), entry)

@@ -130,8 +130,20 @@ pub enum Step {
     CreateGroup { device: usize, targets: Vec<usize>, is_direct: bool },
     /// Adds or promotes a user.
     Grant { device: usize, group: usize, target: usize, is_admin: bool },
-    /// Removes a user, or leaves.
+    /// Removes a user, or leaves with the recovery key.
     Remove { device: usize, group: usize, target: usize },
+    /// Leaves without the recovery key.
+    Leave { device: usize, group: usize },
+    /// Promotes or demotes a member.
+    SetRole { device: usize, group: usize, target: usize, is_admin: bool },
+    /// Gives a group a new name.
+    Rename { device: usize, group: usize },
+    /// Closes a group.
+    Close { device: usize, group: usize },
+    /// Readmits every user that the device shows as dropped.
+    Readmit { device: usize, group: usize },
+    /// Excludes every sibling but those in `kept`, with the recovery key.
+    ResetDevices { device: usize, kept: Vec<usize> },
     /// Sends `count` messages in one call, as replies if there is a `parent` message.
     Send { device: usize, group: usize, count: usize, parent: Option<usize>, is_urgent: bool },
     /// Sends `count` messages of `text_length` bytes in concurrent calls, which share one fsync.

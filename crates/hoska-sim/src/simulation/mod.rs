@@ -1,5 +1,6 @@
 //! Performs steps in the world, and runs the checkers on what devices report.
 
+mod administration;
 mod devices;
 mod faults;
 mod observe;
@@ -124,7 +125,15 @@ impl Simulation {
             Step::Grant { device, group, target, is_admin } => {
                 self.grant(device, group, target, is_admin)
             }
-            Step::Remove { device, group, target } => self.remove(device, group, target),
+            Step::Remove { device, group, target } => self.remove(device, group, target, true),
+            Step::Leave { device, group } => self.remove(device, group, device, false),
+            Step::SetRole { device, group, target, is_admin } => {
+                self.set_role(device, group, target, is_admin)
+            }
+            Step::Rename { device, group } => self.rename_group(device, group),
+            Step::Close { device, group } => self.close_group(device, group),
+            Step::Readmit { device, group } => self.readmit_users(device, group),
+            Step::ResetDevices { device, kept } => self.reset_devices(device, &kept),
             Step::Send { device, group, count, parent, is_urgent } => {
                 self.send_messages(device, group, count, parent, is_urgent)
             }

@@ -143,6 +143,10 @@ impl Simulation {
             self.expectations.grant_calls.push(call);
         }
         if let (Outcome::Accepted(()), Some(view)) = (outcome, self.find_view(device, group)) {
+            if self.list_queued_users(device, topic).contains(&user) {
+                self.summary.count("grants queued behind drafts", 1);
+                return Ok(());
+            }
             let users = if is_admin { &view.admins } else { &view.members };
             ensure!(
                 users.contains(&user),
@@ -159,21 +163,20 @@ impl Simulation {
         device: usize,
         group: usize,
         target: usize,
+        has_recovery_key: bool,
     ) -> Result<(), Violation> {
-        let (Some(record), Some(&topic)) = (self.records.get(target), self.groups.get(group))
-        else {
-            return Ok(());
-        };
-        let user = record.author.user;
-        let recovery_key = self.recovery_keys[&user].clone();
-        let exclusion = Exclusion::new(self, ExclusionKind::Removal(topic), device, user);
+        let Some((user, topic)) = self.find_user_and_topic(target, group) else { return Ok(()) };
+        let recovery_key = has_recovery_key.then(|| self.recovery_keys[&user].clone());
+        let exclusion = Exclusion::new(self, ExclusionKind::Group(topic), device, user);
         let outcome = self.call_exclusion(exclusion, |engine| {
-            engine.remove_member(Topic(topic.0), UserId(user.0), Some(&recovery_key))
+            engine.remove_member(Topic(topic.0), UserId(user.0), recovery_key.as_deref())
         })?;
         if let (Outcome::Accepted(()), Some(view)) = (outcome, self.find_view(device, group)) {
             self.summary.count("removals", 1);
             ensure!(
-                !view.members.contains(&user),
+                !view.members.contains(&user)
+                    || (user == self.records[device].author.user
+                        && self.list_queued_users(device, topic).contains(&user)),
                 Removal,
                 "the removal of {user:?} by device {device} had no effect"
             );
@@ -199,7 +202,7 @@ impl Simulation {
     }
 
     /// Makes the call that `exclusion` describes, and keeps `exclusion` unless the call is refused.
-    fn call_exclusion(
+    pub(super) fn call_exclusion(
         &mut self,
         exclusion: Exclusion,
         call: impl FnOnce(&mut Engine) -> Result<(), Error>,

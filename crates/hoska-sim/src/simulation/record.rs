@@ -6,7 +6,7 @@ use std::time::Duration;
 use hoska_device::model::{Change, FeedEntry, NewMessage, OperationId, OperationState, Status};
 
 use crate::check::expectations::GrantCall;
-use crate::model::{Author, Body, Event, EventSet, Id, Log, Notice};
+use crate::model::{Author, Body, Event, EventSet, History, Id, Log, Notice};
 
 /// A rollback of the device's store rolls this back too.
 #[derive(Clone)]
@@ -27,6 +27,10 @@ pub struct Record {
     pub message_counts: BTreeMap<Id, u32>,
     /// The entries of the user's log in all applied events.
     pub own_log: Log,
+    /// Whether `own_log` has ever had a link of the device. A reset can discard it.
+    was_linked: bool,
+    /// By user, the union of the logs in applied events that have a reset.
+    pub reset_logs: BTreeMap<Id, Log>,
     /// The devices that the device has revoked, or that an applied event shows as revoked.
     pub revoked_devices: BTreeSet<Id>,
     /// The accepted sends, by message number, with their last reported states.
@@ -34,6 +38,8 @@ pub struct Record {
     /// The events that an import has confirmed, or that were seen in some state.
     pub received_ids: BTreeSet<Id>,
     pub status: Status,
+    /// The group and cause of each `Dropped` notice to the device.
+    drop_causes: BTreeSet<(Id, Id)>,
     /// The calls by which the device has added users.
     pub grant_calls: Vec<GrantCall>,
 }
@@ -63,10 +69,13 @@ impl Record {
             control_events: BTreeMap::new(),
             message_counts: BTreeMap::new(),
             own_log: Log::new(author.user),
+            was_linked: false,
+            reset_logs: BTreeMap::new(),
             revoked_devices: BTreeSet::new(),
             operations: BTreeMap::new(),
             received_ids: BTreeSet::new(),
             status: Status::default(),
+            drop_causes: BTreeSet::new(),
             grant_calls: Vec::new(),
         }
     }
@@ -75,9 +84,17 @@ impl Record {
         self.feed.last().map_or(0, |entry| entry.sequence)
     }
 
-    /// Returns whether the device knows that it is revoked or that its link is void.
+    /// Returns whether the device knows that a revocation or reset excludes it.
     pub fn is_cut_off(&self) -> bool {
-        self.own_log.has_link(self.author.device) && !self.own_log.is_live(self.author.device)
+        self.was_linked && !self.own_log.is_live(self.author.device)
+    }
+
+    /// Returns whether the device's events, or a notice with an unapplied cause, drop its user.
+    pub fn is_dropped(&self, history: &History, topic: Id) -> bool {
+        self.drop_causes.iter().any(|&(group, cause)| group == topic && !self.is_applied(cause))
+            || self.control_events.get(&topic).is_some_and(|events| {
+                history.evaluate_view(events).dropped_users.contains(&self.author.user)
+            })
     }
 
     pub fn is_applied(&self, id: Id) -> bool {
@@ -106,15 +123,38 @@ impl Record {
                     *self.message_counts.entry(*key).or_default() += 1;
                     self.first_read_times.entry(*key).or_insert(now);
                 }
+                Body::Notice { recipient, notice: Notice::Dropped { group, cause } } => {
+                    let is_recipient = *recipient == self.author.device;
+                    self.drop_causes.extend(is_recipient.then_some((*group, *cause)));
+                }
                 Body::Notice { notice, .. } => {
                     self.has_user |= matches!(notice, Notice::Link { .. })
                 }
             }
-            for log in event.list_logs() {
-                self.own_log.merge(log);
-                self.revoked_devices.extend(log.iter_revoked_devices());
-            }
+            event.list_logs().into_iter().for_each(|log| self.add_log(log));
         }
         self.feed.push(entry);
+    }
+
+    fn add_log(&mut self, log: &Log) {
+        self.own_log.merge(log);
+        self.was_linked |= log.user == self.author.user && log.has_link(self.author.device);
+        let known_generation = self.reset_logs.get(&log.user).map_or(0, Log::get_generation);
+        // A reset can keep a device that an earlier generation has revoked.
+        if log.get_generation() > known_generation {
+            self.revoked_devices.retain(|&device| !log.has_link(device));
+        }
+        if log.get_generation() >= known_generation {
+            self.revoked_devices.extend(log.iter_revoked_devices());
+        }
+        if log.get_generation() > 0 {
+            self.reset_logs.entry(log.user).or_insert_with(|| Log::new(log.user)).merge(log);
+        }
+    }
+
+    /// Returns whether the device's user may read under `key` of `topic`, by the applied events.
+    pub fn is_entitled(&self, history: &History, topic: Id, key: Id) -> bool {
+        let events = self.control_events.get(&topic);
+        history.is_entitled(self.author.user, key, events.unwrap_or(&EventSet::new()))
     }
 }

@@ -77,6 +77,8 @@ fn removed_admin_cannot_admit_another_user_and_one_regrant_undoes_its_removal() 
     run.promote(1);
     run.set_offline(&[1], true);
     run.remove(0, 1);
+    // Until device 0 has synced and ratified, it cannot tell a backdated grant from a saved one.
+    run.wait(1000);
     run.grant(1, 3);
     run.remove(1, 2);
     run.set_offline(&[1], false);

@@ -125,7 +125,7 @@ impl Run {
 
     /// Makes an admin rotate the key, through a grant to itself that changes nothing.
     pub fn rotate(&mut self, device: usize) {
-        self.grant(device, device);
+        self.apply(Step::Grant { device, group: 0, target: device, is_admin: true });
     }
 
     pub fn remove(&mut self, device: usize, target: usize) {

@@ -22,8 +22,8 @@ pub struct Exclusion {
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum ExclusionKind {
-    /// A removal or leave in this group.
-    Removal(Id),
+    /// A removal, leave or demotion in this group.
+    Group(Id),
     /// A revocation or reset, which applies in every group.
     Devices,
 }
@@ -50,7 +50,7 @@ impl Exclusion {
     pub(super) fn affects(&self, history: &History, topic: Id, author: Author) -> bool {
         self.user == author.user
             && match self.kind {
-                ExclusionKind::Removal(group) => group == topic,
+                ExclusionKind::Group(group) => group == topic,
                 ExclusionKind::Devices => history.was_ever_cut_off(author),
             }
     }
@@ -82,6 +82,6 @@ pub(super) fn iter_grants(history: &History, topic: Id, user: Id) -> impl Iterat
     history.iter_events().filter(move |event| {
         event.topic == topic
             && matches!(&event.body, Body::Control(control)
-                if control.list_grants().iter().any(|(target, _)| *target == user))
+                if control.grants(user))
     })
 }

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use hoska_device::ErrorCategory;
-use hoska_device::model::Role;
+use hoska_device::model::{Membership, Role};
 use hoska_wire::Topic;
 
 use super::calls::iter_grants;
@@ -17,6 +17,8 @@ pub struct Screen {
     pub user: Id,
     /// Whether it shows that it takes part.
     pub is_member: bool,
+    /// Whether it shows that its user was removed.
+    is_removed: bool,
     pub is_admin: bool,
     pub members: BTreeSet<Id>,
 }
@@ -43,6 +45,7 @@ pub fn read_screens(
             device,
             user: author.user,
             is_member: details.summary.is_member,
+            is_removed: details.summary.membership == Membership::Removed,
             is_admin: (members.clone())
                 .any(|member| Id(member.user_id.0) == author.user && member.role == Role::Admin),
             members: members.map(|member| Id(member.user_id.0)).collect(),
@@ -57,6 +60,13 @@ pub fn check_members(
     topic: Id,
     screens: &[Screen],
 ) -> Result<(), Violation> {
+    for Screen { device, is_removed, .. } in screens {
+        ensure!(
+            !is_removed,
+            StaysOrIsTold,
+            "nobody has removed device {device} from {topic:?}, and it shows `removed`"
+        );
+    }
     let screens = screens.iter().filter(|screen| screen.is_member);
     for Screen { device, user, .. } in screens.clone() {
         for observer in screens.clone() {

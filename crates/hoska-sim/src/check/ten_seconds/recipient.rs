@@ -56,8 +56,12 @@ pub fn find_completion_time(
 
 /// Returns whether promise 6 covers `item` itself, and not only as a dependency.
 pub fn is_promised(simulation: &Simulation, device: usize, item: Item) -> bool {
-    let Item::Event(id) = item else { return matches!(item, Item::Draft(_)) };
     let record = &simulation.records[device];
+    let Item::Event(id) = item else {
+        // The drafts of a dropped user wait for its readmission.
+        return matches!(item, Item::Draft(index)
+            if !record.is_dropped(&simulation.history, simulation.sends[index].group));
+    };
     simulation.history.find_event(id).is_some_and(|event| match &event.body {
         // Logs and labels depend on the link notice.
         Body::Notice { recipient, notice } => {

@@ -1,5 +1,6 @@
 //! Draws random steps that are possible in the current state of a simulation.
 
+mod administration;
 mod faults;
 mod mishaps;
 mod operations;
@@ -52,6 +53,15 @@ const OVERLOAD_DRAWERS: [(Drawer, u32); 4] = [
     (Generator::draw_reconnect_storm, 1),
 ];
 
+/// Like [`DRAWERS`], for the less common actions of admins and owners of devices.
+const ADMINISTRATION_DRAWERS: [(Drawer, u32); 5] = [
+    (Generator::draw_role_change, 4),
+    (Generator::draw_group_change, 1),
+    (Generator::draw_readmission, 10),
+    (Generator::draw_handover, 2),
+    (Generator::draw_reset, 2),
+];
+
 /// Like [`DRAWERS`], for membership changes that race with honest work.
 const MISHAP_DRAWERS: [(Drawer, u32); 4] = [
     (Generator::draw_stale_exclusion, 8),
@@ -100,6 +110,7 @@ impl Generator {
         drawers.push((Self::draw_send, 20));
         if seed >= FIRST_MISHAP_SEED {
             drawers.extend(MISHAP_DRAWERS);
+            drawers.extend(ADMINISTRATION_DRAWERS);
         } else if seed >= FIRST_OVERLOAD_SEED {
             drawers.extend(OVERLOAD_DRAWERS.map(|(draw, _)| (draw, 3)));
             drawers.push((Self::draw_long_wait, 3));

@@ -76,7 +76,7 @@ impl Generator {
     }
 
     /// Often keeps `target` from learning of its removal, so that it goes on authoring events.
-    fn plan_backdating(&mut self, simulation: &Simulation, target: usize) {
+    pub(super) fn plan_backdating(&mut self, simulation: &Simulation, target: usize) {
         match self.rng.random_range(0..3) {
             0 if simulation.records.len() < MAX_DEVICE_COUNT => {
                 let fork = simulation.records.len();

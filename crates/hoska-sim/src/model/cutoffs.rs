@@ -1,0 +1,159 @@
+//! Which messages of an excluded author are marked `after_removal`.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use super::body::{Amendment, LastSeen, Role};
+use super::objections::Objection;
+use super::{Author, EventSet, History, Id, Log, View};
+
+/// The `last_seen` list of a cutoff, or `None` for one that covers nothing.
+type Cutoff<'a> = Option<&'a [LastSeen]>;
+
+/// A `Cutoff` amendment.
+struct Item<'a> {
+    event: Id,
+    last_seen: &'a [LastSeen],
+    is_final: bool,
+}
+
+impl History {
+    /// Returns the marks of the messages of `author`, except those that only an epoch decides.
+    /// `links` has the applied messages, each with its `previous`.
+    pub fn derive_marks(
+        &self,
+        author: Author,
+        events: &EventSet,
+        links: &BTreeMap<Id, Option<Id>>,
+    ) -> BTreeMap<Id, bool> {
+        let cutoffs = self.list_cutoffs(author, events);
+        let derive_mark = |&id: &Id| {
+            let coverage = Vec::from_iter(cutoffs.iter().map(|cutoff| match cutoff {
+                Some(last_seen) => is_covered(id, author.device, last_seen, links),
+                None => Some(false),
+            }));
+            let is_marked = coverage.contains(&Some(false));
+            (is_marked || !coverage.contains(&None)).then_some((id, is_marked))
+        };
+        links.keys().filter_map(derive_mark).collect()
+    }
+
+    fn list_cutoffs(&self, author: Author, events: &EventSet) -> Vec<Cutoff<'_>> {
+        let (view, Author { user, device }) = (self.evaluate_view(events), author);
+        if view.roster.contains(&author) {
+            return Vec::new();
+        }
+        let is_undecided = |user, objection: &_| self.is_undecided(user, objection, events, &view);
+        let void_events = self.list_sustained_objections(events, &view, is_undecided);
+        let list_open_cutoffs = |exclusion, carriers: &[Id]| {
+            let mut items = self.list_items(user, exclusion, carriers, events);
+            if items.iter().any(|item| item.is_final && !void_events.contains_key(&item.event)) {
+                items.retain(|item| item.is_final);
+            }
+            items.into_iter().map(|item| Some(item.last_seen))
+        };
+
+        let mut cutoffs = Vec::new();
+        let logs = Vec::from_iter(self.iter_logs(user, events));
+        let generations = Log::list_generations(user, &logs);
+        let first_index = generations.iter().rposition(|log| log.has_link(device)).unwrap_or(0);
+        for log in &generations[first_index..] {
+            for entry in log.list_exclusions(device, &|_| true) {
+                let carriers = self.list_carriers(entry, events);
+                match self.is_entry_open(user, &carriers) {
+                    true => cutoffs.extend(list_open_cutoffs(entry, &carriers)),
+                    false => cutoffs.push(None),
+                }
+            }
+        }
+
+        let grants = view.iter_grants(user).filter(|(id, _)| !void_events.contains_key(id));
+        let grants = Vec::from_iter(grants);
+        if grants.iter().any(|(_, grant)| grant.removals.is_empty()) {
+            return cutoffs;
+        }
+        cutoffs.extend(grants.is_empty().then_some(None));
+        let removals = EventSet::from_iter(grants.iter().flat_map(|(_, it)| it.removals.clone()));
+        let select_last = |successors: &EventSet| {
+            let is_last =
+                |&id: &Id| !successors.iter().any(|&it| it != id && self.precedes(id, it));
+            Vec::from_iter(removals.iter().copied().filter(is_last))
+        };
+        let mut last_removals = select_last(&grants.iter().map(|(id, _)| *id).collect());
+        if last_removals.is_empty() {
+            last_removals = select_last(&removals);
+        }
+        for removal in last_removals {
+            match self.get_control(removal).find_last_seen(user) {
+                None => cutoffs.extend(list_open_cutoffs(removal, &[removal])),
+                cutoff => cutoffs.push(cutoff),
+            }
+        }
+        cutoffs
+    }
+
+    /// Returns whether an exclusion of `user` is open, has no cutoff and awaits a ratification.
+    fn is_undecided(
+        &self,
+        user: Id,
+        objection: &Objection,
+        events: &EventSet,
+        view: &View,
+    ) -> bool {
+        let Objection { exclusion, carriers, generation, .. } = objection;
+        let is_open = match generation {
+            Some(_) => self.is_entry_open(user, carriers),
+            None => self.get_control(*exclusion).find_last_seen(user).is_none(),
+        };
+        let is_ratified = self.iter_amendments(events).any(|(_, item)| {
+            matches!(item, Amendment::Ratify { user: target, exclusions, .. }
+                if *target == user && exclusions.contains(exclusion))
+        });
+        is_open
+            && !is_ratified
+            && view.iter_grants(user).any(|(_, grant)| grant.role == Role::Admin)
+            && self.list_items(user, *exclusion, carriers, events).is_empty()
+    }
+
+    /// A log entry is open if each of its carriers follows an earlier log of `user`.
+    fn is_entry_open(&self, user: Id, carriers: &[Id]) -> bool {
+        carriers.iter().all(|&carrier| {
+            let earlier = &self.get_control(carrier).past - &EventSet::from([carrier]);
+            self.iter_logs(user, &earlier).next().is_some()
+        })
+    }
+
+    /// Lists the cutoffs that name and follow an open exclusion of `user`.
+    fn list_items(
+        &self,
+        user: Id,
+        exclusion: Id,
+        carriers: &[Id],
+        events: &EventSet,
+    ) -> Vec<Item<'_>> {
+        let items = self.iter_amendments(events).filter_map(|(event, item)| match item {
+            Amendment::Cutoff { user: target, exclusions, last_seen, is_final }
+                if *target == user
+                    && exclusions.contains(&exclusion)
+                    && carriers.iter().any(|&carrier| self.precedes(carrier, event)) =>
+            {
+                Some(Item { event, last_seen, is_final: *is_final })
+            }
+            _ => None,
+        });
+        items.collect()
+    }
+}
+
+/// Returns `None` for an empty list or a walk that reaches a missing message, which cover by epoch.
+fn is_covered(
+    id: Id,
+    device: Id,
+    last_seen: &[LastSeen],
+    links: &BTreeMap<Id, Option<Id>>,
+) -> Option<bool> {
+    let tips = last_seen.iter().filter(|seen| seen.device == device);
+    let covered = tips.flat_map(|tip| std::iter::successors(Some(tip.id), |id| *links.get(id)?));
+    let covered = BTreeSet::from_iter(covered);
+    (!covered.is_empty() && covered.iter().all(|id| links.contains_key(id)))
+        .then(|| covered.contains(&id))
+}

@@ -1,0 +1,121 @@
+//! Which membership events are void: objections, and the ratifications that overrule them.
+
+use std::collections::BTreeMap;
+
+use super::body::{Amendment, Role};
+use super::{Author, EventSet, History, Id, Log, View};
+
+/// An exclusion of an event's author that does not follow the event.
+#[derive(Clone)]
+pub(super) struct Objection {
+    /// The ID of its event or log entry.
+    pub exclusion: Id,
+    pub carriers: Vec<Id>,
+    /// For a log entry, the generation in which it excludes the device.
+    pub generation: Option<u64>,
+    /// Whether the author's user has made the exclusion.
+    is_own: bool,
+}
+
+impl History {
+    /// Returns the void events, each with its objections that no ratification overrules. The list
+    /// is empty if only its authority is void. `view` needs only its grants. `is_ignored` takes
+    /// the target of an objection.
+    pub(super) fn list_sustained_objections(
+        &self,
+        events: &EventSet,
+        view: &View,
+        is_ignored: impl Fn(Id, &Objection) -> bool,
+    ) -> BTreeMap<Id, Vec<Objection>> {
+        let mut void_events = BTreeMap::new();
+        for &id in events {
+            if let Some(authority) = self.get_control(id).get_authority() {
+                let mut objections = self.list_objections(id, authority, events, view);
+                let user = self.get_control(id).author.user;
+                objections.retain(|objection| !is_ignored(user, objection));
+                void_events.insert(id, objections);
+            }
+        }
+        // Every event starts as void, which gives the least fixed point.
+        loop {
+            let previous = EventSet::from_iter(void_events.keys().copied());
+            let standing = events - &previous;
+            void_events.retain(|&id, objections| {
+                objections.retain(|objection| !self.is_overruled(id, objection, &standing));
+                let authority = self.get_control(id).get_authority();
+                !objections.is_empty() || authority.is_some_and(|id| previous.contains(&id))
+            });
+            if void_events.len() == previous.len() {
+                return void_events;
+            }
+        }
+    }
+
+    fn list_objections(
+        &self,
+        id: Id,
+        authority: Id,
+        events: &EventSet,
+        view: &View,
+    ) -> Vec<Objection> {
+        let control = self.get_control(id);
+        let Author { user, device } = control.author;
+        let Some(grant) = view.grants.get(&(user, authority)) else { return Vec::new() };
+        let demotions = grant.demotions.iter().filter(|&&demotion| !self.precedes(demotion, id));
+        let exclusions = grant.removals.iter().chain(demotions);
+        let mut objections = Vec::from_iter(exclusions.map(|&exclusion| Objection {
+            exclusion,
+            carriers: vec![exclusion],
+            generation: None,
+            is_own: self.get_control(exclusion).author.user == user,
+        }));
+        let past_logs = Vec::from_iter(self.iter_logs(user, &control.past));
+        let first_generation = past_logs.iter().map(|log| log.get_generation()).max();
+        let is_in_past = |link| past_logs.iter().any(|log| log.has_entry(link));
+        for log in Log::list_generations(user, &Vec::from_iter(self.iter_logs(user, events))) {
+            let generation = Some(log.get_generation());
+            if generation >= first_generation {
+                objections.extend(log.list_exclusions(device, &is_in_past).into_iter().map(
+                    |entry| Objection {
+                        exclusion: entry,
+                        carriers: self.list_carriers(entry, events),
+                        generation,
+                        is_own: true,
+                    },
+                ));
+            }
+        }
+        objections.retain(|objection| {
+            !objection.carriers.iter().all(|&carrier| self.precedes(id, carrier))
+        });
+        objections
+    }
+
+    /// Returns whether a ratification among `standing` overrules `objection` to the event `id`.
+    fn is_overruled(&self, id: Id, objection: &Objection, standing: &EventSet) -> bool {
+        let control = self.get_control(id);
+        let user = control.author.user;
+        let grants_admin = control.list_grants().iter().any(|(_, role)| *role == Role::Admin);
+        self.iter_amendments(standing).any(|(ratification_id, item)| {
+            let Amendment::Ratify { user: target, rejected, .. } = item else { return false };
+            let ratification = self.get_control(ratification_id);
+            let is_senior = |authority| self.get_rank(authority) < self.get_rank(id);
+            let has_later_generation = |generation| {
+                self.iter_logs(user, &ratification.past)
+                    .any(|log| log.get_generation() > generation)
+            };
+            let is_ended_by_other = |authority| {
+                let grants = self.evaluate_grants(&ratification.past);
+                let mut removals = grants[&(user, authority)].removals.iter();
+                removals.any(|&removal| self.get_control(removal).author.user != user)
+            };
+            *target == user
+                && ratification.past.contains(&id)
+                && !rejected.contains(&id)
+                && (!grants_admin || ratification.get_authority().is_some_and(is_senior))
+                && (objection.carriers.iter().any(|carrier| ratification.past.contains(carrier))
+                    || objection.generation.is_some_and(has_later_generation)
+                    || (objection.is_own && control.get_authority().is_some_and(is_ended_by_other)))
+        })
+    }
+}
