@@ -110,7 +110,8 @@ impl History {
         });
         is_open
             && !is_ratified
-            && view.iter_grants(user).any(|(_, grant)| grant.role == Role::Admin)
+            && (view.iter_grants(user))
+                .any(|(id, grant)| grant.role == Role::Admin && !view.void_events.contains(&id))
             && self.list_items(user, *exclusion, carriers, events).is_empty()
     }
 

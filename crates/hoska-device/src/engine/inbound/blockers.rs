@@ -27,13 +27,15 @@ impl Blocker {
     }
 }
 
+/// The user, device, kind and ID of a row of `send_blockers`.
+type BlockerRow = ([u8; 32], [u8; 32], u8, [u8; 32]);
+
 impl Transaction<'_> {
     /// Returns why this device may not seal in the group although nobody has removed it.
     pub fn find_blocker(&mut self, topic: Topic) -> Result<Option<Blocker>, Error> {
         let query =
             "SELECT user, device, kind, id FROM send_blockers WHERE topic = ? ORDER BY kind";
-        let rows: Vec<([u8; 32], [u8; 32], u8, [u8; 32])> =
-            self.gate.query_all(query, [topic.0], |row| row.try_into())?;
+        let rows: Vec<BlockerRow> = self.gate.query_all(query, [topic.0], |row| row.try_into())?;
         if rows.is_empty() && self.is_live_in(topic)? {
             return Ok(None);
         }

@@ -240,6 +240,7 @@ impl Scenario {
         regranted: Option<UserId>,
     ) -> Result<(), Violation> {
         let previous_view = self.history.honest.get_current_view().clone();
+        let needed_ratification = self.needs_ratification();
         let had_send_key = !self.list_send_keys().is_empty();
         self.history.release_event(id);
         let group = &self.history.honest;
@@ -264,14 +265,20 @@ impl Scenario {
         self.check_send_rule()?;
 
         // Voiding one of its own earlier cutoffs costs one honest cutoff, which can only mark more.
-        let decisions = self.history.honest.list_decisions(USERS[0].id, SyncProgress::Control, &[]);
-        require_goal(decisions.is_empty() || has_changed, Violation::RatificationForced)?;
+        require_goal(
+            !self.needs_ratification() || needed_ratification || has_changed,
+            Violation::RatificationForced,
+        )?;
         self.decide()?;
         require_goal(
             !has_coalition(self.history.honest.get_current_view()),
             Violation::CoalitionDeviceLive,
         )?;
         self.check_send_rule()
+    }
+
+    fn needs_ratification(&self) -> bool {
+        !self.history.honest.list_decisions(USERS[0].id, SyncProgress::Control, &[]).is_empty()
     }
 
     fn check_send_rule(&mut self) -> Result<(), Violation> {
