@@ -324,6 +324,7 @@ struct Connectivity {
     standby: Option<RelayId>,
     round_trip_ms: Option<u64>,
     is_caught_up: bool,
+    is_low_power: bool,
     backlog_remaining: u64,
     backlog_downloaded: u64,
     failover_count: u64,

@@ -105,6 +105,12 @@ class BindingsTest(NetworkTestCase):
         [message] = await wait_for_messages(bao, group_id, 1)
         self.assertEqual(message.text, "Nearby")
 
+    async def test_low_power_mode_is_switched_at_run_time(self) -> None:
+        amina = self.create_device("Amina", offline=True)
+        for is_low_power in (True, False):
+            await amina.set_low_power(is_low_power)
+            self.assertEqual(amina.get_connectivity().is_low_power, is_low_power)
+
     async def test_bad_input_raises_a_typed_error(self) -> None:
         amina = self.create_device("Amina", offline=True)
         with self.assertRaisesRegex(HoskaError.InvalidArgument, "GroupId"):

@@ -7,6 +7,7 @@ use hoska_wire::{Envelope, RelayId};
 
 use crate::admin::RelayStatus;
 use crate::config::Limits;
+use crate::fragments::FragmentCache;
 use crate::metrics::Metrics;
 use crate::shard::Quotas;
 
@@ -21,6 +22,7 @@ pub(crate) struct Context {
     pub shard_count: usize,
     pub metrics: Metrics,
     pub quotas: Quotas,
+    pub fragments: FragmentCache,
     pub omission_filter: Option<OmissionFilter>,
 }
 
@@ -32,7 +34,8 @@ impl Context {
         omission_filter: Option<OmissionFilter>,
     ) -> Arc<Self> {
         let (id, metrics, quotas) = (key.public_key(), Metrics::default(), Quotas::default());
-        Arc::new(Self { id, key, limits, shard_count, metrics, quotas, omission_filter })
+        let fragments = FragmentCache::default();
+        Arc::new(Self { id, key, limits, shard_count, metrics, quotas, fragments, omission_filter })
     }
 
     pub fn get_status(&self) -> RelayStatus {

@@ -18,6 +18,7 @@ mod context;
 mod cost;
 mod endpoint;
 pub mod files;
+mod fragments;
 mod holder;
 mod message;
 mod metrics;

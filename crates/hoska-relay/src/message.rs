@@ -1,14 +1,18 @@
 //! The messages between the components of one relay. Each pair of components keeps their order.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use hoska_wire::frame::{EnvelopeBatch, Holder, RelayFrame, RequestId};
+use hoska_wire::frame::{EnvelopeBatch, Holder, HolderVersion, RelayFrame, RequestId};
 use hoska_wire::query::Query;
-use hoska_wire::{Class, Envelope, EventId, RelayId, SignedDirectory, Topic, WrapHint};
+use hoska_wire::{
+    Class, Digest, Envelope, EventId, RelayId, ShortId, SignedDirectory, Topic, WrapHint,
+};
 
 use crate::endpoint::{ConnectionKey, Time};
+use crate::fragments::UploadKey;
 use crate::protocol::{PeerFrame, PeerRequestId, PullRequest, ReplicationFrame};
 use crate::store::ScrubCursor;
 use crate::topology::{ActiveStandIns, PartitionSet, Topology};
@@ -60,6 +64,11 @@ pub(crate) enum RouterInput {
     },
     Publish(DevicePublish),
     Query(DeviceQuery),
+    ResumeUpload {
+        client: Client,
+        key: UploadKey,
+        source: RelayId,
+    },
     Broadcast {
         topic: Topic,
         payload: Bytes,
@@ -78,8 +87,14 @@ pub(crate) enum RouterInput {
         frame: PeerFrame,
         cost: usize,
     },
-    /// Durable events to push to the subscribed edges, dependencies first.
-    Stored(Vec<Envelope>),
+    Committed {
+        /// The events to push to the subscribed edges, dependencies first.
+        pushes: Vec<Envelope>,
+        /// What the commit has added to the digest of each topic.
+        digest_changes: BTreeMap<Topic, Digest>,
+    },
+    /// The digests after all earlier commits.
+    Digests(Vec<(Topic, Digest)>),
     Changed(Topic),
     Complete(PartitionSet),
     /// A publish has left the holder's queue.
@@ -126,6 +141,14 @@ pub(crate) enum ShardInput {
         topic: Topic,
         payload: Bytes,
     },
+    /// For one subscriber of `topic`, or for all. `ids` are announced.
+    Checkpoint {
+        topic: Topic,
+        connection: Option<ConnectionKey>,
+        ids: Vec<ShortId>,
+        versions: Vec<HolderVersion>,
+    },
+    Response(ConnectionKey, RelayFrame),
     Resync(Vec<Topic>),
     ResyncConnection(ConnectionKey, Topic),
     /// A receipt or a refusal. `released_cost` is nonzero once for each publish.
@@ -158,6 +181,8 @@ impl ShardInput {
 pub(crate) enum HolderInput {
     Publish(PeerRequest, Vec<Bytes>),
     Replication(Peer, ReplicationFrame),
+    /// Asks for [`RouterInput::Digests`].
+    ReadDigests(Vec<Topic>),
     LinkUp(Peer),
     LinkDown(RelayId),
     ActiveStandIns(ActiveStandIns),

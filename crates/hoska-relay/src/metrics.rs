@@ -62,6 +62,10 @@ define_metrics! {
     backlog_sent_bytes: Counter = Counter::default(),
     /// Subscriptions that were told to compare again.
     resyncs: Counter = Counter::default(),
+    /// Checkpoints sent to subscriptions because a holder differs from the live stream.
+    checkpoints: Counter = Counter::default(),
+    /// Connections of relays that were refused because they have another protocol version.
+    incompatible_links: Counter = Counter::default(),
     /// TLS handshakes begun for incoming connections.
     handshakes: Counter = Counter::default(),
     /// Connections that were closed because too many handshakes were in progress.

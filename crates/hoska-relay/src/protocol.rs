@@ -4,14 +4,18 @@ use bytes::Bytes;
 use hoska_wire::frame::{EnvelopeBatch, Receipt, Refusal};
 use hoska_wire::placement::Partition;
 use hoska_wire::query::{Answer, Query};
-use hoska_wire::{Class, Envelope, Epoch, EventId, Fingerprint, SignedDirectory, Topic, WrapHint};
+use hoska_wire::{
+    Class, Digest, Envelope, Epoch, EventId, Fingerprint, SignedDirectory, Topic, WrapHint,
+};
 use serde::{Deserialize, Serialize};
 
+use crate::fragments::UploadKey;
 use crate::store::{Bucket, ExpiryFilter, Listing};
 use crate::topology::PartitionSet;
 
 /// The ALPN name of these frames. It changes when they change incompatibly.
-pub(crate) const PEER_PROTOCOL: &[u8] = b"hoska-relay/1";
+pub(crate) const PEER_PROTOCOL: &[u8] = b"hoska-relay/2";
+pub(crate) const PEER_PROTOCOL_PREFIX: &[u8] = b"hoska-relay/";
 
 /// Leaves room for the fields that an edge adds when it forwards a response to a device.
 pub(crate) const MAX_PEER_FRAME_LENGTH: usize = hoska_wire::codec::MAX_FRAME_LENGTH - 128;
@@ -62,11 +66,28 @@ pub(crate) enum PeerFrame {
         topic: Topic,
         events: Vec<(EventId, Bytes)>,
     },
+    /// The digest of a subscribed topic's control events and messages. It answers `Subscribe`, and
+    /// follows every commit that has changed it by anything but the pushed events.
+    Digest {
+        topic: Topic,
+        digest: Digest,
+    },
     /// The holder has obtained too many old events to push them.
     Changed(Topic),
     PushBroadcast {
         topic: Topic,
         payload: Bytes,
+    },
+
+    // Between edges.
+    /// Asks for what a device has uploaded of a large envelope.
+    RequestUpload {
+        request_id: PeerRequestId,
+        key: UploadKey,
+    },
+    Upload {
+        request_id: PeerRequestId,
+        prefix: Bytes,
     },
 
     // Between holders.

@@ -12,6 +12,7 @@ use bytes::Bytes;
 use hoska_relay::ServeError;
 use hoska_relay::admin::{self, AdminError};
 use hoska_relay::provision::Operator;
+use hoska_wire::fragment::MAX_FRAGMENT_LENGTH;
 use hoska_wire::frame::{DeviceFrame, Holder, Refusal, RelayFrame, Subscription, SubscriptionMode};
 use hoska_wire::query::Query;
 use hoska_wire::{Class, Envelope, Topic};
@@ -104,14 +105,26 @@ async fn events_larger_than_socket_buffers_reach_subscribers_at_every_relay() {
     for subscriber in &mut subscribers {
         // A home that obtains the events by replication pushes them in another order.
         let mut expected = BTreeSet::from_iter(events.iter().map(|it| it.trim_wraps(WRAP_HINT)));
-        let mut previous = Bytes::new();
+        let (mut previous, mut prefix) = (Bytes::new(), Vec::new());
         while !expected.is_empty() {
-            let select = |frame| match frame {
-                RelayFrame::Deliver { handle: 300, envelope } => Some(envelope),
-                _ => None,
-            };
-            previous = subscriber.wait_for_frame(select).await.expand(&previous).unwrap();
-            assert!(expected.remove(&previous), "a delivery is corrupt or repeated");
+            match subscriber.wait_for_frame(Some).await {
+                RelayFrame::Deliver { handle: 300, envelope } => {
+                    previous = envelope.expand(&previous).unwrap();
+                    assert!(expected.remove(&previous), "a delivery is corrupt or repeated");
+                }
+                RelayFrame::OfferEvent { handle: 300, manifest } => {
+                    for offset in (0..manifest.length).step_by(MAX_FRAGMENT_LENGTH) {
+                        let request =
+                            DeviceFrame::RequestFragment { manifest, offset, length: u32::MAX };
+                        subscriber.send_frame(&request).await;
+                    }
+                }
+                RelayFrame::Fragment(fragment) => {
+                    fragment.extend_prefix(&mut prefix);
+                    expected.remove(&prefix[..]);
+                }
+                _ => {}
+            }
         }
     }
     cluster.stop().await;

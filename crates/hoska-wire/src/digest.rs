@@ -56,12 +56,14 @@ impl<T: Into<Digest>> AddAssign<T> for Digest {
     }
 }
 
-impl SubAssign<EventId> for Digest {
-    /// Removes an event of this set.
-    fn sub_assign(&mut self, id: EventId) {
-        self.count = self.count.wrapping_sub(1);
+impl<T: Into<Digest>> SubAssign<T> for Digest {
+    /// Removes an event or a subset. The count wraps around like the sum.
+    fn sub_assign(&mut self, other: T) {
+        let other = other.into();
+        self.count = self.count.wrapping_sub(other.count);
         let mut borrow = false;
-        for (limb, subtrahend) in self.sum.as_chunks_mut().0.iter_mut().zip(id.0.as_chunks().0) {
+        for (limb, subtrahend) in self.sum.as_chunks_mut().0.iter_mut().zip(other.sum.as_chunks().0)
+        {
             let difference;
             (difference, borrow) =
                 u64::from_le_bytes(*limb).borrowing_sub(u64::from_le_bytes(*subtrahend), borrow);

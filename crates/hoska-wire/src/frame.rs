@@ -5,6 +5,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::directory::{RelayId, SignedDirectory};
 use crate::envelope::Epoch;
+use crate::fragment::{Fragment, Manifest};
 pub use crate::front_coding::{
     EnvelopeBatch, FrontCoded, FrontCodingError, MAX_BATCH_LENGTH, MAX_SHARED_LENGTH,
 };
@@ -13,8 +14,9 @@ use crate::query::{Answer, Query};
 pub use crate::receipt::Receipt;
 use crate::signature::Signature;
 
-/// The version of these frames.
-pub const PROTOCOL_VERSION: u32 = 1;
+/// The version of these frames. `Hello` and `Close` keep their encodings in every version, so that
+/// a mismatch is reported.
+pub const PROTOCOL_VERSION: u32 = 2;
 /// The largest payload of a broadcast.
 pub const MAX_BROADCAST_LENGTH: usize = 8 << 10;
 
@@ -73,13 +75,40 @@ pub enum DeviceFrame {
         /// Opaque to relays.
         payload: Bytes,
     },
-    /// Asks for a heartbeat now, and whenever the relay has sent nothing for `interval_ms`.
+    /// Asks for a heartbeat now, and after every silence of the relay.
     Heartbeat {
-        /// The longest time between two frames from the relay.
+        /// The longest time from any frame but [`RelayFrame::Idle`] to the next.
         interval_ms: u32,
+        /// The longest time from [`RelayFrame::Idle`] to the next frame.
+        idle_interval_ms: u32,
     },
     /// Answers [`RelayFrame::DirectoryRequest`].
     Directory(SignedDirectory),
+    /// Extends an upload. The response is [`RelayFrame::Uploaded`].
+    Fragment(Fragment),
+    /// Continues an upload of an earlier connection. The response is [`RelayFrame::Uploaded`].
+    ResumeUpload {
+        /// The envelope.
+        manifest: Manifest,
+        /// The relay from which this one copies what has been uploaded.
+        source: RelayId,
+    },
+    /// Like [`Self::Publish`], for one envelope whose fragments precede this frame.
+    PublishUpload {
+        /// Identifies the responses.
+        request_id: RequestId,
+        /// The envelope.
+        manifest: Manifest,
+    },
+    /// Requests a part of an offered envelope. The response is [`RelayFrame::Fragment`].
+    RequestFragment {
+        /// The envelope.
+        manifest: Manifest,
+        /// The first byte.
+        offset: u32,
+        /// The number of bytes.
+        length: u32,
+    },
 }
 
 /// A frame from a relay to a device.
@@ -145,6 +174,48 @@ pub enum RelayFrame {
     Unreachable(Vec<RelayId>),
     /// The device's `Hello` has named a newer directory than this relay has.
     DirectoryRequest,
+    /// Like [`Self::Heartbeat`], and the next one follows after the idle interval.
+    Idle,
+    /// Holders store other events than those that the subscription has named. The device compares
+    /// with each version that is new to it.
+    Checkpoint {
+        /// The subscription.
+        handle: Handle,
+        /// The sets of holders that agree.
+        versions: Vec<HolderVersion>,
+    },
+    /// How much of an upload the relay has.
+    Uploaded {
+        /// The envelope.
+        manifest: Manifest,
+        /// The length of the prefix.
+        length: u32,
+    },
+    /// Replaces [`Self::Deliver`] for a long envelope, which takes no part in front coding.
+    OfferEvent {
+        /// The subscription.
+        handle: Handle,
+        /// The envelope.
+        manifest: Manifest,
+    },
+    /// Replaces [`Self::Answer`] for a page of one envelope that far exceeds the query's `max_bytes`.
+    OfferAnswer {
+        /// The envelope.
+        manifest: Manifest,
+        /// The encoding of the answer, with an empty page.
+        frame: Bytes,
+    },
+    /// A part of an offered envelope. It is empty if the relay has withdrawn the offer.
+    Fragment(Fragment),
+}
+
+/// Holders that store the same events of a topic.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct HolderVersion {
+    /// Constant for as long as they store exactly the events that the subscription names.
+    pub version: u32,
+    /// The holders.
+    pub holders: Vec<RelayId>,
 }
 
 /// What a subscription receives.
@@ -152,7 +223,7 @@ pub enum RelayFrame {
 pub enum SubscriptionMode {
     /// [`RelayFrame::Deliver`] for every new event that is not bulk, and broadcasts.
     Deliver,
-    /// [`RelayFrame::Announce`] for the same events, about every two seconds, and broadcasts.
+    /// [`RelayFrame::Announce`] for the same events, at most every two seconds, and broadcasts.
     Audit,
 }
 

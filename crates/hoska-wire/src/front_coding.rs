@@ -52,6 +52,12 @@ impl FrontCoded {
 pub struct EnvelopeBatch(Vec<FrontCoded>);
 
 impl EnvelopeBatch {
+    /// Returns the encoding of the only envelope, if there is exactly one.
+    pub fn as_single(&self) -> Option<&Bytes> {
+        let [FrontCoded { shared_length: 0, suffix }] = &self.0[..] else { return None };
+        Some(suffix)
+    }
+
     /// Restores the envelopes' encodings.
     pub fn expand(&self) -> Result<Vec<Bytes>, FrontCodingError> {
         if self.0.len() > MAX_BATCH_LENGTH {

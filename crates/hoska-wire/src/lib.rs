@@ -7,6 +7,7 @@ pub mod codec;
 pub mod digest;
 pub mod directory;
 pub mod envelope;
+pub mod fragment;
 pub mod frame;
 mod front_coding;
 pub mod id;

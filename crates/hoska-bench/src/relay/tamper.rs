@@ -50,6 +50,13 @@ impl Tamperer {
                 let rewritten = rewrite_envelopes(page.clone(), &page, faults, &mut self.rng);
                 *envelopes = rewritten.into_iter().collect();
             }
+            RelayFrame::OfferEvent { .. } if draw_omission(faults, &mut self.rng) => {
+                return Ok(Vec::new());
+            }
+            RelayFrame::Fragment(fragment) if !fragment.bytes.is_empty() => {
+                let bytes = vec![fragment.bytes.clone()];
+                fragment.bytes = rewrite_envelopes(bytes, &[], faults, &mut self.rng).remove(0);
+            }
             RelayFrame::Receipt { .. } | RelayFrame::Broadcast { .. }
                 if faults.iter().any(|fault| matches!(fault, Action::ReplayDeliveries { .. })) =>
             {
@@ -77,9 +84,7 @@ impl Tamperer {
             handle,
             envelope: FrontCoded::compress(&[], bytes),
         };
-        if faults.iter().any(|fault| {
-            matches!(*fault, Action::OmitEvents { probability, .. } if self.rng.random_bool(probability))
-        }) {
+        if draw_omission(faults, &mut self.rng) {
             return Ok(Vec::new());
         }
         if faults.contains(&Action::WithholdKeys {})
@@ -93,6 +98,12 @@ impl Tamperer {
             .map(to_frame)
             .collect())
     }
+}
+
+fn draw_omission(faults: &[Action], rng: &mut StdRng) -> bool {
+    faults.iter().any(|fault| {
+        matches!(*fault, Action::OmitEvents { probability, .. } if rng.random_bool(probability))
+    })
 }
 
 fn rewrite_envelopes(

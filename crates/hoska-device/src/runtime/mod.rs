@@ -30,6 +30,11 @@ use crate::{Admission, Engine, Error};
 pub struct DeviceOptions {
     /// Makes no connections to relays.
     pub offline: bool,
+    /// Checks idle connections once a minute instead of every few seconds, which cuts an idle
+    /// device's traffic from 110 to 26 KB per hour and lets its radio sleep. It is off by default,
+    /// because messages then wait up to a minute if both connections fail silently. Turn it on while
+    /// the application is in the background (`journal/idle-connections.md`).
+    pub low_power: bool,
     /// Opens the streams over which TLS runs.
     pub connector: Arc<dyn Connector>,
     /// Direct connections to other devices. `offline` does not affect them.
@@ -38,7 +43,12 @@ pub struct DeviceOptions {
 
 impl Default for DeviceOptions {
     fn default() -> Self {
-        Self { offline: false, connector: Arc::new(TcpConnector), lan: LanOptions::default() }
+        Self {
+            offline: false,
+            low_power: false,
+            connector: Arc::new(TcpConnector),
+            lan: LanOptions::default(),
+        }
     }
 }
 
@@ -166,6 +176,14 @@ impl Device {
     /// The writer waits while the value is borrowed, so copy it before awaiting anything.
     pub fn watch_feed(&self) -> watch::Receiver<Sequence> {
         self.feed_sequence.clone()
+    }
+
+    /// Changes [`DeviceOptions::low_power`]. Turning it off checks the connections at once.
+    pub async fn set_low_power(&self, is_low_power: bool) -> Result<(), Error> {
+        let command = Command::SetLowPower(is_low_power);
+        self.commands.send(command).await.map_err(|_| Error::Stopped)?;
+        // Commands run in order, so the connectivity has changed when this call returns.
+        self.call(|_| Ok(())).await
     }
 
     /// Returns the state of the connections without waiting for the writer.

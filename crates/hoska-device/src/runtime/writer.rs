@@ -33,6 +33,7 @@ pub(super) type Reply = Box<dyn FnOnce()>;
 pub(super) enum Command {
     Call(Box<dyn FnOnce(&mut Engine) -> Reply + Send>),
     Wait(Precondition, WaitCallback),
+    SetLowPower(bool),
     Stop,
 }
 
@@ -91,11 +92,12 @@ impl Writer {
     }
 
     fn new(engine: Engine, options: DeviceOptions) -> Result<(Self, Device), StartError> {
-        let DeviceOptions { offline, connector, lan } = options;
+        let DeviceOptions { offline, low_power, connector, lan } = options;
         let key = &engine.get_network().credential.key;
         let (command_sender, commands) = mpsc::channel(COMMAND_QUEUE_LENGTH);
         let mut client = Client::new(&engine, rand::random());
         client.set_offline(offline);
+        client.set_low_power(low_power);
         let writer = Self {
             client,
             sockets: Sockets::new(connector.clone(), key.clone()),
@@ -174,6 +176,10 @@ impl Writer {
                     Poll::Ready(Some(Command::Call(call))) => replies.push(call(engine)),
                     Poll::Ready(Some(Command::Wait(precondition, callback))) => {
                         self.client.start_wait(precondition, callback, now);
+                    }
+                    Poll::Ready(Some(Command::SetLowPower(is_low_power))) => {
+                        self.client.set_low_power(is_low_power);
+                        self.connectivity.send_modify(|it| it.is_low_power = is_low_power);
                     }
                     Poll::Ready(_) => break QueueState::Stopped,
                     Poll::Pending => break QueueState::Drained,

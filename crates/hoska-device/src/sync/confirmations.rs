@@ -23,6 +23,7 @@ pub(super) struct Confirmations {
     confirmed: BTreeSet<(Topic, Class)>,
     /// The topics with a round of control events. The value is `None` once the topic is synced.
     fallbacks: BTreeMap<Topic, Option<Fallback>>,
+    is_suspended: bool,
 }
 
 struct Fallback {
@@ -43,7 +44,7 @@ impl Confirmations {
     ) {
         if class == Class::Control && is_confirmed {
             self.fallbacks.insert(topic, None);
-            replica.set_control_synced(topic, true);
+            replica.set_control_synced(topic, !self.is_suspended);
         } else if class == Class::Control {
             let timeout = FALLBACK_TIMEOUT + round_trip * FALLBACK_ROUND_TRIP_COUNT;
             let fallback = Fallback { time: now + timeout, extension: Some(timeout) };
@@ -70,7 +71,16 @@ impl Confirmations {
                 fallback.time = now + extension;
             } else {
                 *entry = None;
-                replica.set_control_synced(topic, true);
+                replica.set_control_synced(topic, !self.is_suspended);
+            }
+        }
+    }
+
+    /// No topic is synced while every connection is silent. A stream that resumes has lost nothing.
+    pub fn set_suspended(&mut self, replica: &mut impl Replica, is_suspended: bool) {
+        if std::mem::replace(&mut self.is_suspended, is_suspended) != is_suspended {
+            for (topic, fallback) in &self.fallbacks {
+                replica.set_control_synced(*topic, fallback.is_none() && !is_suspended);
             }
         }
     }

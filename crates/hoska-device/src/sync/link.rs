@@ -4,18 +4,18 @@ use std::time::Duration;
 
 use bytes::BytesMut;
 use hoska_wire::codec::{self, DecodeError};
-use hoska_wire::frame::{DeviceFrame, RelayFrame, RequestId};
+use hoska_wire::fragment::MAX_INLINE_LENGTH;
+use hoska_wire::frame::{DeviceFrame, EnvelopeBatch, RelayFrame, RequestId};
 use hoska_wire::{RelayEntry, RelayId};
 
 use super::Time;
+use super::fragments::FragmentWindow;
 use super::rate::RateMeter;
 
 /// The least time by which a heartbeat may be late.
 const MIN_TOLERANCE: Duration = Duration::from_millis(500);
 /// Leaves time for a failover and a catch-up within the ten-second promise.
 const MAX_TOLERANCE: Duration = Duration::from_secs(3);
-/// The longest time from the last byte until a link counts as silent, apart from one round trip.
-const MAX_SILENCE: Duration = Duration::from_secs(5);
 /// A late heartbeat raises the tolerance for this long.
 const LATENESS_MEMORY: Duration = Duration::from_secs(60);
 /// Pages take less than this. A single large event on a slow link can take any time.
@@ -47,8 +47,9 @@ pub(super) struct Link {
     pub round_trip: Duration,
     /// When the last byte arrived, whether or not it completed a frame.
     pub last_progress: Time,
-    /// When a byte last arrived of a frame that takes longer than [`LONG_FRAME_TIME`].
-    pub last_long_frame_progress: Time,
+    /// When a fragment last arrived or was acknowledged, or a byte of a frame that takes longer than
+    /// [`LONG_FRAME_TIME`].
+    pub last_fragment_progress: Time,
     pub receive_rate: RateMeter,
     /// The relays that this one cannot reach.
     pub unreachable_relays: Vec<RelayId>,
@@ -56,7 +57,17 @@ pub(super) struct Link {
     pub has_requested_directory: bool,
     /// Frames that have not been passed to the transport.
     pub output: Vec<u8>,
-    heartbeat_interval: Option<Duration>,
+    /// The publishes of long envelopes, and all that follow while `has_uploads`.
+    pub deferred_publishes: Vec<(RequestId, EnvelopeBatch)>,
+    pub has_uploads: bool,
+    pub upload_window: FragmentWindow,
+    pub download_window: FragmentWindow,
+    /// The requested heartbeat intervals of an active and of an idle connection, or zero.
+    pub intervals: [Duration; 2],
+    /// Whether the last frame was [`RelayFrame::Idle`].
+    is_relay_idle: bool,
+    /// Whether a request should be preceded by a ping, because the next heartbeat is far off.
+    needs_ping: bool,
     /// When a heartbeat that was asked for is due, if nothing has arrived since.
     response_time: Option<Time>,
     /// The most by which a silence has recently exceeded the heartbeat interval, and when.
@@ -76,13 +87,19 @@ impl Link {
             started_at: now,
             round_trip: Duration::ZERO,
             last_progress: now,
-            last_long_frame_progress: now,
+            last_fragment_progress: now,
             receive_rate: RateMeter::default(),
             frame_start: now,
             unreachable_relays: Vec::new(),
             has_requested_directory: false,
             output: Vec::new(),
-            heartbeat_interval: None,
+            deferred_publishes: Vec::new(),
+            has_uploads: false,
+            upload_window: FragmentWindow::default(),
+            download_window: FragmentWindow::default(),
+            intervals: Default::default(),
+            is_relay_idle: false,
+            needs_ping: false,
             response_time: None,
             peak_lateness: (Duration::ZERO, now),
             input: BytesMut::new(),
@@ -113,43 +130,73 @@ impl Link {
         codec::write_frame(frame, &mut self.output);
     }
 
+    pub fn has_sent_request(&self, request_id: RequestId) -> bool {
+        request_id < self.next_request_id
+    }
+
     pub fn send_request(
         &mut self,
         build_frame: impl FnOnce(RequestId) -> DeviceFrame,
     ) -> RequestId {
         let request_id = self.next_request_id;
         self.next_request_id = request_id.wrapping_add(1);
-        self.send(&build_frame(request_id));
+        self.needs_ping = self.is_relay_idle && self.intervals[0] < self.intervals[1];
+        match build_frame(request_id) {
+            DeviceFrame::Publish { envelopes, .. }
+                if self.has_uploads
+                    || envelopes.as_single().is_some_and(|it| it.len() > MAX_INLINE_LENGTH) =>
+            {
+                self.has_uploads = true;
+                self.deferred_publishes.push((request_id, envelopes));
+            }
+            frame => self.send(&frame),
+        }
         request_id
     }
 
-    /// Asks for a heartbeat now and after every silence of `interval`.
-    pub fn request_heartbeats(&mut self, interval: Duration, now: Time) {
+    /// Returns the frames to pass to the transport.
+    pub fn take_output(&mut self, now: Time) -> Vec<u8> {
+        let frames = std::mem::take(&mut self.output);
+        if std::mem::take(&mut self.needs_ping) {
+            self.send_ping(now);
+        }
+        match std::mem::take(&mut self.output) {
+            ping if ping.is_empty() => frames,
+            ping => [ping, frames].concat(),
+        }
+    }
+
+    /// Asks for a heartbeat now and after every silence of `intervals`.
+    pub fn request_heartbeats(&mut self, intervals: [Duration; 2], now: Time) {
         // Asking again must not make a silent relay look alive.
-        let previous_time = self.heartbeat_interval.map(|_| self.get_heartbeat_time());
-        self.response_time =
-            Some(previous_time.unwrap_or(Time::MAX).min(now + self.get_bounded_round_trip()));
-        self.heartbeat_interval = Some(interval);
-        self.send(&DeviceFrame::Heartbeat { interval_ms: interval.as_millis() as u32 });
+        let previous_time =
+            if self.has_heartbeats() { self.get_heartbeat_time() } else { Time::MAX };
+        self.response_time = Some(previous_time.min(now + self.get_bounded_round_trip()));
+        self.intervals = intervals;
+        let [interval_ms, idle_interval_ms] = intervals.map(|interval| interval.as_millis() as u32);
+        self.send(&DeviceFrame::Heartbeat { interval_ms, idle_interval_ms });
     }
 
     /// Sends one heartbeat request per silence. A relay that has restarted after a power loss answers
     /// it with a reset, and can then be dialed again.
     pub fn send_ping(&mut self, now: Time) {
-        if let Some(interval) = self.heartbeat_interval.filter(|_| !self.is_pinged()) {
-            self.request_heartbeats(interval, now);
+        if self.has_heartbeats() && !self.is_pinged() {
+            self.request_heartbeats(self.intervals, now);
         }
+    }
+
+    fn has_heartbeats(&self) -> bool {
+        !self.intervals[0].is_zero()
+    }
+
+    /// Returns whether the next heartbeat follows after the idle interval.
+    pub fn is_idle(&self) -> bool {
+        self.is_relay_idle || self.intervals[0] == self.intervals[1]
     }
 
     /// Returns whether nothing has arrived since a heartbeat was requested.
     pub fn is_pinged(&self) -> bool {
         self.response_time.is_some()
-    }
-
-    /// A high tolerance makes the request early, so that it overlaps a long heartbeat interval.
-    pub fn get_ping_time(&self) -> Option<Time> {
-        let latest_time = self.last_progress + MAX_SILENCE - self.get_tolerance();
-        (!self.is_pinged()).then(|| self.get_silence_time().min(latest_time))
     }
 
     pub fn record_lateness(&mut self, lateness: Duration, now: Time) {
@@ -163,7 +210,7 @@ impl Link {
     }
 
     pub fn receive(&mut self, bytes: &[u8], now: Time) -> Result<Vec<RelayFrame>, DecodeError> {
-        if self.heartbeat_interval.is_some() {
+        if self.has_heartbeats() {
             self.record_lateness(now.saturating_sub(self.get_heartbeat_time()), now);
         }
         if self.phase == Phase::Connecting {
@@ -179,13 +226,16 @@ impl Link {
             is_large |= payload.len() > MAX_IDLE_CAPACITY;
             frames.push(codec::decode(&payload)?);
         }
+        if let Some(frame) = frames.last() {
+            self.is_relay_idle = matches!(frame, RelayFrame::Idle);
+        }
         if is_large {
             self.input = BytesMut::from(&self.input[..]);
         }
         if was_empty || !frames.is_empty() {
             self.frame_start = now;
         } else if now >= self.frame_start + LONG_FRAME_TIME {
-            self.last_long_frame_progress = now;
+            self.last_fragment_progress = now;
         }
         Ok(frames)
     }
@@ -208,7 +258,7 @@ impl Link {
     /// Returns when the next heartbeat is due if nothing else arrives.
     pub fn get_heartbeat_time(&self) -> Time {
         self.response_time
-            .unwrap_or(self.last_progress + self.heartbeat_interval.unwrap_or_default())
+            .unwrap_or(self.last_progress + self.intervals[usize::from(self.is_relay_idle)])
     }
 
     pub fn reaches_relay(&self, relay: &RelayId) -> bool {

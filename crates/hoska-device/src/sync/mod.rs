@@ -11,6 +11,7 @@ mod confirmations;
 mod connectivity;
 mod dialer;
 mod estimator;
+mod fragments;
 mod history;
 pub mod lan;
 mod link;

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use hoska_wire::Envelope;
+use hoska_wire::fragment::MAX_INLINE_LENGTH;
 use hoska_wire::frame::{FrontCoded, Handle, MAX_SHARED_LENGTH, SubscriptionMode};
 
 pub(super) struct Session {
@@ -21,7 +22,10 @@ impl Session {
     pub fn expand_delivery(&mut self, handle: Handle, coded: &FrontCoded) -> Option<Envelope> {
         let previous = self.previous_deliveries.entry(handle).or_default();
         let bytes = coded.expand(previous).ok()?;
-        bytes[..bytes.len().min(MAX_SHARED_LENGTH)].clone_into(previous);
-        Envelope::parse(bytes).ok()
+        let envelope = Envelope::parse(bytes.clone()).ok();
+        if envelope.as_ref().is_none_or(|it| it.core_bytes().len() <= MAX_INLINE_LENGTH) {
+            bytes[..bytes.len().min(MAX_SHARED_LENGTH)].clone_into(previous);
+        }
+        envelope
     }
 }

@@ -67,6 +67,13 @@ impl History {
         self.add_event(class, self.key.header().epoch, seal, parent)
     }
 
+    pub fn add_long_message(&mut self, ciphertext_length: usize) -> Envelope {
+        let header = self.add_message(Class::Message, None).header().clone();
+        let envelope = Envelope::assemble(&header, &vec![0; ciphertext_length]).unwrap();
+        *self.events.last_mut().unwrap() = envelope.clone();
+        envelope
+    }
+
     fn add_event(
         &mut self,
         class: Class,

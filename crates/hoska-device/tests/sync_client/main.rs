@@ -6,6 +6,8 @@ mod catch_up;
 mod failover;
 mod faulty_relays;
 mod history;
+mod idle;
+mod long_events;
 mod overload;
 mod publishing;
 mod reconnect;

@@ -266,6 +266,28 @@ impl World {
         self.devices[device].has_input = true;
     }
 
+    pub fn set_low_power(&mut self, device: usize, is_low_power: bool) {
+        self.devices[device].client.set_low_power(is_low_power);
+        self.devices[device].has_input = true;
+    }
+
+    /// Drops the traffic of the device's current connections to `relay`, without telling either end.
+    pub fn cut_connection(&mut self, device: usize, relay: usize) {
+        let is_selected =
+            |key: &(usize, _), end: &mut (usize, _)| (key.0, end.0) == (device, relay);
+        for ((_, connection), (_, accepted)) in self.routes.extract_if(.., is_selected) {
+            self.relays[relay].pipes.remove(&accepted);
+            let ends = [Endpoint::Device(device, connection), Endpoint::Relay(relay, accepted)];
+            self.events
+                .retain(|_, event| !matches!(event, Event::Bytes(end, _) if ends.contains(end)));
+        }
+    }
+
+    /// Cuts all connections of the device, as a NAT timeout does.
+    pub fn cut_connections(&mut self, device: usize) {
+        (0..self.relays.len()).for_each(|relay| self.cut_connection(device, relay));
+    }
+
     /// Delays everything on the device's link by `duration`.
     pub fn stall_link(&mut self, device: usize, duration: Duration) {
         self.devices[device].idle_times = [self.now + duration; 2];
@@ -507,6 +529,8 @@ impl World {
                             RelayFrame::Answer { .. } => "Page",
                             RelayFrame::Refused { .. } => "Refused",
                             RelayFrame::Broadcast { .. } => "Broadcast",
+                            RelayFrame::Idle => "Idle",
+                            RelayFrame::Checkpoint { .. } => "Checkpoint",
                             RelayFrame::Resync(_) => "Resync",
                             _ => "Other",
                         };

@@ -186,7 +186,9 @@ async fn connect_devices(
             sender
                 .send(DeviceFrame::Subscribe { mode: SubscriptionMode::Deliver, subscriptions })
                 .unwrap();
-            sender.send(DeviceFrame::Heartbeat { interval_ms: 500 }).unwrap();
+            sender
+                .send(DeviceFrame::Heartbeat { interval_ms: 500, idle_interval_ms: 500 })
+                .unwrap();
             senders.push(sender);
         }
     }

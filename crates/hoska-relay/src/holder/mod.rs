@@ -15,7 +15,7 @@ mod retention;
 mod space;
 mod staging;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -60,6 +60,8 @@ pub(crate) struct Holder {
     staged_pushes: Vec<Envelope>,
     /// The topics with staged or committed events that were too many to push.
     changed_topics: Vec<Topic>,
+    /// The topics whose digests are read and sent to the router after the next commit.
+    requested_digests: BTreeSet<Topic>,
     space: Space,
     next_tick: Time,
     next_maintenance: Time,
@@ -90,6 +92,7 @@ impl Holder {
             staged_changes: Changes::new(),
             staged_pushes: Vec::new(),
             changed_topics: Vec::new(),
+            requested_digests: BTreeSet::new(),
             space: Space::default(),
             next_tick: now,
             next_maintenance: now,
@@ -109,6 +112,7 @@ impl Holder {
             HolderInput::Replication(peer, frame) => {
                 self.handle_replication_frame(peer, frame, now)?
             }
+            HolderInput::ReadDigests(topics) => self.requested_digests.extend(topics),
             HolderInput::LinkUp(peer) => self.add_peer(peer, now)?,
             HolderInput::LinkDown(id) => self.remove_peer(id, now)?,
             HolderInput::ActiveStandIns(active_stand_ins) => {
@@ -136,17 +140,18 @@ impl Holder {
         let staged_length = self.writer.staged_length();
         let changes = std::mem::take(&mut self.staged_changes);
         let pushes = std::mem::take(&mut self.staged_pushes);
-        match self.writer.commit() {
-            Ok(()) => {}
+        let digest_changes = match self.writer.commit() {
+            Ok(digest_changes) => digest_changes,
             Err(StorageError::Full) => {
                 self.space.record_failed_commit(staged_length);
                 self.refuse_uncommitted_publishes();
+                self.send_digests()?;
                 return self.interrupt_uncommitted_pulls(now);
             }
             Err(error) => return Err(error),
-        }
-        if !pushes.is_empty() {
-            self.send_to_router(RouterInput::Stored(pushes));
+        };
+        if !pushes.is_empty() || !digest_changes.is_empty() {
+            self.send_to_router(RouterInput::Committed { pushes, digest_changes });
         }
         for (change, position) in changes {
             self.progress.mark_nonempty(get_partition(&change.topic));
@@ -157,6 +162,7 @@ impl Holder {
         }
         self.report_size();
         self.acknowledge_publishes();
+        self.send_digests()?;
         self.continue_committed_pulls(now)?;
         let changes = self.changed_topics.drain(..).map(RouterInput::Changed);
         self.messages.extend(changes.map(Message::Router));
@@ -192,6 +198,17 @@ impl Holder {
         } else {
             self.next_tick.max(self.next_maintenance)
         }
+    }
+
+    fn send_digests(&mut self) -> Result<()> {
+        let mut digests = Vec::new();
+        for topic in std::mem::take(&mut self.requested_digests) {
+            digests.push((topic, self.writer.store().get_live_digest(topic)?));
+        }
+        if !digests.is_empty() {
+            self.send_to_router(RouterInput::Digests(digests));
+        }
+        Ok(())
     }
 
     fn handle_replication_frame(

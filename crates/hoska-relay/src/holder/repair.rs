@@ -36,6 +36,7 @@ impl Holder {
             {
                 tracing::warn!(%topic, event = %id, "stored event fails its checksum");
                 self.repairs.damaged_topics.insert(topic);
+                self.requested_digests.insert(topic);
             }
         }
         Ok(())
@@ -43,7 +44,8 @@ impl Holder {
 
     /// Subscribers compare again after a repair, because edges drop a second push as a duplicate.
     pub(super) fn record_replacement(&mut self, topic: Topic, id: EventId) {
-        if self.writer.store().damaged.remove(topic, id) && !self.changed_topics.contains(&topic) {
+        if self.writer.store().damaged.remove(topic, id) {
+            self.requested_digests.insert(topic);
             self.changed_topics.push(topic);
         }
     }
@@ -60,6 +62,7 @@ impl Holder {
             let has_expired = self.writer.find_entry(&topic, id)?.is_none();
             if has_expired {
                 damaged.remove(topic, id);
+                self.requested_digests.insert(topic);
             } else {
                 requested_ids.entry(topic).or_default().insert(id);
                 damaged_count += 1;

@@ -147,6 +147,7 @@ impl Router {
     ) {
         self.record_push(peer.id, topic, events.iter().map(|(id, _)| *id));
         for (id, bytes) in events {
+            let mut is_new = false;
             if let Some(&sequence) = self.deliveries.recent_events.get(&id) {
                 let is_later = |comparer: &Comparer| comparer.sequence >= sequence;
                 let clients = self.deliveries.find_comparers(topic, peer, is_later);
@@ -157,7 +158,9 @@ impl Router {
                 }
             } else if let Some(envelope) = self.verify_push(peer, topic, id, bytes) {
                 self.deliver_event(&envelope, now);
+                is_new = true;
             }
+            self.ledgers.edit(topic, |ledger| ledger.record_push(peer, id, is_new, now));
         }
     }
 

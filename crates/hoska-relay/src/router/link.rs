@@ -258,7 +258,7 @@ impl Router {
 
     /// Queues `frame` for each peer, encoding it at most once.
     pub(super) fn send_to_all(&mut self, peers: impl IntoIterator<Item = Peer>, frame: PeerFrame) {
-        let is_deferred = matches!(frame, PeerFrame::Push { .. });
+        let is_deferred = matches!(frame, PeerFrame::Push { .. } | PeerFrame::Digest { .. });
         let (mut encoding, mut is_for_self) = (None, false);
         for peer in peers {
             let Some(connection) = peer.link else {

@@ -86,6 +86,8 @@ impl LinkOutput {
             PeerFrame::Replication(_) => (Traffic::Backlog, None),
             PeerFrame::Publish { .. }
             | PeerFrame::Push { .. }
+            | PeerFrame::Digest { .. }
+            | PeerFrame::Upload { .. }
             | PeerFrame::Broadcast { .. }
             | PeerFrame::PushBroadcast { .. } => (Traffic::Live, None),
             _ => {

@@ -5,7 +5,9 @@
 //! treats its own relay as one more peer, whose link is a queue.
 
 mod admission;
+mod checkpoints;
 mod delivery;
+mod ledger;
 mod link;
 mod link_output;
 mod outages;
@@ -20,6 +22,7 @@ mod routes;
 mod serving;
 mod subscriptions;
 mod under_replication;
+mod uploads;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
@@ -28,6 +31,7 @@ use std::time::Duration;
 use hoska_wire::signature::PublicKey;
 use hoska_wire::{RelayId, SignedDirectory};
 
+use self::checkpoints::Ledgers;
 use self::delivery::Deliveries;
 use self::link::Link;
 use self::probe::Probes;
@@ -38,6 +42,7 @@ use self::root_cache::RootCache;
 use self::routes::Route;
 use self::serving::Serving;
 use self::under_replication::UnderReplication;
+use self::uploads::PendingCopy;
 use crate::context::Context;
 use crate::endpoint::{
     ConnectionKey, ConnectionTable, Endpoint, OutputState, TICK_INTERVAL, Time, Traffic,
@@ -73,9 +78,11 @@ pub(crate) struct Router {
     are_routes_stale: bool,
     reports: Reports,
     deliveries: Deliveries,
+    ledgers: Ledgers,
     under_replication: UnderReplication,
     publishes: Publishes,
     queries: BTreeMap<PeerRequestId, PendingQuery>,
+    upload_copies: BTreeMap<PeerRequestId, PendingCopy>,
     root_cache: RootCache,
     next_request_id: PeerRequestId,
     serving: Serving,
@@ -110,9 +117,11 @@ impl Router {
             are_routes_stale: true,
             reports: Reports::default(),
             deliveries: Deliveries::default(),
+            ledgers: Ledgers::default(),
             under_replication: UnderReplication::default(),
             publishes: Publishes::default(),
             queries: BTreeMap::new(),
+            upload_copies: BTreeMap::new(),
             root_cache: RootCache::default(),
             next_request_id: 0,
             serving: Serving::default(),
@@ -164,7 +173,7 @@ impl Router {
             PeerFrame::Directory(signed) => self.update_directory(signed),
             PeerFrame::State(state) => self.set_peer_state(peer, state),
             PeerFrame::Heartbeat => {}
-            PeerFrame::Subscribe(topics) => self.serving.subscribe(peer, topics),
+            PeerFrame::Subscribe(topics) => self.serve_subscriptions(peer, topics),
             PeerFrame::Unsubscribe(topics) => self.serving.unsubscribe(peer, topics),
             PeerFrame::Publish { request_id, topic, class, envelopes } => {
                 self.serve_publish(PeerRequest { peer, request_id, topic }, class, &envelopes);
@@ -182,6 +191,15 @@ impl Router {
                 self.handle_answer(peer, request_id, result, now);
             }
             PeerFrame::Push { topic, events } => self.handle_push(peer, topic, events, now),
+            PeerFrame::Digest { topic, digest } => {
+                self.ledgers.edit(topic, |ledger| ledger.record_digest(peer, digest, now));
+            }
+            PeerFrame::RequestUpload { request_id, key } => {
+                self.serve_upload(peer, request_id, key, now)
+            }
+            PeerFrame::Upload { request_id, prefix } => {
+                self.finish_upload_copy(peer, request_id, prefix)
+            }
             PeerFrame::Changed(topic) => self.handle_topic_change(peer, topic),
             PeerFrame::PushBroadcast { topic, payload } => {
                 self.fan_out_broadcast(topic, payload, now)
@@ -222,10 +240,13 @@ impl Endpoint for Router {
 
     fn handle_input(&mut self, input: RouterInput, now: Time) {
         match input {
-            RouterInput::Subscribe { shard, topics } => self.subscribe_shard(shard, topics),
+            RouterInput::Subscribe { shard, topics } => self.subscribe_shard(shard, topics, now),
             RouterInput::Unsubscribe { shard, topics } => self.unsubscribe_shard(shard, topics),
             RouterInput::Publish(publish) => self.start_publish(publish, now),
             RouterInput::Query(query) => self.start_query(query, now),
+            RouterInput::ResumeUpload { client, key, source } => {
+                self.start_upload_copy(client, key, source, now)
+            }
             RouterInput::Broadcast { topic, payload } => {
                 let holders = Vec::from_iter(self.get_route(&topic).iter_peers());
                 self.send_to_all(holders, PeerFrame::Broadcast { topic, payload });
@@ -237,7 +258,12 @@ impl Endpoint for Router {
             RouterInput::ReadDone { peer, frame, cost } => {
                 self.finish_read(peer, frame, cost, now);
             }
-            RouterInput::Stored(envelopes) => self.push_events(&envelopes),
+            RouterInput::Committed { pushes, digest_changes } => {
+                self.push_commit(&pushes, digest_changes)
+            }
+            RouterInput::Digests(digests) => {
+                digests.into_iter().for_each(|(topic, digest)| self.push_digest(topic, digest));
+            }
             RouterInput::Changed(topic) => {
                 self.send_to_subscribers(&topic, PeerFrame::Changed(topic))
             }
@@ -291,6 +317,8 @@ impl Endpoint for Router {
         self.update_degradation(now);
         self.deliveries.remove_expired(now);
         self.resync_isolated_topics(now);
+        self.send_checkpoints(now);
+        self.expire_upload_copies(now);
         self.advance_publishes(now);
         self.advance_queries(now);
         self.finish_step(now);

@@ -172,6 +172,9 @@ impl Router {
             }
             let topics: Vec<Topic> = self.deliveries.iter_partition(partition).collect();
             subscription_changes.move_topics(&topics, previous, &route);
+            for &topic in &topics {
+                self.ledgers.edit(topic, |ledger| ledger.set_holders(route.iter_peers(), now));
+            }
             if route.is_continuous(now) {
                 for (holder, max_age) in route.list_outdated_comparisons(previous) {
                     self.resync_comparers(&topics, holder, max_age, now);

@@ -3,12 +3,12 @@
 //! The subscriptions are here and not with the store. A query is handed to a reader after the
 //! subscription that precedes it, so an event is either committed before the read or pushed.
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap};
 
 use hoska_wire::frame::{EnvelopeBatch, Refusal};
 use hoska_wire::placement::get_partition;
 use hoska_wire::query::{Answer, MAX_PAGE_BYTES, Query};
-use hoska_wire::{Class, Envelope, Topic, WrapHint};
+use hoska_wire::{Class, Digest, Envelope, Topic, WrapHint};
 
 use super::Router;
 use super::admission::{Admission, HOLDER_CAPACITY};
@@ -23,32 +23,31 @@ const MAX_READ_COST: usize = 64 << 20;
 
 #[derive(Debug, Default)]
 pub(super) struct Serving {
-    edges_by_topic: HashMap<Topic, Vec<Peer>>,
+    topics: HashMap<Topic, ServedTopic>,
     admission: Admission<HOLDER_CAPACITY>,
     read_cost: usize,
 }
 
-impl Serving {
-    pub fn subscribe(&mut self, edge: Peer, topics: Vec<Topic>) {
-        for topic in topics {
-            let edges = self.edges_by_topic.entry(topic).or_default();
-            if !edges.contains(&edge) {
-                edges.reserve_exact(1);
-                edges.push(edge);
-            }
-        }
-    }
+#[derive(Debug, Default)]
+struct ServedTopic {
+    edges: Vec<Peer>,
+    /// `None` until the holder has read it.
+    digest: Option<Digest>,
+    /// What commits have changed, apart from their pushes, since the edges were last told.
+    unreported: Digest,
+}
 
+impl Serving {
     pub fn unsubscribe(&mut self, edge: Peer, topics: Vec<Topic>) {
         for topic in topics {
-            if self.edges_by_topic.get_mut(&topic).is_some_and(|edges| !remove_edge(edges, edge)) {
-                self.edges_by_topic.remove(&topic);
+            if self.topics.get_mut(&topic).is_some_and(|it| !remove_edge(&mut it.edges, edge)) {
+                self.topics.remove(&topic);
             }
         }
     }
 
     pub fn remove_edge(&mut self, edge: Peer) {
-        self.edges_by_topic.retain(|_, edges| remove_edge(edges, edge));
+        self.topics.retain(|_, served| remove_edge(&mut served.edges, edge));
     }
 
     pub fn release_publish(&mut self, topic: &Topic, cost: usize) {
@@ -67,6 +66,60 @@ fn remove_edge(edges: &mut Vec<Peer>, edge: Peer) -> bool {
 }
 
 impl Router {
+    pub(super) fn serve_subscriptions(&mut self, edge: Peer, topics: Vec<Topic>) {
+        let mut new_topics = Vec::new();
+        for topic in topics {
+            let served = self.serving.topics.entry(topic).or_insert_with(|| {
+                new_topics.push(topic);
+                ServedTopic::default()
+            });
+            if !served.edges.contains(&edge) {
+                served.edges.reserve_exact(1);
+                served.edges.push(edge);
+            }
+            if let Some(digest) = served.digest {
+                self.send_frame(edge, PeerFrame::Digest { topic, digest });
+            }
+        }
+        if !new_topics.is_empty() {
+            self.send_to_holder(HolderInput::ReadDigests(new_topics));
+        }
+    }
+
+    pub(super) fn push_digest(&mut self, topic: Topic, digest: Digest) {
+        let Some(served) = self.serving.topics.get_mut(&topic) else { return };
+        let (unreported, mut initial) = (std::mem::take(&mut served.unreported), digest);
+        // A device may have compared before this change, so the edges must see it as one.
+        if served.digest.replace(digest).is_none() && unreported != Digest::default() {
+            initial -= unreported;
+            self.send_to_subscribers(&topic, PeerFrame::Digest { topic, digest: initial });
+        }
+        self.send_to_subscribers(&topic, PeerFrame::Digest { topic, digest });
+    }
+
+    /// Pushes the events of a commit, and the digests that do not follow from them.
+    pub(super) fn push_commit(
+        &mut self,
+        pushes: &[Envelope],
+        mut changes: BTreeMap<Topic, Digest>,
+    ) {
+        self.push_events(pushes);
+        for envelope in pushes {
+            changes.entry(envelope.topic()).or_default();
+            if let Some(served) = self.serving.topics.get_mut(&envelope.topic()) {
+                served.unreported -= envelope.id();
+            }
+        }
+        for (topic, change) in changes {
+            let Some(served) = self.serving.topics.get_mut(&topic) else { continue };
+            served.unreported += change;
+            served.digest.iter_mut().for_each(|digest| *digest += change);
+            if let Some(digest) = served.digest.filter(|_| served.unreported != Digest::default()) {
+                self.push_digest(topic, digest);
+            }
+        }
+    }
+
     pub(super) fn serve_publish(
         &mut self,
         request @ PeerRequest { peer, request_id, topic }: PeerRequest,
@@ -138,12 +191,12 @@ impl Router {
     }
 
     pub(super) fn send_to_subscribers(&mut self, topic: &Topic, frame: PeerFrame) {
-        if let Some(edges) = self.serving.edges_by_topic.get(topic) {
-            self.send_to_all(edges.clone(), frame);
+        if let Some(served) = self.serving.topics.get(topic) {
+            self.send_to_all(served.edges.clone(), frame);
         }
     }
 
-    pub(super) fn push_events(&mut self, envelopes: &[Envelope]) {
+    fn push_events(&mut self, envelopes: &[Envelope]) {
         for run in envelopes.chunk_by(|left, right| left.topic() == right.topic()) {
             let topic = run[0].topic();
             let (mut events, mut length) = (Vec::new(), 0);

@@ -3,9 +3,11 @@
 use std::collections::BTreeMap;
 
 use hoska_wire::Topic;
+use hoska_wire::placement::get_partition;
 
 use super::Router;
 use super::routes::Route;
+use crate::endpoint::Time;
 use crate::message::Peer;
 use crate::protocol::PeerFrame;
 
@@ -31,11 +33,14 @@ impl SubscriptionChanges {
 }
 
 impl Router {
-    pub(super) fn subscribe_shard(&mut self, shard: usize, topics: Vec<Topic>) {
+    pub(super) fn subscribe_shard(&mut self, shard: usize, topics: Vec<Topic>, now: Time) {
         let mut changes = SubscriptionChanges::default();
         for topic in topics {
             if self.deliveries.add_shard(topic, shard) {
-                changes.move_topics(&[topic], &Route::default(), self.get_route(&topic));
+                let route = &self.routes[usize::from(get_partition(&topic))];
+                changes.move_topics(&[topic], &Route::default(), route);
+                self.ledgers.add_topic(topic);
+                self.ledgers.edit(topic, |ledger| ledger.set_holders(route.iter_peers(), now));
             }
         }
         self.send_subscription_changes(changes);
@@ -46,6 +51,7 @@ impl Router {
         for topic in topics {
             if self.deliveries.remove_shard(topic, shard) {
                 self.under_replication.remove_topic(topic);
+                self.ledgers.remove_topic(topic);
                 changes.move_topics(&[topic], self.get_route(&topic), &Route::default());
             }
         }

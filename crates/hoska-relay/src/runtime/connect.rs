@@ -26,7 +26,7 @@ use super::stream::TlsStream;
 use super::{RESERVED_HANDSHAKES, ServeError};
 use crate::admin::ADMIN_PROTOCOL;
 use crate::context::Context;
-use crate::protocol::PEER_PROTOCOL;
+use crate::protocol::{PEER_PROTOCOL, PEER_PROTOCOL_PREFIX};
 use crate::transport::connect_to_relay;
 
 /// Long enough for the queue of a storm, or for a 2G link that loses packets.
@@ -136,6 +136,16 @@ impl Connector {
         let start = LazyConfigAcceptor::new(Acceptor::default(), socket).await?;
         let is_device = (start.client_hello().alpn())
             .is_none_or(|mut protocols| protocols.any(|protocol| protocol == DEVICE_PROTOCOL));
+        let mut protocols = start.client_hello().alpn().into_iter().flatten();
+        let is_other_version =
+            |name: &&[u8]| name.starts_with(PEER_PROTOCOL_PREFIX) && *name != PEER_PROTOCOL;
+        if let Some(name) = protocols.find(is_other_version)
+            && (self.context.metrics.incompatible_links.inc() + 1).is_power_of_two()
+        {
+            let (actual, expected) = (name.escape_ascii(), PEER_PROTOCOL.escape_ascii());
+            tracing::warn!(%actual, %expected, "refused a relay with another protocol version; upgrade all relays");
+        }
+        drop(protocols);
         let mut next_byte = [0];
         let permit = tokio::select! {
             biased;

@@ -6,15 +6,17 @@ use std::num::NonZeroU32;
 use std::time::Duration;
 
 use bytes::Bytes;
+use hoska_wire::fragment::MAX_INLINE_LENGTH;
 use hoska_wire::frame::{
-    FrontCoded, Handle, MAX_SHARED_LENGTH, Refusal, RelayFrame, Subscription, SubscriptionMode,
+    FrontCoded, Handle, HolderVersion, MAX_SHARED_LENGTH, Refusal, RelayFrame, Subscription,
+    SubscriptionMode,
 };
 use hoska_wire::query::MAX_LISTED_IDS;
 use hoska_wire::{Class, Envelope, ShortId, Topic, WrapHint};
 
-use super::Shard;
 use super::outbox::{Generation, SharedFrame};
 use super::requests::to_limit_error;
+use super::{ANNOUNCE_TICKS, Shard};
 use crate::endpoint::{ConnectionKey, Time};
 use crate::message::RouterInput;
 use crate::rate_limit::RateLimit;
@@ -34,6 +36,7 @@ pub(super) struct TopicState {
     /// it is the same for every recipient although their wraps differ.
     previous: Vec<u8>,
     unannounced_ids: Vec<ShortId>,
+    next_announcement_tick: u64,
     broadcast_limit: RateLimit,
 }
 
@@ -176,17 +179,25 @@ impl Shard {
         }
         let (has_wraps, is_urgent) =
             (envelope.key_seal().is_some(), envelope.header().class == Class::Urgent);
+        let is_long = envelope.core_bytes().len() > MAX_INLINE_LENGTH;
         // Indexed by whether the recipient has the previous envelope.
         let mut frames: [Option<SharedFrame>; 2] = [None, None];
         for subscriber in &mut state.recipients {
             let Some(session) = self.sessions.get_mut(subscriber.connection) else { continue };
             let generation = session.outbox.generation();
-            let has_previous = subscriber.generation.replace(generation) == Some(generation);
+            let has_previous =
+                !is_long && subscriber.generation.replace(generation) == Some(generation);
             let frame = &mut frames[usize::from(has_previous)];
             if has_wraps {
                 *frame = None;
             }
             let frame = frame.get_or_insert_with(|| {
+                if is_long {
+                    let encoding = envelope.trim_wraps(subscriber.wrap_hint);
+                    return SharedFrame::encode_offer(
+                        self.context.fragments.add_download(&encoding),
+                    );
+                }
                 let previous = if has_previous { &state.previous[..] } else { &[] };
                 encode_delivery(previous, envelope, subscriber.wrap_hint)
             });
@@ -201,8 +212,10 @@ impl Shard {
                 );
             }
         }
-        let core = envelope.core_bytes();
-        core[..core.len().min(MAX_SHARED_LENGTH)].clone_into(&mut state.previous);
+        if !is_long {
+            let core = envelope.core_bytes();
+            core[..core.len().min(MAX_SHARED_LENGTH)].clone_into(&mut state.previous);
+        }
         self.context.metrics.deliveries.inc_by(state.recipients.len() as u64);
     }
 
@@ -245,6 +258,33 @@ impl Shard {
         }
     }
 
+    pub(super) fn send_checkpoint(
+        &mut self,
+        topic: &Topic,
+        only_connection: Option<ConnectionKey>,
+        ids: &[ShortId],
+        versions: &[HolderVersion],
+        now: Time,
+    ) {
+        let Some(state) = self.topics.get(topic) else { return };
+        let subscribers = state.recipients.iter().chain(&state.auditors);
+        let is_selected =
+            |it: &&Subscriber| only_connection.is_none_or(|only| only == it.connection);
+        for &Subscriber { connection, handle, .. } in subscribers.filter(is_selected) {
+            let Some(session) = self.sessions.get_mut(connection) else { continue };
+            for ids in ids.chunks(MAX_LISTED_IDS) {
+                let frame = SharedFrame::encode_announcement(ids.to_vec());
+                session.outbox.push_live(handle, &frame, now);
+            }
+            if !versions.is_empty() {
+                self.context.metrics.checkpoints.inc();
+                let frame = SharedFrame::encode_checkpoint(versions.to_vec());
+                session.outbox.push_live(handle, &frame, now);
+            }
+            self.scheduler.write_soon(connection, &mut session.write_state, now);
+        }
+    }
+
     /// Tells the subscribers of `topics`, or only `only_connection`, to compare again.
     pub(super) fn resync_subscribers(
         &mut self,
@@ -278,6 +318,11 @@ impl Shard {
     pub(super) fn queue_announcements(&mut self, now: Time) {
         for topic in std::mem::take(&mut self.unannounced_topics) {
             let Some(state) = self.topics.get_mut(&topic) else { continue };
+            if self.tick_count < state.next_announcement_tick {
+                self.unannounced_topics.push(topic);
+                continue;
+            }
+            state.next_announcement_tick = self.tick_count + ANNOUNCE_TICKS;
             for ids in std::mem::take(&mut state.unannounced_ids).chunks(MAX_LISTED_IDS) {
                 let frame = SharedFrame::encode_announcement(ids.to_vec());
                 for auditor in &state.auditors {

@@ -1,6 +1,7 @@
-//! A share of an edge's device connections. Shards share only quotas, so each runs on a thread.
+//! A share of an edge's device connections. Shards share only quotas and fragments, so each runs on a thread.
 
 mod fan_out;
+mod fragments;
 mod outbox;
 mod output;
 mod page_queue;
@@ -31,7 +32,8 @@ use crate::endpoint::{
 use crate::message::{Message, RouterInput, ShardInput};
 use crate::topology::Topology;
 
-/// Announcements are collected for this many ticks, and each connection is written twice as rarely.
+/// A topic is announced at most once in this many ticks, and each connection is written twice as
+/// rarely. The first event after a pause is announced at once, which reveals a silent edge.
 const ANNOUNCE_TICKS: u64 = 20;
 /// This much waiting for the uplink does not count as lag. Where packets are the bottleneck, it is
 /// what makes deliveries share one, and refusals would only add the packets of their retries.
@@ -142,6 +144,10 @@ impl Endpoint for Shard {
             ShardInput::Broadcast { topic, payload } => {
                 self.deliver_broadcast(&topic, payload, now)
             }
+            ShardInput::Checkpoint { topic, connection, ids, versions } => {
+                self.send_checkpoint(&topic, connection, &ids, &versions, now);
+            }
+            ShardInput::Response(connection, frame) => self.send_response(connection, &frame, now),
             ShardInput::Resync(topics) => self.resync_subscribers(&topics, None, now),
             ShardInput::ResyncConnection(connection, topic) => {
                 self.resync_subscribers(&[topic], Some(connection), now);
@@ -150,7 +156,7 @@ impl Endpoint for Shard {
                 self.forward_publish_response(connection, &frame, released_cost, now);
             }
             ShardInput::QueryResponse { connection, frame, released_cost } => {
-                self.finish_query(connection, &frame, released_cost, now);
+                self.finish_query(connection, frame, released_cost, now);
             }
             ShardInput::Topology(topology) => self.adopt_topology(topology, now),
             ShardInput::Unreachable(relays) => {
@@ -208,9 +214,7 @@ impl Endpoint for Shard {
         self.scheduler.adapt_delay(delivery_count - self.last_delivery_count, now - self.last_tick);
         (self.last_tick, self.last_delivery_count) = (now, delivery_count);
         self.tick_count += 1;
-        if self.tick_count.is_multiple_of(ANNOUNCE_TICKS) {
-            self.queue_announcements(now);
-        }
+        self.queue_announcements(now);
         if self.index == 0 && self.tick_count.is_multiple_of(QUOTA_EXPIRY_TICKS) {
             self.context.quotas.remove_idle(now);
         }

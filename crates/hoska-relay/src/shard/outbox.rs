@@ -5,8 +5,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use hoska_wire::frame::{FrontCoded, Handle, RelayFrame, RequestId};
-use hoska_wire::query::Answer;
+use hoska_wire::fragment::Manifest;
+use hoska_wire::frame::{FrontCoded, Handle, HolderVersion, RelayFrame, RequestId};
 use hoska_wire::{ShortId, codec};
 
 use crate::endpoint::{Time, is_backlog};
@@ -29,6 +29,14 @@ pub(super) struct SharedFrame(
 impl SharedFrame {
     pub fn encode_delivery(envelope: FrontCoded) -> Self {
         Self::encode(1, &RelayFrame::Deliver { handle: 0, envelope })
+    }
+
+    pub fn encode_offer(manifest: Manifest) -> Self {
+        Self::encode(1, &RelayFrame::OfferEvent { handle: 0, manifest })
+    }
+
+    pub fn encode_checkpoint(versions: Vec<HolderVersion>) -> Self {
+        Self::encode(1, &RelayFrame::Checkpoint { handle: 0, versions })
     }
 
     pub fn encode_broadcast(payload: Bytes) -> Self {
@@ -76,7 +84,8 @@ pub(super) struct Outbox {
     responses: Vec<u8>,
     has_expedited_response: bool,
     short_answers: Vec<u8>,
-    long_answers: VecDeque<(RequestId, Vec<u8>)>,
+    /// Each with its query. A fragment has none.
+    long_answers: VecDeque<(Option<RequestId>, Vec<u8>)>,
     answers_length: usize,
 }
 
@@ -133,27 +142,26 @@ impl Outbox {
             frame,
             RelayFrame::Welcome
                 | RelayFrame::Heartbeat
+                | RelayFrame::Idle
+                | RelayFrame::Uploaded { .. }
                 | RelayFrame::Receipt { .. }
                 | RelayFrame::Close(_)
         );
         codec::write_frame(frame, &mut self.responses);
     }
 
-    /// Queues the `frame` that contains `answer`, and returns the length that it occupies.
-    pub fn push_answer(
-        &mut self,
-        request_id: RequestId,
-        frame: &RelayFrame,
-        answer: &Answer,
-    ) -> usize {
+    /// Queues an answer, an offer of one or a fragment, and returns the length that it occupies.
+    pub fn push_answer(&mut self, frame: &RelayFrame) -> usize {
         let mut bytes = Vec::new();
         codec::write_frame(frame, &mut bytes);
         let length = bytes.len();
         self.answers_length += length;
-        if is_backlog(answer, length) {
-            self.long_answers.push_back((request_id, bytes));
-        } else {
-            self.short_answers.append(&mut bytes);
+        match frame {
+            RelayFrame::Answer { request_id, answer, .. } if is_backlog(answer, length) => {
+                self.long_answers.push_back((Some(*request_id), bytes));
+            }
+            RelayFrame::Fragment(_) => self.long_answers.push_back((None, bytes)),
+            _ => self.short_answers.append(&mut bytes),
         }
         length
     }
@@ -189,9 +197,14 @@ impl Outbox {
 
     /// Drops the long answers. Returns their requests and their total length.
     pub fn discard_backlog(&mut self) -> (Vec<RequestId>, usize) {
-        let length = self.long_answers.iter().map(|(_, answer)| answer.len()).sum();
+        let (mut request_ids, mut length) = (Vec::new(), 0);
+        self.long_answers.retain(|(request_id, answer)| {
+            request_ids.extend(*request_id);
+            length += request_id.map_or(0, |_| answer.len());
+            request_id.is_none()
+        });
         self.answers_length -= length;
-        (self.long_answers.drain(..).map(|(request_id, _)| request_id).collect(), length)
+        (request_ids, length)
     }
 
     pub fn take_responses(&mut self, buffer: &mut Vec<u8>) {

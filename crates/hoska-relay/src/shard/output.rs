@@ -16,6 +16,8 @@ const MAX_RESPONSES_LENGTH: usize = 1 << 20;
 /// After a refusal for overload, a connection is not read for this long. The requests that it sends
 /// meanwhile then share one read, and their refusals one write.
 const OVERLOAD_READ_DELAY: Duration = Duration::from_millis(100);
+/// Every other frame but `Welcome` and `DirectoryRequest` is longer.
+const HEARTBEAT_LENGTH: usize = 4;
 
 impl Shard {
     pub(super) fn send_response(
@@ -116,6 +118,9 @@ impl Shard {
         if buffer.len() > start {
             session.last_write = now;
             self.write_count += 1;
+        }
+        if buffer.len() > start + HEARTBEAT_LENGTH {
+            session.heartbeat_count = 0;
         }
         if outbox.skipped_count() < skipped_count {
             self.context.metrics.resyncs.inc_by(skipped_count as u64);

@@ -1,5 +1,6 @@
 //! Forwards a device's queries as its connection, the shard's memory and the uplink have room.
 
+use hoska_wire::fragment::MAX_INLINE_LENGTH;
 use hoska_wire::frame::{Refusal, RelayFrame};
 use hoska_wire::query::{MAX_COMPARE_RANGES, MAX_LISTED_IDS, Query};
 
@@ -13,11 +14,11 @@ use crate::message::{DeviceQuery, RouterInput};
 use crate::refusal::OVERLOADED;
 
 /// A connection's further queries wait while its answers may occupy this much memory.
-const QUERY_WINDOW: usize = 1 << 20;
+pub(super) const QUERY_WINDOW: usize = 1 << 20;
 const MAX_QUEUED_QUERIES: usize = 4096;
 const MAX_QUEUED_QUERIES_LENGTH: usize = 1 << 20;
 /// A shard refuses queries above this much memory, and reduces their page size above half of it.
-const MAX_QUERY_MEMORY: usize = 64 << 20;
+pub(super) const MAX_QUERY_MEMORY: usize = 64 << 20;
 const REDUCED_PAGE_BYTES: u32 = 16 << 10;
 
 impl Shard {
@@ -82,23 +83,25 @@ impl Shard {
     pub(super) fn finish_query(
         &mut self,
         connection: ConnectionKey,
-        frame: &RelayFrame,
+        mut frame: RelayFrame,
         released_cost: usize,
         now: Time,
     ) {
         self.query_memory -= released_cost;
+        // The cost is the query's `max_bytes` and a margin.
+        self.offer_long_page(&mut frame, released_cost.max(MAX_INLINE_LENGTH));
         let session = self.sessions.get_mut(connection);
         let Some(session) = session.filter(|session| session.phase != Phase::Closing) else {
             return;
         };
         session.requests.query_cost -= released_cost;
-        if let RelayFrame::Answer { request_id, answer, .. } = frame {
-            self.query_memory += session.outbox.push_answer(*request_id, frame, answer);
+        if let RelayFrame::Answer { .. } | RelayFrame::OfferAnswer { .. } = frame {
+            self.query_memory += session.outbox.push_answer(&frame);
             self.scheduler.write_now(connection, &mut session.write_state, now);
         } else {
             self.page_queue.is_holder_congested |=
                 matches!(frame, RelayFrame::Refused { refusal: Refusal::Overloaded { .. }, .. });
-            self.send_response(connection, frame, now);
+            self.send_response(connection, &frame, now);
         }
         self.dispatch_queries(connection, now);
     }

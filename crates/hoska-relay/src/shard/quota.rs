@@ -23,7 +23,6 @@ pub(super) struct Quota {
 /// Each authorized connection holds one reference.
 pub(super) type SharedQuota = Arc<Mutex<Quota>>;
 
-/// The only state that shards share.
 #[derive(Debug, Default)]
 pub(crate) struct Quotas(Mutex<HashMap<PublicKey, SharedQuota>>);
 

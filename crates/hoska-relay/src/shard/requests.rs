@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use bytes::BytesMut;
+use hoska_wire::envelope::MAX_ENVELOPE_LENGTH;
 use hoska_wire::frame::{
     DeviceFrame, EnvelopeBatch, MAX_BROADCAST_LENGTH, PROTOCOL_VERSION, Refusal, RelayFrame,
     RequestId,
@@ -10,7 +11,7 @@ use hoska_wire::frame::{
 use hoska_wire::signature::Signature;
 use hoska_wire::{Class, Envelope, codec};
 
-use super::session::{DEFAULT_HEARTBEAT_INTERVAL, Phase};
+use super::session::{MAX_HEARTBEAT_INTERVAL, Phase};
 use super::{Shard, TOO_MANY_CONNECTIONS};
 use crate::cost::get_publish_cost;
 use crate::endpoint::{ConnectionKey, OUTPUT_CHUNK_LENGTH, Time};
@@ -118,10 +119,48 @@ impl Shard {
                 }
                 self.send_to_router(RouterInput::Directory(signed));
             }
-            (_, DeviceFrame::Heartbeat { interval_ms }) => {
-                session.heartbeat_interval = Duration::from_millis(interval_ms.into())
-                    .clamp(MIN_HEARTBEAT_INTERVAL, DEFAULT_HEARTBEAT_INTERVAL);
-                self.send_response(connection, &RelayFrame::Heartbeat, now);
+            (_, DeviceFrame::Heartbeat { interval_ms, idle_interval_ms }) => {
+                session.heartbeat_intervals = [interval_ms, idle_interval_ms].map(|interval_ms| {
+                    Duration::from_millis(interval_ms.into())
+                        .clamp(MIN_HEARTBEAT_INTERVAL, MAX_HEARTBEAT_INTERVAL)
+                });
+                let frame = session.build_heartbeat();
+                self.send_response(connection, &frame, now);
+            }
+            (_, DeviceFrame::Fragment(fragment)) => {
+                self.receive_fragment(connection, &fragment, now)
+            }
+            (_, DeviceFrame::ResumeUpload { manifest, source }) => {
+                let key = (session.requests.client_key, manifest);
+                // A copy is short to request and long to send, so it counts like a publish.
+                let (mut quota, limits) = (session.requests.quota.lock(), &self.context.limits);
+                let source =
+                    if quota.bytes.get_delay(now).is_zero() { source } else { self.context.id };
+                let length = MAX_ENVELOPE_LENGTH.min(manifest.length as usize);
+                quota.bytes.consume(length, limits.publish_bytes_per_second, now);
+                drop(quota);
+                self.send_to_router(RouterInput::ResumeUpload { client, key, source });
+            }
+            (_, DeviceFrame::PublishUpload { request_id, manifest }) => {
+                let encoding =
+                    self.context.fragments.get_upload((session.requests.client_key, manifest));
+                let length = encoding.len();
+                let result = match length == manifest.length as usize {
+                    true => self.forward_publish(
+                        client,
+                        request_id,
+                        [encoding].into_iter().collect(),
+                        length,
+                        now,
+                    ),
+                    false => Err(UNAVAILABLE),
+                };
+                if let Err(refusal) = result {
+                    self.refuse_request(connection, request_id, refusal, now);
+                }
+            }
+            (_, DeviceFrame::RequestFragment { manifest, offset, length }) => {
+                self.send_fragment(connection, manifest, offset, length, now);
             }
         }
         Ok(())

@@ -18,7 +18,12 @@ use crate::refusal::{OVERLOADED, UNAVAILABLE};
 
 const HELLO_TIMEOUT: Duration = Duration::from_secs(15);
 /// Until a device asks for heartbeats, they only serve to make TCP notice that it is gone.
-pub(super) const DEFAULT_HEARTBEAT_INTERVAL: Duration = Duration::from_secs(30);
+pub(super) const MAX_HEARTBEAT_INTERVAL: Duration = Duration::from_secs(120);
+/// A connection is idle after this many heartbeats in a row. At an edge they last longer than an
+/// announcement can be delayed, so one or the other reveals that it is silent.
+const IDLE_HEARTBEAT_COUNT: u8 = 6;
+/// The longest time for which a connection's announcements wait for its turn.
+const ANNOUNCE_INTERVAL: Duration = TICK_INTERVAL.saturating_mul(2 * ANNOUNCE_TICKS as u32);
 /// A connection whose socket accepts no chunk for this long is closed.
 const WRITE_TIMEOUT: Duration = Duration::from_secs(60);
 
@@ -27,7 +32,10 @@ pub(super) struct Session {
     pub outbox: Outbox,
     pub write_state: WriteState,
     pub phase: Phase,
-    pub heartbeat_interval: Duration,
+    /// While the connection is active, and while it is idle.
+    pub heartbeat_intervals: [Duration; 2],
+    /// The heartbeats since the last other frame.
+    pub heartbeat_count: u8,
     pub last_write: Time,
     pub requests: Box<RequestState>,
 }
@@ -77,10 +85,19 @@ impl Session {
             outbox: Outbox::default(),
             write_state: WriteState::Idle,
             phase: Phase::AwaitingHello,
-            heartbeat_interval: DEFAULT_HEARTBEAT_INTERVAL,
+            heartbeat_intervals: [MAX_HEARTBEAT_INTERVAL; 2],
+            heartbeat_count: 0,
             last_write: now,
             requests,
         }
+    }
+
+    fn is_idle(&self) -> bool {
+        self.heartbeat_count >= IDLE_HEARTBEAT_COUNT
+    }
+
+    pub fn build_heartbeat(&self) -> RelayFrame {
+        if self.is_idle() { RelayFrame::Idle } else { RelayFrame::Heartbeat }
     }
 }
 
@@ -104,12 +121,16 @@ impl Shard {
                 }
                 (Phase::Authorized, WriteState::Coalescing(_)) if self.live_delay.is_none() => {}
                 (Phase::Authorized, WriteState::Idle | WriteState::Coalescing(_)) => {
-                    let is_silent =
-                        now + TICK_INTERVAL > session.last_write + session.heartbeat_interval;
+                    let interval = session.heartbeat_intervals[usize::from(session.is_idle())];
+                    let is_silent = now + TICK_INTERVAL > session.last_write + interval;
                     if is_silent && (session.outbox.is_empty() || self.live_delay.is_some()) {
-                        session.outbox.push_response(&RelayFrame::Heartbeat);
+                        session.heartbeat_count = session.heartbeat_count.saturating_add(1);
+                        session.outbox.push_response(&session.build_heartbeat());
                     }
-                    if is_silent || (is_announce_turn && !session.outbox.is_empty()) {
+                    // A busy connection is written at each turn, so it is never this quiet.
+                    let is_quiet = session.heartbeat_count > 0
+                        || now > session.last_write + ANNOUNCE_INTERVAL + ANNOUNCE_INTERVAL / 4;
+                    if is_silent || ((is_announce_turn || is_quiet) && !session.outbox.is_empty()) {
                         self.scheduler.write_now(connection, &mut session.write_state, now);
                     }
                 }

@@ -4,9 +4,10 @@
 //! shift the positions in its bucket, so their digests and lists get a placeholder ID instead.
 
 use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 
-use hoska_wire::{Digest, EventId, Topic};
+use hoska_wire::{Class, Digest, EventId, Topic};
 use parking_lot::Mutex;
 
 use super::Bucket;
@@ -46,10 +47,19 @@ impl DamagedEvents {
         }
     }
 
+    /// Replaces each damaged event of `topic` that is not bulk with its placeholder.
+    pub fn mask_live_digest(&self, topic: Topic, digest: &mut Digest) {
+        for (&(_, id), bucket) in self.0.lock().range(to_key_range(topic)) {
+            if bucket.class != Class::Bulk {
+                *digest += to_placeholder(id);
+                *digest -= id;
+            }
+        }
+    }
+
     /// Replaces each damaged event in `digests`, which ascend by bucket, with its placeholder.
     pub fn mask_digests(&self, topic: Topic, digests: &mut [(Bucket, Digest)]) {
-        let [first, last] = [0, 0xff].map(|byte| (topic, EventId([byte; 32])));
-        for (&(_, id), bucket) in self.0.lock().range(first..=last) {
+        for (&(_, id), bucket) in self.0.lock().range(to_key_range(topic)) {
             if let Ok(index) = digests.binary_search_by_key(bucket, |&(bucket, _)| bucket) {
                 let (_, digest) = &mut digests[index];
                 *digest += to_placeholder(id);
@@ -57,6 +67,10 @@ impl DamagedEvents {
             }
         }
     }
+}
+
+fn to_key_range(topic: Topic) -> RangeInclusive<(Topic, EventId)> {
+    (topic, EventId([0; 32]))..=(topic, EventId([0xff; 32]))
 }
 
 fn to_placeholder(id: EventId) -> EventId {

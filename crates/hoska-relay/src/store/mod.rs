@@ -16,7 +16,7 @@ use std::ops::ControlFlow;
 use std::sync::Arc;
 
 use hoska_wire::placement::Partition;
-use hoska_wire::{Digest, Epoch, EventId, ShortId, Topic};
+use hoska_wire::{Class, Digest, Epoch, EventId, ShortId, Topic};
 
 pub(crate) use listing::{ExpiryFilter, Listing};
 pub(crate) use schema::{
@@ -50,6 +50,18 @@ impl Store {
             Some(bucket) => schema::encode_digest_key(&topic, bucket),
             None => schema::encode_topic_key(to_topic_cursor(topic)),
         })
+    }
+
+    /// Returns the digest of the events that subscribers receive, as devices see it in comparisons.
+    pub fn get_live_digest(&self, topic: Topic) -> Result<Digest> {
+        let mut digest = self.get_digest(topic, None)?;
+        if digest.count > 0 {
+            let bounds = [0, Epoch::MAX].map(|epoch| Bucket { class: Class::Bulk, epoch });
+            let chunks = self.list_buckets(&topic, bounds, usize::MAX)?.into_iter();
+            digest -= chunks.map(|(_, digest)| digest).sum::<Digest>();
+        }
+        self.damaged.mask_live_digest(topic, &mut digest);
+        Ok(digest)
     }
 
     /// Lists up to `limit` topics of one partition, starting at `first`. Also returns where to

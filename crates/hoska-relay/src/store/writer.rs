@@ -24,6 +24,8 @@ pub(crate) struct StoreWriter {
     staged_records: Vec<u8>,
     /// `None` removes a row.
     staged_rows: BTreeMap<Vec<u8>, Option<Bytes>>,
+    /// What the next commit adds to [`Store::get_live_digest`].
+    staged_digest_changes: BTreeMap<Topic, Digest>,
 }
 
 impl StoreWriter {
@@ -38,9 +40,15 @@ impl StoreWriter {
         }
         checkpoint.log_start = checkpoint.log_start.max(storage.get_log_start());
         checkpoint.log_length = checkpoint.log_length.max(checkpoint.log_start);
-        let (staged_records, staged_rows) = Default::default();
-        let mut writer =
-            Self { store, checkpoint, staged_checkpoint: checkpoint, staged_records, staged_rows };
+        let (staged_records, staged_rows, staged_digest_changes) = Default::default();
+        let mut writer = Self {
+            store,
+            checkpoint,
+            staged_checkpoint: checkpoint,
+            staged_records,
+            staged_rows,
+            staged_digest_changes,
+        };
         while writer.log_length() < storage.get_log_length() {
             let (records, end) =
                 record::read_records(&*storage, writer.log_length(), RECOVERY_WINDOW_LENGTH);
@@ -50,6 +58,7 @@ impl StoreWriter {
                 }
             }
             writer.write_rows(end)?;
+            writer.staged_digest_changes.clear();
         }
         Ok(writer)
     }
@@ -111,11 +120,12 @@ impl StoreWriter {
     }
 
     /// Makes the staged events durable, and then all staged changes visible. On an error they are
-    /// discarded.
-    pub fn commit(&mut self) -> Result<()> {
+    /// discarded. Returns what they add to [`Store::get_live_digest`].
+    pub fn commit(&mut self) -> Result<BTreeMap<Topic, Digest>> {
+        let digest_changes = std::mem::take(&mut self.staged_digest_changes);
         let records = std::mem::take(&mut self.staged_records);
         if self.staged_rows.is_empty() {
-            return Ok(());
+            return Ok(digest_changes);
         }
         if !records.is_empty()
             && let Err(error) = self.store.storage.append_log(&records)
@@ -124,7 +134,8 @@ impl StoreWriter {
             self.staged_checkpoint = Checkpoint { time: self.time(), ..self.checkpoint };
             return Err(error);
         }
-        self.write_rows(self.checkpoint.log_length + records.len() as u64)
+        self.write_rows(self.checkpoint.log_length + records.len() as u64)?;
+        Ok(digest_changes)
     }
 
     /// Makes the next commit write the checkpoint, even if nothing else has changed.
@@ -169,6 +180,9 @@ impl StoreWriter {
         bucket: Bucket,
         change: impl Fn(&mut Digest),
     ) -> Result<u64> {
+        if bucket.class != Class::Bulk {
+            change(self.staged_digest_changes.entry(topic).or_default());
+        }
         let mut digest = Digest::default();
         for key in [
             schema::encode_topic_key(schema::to_topic_cursor(topic)),

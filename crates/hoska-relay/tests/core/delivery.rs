@@ -62,7 +62,8 @@ fn heartbeats_are_sent_only_while_idle() {
     let mut cluster = Cluster::start(3);
     let group = cluster.create_group(1);
     let device = cluster.connect_subscriber(0, group.topic);
-    cluster.devices[device].send_frame(&DeviceFrame::Heartbeat { interval_ms: 500 });
+    cluster.devices[device]
+        .send_frame(&DeviceFrame::Heartbeat { interval_ms: 500, idle_interval_ms: 500 });
     (0..20).for_each(|_| drop(cluster.save_events(1, &[group.create_message()])));
     assert_eq!(cluster.devices[device].heartbeat_count, 1);
     cluster.run_seconds(2);

@@ -4,8 +4,10 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::{Bytes, BytesMut};
+use hoska_wire::fragment::{Fragment, MAX_FRAGMENT_LENGTH, Manifest};
 use hoska_wire::frame::{
-    DeviceFrame, Handle, Holder, Refusal, RelayFrame, RequestId, Subscription, SubscriptionMode,
+    DeviceFrame, FrontCoded, Handle, Holder, HolderVersion, Refusal, RelayFrame, RequestId,
+    Subscription, SubscriptionMode,
 };
 use hoska_wire::query::{Answer, Query, Range};
 use hoska_wire::{Class, Digest, Envelope, Epoch, EventId, RelayId, ShortId, Topic, codec};
@@ -41,6 +43,10 @@ pub struct Device {
     pub directory_count: usize,
     pub received_length: usize,
     pub close_reason: Option<Refusal>,
+    pub checkpoints: Vec<(Topic, Vec<HolderVersion>)>,
+    pub uploaded_length: Option<u32>,
+    /// The frame that each offer replaces, and as much of its envelope as has arrived.
+    offers: BTreeMap<Manifest, (RelayFrame, Vec<u8>)>,
     input: BytesMut,
     /// The topic of each handle, and its previous envelope.
     subscriptions: Vec<(Topic, Bytes)>,
@@ -153,8 +159,7 @@ impl Device {
                 *previous = envelope.expand(previous).unwrap();
                 let envelope = Envelope::parse(previous.clone()).unwrap();
                 assert_eq!(envelope.topic(), *topic);
-                self.known_ids.insert(envelope.id());
-                self.delivered.push(envelope);
+                self.record_delivery(envelope);
             }
             RelayFrame::Announce(lists) => {
                 self.announced.extend(lists.into_iter().flat_map(|(_, ids)| ids))
@@ -189,9 +194,60 @@ impl Device {
                 assert_eq!(self.outcomes[request_id as usize].refusal.replace(refusal), None);
             }
             RelayFrame::Broadcast { payload, .. } => self.broadcasts.push(payload),
-            RelayFrame::Heartbeat => self.heartbeat_count += 1,
+            RelayFrame::Heartbeat | RelayFrame::Idle => self.heartbeat_count += 1,
             RelayFrame::Close(refusal) => self.close_reason = Some(refusal),
+            RelayFrame::Checkpoint { handle, versions } => {
+                self.checkpoints.push((self.subscriptions[handle as usize].0, versions));
+            }
+            RelayFrame::Uploaded { length, .. } => self.uploaded_length = Some(length),
+            RelayFrame::OfferEvent { handle, manifest } => {
+                let envelope = FrontCoded::compress(&[], &Bytes::new());
+                self.request_offer(manifest, RelayFrame::Deliver { handle, envelope });
+            }
+            RelayFrame::OfferAnswer { manifest, frame } => {
+                self.request_offer(manifest, codec::decode(&frame).unwrap());
+            }
+            RelayFrame::Fragment(fragment) => self.handle_fragment(&fragment),
         }
+    }
+
+    fn request_offer(&mut self, manifest: Manifest, frame: RelayFrame) {
+        self.offers.insert(manifest, (frame, Vec::new()));
+        for offset in (0..manifest.length).step_by(MAX_FRAGMENT_LENGTH) {
+            self.send_frame(&DeviceFrame::RequestFragment { manifest, offset, length: u32::MAX });
+        }
+    }
+
+    fn handle_fragment(&mut self, fragment: &Fragment) {
+        let (frame, mut prefix) = self.offers.remove(&fragment.manifest).unwrap();
+        fragment.extend_prefix(&mut prefix);
+        if prefix.len() < fragment.manifest.length as usize {
+            self.offers.insert(fragment.manifest, (frame, prefix));
+            return;
+        }
+        assert_eq!(Manifest::compute(&prefix), fragment.manifest);
+        match frame {
+            RelayFrame::Answer { request_id, holder, is_complete, horizon, mut answer } => {
+                if let Answer::Read { envelopes, .. } | Answer::Fetch { envelopes, .. } =
+                    &mut answer
+                {
+                    *envelopes = [prefix.into()].into_iter().collect();
+                }
+                self.handle_frame(RelayFrame::Answer {
+                    request_id,
+                    holder,
+                    is_complete,
+                    horizon,
+                    answer,
+                });
+            }
+            _ => self.record_delivery(Envelope::parse(prefix.into()).unwrap()),
+        }
+    }
+
+    fn record_delivery(&mut self, envelope: Envelope) {
+        self.known_ids.insert(envelope.id());
+        self.delivered.push(envelope);
     }
 
     /// Reads everything from the holder that answered the comparison. A topic fits in one page.

@@ -67,7 +67,8 @@ fn comparisons_wait_for_a_full_uplink_and_heartbeats_do_not() {
     cluster.run_steps(5);
     cluster.nodes[0].relay.as_mut().unwrap().set_uplink_full(true);
     let query = cluster.devices[device].send_query(group.topic, Holder::Any, build_comparison(&[]));
-    cluster.devices[device].send_frame(&DeviceFrame::Heartbeat { interval_ms: 800 });
+    cluster.devices[device]
+        .send_frame(&DeviceFrame::Heartbeat { interval_ms: 800, idle_interval_ms: 800 });
     cluster.run_seconds(1);
     assert_eq!(cluster.devices[device].outcomes[query].answer, None);
     assert_eq!(cluster.devices[device].heartbeat_count, 2);
@@ -84,7 +85,8 @@ fn full_uplink_keeps_its_links_and_refuses_publishes_without_storing_them() {
     cluster.nodes[0].is_backlog_paused = true;
     let [queued, refused] = [100, 200].map(|length| [group.create_event(Class::Control, length)]);
     let sender = cluster.connect_device(0);
-    cluster.devices[sender].send_frame(&DeviceFrame::Heartbeat { interval_ms: 800 });
+    cluster.devices[sender]
+        .send_frame(&DeviceFrame::Heartbeat { interval_ms: 800, idle_interval_ms: 800 });
     cluster.devices[sender].send_publish(&queued);
     cluster.run_seconds(12);
     let request = cluster.devices[sender].send_publish(&refused);

@@ -35,7 +35,8 @@ impl Proxy {
     pub fn rewrite_input(&mut self, bytes: &[u8], misbehavior: Option<Misbehavior>) -> Vec<u8> {
         let mut rewritten = Vec::new();
         for frame in split_frames::<DeviceFrame>(&mut self.input, bytes) {
-            let is_publish = matches!(frame, DeviceFrame::Publish { .. });
+            let is_publish =
+                matches!(frame, DeviceFrame::Publish { .. } | DeviceFrame::PublishUpload { .. });
             if !is_publish || misbehavior != Some(Misbehavior::DropPublishes) {
                 codec::write_frame(&frame, &mut rewritten);
             }
@@ -71,7 +72,16 @@ impl Tamperer<'_> {
     fn rewrite_frame(&mut self, frame: &mut RelayFrame) -> usize {
         match (self.misbehavior, &mut *frame) {
             (Some(Misbehavior::Omit), RelayFrame::Announce(topics)) => topics.clear(),
-            (Some(Misbehavior::Omit), RelayFrame::Broadcast { .. }) => return 0,
+            (
+                Some(Misbehavior::Omit),
+                RelayFrame::Broadcast { .. }
+                | RelayFrame::Checkpoint { .. }
+                | RelayFrame::OfferEvent { .. }
+                | RelayFrame::Fragment(_),
+            ) => return 0,
+            (Some(Misbehavior::Corrupt), RelayFrame::Fragment(fragment)) if self.rng.random() => {
+                fragment.bytes = fragment.bytes.iter().map(|byte| !byte).collect();
+            }
             (
                 Some(Misbehavior::Omit),
                 RelayFrame::Answer { answer: Answer::Compare(ranges), .. },

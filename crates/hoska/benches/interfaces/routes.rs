@@ -117,6 +117,7 @@ pub fn time_writes(timer: &Timer, fixture: &Fixture) -> Result {
         routes.send_request("POST /v1/import", lines.as_bytes())
     })?;
 
+    routes.time("PUT /v1/power-mode", json!({ "is_low_power": false }).to_string())?;
     routes.time("POST /v1/groups/{group_id}/read", [])?;
     routes.time("POST /v1/groups/{group_id}/messages", json!(build_message()).to_string())?;
     let batch = json!({ "messages": vec![build_message(); MAX_PAGE_LENGTH] });

@@ -37,6 +37,13 @@ pub struct DeviceName {
     pub name: String,
 }
 
+/// How often a device checks its idle connections.
+#[derive(Debug, Serialize, Deserialize, ToSchema)]
+pub struct PowerMode {
+    /// Once a minute, instead of every few seconds. It suits an application in the background.
+    pub is_low_power: bool,
+}
+
 /// A device that was linked.
 #[derive(Debug, Serialize, Deserialize, ToSchema)]
 pub struct LinkResponse {
@@ -48,6 +55,7 @@ pub(super) fn build_routes() -> Routes {
     Routes::new()
         .routes(routes!(get_identity))
         .routes(routes!(get_connectivity))
+        .routes(routes!(set_power_mode))
         .routes(routes!(list_devices, link_device))
         .routes(routes!(revoke_device))
         .routes(routes!(rename_device))
@@ -63,6 +71,16 @@ async fn get_identity(State(device): State<Device>) -> Result<Json<Identity>, Er
 #[utoipa::path(get, path = "/v1/connectivity", responses((status = OK, body = Connectivity)))]
 async fn get_connectivity(State(device): State<Device>) -> Json<Connectivity> {
     Json(device.get_connectivity())
+}
+
+/// Enters or leaves low-power mode, until the device stops.
+#[utoipa::path(put, path = "/v1/power-mode", request_body = PowerMode, responses((status = NO_CONTENT)))]
+async fn set_power_mode(
+    State(device): State<Device>,
+    JsonBody(PowerMode { is_low_power }): JsonBody<PowerMode>,
+) -> Result<NoContent, Error> {
+    device.set_low_power(is_low_power).await?;
+    Ok(NoContent)
 }
 
 /// Lists the user's devices.

@@ -23,6 +23,9 @@ pub struct DeviceCommand {
     /// Make no connections to relays
     #[arg(long)]
     offline: bool,
+    /// Check idle connections once a minute, which saves battery and data but notices their loss later
+    #[arg(long)]
+    low_power: bool,
     /// Let other devices synchronize directly, for example on 0.0.0.0:7450
     #[arg(long, value_name = "IP:PORT")]
     lan_listen: Option<SocketAddr>,
@@ -62,7 +65,12 @@ impl DeviceCommand {
                 peer_addresses: self.lan_peer,
                 discover: self.lan_discover,
             };
-            let options = DeviceOptions { offline: self.offline, lan, ..DeviceOptions::default() };
+            let options = DeviceOptions {
+                offline: self.offline,
+                low_power: self.low_power,
+                lan,
+                ..DeviceOptions::default()
+            };
             let device = Device::start(engine, options)?;
             let published_endpoint = server.endpoint().publish(directory)?;
             tracing::info!(url = server.endpoint().url, "device is ready");

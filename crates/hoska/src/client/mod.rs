@@ -20,7 +20,7 @@ use ureq::{BodyReader, SendBody};
 
 use self::transport::{Transport, describe_invalid_response, parse_response};
 use crate::Error;
-use crate::api::devices::{DeviceList, DeviceName, LinkRequest, LinkResponse};
+use crate::api::devices::{DeviceList, DeviceName, LinkRequest, LinkResponse, PowerMode};
 use crate::api::events::{EventStatus, MissingList};
 use crate::api::feed::{EVENT_STREAM_TYPE, FeedItem, FeedPage};
 use crate::api::groups::{AffectedGroups, CreatedGroup, GroupList, NewMembers, Removal};
@@ -75,6 +75,11 @@ impl Client {
     /// Links a device, and names it if `request` has a name.
     pub fn link_named_device(&self, request: &LinkRequest) -> Result<DeviceId, Error> {
         Ok(self.0.post::<LinkResponse>("/v1/devices", request)?.device_id)
+    }
+
+    /// Enters or leaves low-power mode.
+    pub fn set_low_power(&self, is_low_power: bool) -> Result<(), Error> {
+        self.0.send_json(Method::PUT, "/v1/power-mode", &PowerMode { is_low_power }).map(drop)
     }
 
     /// Names one of the user's devices.

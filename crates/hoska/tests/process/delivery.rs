@@ -133,3 +133,18 @@ fn check_carried_message(is_courier_member: bool) {
     assert_eq!(courier.list_groups().unwrap().len(), usize::from(is_courier_member));
     assert_eq!(author.get_connectivity().unwrap().sent_bytes, 0);
 }
+
+#[test]
+fn device_in_low_power_mode_receives_messages_and_switches_at_run_time() {
+    let fixture = Fixture::start(3);
+    let author = fixture.start_user("author", ONLINE);
+    let recipient = fixture.start_user("recipient", ONLINE);
+    recipient.set_low_power(true).unwrap();
+    let group_id = author.create_group_with("Night shift", &[&recipient]);
+    for (is_low_power, text) in [(true, "asleep"), (false, "awake")] {
+        assert_eq!(recipient.get_connectivity().unwrap().is_low_power, is_low_power);
+        author.send_text(group_id, text);
+        recipient.wait_for_text(group_id, text);
+        recipient.set_low_power(false).unwrap();
+    }
+}

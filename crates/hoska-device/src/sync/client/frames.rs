@@ -21,11 +21,9 @@ impl Client {
         if self.links.get(connection).is_some_and(|link| link.phase == Phase::Connecting) {
             self.links.handle_accepted(connection, now);
         }
-        let Some(link) = self.links.get_mut(connection) else { return };
         self.received_bytes += bytes.len() as u64;
-        match link.receive(bytes, now) {
-            Ok(frames) => frames.into_iter().for_each(|it| self.handle_frame(connection, it, now)),
-            Err(error) => self.links.fail_link(connection, &error.to_string(), now),
+        for (connection, frame) in self.links.receive(connection, bytes, now) {
+            self.handle_frame(connection, frame, now);
         }
     }
 

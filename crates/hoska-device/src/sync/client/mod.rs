@@ -112,6 +112,11 @@ impl Client {
         self.links.is_offline = is_offline;
     }
 
+    /// Selects the [low-power mode](crate::DeviceOptions::low_power) from the next step on.
+    pub fn set_low_power(&mut self, is_low_power: bool) {
+        self.links.is_low_power = is_low_power;
+    }
+
     /// Reports that the handshake of [`Transport::connect`] has completed.
     pub fn handle_connected(&mut self, connection: ConnectionId, now: Time) {
         self.links.handle_connected(connection, now);
@@ -148,6 +153,7 @@ impl Client {
         }
         self.store_retry_time = self.store_retry_time.filter(|time| *time > now);
         self.links.advance(now);
+        self.confirmations.set_suspended(replica, self.links.is_silent(now));
         let is_receiving = !self.arrivals.is_empty();
         if is_receiving {
             // The link works on the next pages and publishes while this thread commits.
@@ -189,13 +195,15 @@ impl Client {
 
     /// Returns the state of the connections and of the catch-up.
     pub fn get_connectivity(&self) -> Connectivity {
-        let edge = self.links.edge().and_then(|connection| self.links.get(connection));
-        let standby = self.links.standby().and_then(|connection| self.links.get(connection));
+        let is_connected = !self.links.is_stalled(self.last_step_time.unwrap_or_default());
+        let [edge, standby] = [self.links.edge(), self.links.standby()]
+            .map(|connection| self.links.get(connection.filter(|_| is_connected)?));
         Connectivity {
             edge: edge.map(|link| link.relay),
             standby: standby.map(|link| link.relay),
             round_trip_ms: edge.map(|link| link.round_trip.as_millis() as u64),
             is_caught_up: self.is_caught_up,
+            is_low_power: self.links.is_low_power,
             backlog_remaining: self.reconciler.count_remaining_events(),
             backlog_downloaded: self.reconciler.downloaded_count,
             failover_count: self.links.failover_count,

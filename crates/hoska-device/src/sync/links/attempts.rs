@@ -2,7 +2,7 @@
 
 use hoska_wire::{RelayEntry, RelayId};
 
-use super::{ABANDON_TIMEOUT, EDGE_HEARTBEAT_INTERVAL, Links, STANDBY_HEARTBEAT_INTERVAL};
+use super::{ABANDON_TIMEOUT, Links};
 use crate::sync::dialer::Need;
 use crate::sync::link::{Link, Phase};
 use crate::sync::{ConnectionId, Time};
@@ -42,15 +42,21 @@ impl Links {
         let Some(link) = self.links.get_mut(&connection) else { return };
         link.handle_connected(now);
         if self.direct_expiries.contains_key(&connection) {
-            return link.request_heartbeats(STANDBY_HEARTBEAT_INTERVAL, now);
+            return self.request_heartbeats(connection, now);
         }
         self.dialer.record_handshake(link.round_trip, now);
-        if self.edge.is_none() {
-            link.request_heartbeats(EDGE_HEARTBEAT_INTERVAL, now);
-            self.edge = Some(connection);
+        let relay = link.relay;
+        let previous = self.iter_subscribed().find(|(_, link)| link.relay == relay);
+        match previous.map(|(id, link)| (id, link.is_responsive(now))) {
+            Some((_, true)) => return self.remove_link(connection),
+            Some((previous, false)) => self.remove_link(previous),
+            None => {}
+        }
+        self.edge.get_or_insert(connection);
+        self.request_heartbeats(connection, now);
+        if self.edge == Some(connection) {
             return;
         }
-        link.request_heartbeats(STANDBY_HEARTBEAT_INTERVAL, now);
         if self.has_working_standby(now) {
             self.add_listener(connection, now);
         } else {
@@ -101,9 +107,15 @@ impl Links {
     pub(super) fn select_attempt(&self, now: Time) -> Option<(&RelayEntry, Time)> {
         let need = self.find_need(now)?;
         let has_edge = self.edge.is_some_and(|edge| self.links[&edge].is_responsive(now));
+        // After a change of address, a new connection reaches a relay where the old one is silent.
+        // That is the last resort, because it discards what a stalled connection has in flight.
+        let has_spare_relay = self.directory.relays.len() > self.iter_subscribed().count();
+        let may_redial = !has_edge && (!has_spare_relay || self.is_stalled(now));
+        let is_replaceable =
+            |link: &Link| may_redial && link.is_established() && !link.is_responsive(now);
         let is_usable = |entry: &RelayEntry| {
             let mut links = self.links.iter().filter(|(_, link)| link.relay == entry.id);
-            links.all(|(connection, _)| self.direct_expiries.contains_key(connection))
+            links.all(|(id, link)| self.direct_expiries.contains_key(id) || is_replaceable(link))
                 && (!entry.is_draining || !has_edge)
                 && (need != Need::Listener || self.needs_listener(&entry.id, now))
         };

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use super::{EDGE_HEARTBEAT_INTERVAL, Links, STANDBY_HEARTBEAT_INTERVAL};
+use super::Links;
 use crate::sync::link::Phase;
 use crate::sync::{ConnectionId, Time};
 
@@ -70,7 +70,7 @@ impl Links {
         let Some(standby) = self.links.get_mut(&standby) else { return };
         match &mut self.probe {
             None if is_probe_due => {
-                standby.request_heartbeats(STANDBY_HEARTBEAT_INTERVAL, now);
+                standby.request_heartbeats(standby.intervals, now);
                 self.probe = Some(Probe { sent_at: now, answered_at: None });
             }
             Some(probe) if standby.has_answered_after(probe.sent_at) => {
@@ -114,21 +114,19 @@ impl Links {
         tracing::debug!(relay = %old_edge.relay, reason, "demoting the edge");
         self.last_error = Some(format!("relay {}: {reason}", old_edge.relay));
         let tolerance = old_edge.get_tolerance();
-        old_edge.request_heartbeats(STANDBY_HEARTBEAT_INTERVAL, now);
         if let Some(new_edge) = self.links.get_mut(&standby) {
             new_edge.record_lateness(tolerance, now);
         }
         (self.standby, self.probe) = (Some(edge), None);
         self.promote_link(standby, now);
+        self.request_heartbeats(edge, now);
         self.dialer.record_loss(now);
         self.dialer.delay_replacement(now);
     }
 
     pub(super) fn promote_link(&mut self, connection: ConnectionId, now: Time) {
-        if let Some(link) = self.links.get_mut(&connection) {
-            link.request_heartbeats(EDGE_HEARTBEAT_INTERVAL, now);
-            self.edge = Some(connection);
-            self.failover_count += 1;
-        }
+        self.edge = Some(connection);
+        self.failover_count += 1;
+        self.request_heartbeats(connection, now);
     }
 }

@@ -3,13 +3,14 @@
 mod attempts;
 mod disputes;
 mod failover;
+mod heartbeats;
 mod listeners;
 mod routes;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use hoska_wire::frame::{DeviceFrame, PROTOCOL_VERSION, Refusal};
+use hoska_wire::frame::{DeviceFrame, FrontCoded, PROTOCOL_VERSION, Refusal, RelayFrame};
 use hoska_wire::signature::Signature;
 use hoska_wire::{Directory, Network, RelayEntry, RelayId, Topic, codec};
 use rand::rngs::StdRng;
@@ -18,19 +19,21 @@ use self::disputes::Disputes;
 use self::failover::{FAILOVER_MEMORY, Probe};
 use super::backoff::RecentCount;
 use super::dialer::Dialer;
+use super::fragments::{Downloads, Uploads};
 use super::link::{Link, Phase};
 use super::{ConnectionId, Time, Transport};
 
-const EDGE_HEARTBEAT_INTERVAL: Duration = Duration::from_millis(800);
-const STANDBY_HEARTBEAT_INTERVAL: Duration = Duration::from_secs(4);
-/// Ends an attempt that nothing has accepted, and a silent connection that nothing has replaced.
+/// Ends an attempt that nothing has accepted, and a silent connection while another one answers.
 const ABANDON_TIMEOUT: Duration = Duration::from_secs(6);
+/// Ends a silent connection while no other answers. TCP stalls this long on a lossy link.
+const STALL_TIMEOUT: Duration = Duration::from_secs(20);
 /// Ends a handshake that a relay has accepted. Abandoning it sooner would waste a busy relay's work,
 /// and the retries would keep it busy.
 const QUEUED_HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(40);
 
 pub(super) struct Links {
     pub is_offline: bool,
+    pub is_low_power: bool,
     pub failover_count: u64,
     /// How long input has recently waited for this device to read it.
     pub local_delay: Duration,
@@ -45,6 +48,8 @@ pub(super) struct Links {
     listener_expiries: BTreeMap<ConnectionId, Time>,
     /// Connections to a topic's homes for publishing, each with the time at which it is closed.
     direct_expiries: BTreeMap<ConnectionId, Time>,
+    uploads: Uploads,
+    downloads: Downloads,
     probe: Option<Probe>,
     disputes: Disputes,
     directory: Directory,
@@ -63,6 +68,7 @@ impl Links {
     pub fn new(network: &Network, inbox: Topic, rng: StdRng) -> Self {
         let mut links = Self {
             is_offline: false,
+            is_low_power: false,
             failover_count: 0,
             long_upload_end: Time::ZERO,
             local_delay: Duration::ZERO,
@@ -73,6 +79,8 @@ impl Links {
             standby: None,
             listener_expiries: BTreeMap::new(),
             direct_expiries: BTreeMap::new(),
+            uploads: Uploads::default(),
+            downloads: Downloads::default(),
             probe: None,
             disputes: Disputes::default(),
             directory: Directory::default(),
@@ -137,6 +145,50 @@ impl Links {
         }
     }
 
+    /// Returns the frames that `bytes` complete, also those of other connections that have offered
+    /// the same envelope.
+    pub fn receive(
+        &mut self,
+        connection: ConnectionId,
+        bytes: &[u8],
+        now: Time,
+    ) -> Vec<(ConnectionId, RelayFrame)> {
+        let Some(link) = self.links.get_mut(&connection) else { return Vec::new() };
+        let frames = match link.receive(bytes, now) {
+            Ok(frames) => frames,
+            Err(error) => {
+                self.fail_link(connection, &error.to_string(), now);
+                return Vec::new();
+            }
+        };
+        let downloads = &mut self.downloads;
+        for frame in frames {
+            match frame {
+                RelayFrame::Uploaded { manifest, length } => {
+                    self.uploads.handle_progress((connection, link), manifest, length, now);
+                }
+                RelayFrame::OfferEvent { handle, manifest } => {
+                    let envelope = FrontCoded::compress(&[], &Default::default());
+                    downloads.add_offer(
+                        connection,
+                        manifest,
+                        RelayFrame::Deliver { handle, envelope },
+                    );
+                }
+                RelayFrame::OfferAnswer { manifest, frame } => {
+                    if let Ok(frame @ RelayFrame::Answer { request_id, .. }) = codec::decode(&frame)
+                        && link.has_sent_request(request_id)
+                    {
+                        downloads.add_offer(connection, manifest, frame);
+                    }
+                }
+                RelayFrame::Fragment(it) => downloads.handle_fragment((connection, link), &it, now),
+                frame => downloads.frames.push((connection, frame)),
+            }
+        }
+        std::mem::take(&mut downloads.frames)
+    }
+
     pub fn handle_welcome(&mut self, connection: ConnectionId, now: Time) {
         if let Some(link) = self.links.get_mut(&connection) {
             link.handle_welcome(now);
@@ -173,9 +225,9 @@ impl Links {
         }
         self.supervise_listeners(now);
         self.supervise_edge(now);
-        let is_ping_due = |link: &&mut Link| link.get_ping_time().is_some_and(|time| now >= time);
-        self.links.values_mut().filter(is_ping_due).for_each(|link| link.send_ping(now));
-        let expired: Vec<_> = self.iter_expiries(now).filter(|(_, time)| now >= *time).collect();
+        self.follow_power_mode(now);
+        self.send_pings(now);
+        let expired: Vec<_> = self.iter_expiries().filter(|(_, time)| now >= *time).collect();
         for (connection, _) in expired {
             if self.direct_expiries.contains_key(&connection) {
                 self.remove_link(connection);
@@ -191,9 +243,9 @@ impl Links {
         if self.is_offline {
             return None;
         }
-        let links = self.edge.iter().chain(&self.standby).map(|id| &self.links[id]);
-        let silences = links.flat_map(|link| [link.get_ping_time(), Some(link.get_silence_time())]);
+        let silences = self.iter_subscribed().map(|(_, link)| Some(link.get_silence_time()));
         let supervision = [
+            self.get_idle_ping().map(|(_, time)| time),
             self.get_probe_time(),
             self.get_failover_time(),
             self.get_welcome_deadline(),
@@ -201,7 +253,7 @@ impl Links {
         ];
         let attempt = self.select_attempt(now);
         (silences.chain(supervision).flatten().filter(|time| *time > now))
-            .chain(self.iter_expiries(now).map(|(_, time)| time))
+            .chain(self.iter_expiries().map(|(_, time)| time))
             .chain(attempt.map(|(_, time)| time))
             .min()
     }
@@ -210,6 +262,8 @@ impl Links {
     pub fn flush(&mut self, transport: &mut impl Transport, now: Time) {
         self.opened.drain(..).for_each(|(connection, entry)| transport.connect(connection, &entry));
         self.closed.drain(..).for_each(|connection| transport.close(connection));
+        self.uploads.advance(&mut self.links, now);
+        self.downloads.advance(&mut self.links, now);
         for (&connection, link) in &mut self.links {
             if link.phase == Phase::Connected {
                 // A separate write, so that the round trip is not measured behind other frames.
@@ -225,19 +279,24 @@ impl Links {
                 link.phase = Phase::AwaitingWelcome(now);
             }
             if link.is_established() && !link.output.is_empty() {
-                self.sent_bytes += link.output.len() as u64;
-                transport.send(connection, &std::mem::take(&mut link.output));
+                let bytes = link.take_output(now);
+                self.sent_bytes += bytes.len() as u64;
+                transport.send(connection, &bytes);
             }
         }
     }
 
-    fn iter_expiries(&self, now: Time) -> impl Iterator<Item = (ConnectionId, Time)> {
-        let factor = self.dialer.get_timeout_factor(now);
+    fn iter_expiries(&self) -> impl Iterator<Item = (ConnectionId, Time)> {
         self.links.iter().map(move |(connection, link)| {
             let timeout = match link.phase {
                 Phase::Connecting => link.started_at + ABANDON_TIMEOUT,
                 Phase::Accepted => link.started_at + QUEUED_HANDSHAKE_TIMEOUT,
-                _ => link.get_silence_time() + ABANDON_TIMEOUT * factor,
+                _ => {
+                    let silence_time = link.get_silence_time();
+                    let is_own_fault =
+                        self.links.values().any(|it| it.has_answered_after(silence_time));
+                    silence_time + if is_own_fault { ABANDON_TIMEOUT } else { STALL_TIMEOUT }
+                }
             };
             (
                 *connection,

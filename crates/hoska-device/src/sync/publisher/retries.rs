@@ -7,7 +7,7 @@ use hoska_wire::frame::Refusal;
 use hoska_wire::{EventId, Topic};
 
 use super::batch::{Batch, BatchKey, BatchState};
-use super::{Publisher, ROUTE_COUNT, create_window};
+use super::{PUBLISH_TIMEOUT, Publisher, ROUTE_COUNT, create_window};
 use crate::sync::backoff::Backoff;
 use crate::sync::links::Links;
 use crate::sync::{ConnectionId, Time};
@@ -59,7 +59,14 @@ impl Publisher {
         while let Some((_, key)) = self.table.get_first_deadline().filter(|(time, _)| *time <= now)
         {
             let Some(batch) = self.table.get_mut(key) else { return };
-            if let BatchState::InFlight { connection, departure, .. } = batch.state {
+            if let BatchState::InFlight { connection, departure, transfer, .. } = batch.state {
+                let progress = links.get(connection).map(|link| link.last_fragment_progress);
+                let timeout = progress.map_or(now, |time| time + 2 * PUBLISH_TIMEOUT);
+                if timeout > now && progress > Some(departure.time) {
+                    let state = BatchState::InFlight { connection, departure, timeout, transfer };
+                    self.table.set_state(key, state);
+                    continue;
+                }
                 batch.failed_edge =
                     links.edge().filter(|edge| *edge == connection).or(batch.failed_edge);
                 batch.has_timed_out = batch.state.occupies_window();

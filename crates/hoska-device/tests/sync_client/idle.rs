@@ -1,0 +1,124 @@
+//! What idle connections cost, and how fast their failures are noticed.
+
+use std::time::Duration;
+
+use crate::faulty_relays::omit_live_events;
+use crate::history::History;
+use crate::world::{LinkProfile, PROMISE, World};
+
+/// An IPv4 header and a TCP header with timestamps.
+const PACKET_OVERHEAD: usize = 52;
+/// A TLS record's header, content type and tag, and a frame's length.
+const FRAME_OVERHEAD: usize = 22 + 3;
+
+/// Returns a world with a sender, and an idle member that has another edge.
+fn start_world(profile: LinkProfile, idle_time: Duration) -> (World, History, [usize; 2]) {
+    let (mut world, history) = (World::new(6), History::new(1, 10));
+    let sender = world.add_sender(&history);
+    let mut member = sender;
+    while world.find_edge(member) == world.find_edge(sender) {
+        member = world.add_member(profile, &history);
+    }
+    world.run_for(3 * PROMISE + idle_time);
+    (world, history, [sender, member])
+}
+
+/// Covers a heartbeat interval.
+fn iter_idle_times() -> impl Iterator<Item = Duration> {
+    (0..9).map(Duration::from_secs)
+}
+
+#[test]
+fn idle_device_in_fifty_groups_stays_within_its_hourly_traffic() {
+    for (is_low_power, max_length) in [(false, 120_000), (true, 40_000)] {
+        let mut world = World::new(3);
+        let topics = Vec::from_iter((0..50).map(|seed| History::new(seed, 0).topic));
+        let device = world.add_device(LinkProfile::SLOW, &topics);
+        world.run_for(PROMISE);
+        world.set_low_power(device, is_low_power);
+        world.run_for(3 * PROMISE);
+        world.traffic.clear();
+        world.run_for(Duration::from_mins(10));
+        // Each frame is a packet, and each from a relay is acknowledged by another.
+        let packet_count: usize = world.traffic.values().map(|(count, _)| count).sum();
+        let frame_length: usize = world.traffic.values().map(|(_, length)| length).sum();
+        let length = packet_count * (PACKET_OVERHEAD + FRAME_OVERHEAD)
+            + frame_length
+            + world.traffic["Idle"].0 * PACKET_OVERHEAD;
+        println!("is_low_power {is_low_power}: {} bytes per hour", 6 * length);
+        assert!(6 * length <= max_length, "{:?}", world.traffic);
+    }
+}
+
+#[test]
+fn silent_edge_of_an_idle_device_delays_a_message_as_little_in_either_mode() {
+    for is_low_power in [false, true] {
+        for idle_time in iter_idle_times().step_by(3) {
+            let (mut world, mut history, [sender, member]) =
+                start_world(LinkProfile::REFERENCE, Duration::ZERO);
+            world.set_low_power(member, is_low_power);
+            world.run_for(PROMISE + idle_time);
+            let edge = world.find_edge(member);
+            world.relays[edge].is_silent = true;
+            world.get_replica(sender).queue_uploads(&history.add_messages(1));
+            let latency = world.wait_for_history(member, &history, PROMISE);
+            println!("is_low_power {is_low_power}: {latency:?}");
+            assert!(latency < Duration::from_millis(1500), "{latency:?}");
+        }
+    }
+}
+
+#[test]
+fn silent_loss_of_both_connections_is_repaired_within_the_promise() {
+    for profile in [LinkProfile::REFERENCE, LinkProfile::SLOW] {
+        let latencies = Vec::from_iter(iter_idle_times().map(|idle_time| {
+            let (mut world, mut history, [sender, member]) = start_world(profile, idle_time);
+            world.cut_connections(member);
+            world.get_replica(sender).queue_uploads(&history.add_messages(1));
+            world.wait_for_history(member, &history, PROMISE)
+        }));
+        println!("{profile:?}: {latencies:?}");
+    }
+}
+
+#[test]
+fn silent_standby_beside_an_omitting_edge_is_replaced_within_the_promise() {
+    let latencies = Vec::from_iter(iter_idle_times().map(|idle_time| {
+        let (mut world, mut history, [sender, member]) =
+            start_world(LinkProfile::REFERENCE, idle_time);
+        let (edge, standby) = (world.find_edge(member), world.get_connectivity(member).standby);
+        omit_live_events(&mut world.relays[edge]);
+        world.cut_connection(member, world.find_relay(standby.unwrap()));
+        world.get_replica(sender).queue_uploads(&history.add_messages(1));
+        world.wait_for_history(member, &history, PROMISE)
+    }));
+    println!("{latencies:?}");
+}
+
+#[test]
+fn leaving_low_power_mode_checks_the_connections_at_once() {
+    let (mut world, mut history, [sender, member]) =
+        start_world(LinkProfile::REFERENCE, Duration::ZERO);
+    world.set_low_power(member, true);
+    world.run_for(PROMISE);
+    world.cut_connections(member);
+    world.get_replica(sender).queue_uploads(&history.add_messages(1));
+    world.run_for(2 * PROMISE);
+    assert!(!world.devices[member].replica.has_events(&history.events));
+    world.set_low_power(member, false);
+    assert!(world.wait_for_history(member, &history, PROMISE) < Duration::from_secs(2));
+}
+
+#[test]
+fn device_redials_the_only_two_relays_after_a_change_of_address() {
+    let (mut world, mut history) = (World::new(2), History::new(1, 10));
+    let sender = world.add_sender(&history);
+    let member = world.add_member(LinkProfile::REFERENCE, &history);
+    world.run_for(3 * PROMISE);
+    world.cut_connections(member);
+    world.get_replica(sender).queue_uploads(&history.add_messages(1));
+    world.wait_for_history(member, &history, PROMISE);
+    world.run_for(PROMISE);
+    let connectivity = world.get_connectivity(member);
+    assert!(connectivity.standby.is_some() && connectivity.standby != connectivity.edge);
+}

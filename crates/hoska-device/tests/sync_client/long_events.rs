@@ -1,0 +1,131 @@
+//! Events that travel in fragments.
+
+use std::time::Duration;
+
+use hoska_wire::Class;
+use hoska_wire::frame::RelayFrame;
+
+use crate::history::History;
+use crate::world::{LinkProfile, PROMISE, World};
+
+const LENGTH: usize = 60_000;
+
+/// Returns a world with six relays, a member on a fast link and one on 2G.
+fn start_world() -> (World, History, [usize; 2]) {
+    let (mut world, history) = (World::new(6), History::new(1, 10));
+    let fast = world.add_sender(&history);
+    let slow = world.add_member(LinkProfile::SLOW, &history);
+    (world, history, [fast, slow])
+}
+
+/// Reconnects `device` to another edge after each `uptime`, and returns the number of periods.
+fn count_periods_until(
+    world: &mut World,
+    device: usize,
+    uptime: Duration,
+    condition: impl Fn(&World) -> bool,
+) -> usize {
+    for count in 1..20 {
+        world.run_for(uptime);
+        if condition(world) {
+            return count;
+        }
+        let edge = world.find_edge(device);
+        (0..6).for_each(|index| world.relays[index].is_port_closed = index == edge);
+        world.cut_connections(device);
+        world.set_offline(device, true);
+        world.run_for(Duration::from_secs(50));
+        world.set_offline(device, false);
+    }
+    panic!("condition did not hold within 20 periods");
+}
+
+#[test]
+fn upload_resumes_at_another_relay_after_each_reconnection() {
+    let (mut world, mut history, [fast, slow]) = start_world();
+    let sent_length = world.get_connectivity(slow).sent_bytes;
+    world.get_replica(slow).queue_uploads(&[history.add_long_message(LENGTH)]);
+    let has_arrived = |world: &World| world.devices[fast].replica.has_events(&history.events);
+    let period_count = count_periods_until(&mut world, slow, Duration::from_secs(5), has_arrived);
+    let sent_length = world.get_connectivity(slow).sent_bytes - sent_length;
+    println!("{period_count} periods, {sent_length} bytes");
+    assert!((2..=5).contains(&period_count), "{period_count}");
+    assert!(sent_length < 2 * LENGTH as u64, "{sent_length}");
+}
+
+#[test]
+fn download_resumes_at_another_relay_after_each_reconnection() {
+    let (mut world, mut history, [fast, slow]) = start_world();
+    world.get_replica(fast).queue_uploads(&[history.add_long_message(5 * LENGTH)]);
+    let has_arrived = |world: &World| world.devices[slow].replica.has_events(&history.events);
+    let period_count = count_periods_until(&mut world, slow, Duration::from_secs(5), has_arrived);
+    let received_length = world.get_connectivity(slow).received_bytes;
+    println!("{period_count} periods, {received_length} bytes");
+    assert!((2..=6).contains(&period_count), "{period_count}");
+    assert!(received_length < 6 * LENGTH as u64, "{received_length}");
+}
+
+#[test]
+fn short_message_overtakes_a_long_one_in_both_directions() {
+    for (is_upload, length) in [(true, LENGTH), (false, 5 * LENGTH)] {
+        let (mut world, mut history, [fast, slow]) = start_world();
+        let (sender, receiver) = if is_upload { (slow, fast) } else { (fast, slow) };
+        let long = [history.add_long_message(length)];
+        world.get_replica(sender).queue_uploads(&long);
+        world.run_for(Duration::from_secs(3));
+        let short = [history.add_message(Class::Urgent, None)];
+        world.get_replica(sender).queue_uploads(&short);
+        let latency =
+            world.run_until(PROMISE, |it| it.devices[receiver].replica.has_events(&short));
+        assert!(!world.devices[receiver].replica.has_events(&long));
+        let remaining_time = world.wait_for_history(receiver, &history, 2 * PROMISE);
+        println!(
+            "is_upload {is_upload}: {latency:?}, and {remaining_time:?} more for the long one"
+        );
+        assert!(latency < Duration::from_millis(1500), "{latency:?}");
+    }
+}
+
+#[test]
+fn reply_does_not_overtake_its_long_parent() {
+    let (mut world, mut history, [fast, _]) = start_world();
+    let member = world.add_member(LinkProfile::REFERENCE, &history);
+    let parent = history.add_long_message(LENGTH);
+    let reply = history.add_message(Class::Message, Some(parent.id()));
+    world.traffic.clear();
+    world.get_replica(member).queue_uploads(&[parent, reply]);
+    println!("{:?}", world.wait_for_history(fast, &history, PROMISE));
+    assert_eq!(world.traffic.get("Refused"), None);
+}
+
+#[test]
+fn corrupt_or_withheld_fragments_of_the_edge_do_not_block_the_event() {
+    for is_corrupt in [true, false] {
+        let (mut world, mut history, [fast, _]) = start_world();
+        let member = world.add_member(LinkProfile::REFERENCE, &history);
+        let edge = world.find_edge(member);
+        world.relays[edge].tamper = Box::new(move |frame| match frame {
+            RelayFrame::Fragment(fragment) if !is_corrupt && fragment.offset > 0 => Vec::new(),
+            RelayFrame::Fragment(mut fragment) => {
+                fragment.bytes = vec![0xff; fragment.bytes.len()].into();
+                vec![RelayFrame::Fragment(fragment)]
+            }
+            frame => vec![frame],
+        });
+        world.get_replica(fast).queue_uploads(&[history.add_long_message(LENGTH)]);
+        world.wait_for_history(member, &history, PROMISE);
+    }
+}
+
+#[test]
+fn front_coding_continues_across_a_long_event() {
+    let (mut world, mut history, [fast, slow]) = start_world();
+    world.run_for(PROMISE);
+    world.traffic.clear();
+    for events in [history.add_messages(2), vec![history.add_long_message(25_000)]] {
+        world.get_replica(fast).queue_uploads(&events);
+        world.run_for(Duration::from_secs(3));
+    }
+    world.get_replica(fast).queue_uploads(&history.add_messages(2));
+    assert!(world.wait_for_history(slow, &history, PROMISE) < Duration::from_millis(500));
+}
