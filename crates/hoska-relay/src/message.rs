@@ -95,7 +95,6 @@ pub(crate) enum RouterInput {
     },
     /// The digests after all earlier commits.
     Digests(Vec<(Topic, Digest)>),
-    Changed(Topic),
     Complete(PartitionSet),
     /// A publish has left the holder's queue.
     Ingested {
@@ -135,8 +134,6 @@ pub(crate) enum ShardInput {
         envelope: Arc<Envelope>,
         arrived_at: Time,
     },
-    /// An event that was delivered before this connection compared with a holder that lacked it.
-    Redeliver(ConnectionKey, Arc<Envelope>),
     Broadcast {
         topic: Topic,
         payload: Bytes,
@@ -149,8 +146,8 @@ pub(crate) enum ShardInput {
         versions: Vec<HolderVersion>,
     },
     Response(ConnectionKey, RelayFrame),
-    Resync(Vec<Topic>),
-    ResyncConnection(ConnectionKey, Topic),
+    /// The router has dropped inputs of these topics while the shard was stalled.
+    Skipped(Vec<Topic>),
     /// A receipt or a refusal. `released_cost` is nonzero once for each publish.
     PublishResponse {
         connection: ConnectionKey,

@@ -60,7 +60,7 @@ define_metrics! {
     live_sent_bytes: Counter = Counter::default(),
     /// Pages, long answers and anti-entropy that were written to devices and relays.
     backlog_sent_bytes: Counter = Counter::default(),
-    /// Subscriptions that were told to compare again.
+    /// Subscriptions whose events were dropped because their connection or shard was too slow.
     resyncs: Counter = Counter::default(),
     /// Checkpoints sent to subscriptions because a holder differs from the live stream.
     checkpoints: Counter = Counter::default(),

@@ -72,8 +72,6 @@ pub(crate) enum PeerFrame {
         topic: Topic,
         digest: Digest,
     },
-    /// The holder has obtained too many old events to push them.
-    Changed(Topic),
     PushBroadcast {
         topic: Topic,
         payload: Bytes,

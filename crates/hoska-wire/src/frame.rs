@@ -127,8 +127,8 @@ pub enum RelayFrame {
     },
     /// Recent events that the device fetches if it lacks them.
     Announce(Vec<(Handle, Vec<ShortId>)>),
-    /// The relay may have skipped events of these subscriptions, so the device compares again.
-    Resync(Vec<Handle>),
+    /// The relay has dropped frames of these subscriptions, so the device compares again.
+    Skipped(Vec<Handle>),
     /// One holder has synced every event of a publish, and their dependencies, to disk.
     Receipt {
         /// The publish.

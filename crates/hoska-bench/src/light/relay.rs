@@ -104,7 +104,7 @@ impl Connection for RelayConnection {
                 RelayFrame::Refused { request_id, .. } => {
                     return Ok(Notification::Refused(request_id));
                 }
-                RelayFrame::Resync(_) => return Ok(Notification::Skipped),
+                RelayFrame::Skipped(_) => return Ok(Notification::Skipped),
                 RelayFrame::Close(refusal) => bail!(refusal),
                 _ => {}
             }

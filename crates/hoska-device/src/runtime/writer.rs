@@ -250,6 +250,7 @@ impl Writer {
             connectivity.lan_address = lan.listen_address.map(|address| address.to_string());
             connectivity.lan_peer_count = lan.peers.count_peers();
         }
+        connectivity.last_error = connectivity.last_error.map(crate::text::describe_error);
         self.connectivity.send_replace(connectivity);
     }
 

@@ -209,17 +209,6 @@ impl Dialer {
         }
     }
 
-    /// Returns whether relays have repeatedly accepted and dropped this device's latest attempts.
-    pub fn is_shed(&self) -> bool {
-        self.shed_count > 1
-    }
-
-    /// Returns by how much to multiply the timeouts that discard work: from 1, to 3 for a device
-    /// that keeps losing connections.
-    pub fn get_timeout_factor(&self, now: Time) -> u32 {
-        1 + self.losses.get(now).saturating_sub(1).min(4) / 2
-    }
-
     /// Prefers the other relays to `relay` until `time`, without counting a failure.
     pub fn postpone_relay(&mut self, relay: RelayId, time: Time) {
         if let Some(candidate) = find_candidate(&mut self.candidates, relay) {

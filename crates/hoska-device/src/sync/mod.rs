@@ -4,7 +4,6 @@
 //! calls [`Client::step`] after that, after any other use of the replica, and at
 //! [`Client::get_deadline`]. Time and randomness are arguments, so a seed reproduces a run.
 
-mod audit;
 mod backoff;
 mod client;
 mod confirmations;
@@ -22,6 +21,7 @@ mod publisher;
 mod rate;
 mod reconciler;
 mod session;
+mod streams;
 mod subscriptions;
 mod waits;
 mod window;

@@ -2,20 +2,40 @@
 
 use std::collections::BTreeMap;
 
-use hoska_wire::Envelope;
 use hoska_wire::fragment::MAX_INLINE_LENGTH;
 use hoska_wire::frame::{FrontCoded, Handle, MAX_SHARED_LENGTH, SubscriptionMode};
+use hoska_wire::{Envelope, Topic};
+
+/// More than a topic has holders, so every current version is remembered.
+const MAX_VERSION_COUNT: usize = 8;
 
 pub(super) struct Session {
     pub mode: SubscriptionMode,
     /// The start of the last envelope of each handle. It outlasts a change of mode, so what a former
     /// edge has queued is still used.
     previous_deliveries: BTreeMap<Handle, Vec<u8>>,
+    /// The latest versions of each topic that checkpoints have named.
+    versions: BTreeMap<Topic, Vec<u32>>,
 }
 
 impl Session {
     pub fn new(mode: SubscriptionMode) -> Self {
-        Self { mode, previous_deliveries: BTreeMap::new() }
+        Self { mode, previous_deliveries: BTreeMap::new(), versions: BTreeMap::new() }
+    }
+
+    /// Returns whether `version` is new.
+    pub fn record_version(&mut self, topic: Topic, version: u32) -> bool {
+        let versions = self.versions.entry(topic).or_default();
+        let is_new = !versions.contains(&version);
+        if is_new {
+            versions.truncate(MAX_VERSION_COUNT - 1);
+            versions.insert(0, version);
+        }
+        is_new
+    }
+
+    pub fn forget_versions(&mut self, topic: Topic) {
+        self.versions.remove(&topic);
     }
 
     /// Returns `None` if the delivery is corrupt.

@@ -72,7 +72,7 @@ fn relay_keeps_the_device_comparing_and_claims_that_nothing_is_missing() {
                 return vec![frame];
             };
             differences.fill(Difference::Equal);
-            vec![RelayFrame::Resync(vec![0]), frame]
+            vec![RelayFrame::Skipped(vec![0]), frame]
         });
     });
 }
@@ -190,12 +190,27 @@ fn lone_relay_syncs_a_topic_after_the_fallback_and_never_confirms_it() {
 }
 
 #[test]
-fn event_that_no_relay_delivers_or_announces_is_found_by_the_periodic_comparison() {
+fn event_that_homes_have_stored_without_a_push_is_found_by_a_checkpoint() {
     let (mut world, mut history) = (World::new(3), History::new(1, 10));
     let sender = world.add_sender(&history);
     let receiver = world.add_member(LinkProfile::REFERENCE, &history);
-    world.run_for(PROMISE);
-    world.relays.iter_mut().for_each(omit_live_events);
+    let connectivity = world.get_connectivity(receiver);
+    let own = [connectivity.edge, connectivity.standby].map(|id| world.find_relay(id.unwrap()));
+    let other = (0..3).find(|index| !own.contains(index)).unwrap();
+    // The receiver cannot listen at the other relay, and the sender can reach no other.
+    world.set_offline(sender, true);
+    world.relays[other].side = 1;
+    own.iter().for_each(|index| world.relays[*index].is_port_closed = true);
     world.get_replica(sender).queue_uploads(&history.add_messages(1));
-    assert!(world.wait_for_history(receiver, &history, Duration::from_mins(31)) > PROMISE);
+    world.run_for(Duration::from_secs(1));
+    world.set_offline(sender, false);
+    world.run_until(PROMISE, |world| world.get_connectivity(sender).edge.is_some());
+    world.relays[other].is_port_closed = true;
+    world.run_for(2 * PROMISE);
+    world.set_offline(sender, true);
+    assert!(!world.devices[receiver].replica.has_events(&history.events));
+    world.traffic.clear();
+    world.relays[other].side = 0;
+    println!("{:?}", world.wait_for_history(receiver, &history, PROMISE));
+    assert!(world.traffic.contains_key("Checkpoint") && !world.traffic.contains_key("Deliver"));
 }

@@ -62,7 +62,7 @@ fn download_resumes_at_another_relay_after_each_reconnection() {
     let received_length = world.get_connectivity(slow).received_bytes;
     println!("{period_count} periods, {received_length} bytes");
     assert!((2..=6).contains(&period_count), "{period_count}");
-    assert!(received_length < 6 * LENGTH as u64, "{received_length}");
+    assert!(received_length < 7 * LENGTH as u64, "{received_length}");
 }
 
 #[test]

@@ -531,7 +531,7 @@ impl World {
                             RelayFrame::Broadcast { .. } => "Broadcast",
                             RelayFrame::Idle => "Idle",
                             RelayFrame::Checkpoint { .. } => "Checkpoint",
-                            RelayFrame::Resync(_) => "Resync",
+                            RelayFrame::Skipped(_) => "Skipped",
                             _ => "Other",
                         };
                         count_traffic(&mut self.traffic, kind, payload.len());

@@ -36,7 +36,7 @@ impl Totals {
             }
             RelayFrame::Receipt { .. } => &self.receipt_count,
             RelayFrame::Refused { .. } => &self.refusal_count,
-            RelayFrame::Resync(_) => &self.resync_count,
+            RelayFrame::Skipped(_) => &self.resync_count,
             _ => return,
         };
         counter.fetch_add(1, Relaxed);

@@ -25,13 +25,11 @@ const MISSING_WRAPS_MEMORY: Duration = Duration::from_secs(15);
 const MAX_PARKED_COST: usize = 32 << 20;
 const MAX_REPORTED_DEPENDENCIES: usize = 256;
 /// Members fill an empty stand-in with history that most subscribers have. So the messages of a
-/// publish with this many events are not pushed there, and subscribers compare instead.
+/// publish with this many events are not pushed there, and a checkpoint follows instead.
 const MIN_BACKFILL_COUNT: usize = 8;
 
 #[derive(Default)]
 pub(super) struct Ingest {
-    /// The topics with messages that were stored without a push in this maintenance interval.
-    pub backfilled_topics: BTreeSet<Topic>,
     /// By the dependency that each waits for, and a serial number.
     parked: BTreeMap<(EventId, u64), Publish>,
     parked_cost: usize,
@@ -101,9 +99,6 @@ impl Holder {
         while let Some(envelope) = publish.unstaged.front() {
             let is_live = !publish.is_backfill || envelope.header().class != Class::Message;
             match self.stage_event(envelope, is_live)? {
-                Staging::New if !is_live => {
-                    self.ingest.backfilled_topics.insert(publish.request.topic);
-                }
                 Staging::New | Staging::Known => {}
                 Staging::MissingDependency(id) => return self.park_publish(publish, id, now),
                 Staging::Refused(refusal) => {

@@ -58,8 +58,6 @@ pub(crate) struct Holder {
     staged_changes: Changes,
     /// The staged events that subscribers are waiting for.
     staged_pushes: Vec<Envelope>,
-    /// The topics with staged or committed events that were too many to push.
-    changed_topics: Vec<Topic>,
     /// The topics whose digests are read and sent to the router after the next commit.
     requested_digests: BTreeSet<Topic>,
     space: Space,
@@ -91,7 +89,6 @@ impl Holder {
             repairs: Repairs::default(),
             staged_changes: Changes::new(),
             staged_pushes: Vec::new(),
-            changed_topics: Vec::new(),
             requested_digests: BTreeSet::new(),
             space: Space::default(),
             next_tick: now,
@@ -163,10 +160,7 @@ impl Holder {
         self.report_size();
         self.acknowledge_publishes();
         self.send_digests()?;
-        self.continue_committed_pulls(now)?;
-        let changes = self.changed_topics.drain(..).map(RouterInput::Changed);
-        self.messages.extend(changes.map(Message::Router));
-        Ok(())
+        self.continue_committed_pulls(now)
     }
 
     pub fn advance(&mut self, now: Time) -> Result<()> {
@@ -179,7 +173,6 @@ impl Holder {
             self.next_maintenance = now + MAINTENANCE_INTERVAL;
             self.measure_free_space()?;
             self.expire_parked_publishes(now);
-            self.changed_topics.extend(std::mem::take(&mut self.ingest.backfilled_topics));
             self.interrupt_expired_pulls(now)?;
             self.offer_changes()?;
             self.request_repairs(now)?;

@@ -60,10 +60,6 @@ impl Progress {
         self.nonempty.contains(partition)
     }
 
-    pub fn is_complete(&self, partition: Partition) -> bool {
-        self.complete.contains(partition)
-    }
-
     pub fn is_stale(&self) -> bool {
         self.is_stale
     }

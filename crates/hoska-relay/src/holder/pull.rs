@@ -6,7 +6,6 @@ use std::collections::{BTreeMap, BTreeSet, HashSet, VecDeque};
 use std::time::Duration;
 
 use hoska_wire::frame::{EnvelopeBatch, Refusal};
-use hoska_wire::placement::get_partition;
 use hoska_wire::{Envelope, EventId, RelayId, Topic};
 
 use super::Holder;
@@ -23,10 +22,9 @@ const PULL_TIMEOUT: Duration = Duration::from_secs(10);
 const MAX_PULL_COUNT: usize = 1024;
 /// The most bytes of events that one pull keeps while it fetches their dependencies.
 const MAX_DEFERRED_LENGTH: usize = 2 << 20;
-/// A pull pushes this many events, and then has subscribers compare instead. Edges discard recent
-/// events as duplicates, but the events of a scan may be too old for that.
-const MAX_PUSHED_RECENT_EVENTS: usize = 4096;
-const MAX_PUSHED_SCANNED_EVENTS: usize = 64;
+/// A pull of recent events pushes this many. Those of a scan may be too old for edges to discard as
+/// duplicates, so it pushes none. Checkpoints cover the rest.
+const MAX_PUSHED_EVENTS: usize = 4096;
 
 /// Also the ID of each of the pull's requests.
 type PullId = u64;
@@ -76,8 +74,6 @@ struct Pull {
     deadline: Option<Time>,
     /// How many more events are pushed to subscribers.
     push_quota: usize,
-    /// Subscribers must compare when the pull ends.
-    has_unpushed_events: bool,
     outcome: Outcome,
 }
 
@@ -160,10 +156,7 @@ impl Holder {
         now: Time,
     ) -> Result<()> {
         let push_quota = match purpose {
-            Purpose::Offer { lane: Lane::Recent, .. } | Purpose::Events => MAX_PUSHED_RECENT_EVENTS,
-            Purpose::Offer { .. } if self.progress.is_complete(get_partition(&topic)) => {
-                MAX_PUSHED_SCANNED_EVENTS
-            }
+            Purpose::Offer { lane: Lane::Recent, .. } | Purpose::Events => MAX_PUSHED_EVENTS,
             Purpose::Offer { .. } | Purpose::ControlHistory => 0,
         };
         let pull = Pull {
@@ -176,7 +169,6 @@ impl Holder {
             deferred_length: 0,
             deadline: None,
             push_quota,
-            has_unpushed_events: false,
             outcome: Outcome::Complete,
         };
         self.pulls.next_id += 1;
@@ -239,7 +231,6 @@ impl Holder {
             match self.stage_event(&envelope, pull.push_quota > 0)? {
                 Staging::New => {
                     self.context.metrics.repaired_events.inc();
-                    pull.has_unpushed_events |= pull.push_quota == 0;
                     pull.push_quota = pull.push_quota.saturating_sub(1);
                     pull.release_deferred(envelope.id(), &mut queue);
                 }
@@ -270,8 +261,6 @@ impl Holder {
     fn finish_pull(&mut self, pull: &Pull, outcome: Outcome, now: Time) -> Result<()> {
         if pull.purpose == Purpose::ControlHistory {
             self.pulls.copied_topics.remove(&pull.topic);
-        } else if pull.has_unpushed_events {
-            self.changed_topics.push(pull.topic);
         }
         let Purpose::Offer { lane, is_whole_topic } = pull.purpose else { return Ok(()) };
         if is_whole_topic && outcome != Outcome::Interrupted {

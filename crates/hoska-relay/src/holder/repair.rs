@@ -7,14 +7,12 @@ use hoska_wire::{EventId, Topic};
 
 use super::Holder;
 use crate::endpoint::Time;
-use crate::message::{Message, ReadJob, RouterInput};
+use crate::message::{Message, ReadJob};
 use crate::storage::Result;
 use crate::store::ScrubCursor;
 
 #[derive(Default)]
 pub(super) struct Repairs {
-    /// The topics in which damage was found since the last maintenance.
-    damaged_topics: BTreeSet<Topic>,
     /// Key events to request once. Complete copies may not exist, and the first message under such
     /// a key requests it again.
     missing_wraps: BTreeMap<Topic, BTreeSet<EventId>>,
@@ -35,26 +33,19 @@ impl Holder {
                 && self.writer.store().damaged.insert(topic, id, entry.bucket)
             {
                 tracing::warn!(%topic, event = %id, "stored event fails its checksum");
-                self.repairs.damaged_topics.insert(topic);
                 self.requested_digests.insert(topic);
             }
         }
         Ok(())
     }
 
-    /// Subscribers compare again after a repair, because edges drop a second push as a duplicate.
     pub(super) fn record_replacement(&mut self, topic: Topic, id: EventId) {
         if self.writer.store().damaged.remove(topic, id) {
             self.requested_digests.insert(topic);
-            self.changed_topics.push(topic);
         }
     }
 
     pub(super) fn request_repairs(&mut self, now: Time) -> Result<()> {
-        // Members compare again and upload the event, which no reachable home may have.
-        for topic in std::mem::take(&mut self.repairs.damaged_topics) {
-            self.send_to_router(RouterInput::Changed(topic));
-        }
         let damaged = &self.writer.store().damaged;
         let mut requested_ids = std::mem::take(&mut self.repairs.missing_wraps);
         let mut damaged_count = 0;

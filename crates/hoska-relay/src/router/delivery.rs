@@ -1,6 +1,6 @@
 //! Merges what the holders push into one stream of new events for the shards.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 use std::num::NonZeroU32;
 use std::sync::Arc;
 use std::time::Duration;
@@ -12,60 +12,34 @@ use hoska_wire::{Envelope, EventId, Topic};
 use super::Router;
 use super::recent_map::RecentMap;
 use crate::endpoint::Time;
-use crate::message::{Client, Peer, ShardInput};
+use crate::message::{Peer, ShardInput};
 use crate::rate_limit::RateLimit;
 use crate::store::{FIRST_TOPIC, LAST_TOPIC, TopicCursor, to_topic_cursor};
 
 /// A later copy of an event is delivered again, and the device discards it. Longer than a link
 /// can be silent.
 const EVENT_TTL: Duration = Duration::from_secs(12);
-/// A comparer must outlast the entry of every event that arrived before it.
-const COMPARER_TTL: Duration = Duration::from_secs(2 * EVENT_TTL.as_secs() + 1);
 /// Equal broadcasts within this time are sent once.
 const BROADCAST_TTL: Duration = Duration::from_millis(500);
 const TOPIC_BROADCASTS_PER_SECOND: NonZeroU32 = NonZeroU32::new(50).unwrap();
-const MAX_COMPARERS: usize = 4096;
 
 #[derive(Debug, Default)]
 pub(super) struct Deliveries {
     topics: BTreeMap<TopicCursor, TopicState>,
-    /// The number of distinct events so far.
-    sequence: u64,
-    /// The value of `sequence` after the first copy of each event.
-    recent_events: RecentMap<EventId, u64>,
+    recent_events: RecentMap<EventId, ()>,
     recent_broadcasts: RecentMap<(Topic, blake3::Hash), ()>,
-    /// When the oldest comparer of a topic expires, once for each comparer.
-    comparer_expiries: VecDeque<(Time, Topic)>,
 }
 
 #[derive(Debug, Default)]
 struct TopicState {
     /// One bit for each shard with a subscriber.
     shards: u64,
-    comparers: VecDeque<Comparer>,
     broadcast_limit: RateLimit,
-}
-
-/// A device that has recently compared with `holder`.
-///
-/// An event that was delivered before the device subscribed, but had not reached `holder` yet, is
-/// neither in the device's live stream nor in its answer. The holder pushes it later, as
-/// what would otherwise be a duplicate.
-#[derive(Debug)]
-pub(super) struct Comparer {
-    client: Client,
-    holder: Peer,
-    sequence: u64,
-    pub compared_at: Time,
 }
 
 impl Deliveries {
     pub fn iter_topics(&self) -> impl Iterator<Item = Topic> {
         self.topics.keys().map(|(_, topic)| *topic)
-    }
-
-    pub fn has_topic(&self, topic: Topic) -> bool {
-        self.topics.contains_key(&to_topic_cursor(topic))
     }
 
     pub fn iter_partition(&self, partition: Partition) -> impl Iterator<Item = Topic> {
@@ -91,43 +65,6 @@ impl Deliveries {
     pub fn remove_expired(&mut self, now: Time) {
         self.recent_events.remove_expired(EVENT_TTL, now);
         self.recent_broadcasts.remove_expired(BROADCAST_TTL, now);
-        while let Some((_, topic)) = self.comparer_expiries.pop_front_if(|(time, _)| *time <= now) {
-            let Some(state) = self.topics.get_mut(&to_topic_cursor(topic)) else { continue };
-            state.comparers.pop_front_if(|comparer| comparer.compared_at + COMPARER_TTL <= now);
-            if state.comparers.is_empty() {
-                state.comparers.shrink_to_fit();
-            }
-        }
-    }
-
-    pub fn add_comparer(&mut self, topic: Topic, client: Client, holder: Peer, now: Time) {
-        let Some(state) = self.topics.get_mut(&to_topic_cursor(topic)) else { return };
-        if state.comparers.len() >= MAX_COMPARERS {
-            state.comparers.pop_front();
-        }
-        state.comparers.push_back(Comparer {
-            client,
-            holder,
-            sequence: self.sequence,
-            compared_at: now,
-        });
-        self.comparer_expiries.push_back((now + COMPARER_TTL, topic));
-    }
-
-    /// Returns the devices that compared with `holder`, among the last comparers that are `is_recent`.
-    pub fn find_comparers(
-        &self,
-        topic: Topic,
-        holder: Peer,
-        is_recent: impl Fn(&Comparer) -> bool,
-    ) -> Vec<Client> {
-        let Some(state) = self.topics.get(&to_topic_cursor(topic)) else { return Vec::new() };
-        let later = state.comparers.iter().rev().take_while(|entry| is_recent(entry));
-        let mut clients: Vec<Client> =
-            later.filter(|entry| entry.holder == holder).map(|entry| entry.client).collect();
-        clients.sort_unstable();
-        clients.dedup();
-        clients
     }
 
     pub fn iter_shards(&self, topic: Topic) -> impl Iterator<Item = usize> + use<> {
@@ -145,22 +82,15 @@ impl Router {
         events: Vec<(EventId, Bytes)>,
         now: Time,
     ) {
-        self.record_push(peer.id, topic, events.iter().map(|(id, _)| *id));
         for (id, bytes) in events {
-            let mut is_new = false;
-            if let Some(&sequence) = self.deliveries.recent_events.get(&id) {
-                let is_later = |comparer: &Comparer| comparer.sequence >= sequence;
-                let clients = self.deliveries.find_comparers(topic, peer, is_later);
-                if !clients.is_empty()
-                    && let Some(envelope) = self.verify_push(peer, topic, id, bytes)
-                {
-                    self.redeliver_event(&envelope, clients);
-                }
-            } else if let Some(envelope) = self.verify_push(peer, topic, id, bytes) {
+            let is_duplicate = self.deliveries.recent_events.get(&id).is_some();
+            let new_event =
+                if is_duplicate { None } else { self.verify_push(peer, topic, id, bytes) };
+            self.ledgers
+                .edit(topic, |ledger| ledger.record_push(peer, id, new_event.is_some(), now));
+            if let Some(envelope) = new_event {
                 self.deliver_event(&envelope, now);
-                is_new = true;
             }
-            self.ledgers.edit(topic, |ledger| ledger.record_push(peer, id, is_new, now));
         }
     }
 
@@ -183,17 +113,10 @@ impl Router {
     }
 
     fn deliver_event(&mut self, envelope: &Arc<Envelope>, now: Time) {
-        self.deliveries.sequence += 1;
-        self.deliveries.recent_events.insert(envelope.id(), self.deliveries.sequence);
+        self.deliveries.recent_events.insert(envelope.id(), ());
         for shard in self.deliveries.iter_shards(envelope.topic()) {
             let input = ShardInput::Deliver { envelope: envelope.clone(), arrived_at: now };
             self.send_unless_stalled(shard, input);
-        }
-    }
-
-    fn redeliver_event(&mut self, envelope: &Arc<Envelope>, clients: Vec<Client>) {
-        for Client { shard, connection } in clients {
-            self.send_unless_stalled(shard, ShardInput::Redeliver(connection, envelope.clone()));
         }
     }
 
@@ -214,7 +137,7 @@ impl Router {
         }
     }
 
-    /// Drops `input` if the shard is stalled. Its subscribers resync when it recovers.
+    /// Drops `input` if the shard is stalled. Its subscribers are told when it recovers.
     pub(super) fn send_unless_stalled(&mut self, shard: usize, input: ShardInput) {
         if !self.probes.is_shard_stalled(shard) {
             self.send_to_shard(shard, input);

@@ -55,6 +55,8 @@ struct Account {
     lag: BTreeMap<EventId, Time>,
     /// A device has compared with it before `digest` was known, so it may lack what the others have.
     was_compared_early: bool,
+    /// As of the last [`Ledger::advance`].
+    is_reachable: bool,
 }
 
 impl Account {
@@ -72,12 +74,17 @@ impl Ledger {
         self.accounts.extend(holders.map(|holder| {
             let account = previous.extract_if(.., |account| account.holder == holder).next();
             let lag = BTreeMap::new();
-            account.unwrap_or(Account { holder, digest: None, lag, was_compared_early: false })
+            account.unwrap_or(Account {
+                holder,
+                digest: None,
+                lag,
+                was_compared_early: false,
+                is_reachable: true,
+            })
         }));
         self.accounts.shrink_to_fit();
-        if previous.iter().any(|account| account.was_compared_early) {
-            self.reported.clear();
-            self.last_version += 1;
+        if !previous.is_empty() {
+            self.record_loss(previous.iter().any(|account| account.was_compared_early));
         }
         self.changed_at = now;
     }
@@ -135,12 +142,18 @@ impl Ledger {
         get_status: impl Fn(Peer) -> HolderStatus,
         now: Time,
     ) -> Vec<HolderVersion> {
+        let mut has_lost_holder = false;
         for account in &mut self.accounts {
-            if account.lag.extract_if(.., |_, time| now >= *time + LAG_TIMEOUT).count() > 0
-                && get_status(account.holder) != HolderStatus::Unreachable
-            {
+            let is_reachable = get_status(account.holder) != HolderStatus::Unreachable;
+            has_lost_holder |=
+                std::mem::replace(&mut account.is_reachable, is_reachable) && !is_reachable;
+            let expired = account.lag.extract_if(.., |_, time| now >= *time + LAG_TIMEOUT);
+            if expired.count() > 0 && is_reachable {
                 self.changed_at = now;
             }
+        }
+        if has_lost_holder {
+            self.record_loss(false);
         }
         let residuals = Vec::from_iter(self.accounts.iter().map(|account| {
             let status = get_status(account.holder);
@@ -154,7 +167,7 @@ impl Ledger {
             let Some((residual, _)) = entry else { continue };
             if self.reported.iter().any(|(other, _)| *other == residual) {
                 account.was_compared_early = false;
-            } else if account.was_compared_early || !is_behind(residual, consensus) {
+            } else if account.was_compared_early || consensus.is_none_or(|it| it == residual) {
                 unreported.push(residual);
                 is_lagging |= !account.lag.is_empty();
                 lists_all |= account.was_compared_early;
@@ -186,6 +199,15 @@ impl Ledger {
         self.accounts.iter().all(|account| account.lag.is_empty() && is_equal(account))
     }
 
+    /// Has the remaining holders reported again if holders differ, because devices may have left it
+    /// to the lost one to supply them. The same applies if a device has compared with an unknown digest.
+    fn record_loss(&mut self, was_compared_early: bool) {
+        if was_compared_early || self.reported.len() > 1 {
+            self.reported.clear();
+            self.last_version += 1;
+        }
+    }
+
     /// Lists the reported versions above `previous_version`, each with its reachable holders.
     fn list_versions(
         &self,
@@ -210,9 +232,4 @@ fn find_consensus(residuals: &[Option<(Digest, HolderStatus)>]) -> Option<Digest
     let complete = entries.filter(|(_, it)| *it == HolderStatus::Replicating { is_complete: true });
     let is_shared = |residual: &Digest| complete.clone().filter(|it| it.0 == *residual).count() > 1;
     complete.clone().map(|(residual, _)| *residual).find(is_shared)
-}
-
-fn is_behind(residual: Digest, consensus: Option<Digest>) -> bool {
-    // The count of a residual is negative at a holder that lacks events of the stream.
-    consensus.is_some_and(|other| other.count.wrapping_sub(residual.count).cast_signed() > 0)
 }

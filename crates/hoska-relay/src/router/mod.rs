@@ -16,12 +16,10 @@ mod publish;
 mod query;
 mod recent_map;
 mod reports;
-mod resync;
 mod root_cache;
 mod routes;
 mod serving;
 mod subscriptions;
-mod under_replication;
 mod uploads;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -41,7 +39,6 @@ use self::reports::Reports;
 use self::root_cache::RootCache;
 use self::routes::Route;
 use self::serving::Serving;
-use self::under_replication::UnderReplication;
 use self::uploads::PendingCopy;
 use crate::context::Context;
 use crate::endpoint::{
@@ -79,7 +76,6 @@ pub(crate) struct Router {
     reports: Reports,
     deliveries: Deliveries,
     ledgers: Ledgers,
-    under_replication: UnderReplication,
     publishes: Publishes,
     queries: BTreeMap<PeerRequestId, PendingQuery>,
     upload_copies: BTreeMap<PeerRequestId, PendingCopy>,
@@ -90,7 +86,6 @@ pub(crate) struct Router {
     started_at: Time,
     is_starting: bool,
     next_tick: Time,
-    next_isolation_resync: Time,
     next_dial: Time,
     next_introduction: Time,
     is_shutting_down: bool,
@@ -118,7 +113,6 @@ impl Router {
             reports: Reports::default(),
             deliveries: Deliveries::default(),
             ledgers: Ledgers::default(),
-            under_replication: UnderReplication::default(),
             publishes: Publishes::default(),
             queries: BTreeMap::new(),
             upload_copies: BTreeMap::new(),
@@ -128,7 +122,6 @@ impl Router {
             started_at: now,
             is_starting: true,
             next_tick: now,
-            next_isolation_resync: now,
             next_dial: now,
             next_introduction: now + link::INTRODUCTION_INTERVAL,
             is_shutting_down: false,
@@ -200,7 +193,6 @@ impl Router {
             PeerFrame::Upload { request_id, prefix } => {
                 self.finish_upload_copy(peer, request_id, prefix)
             }
-            PeerFrame::Changed(topic) => self.handle_topic_change(peer, topic),
             PeerFrame::PushBroadcast { topic, payload } => {
                 self.fan_out_broadcast(topic, payload, now)
             }
@@ -218,7 +210,6 @@ impl Router {
         let Some(topology) = self.topology.try_update(signed).map(Arc::new) else { return };
         tracing::info!(version = topology.directory().version, "adopting a directory");
         self.topology = topology.clone();
-        self.under_replication.forget_sources();
         self.send_to_links(PeerFrame::Directory(topology.signed().clone()));
         self.informed_relays = self.peers.keys().copied().collect();
         for (id, connection) in self.peers.clone() {
@@ -263,9 +254,6 @@ impl Endpoint for Router {
             }
             RouterInput::Digests(digests) => {
                 digests.into_iter().for_each(|(topic, digest)| self.push_digest(topic, digest));
-            }
-            RouterInput::Changed(topic) => {
-                self.send_to_subscribers(&topic, PeerFrame::Changed(topic))
             }
             RouterInput::Complete(complete) => {
                 self.set_state(HolderState { complete, ..self.state });
@@ -316,7 +304,6 @@ impl Endpoint for Router {
         self.report_unreachable_relays(now);
         self.update_degradation(now);
         self.deliveries.remove_expired(now);
-        self.resync_isolated_topics(now);
         self.send_checkpoints(now);
         self.expire_upload_copies(now);
         self.advance_publishes(now);

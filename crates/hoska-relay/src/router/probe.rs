@@ -101,7 +101,7 @@ impl Router {
         self.context.metrics.fan_out_lag_seconds.observe(shard.last_lag.as_secs_f64());
         if std::mem::take(&mut shard.is_stalled) {
             let topics = self.deliveries.iter_topics().collect();
-            self.send_to_shard(index, ShardInput::Resync(topics));
+            self.send_to_shard(index, ShardInput::Skipped(topics));
         }
     }
 }

@@ -107,7 +107,6 @@ impl Router {
     ) {
         let DeviceQuery { client, topic, wrap_hint, .. } = query.request;
         if let Query::Compare(_) = query.request.query {
-            self.deliveries.add_comparer(topic, client, holder, now);
             self.complete_comparison(topic, client, holder);
         }
         query.tried_holders.push(holder);

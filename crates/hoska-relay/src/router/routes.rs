@@ -1,9 +1,4 @@
-//! Chooses the holders of each partition, and decides when a change may have skipped events.
-//!
-//! A complete home eventually obtains every saved event and pushes each one that is new to it. So
-//! subscribers miss nothing for as long as the edge stays linked to one complete home.
-
-use std::time::Duration;
+//! Chooses the holders of each partition.
 
 use hoska_wire::placement::{HOME_COUNT, Partition, SAVED_RECEIPT_COUNT, get_partition};
 use hoska_wire::{RelayId, Topic};
@@ -14,15 +9,10 @@ use crate::endpoint::Time;
 use crate::message::Peer;
 use crate::topology::iter_partitions;
 
-/// After this long, the earlier sources have obtained and pushed whatever a new source had when it
-/// was subscribed to, so it can take over from them. Several rounds of anti-entropy.
-const HANDOVER_TIME: Duration = Duration::from_secs(5);
-
 #[derive(Debug, Default)]
 pub(super) struct Route {
     /// The available homes, even silent ones, and as many stand-ins as it takes to save an event.
     holders: Vec<RouteHolder>,
-    resynced_at: Time,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -32,8 +22,6 @@ pub(super) struct RouteHolder {
     /// Whether it is one of two homes that this edge hears and that do not hear each other.
     pub lacks_link: bool,
     is_responsive: bool,
-    /// When the holder joined the route in this role.
-    since: Time,
 }
 
 /// In the order in which queries prefer them.
@@ -74,34 +62,6 @@ impl Route {
     pub fn contains(&self, peer: Peer) -> bool {
         self.iter_peers().any(|other| other == peer)
     }
-
-    fn find_holder(&self, peer: Peer, role: Role) -> Option<&RouteHolder> {
-        self.holders.iter().find(|holder| (holder.peer, holder.role) == (peer, role))
-    }
-
-    /// Lists the holders of `previous` that may have missed events just before this route replaced
-    /// it, each with the age up to which comparisons with it must be repeated.
-    fn list_outdated_comparisons(&self, previous: &Self) -> Vec<(Peer, Duration)> {
-        let has_split = self.is_split() && !previous.is_split();
-        let get_max_age = |old: &RouteHolder| match self.find_holder(old.peer, old.role) {
-            None => Some(Duration::MAX),
-            Some(new) if has_split || (old.is_responsive && !new.is_responsive) => {
-                Some(HANDOVER_TIME)
-            }
-            Some(_) => None,
-        };
-        previous.holders.iter().filter_map(|old| Some((old.peer, get_max_age(old)?))).collect()
-    }
-
-    /// Returns true if a complete home of this route has pushed everything since the last resync.
-    fn is_continuous(&self, now: Time) -> bool {
-        self.holders.iter().any(|holder| {
-            holder.role == Role::CompleteHome
-                && holder.is_responsive
-                && holder.since < now
-                && (holder.since <= self.resynced_at || holder.since + HANDOVER_TIME <= now)
-        })
-    }
 }
 
 impl Router {
@@ -130,14 +90,12 @@ impl Router {
             && homes.iter().filter(|id| self.is_reachable(id)).count() >= homes.len().min(2)
     }
 
-    fn build_route(&self, partition: Partition, now: Time) -> Route {
-        let previous = &self.routes[usize::from(partition)];
+    fn build_route(&self, partition: Partition) -> Route {
         let build_holder = |peer, role| RouteHolder {
             peer,
             role,
             lacks_link: false,
             is_responsive: self.is_responsive(peer),
-            since: previous.find_holder(peer, role).map_or(now, |holder| holder.since),
         };
         let homes = self.topology.get_homes(partition).iter().filter_map(|id| self.find_peer(id));
         let homes = homes.filter(|(_, state)| state.is_available).map(|(peer, state)| {
@@ -148,7 +106,7 @@ impl Router {
                 ..build_holder(peer, role)
             }
         });
-        let mut route = Route { holders: homes.collect(), resynced_at: previous.resynced_at };
+        let mut route = Route { holders: homes.collect() };
         let responsive_count = route.count_responsive_holders();
         let degraded_count = route.holders.iter().filter(|home| home.lacks_link).count();
         // A failed link has two ends. Anything else is the failure of a home.
@@ -163,9 +121,8 @@ impl Router {
 
     pub(super) fn update_routes(&mut self, now: Time) {
         let mut subscription_changes = SubscriptionChanges::default();
-        let mut resynced_topics = self.take_under_replicated_topics();
         for partition in iter_partitions() {
-            let mut route = self.build_route(partition, now);
+            let route = self.build_route(partition);
             let previous = &self.routes[usize::from(partition)];
             if route.holders == previous.holders {
                 continue;
@@ -175,20 +132,10 @@ impl Router {
             for &topic in &topics {
                 self.ledgers.edit(topic, |ledger| ledger.set_holders(route.iter_peers(), now));
             }
-            if route.is_continuous(now) {
-                for (holder, max_age) in route.list_outdated_comparisons(previous) {
-                    self.resync_comparers(&topics, holder, max_age, now);
-                }
-            } else {
-                route.resynced_at = now;
-                resynced_topics.extend(topics);
-            }
             self.routes[usize::from(partition)] = route;
         }
         self.send_subscription_changes(subscription_changes);
-        // Devices choose the holders for a `Resync` by this report.
         self.report_unreachable_relays(now);
-        self.resync_topics(resynced_topics);
         self.advance_publishes(now);
         self.advance_queries(now);
         self.advertise_state();

@@ -50,7 +50,6 @@ impl Router {
         let mut changes = SubscriptionChanges::default();
         for topic in topics {
             if self.deliveries.remove_shard(topic, shard) {
-                self.under_replication.remove_topic(topic);
                 self.ledgers.remove_topic(topic);
                 changes.move_topics(&[topic], self.get_route(&topic), &Route::default());
             }

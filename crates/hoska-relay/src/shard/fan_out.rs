@@ -219,27 +219,6 @@ impl Shard {
         self.context.metrics.deliveries.inc_by(state.recipients.len() as u64);
     }
 
-    pub(super) fn redeliver_event(
-        &mut self,
-        connection: ConnectionKey,
-        envelope: &Envelope,
-        now: Time,
-    ) {
-        let Some(state) = self.topics.get_mut(&envelope.topic()) else { return };
-        let Some(session) = self.sessions.get_mut(connection) else { return };
-        for subscriber in state.recipients.iter_mut().filter(|entry| entry.connection == connection)
-        {
-            subscriber.generation = None;
-            let frame = encode_delivery(&[], envelope, subscriber.wrap_hint);
-            session.outbox.push_live(subscriber.handle, &frame, now);
-            self.scheduler.write_soon(connection, &mut session.write_state, now);
-        }
-        for auditor in state.auditors.iter().filter(|entry| entry.connection == connection) {
-            let frame = SharedFrame::encode_announcement(vec![envelope.id().to_short()]);
-            session.outbox.push_live(auditor.handle, &frame, now);
-        }
-    }
-
     /// Auditors get it too, or an edge that drops broadcasts could keep its devices from ever
     /// answering a key request.
     pub(super) fn deliver_broadcast(&mut self, topic: &Topic, payload: Bytes, now: Time) {
@@ -285,24 +264,16 @@ impl Shard {
         }
     }
 
-    /// Tells the subscribers of `topics`, or only `only_connection`, to compare again.
-    pub(super) fn resync_subscribers(
-        &mut self,
-        topics: &[Topic],
-        only_connection: Option<ConnectionKey>,
-        now: Time,
-    ) {
+    pub(super) fn report_skipped_topics(&mut self, topics: &[Topic], now: Time) {
         let mut handles = BTreeMap::<ConnectionKey, Vec<Handle>>::new();
         for state in topics.iter().filter_map(|topic| self.topics.get(topic)) {
             for subscriber in state.recipients.iter().chain(&state.auditors) {
-                if only_connection.is_none_or(|connection| connection == subscriber.connection) {
-                    handles.entry(subscriber.connection).or_default().push(subscriber.handle);
-                }
+                handles.entry(subscriber.connection).or_default().push(subscriber.handle);
             }
         }
         for (connection, handles) in handles {
             self.context.metrics.resyncs.inc_by(handles.len() as u64);
-            self.send_response(connection, &RelayFrame::Resync(handles), now);
+            self.send_response(connection, &RelayFrame::Skipped(handles), now);
         }
     }
 

@@ -138,9 +138,6 @@ impl Endpoint for Shard {
             ShardInput::Deliver { envelope, arrived_at } => {
                 self.deliver_event(&envelope, arrived_at, now)
             }
-            ShardInput::Redeliver(connection, envelope) => {
-                self.redeliver_event(connection, &envelope, now);
-            }
             ShardInput::Broadcast { topic, payload } => {
                 self.deliver_broadcast(&topic, payload, now)
             }
@@ -148,10 +145,7 @@ impl Endpoint for Shard {
                 self.send_checkpoint(&topic, connection, &ids, &versions, now);
             }
             ShardInput::Response(connection, frame) => self.send_response(connection, &frame, now),
-            ShardInput::Resync(topics) => self.resync_subscribers(&topics, None, now),
-            ShardInput::ResyncConnection(connection, topic) => {
-                self.resync_subscribers(&[topic], Some(connection), now);
-            }
+            ShardInput::Skipped(topics) => self.report_skipped_topics(&topics, now),
             ShardInput::PublishResponse { connection, frame, released_cost } => {
                 self.forward_publish_response(connection, &frame, released_cost, now);
             }

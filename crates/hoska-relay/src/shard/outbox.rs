@@ -210,7 +210,7 @@ impl Outbox {
     pub fn take_responses(&mut self, buffer: &mut Vec<u8>) {
         if !self.skipped_handles.is_empty() {
             let handles = std::mem::take(&mut self.skipped_handles).into_iter().collect();
-            self.push_response(&RelayFrame::Resync(handles));
+            self.push_response(&RelayFrame::Skipped(handles));
             self.restart_front_coding();
         }
         buffer.extend_from_slice(&std::mem::take(&mut self.responses));

@@ -1,8 +1,8 @@
 //! What subscribers receive.
 
 use bytes::Bytes;
+use hoska_wire::Class;
 use hoska_wire::frame::{DeviceFrame, SubscriptionMode};
-use hoska_wire::{Class, Envelope};
 
 use crate::cluster::Cluster;
 use crate::support::{WRAP_HINT, list_ids};
@@ -90,7 +90,7 @@ fn stalled_reader_is_told_to_resync_and_does_not_affect_others() {
 }
 
 #[test]
-fn event_that_was_delivered_before_a_subscription_and_is_late_at_the_holder_is_not_skipped() {
+fn event_that_was_delivered_before_a_subscription_and_is_late_at_the_holder_is_announced() {
     let mut cluster = Cluster::start(4);
     let group = cluster.create_group(1);
     let [edge, _, _, publishing_edge] = cluster.rank_relays(group.topic)[..] else {
@@ -106,9 +106,7 @@ fn event_that_was_delivered_before_a_subscription_and_is_late_at_the_holder_is_n
     cluster.devices[device].follow_topic(group.topic);
     cluster.run_steps(4);
     assert!(!cluster.devices[device].known_ids.contains(&message.id()));
-    cluster.cuts.clear();
-    cluster.run_steps(4);
-    assert_eq!(cluster.devices[device].delivered.last().map(Envelope::id), Some(message.id()));
+    assert_eq!(cluster.devices[device].announced, [message.id().to_short()]);
 }
 
 #[test]

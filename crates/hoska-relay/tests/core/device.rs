@@ -1,5 +1,5 @@
 //! A minimal device that records what a relay sends. It can also follow topics, by comparing and
-//! reading whenever it subscribes or is told to resync.
+//! reading whenever it subscribes or is told to.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -38,12 +38,14 @@ pub struct Device {
     pub announced: Vec<ShortId>,
     pub broadcasts: Vec<Bytes>,
     pub unreachable_relays: Vec<RelayId>,
+    /// The frames that have asked for a comparison.
     pub resync_count: usize,
     pub heartbeat_count: usize,
     pub directory_count: usize,
     pub received_length: usize,
     pub close_reason: Option<Refusal>,
-    pub checkpoints: Vec<(Topic, Vec<HolderVersion>)>,
+    /// The holders of each version that a checkpoint has named.
+    pub versions: BTreeMap<(Topic, u32), Vec<RelayId>>,
     pub uploaded_length: Option<u32>,
     /// The frame that each offer replaces, and as much of its envelope as has arrived.
     offers: BTreeMap<Manifest, (RelayFrame, Vec<u8>)>,
@@ -134,11 +136,14 @@ impl Device {
 
     pub fn compare_stale_topics(&mut self) {
         for topic in std::mem::take(&mut self.stale_topics) {
-            let ranges =
-                vec![(build_full_range(Class::Control), Digest::default().to_fingerprint())];
-            let index = self.send_query(topic, Holder::Any, Query::Compare(ranges));
-            self.follow_requests.insert(index as RequestId, topic);
+            self.compare_topic(topic, Holder::Any);
         }
+    }
+
+    fn compare_topic(&mut self, topic: Topic, holder: Holder) {
+        let ranges = vec![(build_full_range(Class::Control), Digest::default().to_fingerprint())];
+        let index = self.send_query(topic, holder, Query::Compare(ranges));
+        self.follow_requests.insert(index as RequestId, topic);
     }
 
     pub fn receive_bytes(&mut self, bytes: &[u8]) {
@@ -164,7 +169,7 @@ impl Device {
             RelayFrame::Announce(lists) => {
                 self.announced.extend(lists.into_iter().flat_map(|(_, ids)| ids))
             }
-            RelayFrame::Resync(handles) => {
+            RelayFrame::Skipped(handles) => {
                 self.resync_count += 1;
                 let topics = handles.iter().map(|handle| self.subscriptions[*handle as usize].0);
                 self.stale_topics
@@ -197,7 +202,15 @@ impl Device {
             RelayFrame::Heartbeat | RelayFrame::Idle => self.heartbeat_count += 1,
             RelayFrame::Close(refusal) => self.close_reason = Some(refusal),
             RelayFrame::Checkpoint { handle, versions } => {
-                self.checkpoints.push((self.subscriptions[handle as usize].0, versions));
+                let topic = self.subscriptions[handle as usize].0;
+                for HolderVersion { version, holders } in versions {
+                    let holder = holders.first().map(|holder| Holder::Exactly(*holder));
+                    if self.versions.insert((topic, version), holders).is_none() {
+                        self.resync_count += 1;
+                        let holder = holder.filter(|_| self.followed_topics.contains(&topic));
+                        holder.into_iter().for_each(|holder| self.compare_topic(topic, holder));
+                    }
+                }
             }
             RelayFrame::Uploaded { length, .. } => self.uploaded_length = Some(length),
             RelayFrame::OfferEvent { handle, manifest } => {

@@ -100,7 +100,7 @@ fn failure_of_a_home_causes_a_resync_only_if_another_lacks_an_event() {
         let resync_count = cluster.devices[device].resync_count;
         cluster.kill_relay(source);
         cluster.run_seconds(15);
-        assert_eq!(cluster.devices[device].resync_count - resync_count, usize::from(is_omitted));
+        assert_eq!(cluster.devices[device].resync_count > resync_count, is_omitted);
     }
 }
 

@@ -3,6 +3,7 @@
 #![allow(clippy::unwrap_used)]
 
 mod admission;
+mod checkpoints;
 mod cluster;
 mod delivery;
 mod device;

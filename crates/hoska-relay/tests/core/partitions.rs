@@ -85,18 +85,16 @@ fn publisher_that_alone_cannot_reach_the_homes_still_reaches_every_subscriber() 
 }
 
 #[test]
-fn edge_without_a_home_keeps_telling_its_devices_to_resync() {
+fn edge_without_a_home_names_its_stand_in_once() {
     let mut cluster = Cluster::start(4);
     let topic = cluster.create_group(1).topic;
     let edge = cluster.rank_relays(topic)[3];
     let device = cluster.connect_subscriber(edge, topic);
     cluster.isolate_relays(&[edge]);
-    cluster.run_seconds(4);
-    assert!(cluster.devices[device].resync_count > 0);
-    cluster.run_seconds(8);
-    let resync_count = cluster.devices[device].resync_count;
-    cluster.run_seconds(10);
-    assert_eq!(cluster.devices[device].resync_count, resync_count + 2);
+    for seconds in [4, 20] {
+        cluster.run_seconds(seconds);
+        assert!(cluster.devices[device].versions.values().eq([&[cluster.get_id(edge)]]));
+    }
 }
 
 #[test]

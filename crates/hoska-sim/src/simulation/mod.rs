@@ -179,6 +179,7 @@ impl Simulation {
         self.summary.count("simulated seconds", self.get_time().as_secs());
         for log in self.world.relays.iter().map(|relay| &relay.overload_log) {
             self.summary.count("refusals for overload", log.refusal_counts.values().sum());
+            self.summary.count("checkpoints", log.checkpoint_count);
             self.summary.count("relays that filled a socket", (log.max_queue_length > 0).into());
         }
         self.summary.trace_hash = self.world.trace.get_hash();

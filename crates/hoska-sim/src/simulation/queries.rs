@@ -35,7 +35,7 @@ impl Simulation {
         self.world.relays.iter().filter_map(|it| it.overload_log.refusal_counts.get(&device)).sum()
     }
 
-    /// Returns the number of `Resync` frames that relays have sent to a device.
+    /// Returns the number of `Skipped` frames that relays have sent to a device.
     pub fn count_resyncs(&self, device: usize) -> u64 {
         self.world.relays.iter().filter_map(|it| it.overload_log.resync_counts.get(&device)).sum()
     }

@@ -13,6 +13,7 @@ pub struct OverloadLog {
     /// Requests and connections that were refused with `Overloaded`.
     pub refusal_counts: BTreeMap<usize, u64>,
     pub resync_counts: BTreeMap<usize, u64>,
+    pub checkpoint_count: u64,
     /// Whether a connection was refused under the current limits.
     pub has_refused_connection: bool,
     /// The most bytes that have waited for one device's full socket.
@@ -29,7 +30,8 @@ impl OverloadLog {
                     *self.refusal_counts.entry(device).or_default() += 1;
                     self.has_refused_connection |= matches!(frame, RelayFrame::Close(_));
                 }
-                RelayFrame::Resync(_) => *self.resync_counts.entry(device).or_default() += 1,
+                RelayFrame::Skipped(_) => *self.resync_counts.entry(device).or_default() += 1,
+                RelayFrame::Checkpoint { .. } => self.checkpoint_count += 1,
                 _ => {}
             }
         }

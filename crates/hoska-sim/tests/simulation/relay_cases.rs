@@ -188,8 +188,7 @@ fn device_that_was_offline_through_the_replacement_of_all_but_one_relay_finds_it
 }
 
 #[test]
-fn member_uploads_an_old_message_when_the_only_home_that_has_it_fails() {
-    let mut single_copy_count = 0;
+fn member_uploads_a_message_before_the_only_home_that_has_it_fails() {
     for seed in 0..8 {
         let mut setup = Setup { seed, relay_count: 6, ..Setup::default() };
         let homes = Run::start_with(&setup, 2, 2).rank_relays(0);
@@ -203,14 +202,12 @@ fn member_uploads_an_old_message_when_the_only_home_that_has_it_fails() {
         run.apply(Step::ResetConnections(Relay(homes[2])));
         run.apply(Step::CutLinks(Relay(homes[2]), [Relay(homes[0])].into()));
         run.wait(60_000);
-        // A device that has compared meanwhile has uploaded it.
-        single_copy_count += usize::from(!run.is_stored(message, homes[2]));
+        assert!(run.is_stored(message, homes[2]));
         run.apply(Step::Pause(Relay(homes[0])));
         run.set_offline(&[1], false);
         run.wait_until(|run| run.is_applied(1, message));
         run.finish();
     }
-    assert!(single_copy_count > 0);
 }
 
 #[test]

@@ -69,29 +69,39 @@ impl Client {
             (RelayFrame::Answer { request_id, is_complete, horizon, answer, .. }, _) => {
                 let (key, response) =
                     ((connection, request_id), Response { is_complete, horizon, answer });
+                let start = self.arrivals.len();
                 self.reconciler.handle_answer(key, response, &mut self.arrivals, now);
+                self.record_arrivals(connection, start, false, now);
             }
             (RelayFrame::Deliver { handle, envelope }, Some(session)) => {
                 let Some(topic) = self.subscriptions.find_topic(handle) else { return };
                 match session.expand_delivery(handle, &envelope).filter(|it| it.topic() == topic) {
                     Some(envelope) if envelope.header().class == Class::Bulk => {}
-                    Some(envelope) => self.arrivals.push(envelope),
-                    None => self.reconciler.compare_topic(topic, connection, None),
+                    Some(envelope) => {
+                        self.arrivals.push(envelope);
+                        self.record_arrivals(connection, self.arrivals.len() - 1, true, now);
+                    }
+                    None => self.restart_stream(connection, topic),
                 }
             }
             (RelayFrame::Announce(announcements), Some(_)) => {
                 for (handle, ids) in announcements {
                     if let Some(topic) = self.subscriptions.find_topic(handle)
-                        && !self.audit.add_announcement(connection, topic, ids)
+                        && !self.streams.record_announcement(connection, topic, ids, now)
                     {
-                        self.reconciler.compare_topic(topic, connection, None);
+                        self.restart_stream(connection, topic);
                     }
                 }
             }
-            (RelayFrame::Resync(handles), Some(_)) => {
+            (RelayFrame::Checkpoint { handle, versions }, _) => {
+                if let Some(topic) = self.subscriptions.find_topic(handle) {
+                    self.handle_checkpoint(connection, topic, versions, now);
+                }
+            }
+            (RelayFrame::Skipped(handles), Some(_)) => {
                 for handle in handles {
                     if let Some(topic) = self.subscriptions.find_topic(handle) {
-                        self.reconciler.compare_topic(topic, connection, None);
+                        self.restart_stream(connection, topic);
                     }
                 }
             }

@@ -2,9 +2,8 @@
 
 mod catch_up;
 mod frames;
-mod omissions;
+mod gaps;
 mod preconditions;
-mod recheck;
 mod requests;
 mod sessions;
 
@@ -14,11 +13,9 @@ use std::time::Duration;
 use bytes::Bytes;
 use hoska_wire::frame::DeviceFrame;
 use hoska_wire::{Envelope, SignedDirectory, Topic};
-use rand::SeedableRng;
 use rand::rngs::StdRng;
+use rand::{RngExt, SeedableRng};
 
-use self::recheck::Recheck;
-use super::audit::Audit;
 use super::confirmations::Confirmations;
 use super::history::History;
 use super::links::Links;
@@ -26,6 +23,7 @@ use super::lookups::Lookups;
 use super::publisher::Publisher;
 use super::reconciler::Reconciler;
 use super::session::Session;
+use super::streams::Streams;
 use super::subscriptions::Subscriptions;
 use super::waits::Waits;
 use super::{ConnectionId, Connectivity, Time, Transport};
@@ -50,9 +48,8 @@ pub struct Client {
     roles: (Option<ConnectionId>, Option<ConnectionId>),
     reconciler: Reconciler,
     confirmations: Confirmations,
-    recheck: Recheck,
     publisher: Publisher,
-    audit: Audit,
+    streams: Streams,
     history: History,
     lookups: Lookups,
     waits: Waits,
@@ -69,6 +66,7 @@ pub struct Client {
     last_step_time: Option<Time>,
     is_caught_up: bool,
     received_bytes: u64,
+    holder_rotation: usize,
     rng: StdRng,
 }
 
@@ -86,9 +84,8 @@ impl Client {
             roles: (None, None),
             reconciler: Reconciler::new(directory, MAX_QUERY_COUNT, StdRng::from_rng(&mut rng)),
             confirmations: Confirmations::default(),
-            recheck: Recheck::default(),
             publisher: Publisher::new(StdRng::from_rng(&mut rng)),
-            audit: Audit::default(),
+            streams: Streams::default(),
             history: History::new(StdRng::seed_from_u64(!seed)),
             lookups: Lookups::new(StdRng::seed_from_u64(seed.reverse_bits())),
             waits: Waits::default(),
@@ -103,6 +100,7 @@ impl Client {
             last_step_time: None,
             is_caught_up: false,
             received_bytes: 0,
+            holder_rotation: rng.random::<u16>().into(),
             rng,
         }
     }
@@ -152,6 +150,7 @@ impl Client {
             self.unreported_time += elapsed;
         }
         self.store_retry_time = self.store_retry_time.filter(|time| *time > now);
+        self.links.update_cut_homes(self.subscriptions.iter_subscribed(), now);
         self.links.advance(now);
         self.confirmations.set_suspended(replica, self.links.is_silent(now));
         let is_receiving = !self.arrivals.is_empty();
@@ -175,7 +174,7 @@ impl Client {
         // Nothing that reads the store runs before the retry time.
         let store_deadlines = [
             self.reconciler.get_deadline(),
-            self.audit.get_deadline(),
+            self.streams.get_deadline(),
             self.confirmations.get_deadline(),
             self.request_time,
             self.lookups.get_deadline(),
@@ -226,10 +225,7 @@ impl Client {
             let arrivals = std::mem::take(&mut self.arrivals);
             self.reconciler.check_pages(replica, now)?;
             self.reconciler.record_arrivals(&arrivals, now);
-            self.recheck.record_arrivals(&arrivals, &self.links);
-            let ids = self.audit.select_ids(&arrivals);
             replica.receive(arrivals)?;
-            self.audit.record_committed(ids);
         }
         if self.store_retry_time.is_some() {
             return Ok(());
@@ -249,8 +245,7 @@ impl Client {
             }
         }
         self.follow_changes(replica, now)?;
-        self.schedule_rechecks(now);
-        self.fetch_omissions(replica, now)?;
+        self.check_streams(replica, now)?;
         self.request_missing(replica, now)?;
         self.advance_catch_up(replica, now)?;
         self.advance_lookups(replica, now)?;

@@ -54,6 +54,7 @@ impl Client {
             }
             if !self.subscriptions.is_subscribed(old.topic) {
                 self.confirmations.reset_topic(replica, old.topic);
+                self.sessions.values_mut().for_each(|session| session.forget_versions(old.topic));
             }
         }
         for (&connection, session) in &self.sessions {
@@ -97,8 +98,9 @@ impl Client {
                 self.subscriptions.build_frames(&self.subscriptions.list_as_changes(), mode);
             frames.iter().for_each(|frame| self.links.send(connection, frame));
             for topic in self.subscriptions.list_topics() {
-                self.reconciler.compare_topic(topic, connection, None);
+                self.restart_stream(connection, topic);
             }
+            self.streams.cancel_checks(|_, other| other == connection);
         }
     }
 }

@@ -129,7 +129,7 @@ fn withdraw_offer(
 ) -> Option<(ConnectionId, RelayFrame)> {
     let refusal = Refusal::Unavailable { retry_after_ms: 0 };
     let frame = match frame {
-        RelayFrame::Deliver { handle, .. } => RelayFrame::Resync(vec![handle]),
+        RelayFrame::Deliver { handle, .. } => RelayFrame::Skipped(vec![handle]),
         RelayFrame::Answer { request_id, holder, .. } => {
             RelayFrame::Refused { request_id, relay: holder, refusal }
         }

@@ -64,11 +64,6 @@ impl Links {
         }
     }
 
-    /// Returns whether relays delay or drop the handshakes that they have accepted.
-    pub fn are_relays_busy(&self) -> bool {
-        self.count_queued_handshakes() > 0 || self.dialer.is_shed()
-    }
-
     fn count_queued_handshakes(&self) -> usize {
         self.links.values().filter(|link| link.phase == Phase::Accepted).count()
     }

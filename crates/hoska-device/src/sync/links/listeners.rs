@@ -28,7 +28,7 @@ impl Links {
 
     /// Returns whether `relay` may have events that fewer than two connections would hear of.
     pub(super) fn needs_listener(&self, relay: &RelayId, now: Time) -> bool {
-        (self.disputes.fellow_homes.contains(relay)
+        (self.cut_homes.relays.contains(relay)
             || self.is_partitioned(self.edge)
             || self.is_partitioned(self.standby))
             && self.listener_expiries.len() < MAX_LISTENER_COUNT

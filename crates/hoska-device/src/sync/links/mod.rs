@@ -1,7 +1,7 @@
 //! Keeps an edge and a standby connected.
 
 mod attempts;
-mod disputes;
+mod cut_homes;
 mod failover;
 mod heartbeats;
 mod listeners;
@@ -15,7 +15,7 @@ use hoska_wire::signature::Signature;
 use hoska_wire::{Directory, Network, RelayEntry, RelayId, Topic, codec};
 use rand::rngs::StdRng;
 
-use self::disputes::Disputes;
+use self::cut_homes::CutHomes;
 use self::failover::{FAILOVER_MEMORY, Probe};
 use super::backoff::RecentCount;
 use super::dialer::Dialer;
@@ -51,7 +51,7 @@ pub(super) struct Links {
     uploads: Uploads,
     downloads: Downloads,
     probe: Option<Probe>,
-    disputes: Disputes,
+    cut_homes: CutHomes,
     directory: Directory,
     dialer: Dialer,
     credential_signature: Signature,
@@ -82,7 +82,7 @@ impl Links {
             uploads: Uploads::default(),
             downloads: Downloads::default(),
             probe: None,
-            disputes: Disputes::default(),
+            cut_homes: CutHomes::default(),
             directory: Directory::default(),
             dialer: Dialer::new(inbox, rng),
             credential_signature: network.credential.signature,
@@ -249,7 +249,7 @@ impl Links {
             self.get_probe_time(),
             self.get_failover_time(),
             self.get_welcome_deadline(),
-            self.disputes.update_time,
+            self.cut_homes.update_time,
         ];
         let attempt = self.select_attempt(now);
         (silences.chain(supervision).flatten().filter(|time| *time > now))

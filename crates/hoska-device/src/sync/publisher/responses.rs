@@ -88,7 +88,7 @@ impl Publisher {
             return;
         }
         match &refusal {
-            Refusal::Full { .. } if links.misses_disputed_home(connection, batch.topic) => {
+            Refusal::Full { .. } if links.misses_running_home(connection, batch.topic, now) => {
                 self.retry_on_next_route(key, Some(refusal), now);
             }
             Refusal::Overloaded { retry_after_ms } | Refusal::Full { retry_after_ms } => {

@@ -28,7 +28,7 @@ use self::fetches::DuplicateBudget;
 use self::plan::RoundRequest;
 use self::responses::PageSample;
 use self::task::{Task, TaskId};
-use self::topic::{INITIAL_EVENT_LENGTH, Round, TopicState};
+use self::topic::{ClassState, INITIAL_EVENT_LENGTH, Round, TopicState};
 use super::path::{Path, Route, Topology};
 use super::work_table::{Limits, Priority, WorkTable};
 use super::{ConnectionId, Time};
@@ -254,6 +254,21 @@ impl Reconciler {
     pub fn is_comparing(&self, topic: Topic) -> bool {
         self.wakeups.get(&topic).is_some_and(|time| *time <= self.last_advance_time)
             || SYNCED_CLASSES.iter().any(|class| self.find_round(topic, *class).is_some())
+    }
+
+    /// Returns whether a round through `connection` covers an event of `class` that has just arrived.
+    /// A running round covers the pages that it downloads, but no live event.
+    pub fn is_covered_by_round(
+        &self,
+        (topic, class): (Topic, Class),
+        connection: ConnectionId,
+        is_live: bool,
+    ) -> bool {
+        let Some(state) = self.topics.get(&topic) else { return true };
+        match &state.classes[class as usize] {
+            ClassState { round: Some(it), .. } if it.path.connection == connection => !is_live,
+            ClassState { plan, .. } => plan.needs_round(connection),
+        }
     }
 
     /// Returns whether a running round is past its first comparison.

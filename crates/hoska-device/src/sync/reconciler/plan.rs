@@ -179,6 +179,11 @@ impl Plan {
         self.outcomes.contains_key(&path) && self.iter_complete().all(|other| other != path)
     }
 
+    pub fn needs_round(&self, connection: ConnectionId) -> bool {
+        self.requests.iter().any(|(path, request)| path.connection == connection && request.is_due)
+            || (self.is_automatic && self.outcomes.keys().all(|it| it.connection != connection))
+    }
+
     pub fn has_complete_path(&self, connection: ConnectionId) -> bool {
         self.iter_complete().any(|path| path.connection == connection)
     }

@@ -1,0 +1,97 @@
+//! When an edge tells its subscribers to compare, and with whom.
+
+use std::collections::BTreeSet;
+
+use hoska_relay::storage::MemoryStorage;
+use hoska_wire::{Class, RelayId};
+
+use crate::cluster::{Cluster, DeviceIndex};
+
+/// Returns the holders of each version that `device` has been told of.
+fn list_versions(cluster: &Cluster, device: DeviceIndex) -> Vec<BTreeSet<RelayId>> {
+    let versions = cluster.devices[device].versions.values();
+    versions.map(|holders| holders.iter().copied().collect()).collect()
+}
+
+#[test]
+fn hot_group_with_joining_edges_and_attachments_causes_no_checkpoint() {
+    let mut cluster = Cluster::start(6);
+    let mut group = cluster.create_group(1);
+    let mut followers = Vec::new();
+    for index in 0..600 {
+        if index % 100 == 0 {
+            followers.push(cluster.connect_follower(index / 100, group.topic));
+        }
+        let event = match index % 50 {
+            0 => group.rotate_key(),
+            1 => group.create_event(Class::Bulk, 100),
+            _ => group.create_message(),
+        };
+        cluster.save_events(index % 6, &[event]);
+    }
+    cluster.run_seconds(5);
+    for device in followers {
+        assert_eq!(list_versions(&cluster, device), []);
+    }
+}
+
+#[test]
+fn home_that_differs_from_two_others_is_left_to_replication() {
+    let mut cluster = Cluster::start(4);
+    let group = cluster.create_group(1);
+    let [omitter, _, _, edge] = cluster.rank_relays(group.topic)[..] else { unreachable!() };
+    let (device, messages) =
+        (cluster.connect_follower(edge, group.topic), group.create_messages(2));
+    cluster.omit_event(omitter, messages[0].id());
+    cluster.save_events(edge, &messages);
+    cluster.run_seconds(10);
+    assert_eq!(list_versions(&cluster, device), []);
+}
+
+#[test]
+fn homes_that_all_lose_their_disks_are_reported_once() {
+    let mut cluster = Cluster::start(4);
+    let group = cluster.create_group(1);
+    let ranking = cluster.rank_relays(group.topic);
+    let (homes, edge) = (&ranking[..3], ranking[3]);
+    let device = cluster.connect_follower(edge, group.topic);
+    cluster.save_events(edge, &group.create_messages(2));
+    homes.iter().for_each(|home| cluster.kill_relay(*home));
+    homes.iter().for_each(|home| cluster.restart_with_storage(*home, MemoryStorage::default()));
+    cluster.run_seconds(20);
+    let [holders] = &list_versions(&cluster, device)[..] else { panic!("expected one version") };
+    assert!(homes.iter().any(|home| holders.contains(&cluster.get_id(*home))));
+}
+
+#[test]
+fn heal_is_reported_only_for_the_topic_that_has_changed() {
+    let mut cluster = Cluster::start(3);
+    let [changed, quiet] = [1, 2].map(|seed| cluster.create_group(seed));
+    let devices = [changed.topic, quiet.topic].map(|topic| cluster.connect_follower(0, topic));
+    cluster.isolate_relays(&[0]);
+    // The links close, so no push is waiting in them.
+    cluster.run_seconds(12);
+    let messages = changed.create_messages(10);
+    cluster.save_events(1, &messages);
+    cluster.cuts.clear();
+    cluster.wait_for_event(devices[0], &messages[9]);
+    cluster.run_seconds(10);
+    assert_eq!(devices.map(|device| list_versions(&cluster, device).len()), [1, 0]);
+    assert_eq!(cluster.devices[devices[0]].delivered, []);
+}
+
+#[test]
+fn new_subscriber_learns_of_holders_that_have_differed_for_a_while() {
+    let mut cluster = Cluster::start(3);
+    let group = cluster.create_group(1);
+    let message = [group.create_message()];
+    cluster.omit_event(0, message[0].id());
+    cluster.save_events(1, &message);
+    cluster.kill_relay(2);
+    cluster.connect_follower(0, group.topic);
+    cluster.run_seconds(10);
+    let device = cluster.connect_follower(0, group.topic);
+    cluster.wait_for_event(device, &message[0]);
+    let versions = BTreeSet::from_iter(list_versions(&cluster, device));
+    assert_eq!(versions, [0, 1].map(|index| [cluster.get_id(index)].into()).into());
+}
