@@ -79,5 +79,5 @@ test("a long history", async (context) => {
   console.log("jump to a late arrival at the start:", await measureDuration(jump));
   // The highlight of the message paints in every frame until it ends.
   await page.waitForFunction(() => document.getAnimations().length === 0);
-  console.log("scroll down, all loaded:", await measureScrolling(page, PIXELS_PER_FRAME));
+  console.log("scroll down, loading pages:", await measureScrolling(page, PIXELS_PER_FRAME));
 });

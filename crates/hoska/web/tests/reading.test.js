@@ -73,10 +73,18 @@ testEachScreen("an urgent mark outlasts an unattended screen and a dialog", asyn
   const dialog = await page.getByRole("dialog").last().boundingBox();
   assert(bar && dialog && bar.y + bar.height <= dialog.y);
 
+  await amina.sendTexts(groupId, ["Behind the dialog"]);
+  await bao.importFrom(amina);
+  await waitUntilVisible(page, "Behind the dialog");
+
   // Another client dismisses it.
   const { messages } = await bao.call("GET", "urgent");
   await bao.call("POST", "urgent/dismiss", { event_ids: [messages[0].event_id] });
   await findUrgentBar(page).waitFor({ state: "hidden" });
+  assert((await bao.listMessages(groupId)).at(-1)?.is_unread);
+  await clickButton(page, "Cancel");
+  await clickButton(page, "Close");
+  await waitUntil("it is read", async () => !(await bao.listMessages(groupId)).at(-1)?.is_unread);
 });
 
 testEachScreen("what was read stays read, and nothing else becomes read", async (fixture) => {

@@ -66,7 +66,8 @@ testEachScreen(
 
     await carrier.restart({ isOffline: false });
     await page.goto(carrier.link);
-    await page.getByText("imported events were uploaded").waitFor();
+    await page.getByText("The last import was uploaded").click();
+    await page.getByRole("dialog").getByText("imported events were uploaded").waitFor();
     assert.equal(await page.getByText("waiting for").count(), 0);
   },
 );

@@ -84,7 +84,9 @@ export function describeConnection({ failure, health, isRevoked }) {
   if (!is_caught_up || pending > 0) {
     return { key, tone: "busy", title: "Catching up", detail: "Checking for new messages" };
   }
-  const detail = unsaved > 0 ? `Sending ${formatCount(unsaved, "item")}` : "Up to date";
+  const importRemark = health.status.saved_imports > 0 ? ". The last import was uploaded." : "";
+  const detail =
+    unsaved > 0 ? `Sending ${formatCount(unsaved, "item")}` : `Up to date${importRemark}`;
   return { key, tone: "good", title: "Connected", detail };
 }
 

@@ -43,8 +43,6 @@ export class Sidebar {
   #entries = new KeyedList(this.#list, renderEntry);
   #emptyState;
   #account;
-  /** Whether imported events have waited for an upload since the user last checked. */
-  #hasPendingImport = false;
   #notices;
 
   /** @param {Store} store */
@@ -67,11 +65,7 @@ export class Sidebar {
     this.#account = new KeyedList(account, (/** @type {{key: string, name: string}} */ user) =>
       createAvatar(user.key, user.name),
     );
-    const showStatus = () => {
-      this.#hasPendingImport = false;
-      openNetworkDialog(store);
-    };
-    const status = createButton("", showStatus, { className: "device-status" });
+    const status = createButton("", () => openNetworkDialog(store), { className: "device-status" });
     this.#notices = new KeyedList(status, createNotice);
 
     const header = createElement(
@@ -104,18 +98,11 @@ export class Sidebar {
     this.#account.update([{ key: identity?.user_id ?? "", name: identity?.name ?? "" }]);
     this.#notices.update([
       ...describeStorage(health),
-      ...this.#listImportNotices(),
+      ...describeImports(health).filter(({ tone }) => tone !== "good"),
       ...describeExpired(health),
       ...describeHeld(health?.missing ?? []),
       describeConnection(this.#store),
     ]);
-  }
-
-  /** The connection dialog reports an upload until the next import, and the list only once. */
-  #listImportNotices() {
-    const { health } = this.#store;
-    this.#hasPendingImport ||= !!health?.status.unsaved_imports;
-    return this.#hasPendingImport ? describeImports(health) : [];
   }
 
   /**

@@ -121,7 +121,9 @@ export class Timeline {
     if (!this.#isPositioned || !this.element.isConnected || document.hidden) return;
     const { messages, hasOlder, hasNewer } = this.#thread.window;
     const { start, end } = this.#getVisibleMessageRange();
-    const { aboveCount, belowCount } = this.#thread.markSeen(start, end);
+    // A dialog may cover the messages.
+    const seenEnd = document.querySelector("dialog") ? start : end;
+    const { aboveCount, belowCount } = this.#thread.markSeen(start, seenEnd);
     this.#updateButtons(aboveCount, belowCount, this.isAtEnd);
     saveScrollPosition(this.isAtEnd ? null : (messages[start] ?? null));
 
