@@ -113,6 +113,7 @@ test("screenshots", async (context) => {
   await Promise.all([captureDialogs(laptop, "laptop"), captureDialogs(phone, "phone")]);
 
   await Promise.all([laptop, phone].map((page) => openConversation(page, RESCUE_TITLE)));
+  await clickButton(phone, "Newest message");
   await sendText(phone, "All nine are on board.");
   await findRow(laptop, "Thank you. The clinic is expecting them.").getByText("Saved").waitFor();
   const images = [await capture(laptop, "laptop"), await capture(phone, "phone")];

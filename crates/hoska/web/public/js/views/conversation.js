@@ -63,7 +63,7 @@ export class ConversationView {
     this.#downloads = new Downloads(store.api, () => this.#timeline.update());
     this.#composer = new Composer(store, this.#thread, () => {
       // Scrolling there would lose the reader's position.
-      if (!this.#timeline.isAtEnd) showToast("Your message is at the end of the conversation.");
+      if (!this.#timeline.isAtEnd) showToast("Your message is at the end.");
     });
     this.#timeline = new Timeline(store, this.#thread, this.#downloads, {
       reply: (message) => this.#composer.startReply(message),
