@@ -11,7 +11,7 @@ On a full disk, a device missed urgent messages, `read --mark-read` and `group l
 | Refuse ordinary writes below a free size | Does nothing when the camera fills the disk |
 | Free pages inside the database | A commit needs space in the WAL, and `api.json` needs a block |
 | Delete a reserve file after ENOSPC, and retry | Operations cannot be run twice, and the backlog would then take the space |
-| **An allocated file, emptied only during commits on a nearly full disk** | Chosen |
+| **An allocated file that gives up what each commit needs on a nearly full disk** | Chosen |
 
 Each transaction has a priority, and is checked before its commit if it has added pages. The check counts the pages that
 are only in the WAL. Otherwise a 16 MiB file could commit and never be checkpointed, and no deletion could follow. The file
@@ -22,6 +22,9 @@ Wrong guesses, all found on a 40 MiB ext4 image or a 16 MiB tmpfs:
 - We refilled the file up to `f_bavail`. That is 0 while the superuser can still allocate, so the reserve was gone after
   two commands. The refill now asks for the whole size and keeps what it gets.
 - The 64 KiB that a start leaves for `api.json` were lost at each command on a disk that kept filling. Closing takes them back.
+- The first version emptied the whole file around each commit and each refusal. A kill or another program's write in that
+  moment lost all of it, and 4 of 12 test runs failed. It now frees only the size of the dirty pages, and 16 of 16 pass.
+- After a large import the store has a rollback journal, which is written before the commit. A full store leaves that mode.
 - An import whose only new event was urgent reported a full disk, because of its duplicates.
 
 ## Cost
@@ -49,7 +52,8 @@ pages after an update.
 
 ## Limits
 
-- A program that writes in a tight loop can take the space during a commit.
+- A program that writes during a commit can take what was freed for it, typically 100 to 200 KiB of the reserve.
+- A full device downloads its backlog again every second, and refuses it: 6.3 MB/s on loopback.
 - The free size ignores per-user quotas. A file system without `fallocate`, such as exFAT through FUSE, has no reserve
   against other programs.
 - A queued file that no longer fits cannot be sealed, and the drafts behind it wait until it is cancelled or space is freed.

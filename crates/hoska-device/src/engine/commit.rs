@@ -73,8 +73,8 @@ impl Engine {
     pub(super) fn truncate_wal(&mut self) -> Result<(), Error> {
         let mut result = Ok(());
         if !self.backup_source.is_in_use() {
-            if self.reserve.measure_space(&self.connection)?.is_low() {
-                self.reserve.release()?;
+            if self.reserve.measure_space(&self.connection)?.needs_checkpoint_space() {
+                self.reserve.release(&self.connection)?;
             }
             result = database::truncate_wal(&self.connection)
                 .map_err(|error| self.sync_state.record_failure(error));
@@ -88,6 +88,7 @@ impl Engine {
         record: Option<Record>,
         operation: impl FnOnce(&mut Transaction<'_>) -> Result<T, Error>,
     ) -> Result<T, Error> {
+        self.leave_journal_if_full()?;
         self.begin_transaction()?;
         let (gate, contact) = (self.gate.clone(), self.memory.contact.clone());
         let groups_with_work = self.memory.groups_with_work.clone();
@@ -198,7 +199,7 @@ impl Engine {
 
     fn commit_transaction(&mut self) -> Result<(), Error> {
         let is_low = self.reserve.space.is_low();
-        let release = if is_low { self.reserve.release() } else { Ok(()) };
+        let release = if is_low { self.reserve.release(&self.connection) } else { Ok(()) };
         if let Err(error) = release.and_then(|()| self.execute_cached("COMMIT")) {
             // The commit may be on the disk until another overwrites it, and would hide new records.
             self.redo_log.suspend();

@@ -24,12 +24,24 @@ impl Engine {
             self.sync_state.prepare_journal_change(&self.connection)?;
             // A failure can leave either journal in use, and only this workload is safe with both.
             self.workload = Workload::Append;
+            self.reserve.release(&self.connection)?;
             if let Err(error) = database::select_journal(&self.connection, workload) {
                 return Err(self.sync_state.record_failure(error));
             }
         }
         database::set_workload(&self.connection, workload)?;
         self.workload = workload;
+        Ok(())
+    }
+
+    /// A rollback journal is written before the commit, when the reserve is not available.
+    pub(super) fn leave_journal_if_full(&mut self) -> Result<(), Error> {
+        if self.workload == Workload::Append
+            && self.reserve.measure_space(&self.connection)?.is_low()
+        {
+            self.reserve.refill(&self.connection)?;
+            self.tune_store(0)?;
+        }
         Ok(())
     }
 
@@ -44,8 +56,7 @@ impl Engine {
         if self.backup_source.is_in_use() {
             Workload::Backup
         } else if self.reserve.space.is_low() {
-            // Changing the journal needs space, and each commit is followed by a checkpoint anyway.
-            if self.workload == Workload::Append { Workload::Append } else { Workload::Live }
+            Workload::Live
         } else if is_appending || event_count >= MIN_APPEND_EVENT_COUNT {
             Workload::Append
         } else if event_count as u64 + releasable_count >= MIN_BULK_EVENT_COUNT {

@@ -179,3 +179,22 @@ fn device_that_fills_its_own_disk_takes_urgent_messages_from_relays_and_files() 
         unmount_disk(bob);
     });
 }
+
+#[test]
+#[ignore = "needs the right to create a user namespace"]
+fn disk_that_fills_after_a_large_import_can_still_be_read() {
+    run_in_namespace(|| {
+        let fixture = Fixture::start(2);
+        let (alice, mut bob) =
+            (fixture.start_user("alice", OFFLINE), start_on_small_disk(&fixture, "bob"));
+        bob.restart(OFFLINE).unwrap();
+        let group_id = alice.create_group_with("Water", &[&bob]);
+        // This many events switch the store from its WAL to a rollback journal.
+        alice.send_batch(group_id, vec![build_message("x"); 3500]).unwrap();
+        bob.import_from(&alice);
+        fill_disk(&bob.data_directory);
+        run_command(&bob.data_directory, &["read", "Water", "--mark-read"]).expect_success();
+        run_json(&bob.data_directory, &["group", "leave", "Water"]);
+        unmount_disk(bob);
+    });
+}

@@ -1,7 +1,7 @@
 //! Disk space that only essential transactions may use. See `journal/full-devices.md`.
 //!
 //! An allocated file holds the space, because other programs fill disks too. When free space is
-//! low, the file is emptied for the duration of each commit.
+//! low, the file gives up what a commit needs, and takes back what is left after it.
 
 use std::fs::File;
 use std::io;
@@ -64,6 +64,11 @@ impl Space {
         self.free_size < RESERVE_SIZE + 2 * self.checkpoint_size
     }
 
+    /// Returns whether the next checkpoint may need the reserve.
+    pub fn needs_checkpoint_space(&self) -> bool {
+        self.checkpoint_size > 0 && self.is_low()
+    }
+
     /// Returns whether `size` bytes can be written without touching the reserve.
     pub fn has_free_size(&self, size: u64) -> bool {
         self.free_size > size + self.checkpoint_size
@@ -80,13 +85,13 @@ impl Space {
 }
 
 impl Reserve {
-    /// Frees the reserve of a closed store if opening, which checkpoints and migrates, may need it.
+    /// Frees the space that opening a closed store needs for its first checkpoint.
     pub fn prepare_open(directory: &Path) -> Result<(), Error> {
         let path = directory.join(FILE_NAME);
         let release = || {
             let file = File::options().write(true).open(&path)?;
-            let is_low = get_free_size(&file)? < 2 * get_allocated_size(&file)?;
-            if is_low { release_file(&file) } else { Ok(()) }
+            let wal = directory.join(database::WAL_FILE_NAME).metadata();
+            release_space(&file, wal.map_or(0, |wal| wal.len()) + SLACK_SIZE)
         };
         match release() {
             Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
@@ -165,10 +170,15 @@ impl Reserve {
                 && database::get_unused_size(connection)? < SLACK_SIZE))
     }
 
-    /// Gives the reserve to the file system, until [`Self::refill`].
-    pub fn release(&self) -> Result<(), Error> {
-        let result = self.file.as_ref().map_or(Ok(()), release_file);
-        result.map_err(|source| Error::from_io(&self.database_path, source))
+    /// Frees the space for committing the open transaction and for a checkpoint, until
+    /// [`Self::refill`]. It frees no more, because another program may take it meanwhile.
+    pub fn release(&self, connection: &Connection) -> Result<(), Error> {
+        let Some(file) = &self.file else { return Ok(()) };
+        let mut size = self.measure_space(connection)?.checkpoint_size;
+        if !connection.is_autocommit() {
+            size += sqlite::measure_dirty_size(connection);
+        }
+        release_space(file, size).map_err(|source| Error::from_io(&self.database_path, source))
     }
 
     /// Returns whether the file had its target size at the last measurement.
@@ -223,9 +233,14 @@ fn get_allocated_size(file: &File) -> io::Result<u64> {
     Ok(file.metadata()?.blocks() * 512)
 }
 
-/// A journaling file system reuses the blocks only once the truncation is committed.
-fn release_file(file: &File) -> io::Result<()> {
-    file.set_len(0)?;
+/// Shrinks `file` until `size` bytes and [`SLACK_SIZE`] are free, or until it is empty.
+fn release_space(file: &File, size: u64) -> io::Result<()> {
+    let missing_size = (size + SLACK_SIZE).saturating_sub(get_free_size(file)?);
+    if missing_size == 0 {
+        return Ok(());
+    }
+    file.set_len(file.metadata()?.len().saturating_sub(missing_size))?;
+    // A journaling file system reuses the blocks only once the truncation is committed.
     file.sync_all()
 }
 

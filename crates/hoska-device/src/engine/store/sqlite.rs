@@ -45,6 +45,19 @@ pub fn is_on_disk(connection: &Connection) -> bool {
     unsafe { vfs.as_ref().is_some_and(|vfs| CStr::from_ptr(vfs.zName) == c"unix") }
 }
 
+/// Returns an upper bound on the bytes that committing the open transaction writes to the WAL.
+pub fn measure_dirty_size(connection: &Connection) -> u64 {
+    let (mut size, mut highest_size) = (0, 0);
+    // SAFETY: the handle is open, no other thread uses it, and both outputs are valid.
+    unsafe {
+        // This leaves only the dirty pages in the cache. Each has more overhead than a WAL frame.
+        ffi::sqlite3_db_release_memory(connection.handle());
+        let opcode = ffi::SQLITE_DBSTATUS_CACHE_USED;
+        ffi::sqlite3_db_status(connection.handle(), opcode, &mut size, &mut highest_size, 0);
+    }
+    size.unsigned_abs().into()
+}
+
 /// Makes `connection` record failed syncs of its open WAL, and use `fdatasync` where it can. SQLite's
 /// `fsync` is as durable, but also commits the modification time to the file system's journal.
 pub fn wrap_wal_methods(connection: &Connection) {
