@@ -11,9 +11,8 @@ use crate::fragments::FragmentCache;
 use crate::metrics::Metrics;
 use crate::shard::Quotas;
 
-/// Selects events that a relay acknowledges but neither stores nor delivers, so that tests and
-/// benchmarks can check that devices tolerate a dishonest relay. No configuration file sets it.
-pub type OmissionFilter = Arc<dyn Fn(&Envelope) -> bool + Send + Sync>;
+#[cfg(feature = "test-hooks")]
+type OmissionFilter = Box<dyn Fn(&Envelope) -> bool + Send + Sync>;
 
 pub(crate) struct Context {
     pub id: RelayId,
@@ -23,26 +22,38 @@ pub(crate) struct Context {
     pub metrics: Metrics,
     pub quotas: Quotas,
     pub fragments: FragmentCache,
-    pub omission_filter: Option<OmissionFilter>,
+    #[cfg(feature = "test-hooks")]
+    pub omission_filter: std::sync::OnceLock<OmissionFilter>,
 }
 
 impl Context {
-    pub fn new(
-        key: SigningKey,
-        limits: Limits,
-        shard_count: usize,
-        omission_filter: Option<OmissionFilter>,
-    ) -> Arc<Self> {
+    pub fn new(key: SigningKey, limits: Limits, shard_count: usize) -> Arc<Self> {
         let (id, metrics, quotas) = (key.public_key(), Metrics::default(), Quotas::default());
         let fragments = FragmentCache::default();
-        Arc::new(Self { id, key, limits, shard_count, metrics, quotas, fragments, omission_filter })
+        Arc::new(Self {
+            id,
+            key,
+            limits,
+            shard_count,
+            metrics,
+            quotas,
+            fragments,
+            #[cfg(feature = "test-hooks")]
+            omission_filter: Default::default(),
+        })
     }
 
     pub fn get_status(&self) -> RelayStatus {
         self.metrics.get_status(self.id)
     }
 
+    #[cfg(feature = "test-hooks")]
     pub fn is_omitted(&self, envelope: &Envelope) -> bool {
-        self.omission_filter.as_ref().is_some_and(|filter| filter(envelope))
+        self.omission_filter.get().is_some_and(|filter| filter(envelope))
+    }
+
+    #[cfg(not(feature = "test-hooks"))]
+    pub fn is_omitted(&self, _envelope: &Envelope) -> bool {
+        false
     }
 }

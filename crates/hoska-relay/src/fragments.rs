@@ -52,6 +52,12 @@ impl FragmentCache {
         Bytes::copy_from_slice(self.uploads.lock().get(key))
     }
 
+    pub fn get_complete_upload(&self, key @ (_, manifest): UploadKey) -> Option<Bytes> {
+        let uploads = self.uploads.lock();
+        let encoding = uploads.get(key);
+        (encoding.len() == manifest.length as usize).then(|| Bytes::copy_from_slice(encoding))
+    }
+
     pub fn add_download(&self, encoding: &[u8]) -> Manifest {
         let (manifest, limits) = (Manifest::compute(encoding), [MAX_DOWNLOAD_MEMORY; 2]);
         self.downloads.lock().insert(((), manifest), encoding.to_vec(), 0, limits);

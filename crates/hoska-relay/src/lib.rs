@@ -38,7 +38,6 @@ mod topology;
 mod transport;
 
 pub use config::{Limits, RelayConfig};
-pub use context::OmissionFilter;
 pub use endpoint::{ConnectionKey, OutputState, Time};
 pub use relay::{Action, Connection, Relay, RelayOptions};
 pub use runtime::{ServeError, serve};

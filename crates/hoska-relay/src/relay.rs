@@ -9,7 +9,7 @@ use hoska_wire::{RelayId, SignedDirectory};
 
 use crate::admin::RelayStatus;
 use crate::config::Limits;
-use crate::context::{Context, OmissionFilter};
+use crate::context::Context;
 use crate::endpoint::{
     ConnectionKey, Endpoint, OUTPUT_CHUNK_LENGTH, OutputState, Time, Traffic, UplinkDelays,
 };
@@ -50,8 +50,6 @@ pub struct RelayOptions {
     pub topology: Arc<Topology>,
     /// Quotas and tuning.
     pub limits: Limits,
-    /// Makes the relay dishonest.
-    pub omission_filter: Option<OmissionFilter>,
 }
 
 /// An ordered, reliable byte stream whose other end has proven its key.
@@ -79,8 +77,8 @@ impl Relay {
         storage: Arc<dyn Storage>,
         now: Time,
     ) -> Result<Self, StorageError> {
-        let RelayOptions { key, topology, limits, omission_filter } = options;
-        let (context, store) = (Context::new(key, limits, 1, omission_filter), Store::new(storage));
+        let RelayOptions { key, topology, limits } = options;
+        let (context, store) = (Context::new(key, limits, 1), Store::new(storage));
         Ok(Self {
             holder: Holder::open(context.clone(), topology.clone(), store.clone(), now)?,
             shard: Shard::new(context.clone(), 0, topology.clone(), now),
@@ -108,6 +106,16 @@ impl Relay {
     /// Returns the most bytes that are queued for one device connection.
     pub fn get_max_queue_length(&mut self) -> usize {
         self.shard.get_max_queue_length()
+    }
+
+    /// Makes the relay acknowledge the events that `filter` selects, and neither store nor deliver
+    /// them. Only the first call has an effect.
+    #[cfg(feature = "test-hooks")]
+    pub fn set_omission_filter(
+        &mut self,
+        filter: impl Fn(&hoska_wire::Envelope) -> bool + Send + Sync + 'static,
+    ) {
+        self.context.omission_filter.get_or_init(|| Box::new(filter));
     }
 
     /// Makes each commit block the holder for `duration`, as a slow disk does.

@@ -62,7 +62,11 @@ pub async fn run(plan: DevicePlan, mut channel: UnixStream) -> Result<()> {
     let environment = Environment { clock: Box::new(clock), ..Environment::default() };
     let engine = Engine::open(&plan::get_store_directory(&plan.directory), environment)?;
     let link = Link::new(plan.link, plan.namespace.is_some());
-    let options = DeviceOptions { connector: Arc::new(link.clone()), ..DeviceOptions::default() };
+    let options = DeviceOptions {
+        connector: Arc::new(link.clone()),
+        low_power: plan.low_power,
+        ..DeviceOptions::default()
+    };
     let device = Device::start(engine, options)?;
     let application = Application {
         commit_times: CommitTimes::follow(&device).await?,

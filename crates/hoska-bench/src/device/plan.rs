@@ -21,6 +21,7 @@ pub struct DevicePlan {
     /// The network namespace of a device whose link is emulated outside it, on packets.
     pub namespace: Option<RawFd>,
     pub clock_offset_s: f64,
+    pub low_power: bool,
     /// The groups that the device must have joined before the run starts, with their sizes.
     pub initial_groups: Vec<(GroupIndex, usize)>,
     /// Such a device sends with idempotency keys, and repeats every send when it restarts.

@@ -192,6 +192,7 @@ impl Population<'_> {
             link: LinkProfile::get(scenario, device.link_class),
             namespace,
             clock_offset_s: device.clock_offset_s,
+            low_power: scenario.low_power,
             initial_groups: (schedule.list_memberships(index).iter())
                 .filter(|membership| membership.grant.is_none() && device.link.is_none())
                 .map(|membership| get_size(membership.group))

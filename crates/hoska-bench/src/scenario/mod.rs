@@ -30,6 +30,9 @@ pub struct Scenario {
     pub window_s: f64,
     #[serde(default)]
     pub clients: ClientMode,
+    /// Whether the devices run in low-power mode.
+    #[serde(default)]
+    pub low_power: bool,
     pub relays: Relays,
     pub population: Population,
     pub groups: Vec<GroupClass>,

@@ -341,7 +341,7 @@ impl World {
         let signed = self.directory.clone().sign(&self.operator_key);
         let topology = Arc::new(Topology::new(self.network.operator_key, signed).unwrap());
         let limits = Limits::default();
-        let options = RelayOptions { key: key.clone(), topology, limits, omission_filter: None };
+        let options = RelayOptions { key: key.clone(), topology, limits };
         TestRelay {
             is_silent: false,
             is_port_closed: false,

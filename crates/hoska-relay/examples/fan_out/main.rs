@@ -149,8 +149,8 @@ async fn run_benchmark(arguments: &Arguments) {
         find_quantile_ms(&counts, 0.99)
     );
     println!(
-        "{missing_count} missing, {:?} refusals, {:?} resyncs",
-        totals.refusal_count, totals.resync_count
+        "{missing_count} missing, {:?} refusals, {:?} skips, {:?} checkpoints",
+        totals.refusal_count, totals.skip_count, totals.checkpoint_count
     );
     report_cpu_time(&times_before, &times_after, delivery_count, arguments.seconds as f64);
 }

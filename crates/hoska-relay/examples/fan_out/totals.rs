@@ -13,7 +13,8 @@ pub struct Totals {
     pub latency_counts: Vec<AtomicU64>,
     pub receipt_count: AtomicU64,
     pub refusal_count: AtomicU64,
-    pub resync_count: AtomicU64,
+    pub skip_count: AtomicU64,
+    pub checkpoint_count: AtomicU64,
 }
 
 impl Totals {
@@ -23,7 +24,8 @@ impl Totals {
             latency_counts: (0..100_000).map(|_| 0.into()).collect(),
             receipt_count: 0.into(),
             refusal_count: 0.into(),
-            resync_count: 0.into(),
+            skip_count: 0.into(),
+            checkpoint_count: 0.into(),
         }
     }
 
@@ -36,7 +38,8 @@ impl Totals {
             }
             RelayFrame::Receipt { .. } => &self.receipt_count,
             RelayFrame::Refused { .. } => &self.refusal_count,
-            RelayFrame::Skipped(_) => &self.resync_count,
+            RelayFrame::Skipped(_) => &self.skip_count,
+            RelayFrame::Checkpoint { .. } => &self.checkpoint_count,
             _ => return,
         };
         counter.fetch_add(1, Relaxed);

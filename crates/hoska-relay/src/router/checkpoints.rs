@@ -1,6 +1,7 @@
 //! Keeps a [`Ledger`] for each topic that the edge follows, and sends what it finds to subscribers.
 
 use std::collections::{BTreeSet, HashMap};
+use std::time::Duration;
 
 use hoska_wire::Topic;
 use hoska_wire::placement::get_partition;
@@ -11,11 +12,15 @@ use super::routes::Role;
 use crate::endpoint::Time;
 use crate::message::{Client, Peer, ShardInput};
 
+/// A home that is full or catching up keeps thousands of ledgers active, so they skip most ticks.
+const ADVANCE_INTERVAL: Duration = Duration::from_millis(200);
+
 #[derive(Debug, Default)]
 pub(super) struct Ledgers {
     by_topic: HashMap<Topic, Ledger>,
     /// The topics whose ledgers have changed or are not balanced. The others cost nothing.
     active_topics: BTreeSet<Topic>,
+    next_advance_time: Time,
 }
 
 impl Ledgers {
@@ -37,7 +42,11 @@ impl Ledgers {
 
 impl Router {
     pub(super) fn send_checkpoints(&mut self, now: Time) {
+        if now < self.ledgers.next_advance_time {
+            return;
+        }
         let mut ledgers = std::mem::take(&mut self.ledgers);
+        ledgers.next_advance_time = now + ADVANCE_INTERVAL;
         ledgers.active_topics.retain(|&topic| {
             let Some(ledger) = ledgers.by_topic.get_mut(&topic) else { return false };
             let versions = ledger.advance(|peer| self.get_holder_status(topic, peer), now);

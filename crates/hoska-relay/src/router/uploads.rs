@@ -32,9 +32,7 @@ impl Router {
         now: Time,
     ) {
         let source = self.find_peer(&source).map(|(peer, _)| peer).filter(|peer| {
-            peer.link.is_some()
-                && !self.is_suspect(*peer, now)
-                && self.upload_copies.len() < MAX_PENDING_COPIES
+            !self.is_suspect(*peer, now) && self.upload_copies.len() < MAX_PENDING_COPIES
         });
         let Some(source) = source else { return self.resume_upload(client, key, Bytes::new()) };
         let (request_id, deadline) = (self.allocate_request_id(), now + COPY_TIMEOUT);

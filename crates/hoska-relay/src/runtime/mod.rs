@@ -89,7 +89,7 @@ pub async fn serve(
     let core_count = std::thread::available_parallelism().map_or(1, NonZeroUsize::get);
     let shard_count =
         config.shard_count.map_or(core_count.min(MAX_DEFAULT_SHARD_COUNT), NonZeroUsize::get);
-    let context = Context::new(key, config.limits, shard_count.min(MAX_SHARD_COUNT), None);
+    let context = Context::new(key, config.limits, shard_count.min(MAX_SHARD_COUNT));
 
     let arguments = (context.clone(), topology.clone(), config.data_dir.clone());
     let recovery = tokio::task::spawn_blocking(move || {

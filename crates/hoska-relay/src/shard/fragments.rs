@@ -2,14 +2,17 @@
 //! state for them.
 
 use bytes::Bytes;
-use hoska_wire::codec;
+use hoska_wire::envelope::MAX_ENVELOPE_LENGTH;
 use hoska_wire::fragment::{Fragment, Manifest};
-use hoska_wire::frame::{EnvelopeBatch, RelayFrame};
+use hoska_wire::frame::{EnvelopeBatch, Refusal, RelayFrame, RequestId};
 use hoska_wire::query::Answer;
+use hoska_wire::{RelayId, codec};
 
 use super::Shard;
 use super::queries::{MAX_QUERY_MEMORY, QUERY_WINDOW};
 use crate::endpoint::{ConnectionKey, Time};
+use crate::message::{Client, RouterInput};
+use crate::refusal::UNAVAILABLE;
 
 impl Shard {
     pub(super) fn receive_fragment(
@@ -22,6 +25,45 @@ impl Shard {
         let length = self.context.fragments.add_upload(session.requests.client_key, fragment);
         let frame = RelayFrame::Uploaded { manifest: fragment.manifest, length };
         self.send_response(connection, &frame, now);
+    }
+
+    /// A copy is short to request and long to send, so it is charged like a publish. Over the quota,
+    /// the upload continues from what this relay has.
+    pub(super) fn resume_upload(
+        &mut self,
+        client: Client,
+        manifest: Manifest,
+        source: RelayId,
+        now: Time,
+    ) {
+        let Some(session) = self.sessions.get(client.connection) else { return };
+        let (key, mut quota) =
+            ((session.requests.client_key, manifest), session.requests.quota.lock());
+        let is_copied = source != self.context.id && quota.check_publish(now).is_ok();
+        if is_copied {
+            let length = MAX_ENVELOPE_LENGTH.min(manifest.length as usize);
+            quota.bytes.consume(length, self.context.limits.publish_bytes_per_second, now);
+        }
+        drop(quota);
+        if is_copied {
+            self.send_to_router(RouterInput::ResumeUpload { client, key, source });
+        } else {
+            self.receive_fragment(client.connection, &Fragment::cut(manifest, &[], 0, 0), now);
+        }
+    }
+
+    pub(super) fn publish_upload(
+        &mut self,
+        client: Client,
+        request_id: RequestId,
+        manifest: Manifest,
+        now: Time,
+    ) -> Result<(), Refusal> {
+        let requests = &self.sessions.get(client.connection).ok_or(UNAVAILABLE)?.requests;
+        requests.quota.lock().check_publish(now)?;
+        let encoding = self.context.fragments.get_complete_upload((requests.client_key, manifest));
+        let envelopes = [encoding.ok_or(UNAVAILABLE)?].into_iter().collect();
+        self.forward_publish(client, request_id, envelopes, manifest.length as usize, now)
     }
 
     /// Without memory for the fragment, an empty one makes the device request the event again.

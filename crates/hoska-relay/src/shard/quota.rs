@@ -3,11 +3,16 @@
 use std::collections::HashMap;
 use std::sync::Arc;
 
+use hoska_wire::frame::Refusal;
 use hoska_wire::signature::PublicKey;
 use parking_lot::Mutex;
 
 use crate::endpoint::Time;
 use crate::rate_limit::RateLimit;
+use crate::refusal::OVERLOADED;
+
+/// The most cost of one credential's publishes that have no outcome yet.
+const MAX_PUBLISH_COST: usize = 16 << 20;
 
 #[derive(Debug, Default)]
 pub(super) struct Quota {
@@ -18,6 +23,16 @@ pub(super) struct Quota {
     pub publish_cost: usize,
     /// The rank of the credential's last page query. See [`super::page_queue`].
     pub page_rank: Time,
+}
+
+impl Quota {
+    pub fn check_publish(&self, now: Time) -> Result<(), Refusal> {
+        let delay = self.events.get_delay(now).max(self.bytes.get_delay(now));
+        if !delay.is_zero() {
+            return Err(Refusal::Overloaded { retry_after_ms: delay.as_millis() as u32 + 1 });
+        }
+        if self.publish_cost > MAX_PUBLISH_COST { Err(OVERLOADED) } else { Ok(()) }
+    }
 }
 
 /// Each authorized connection holds one reference.

@@ -3,7 +3,6 @@
 use std::time::Duration;
 
 use bytes::BytesMut;
-use hoska_wire::envelope::MAX_ENVELOPE_LENGTH;
 use hoska_wire::frame::{
     DeviceFrame, EnvelopeBatch, MAX_BROADCAST_LENGTH, PROTOCOL_VERSION, Refusal, RelayFrame,
     RequestId,
@@ -17,15 +16,13 @@ use crate::cost::get_publish_cost;
 use crate::endpoint::{ConnectionKey, OUTPUT_CHUNK_LENGTH, Time};
 use crate::message::{Client, DevicePublish, DeviceQuery, RouterInput};
 use crate::protocol::{MAX_PEER_FRAME_LENGTH, parse_publish};
-use crate::refusal::{OVERLOADED, UNAVAILABLE};
+use crate::refusal::UNAVAILABLE;
 
 /// The longest incomplete frame before a device is authorized.
 const MAX_HELLO_LENGTH: usize = 1024;
 const MIN_HEARTBEAT_INTERVAL: Duration = Duration::from_millis(100);
 /// Leaves room for the fields that the edge adds when it forwards the events.
 const MAX_PUBLISH_LENGTH: usize = MAX_PEER_FRAME_LENGTH - 128;
-/// The most cost of one credential's publishes that have no outcome yet.
-const MAX_PUBLISH_COST: usize = 16 << 20;
 
 impl Shard {
     /// Handles the complete frames in `input`. An error closes the connection.
@@ -131,31 +128,10 @@ impl Shard {
                 self.receive_fragment(connection, &fragment, now)
             }
             (_, DeviceFrame::ResumeUpload { manifest, source }) => {
-                let key = (session.requests.client_key, manifest);
-                // A copy is short to request and long to send, so it counts like a publish.
-                let (mut quota, limits) = (session.requests.quota.lock(), &self.context.limits);
-                let source =
-                    if quota.bytes.get_delay(now).is_zero() { source } else { self.context.id };
-                let length = MAX_ENVELOPE_LENGTH.min(manifest.length as usize);
-                quota.bytes.consume(length, limits.publish_bytes_per_second, now);
-                drop(quota);
-                self.send_to_router(RouterInput::ResumeUpload { client, key, source });
+                self.resume_upload(client, manifest, source, now);
             }
             (_, DeviceFrame::PublishUpload { request_id, manifest }) => {
-                let encoding =
-                    self.context.fragments.get_upload((session.requests.client_key, manifest));
-                let length = encoding.len();
-                let result = match length == manifest.length as usize {
-                    true => self.forward_publish(
-                        client,
-                        request_id,
-                        [encoding].into_iter().collect(),
-                        length,
-                        now,
-                    ),
-                    false => Err(UNAVAILABLE),
-                };
-                if let Err(refusal) = result {
+                if let Err(refusal) = self.publish_upload(client, request_id, manifest, now) {
                     self.refuse_request(connection, request_id, refusal, now);
                 }
             }
@@ -174,7 +150,7 @@ impl Shard {
     ) -> Result<(), Refusal> {
         if protocol_version != PROTOCOL_VERSION {
             return Err(Refusal::Invalid(format!(
-                "protocol_version {protocol_version} is not supported; expected {PROTOCOL_VERSION}"
+                "protocol_version {protocol_version} is not supported; expected {PROTOCOL_VERSION}, so upgrade the older of the device and the relay"
             )));
         }
         let session = self.sessions.get_mut(connection).ok_or(UNAVAILABLE)?;
@@ -220,7 +196,7 @@ impl Shard {
         self.send_response(connection, frame, now);
     }
 
-    fn forward_publish(
+    pub(super) fn forward_publish(
         &mut self,
         client: Client,
         request_id: RequestId,
@@ -234,13 +210,7 @@ impl Shard {
             return Err(to_limit_error("publish", length, MAX_PUBLISH_LENGTH));
         }
         let mut quota = requests.quota.lock();
-        let delay = quota.events.get_delay(now).max(quota.bytes.get_delay(now));
-        if !delay.is_zero() {
-            return Err(Refusal::Overloaded { retry_after_ms: delay.as_millis() as u32 + 1 });
-        }
-        if quota.publish_cost > MAX_PUBLISH_COST {
-            return Err(OVERLOADED);
-        }
+        quota.check_publish(now)?;
         let limits = &self.context.limits;
         quota.bytes.consume(length, limits.publish_bytes_per_second, now);
         let encodings = envelopes.expand().map_err(|error| Refusal::Invalid(error.to_string()))?;

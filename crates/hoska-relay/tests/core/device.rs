@@ -113,6 +113,13 @@ impl Device {
         request_id as usize
     }
 
+    pub fn send_publish_upload(&mut self, envelope: &Envelope) -> usize {
+        let (request_id, manifest) = (self.add_outcome(), Manifest::compute(envelope.bytes()));
+        self.outcomes[request_id as usize].published_ids = vec![envelope.id()];
+        self.send_frame(&DeviceFrame::PublishUpload { request_id, manifest });
+        request_id as usize
+    }
+
     pub fn send_query(&mut self, topic: Topic, holder: Holder, query: Query) -> usize {
         let request_id = self.add_outcome();
         self.send_frame(&DeviceFrame::Query {

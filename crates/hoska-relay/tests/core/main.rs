@@ -9,6 +9,7 @@ mod delivery;
 mod device;
 mod directory;
 mod failures;
+mod fragments;
 mod overload;
 mod partitions;
 mod random_faults;

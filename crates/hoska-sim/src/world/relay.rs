@@ -57,7 +57,6 @@ struct Process {
 impl RelayNode {
     pub fn new(index: usize, key: SigningKey, topology: Arc<Topology>, is_untrusted: bool) -> Self {
         let is_discarding = Arc::new(AtomicBool::new(false));
-        let flag = is_discarding.clone();
         Self {
             id: key.public_key(),
             state: ProcessState::Stopped(CrashKind::Kill),
@@ -74,12 +73,7 @@ impl RelayNode {
             commit_duration: Duration::ZERO,
             overload_log: OverloadLog::default(),
             node: Node::Relay(index),
-            options: RelayOptions {
-                key,
-                topology,
-                limits: build_limits(RelayLimits::default()),
-                omission_filter: Some(Arc::new(move |_| flag.load(Ordering::Relaxed))),
-            },
+            options: RelayOptions { key, topology, limits: build_limits(RelayLimits::default()) },
             is_discarding,
             process: None,
         }
@@ -128,7 +122,9 @@ impl RelayNode {
         self.state = ProcessState::Running;
         if self.process.is_none() {
             let relay = Relay::start(self.options.clone(), self.storage.clone(), network.now);
-            let relay = relay.expect("a relay starts on any log");
+            let mut relay = relay.expect("a relay starts on any log");
+            let is_discarding = self.is_discarding.clone();
+            relay.set_omission_filter(move |_| is_discarding.load(Ordering::Relaxed));
             let (connections, sockets, proxies, blocked_connections) = Default::default();
             self.process =
                 Some(Process { relay, connections, sockets, proxies, blocked_connections });

@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use hoska_relay::admin::RelayStatus;
 use hoska_relay::storage::MemoryStorage;
-use hoska_relay::{Connection, Limits, OmissionFilter, Relay, RelayOptions, Time, Topology};
+use hoska_relay::{Connection, Limits, Relay, RelayOptions, Time, Topology};
 use hoska_wire::frame::{DeviceFrame, PROTOCOL_VERSION};
 use hoska_wire::placement::{get_partition, rank_relays};
 use hoska_wire::signature::SigningKey;
@@ -102,7 +102,6 @@ impl Cluster {
                 key: derive_key(index as u8),
                 topology: topology.clone(),
                 limits: limits.clone(),
-                omission_filter: None,
             };
             self.nodes.push(Node {
                 options,
@@ -168,9 +167,9 @@ impl Cluster {
     }
 
     pub fn omit_event(&mut self, index: RelayIndex, id: EventId) {
-        let filter: OmissionFilter = Arc::new(move |envelope| envelope.id() == id);
-        self.nodes[index].options.omission_filter = Some(filter);
         self.restart_relay(index);
+        let relay = self.nodes[index].relay.as_mut().unwrap();
+        relay.set_omission_filter(move |envelope| envelope.id() == id);
         self.run_seconds(6);
     }
 

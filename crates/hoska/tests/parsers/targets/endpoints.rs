@@ -69,7 +69,7 @@ fn start_relay(index: u8, storage: Arc<MemoryStorage>) -> storage::Result<Relay>
         Arc::new(Topology::new(NETWORK.operator_key, NETWORK.directory.clone()).unwrap())
     });
     let (key, topology) = (get_relay_key(index), TOPOLOGY.clone());
-    let options = RelayOptions { key, topology, limits: Limits::default(), omission_filter: None };
+    let options = RelayOptions { key, topology, limits: Limits::default() };
     Relay::start(options, storage, Duration::ZERO)
 }
 
