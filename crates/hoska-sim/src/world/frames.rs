@@ -1,8 +1,11 @@
 //! Decodes the frames of device connections, and adds them to the trace.
 
+use std::fmt::Debug;
+
 use bytes::BytesMut;
 use hoska_wire::codec;
 use hoska_wire::frame::{DeviceFrame, RelayFrame};
+use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use super::World;
@@ -27,18 +30,22 @@ impl World {
             (Segment::Close, ..) => vec!["Close".into()],
             (Segment::Data(bytes), Node::Device(_), _) => {
                 let frames = split_frames::<DeviceFrame>(buffer, bytes);
-                frames.iter().map(|frame| format!("{frame:?}")).collect()
+                frames.iter().map(describe_frame).collect()
             }
             (Segment::Data(bytes), _, Node::Device(_)) => {
                 let frames = split_frames::<RelayFrame>(buffer, bytes);
-                frames.iter().map(|frame| format!("{frame:?}")).collect()
+                frames.iter().map(describe_frame).collect()
             }
             _ => Vec::new(),
         };
-        for line in lines.into_iter().filter(|line| !line.starts_with("Heartbeat")) {
+        for line in lines.into_iter().filter(|line| !line.contains(" B Heartbeat")) {
             self.trace.print(now, || format!("    {sender:?} -> {receiver:?}: {line:.1000}"));
         }
     }
+}
+
+fn describe_frame(frame: &(impl Serialize + Debug)) -> String {
+    format!("{} B {frame:?}", codec::encode(frame).len())
 }
 
 /// Appends `bytes` to `buffer`, and removes the frames that are complete.
