@@ -6,10 +6,10 @@ use hoska_wire::placement::{HOME_COUNT, get_partition, rank_relays};
 use super::ensure;
 use super::reachability::{Side, list_sides};
 use super::saved::contains_event;
-use crate::model::{Author, Event, Id};
+use crate::model::{Author, Event, Id, Log};
 use crate::{Simulation, Violation};
 
-/// Lists the devices of `users` that are revoked by a notice that `device` can reach now.
+/// Lists the devices of `users` that are revoked or reset by a notice that `device` can reach now.
 pub fn list_reachable_revocations(
     simulation: &mut Simulation,
     device: usize,
@@ -22,8 +22,19 @@ pub fn list_reachable_revocations(
         let notices = simulation.history.iter_revocation_notices(user);
         let notices =
             notices.filter(|it| sides.iter().any(|side| is_reachable(simulation, side, it)));
-        let devices = notices.flat_map(Event::list_logs).flat_map(|log| log.iter_revoked_devices());
-        revoked.extend(devices.map(|device| Author { user, device }));
+        let generations = simulation.history.list_generations(user);
+        for log in notices.flat_map(Event::list_logs) {
+            let count =
+                generations.partition_point(|it| it.get_generation() < log.get_generation());
+            let (earlier, current, later) =
+                (&generations[..count], &generations[count], &generations[count + 1..]);
+            let omitted = earlier.iter().flat_map(Log::list_devices);
+            let omitted = omitted.filter(|&device| !current.has_link(device));
+            // A later reset can keep the device.
+            let devices = log.iter_revoked_devices().chain(omitted);
+            let devices = devices.filter(|&device| !later.iter().any(|it| it.has_link(device)));
+            revoked.extend(devices.map(|device| Author { user, device }));
+        }
     }
     revoked
 }

@@ -145,13 +145,15 @@ fn is_cut_off(seal: &Seal, author: Author, generations: &[Log]) -> bool {
     let count = generations.partition_point(|it| it.get_generation() <= known_log.get_generation());
     let (known, later) = generations.split_at(count);
     // A later reset can keep the device, which then gets its user's keys again.
-    if later.iter().any(|log| log.is_live(device)) {
+    if later.iter().any(|log| log.has_link(device)) {
         return false;
     }
     let Some(links) = known.iter().rfind(|log| log.has_link(device)) else { return false };
     let links = links.select_links(device);
     known_log.merge(&links);
-    seal.revoked_devices.contains(&device)
+    // The sealed event itself may bring a reset, which ends the revocations before it.
+    let generation = seal.reset_logs.get(&user).map_or(0, Log::get_generation);
+    (seal.revoked_devices.contains(&device) && generation == known_log.get_generation())
         || (links.is_linked(device) && !known_log.is_live(device))
 }
 

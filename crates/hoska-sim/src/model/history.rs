@@ -62,9 +62,13 @@ impl History {
         encodings: impl Iterator<Item = &'a [u8]>,
     ) -> Result<(), String> {
         let envelopes: Option<Vec<_>> = encodings.map(Envelope::parse).collect();
-        let envelopes = envelopes.ok_or("an envelope is malformed")?;
+        let mut envelopes = envelopes.ok_or("an envelope is malformed")?;
         // The key of a create event is inside the key event that follows it.
         envelopes.iter().for_each(|envelope| _ = self.learn_keys(device, envelope));
+        // Only a log gives the key of a revocation inbox, and the first may follow in this commit.
+        let is_for_device = |topic| self.devices.values().any(|device| device.inbox == topic);
+        envelopes
+            .sort_by_key(|it| matches!(it.seal, Seal::Inbox { .. }) && !is_for_device(it.topic));
         for envelope in envelopes {
             let (id, topic, epoch) = (envelope.id, envelope.topic, envelope.epoch);
             let key = if let Seal::Member { key } = envelope.seal { Some(key) } else { None };

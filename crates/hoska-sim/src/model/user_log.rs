@@ -158,7 +158,8 @@ impl Log {
         matches!(self.entries[&id].action, Action::Reset { .. })
     }
 
-    fn list_devices(&self) -> BTreeSet<Id> {
+    /// Lists the devices with any link.
+    pub fn list_devices(&self) -> BTreeSet<Id> {
         self.entries.values().flat_map(Entry::iter_linked_devices).collect()
     }
 

@@ -103,7 +103,14 @@ impl Generator {
             max_held_per_topic: rng.random_ratio(1, 10).then(|| rng.random_range(4..16)),
             orphan_lifetime_ms: None,
         };
-        let mut drawers = [&DRAWERS[..], &RELAY_DRAWERS, &OVERLOAD_DRAWERS].concat();
+        let mut drawers = [
+            &DRAWERS[..],
+            &RELAY_DRAWERS,
+            &OVERLOAD_DRAWERS,
+            &MISHAP_DRAWERS.map(|(draw, weight)| (draw, weight / 3)),
+            &ADMINISTRATION_DRAWERS,
+        ]
+        .concat();
         drawers
             .iter_mut()
             .for_each(|(_, weight)| *weight *= [0, 0, 0, 1, 1, 3][rng.random_range(0..6)]);
