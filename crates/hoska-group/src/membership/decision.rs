@@ -118,13 +118,15 @@ impl<'a> Evaluation<'a> {
         plan
     }
 
-    /// Returns an evaluation in which nothing is void only because its exclusion is undecided.
+    /// Returns an evaluation in which nothing is void only because its exclusion is undecided. A
+    /// final cutoff decides nothing about grants: its author may be too junior to ratify them.
     pub(super) fn relax_undecided(&mut self) -> Self {
         let mut exclusions = BTreeSet::new();
         for &user in self.ledger.users.keys() {
             let open = self.list_open_exclusions(user).into_iter();
             let undecided = open.filter(|exclusion| {
-                self.awaits_ratification(exclusion) && self.iter_cutoffs(exclusion).next().is_none()
+                self.awaits_ratification(exclusion)
+                    && self.iter_cutoffs(exclusion).all(|cutoff| cutoff.is_final)
             });
             exclusions.extend(undecided.map(|exclusion| exclusion.id));
         }

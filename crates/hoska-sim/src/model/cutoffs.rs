@@ -91,7 +91,8 @@ impl History {
         cutoffs
     }
 
-    /// Returns whether an exclusion of `user` is open, has no cutoff and awaits a ratification.
+    /// Returns whether an exclusion of `user` is open, awaits a ratification and has no
+    /// provisional cutoff.
     fn is_undecided(
         &self,
         user: Id,
@@ -112,7 +113,7 @@ impl History {
             && !is_ratified
             && (view.iter_grants(user))
                 .any(|(id, grant)| grant.role == Role::Admin && !view.void_events.contains(&id))
-            && self.list_items(user, *exclusion, carriers, events).is_empty()
+            && self.list_items(user, *exclusion, carriers, events).iter().all(|item| item.is_final)
     }
 
     /// A log entry is open if each of its carriers follows an earlier log of `user`.

@@ -124,6 +124,9 @@ impl Transaction<'_> {
         if group.count_changes() != change_count {
             self.changed_groups.insert(topic);
             self.memory.groups_with_current_logs.remove(&topic);
+        } else if group.list_heads().len() > 1 {
+            // A key that is concurrent with a cutoff can be that of a message which it lists.
+            self.changed_groups.insert(topic);
         }
         self.memory.groups.put(topic, group);
         Ok(verdict)

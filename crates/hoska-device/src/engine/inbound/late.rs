@@ -123,7 +123,8 @@ impl Transaction<'_> {
         {
             let Some(message) = self.find_link(topic, author, link)? else {
                 if reach == Reach::Covered {
-                    in_transit.extend(find_epoch(group, link.1).map(|epoch| (link.0, epoch)));
+                    // Its key can be in transit too.
+                    in_transit.push((link.0, find_epoch(group, link.1).unwrap_or(Epoch::MAX)));
                 }
                 continue;
             };

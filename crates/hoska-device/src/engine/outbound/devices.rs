@@ -82,6 +82,11 @@ impl Transaction<'_> {
     fn publish_exclusion(&mut self, log: UserLog) -> Result<(), Error> {
         self.publish_revocations(&log)?;
         self.publish_log(log)?;
+        // A reset can revive this device, and a group that it has not entered needs the log too.
+        let standings = self.list_standings()?.into_iter();
+        let other_groups = standings.filter(|(_, standing)| standing.last_epoch.is_some());
+        self.changed_groups.extend(other_groups.map(|(topic, _)| topic));
+        self.update_changed_groups()?;
         for topic in self.list_live_groups()? {
             self.require_rotation(topic)?;
             self.start_local_review(topic)?;

@@ -29,13 +29,19 @@ impl Transaction<'_> {
         Ok(())
     }
 
-    /// Like [`Self::rotate_if_logs_are_missing`], also for the revocations of former members. An
-    /// admin could otherwise get the event's key and pass it on with a grant of an outdated contact.
+    /// Like [`Self::rotate_if_logs_are_missing`], also for the revocations of users who are no
+    /// members. An admin can pass an existing key on with a grant of an outdated contact, or has
+    /// done so concurrently. The group must not learn of strangers, so the key cannot show whether
+    /// its holders know their revocations, and only a new one is safe.
     pub fn rotate_before_membership_event(&mut self, topic: Topic) -> Result<(), Error> {
         self.rotate_if_logs_are_missing(topic)?;
         let group = self.get_joined_group(topic)?;
         let logs = self.list_revoking_logs(group.iter_granted_users())?;
-        if logs.iter().any(|log| group.lacks_former_revocation(log)) {
+        let query = "SELECT count(*) FROM revoking_users WHERE user != ?";
+        let user_count =
+            self.gate.query_optional(query, [self.get_user_id()?.0], |row| row.get::<_, u32>(0))?;
+        let has_revoking_stranger = user_count.is_some_and(|count| count as usize > logs.len());
+        if has_revoking_stranger || logs.iter().any(|log| group.lacks_former_revocation(log)) {
             drop(group);
             self.rotate_key(topic, None)?;
         }
