@@ -162,7 +162,7 @@ impl Simulation {
         };
         self.summary.count(name, 1);
         self.deadlines.mark_stale();
-        self.records[device].add_entry(entry, self.history.find_event(id), now);
+        self.records[device].add_entry(entry, &self.history, now);
         expectations::check_mark(self, device, id)
     }
 

@@ -26,7 +26,7 @@ const CALL_TIMEOUT: Duration = Duration::from_secs(6);
 impl Simulation {
     /// Seals a device's drafts and returns all its events, or nothing if the export fails.
     pub fn export_events(&mut self, device: usize) -> Result<Vec<Envelope>, Violation> {
-        self.record_file_exchange(device);
+        self.expectations.export_time = Some(self.get_time());
         self.expectations.exporting_device = Some(device);
         let outcome = self.call_engine(device, |engine| {
             let (mut cursor, mut envelopes) = (engine.start_export(0)?, Vec::new());
@@ -47,7 +47,9 @@ impl Simulation {
         device: usize,
         envelopes: &[Envelope],
     ) -> Result<(), Violation> {
-        self.record_file_exchange(device);
+        if let Some(record) = self.records.get(device) {
+            self.expectations.import_times.insert(record.author.device, self.world.network.now);
+        }
         let ids = envelopes.iter().map(Envelope::id);
         self.forged_ids
             .extend(ids.clone().filter(|id| self.history.find_event(Id(id.0)).is_none()));
@@ -214,12 +216,6 @@ impl Simulation {
             self.expectations.exclusions.pop();
         }
         Ok(outcome)
-    }
-
-    fn record_file_exchange(&mut self, device: usize) {
-        if let Some(record) = self.records.get(device) {
-            self.expectations.file_times.insert(record.author.device, self.world.network.now);
-        }
     }
 
     /// Lets time pass until the device's client ends the wait, or the device is not running.

@@ -40,6 +40,8 @@ pub struct Record {
     pub status: Status,
     /// The group and cause of each `Dropped` notice to the device.
     drop_causes: BTreeSet<(Id, Id)>,
+    /// By group, the last time at which the user was dropped while the device had drafts.
+    pub drop_times: BTreeMap<Id, Duration>,
     /// The calls by which the device has added users.
     pub grant_calls: Vec<GrantCall>,
 }
@@ -76,6 +78,7 @@ impl Record {
             received_ids: BTreeSet::new(),
             status: Status::default(),
             drop_causes: BTreeSet::new(),
+            drop_times: BTreeMap::new(),
             grant_calls: Vec::new(),
         }
     }
@@ -106,8 +109,15 @@ impl Record {
         matches!(self.outcomes.get(&id), Some(Change::Applied | Change::Opaque))
     }
 
-    /// Appends `entry`, which is about `event` unless the event is forged.
-    pub fn add_entry(&mut self, entry: FeedEntry, event: Option<&Event>, now: Duration) {
+    /// Appends `entry`, whose event `history` has unless it is forged.
+    pub fn add_entry(&mut self, entry: FeedEntry, history: &History, now: Duration) {
+        let event = history.find_event(Id(entry.event_id.0));
+        if let Some(&Event { topic, body: Body::Control(_), .. }) = event
+            && self.operations.values().any(|(_, state)| *state == OperationState::Queued)
+            && self.is_dropped(history, topic)
+        {
+            self.drop_times.insert(topic, now);
+        }
         if let Change::Applied | Change::Opaque | Change::Rejected = entry.change {
             self.outcomes.insert(Id(entry.event_id.0), entry.change);
         }

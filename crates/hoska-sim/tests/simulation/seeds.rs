@@ -3,7 +3,9 @@
 use std::path::Path;
 use std::{fs, thread};
 
-use hoska_sim::scenario::{FIRST_OVERLOAD_SEED, FIRST_RELAY_FAULT_SEED, Scenario};
+use hoska_sim::scenario::{
+    FIRST_MISHAP_SEED, FIRST_OVERLOAD_SEED, FIRST_RELAY_FAULT_SEED, Scenario,
+};
 use hoska_sim::{Promise, Summary, Verbosity, run_scenario, run_seed};
 
 /// A change of the product shifts every random draw, so one seed could miss the defect of a scenario.
@@ -12,7 +14,12 @@ const SEED_COUNT: u64 = 4;
 #[test]
 fn fixed_seeds_keep_every_promise_and_exercise_every_checker() {
     let mut total = Summary::default();
-    let ranges = [(0, 100), (FIRST_RELAY_FAULT_SEED, 20), (FIRST_OVERLOAD_SEED, 20)];
+    let ranges = [
+        (0, 100),
+        (FIRST_RELAY_FAULT_SEED, 20),
+        (FIRST_OVERLOAD_SEED, 20),
+        (FIRST_MISHAP_SEED, 30),
+    ];
     for seed in ranges.into_iter().flat_map(|(first, count)| first..first + count) {
         let (_, result) = run_seed(seed, Verbosity::Silent);
         total.add_counts(&result.unwrap_or_else(|violation| panic!("seed {seed}: {violation}")));
@@ -28,10 +35,16 @@ fn fixed_seeds_keep_every_promise_and_exercise_every_checker() {
         "feed entries: expired",
         "feed entries: opaque",
         "feed entries: rejected",
+        "decryptions that users expect to fail",
+        "grants queued behind drafts",
+        "marks checked on messages saved before an exclusion",
         "messages saved",
         "messages shown as after removal",
         "refusals for overload",
         "relays drained and removed",
+        "renames",
+        "resets",
+        "role changes",
         "revoked devices that a grant must exclude",
         "relays that filled a socket",
     ] {

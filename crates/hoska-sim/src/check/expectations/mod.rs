@@ -28,8 +28,10 @@ pub struct Expectations {
     /// The calls that were not refused, oldest first.
     pub exclusions: Vec<Exclusion>,
     pub grant_calls: Vec<GrantCall>,
-    /// When each device last exported or imported a file, by device ID.
-    pub file_times: BTreeMap<Id, Duration>,
+    /// When each device last imported a file, by device ID.
+    pub import_times: BTreeMap<Id, Duration>,
+    /// When any device last exported one.
+    pub export_time: Option<Duration>,
     /// An export seals drafts without a sync.
     pub exporting_device: Option<usize>,
     relay_faults: RelayFaults,

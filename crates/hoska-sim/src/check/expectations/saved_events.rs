@@ -9,16 +9,16 @@ use crate::check::ensure;
 use crate::model::{Body, Event, Id};
 use crate::{Simulation, Violation};
 
-/// Checks a message that `device` has just applied or flagged. A device that exchanges files must
-/// decide without a sync, so its marks may be wrong until [`check_synced_devices`].
+/// Checks a message that `device` has just applied or flagged. An export, or an import by the
+/// excluding device, forces a decision without a sync. Only [`check_synced_devices`] applies then.
 pub fn check_mark(simulation: &mut Simulation, device: usize, id: Id) -> Result<(), Violation> {
     let Simulation { history, expectations, records, .. } = &*simulation;
     let Some(event @ Event { body: Body::Message { .. }, .. }) = history.find_event(id) else {
         return Ok(());
     };
     let is_provisional = |exclusion: &&Exclusion| {
-        let file_time = expectations.file_times.get(&records[exclusion.device].author.device);
-        file_time.is_some_and(|&time| time >= exclusion.time)
+        let import_time = expectations.import_times.get(&records[exclusion.device].author.device);
+        import_time.copied().max(expectations.export_time) >= Some(exclusion.time)
     };
     match list_later_exclusions(simulation, event) {
         Some(exclusions) if !exclusions.iter().any(is_provisional) => {

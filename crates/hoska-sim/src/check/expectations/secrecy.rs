@@ -1,12 +1,13 @@
 //! A saved removal binds a sender that reconnects, and a grant exposes no earlier draft.
 
+use std::cmp::Ordering;
 use std::collections::{BTreeMap, BTreeSet};
 
 use super::calls::{get_author, iter_grants, list_saved_events};
 use crate::Simulation;
 use crate::Violation;
 use crate::check::ensure;
-use crate::model::{Author, Body, Event, Id};
+use crate::model::{Author, Body, Event, Id, Log};
 
 #[derive(Default)]
 pub struct Reconnections {
@@ -78,17 +79,26 @@ pub fn check_secrecy(
 fn excludes(simulation: &Simulation, control: &Event, message: &Event, reader: Author) -> bool {
     let (history, body) = (&simulation.history, simulation.history.get_control(control.id));
     let is_removed = || {
+        // The user may have revoked the device that has left in its name.
         body.removes(reader.user)
+            && !(body.author.user == reader.user && history.was_ever_cut_off(body.author))
             && iter_grants(history, control.topic, reader.user)
                 .all(|grant| body.past.contains(&grant.id))
     };
-    let is_revoked = || {
-        let mut logs = body.operation.list_logs().into_iter();
-        logs.any(|log| log.user == reader.user && log.is_revoked(reader.device))
-            && !history.merge_all_logs(reader.user).is_live(reader.device)
+    let is_revoked_by = |log: &Log| {
+        let is_revoked = log.is_revoked(reader.device);
+        // A later reset can keep the device, and so can a recovery in the same generation.
+        let is_revived = |union: &Log| match union.get_generation().cmp(&log.get_generation()) {
+            Ordering::Less => false,
+            Ordering::Equal if is_revoked => union.is_live(reader.device),
+            _ => union.has_link(reader.device),
+        };
+        log.user == reader.user
+            && (is_revoked || log.get_generation() > 0)
+            && !history.list_generations(reader.user).iter().any(is_revived)
     };
     control.topic == message.topic
-        && (is_removed() || is_revoked())
+        && (is_removed() || body.operation.list_logs().into_iter().any(is_revoked_by))
         && history.has_wrap(control.key.unwrap_or(control.id), get_author(simulation, message))
 }
 

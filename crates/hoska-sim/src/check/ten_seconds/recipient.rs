@@ -107,7 +107,11 @@ impl<'a> Recipient<'a> {
             Item::ContentKey(id) | Item::ControlKey(id) => {
                 self.compute_share_deadline(item, find_event(id)?.topic)
             }
-            Item::Draft(index) => self.compute_seal_deadline(self.simulation.sends[index].time),
+            Item::Draft(index) => {
+                let call = &self.simulation.sends[index];
+                let drop_time = self.get_record().drop_times.get(&call.group).copied();
+                self.compute_seal_deadline(call.time.max(drop_time.unwrap_or_default()))
+            }
         };
         self.deadlines.insert(item, deadline);
         deadline
@@ -286,7 +290,7 @@ impl<'a> Recipient<'a> {
         let is_permitted = || match event.body {
             // The sender may have found the revocation, and then must not publish the invitation.
             Body::Notice { notice: Notice::Invitation { .. }, .. } => {
-                simulation.history.merge_all_logs(author.user).is_live(author.device)
+                !simulation.history.was_ever_cut_off(author)
             }
             Body::Notice { .. } => true,
             _ => !source.is_cut_off(),
