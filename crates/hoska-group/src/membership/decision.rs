@@ -134,13 +134,19 @@ impl<'a> Evaluation<'a> {
     }
 
     /// Returns true if the exclusion leaves its cutoffs to the group. A log entry does not if it
-    /// arrives with the user, whose excluded devices then never had a key.
-    pub(super) fn is_entry_open(&self, exclusion: &Exclusion) -> bool {
-        let ledger = self.ledger;
-        exclusion.carriers.iter().all(|&carrier| {
-            let mut logs = ledger.iter_logs(exclusion.user, &ledger.changes[carrier].past);
+    /// arrives with the user, whose excluded devices then never had a key, unless a concurrent grant
+    /// that stands has given them one.
+    pub(super) fn is_entry_open(&mut self, exclusion: &Exclusion) -> bool {
+        let (ledger, past, Exclusion { user, carriers, .. }) = (self.ledger, self.past, exclusion);
+        let follows_log = |&carrier: &ChangeIndex| {
+            let mut logs = ledger.iter_logs(*user, &ledger.changes[carrier].past);
             logs.any(|(earlier, _)| *earlier != carrier)
-        })
+        };
+        let grants = ledger.get_record(*user).grants.iter().map(|grant| grant.change);
+        let mut unaware_grants = grants.filter(|&grant| {
+            past.contains(grant) && !carriers.iter().any(|&carrier| ledger.precedes(carrier, grant))
+        });
+        carriers.iter().all(follows_log) || unaware_grants.any(|grant| !self.is_void(grant))
     }
 
     /// Iterates over the cutoffs that name and follow `exclusion`.

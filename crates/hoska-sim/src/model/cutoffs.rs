@@ -52,22 +52,21 @@ impl History {
             items.into_iter().map(|item| Some(item.last_seen))
         };
 
-        let mut cutoffs = Vec::new();
+        let grants = view.iter_grants(user).filter(|(id, _)| !void_events.contains_key(id));
+        let (grants, mut cutoffs) = (Vec::from_iter(grants), Vec::new());
         let logs = Vec::from_iter(self.iter_logs(user, events));
         let generations = Log::list_generations(user, &logs);
         let first_index = generations.iter().rposition(|log| log.has_link(device)).unwrap_or(0);
         for log in &generations[first_index..] {
             for entry in log.list_exclusions(device, &|_| true) {
                 let carriers = self.list_carriers(entry, events);
-                match self.is_entry_open(user, &carriers) {
+                match self.is_entry_open(user, &carriers, grants.iter().map(|(id, _)| *id)) {
                     true => cutoffs.extend(list_open_cutoffs(entry, &carriers)),
                     false => cutoffs.push(None),
                 }
             }
         }
 
-        let grants = view.iter_grants(user).filter(|(id, _)| !void_events.contains_key(id));
-        let grants = Vec::from_iter(grants);
         if grants.iter().any(|(_, grant)| grant.removals.is_empty()) {
             return cutoffs;
         }
@@ -101,8 +100,9 @@ impl History {
         view: &View,
     ) -> bool {
         let Objection { exclusion, carriers, generation, .. } = objection;
+        let grants = || view.iter_grants(user).filter(|(id, _)| !view.void_events.contains(id));
         let is_open = match generation {
-            Some(_) => self.is_entry_open(user, carriers),
+            Some(_) => self.is_entry_open(user, carriers, grants().map(|(id, _)| id)),
             None => self.get_control(*exclusion).find_last_seen(user).is_none(),
         };
         let is_ratified = self.iter_amendments(events).any(|(_, item)| {
@@ -111,17 +111,24 @@ impl History {
         });
         is_open
             && !is_ratified
-            && (view.iter_grants(user))
-                .any(|(id, grant)| grant.role == Role::Admin && !view.void_events.contains(&id))
+            && grants().any(|(_, grant)| grant.role == Role::Admin)
             && self.list_items(user, *exclusion, carriers, events).iter().all(|item| item.is_final)
     }
 
-    /// A log entry is open if each of its carriers follows an earlier log of `user`.
-    fn is_entry_open(&self, user: Id, carriers: &[Id]) -> bool {
-        carriers.iter().all(|&carrier| {
+    /// A log entry is open if each of its carriers follows an earlier log of `user`, or if one of
+    /// that user's non-void `grants` has no carrier in its past.
+    fn is_entry_open(
+        &self,
+        user: Id,
+        carriers: &[Id],
+        mut grants: impl Iterator<Item = Id>,
+    ) -> bool {
+        let follows_log = |&carrier: &Id| {
             let earlier = &self.get_control(carrier).past - &EventSet::from([carrier]);
             self.iter_logs(user, &earlier).next().is_some()
-        })
+        };
+        carriers.iter().all(follows_log)
+            || grants.any(|grant| !carriers.iter().any(|&carrier| self.precedes(carrier, grant)))
     }
 
     /// Lists the cutoffs that name and follow an open exclusion of `user`.

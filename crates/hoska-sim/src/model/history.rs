@@ -101,11 +101,6 @@ impl History {
         events.filter(|event| event.topic == topic).map(|event| event.id).collect()
     }
 
-    /// Returns the union of the logs of `user` in all events.
-    pub fn merge_all_logs(&self, user: Id) -> Log {
-        Log::from_union(user, self.iter_events().flat_map(Event::list_logs))
-    }
-
     /// Returns, for each generation of `user`, the union of its logs in all events up to that one.
     pub fn list_generations(&self, user: Id) -> Vec<Log> {
         Log::list_generations(user, &Vec::from_iter(self.iter_events().flat_map(Event::list_logs)))

@@ -7,7 +7,12 @@ use crate::{Verbosity, run_scenario};
 const SEED_COUNT: u64 = 4;
 
 /// Returns a scenario with fewer steps that violates the same promise, or `scenario` itself.
-pub fn shrink_scenario(mut scenario: Scenario) -> Scenario {
+pub fn shrink_scenario(scenario: Scenario) -> Scenario {
+    // One seed removes most steps at a fraction of the cost.
+    remove_steps(remove_steps(scenario, 1), SEED_COUNT)
+}
+
+fn remove_steps(mut scenario: Scenario, seed_count: u64) -> Scenario {
     let find_violation = |scenario: &Scenario| {
         run_scenario(scenario, Verbosity::Silent).err().map(|violation| violation.promise)
     };
@@ -18,7 +23,7 @@ pub fn shrink_scenario(mut scenario: Scenario) -> Scenario {
         for start in (0..step_count).step_by(run_length.max(1)).rev() {
             let mut steps = scenario.steps.clone();
             steps.drain(start..steps.len().min(start + run_length));
-            let mut candidates = (0..SEED_COUNT).map(|offset| Scenario {
+            let mut candidates = (0..seed_count).map(|offset| Scenario {
                 setup: Setup { seed: scenario.setup.seed.wrapping_add(offset), ..scenario.setup },
                 steps: steps.clone(),
             });

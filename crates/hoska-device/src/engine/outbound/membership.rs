@@ -8,7 +8,7 @@ use hoska_group::{
 use super::Admission;
 use super::queued_changes::QueuedChange;
 use crate::Error;
-use crate::engine::transaction::Transaction;
+use crate::engine::transaction::{Facet, Transaction};
 use crate::engine::{Engine, parse_recovery_key};
 use crate::model::{GroupId, NewGroup, Role, UserId};
 
@@ -236,9 +236,12 @@ impl Transaction<'_> {
         let (signer, group) = (self.get_signer()?, self.get_joined_group(topic)?);
         let user = signer.contact.log.user_id();
         group.check_successor(user)?;
-        // A sibling's events may be in transit, and then an admin has to decide instead.
+        // A sibling's events may be in transit, and those of a replaced device may lack their keys
+        // here. An admin has to decide then.
         let has_all_own_events = self.memory.get_sync_progress(topic) == SyncProgress::Messages
-            && signer.contact.log.iter_live_devices().count() == 1;
+            && signer.contact.log.devices().len() == 1
+            && !signer.contact.log.has_exclusions()
+            && !self.gate.has_roots(topic, Facet::CONTROL_KEY..=Facet::SECRET)?;
         let is_final =
             has_all_own_events && (recovery_key.is_some() || !group.needs_recovery_key(user));
         drop(group);
