@@ -83,6 +83,19 @@ impl Batch<'_> {
         )
     }
 
+    /// Returns whether an expired event of `topic` has just become applicable, and is in its first
+    /// quick requests. It is then the remainder of a cascade, like a pending event.
+    pub fn is_refetching(&self, topic: Topic) -> Result<bool, Error> {
+        let query = formatcp!(
+            "SELECT 1 FROM gate_conditions CROSS JOIN gate_held USING (id)
+             WHERE state = {ROOT} AND due_ms BETWEEN ?1 - {QUICK_REQUEST_COUNT} * {QUICK_REQUEST_INTERVAL_MS}
+             AND ?1 + {QUICK_REQUEST_INTERVAL_MS} AND request_count < {QUICK_REQUEST_COUNT}
+             AND gate_conditions.topic = ?2 AND condition = number"
+        );
+        Ok(self.counters.expired > 0
+            && self.has_row(query, (self.counters.connected_ms, topic.0))?)
+    }
+
     /// Returns the connected time until a root is due, or `None` if there is no root.
     pub fn get_request_delay(&self) -> Result<Option<Duration>, Error> {
         if self.counters.conditions == 0 {

@@ -1,5 +1,7 @@
 //! What a group defers until it is synced: sealing its outbox, a due rotation and a review.
 
+use std::time::Duration;
+
 use const_format::formatcp;
 use hoska_wire::Topic;
 
@@ -13,12 +15,19 @@ use crate::model::OperationId;
 /// The drafts that one transaction of pending work seals.
 const MAX_SEALED_COUNT: usize = 2048;
 const MAX_SEALED_BYTES: usize = 4 << 20;
+/// How often deferred work checks whether the expired events of its group have returned.
+const REFETCH_POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 impl Transaction<'_> {
     /// Seals a bounded batch of drafts and makes a due rotation, in one group that is synced.
     pub fn run_group_work(&mut self) -> Result<(), Error> {
         let mut groups = self.memory.groups_with_work.iter().copied();
         match groups.find(|&topic| self.memory.is_synced(topic)) {
+            Some(topic) if self.gate.is_refetching(topic)? => {
+                self.memory.groups_with_work.remove(&topic);
+                self.limit_work_delay(REFETCH_POLL_INTERVAL);
+                Ok(())
+            }
             Some(topic) => self.run_group_work_step(topic),
             None => Ok(()),
         }
@@ -66,10 +75,12 @@ impl Transaction<'_> {
         Ok(())
     }
 
-    /// A pending cascade may be about to apply a removal, so it defers sealing too.
+    /// A pending cascade may be about to apply a removal, so it defers sealing too, and so does the
+    /// part of it that exceeded the quota of held events.
     pub(super) fn is_ready_to_seal(&mut self, topic: Topic) -> Result<bool, Error> {
         Ok(self.memory.is_synced(topic)
             && self.gate.get_counts().pending == 0
+            && !self.gate.is_refetching(topic)?
             && self.find_blocker(topic)?.is_none())
     }
 
