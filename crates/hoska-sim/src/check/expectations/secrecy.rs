@@ -118,7 +118,8 @@ fn list_earlier_drafts(simulation: &Simulation, user: Id) -> Vec<Id> {
                     && records[send.device].grant_calls.contains(call)
             });
         if is_later && iter_grants(history, send.group, user).all(|grant| grant.key.is_some()) {
-            ids.extend(send.events.first());
+            // A second event is from a copy of the device, which may also have sealed the grant.
+            ids.extend(send.events.first().filter(|_| send.events.len() == 1));
         }
     }
     ids

@@ -1,0 +1,61 @@
+# Checks of what users expect
+
+## Problem
+
+At `9a82dee` more than a million simulator seeds passed, and honest users still lost their group, had their history marked and
+leaked drafts. The reference model is a second implementation of the same rules. It finds a product that deviates from
+the rules, and cannot find a bad rule.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| One named scenario per mishap | Kept for regressions only. It covers the order of steps that its author thought of. |
+| Extend the model with the desired outcome | The desired outcome would again be a rule, written from the same document. |
+| State expectations over the users' calls, the relays' logs and what devices show | Chosen. The model only decodes and decrypts for them. |
+
+The four expectations and their conditions are in `docs/testing.md`. The generator had to change too: it kept the *target*
+of a removal offline, to backdate, and never the *remover*. Mishaps are now scripts of several steps, in every kind of
+seed, and dense from seed 3,000,000,000 on.
+
+## Each check fails at the release
+
+Commit `69606c8` before its rebase ("Check what users expect of membership") was applied as a patch to the source of `9a82dee`. A run
+ends at its first violation, so each row is a run with only that check enabled. Seeds 3,000,000,000 to 3,000,000,499:
+
+| Check | Failed seeds of 500 | First ones, less 3,000,000,000 |
+|---|---|---|
+| `StaysOrIsTold` | 27 | 19, 23, 32, 41, 59 |
+| `SavedStands` | 123 | 11, 14, 24, 25, 31 |
+| `SavedRemovalBinds` | 7 | 73, 103, 176, 270, 304 |
+| `DraftBeforeGrant` | 158 | 2, 6, 10, 11, 12 |
+
+All 123 were marked messages, which end a run before the check of grants. The seeds draw differently on later commits.
+Those runs were not shrunk or diagnosed one by one, and the conditions were narrowed afterwards as listed below.
+
+## The model for the new rules
+
+It was written from `docs/protocol.md`. In the first 400 seeds it disagreed with the product once, and the model was wrong: it
+had left out that an undecided exclusion's objections are ignored for marks. The marks had been a partial oracle; they now
+follow the document, except where only an epoch decides.
+
+## What the checks found in the new rules
+
+| Fault | Cause | Fix |
+|---|---|---|
+| A revoked device read a grant (`grant-after-revocation-*`) | The sealer knew the revocation from another group. The user was a stranger to this one, where a concurrent grant of its outdated contact had passed the control key on. | A device that knows a stranger's revocation seals membership events under a new key. Putting the log in the group would reveal whom the sealer knows, and has no bound. The cost is one key event per membership change. |
+| Honest joiners' messages were marked for a while | A junior admin wrote the final cutoff but could not ratify, and any cutoff ended the leniency. | Only a provisional cutoff ends it. Withholding the cutoff would instead leave the excluded user's own messages unmarked. |
+| A covered message was marked for a while | The cutoff's last message and its key were both in transit. | An unknown key counts as the highest epoch, and a concurrent key recomputes the marks. |
+| All messages of a replaced phone were marked for good | The new phone left with a final cutoff before it had the old keys. | A leave is final only on a device that has never had a sibling and lacks no key. |
+| The same, after a concurrent grant | A stale admin granted the new contact, so the revocation seemed to arrive with the user and covered nothing. | An entry is also open if a non-void grant does not follow it. |
+| A revoked device that reset its user stayed out of its groups | Its standings were not evaluated again. | They are. |
+| A draft was sealed for a revoked device | The quota of held events expired the revocation during a catch-up, and expired events count as present in a comparison. | Group work waits while expired events are in their first, quick requests. |
+
+## Where the checks were wrong
+
+- A reset can keep a device that was revoked. Four checks had assumed that a revocation is permanent.
+- A creator's leave does not count if its device was revoked concurrently, so it binds no sender.
+- A copy of a device from a backup can seal both a draft and the grant.
+- "Never marked unless the *excluding* device exchanged files" was too strict for the documented rule: any admin's export
+  writes a provisional cutoff, because the file's reader may never get another. The mark ends with the final cutoff. This is a real,
+  temporary mark on an honest message, and the check now allows it.
