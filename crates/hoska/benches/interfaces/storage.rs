@@ -9,7 +9,7 @@ use crate::timer::Timer;
 
 pub fn time_storage(timer: &Timer, fixture: &Fixture) -> Result {
     let (device, sender) =
-        (&fixture.device, start_user(&fixture.cluster, &fixture.get_path("sender"))?);
+        (&fixture.device, start_user(&fixture.cluster, &fixture.get_path("file-sender"))?);
     let identity = device.get_identity()?;
     let contacts = Vec::from_iter(identity.contact);
     let group_id = sender.create_group(&build_group("Files", &contacts))?;
