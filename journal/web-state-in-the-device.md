@@ -45,6 +45,7 @@ time. It now uses the same merge as the timeline.
 Every edit is stored at once, with one request in flight (2.7 ms at the median). A delay of 250 ms would save writes, but
 needs a last write during unload that can overtake a send and bring its text back. One queue orders saves, uploads and
 sends, so a send takes exactly the files that were attached before it. Text that changes on both sides is merged by keeping both.
+Enter during a pending send was first ignored, which joined two messages. It now queues a send without the earlier one's input.
 
 ## Dialogs
 

@@ -3,6 +3,7 @@
 import assert from "node:assert/strict";
 import {
   buildFile,
+  buildTexts,
   chooseFile,
   clickButton,
   delayRequests,
@@ -238,4 +239,36 @@ testEachScreen("a position shows only the digits that its accuracy supports", as
   const row = findRow(await openConversationPage(fixture, amina), "Here");
   await row.getByText("23.81, 90.41", { exact: true }).waitFor();
   await row.getByText("Accurate to about 2,500 m").waitFor();
+});
+
+testEachScreen("fast typing loses no key, and a second tab shares the input", async (fixture) => {
+  const { bao, groupId } = await fixture.startGroup();
+  const page = await openConversationPage(fixture, bao);
+  const texts = buildTexts("Line with words", 8);
+  await findComposerInput(page).focus();
+  const releaseSends = await delayRequests(page, "POST", "/send");
+  for (const [index, text] of texts.entries()) {
+    await page.keyboard.type(text);
+    await page.keyboard.press("Control+Enter");
+    await page.keyboard.press("Control+Enter");
+    if (index === 2) await releaseSends();
+  }
+  await page.keyboard.type("Unsent");
+  await findRow(page, texts[7]).waitFor();
+  const { operations } = await bao.call("GET", `groups/${groupId}/operations`);
+  assert.deepEqual(
+    operations.map((/** @type {{text: string}} */ { text }) => text),
+    texts,
+  );
+
+  const otherPage = await openConversationPage(fixture, bao);
+  /** @type {(tab: Page, expected: string) => Promise<unknown>} */
+  const waitForText = (tab, expected) =>
+    waitUntil(
+      `the composer has "${expected}"`,
+      async () => (await findComposerInput(tab).inputValue()) === expected,
+    );
+  await waitForText(otherPage, "Unsent");
+  await clickButton(otherPage, "Send");
+  await waitForText(page, "");
 });

@@ -40,6 +40,8 @@ export class Composition {
   #saveError = "";
   /** The last failed request. Its repetition has the same key, so that it cannot send twice. */
   #failedSend = { json: "", idempotencyKey: "" };
+  /** @type {Set<{fields: CompositionFields}>} */
+  #pendingSends = new Set();
   /** A send waits for the files that were attached before it, and leaves the later ones. */
   #queue = new TaskQueue();
 
@@ -56,8 +58,7 @@ export class Composition {
   }
 
   get isEmpty() {
-    const { text, location } = this.fields;
-    return !text.trim() && !location && this.files.length + this.uploads.length === 0;
+    return !hasContent(this.fields) && this.files.length + this.uploads.length === 0;
   }
 
   get hasUnsavedInput() {
@@ -130,20 +131,29 @@ export class Composition {
   }
 
   /**
-   * Sends the current input, and returns whether the device has stored the messages.
-   * @param {() => Promise<string>} findDestination Returns the ID of the group.
+   * Sends the current input, and returns whether the device has stored a message. The input stays
+   * until then, so a send that follows at once leaves out what this one has sent.
+   * @param {(parent: string | null) => Promise<string>} findDestination Returns the group's ID.
    */
   send(findDestination) {
-    const { fields } = this;
+    const pending = { fields: this.fields };
     const uploadKeys = this.uploads.map(({ key }) => key);
+    this.#pendingSends.add(pending);
     return this.#queue.run(async () => {
+      const { fields } = pending;
+      if (!this.#pendingSends.delete(pending)) return false;
       try {
         if (this.uploads.some(({ key }) => uploadKeys.includes(key))) {
           throw new Error("Remove the file that could not be attached");
         }
-        await this.#sendFields(fields, await findDestination());
+        if (!hasContent(fields) && this.files.length === 0) return false;
+        await this.#sendFields(fields, await findDestination(fields.parent));
+        for (const later of this.#pendingSends) {
+          later.fields = mergeFields(fields, later.fields, EMPTY_FIELDS);
+        }
         return true;
       } catch (error) {
+        this.#pendingSends.clear();
         this.error = `Not sent. ${formatError(error)}`;
         this.onChange();
         return false;
@@ -235,6 +245,11 @@ export class Composition {
     if (this.error !== this.#saveError) this.error = "";
     this.#setFiles(this.files.filter(({ file_id }) => file_id !== key));
   }
+}
+
+/** @param {CompositionFields} fields */
+function hasContent({ text, location }) {
+  return !!text.trim() || !!location;
 }
 
 /**

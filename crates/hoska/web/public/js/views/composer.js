@@ -33,7 +33,6 @@ export class Composer {
   #thread;
   #composition;
   #onSend;
-  #isSending = false;
   #input = createElement("textarea", { rows: 1, ariaLabel: "Message", dir: "auto" });
   #extraList = createBox("composer-extras");
   #extras = new KeyedList(this.#extraList, (/** @type {Extra} */ extra) =>
@@ -202,17 +201,12 @@ export class Composer {
     }
   }
 
-  /** The input stays until the device has stored the messages. */
   async #send() {
-    if (this.#isSending || this.#sendButton.disabled) return;
-    const { parent } = this.#composition.fields;
-    const findDestination = async () =>
+    if (this.#sendButton.disabled) return;
+    const findDestination = async (/** @type {string | null} */ parent) =>
       (parent && (await this.#thread.findMessage(parent))?.group_id) ||
       this.#thread.conversation.id;
-    this.#isSending = true;
-    const isSent = await this.#composition.send(findDestination);
-    this.#isSending = false;
-    if (!isSent) return;
+    if (!(await this.#composition.send(findDestination))) return;
     this.#onSend();
     await this.#store.reload();
   }
