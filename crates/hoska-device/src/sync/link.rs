@@ -66,8 +66,9 @@ pub(super) struct Link {
     pub intervals: [Duration; 2],
     /// Whether the last frame was [`RelayFrame::Idle`].
     is_relay_idle: bool,
-    /// Whether a request should be preceded by a ping, because the next heartbeat is far off.
-    needs_ping: bool,
+    has_unsent_request: bool,
+    /// Since when a frame is expected, if no byte has arrived meanwhile.
+    request_time: Option<Time>,
     /// When a heartbeat that was asked for is due, if nothing has arrived since.
     response_time: Option<Time>,
     /// The most by which a silence has recently exceeded the heartbeat interval, and when.
@@ -99,7 +100,8 @@ impl Link {
             download_window: FragmentWindow::default(),
             intervals: Default::default(),
             is_relay_idle: false,
-            needs_ping: false,
+            has_unsent_request: false,
+            request_time: None,
             response_time: None,
             peak_lateness: (Duration::ZERO, now),
             input: BytesMut::new(),
@@ -140,7 +142,7 @@ impl Link {
     ) -> RequestId {
         let request_id = self.next_request_id;
         self.next_request_id = request_id.wrapping_add(1);
-        self.needs_ping = self.is_relay_idle && self.intervals[0] < self.intervals[1];
+        self.has_unsent_request = true;
         match build_frame(request_id) {
             DeviceFrame::Publish { envelopes, .. }
                 if self.has_uploads
@@ -156,14 +158,20 @@ impl Link {
 
     /// Returns the frames to pass to the transport.
     pub fn take_output(&mut self, now: Time) -> Vec<u8> {
-        let frames = std::mem::take(&mut self.output);
-        if std::mem::take(&mut self.needs_ping) {
-            self.send_ping(now);
+        if std::mem::take(&mut self.has_unsent_request) {
+            self.expect_frame(now);
         }
-        match std::mem::take(&mut self.output) {
-            ping if ping.is_empty() => frames,
-            ping => [ping, frames].concat(),
-        }
+        std::mem::take(&mut self.output)
+    }
+
+    pub fn expect_frame(&mut self, now: Time) {
+        self.request_time.get_or_insert(now);
+    }
+
+    /// Returns when to ping because an expected frame is late and the next heartbeat is far off.
+    pub fn get_request_ping_time(&self) -> Option<Time> {
+        let request_time = self.request_time.filter(|_| self.is_idle() && !self.is_pinged())?;
+        Some(request_time + self.get_tolerance())
     }
 
     /// Asks for a heartbeat now and after every silence of `intervals`.
@@ -216,7 +224,7 @@ impl Link {
         if self.phase == Phase::Connecting {
             self.phase = Phase::Accepted;
         }
-        (self.last_progress, self.response_time) = (now, None);
+        (self.last_progress, self.response_time, self.request_time) = (now, None, None);
         self.receive_rate.record_bytes(bytes.len(), now);
         let was_empty = self.input.is_empty();
         self.input.extend_from_slice(bytes);

@@ -103,6 +103,10 @@ impl Streams {
         }
     }
 
+    pub fn has_new_announcements(&self) -> bool {
+        !self.new_announcements.is_empty()
+    }
+
     pub fn get_deadline(&self) -> Option<Time> {
         let naming_deadline = self.naming_deadlines.front().map(|(time, _)| *time);
         naming_deadline.into_iter().chain(self.open_announcements.front().map(|it| it.0)).min()

@@ -24,7 +24,7 @@ fn measure_failover(profile: LinkProfile, delay: Duration) -> Duration {
     world.run_for(PROMISE);
     let connectivity = world.get_connectivity(device);
     assert_eq!(connectivity.failover_count, 1);
-    assert!(connectivity.standby.is_some() && connectivity.is_caught_up);
+    assert!(connectivity.standby.is_some() && connectivity.is_caught_up, "{connectivity:?}");
     assert!(world.devices[device].replica.duplicate_count <= 1);
     latency
 }

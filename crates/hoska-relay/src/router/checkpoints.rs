@@ -32,6 +32,10 @@ impl Ledgers {
         self.by_topic.remove(&topic);
     }
 
+    pub fn record_answer(&mut self, topic: Topic, holder: Peer) {
+        self.by_topic.entry(topic).and_modify(|ledger| ledger.record_answer(holder));
+    }
+
     pub fn edit(&mut self, topic: Topic, edit_ledger: impl FnOnce(&mut Ledger)) {
         if let Some(ledger) = self.by_topic.get_mut(&topic) {
             edit_ledger(ledger);

@@ -55,6 +55,7 @@ struct Account {
     lag: BTreeMap<EventId, Time>,
     /// A device has compared with it before `digest` was known, so it may lack what the others have.
     was_compared_early: bool,
+    has_answered: bool,
     /// As of the last [`Ledger::advance`].
     is_reachable: bool,
 }
@@ -79,12 +80,13 @@ impl Ledger {
                 digest: None,
                 lag,
                 was_compared_early: false,
+                has_answered: false,
                 is_reachable: true,
             })
         }));
         self.accounts.shrink_to_fit();
         if !previous.is_empty() {
-            self.record_loss(previous.iter().any(|account| account.was_compared_early));
+            self.record_loss(previous.iter().any(|it| it.was_compared_early && it.has_answered));
         }
         self.changed_at = now;
     }
@@ -134,6 +136,10 @@ impl Ledger {
         }
         let is_sufficient = self.reported.iter().all(|(other, _)| Some(*other) == residual);
         (ids, if is_sufficient { Vec::new() } else { self.list_versions(0, get_status) })
+    }
+
+    pub fn record_answer(&mut self, holder: Peer) {
+        self.accounts.iter_mut().for_each(|it| it.has_answered |= it.holder == holder);
     }
 
     /// Returns the versions that the subscribers must now compare with.

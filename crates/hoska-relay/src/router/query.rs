@@ -52,6 +52,7 @@ impl Router {
         match result {
             _ if !query.pending_holders.contains(&peer) => {}
             Ok(mut answer) => {
+                self.ledgers.record_answer(query.request.topic, peer);
                 self.root_cache.record_answer(&query.request, peer, &answer.answer, now);
                 answer.is_complete &= !self.get_route(&query.request.topic).depends_on_one_home();
                 return self.respond_to_query(&query.request, peer.id, Ok(answer));

@@ -86,6 +86,9 @@ impl Client {
                 self.reconciler.compare_topic(topic, connection, None);
             }
         }
+        if let Some(edge) = self.links.edge().filter(|_| self.streams.has_new_announcements()) {
+            self.links.get_mut(edge).into_iter().for_each(|edge| edge.expect_frame(now));
+        }
         let grace_period = MAX_GRACE_PERIOD.min(self.links.get_request_tolerance(now) * 3 / 2);
         for announcement in self.streams.take_missing_events(replica, grace_period, now)? {
             let Announcement { connection, topic, ids, is_overdue } = announcement;

@@ -52,17 +52,28 @@ impl Links {
         let is_overdue = |link: &Link| !link.is_pinged() && now >= link.get_silence_time();
         // The cause of one silence may be the device's own link.
         let is_any_overdue = self.iter_subscribed().any(|(_, link)| is_overdue(link));
-        let due = self.get_idle_ping().filter(|(_, time)| now >= *time).map(|(id, _)| id);
+        let due = self.get_keepalive_ping().filter(|(_, time)| now >= *time).map(|(id, _)| id);
         let pings_all = is_any_overdue || (self.is_low_power && due.is_some());
         for (&connection, link) in &mut self.links {
-            if is_overdue(link) || due == Some(connection) || (pings_all && link.is_idle()) {
+            if is_overdue(link)
+                || due == Some(connection)
+                || link.get_request_ping_time().is_some_and(|time| now >= time)
+                || (pings_all && link.is_idle())
+            {
                 link.send_ping(now);
             }
         }
     }
 
-    /// Returns the connection that has been quiet the longest, and when to ping it.
+    /// Returns the next ping of an idle connection, and its time.
     pub(super) fn get_idle_ping(&self) -> Option<(ConnectionId, Time)> {
+        let links = self.iter_subscribed();
+        let pings = links.filter_map(|(id, link)| Some((id, link.get_request_ping_time()?)));
+        pings.chain(self.get_keepalive_ping()).min_by_key(|(_, time)| *time)
+    }
+
+    /// Returns the connection that has been quiet the longest, and when to ping it.
+    fn get_keepalive_ping(&self) -> Option<(ConnectionId, Time)> {
         let links = || self.iter_subscribed().filter(|(_, link)| !link.is_pinged());
         let (connection, quietest) = links().min_by_key(|(_, link)| link.last_progress)?;
         if self.is_low_power {

@@ -57,10 +57,11 @@ impl Links {
             let link = self.links.get_mut(&id).filter(|link| relays.contains(&link.relay));
             link.into_iter().for_each(Link::forget_lateness);
         }
-        // In a partition, they would otherwise count as routes until a heartbeat is overdue.
-        if relays.len() >= SAVED_RECEIPT_COUNT {
-            let links = self.links.values_mut().filter(|link| relays.contains(&link.relay));
-            links.for_each(|link| link.send_ping(now));
+        // They would otherwise count as routes until a heartbeat is overdue.
+        for link in self.links.values_mut().filter(|link| relays.contains(&link.relay)) {
+            link.send_ping(now);
+            // All devices of a failed relay get this report at once.
+            self.dialer.delay_replacement(now);
         }
         if let Some(link) = self.links.get_mut(&connection) {
             link.unreachable_relays = relays;
