@@ -26,6 +26,7 @@ mod index_set;
 mod membership;
 mod message;
 mod notice;
+mod recovery_inbox;
 mod request;
 mod revocation_inbox;
 #[cfg(test)]
@@ -57,5 +58,6 @@ pub use message::{
 pub use notice::{
     DeviceLabel, MAX_SHARED_KEYS, Notice, ReceivedNotice, SharedKey, open_notice, seal_notice,
 };
+pub use recovery_inbox::RecoveryInbox;
 pub use request::{MAX_REQUESTED_IDS, Request, RequestKind};
 pub use revocation_inbox::RevocationInbox;

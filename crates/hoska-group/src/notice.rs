@@ -137,19 +137,8 @@ pub fn open_notice(
     envelope: &Envelope,
     recipient: &DeviceSecrets,
 ) -> Result<ReceivedNotice, Rejection> {
-    let Seal::Inbox { ephemeral_key } = &envelope.header().seal else {
-        return Err(Rejection::HeaderMismatch("seal"));
-    };
-    if envelope.topic() != recipient.id().derive_inbox_topic() {
-        return Err(Rejection::HeaderMismatch("topic"));
-    }
-    let key = recipient.agreement_pair().derive_as_recipient(INBOX_CONTEXT, ephemeral_key);
-    let mut plaintext = cipher::open(envelope, key.as_deref().ok_or(Rejection::Undecryptable)?)?;
-    let decoded = codec::decode::<(DeviceKeys, Notice)>(&plaintext.body).map(|(sender, notice)| {
-        plaintext.verify(envelope, &sender.signing_key).map(|()| ReceivedNotice { sender, notice })
-    });
-    plaintext.erase();
-    let received = decoded??;
+    let received =
+        decrypt_notice(envelope, recipient.id().derive_inbox_topic(), recipient.agreement_pair())?;
     match &received.notice {
         Notice::Link { token, contact } => {
             if *token != recipient.to_link_request().token || !contact.log.is_live(recipient.id()) {
@@ -165,6 +154,27 @@ pub fn open_notice(
         | Notice::Extension(_) => {}
     }
     Ok(received)
+}
+
+/// Decrypts a notice in the inbox `topic`, and checks only its signature.
+pub(crate) fn decrypt_notice(
+    envelope: &Envelope,
+    topic: Topic,
+    agreement_pair: &AgreementPair,
+) -> Result<ReceivedNotice, Rejection> {
+    let Seal::Inbox { ephemeral_key } = &envelope.header().seal else {
+        return Err(Rejection::HeaderMismatch("seal"));
+    };
+    if envelope.topic() != topic {
+        return Err(Rejection::HeaderMismatch("topic"));
+    }
+    let key = agreement_pair.derive_as_recipient(INBOX_CONTEXT, ephemeral_key);
+    let mut plaintext = cipher::open(envelope, key.as_deref().ok_or(Rejection::Undecryptable)?)?;
+    let decoded = codec::decode::<(DeviceKeys, Notice)>(&plaintext.body).map(|(sender, notice)| {
+        plaintext.verify(envelope, &sender.signing_key).map(|()| ReceivedNotice { sender, notice })
+    });
+    plaintext.erase();
+    Ok(decoded??)
 }
 
 fn check_log(log: &UserLog) -> Result<(), Rejection> {

@@ -32,6 +32,8 @@ pub struct Request {
     pub attempt: u32,
     /// At most [`MAX_REQUESTED_IDS`] events.
     pub ids: Vec<EventId>,
+    /// Empty, or the result of [`crate::Group::seal_introduction`].
+    pub introduction: Vec<u8>,
 }
 
 impl Request {

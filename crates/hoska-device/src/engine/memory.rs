@@ -5,7 +5,7 @@ use std::num::NonZeroUsize;
 use std::sync::Arc;
 use std::time::Duration;
 
-use hoska_group::{Contact, DeviceId, DeviceSecrets, Group, SyncProgress};
+use hoska_group::{Contact, DeviceId, DeviceSecrets, Group, RecoveryInbox, SyncProgress};
 use hoska_wire::{EventId, Topic};
 use lru::LruCache;
 
@@ -25,6 +25,8 @@ pub struct Memory {
     pub secrets: DeviceSecrets,
     /// The user's name and log, once the device is linked.
     pub contact: Option<Arc<Contact>>,
+    /// Set while the device looks for its user's groups after a recovery.
+    pub recovery_inbox: Option<RecoveryInbox>,
     pub groups: LruCache<Topic, Arc<Group>>,
     pub key_accesses: LruCache<(Topic, EventId), KeyAccess>,
     /// Groups that lack no revocation that this device knows from elsewhere.
@@ -60,6 +62,7 @@ impl Memory {
             environment,
             secrets,
             contact: contact.map(Arc::new),
+            recovery_inbox: None,
             groups,
             key_accesses: LruCache::new(CACHED_KEY_COUNT),
             groups_with_current_logs: BTreeSet::new(),
@@ -85,6 +88,10 @@ impl Memory {
         self.groups_with_current_logs.clear();
         self.log_delegates.clear();
         self.answer_log.clear();
+    }
+
+    pub fn is_recovery_inbox(&self, topic: Topic) -> bool {
+        self.recovery_inbox.as_ref().is_some_and(|inbox| inbox.topic() == topic)
     }
 
     pub fn get_inbox(&self) -> Topic {

@@ -12,6 +12,7 @@
 //! | `compositions` | Input that the user has not sent yet |
 //! | `device_labels` | Names and link dates of the user's devices |
 //! | `direct` | One direct conversation per contact |
+//! | `recovery` | How a recovered device finds its groups |
 //! | `repair` | Requests for missing events and keys, and answers to them |
 //! | `replica` | What the sync protocol calls |
 //! | `backup` | Encrypted copies of the store |
@@ -30,6 +31,7 @@ mod inbound;
 mod memory;
 mod outbound;
 mod query;
+mod recovery;
 mod repair;
 mod replica;
 mod staging;
@@ -129,8 +131,8 @@ impl Engine {
         Self::create(directory, &network, &secrets, None, environment)
     }
 
-    /// Creates a store with a new device of the user that owns `recovery_key`. The device enters
-    /// a group when an admin adds its contact again.
+    /// Creates a store with a new device of the user that owns `recovery_key`. Once connected,
+    /// it finds the user's groups and asks their members to admit it.
     ///
     /// The new link follows the log in `previous_contact`, so a stolen device that is revoked there
     /// cannot revoke the new one by backdating.
@@ -159,7 +161,10 @@ impl Engine {
                 log
             }
         };
-        Self::create(directory, &network, &secrets, Some((name, log)), environment)
+        let mut engine =
+            Self::create(directory, &network, &secrets, Some((name, log)), environment)?;
+        engine.transact(|transaction| transaction.start_recovery(&recovery_key))?;
+        Ok(engine)
     }
 
     /// Opens a store and locks it against other processes.
@@ -256,6 +261,7 @@ impl Engine {
             transaction.load_upload_number()?;
             transaction.count_migrated_epochs()?;
             transaction.load_blocked_groups()?;
+            transaction.load_recovery_inbox()?;
             transaction.reevaluate_after_upgrade()?;
             transaction.load_group_work()
         })?;

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, HashSet};
 use std::time::{Duration, SystemTime};
 
 use hoska_gate::{Condition, Root};
-use hoska_group::{Author, MAX_REQUESTED_IDS, Notice, RequestKind};
+use hoska_group::{Author, MAX_REQUESTED_IDS, Notice, RequestKind, UserLog};
 use hoska_wire::{EventId, Topic};
 
 use super::transaction::{Facet, Transaction};
@@ -19,6 +19,10 @@ pub const MIN_POLL_INTERVAL: Duration = Duration::from_millis(100);
 const UNANSWERABLE_DELAY: Duration = Duration::from_hours(1);
 /// The delay of a key request during catch-up, when the key is probably inside a later key event.
 const CATCH_UP_DELAY: Duration = Duration::from_secs(1);
+/// Most keys arrive after the first requests, which therefore stay small.
+const FIRST_INTRODUCTION_ATTEMPT: u32 = 2;
+/// A broadcast has room for this much of an introduction and IDs together.
+const MAX_REQUEST_LENGTH: usize = MAX_REQUESTED_IDS * size_of::<EventId>();
 const ANSWER_WINDOW: Duration = Duration::from_mins(10);
 const MAX_ANSWERS_PER_WINDOW: usize = 65_536;
 
@@ -63,11 +67,22 @@ impl Transaction<'_> {
                 RequestKind::LostEvents => request_count.checked_sub(RELAY_ATTEMPT_COUNT),
             };
             if let Some((requester, attempt)) = self.get_author().zip(member_attempt) {
-                requests.extend(ids.chunks(MAX_REQUESTED_IDS).map(|ids| {
-                    let request =
-                        hoska_group::Request { kind, requester, attempt, ids: ids.to_vec() };
-                    Request::Broadcast { topic, payload: request.encode().into() }
+                let mut broadcasts = Vec::from_iter(ids.chunks(MAX_REQUESTED_IDS).map(|ids| {
+                    let (ids, introduction) = (ids.to_vec(), Vec::new());
+                    hoska_group::Request { kind, requester, attempt, ids, introduction }
                 }));
+                if kind == RequestKind::Keys
+                    && attempt >= FIRST_INTRODUCTION_ATTEMPT
+                    && let Some(first) = broadcasts.first_mut()
+                {
+                    self.add_introduction(topic, first)?;
+                }
+                requests.extend(
+                    broadcasts.iter().map(|request| Request::Broadcast {
+                        topic,
+                        payload: request.encode().into(),
+                    }),
+                );
             }
             // A relay can drop or corrupt a wrap unnoticed, so another copy may have the key.
             if kind == RequestKind::LostEvents || request_count < RELAY_ATTEMPT_COUNT {
@@ -88,7 +103,11 @@ impl Transaction<'_> {
         };
         let now = (self.memory.environment.clock)();
         if let Some(dropped) = group.find_dropped_user(request.requester.user) {
-            let device = dropped.contact.log.find_device(request.requester.device);
+            let device = dropped
+                .contact
+                .log
+                .iter_live_devices()
+                .find(|device| device.id == request.requester.device);
             return match device.zip(dropped.causes.first()) {
                 Some((device, &cause))
                     if self
@@ -100,6 +119,13 @@ impl Transaction<'_> {
                 }
                 _ => Ok(()),
             };
+        }
+        if !group.is_live(request.requester) {
+            let log = group.open_introduction(&request.introduction);
+            drop(group);
+            return log.map_or(Ok(()), |log| {
+                self.admit_introduced_device(topic, request.requester, &log)
+            });
         }
         let mut key_ids = Vec::new();
         for id in request.ids {
@@ -128,6 +154,49 @@ impl Transaction<'_> {
         self.share_keys(&group, request.requester, &key_ids)
     }
 
+    /// The holder may be unable to open the event that links this device, for want of a key that only
+    /// this device has. IDs that the introduction displaces are in later requests.
+    fn add_introduction(
+        &mut self,
+        topic: Topic,
+        request: &mut hoska_group::Request,
+    ) -> Result<(), Error> {
+        let (signer, Some(group)) = (self.get_signer()?, self.find_group(topic)?) else {
+            return Ok(());
+        };
+        let (max_length, rng) =
+            (MAX_REQUEST_LENGTH - size_of::<EventId>(), &mut self.memory.environment.rng);
+        request.introduction =
+            group.seal_introduction(signer.as_local(), max_length, rng).unwrap_or_default();
+        request
+            .ids
+            .truncate((MAX_REQUEST_LENGTH - request.introduction.len()) / size_of::<EventId>());
+        Ok(())
+    }
+
+    /// Rotates with `log` if it makes `requester` live, even with every revocation that is known.
+    fn admit_introduced_device(
+        &mut self,
+        topic: Topic,
+        requester: Author,
+        log: &UserLog,
+    ) -> Result<(), Error> {
+        let is_admissible = log.user_id() == requester.user
+            && self.get_joined_group(topic)?.is_live_with_log(requester, log)
+            && self.memory.is_synced(topic);
+        if !is_admissible {
+            return Ok(());
+        }
+        if requester.user == self.get_user_id()? {
+            self.merge_own_log(log)?;
+        } else {
+            self.record_log(log)?;
+        }
+        self.require_rotation(topic)?;
+        self.memory.groups_with_work.insert(topic);
+        Ok(())
+    }
+
     /// Returns how to request `root`, or postpones it.
     fn classify_root(&mut self, root: &Root) -> Result<Option<RequestKind>, Error> {
         let delay = match root.condition.facet {
@@ -145,7 +214,6 @@ impl Transaction<'_> {
     }
 
     fn is_subscribed(&self, topic: Topic) -> Result<bool, Error> {
-        let query = "SELECT 1 FROM invitations WHERE topic = ?";
-        Ok(self.is_live_in(topic)? || self.gate.has_row(query, [topic.0])?)
+        Ok(self.is_live_in(topic)? || self.has_invitation(topic)?)
     }
 }

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use hoska_gate::{Outcome, State};
-use hoska_group::{RevocationInbox, UserLog};
+use hoska_group::{RecoveryInbox, RevocationInbox, UserLog};
 use hoska_wire::{
     Class, Digest, Envelope, Epoch, EventId, Network, ShortId, SignedDirectory, Topic,
 };
@@ -66,6 +66,9 @@ impl Replica for Engine {
     fn set_control_synced(&mut self, topic: Topic, is_synced: bool) {
         if is_synced {
             self.memory.synced_topics.insert(topic);
+            if self.memory.is_recovery_inbox(topic) {
+                self.memory.groups_with_work.insert(topic);
+            }
         } else {
             self.memory.synced_topics.remove(&topic);
         }
@@ -191,9 +194,7 @@ impl Replica for Engine {
     }
 
     fn record_revocations(&mut self, logs: &[UserLog]) -> Result<(), Error> {
-        self.transact(|transaction| {
-            logs.iter().try_for_each(|log| transaction.record_revocations(log))
-        })
+        self.transact(|transaction| logs.iter().try_for_each(|log| transaction.record_log(log)))
     }
 
     fn finish_lookups(&mut self, outcomes: &LookupOutcomes) -> Result<(), Error> {
@@ -252,6 +253,7 @@ impl Transaction<'_> {
         }
         let mut open_topics = read_topics("SELECT topic FROM invitations")?;
         open_topics.push(self.memory.get_inbox());
+        open_topics.extend(self.memory.recovery_inbox.as_ref().map(RecoveryInbox::topic));
         for &topic in &open_topics {
             interests.insert(topic, build_interest(topic, TopicMode::Subscribed, Epoch::MAX, None));
         }

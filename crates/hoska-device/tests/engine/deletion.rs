@@ -89,8 +89,8 @@ fn deleted_carried_events_are_expired_and_not_requested() {
     assert!(delete_content(&mut carrier, Deletion::Carried, true).unwrap() > 1_000_000);
     let Status { held, expired, unsaved_imports, saved_imports, .. } =
         carrier.get_status().unwrap();
-    // A notice for Alice's inbox is opaque, so it stays and is still uploaded.
-    assert_eq!((held, expired, unsaved_imports, saved_imports), (0, event_count - 1, 1, 0));
+    // The notices for Alice's two inboxes are opaque, so they stay and are still uploaded.
+    assert_eq!((held, expired, unsaved_imports, saved_imports), (0, event_count - 2, 2, 0));
     assert_eq!(carrier.get_request_delay(), None);
 
     alice.add_members(group_id, &[carrier.get_contact()], Role::Member).unwrap();

@@ -14,6 +14,7 @@ mod messages;
 mod outbox;
 mod outdated_contacts;
 mod reading;
+mod recovery;
 mod repair;
 mod status;
 mod store;

@@ -58,8 +58,8 @@ fn drafts_and_invitations_wait_for_the_lookup_across_a_restart() {
         (admin.get_operation(operation_id).unwrap().state, invited)
     };
     assert_eq!(get_progress(&mut admin), (OperationState::Queued, [false, false]));
-    // Two control events, three invitations and the draft.
-    assert_eq!(admin.get_status().unwrap().unsaved, 6);
+    // Two control events, three invitations, two entries of recovery inboxes and the draft.
+    assert_eq!(admin.get_status().unwrap().unsaved, 8);
 
     admin.record_revocations(&[get_log(&mut laptop)]).unwrap();
     admin.mark_synced(group);

@@ -59,6 +59,19 @@ impl Peer {
         (Self { engine, directory }, recovery_key)
     }
 
+    pub fn recover(name: &str, recovery_key: &str) -> Self {
+        let (directory, environment) = (TempDir::new().unwrap(), build_environment("recovered"));
+        let engine = Engine::recover_user(
+            directory.path(),
+            build_network(),
+            name,
+            recovery_key,
+            None,
+            environment,
+        );
+        Self { engine: engine.unwrap(), directory }
+    }
+
     pub fn create_unlinked(name: &str) -> Self {
         let directory = TempDir::new().unwrap();
         let engine =

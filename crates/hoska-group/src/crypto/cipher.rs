@@ -52,29 +52,49 @@ pub(crate) fn encrypt(
     let mut buffer = Vec::with_capacity(body.len() + signature.0.len() + AES_256_GCM.tag_len());
     buffer.extend_from_slice(body);
     buffer.extend_from_slice(&signature.0);
-    let (cipher, nonce) = derive_cipher(header, key);
-    cipher
-        .seal_in_place_append_tag(nonce, Aad::from(header.encode()), &mut buffer)
-        .map_err(|_| EnvelopeError::TooLong(body.len()))?;
+    let buffer = encrypt_bytes(key, &header.nonce, &header.encode(), buffer)
+        .ok_or(EnvelopeError::TooLong(body.len()))?;
     Envelope::assemble(header, &buffer)
 }
 
 /// Decrypts `envelope` under `key`.
 pub(crate) fn open(envelope: &Envelope, key: &[u8; 32]) -> Result<Plaintext, Rejection> {
-    let mut body = envelope.ciphertext().to_vec();
-    let (cipher, nonce) = derive_cipher(envelope.header(), key);
-    let plaintext = cipher
-        .open_in_place(nonce, Aad::from(envelope.header_bytes()), &mut body)
-        .map_err(|_| Rejection::Undecryptable)?;
-    let (signed, signature) = plaintext.split_last_chunk().ok_or(Rejection::Malformed)?;
+    let (nonce, header) = (&envelope.header().nonce, envelope.header_bytes());
+    let mut body =
+        decrypt_bytes(key, nonce, header, envelope.ciphertext()).ok_or(Rejection::Undecryptable)?;
+    let (signed, signature) = body.split_last_chunk().ok_or(Rejection::Malformed)?;
     let (body_length, signature) = (signed.len(), Signature(*signature));
     body.truncate(body_length);
     Ok(Plaintext { body, signature })
 }
 
+/// Encrypts `buffer` in place, and appends the tag.
+pub(crate) fn encrypt_bytes(
+    key: &[u8; 32],
+    nonce: &[u8; 24],
+    associated_data: &[u8],
+    mut buffer: Vec<u8>,
+) -> Option<Vec<u8>> {
+    let (cipher, nonce) = derive_cipher(nonce, key);
+    cipher.seal_in_place_append_tag(nonce, Aad::from(associated_data), &mut buffer).ok()?;
+    Some(buffer)
+}
+
+pub(crate) fn decrypt_bytes(
+    key: &[u8; 32],
+    nonce: &[u8; 24],
+    associated_data: &[u8],
+    ciphertext: &[u8],
+) -> Option<Vec<u8>> {
+    let ((cipher, nonce), mut buffer) = (derive_cipher(nonce, key), ciphertext.to_vec());
+    let length = cipher.open_in_place(nonce, Aad::from(associated_data), &mut buffer).ok()?.len();
+    buffer.truncate(length);
+    Some(buffer)
+}
+
 /// The 192-bit random nonce selects a single-use AES key, so the GCM nonce can be constant.
-fn derive_cipher(header: &Header, key: &[u8; 32]) -> (LessSafeKey, Nonce) {
-    let event_key = Zeroizing::new(*blake3::keyed_hash(key, &header.nonce).as_bytes());
+fn derive_cipher(nonce: &[u8; 24], key: &[u8; 32]) -> (LessSafeKey, Nonce) {
+    let event_key = Zeroizing::new(*blake3::keyed_hash(key, nonce).as_bytes());
     let event_key = UnboundKey::new(&AES_256_GCM, &*event_key).expect("the key has 32 bytes");
     (LessSafeKey::new(event_key), Nonce::assume_unique_for_key([0; 12]))
 }

@@ -9,6 +9,8 @@ use crate::identity::{Author, MAX_LOG_SIZE, UserId, UserLog};
 use crate::index_set::IndexSet;
 use crate::membership::{Evaluation, RosterEntry};
 
+const MAX_INTRODUCER_COUNT: usize = 48;
+
 impl Group {
     /// Returns the log of a current or former member, as far as the group knows it.
     pub fn get_user_log(&self, user: UserId) -> Option<UserLog> {
@@ -46,6 +48,15 @@ impl Group {
     pub fn lacks_log_entries(&self, log: &UserLog) -> bool {
         let member = self.get_current_view().find_member(log.user_id());
         member.is_some_and(|member| member.log.lacks_entries_of(log))
+    }
+
+    /// Returns the devices to which a member's device that is not live sends its log: those of some
+    /// admins and some other members, so that it is likely that one is still in the group.
+    pub fn list_introducers(&self) -> Vec<RosterEntry> {
+        let mut roster = Vec::from_iter(self.get_current_view().iter_roster());
+        roster.sort_by_key(|entry| !self.is_admin(entry.author.user));
+        roster.truncate(MAX_INTRODUCER_COUNT);
+        roster
     }
 
     /// If `log` voids every grant of its own user, no device of that user can author a key event

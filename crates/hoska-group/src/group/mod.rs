@@ -7,6 +7,7 @@ mod dag;
 mod frontier;
 #[cfg(test)]
 mod inspection;
+mod introduction;
 mod logs;
 mod send;
 mod sharing;

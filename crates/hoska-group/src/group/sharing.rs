@@ -12,22 +12,20 @@ use crate::request::Request;
 const FIRST_UNRANKED_ATTEMPT: u32 = 12;
 
 impl Group {
-    /// Returns true if `holder` should answer this attempt of `request`. A dropped user gets only
-    /// a [`Notice::Dropped`].
+    /// Returns true if `holder` should handle this attempt of `request`. A requester that is not live gets
+    /// no key, but may be admitted by its introduction, or told that it is dropped.
     ///
     /// The other live devices are ranked by a hash. Attempt 0 selects the first of them, attempt 1
     /// the next two, attempt 2 the next four, and so on; after the last the cycle repeats. Attempts
     /// from 12 on select them all.
     pub fn is_responder(&self, holder: Author, request: &Request) -> bool {
         let requester = request.requester;
-        let is_dropped = || {
-            self.find_dropped_user(requester.user)
-                .is_some_and(|dropped| dropped.contact.log.is_live(requester.device))
+        let needs_answer = || {
+            self.is_live(requester)
+                || !request.introduction.is_empty()
+                || self.find_dropped_user(requester.user).is_some()
         };
-        if holder == requester
-            || !self.is_live(holder)
-            || !(self.is_live(requester) || is_dropped())
-        {
+        if holder == requester || !self.is_live(holder) || !needs_answer() {
             return false;
         }
         if request.attempt >= FIRST_UNRANKED_ATTEMPT {

@@ -284,6 +284,28 @@ impl UserLog {
         if signing_keys.values().any(is_weak_key) { Err(InvalidSignature) } else { Ok(()) }
     }
 
+    /// Returns the log of only the first link of `device` and that entry's past.
+    pub(crate) fn to_link_past(&self, device: DeviceId) -> Option<Self> {
+        let links_device = |(_, entry): &&(EntryId, Entry)| {
+            entry.statement.action.list_linked_keys().iter().any(|keys| keys.derive_id() == device)
+        };
+        let mut past = BTreeSet::from([self.0.entries.iter().find(links_device)?.0]);
+        let mut entries = Vec::new();
+        for (id, entry) in self.0.entries.iter().rev() {
+            if past.contains(id) {
+                past.extend(&entry.statement.parents);
+                entries.push(entry.clone());
+            }
+        }
+        entries.reverse();
+        Self::from_entries(self.0.recovery_key, entries).ok()
+    }
+
+    pub(super) fn fits_first_format(&self) -> bool {
+        self.iter_actions()
+            .all(|action| matches!(action, Action::Link(_) | Action::RevokeWithCutoffs { .. }))
+    }
+
     /// Returns the length of the encoding.
     pub(crate) fn compute_size(&self) -> usize {
         codec::encode(self).len()

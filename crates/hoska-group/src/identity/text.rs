@@ -18,7 +18,8 @@ pub(super) const CONTACT_PREFIX: &str = "hoska-contact-";
 const LINK_REQUEST_PREFIX: &str = "hoska-link-";
 /// That of link requests and recovery keys.
 pub(super) const KEY_FORMAT_VERSION: u8 = 1;
-/// Version 2 has more kinds of log entries than version 1, and is otherwise the same.
+/// Version 2 has more kinds of log entries than version 1, and is otherwise the same. A contact has
+/// the lowest version that fits, so that an upgrade changes no printed one.
 const CONTACT_FORMAT_VERSION: u8 = 2;
 pub(super) const CHECKSUM_LENGTH: usize = 4;
 pub(super) const CHECKSUM_CONTEXT: &str = "hoska v1 text checksum";
@@ -69,7 +70,8 @@ pub enum ParseTextError {
 
 impl fmt::Display for Contact {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        formatter.write_str(&encode_text(CONTACT_PREFIX, CONTACT_FORMAT_VERSION, self))
+        let version = if self.log.fits_first_format() { 1 } else { CONTACT_FORMAT_VERSION };
+        formatter.write_str(&encode_text(CONTACT_PREFIX, version, self))
     }
 }
 

@@ -95,6 +95,7 @@ fn each_other_device_answers_exactly_one_attempt_per_cycle() {
             requester: devices[0].author(),
             attempt,
             ids: vec![],
+            introduction: vec![],
         };
         assert_eq!(Request::decode(&request.encode()).as_ref(), Ok(&request));
         let answers = |device: &&Device| device.group().is_responder(device.author(), &request);
@@ -107,7 +108,13 @@ fn each_other_device_answers_exactly_one_attempt_per_cycle() {
     assert_eq!(list_responders(12).len(), 8);
 
     let requester = Device::new("stranger").author();
-    let request = Request { kind: RequestKind::LostEvents, requester, attempt: 12, ids: vec![] };
+    let request = Request {
+        kind: RequestKind::LostEvents,
+        requester,
+        attempt: 12,
+        ids: vec![],
+        introduction: vec![],
+    };
     assert!(!devices[0].group().is_responder(devices[0].author(), &request));
 }
 
@@ -115,7 +122,13 @@ fn each_other_device_answers_exactly_one_attempt_per_cycle() {
 fn largest_request_fits_in_a_broadcast() {
     let ids = vec![hoska_wire::EventId([0; 32]); MAX_REQUESTED_IDS];
     let requester = Device::new("alice").author();
-    let mut request = Request { kind: RequestKind::LostEvents, requester, attempt: u32::MAX, ids };
+    let mut request = Request {
+        kind: RequestKind::LostEvents,
+        requester,
+        attempt: u32::MAX,
+        ids,
+        introduction: vec![],
+    };
     assert!(request.encode().len() <= hoska_wire::frame::MAX_BROADCAST_LENGTH);
     request.ids.push(request.ids[0]);
     assert!(Request::decode(&request.encode()).is_err());

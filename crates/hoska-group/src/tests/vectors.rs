@@ -67,7 +67,7 @@ fn generate_amendments() -> Vec<Value> {
     let describe = |(index, event): (usize, &Envelope)| {
         let key = dave.open_control(event).unwrap().control_key.clone();
         let secret = dave.key_secrets.get(&event.id());
-        describe_event(&format!("second group {index}"), event, key.as_bytes(), secret)
+        describe_event(&format!("event {index}"), event, key.as_bytes(), secret)
     };
     dave.applied.iter().enumerate().map(describe).collect()
 }
@@ -103,15 +103,19 @@ fn generate_vectors() -> Value {
     let key = bob.secrets.agreement_pair().derive_as_recipient("hoska v1 inbox key", ephemeral_key);
     events.push(describe_event("invitation", &invitation, &key.unwrap(), None));
 
-    events.extend(generate_amendments());
-
     let request = Request {
         kind: RequestKind::Keys,
         requester: bob.author(),
         attempt: 1,
         ids: vec![bob.applied[1].id()],
+        introduction: Vec::new(),
     };
-    json!({ "devices": devices, "events": events, "request": hex::encode(codec::encode(&request)) })
+    json!({
+        "devices": devices,
+        "events": events,
+        "amendments": generate_amendments(),
+        "request": hex::encode(codec::encode(&request)),
+    })
 }
 
 #[test]

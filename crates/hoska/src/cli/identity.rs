@@ -104,7 +104,7 @@ impl InitCommand {
         output.print_note(if self.link {
             "Run `hoska devices link` with the link request on another device of the user."
         } else if self.recover {
-            "Give the contact to a member of each group, who admits this device by adding it."
+            "Run `hoska device`: it finds the user's groups. Then revoke the lost devices."
         } else {
             "Write the recovery key down and keep it secret. It is not stored and is shown only once."
         });

@@ -206,7 +206,10 @@ fn errors_name_their_cause_and_have_distinct_exit_codes() {
     run_command(&alice, &["group", "create", " "]).expect_failure(2, "blank");
     run_json(&alice, &["group", "create", "Shelter"]);
     run_command(&alice, &["send", "Shelter", ""]).expect_failure(2, "TEXT is empty");
-    run_command(&alice, &["group", "leave", "Shelter"]).expect_failure(4, "--recovery-key");
+    let contact = &run_json(&empty, &["init", "--name=B", "--network", format_path(&network_file)])
+        ["contact"];
+    run_json(&alice, &["group", "add", "Shelter", contact.as_str().unwrap()]);
+    run_command(&alice, &["group", "leave", "Shelter"]).expect_failure(4, "last admin");
     run_command(&alice, &["follow"]).expect_failure(6, "hoska device");
 
     let outcome = run_command(&alice, &["--json", "read", "nothing"]);

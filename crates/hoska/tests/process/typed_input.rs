@@ -56,6 +56,7 @@ fn pasted_tokens_are_accepted_by_every_command() {
     assert_eq!(members.as_array().unwrap().len(), 2);
     run_command(&directory, &["group", "add", "Shelter", &contact, &contact[..100]])
         .expect_failure(2, "the one after Bob: contact is truncated");
+    run_json(&directory, &["group", "remove", "Shelter", "Bob"]);
     let leave = ["group", "leave", "Shelter", "--recovery-key"];
     run_with_input(&directory, &leave, &quote(&identity["recovery_key"])).expect_success();
 }

@@ -29,6 +29,7 @@ impl Transaction<'_> {
         let Some(ready) = self.gate.check(candidate, [])? else { return Ok(()) };
         let inbox = self.memory.get_inbox();
         if envelope.topic() != inbox {
+            self.read_recovery_notice(envelope)?;
             return Ok(self.gate.settle_opaque(ready)?);
         }
         let ReceivedNotice { sender, notice } = match open_notice(envelope, &self.memory.secrets) {
@@ -61,6 +62,10 @@ impl Transaction<'_> {
         Ok(self.gate.settle(ready, &codec::encode(&Annotation::Notice))?)
     }
 
+    pub fn has_invitation(&self, topic: Topic) -> Result<bool, Error> {
+        Ok(self.gate.has_row("SELECT 1 FROM invitations WHERE topic = ?", [topic.0])?)
+    }
+
     /// Ends the invitations that name `key_id`. From here on, membership decides the subscription.
     pub(super) fn close_invitations(&mut self, key_id: EventId) -> Result<(), Error> {
         if self.gate.execute("DELETE FROM invitations WHERE key_id = ?", [key_id.0])? > 0 {
@@ -84,7 +89,7 @@ impl Transaction<'_> {
         Ok(())
     }
 
-    fn open_invitation(&mut self, topic: Topic, key_id: EventId) -> Result<(), Error> {
+    pub fn open_invitation(&mut self, topic: Topic, key_id: EventId) -> Result<(), Error> {
         if self.gate.find_entry(key_id)?.is_some() {
             return Ok(());
         }

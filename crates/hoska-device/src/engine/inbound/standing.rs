@@ -59,7 +59,7 @@ impl Transaction<'_> {
             let group = self.get_joined_group(topic)?;
             // A former member counts too, because the notice can arrive before its user's regrant.
             if group.find_first_epoch(log.user_id()).is_some() {
-                self.record_revocations(log)?;
+                self.record_log(log)?;
                 self.schedule_log_delivery(&group)?;
             }
         }
@@ -116,6 +116,10 @@ impl Transaction<'_> {
             self.schedule_review(group)?;
         } else {
             self.end_review(topic)?;
+            // With an invitation, the events that admit this device are still to come.
+            if !self.has_invitation(topic)? {
+                self.delegate_log_delivery(topic)?;
+            }
         }
         match self.find_send_refusal(topic)? {
             Some(cause) => self.fail_drafts(topic, cause),

@@ -71,7 +71,7 @@ impl Transaction<'_> {
         for (mut contact, inbox) in admission.contacts.iter().cloned() {
             for id in self.list_ids(inbox.topic(), Class::Control, 0)? {
                 if let Some(log) = self.find_envelope(id)?.and_then(|it| inbox.open_log(&it)) {
-                    self.record_revocations(&log)?;
+                    self.record_log(&log)?;
                 }
             }
             self.merge_revocations(&mut contact.log)?;
@@ -93,7 +93,8 @@ impl Transaction<'_> {
         roster.retain(|entry| {
             admission.contacts.iter().any(|(_, inbox)| inbox.user_id() == entry.author.user)
         });
-        for (_, inbox) in &admission.contacts {
+        for (contact, inbox) in &admission.contacts {
+            self.record_in_recovery_inbox(&group, &contact.log)?;
             self.track_grant(topic, inbox, admission.lookups.get(&inbox.user_id()).copied())?;
         }
         let authors = roster.iter().map(|entry| entry.author);

@@ -35,9 +35,14 @@ impl Transaction<'_> {
 
     /// Does one bounded step of the work of a group, synced or not.
     pub fn run_group_work_step(&mut self, topic: Topic) -> Result<(), Error> {
+        if self.memory.is_recovery_inbox(topic) {
+            self.memory.groups_with_work.remove(&topic);
+            return self.finish_recovery(topic);
+        }
         self.update_changed_groups()?;
         self.rotate_if_due(topic)?;
         self.run_review(topic)?;
+        self.record_migrated_group(topic)?;
         // A readmission can release events, which may include a removal.
         if self.gate.get_counts().pending > 0 {
             return Ok(());
@@ -54,7 +59,7 @@ impl Transaction<'_> {
     /// Marks the groups that have an outbox, or need a rotation or review, as having work.
     pub fn load_group_work(&mut self) -> Result<(), Error> {
         let query = formatcp!(
-            "SELECT topic FROM groups WHERE needs_rotation OR EXISTS
+            "SELECT topic FROM groups WHERE needs_rotation OR needs_recovery_entry OR EXISTS
              (SELECT 1 FROM operations WHERE topic = groups.topic AND {IS_QUEUED})
              OR topic IN (SELECT topic FROM queued_changes WHERE error IS NULL)"
         );

@@ -5,6 +5,7 @@ use hoska_wire::{EventId, Topic};
 
 use crate::Error;
 use crate::engine::transaction::Transaction;
+use crate::model::Membership;
 
 impl Transaction<'_> {
     /// Authors a key event that follows `parent_key` and has every log entry that this device knows.
@@ -48,11 +49,13 @@ impl Transaction<'_> {
         Ok(())
     }
 
-    /// Sends the user's log to the other members if it voids the user's own grants, and returns
-    /// true in that case. A stolen device could otherwise keep its revocation out of the group.
-    pub(super) fn delegate_log_delivery(&mut self, topic: Topic) -> Result<bool, Error> {
-        let log = self.get_signer()?.contact.log.clone();
-        let Some(delegates) = self.get_joined_group(topic)?.list_log_delegates(&log) else {
+    /// Sends the user's log to other members if this device cannot take it to the group, and returns
+    /// true in that case: the group does not have this device, or the log voids the user's grants.
+    pub fn delegate_log_delivery(&mut self, topic: Topic) -> Result<bool, Error> {
+        let (log, group) = (self.get_signer()?.contact.log.clone(), self.get_joined_group(topic)?);
+        let is_pending = self.get_membership(topic)? == Membership::DevicePending;
+        let introducers = || is_pending.then(|| group.list_introducers());
+        let Some(delegates) = group.list_log_delegates(&log).or_else(introducers) else {
             return Ok(false);
         };
         let notice = Notice::UserLog(log);
@@ -64,7 +67,7 @@ impl Transaction<'_> {
         Ok(true)
     }
 
-    /// Returns true if another member's log revokes a device, and has entries that `group` lacks.
+    /// Returns true if another member's stored log has entries that `group` lacks.
     pub fn lacks_member_revocation(&mut self, group: &Group) -> Result<bool, Error> {
         if self.memory.groups_with_current_logs.contains(&group.id()) {
             return Ok(false);

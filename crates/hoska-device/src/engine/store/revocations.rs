@@ -8,7 +8,7 @@ use crate::Error;
 use crate::engine::transaction::Transaction;
 
 impl Transaction<'_> {
-    /// Returns the user's log as merged from all sources, if it has a revocation or reset.
+    /// Returns the user's log as merged from all sources, if [`Self::record_log`] has any.
     pub fn find_revoking_log(&self, user: UserId) -> Result<Option<UserLog>, Error> {
         let query = "SELECT log FROM revoking_users WHERE user = ?";
         query_decoded(&self.gate, query, [user.0])
@@ -53,8 +53,16 @@ impl Transaction<'_> {
         })
     }
 
-    /// Stores the revocations of `log`, whose signatures must be verified.
+    /// Like [`Self::record_log`], for a log that groups carry anyway unless it excludes a device.
     pub fn record_revocations(&mut self, log: &UserLog) -> Result<(), Error> {
+        if log.has_exclusions() || self.find_revoking_log(log.user_id())?.is_some() {
+            self.record_log(log)?;
+        }
+        Ok(())
+    }
+
+    /// Stores `log`, whose signatures must be verified, so that this device takes it to every group.
+    pub fn record_log(&mut self, log: &UserLog) -> Result<(), Error> {
         let user = log.user_id();
         let known = self.find_revoking_log(user)?;
         if known.as_ref().is_some_and(|known| known.generation() < log.generation()) {
@@ -62,7 +70,7 @@ impl Transaction<'_> {
             self.gate.execute("DELETE FROM revoked_devices WHERE user = ?", [user.0])?;
         }
         let (has_changed, merged) = match known {
-            None => (Ok(log.has_exclusions()), log.clone()),
+            None => (Ok(true), log.clone()),
             Some(mut known) => (known.merge(log), known),
         };
         for device in log.iter_revoked_devices().filter(|_| log.generation() == merged.generation())

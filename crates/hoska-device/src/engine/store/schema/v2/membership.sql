@@ -1,6 +1,9 @@
 -- Format version 2: membership.
 
 ALTER TABLE groups ADD COLUMN is_closed INTEGER NOT NULL DEFAULT 0;
+-- Set until the group is in the user's recovery inbox, which format version 1 did not have.
+ALTER TABLE groups ADD COLUMN needs_recovery_entry INTEGER NOT NULL DEFAULT 0;
+UPDATE groups SET needs_recovery_entry = last_epoch IS NULL;
 
 -- The extension level at which held and ignored events were last evaluated.
 CREATE TABLE extension_level (level INTEGER NOT NULL) STRICT;
@@ -49,3 +52,6 @@ CREATE TABLE queued_changes (
     error           TEXT               -- set if it can never be sealed
 ) STRICT;
 CREATE INDEX queued_changes_by_topic ON queued_changes (topic);
+
+-- Opens the recovery inbox. It has a row only from a recovery until the first sync.
+CREATE TABLE recovery_secret (secret BLOB NOT NULL) STRICT;

@@ -1,0 +1,83 @@
+//! How a device that starts from the recovery key finds its user's groups, and enters them.
+//!
+//! Whoever grants a user leaves the group's ID and a control key in that user's recovery inbox. The
+//! secret that opens it is as strong as the recovery key, so a device erases it after one sync.
+
+use hoska_group::{Group, Notice, RecoveryInbox, RecoveryKey, SharedKey, UserLog};
+use hoska_wire::{Class, Envelope, Topic};
+use zeroize::Zeroizing;
+
+use super::transaction::Transaction;
+use crate::Error;
+
+impl Transaction<'_> {
+    /// Lets a later recovery of the user of `log` open `group` up to its newest key.
+    pub fn record_in_recovery_inbox(&mut self, group: &Group, log: &UserLog) -> Result<(), Error> {
+        let key =
+            group.list_keys().pop().and_then(|id| Some((id, group.get_control_key(id)?.clone())));
+        let (Some(recipient), Some((key_id, control_key))) = (RecoveryInbox::derive_keys(log), key)
+        else {
+            return Ok(());
+        };
+        let keys = vec![(key_id, SharedKey::Control(control_key))];
+        self.send_notice(&recipient, &Notice::KeyShare { group: group.id(), keys })
+    }
+
+    /// Records a migrated group in the user's own recovery inbox, once.
+    pub fn record_migrated_group(&mut self, topic: Topic) -> Result<(), Error> {
+        let update =
+            "UPDATE groups SET needs_recovery_entry = 0 WHERE topic = ? AND needs_recovery_entry";
+        if self.memory.is_synced(topic) && self.gate.execute(update, [topic.0])? > 0 {
+            let (signer, group) = (self.get_signer()?, self.get_joined_group(topic)?);
+            self.record_in_recovery_inbox(&group, &signer.contact.log)?;
+        }
+        Ok(())
+    }
+
+    /// Starts to read the recovery inbox, and tells admins with an older contact of this device.
+    pub fn start_recovery(&mut self, recovery_key: &RecoveryKey) -> Result<(), Error> {
+        self.gate.execute("DELETE FROM recovery_secret", [])?;
+        self.gate.execute(
+            "INSERT INTO recovery_secret VALUES (?)",
+            [*recovery_key.to_agreement_secret()],
+        )?;
+        self.load_recovery_inbox()?;
+        let log = self.get_signer()?.contact.log.clone();
+        self.publish_revocations(&log)
+    }
+
+    pub fn load_recovery_inbox(&mut self) -> Result<(), Error> {
+        let secret =
+            self.gate.query_optional("SELECT secret FROM recovery_secret", [], |row| row.get(0))?;
+        let Some(secret) = secret.map(Zeroizing::new) else { return Ok(()) };
+        self.memory.recovery_inbox = RecoveryInbox::new(&self.get_signer()?.contact.log, &secret);
+        self.memory.changes.has_new_interests = true;
+        Ok(())
+    }
+
+    /// Follows the entry in `envelope`, if it is in the recovery inbox that this device reads.
+    pub fn read_recovery_notice(&mut self, envelope: &Envelope) -> Result<(), Error> {
+        let notice = self.memory.recovery_inbox.as_ref().and_then(|inbox| inbox.open(envelope));
+        let Some(Notice::KeyShare { group, keys }) = notice else { return Ok(()) };
+        keys.first().map_or(Ok(()), |(key_id, key)| {
+            self.add_candidate(*key_id, key)?;
+            self.open_invitation(group, *key_id)
+        })
+    }
+
+    /// Erases the secret. Call it when the recovery inbox `topic` is synced.
+    pub fn finish_recovery(&mut self, topic: Topic) -> Result<(), Error> {
+        // Some entries may have arrived in a file before the device had the secret.
+        for id in self.list_ids(topic, Class::Control, 0)? {
+            if let Some(envelope) = self.find_envelope(id)? {
+                self.read_recovery_notice(&envelope)?;
+            }
+        }
+        // An update of the same length overwrites the row, which a deletion would leave in its page.
+        self.gate.execute("UPDATE recovery_secret SET secret = zeroblob(32)", [])?;
+        self.gate.execute("DELETE FROM recovery_secret", [])?;
+        self.memory.recovery_inbox = None;
+        self.memory.changes.has_new_interests = true;
+        Ok(())
+    }
+}
