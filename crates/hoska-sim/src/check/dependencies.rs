@@ -98,6 +98,9 @@ pub fn is_entitled(simulation: &Simulation, device: usize, event: &Event) -> boo
         Body::Message { key, .. } => {
             simulation.records[device].is_entitled(&simulation.history, event.topic, key)
         }
-        Body::Notice { recipient, .. } => [recipient, event.device].contains(&author.device),
+        Body::Notice { recipient, .. } => {
+            [recipient, event.device].contains(&author.device)
+                || simulation.history.is_recovery_inbox(author.user, recipient)
+        }
     }
 }

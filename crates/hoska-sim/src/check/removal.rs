@@ -60,22 +60,27 @@ pub fn check_seal(
     Ok(Seal { time, view, revoked_devices, reset_logs })
 }
 
-/// Checks that `device` gives another user only the secrets to which that user is entitled.
+/// Checks that `device` gives another user only the secrets to which that user is entitled,
+/// and a recovery inbox none.
 fn check_share(simulation: &Simulation, device: usize, event: &Event) -> Result<(), Violation> {
     let Body::Notice { recipient, notice: Notice::KeyShare { group, keys } } = &event.body else {
         return Ok(());
     };
     let record = &simulation.records[device];
-    let authors = simulation.records.iter().map(|record| record.author);
-    let mut others = authors.filter(|author| author.user != record.author.user);
-    let Some(Author { user, .. }) = others.find(|author| author.device == *recipient) else {
+    let mut authors = simulation.records.iter().map(|record| record.author);
+    let user = authors.find(|author| author.device == *recipient).map(|author| author.user);
+    if user == Some(record.author.user) {
         return Ok(());
-    };
+    }
     for (key, _) in keys.iter().filter(|(_, key)| matches!(key, SharedKey::Secret(_))) {
         ensure!(
-            simulation.history.is_entitled(user, *key, &record.control_events[group]),
+            user.is_some_and(|user| simulation.history.is_entitled(
+                user,
+                *key,
+                &record.control_events[group]
+            )),
             Removal,
-            "device {device} shares the secret of {key:?} with {user:?}, who is not entitled to it"
+            "device {device} shares the secret of {key:?} with {recipient:?}, which is not entitled to it"
         );
     }
     Ok(())
@@ -161,7 +166,12 @@ fn is_cut_off(seal: &Seal, author: Author, generations: &[Log]) -> bool {
 /// grant, also any concurrent or later one, the sealer knew to be ended.
 fn is_removed_for_good(history: &History, topic: Id, seal: &Seal, user: Id) -> bool {
     history.iter_events().filter(|event| event.topic == topic).all(|event| match &event.body {
-        Body::Control(control) if control.grants(user) => seal.view.is_grant_ended(user, event.id),
+        Body::Control(control) if control.grants(user) => {
+            // A concurrent revocation of the creator's device undoes the leave that it has made.
+            let get_final_view = || history.evaluate_view(&history.list_control_events(topic));
+            seal.view.is_grant_ended(user, event.id)
+                && get_final_view().is_grant_ended(user, event.id)
+        }
         _ => true,
     })
 }

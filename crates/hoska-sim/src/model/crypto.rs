@@ -2,6 +2,7 @@
 
 use aws_lc_rs::aead::{AES_256_GCM, Aad, LessSafeKey, Nonce, UnboundKey};
 use aws_lc_rs::agreement::{self, PrivateKey, UnparsedPublicKey, X25519};
+use aws_lc_rs::digest::{SHA512, digest};
 use aws_lc_rs::signature::{Ed25519KeyPair, KeyPair};
 
 use super::Id;
@@ -23,9 +24,24 @@ pub struct DeviceKey {
 impl DeviceKey {
     pub fn from_seed(seed: &[u8; 32]) -> Option<Self> {
         let signing_seed = derive_hash("hoska v1 device signing key", &[seed]);
-        let signing_key = Ed25519KeyPair::from_seed_unchecked(&signing_seed).ok()?;
-        let agreement_seed = derive_hash("hoska v1 device agreement key", &[seed]);
-        let private_key = PrivateKey::from_private_key(&X25519, &agreement_seed).ok()?;
+        Self::from_private_keys(
+            &signing_seed,
+            &derive_hash("hoska v1 device agreement key", &[seed]),
+        )
+    }
+
+    /// Derives the keys of a recovery inbox from the text of a recovery key.
+    pub fn from_recovery_key(text: &str) -> Option<Self> {
+        let digits = text.replace('-', "");
+        let parse_byte =
+            |index: usize| u8::from_str_radix(digits.get(2 * index..)?.get(..2)?, 16).ok();
+        let seed: Vec<_> = (1..=32).map(parse_byte).collect::<Option<_>>()?;
+        Self::from_private_keys(&seed, &digest(&SHA512, &seed).as_ref()[..32])
+    }
+
+    fn from_private_keys(signing_seed: &[u8], agreement_seed: &[u8]) -> Option<Self> {
+        let signing_key = Ed25519KeyPair::from_seed_unchecked(signing_seed).ok()?;
+        let private_key = PrivateKey::from_private_key(&X25519, agreement_seed).ok()?;
         let public_key: [u8; 32] =
             private_key.compute_public_key().ok()?.as_ref().try_into().ok()?;
         let id = derive_device_id(signing_key.public_key().as_ref(), &public_key);

@@ -17,6 +17,8 @@ pub struct History {
     pub(super) devices: BTreeMap<Id, DeviceKey>,
     /// By user, for every log that an event has shown.
     revocation_inboxes: BTreeMap<Id, Option<DeviceKey>>,
+    /// By user.
+    recovery_inboxes: BTreeMap<Id, DeviceKey>,
     events: BTreeMap<Id, Event>,
     control_keys: BTreeMap<Id, Key>,
     content_keys: BTreeMap<Id, Key>,
@@ -53,6 +55,15 @@ pub struct Control {
 impl History {
     pub fn add_device(&mut self, key: DeviceKey) {
         self.devices.insert(key.id, key);
+    }
+
+    pub fn add_recovery_inbox(&mut self, user: Id, key: DeviceKey) {
+        self.recovery_inboxes.insert(user, key);
+    }
+
+    /// Returns whether `recipient` identifies the recovery inbox of `user`.
+    pub fn is_recovery_inbox(&self, user: Id, recipient: Id) -> bool {
+        self.recovery_inboxes.get(&user).is_some_and(|key| key.id == recipient)
     }
 
     /// Records new events of `device`, dependencies first, or says why one cannot be decoded.
@@ -160,7 +171,9 @@ impl History {
         dependencies: &[Id],
     ) -> Option<Body> {
         if let Seal::Inbox { .. } = envelope.seal {
-            let mut keys = self.devices.values().chain(self.revocation_inboxes.values().flatten());
+            let inboxes = self.revocation_inboxes.values().flatten();
+            let mut keys =
+                self.devices.values().chain(inboxes).chain(self.recovery_inboxes.values());
             let recipient = keys.find(|device| device.inbox == envelope.topic)?;
             let notice = Notice::parse(&recipient.decrypt_notice(envelope)?)?;
             return Some(Body::Notice { recipient: recipient.id, notice });

@@ -22,7 +22,11 @@ impl Simulation {
             (engine, recovery_key) = Engine::create_user(directory, network, "user", environment)?;
             Ok(engine)
         })?;
-        self.recovery_keys.insert(self.records[device].author.user, recovery_key);
+        let user = self.records[device].author.user;
+        let inbox = DeviceKey::from_recovery_key(&recovery_key)
+            .ok_or_else(|| Promise::Soundness.report("the model cannot parse a recovery key"))?;
+        self.history.add_recovery_inbox(user, inbox);
+        self.recovery_keys.insert(user, recovery_key);
         Ok(())
     }
 
