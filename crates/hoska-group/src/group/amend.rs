@@ -1,6 +1,8 @@
 //! Authors amendments: open exclusions, the decisions about them, and a group's properties.
 
-use hoska_wire::EventId;
+use std::collections::BTreeSet;
+
+use hoska_wire::{Epoch, EventId};
 use rand::CryptoRng;
 
 use super::transaction::Transaction;
@@ -127,12 +129,17 @@ impl Group {
     pub fn decide(
         &self,
         local: LocalDevice,
-        decisions: Vec<(Decision, Vec<LastSeen>)>,
+        mut decisions: Vec<(Decision, Vec<LastSeen>)>,
         progress: SyncProgress,
         distrusted: &[EventId],
         rng: &mut (impl CryptoRng + ?Sized),
     ) -> Result<Authored, AuthorError> {
         let plan = self.plan_ratification(&decisions, distrusted);
+        for (decision, last_seen) in &mut decisions {
+            if decision.user != local.to_author().user {
+                self.omit_stale_chains(local.to_author().user, last_seen);
+            }
+        }
         let mut transaction = Transaction::new(self.clone(), local, rng);
         let key_id = transaction.prepare_membership_key(&plan.required)?;
         let amendments = transaction.group.list_decision_items(&plan, decisions, progress, key_id);
@@ -141,6 +148,27 @@ impl Group {
             return Ok(transaction.authored);
         }
         transaction.rotate_and_finish(&Vec::from_iter(self.get_current_view().iter_roster()))
+    }
+
+    /// Omits each device whose last seen messages all precede the readmission of `decider`. Its chain
+    /// may continue under keys of that absence, which a cutoff covers only if it lists nothing.
+    fn omit_stale_chains(&self, decider: UserId, last_seen: &mut Vec<LastSeen>) {
+        let changes = self.collect_changes();
+        let first_epoch =
+            Evaluation::new(&self.ledger, &changes, &[]).find_readmission_epoch(decider);
+        let is_current = |seen: &&LastSeen| {
+            self.find_message_epoch(seen.id).is_none_or(|epoch| epoch >= first_epoch)
+        };
+        let devices =
+            BTreeSet::from_iter(last_seen.iter().filter(is_current).map(|seen| seen.device));
+        last_seen.retain(|seen| devices.contains(&seen.device));
+    }
+
+    /// Returns the epoch of the key that the message `id` is under, if that key is applied.
+    pub fn find_message_epoch(&self, id: EventId) -> Option<Epoch> {
+        let key_id =
+            self.list_keys().into_iter().find(|key| key.key_prefix() == id.key_prefix())?;
+        self.get_epoch(key_id)
     }
 
     pub(crate) fn plan_ratification(

@@ -104,6 +104,15 @@ impl Evaluation<'_> {
         Cutoff { last_seen, exempt_below_epoch }
     }
 
+    /// Returns the first epoch after the earliest grant of `user` that is not ended. A void one
+    /// counts, because the ratification beside a cutoff can revive it.
+    pub(crate) fn find_readmission_epoch(&mut self, user: UserId) -> Epoch {
+        let grants = self.iter_grants(user).map(|grant| grant.change);
+        let grants =
+            grants.filter(|&grant| self.iter_ending_removals(user, grant).next().is_none());
+        grants.map(|grant| self.ledger.changes[grant].epoch + 1).min().unwrap_or(0)
+    }
+
     /// Returns the first epoch of the membership that `user` had when it authored `change`.
     fn find_admission_epoch(&self, user: UserId, change: ChangeIndex) -> Epoch {
         let past = &self.ledger.changes[change].past;

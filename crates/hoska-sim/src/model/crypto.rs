@@ -17,6 +17,7 @@ pub type Key = [u8; 32];
 pub struct DeviceKey {
     pub id: Id,
     pub inbox: Id,
+    signing_key: Key,
     private_key: PrivateKey,
     public_key: [u8; 32],
 }
@@ -39,14 +40,20 @@ impl DeviceKey {
         Self::from_private_keys(&seed, &digest(&SHA512, &seed).as_ref()[..32])
     }
 
+    /// Derives the keys of a user's revocation inbox from those of its recovery inbox.
+    pub fn derive_revocation_inbox(&self) -> Option<Self> {
+        Self::from_seed(&derive_hash("hoska v1 revocation inbox", &[&self.signing_key]))
+    }
+
     fn from_private_keys(signing_seed: &[u8], agreement_seed: &[u8]) -> Option<Self> {
         let signing_key = Ed25519KeyPair::from_seed_unchecked(signing_seed).ok()?;
         let private_key = PrivateKey::from_private_key(&X25519, agreement_seed).ok()?;
         let public_key: [u8; 32] =
             private_key.compute_public_key().ok()?.as_ref().try_into().ok()?;
-        let id = derive_device_id(signing_key.public_key().as_ref(), &public_key);
+        let signing_key: Key = signing_key.public_key().as_ref().try_into().ok()?;
+        let id = derive_device_id(&signing_key, &public_key);
         let inbox = Id(derive_hash("hoska v1 inbox topic", &[&id.0]));
-        Some(Self { id, inbox, private_key, public_key })
+        Some(Self { id, inbox, signing_key, private_key, public_key })
     }
 
     /// Tries every wrap of a key event, whatever its hint, and returns the secret that opens it.

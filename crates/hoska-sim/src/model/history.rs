@@ -15,8 +15,8 @@ pub type EventSet = BTreeSet<Id>;
 #[derive(Default)]
 pub struct History {
     pub(super) devices: BTreeMap<Id, DeviceKey>,
-    /// By user, for every log that an event has shown.
-    revocation_inboxes: BTreeMap<Id, Option<DeviceKey>>,
+    /// By user.
+    revocation_inboxes: BTreeMap<Id, DeviceKey>,
     /// By user.
     recovery_inboxes: BTreeMap<Id, DeviceKey>,
     events: BTreeMap<Id, Event>,
@@ -57,8 +57,12 @@ impl History {
         self.devices.insert(key.id, key);
     }
 
-    pub fn add_recovery_inbox(&mut self, user: Id, key: DeviceKey) {
+    /// Derives the inboxes of `user`, or returns `None` if `recovery_key` is malformed.
+    pub fn add_user(&mut self, user: Id, recovery_key: &str) -> Option<()> {
+        let key = DeviceKey::from_recovery_key(recovery_key)?;
+        self.revocation_inboxes.insert(user, key.derive_revocation_inbox()?);
         self.recovery_inboxes.insert(user, key);
+        Some(())
     }
 
     /// Returns whether `recipient` identifies the recovery inbox of `user`.
@@ -73,13 +77,9 @@ impl History {
         encodings: impl Iterator<Item = &'a [u8]>,
     ) -> Result<(), String> {
         let envelopes: Option<Vec<_>> = encodings.map(Envelope::parse).collect();
-        let mut envelopes = envelopes.ok_or("an envelope is malformed")?;
+        let envelopes = envelopes.ok_or("an envelope is malformed")?;
         // The key of a create event is inside the key event that follows it.
         envelopes.iter().for_each(|envelope| _ = self.learn_keys(device, envelope));
-        // Only a log gives the key of a revocation inbox, and the first may follow in this commit.
-        let is_for_device = |topic| self.devices.values().any(|device| device.inbox == topic);
-        envelopes
-            .sort_by_key(|it| matches!(it.seal, Seal::Inbox { .. }) && !is_for_device(it.topic));
         for envelope in envelopes {
             let (id, topic, epoch) = (envelope.id, envelope.topic, envelope.epoch);
             let key = if let Seal::Member { key } = envelope.seal { Some(key) } else { None };
@@ -88,11 +88,6 @@ impl History {
                 format!("event {id:?} with dependencies {dependencies:?} cannot be decoded")
             })?;
             let event = Event { envelope, id, topic, epoch, key, dependencies, device, body };
-            for log in event.list_logs() {
-                self.revocation_inboxes
-                    .entry(log.user)
-                    .or_insert_with(|| log.derive_revocation_inbox());
-            }
             self.events.insert(id, event);
         }
         Ok(())
@@ -133,7 +128,7 @@ impl History {
 
     /// Iterates over the notices in the revocation inbox of `user`.
     pub fn iter_revocation_notices(&self, user: Id) -> impl Iterator<Item = &Event> {
-        let topic = self.revocation_inboxes.get(&user).and_then(|key| Some(key.as_ref()?.inbox));
+        let topic = self.revocation_inboxes.get(&user).map(|key| key.inbox);
         self.iter_events().filter(move |event| Some(event.topic) == topic)
     }
 
@@ -171,7 +166,7 @@ impl History {
         dependencies: &[Id],
     ) -> Option<Body> {
         if let Seal::Inbox { .. } = envelope.seal {
-            let inboxes = self.revocation_inboxes.values().flatten();
+            let inboxes = self.revocation_inboxes.values();
             let mut keys =
                 self.devices.values().chain(inboxes).chain(self.recovery_inboxes.values());
             let recipient = keys.find(|device| device.inbox == envelope.topic)?;

@@ -6,7 +6,7 @@ use std::fmt;
 use serde::{Deserialize, Serialize};
 
 use super::Id;
-use super::crypto::{DeviceKey, Key, derive_device_id, derive_hash};
+use super::crypto::{Key, derive_device_id, derive_hash};
 
 pub type Signature = [[u8; 32]; 2];
 
@@ -15,8 +15,6 @@ pub type Signature = [[u8; 32]; 2];
 #[serde(from = "(Key, Vec<(Entry, Signature)>)")]
 pub struct Log {
     pub user: Id,
-    /// Only a decoded log has it.
-    recovery_key: Option<Key>,
     entries: BTreeMap<Id, Entry>,
 }
 
@@ -49,7 +47,7 @@ enum Unsupported {}
 
 impl Log {
     pub fn new(user: Id) -> Self {
-        Self { user, recovery_key: None, entries: BTreeMap::new() }
+        Self { user, entries: BTreeMap::new() }
     }
 
     /// Returns the union of those of `logs` that belong to `user`.
@@ -97,10 +95,6 @@ impl Log {
         let is_needed = |id: Id| self.iter_links(device).any(|link| self.precedes(id, link));
         let entries = self.entries.iter().filter(|(id, _)| is_needed(**id));
         Self { entries: entries.map(|(id, entry)| (*id, entry.clone())).collect(), ..*self }
-    }
-
-    pub(super) fn derive_revocation_inbox(&self) -> Option<DeviceKey> {
-        DeviceKey::from_seed(&derive_hash("hoska v1 revocation inbox", &[&self.recovery_key?]))
     }
 
     pub fn list_live_devices(&self) -> Vec<Id> {
@@ -237,11 +231,7 @@ impl From<(Key, Vec<(Entry, Signature)>)> for Log {
             postcard::to_extend(&entry, &mut encoding).expect("writing to a Vec cannot fail");
             (Id(derive_hash("hoska v1 log entry id", &[&user.0, &encoding])), entry)
         };
-        Self {
-            user,
-            recovery_key: Some(recovery_key),
-            entries: entries.into_iter().map(identify).collect(),
-        }
+        Self { user, entries: entries.into_iter().map(identify).collect() }
     }
 }
 

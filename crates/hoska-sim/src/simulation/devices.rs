@@ -23,9 +23,9 @@ impl Simulation {
             Ok(engine)
         })?;
         let user = self.records[device].author.user;
-        let inbox = DeviceKey::from_recovery_key(&recovery_key)
+        self.history
+            .add_user(user, &recovery_key)
             .ok_or_else(|| Promise::Soundness.report("the model cannot parse a recovery key"))?;
-        self.history.add_recovery_inbox(user, inbox);
         self.recovery_keys.insert(user, recovery_key);
         Ok(())
     }
@@ -45,7 +45,9 @@ impl Simulation {
         let create = |directory: &Path, network, environment| {
             Engine::recover_user(directory, network, "user", &recovery_key, None, environment)
         };
-        self.add_device(None, create).map(drop)
+        let device = self.add_device(None, create)?;
+        // It has already authored a notice.
+        self.observe_device(device)
     }
 
     pub(super) fn back_up_device(&mut self, device: usize) -> Result<(), Violation> {

@@ -90,7 +90,7 @@ impl Simulation {
         held::check_states(self, device)
     }
 
-    fn observe_device(&mut self, device: usize) -> Result<(), Violation> {
+    pub(super) fn observe_device(&mut self, device: usize) -> Result<(), Violation> {
         let status = self.engine(device).get_status()?;
         let previous = std::mem::replace(&mut self.records[device].status, status);
         if status == previous {

@@ -124,7 +124,8 @@ impl Transaction<'_> {
             let Some(message) = self.find_link(topic, author, link)? else {
                 if reach == Reach::Covered {
                     // Its key can be in transit too.
-                    in_transit.push((link.0, find_epoch(group, link.1).unwrap_or(Epoch::MAX)));
+                    in_transit
+                        .push((link.0, group.find_message_epoch(link.1).unwrap_or(Epoch::MAX)));
                 }
                 continue;
             };
@@ -148,10 +149,4 @@ impl Transaction<'_> {
         }
         Ok(uncovered)
     }
-}
-
-/// Returns the epoch of the key that the event `id` is under, if that key is applied.
-fn find_epoch(group: &Group, id: EventId) -> Option<Epoch> {
-    let key_id = group.list_keys().into_iter().find(|key| key.key_prefix() == id.key_prefix())?;
-    group.get_epoch(key_id)
 }

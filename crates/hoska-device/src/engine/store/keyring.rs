@@ -35,7 +35,13 @@ pub enum KeyAccess {
 
 impl Transaction<'_> {
     pub fn get_key_access(&mut self, topic: Topic, key_id: EventId) -> Result<KeyAccess, Error> {
-        if let Some(access) = self.memory.key_accesses.get(&(topic, key_id)) {
+        // A restoration in this transaction may have entitled the user since.
+        let is_stale = |access: &KeyAccess| {
+            matches!(access, KeyAccess::Unentitled(_)) && self.changed_groups.contains(&topic)
+        };
+        if let Some(access) =
+            self.memory.key_accesses.get(&(topic, key_id)).filter(|access| !is_stale(access))
+        {
             return Ok(access.clone());
         }
         let Some(group) = self.find_group(topic)? else { return Ok(KeyAccess::Invalid) };
