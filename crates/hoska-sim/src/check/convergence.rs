@@ -114,7 +114,9 @@ fn check_members(
     let is_correct = match details.summary.membership {
         Membership::Member => is_live,
         Membership::Dropped => record.is_dropped(history, topic),
-        _ => !is_live,
+        // A lookup or an introduction can show the revocation, and neither is an applied event.
+        Membership::DeviceRevoked => history.was_ever_cut_off(record.author),
+        Membership::Removed | Membership::DevicePending => !is_live,
     };
     ensure!(
         is_correct
