@@ -46,7 +46,7 @@ const LISTENER_ATTEMPT_INTERVAL: Duration = Duration::from_secs(6);
 
 /// A paused relay accepts connections too, so a device without an edge tries this many at the full
 /// rate before it concludes that they are busy.
-const URGENT_QUEUED_COUNT: usize = 4;
+pub(super) const URGENT_QUEUED_COUNT: usize = 4;
 
 /// Why a device needs a connection.
 #[derive(Clone, Copy, PartialEq, Eq)]

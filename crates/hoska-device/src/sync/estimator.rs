@@ -3,8 +3,16 @@
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
+use super::Time;
+
 /// The queueing delay that a backlog may add to live traffic, and the least slack of a timeout.
 const TARGET_QUEUE_DELAY: Duration = Duration::from_millis(150);
+/// Leaves time for a hedge and a second fault within ten seconds.
+const MAX_TIMEOUT: Duration = Duration::from_secs(3);
+/// The number of windows over which a stall is remembered.
+const STALL_MEMORY: f64 = 16.0;
+/// TCP recovers from most losses in this many round trips.
+const MAX_STALL_ROUND_TRIPS: u32 = 3;
 /// The factor by which one round trip can enlarge a window.
 const MAX_GROWTH: usize = 4;
 
@@ -17,6 +25,8 @@ pub(super) struct LatencyEstimator {
     service_time: Duration,
     /// The latest samples. One stall must not raise the service time.
     recent: [Duration; 3],
+    /// The longest recent pause of a path that had requests in flight.
+    stall: Duration,
     smoothed: Duration,
     deviation: Duration,
     /// How long input has recently waited for this device to read it.
@@ -34,28 +44,37 @@ impl LatencyEstimator {
         self.record_round_trip(latency);
         let service_time = latency - self.round_trip.unwrap_or_default();
         self.recent = [self.recent[1], self.recent[2], service_time];
+        let mut sorted = self.recent;
+        sorted.sort();
         if is_unloaded {
-            self.service_time = self.recent.into_iter().fold(service_time, Duration::min);
+            self.service_time = sorted[1];
         } else if latency > self.get_base() * 5 / 4 {
             self.service_time -= self.service_time / 8;
         }
-        self.service_time = self.service_time.min(service_time);
+        self.service_time = self.service_time.min(sorted[2]);
         let smoothed = self.smoothed.max(self.get_base());
         self.deviation = (self.deviation * 7 + smoothed.abs_diff(latency)) / 8;
         self.smoothed = (smoothed * 7 + latency) / 8;
     }
 
-    /// Returns the latency at which a window is large enough. A standing queue adds no deviation,
-    /// whereas retransmissions do, and a window must cover those to keep the connection busy.
+    /// Records that a path has delivered nothing for `duration`, beyond the time for its bytes.
+    /// Earlier stalls fade with the `window_share` that has been delivered.
+    pub fn record_stall(&mut self, duration: Duration, window_share: f64) {
+        let faded = self.stall.mul_f64(1.0 - window_share.min(1.0) / STALL_MEMORY);
+        self.stall =
+            faded.max(duration.min(self.round_trip.unwrap_or_default() * MAX_STALL_ROUND_TRIPS));
+    }
+
+    /// Returns the latency at which a window is large enough. It must cover the stalls of
+    /// retransmissions to keep a lossy connection busy. A full link has none.
     pub fn get_target(&self) -> Duration {
-        let jitter = self.deviation.min(self.get_base()) * 2;
-        self.get_base() * 5 / 4 + TARGET_QUEUE_DELAY.max(jitter) + self.local_delay
+        self.get_base() * 5 / 4 + TARGET_QUEUE_DELAY.max(self.stall) + self.local_delay
     }
 
     /// Returns the time after which a short request is overdue on a connection with `round_trip`.
     pub fn get_timeout(&self, round_trip: Duration) -> Duration {
         let slack = TARGET_QUEUE_DELAY.max(self.deviation * 4);
-        self.smoothed.max(round_trip) + slack + self.local_delay
+        (self.smoothed.max(round_trip) + slack).min(MAX_TIMEOUT) + self.local_delay
     }
 
     fn get_base(&self) -> Duration {
@@ -65,9 +84,11 @@ impl LatencyEstimator {
 
 /// The bytes that may be in flight: the measured goodput times the target latency.
 pub(super) struct Window {
-    size: usize,
+    /// Unlike the size, it can fall below the bounds.
+    estimate: usize,
     bounds: RangeInclusive<usize>,
     delivered_length: usize,
+    last_delivery_time: Time,
 }
 
 /// The state of a [`Window`] when a request was sent.
@@ -79,15 +100,30 @@ pub(super) struct SendSnapshot {
 
 impl Window {
     pub fn new(initial_size: usize, bounds: RangeInclusive<usize>) -> Self {
-        Self { size: initial_size, bounds, delivered_length: 0 }
+        Self { estimate: initial_size, bounds, delivered_length: 0, last_delivery_time: Time::ZERO }
     }
 
     pub fn size(&self) -> usize {
-        self.size
+        self.estimate.max(*self.bounds.start())
+    }
+
+    /// Returns the bytes that are delivered in the target latency.
+    pub fn get_estimate(&self) -> usize {
+        self.estimate
     }
 
     pub fn take_snapshot(&self) -> SendSnapshot {
-        SendSnapshot { size: self.size, delivered_length: self.delivered_length }
+        SendSnapshot { size: self.size(), delivered_length: self.delivered_length }
+    }
+
+    /// Returns the time since the previous delivery, and starts the next interval.
+    pub fn take_interval(&mut self, now: Time) -> Duration {
+        now.saturating_sub(std::mem::replace(&mut self.last_delivery_time, now))
+    }
+
+    /// Returns how long `length` bytes take, if the window takes `target`.
+    pub fn get_transfer_time(&self, length: usize, target: Duration) -> Duration {
+        target.mul_f64(length as f64 / self.estimate as f64)
     }
 
     /// Adapts to a request that has delivered `length` bytes, and has taken `latency_ratio` times
@@ -96,12 +132,16 @@ impl Window {
         self.delivered_length = self.delivered_length.wrapping_add(length);
         let delivered_length = self.delivered_length.wrapping_sub(sent.delivered_length);
         let estimate = (delivered_length as f64 / latency_ratio) as usize;
-        // A fast sample may come from a window that was not full, so it is only a lower bound.
-        self.resize(if latency_ratio <= 1.0 {
-            estimate.min(sent.size * MAX_GROWTH).max(self.size)
+        let max_estimate = (sent.size * MAX_GROWTH).min(*self.bounds.end());
+        // A fast sample may come from a window that was not full, so it is only a lower bound. A slow
+        // one is a measurement of goodput only if much was delivered meanwhile.
+        self.estimate = if latency_ratio <= 1.0 {
+            estimate.min(max_estimate).max(self.size())
+        } else if delivered_length > 2 * sent.size {
+            estimate.clamp(1, max_estimate)
         } else {
-            estimate.max(sent.size / 2).min(self.size)
-        });
+            estimate.max(sent.size / 2).max(*self.bounds.start()).min(self.estimate)
+        };
     }
 
     /// Halves the window, once for all requests that were sent together.
@@ -110,10 +150,6 @@ impl Window {
     }
 
     pub fn limit_size(&mut self, max_size: usize) {
-        self.resize(self.size.min(max_size));
-    }
-
-    fn resize(&mut self, size: usize) {
-        self.size = size.clamp(*self.bounds.start(), *self.bounds.end());
+        self.estimate = self.estimate.min(max_size.max(*self.bounds.start()));
     }
 }

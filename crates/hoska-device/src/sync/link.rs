@@ -140,19 +140,27 @@ impl Link {
         &mut self,
         build_frame: impl FnOnce(RequestId) -> DeviceFrame,
     ) -> RequestId {
+        let request_id = self.allocate_request_id();
+        self.send(&build_frame(request_id));
+        request_id
+    }
+
+    /// Sends a single envelope in fragments if it `is_long` for this link, or too long for any.
+    pub fn send_publish(&mut self, envelopes: EnvelopeBatch, is_long: bool) -> RequestId {
+        let length = envelopes.as_single().map_or(0, |encoding| encoding.len());
+        if !self.has_uploads && length <= if is_long { 0 } else { MAX_INLINE_LENGTH } {
+            return self.send_request(|request_id| DeviceFrame::Publish { request_id, envelopes });
+        }
+        let request_id = self.allocate_request_id();
+        self.has_uploads = true;
+        self.deferred_publishes.push((request_id, envelopes));
+        request_id
+    }
+
+    fn allocate_request_id(&mut self) -> RequestId {
         let request_id = self.next_request_id;
         self.next_request_id = request_id.wrapping_add(1);
         self.has_unsent_request = true;
-        match build_frame(request_id) {
-            DeviceFrame::Publish { envelopes, .. }
-                if self.has_uploads
-                    || envelopes.as_single().is_some_and(|it| it.len() > MAX_INLINE_LENGTH) =>
-            {
-                self.has_uploads = true;
-                self.deferred_publishes.push((request_id, envelopes));
-            }
-            frame => self.send(&frame),
-        }
         request_id
     }
 
@@ -255,7 +263,8 @@ impl Link {
 
     /// Returns the tolerance of a link whose heartbeats have been on time.
     pub fn get_base_tolerance(&self) -> Duration {
-        (self.round_trip * 3).clamp(MIN_TOLERANCE, MAX_TOLERANCE)
+        (self.round_trip * 3)
+            .clamp(MIN_TOLERANCE, MIN_TOLERANCE + self.get_bounded_round_trip() * 4 / 3)
     }
 
     /// Returns by how much a heartbeat may be late before the relay is presumed to have failed.

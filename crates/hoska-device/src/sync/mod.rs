@@ -24,7 +24,6 @@ mod session;
 mod streams;
 mod subscriptions;
 mod waits;
-mod window;
 mod work_table;
 
 use std::time::Duration;
@@ -37,6 +36,9 @@ pub use self::waits::{Precondition, WaitCallback};
 
 /// Monotonic time since an arbitrary origin.
 pub type Time = Duration;
+
+/// The delay before an operation is repeated that the store has failed.
+const STORE_RETRY_DELAY: Duration = Duration::from_secs(1);
 
 /// Identifies a connection of one [`Client`]. IDs are never reused.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]

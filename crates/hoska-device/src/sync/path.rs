@@ -9,7 +9,7 @@ use hoska_wire::placement::{
 };
 use hoska_wire::{Directory, RelayId, Topic};
 
-use super::ConnectionId;
+use super::{ConnectionId, Time};
 
 /// A connection and the holder that its relay asks.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -43,6 +43,10 @@ pub(super) struct Route {
     pub relay: RelayId,
     pub unreachable_relays: Vec<RelayId>,
     pub is_responsive: bool,
+    /// Whether a query would wait long behind publishes.
+    pub is_backed_up: bool,
+    /// When a fragment of a long envelope was last transferred.
+    pub fragment_time: Time,
     pub round_trip: Duration,
     /// In bytes per second.
     pub receive_rate: f64,

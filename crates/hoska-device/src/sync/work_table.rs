@@ -4,7 +4,7 @@
 //! proportion to their goodput, and nothing has to locate the bottleneck. An overdue request blocks
 //! its path and is repeated on another. If that hedge wins, the first path loses its other items.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use hoska_wire::frame::RequestId;
@@ -21,6 +21,8 @@ pub(super) type Priority = u8;
 
 /// Several requests share a window, so that the link is busy while the next one travels.
 const REQUESTS_PER_WINDOW: usize = 4;
+/// An idle connection gets one of this many requests even if the window is full.
+const MEASUREMENT_PERIOD: usize = 8;
 /// After this many target latencies without a request, the link may be another one.
 const IDLE_TARGET_COUNT: u32 = 8;
 
@@ -43,6 +45,8 @@ enum RequestState {
     Hedged,
     /// Its item has been returned to the caller. It only blocks its path.
     Released,
+    /// It has crossed the link and blocks nothing. A further response is expected.
+    Delivered,
 }
 
 /// What the caller states about a request.
@@ -61,20 +65,27 @@ pub(super) struct Request<T> {
     pub path: Path,
     pub priority: Priority,
     pub sent_at: Time,
-    length: usize,
+    pub length: usize,
+    /// Set once the relay is known to have received it.
+    expiry_time: Option<Time>,
     original: Option<RequestKey>,
     state: RequestState,
     round_trip: Duration,
-    /// The time that the link needs for it and for the bytes before it.
-    transfer_time: Duration,
+    /// The bytes that the link may carry until it is complete.
+    queued_length: usize,
     /// Those of the device's window and of the path's.
     snapshots: [SendSnapshot; 2],
 }
 
 impl<T> Request<T> {
-    /// It follows the estimator, so requests are not overdue while all answers are equally late.
-    fn get_overdue_time(&self, latency: &LatencyEstimator) -> Time {
-        self.sent_at + latency.get_timeout(self.round_trip) + self.transfer_time
+    /// It follows the estimates, so requests are not overdue while all answers are equally late.
+    fn get_overdue_time(&self, latency: &LatencyEstimator, window: &Window) -> Time {
+        let transfer_time = window.get_transfer_time(self.queued_length, latency.get_target());
+        self.sent_at + latency.get_timeout(self.round_trip) + transfer_time
+    }
+
+    fn is_late(&self) -> bool {
+        !matches!(self.state, RequestState::Active | RequestState::Delivered)
     }
 }
 
@@ -88,6 +99,8 @@ pub(super) struct WorkTable<T> {
     requests: BTreeMap<RequestKey, Request<T>>,
     /// A refusal for overload pauses its connection for its priority and the lower ones.
     pauses: BTreeMap<(ConnectionId, Priority), Time>,
+    /// Those of the latest requests.
+    recent_connections: VecDeque<ConnectionId>,
     /// Items whose requests are unlikely to be answered soon.
     released_items: Vec<T>,
     /// A hedge that loses delays the next one.
@@ -106,6 +119,7 @@ impl<T: Clone> WorkTable<T> {
             path_windows: BTreeMap::new(),
             requests: BTreeMap::new(),
             pauses: BTreeMap::new(),
+            recent_connections: VecDeque::new(),
             released_items: Vec::new(),
             next_hedge_time: Time::ZERO,
             last_completion_time: None,
@@ -143,13 +157,18 @@ impl<T: Clone> WorkTable<T> {
 
     /// Returns the estimated bytes per second of `path`.
     pub fn get_goodput(&self, path: Path) -> f64 {
-        self.get_window(path) as f64 / self.latency.get_target().as_secs_f64()
+        self.path_windows.get(&path).map_or(self.limits.initial_window, Window::get_estimate) as f64
+            / self.latency.get_target().as_secs_f64()
+    }
+
+    pub fn is_busy(&self, connection: ConnectionId) -> bool {
+        self.iter_on(connection).any(|request| request.state == RequestState::Active)
     }
 
     /// Orders paths by the evidence against them: a late request on the connection, and then a
     /// window that has shrunk.
     pub fn get_penalty(&self, path: Path) -> (bool, usize) {
-        let is_late = self.iter_on(path.connection).any(|it| it.state != RequestState::Active);
+        let is_late = self.iter_on(path.connection).any(|it| it.is_late());
         (
             is_late,
             self.limits.initial_window / self.get_window(path).min(self.limits.initial_window),
@@ -158,32 +177,59 @@ impl<T: Clone> WorkTable<T> {
 
     /// Returns whether `path` is neither paused nor blocked by a late request.
     pub fn is_usable(&self, path: Path, priority: Priority) -> bool {
-        let is_blocking = |it: &Request<T>| it.path == path && it.state != RequestState::Active;
+        let is_blocking =
+            |it: &Request<T>| it.path == path && it.priority <= priority && it.is_late();
         self.pauses.range((path.connection, 0)..=(path.connection, priority)).next().is_none()
             && !self.iter_on(path.connection).any(is_blocking)
     }
 
+    /// Returns whether more than a window of requests with `min_priority` or a lower one are in
+    /// flight on `connection`, so that a new request would wait behind them.
+    pub fn is_backed_up(&self, connection: ConnectionId, min_priority: Priority) -> bool {
+        let requests = self.iter_on(connection).filter(|it| it.priority >= min_priority);
+        requests.map(|request| request.length).sum::<usize>() > 2 * self.window.size()
+    }
+
     /// Returns whether `connection` may send a request on some path. Requests of lower priority do
-    /// not count, so they cannot delay it. An idle connection always may, which keeps it measured.
+    /// not count, so they cannot delay it.
     pub fn has_room_on(&self, connection: ConnectionId, priority: Priority) -> bool {
-        let is_own = |it: &Request<T>| it.path.connection == connection;
         let is_counted = |it: &Request<T>| match it.state {
             RequestState::Active => true,
-            RequestState::Overdue | RequestState::Hedged => is_own(it),
-            RequestState::Released => false,
+            RequestState::Overdue | RequestState::Hedged => it.path.connection == connection,
+            RequestState::Released | RequestState::Delivered => false,
         };
         let is_throttled = self.is_throttled && priority > 0;
         let window = if is_throttled { self.limits.min_window } else { self.window.size() };
-        let mut own_requests = self.iter_on(connection);
-        own_requests.next().is_none()
-            || (own_requests.count() + 1 < self.limits.max_request_count
-                && self.sum_lengths(priority, is_counted) < window)
+        let request_count =
+            self.iter_on(connection).filter(|it| it.state != RequestState::Delivered).count();
+        let mut recent_connections = self.recent_connections.iter();
+        // An idle connection gets a share of the requests in any case, which keeps it measured.
+        (request_count == 0 && recent_connections.all(|other| *other != connection))
+            || (request_count < self.limits.max_request_count
+                && self.fits_window(window, priority, is_counted))
     }
 
     pub fn has_room(&self, path: Path, priority: Priority) -> bool {
         self.has_room_on(path.connection, priority)
             && self.is_usable(path, priority)
-            && self.sum_lengths(priority, |it| it.path == path) < self.get_window(path)
+            && self.fits_window(self.get_window(path), priority, |it| it.path == path)
+    }
+
+    /// Lists the paths of the requests from before `time` that their relays may not have received.
+    pub fn list_unacknowledged(&self, time: Time) -> Vec<Path> {
+        let requests = self.requests.values().filter(|it| it.is_late());
+        requests
+            .filter(|it| it.sent_at <= time && it.expiry_time.is_none())
+            .map(|it| it.path)
+            .collect()
+    }
+
+    /// Records that the relay has received the requests from before `time`.
+    pub fn acknowledge(&mut self, connection: ConnectionId, time: Time, expiry_time: Time) {
+        let requests = self.requests.values_mut().filter(|it| it.path.connection == connection);
+        requests
+            .filter(|it| it.sent_at < time)
+            .for_each(|it| _ = it.expiry_time.get_or_insert(expiry_time));
     }
 
     /// Lists the overdue requests that may be hedged now, most urgent first. One hedge is active at
@@ -205,15 +251,19 @@ impl<T: Clone> WorkTable<T> {
 
     /// Returns whether a hedge may use `path`. It needs no room in the windows.
     pub fn accepts_hedge(&self, path: Path, priority: Priority) -> bool {
-        self.is_usable(path, priority) && !self.iter_on(path.connection).any(|it| self.is_hedge(it))
+        self.is_usable(path, priority)
+            && !self.is_backed_up(path.connection, 0)
+            && !self.iter_on(path.connection).any(|it| self.is_hedge(it))
     }
 
     pub fn insert(&mut self, request_id: RequestId, item: T, sent: Transmission, now: Time) {
         let Transmission { path, round_trip, priority, length, original } = sent;
         self.latency.record_round_trip(round_trip);
-        let queued_length = self.sum_lengths(Priority::MAX, |it| it.state == RequestState::Active);
-        let window_count = (queued_length + length) as f64 / self.window.size() as f64;
-        let transfer_time = self.latency.get_target().mul_f64(window_count);
+        let active = self.requests.values().filter(|it| it.state == RequestState::Active);
+        // A request on another connection may take half of the link.
+        let queued_length = active.map(|request| request.length).sum::<usize>() + 2 * length;
+        self.recent_connections.truncate(MEASUREMENT_PERIOD - 1);
+        self.recent_connections.push_front(path.connection);
         let Limits { min_window, initial_window, max_window, .. } = self.limits;
         let create_window = || Window::new(initial_window, min_window / 2..=max_window);
         let path_window = self.path_windows.entry(path).or_insert_with(create_window);
@@ -222,11 +272,12 @@ impl<T: Clone> WorkTable<T> {
             path,
             priority,
             sent_at: now,
+            expiry_time: None,
             length,
             original,
             state: RequestState::Active,
             round_trip,
-            transfer_time,
+            queued_length,
             snapshots: [self.window.take_snapshot(), path_window.take_snapshot()],
         };
         self.requests.insert((path.connection, request_id), request);
@@ -237,31 +288,58 @@ impl<T: Clone> WorkTable<T> {
 
     /// Ends a request whose valid response has transferred `length` bytes.
     pub fn complete(&mut self, key: RequestKey, length: usize, now: Time) -> Option<Request<T>> {
-        let request = self.requests.remove(&key)?;
+        self.record_delivery(key, length, Time::MAX, now);
+        self.requests.remove(&key)
+    }
+
+    /// Frees the windows from a request that stays in the table until `expiry_time`.
+    pub fn record_delivery(
+        &mut self,
+        key: RequestKey,
+        length: usize,
+        expiry_time: Time,
+        now: Time,
+    ) {
+        let is_delivered = |request: &Request<T>| request.state == RequestState::Delivered;
+        let Some(request) = self.requests.get_mut(&key).filter(|it| !is_delivered(it)) else {
+            return;
+        };
+        let state = std::mem::replace(&mut request.state, RequestState::Delivered);
+        let expected_length = std::mem::take(&mut request.length);
+        request.expiry_time = Some(expiry_time);
         let latency = now.saturating_sub(request.sent_at).max(Duration::from_micros(1));
         self.last_completion_time = Some(now);
-        let latency_ratio = latency.div_duration_f64(self.latency.get_target());
-        if let Some(window) = self.path_windows.get_mut(&request.path) {
-            window.record_delivery(request.snapshots[1], length, latency_ratio);
+        let Some(path_window) = self.path_windows.get_mut(&request.path) else { return };
+        let pause = path_window.take_interval(now).min(latency.saturating_sub(request.round_trip));
+        let transfer_time = self.window.get_transfer_time(2 * length, self.latency.get_target());
+        if state != RequestState::Released {
+            self.latency.record_stall(
+                pause.saturating_sub(transfer_time),
+                length as f64 / self.window.size() as f64,
+            );
         }
+        let latency_ratio = latency.div_duration_f64(self.latency.get_target());
+        path_window.record_delivery(request.snapshots[1], length, latency_ratio);
         // A request that has lost to a hedge describes its path and not the device's link.
-        if request.state != RequestState::Released {
+        if state != RequestState::Released {
             self.window.record_delivery(request.snapshots[0], length, latency_ratio);
         }
-        // A latency that persists at the smallest window is not caused by the window.
-        let is_unloaded = request.snapshots[0].size.max(length) <= self.limits.min_window;
+        // The device's own queue has not caused the latency of a short request that was alone, or
+        // one that persists at the smallest window.
+        let is_alone =
+            request.queued_length == 2 * expected_length && length <= self.limits.min_window;
+        let is_unloaded = is_alone || request.snapshots[0].size <= self.limits.min_window;
         self.latency.record_sample(latency, is_unloaded);
-        if request.state == RequestState::Hedged {
+        if state == RequestState::Hedged {
             self.next_hedge_time = now + self.latency.get_timeout(request.round_trip);
         }
-        if let Some(loser) = request.original.and_then(|key| self.get(key)).map(|it| it.path) {
-            self.release_requests(|other| {
-                let is_suspect =
-                    other.state != RequestState::Active && !other.path.is_disjoint(loser);
-                other.path == loser || is_suspect
+        let original = request.original.take().and_then(|key| self.get(key));
+        if let Some(loser) = original.filter(|it| it.is_late()).map(|it| it.path) {
+            self.release_requests(|other| match other.state {
+                RequestState::Active => other.path == loser,
+                _ => other.is_late() && !other.path.is_disjoint(loser),
             });
         }
-        Some(request)
     }
 
     /// Ends a request that was refused or answered incorrectly.
@@ -284,9 +362,16 @@ impl<T: Clone> WorkTable<T> {
         self.pauses.insert((request.path.connection, request.priority), end_time);
     }
 
+    pub fn resume(&mut self, connection: ConnectionId, priority: Priority) {
+        self.pauses.remove(&(connection, priority));
+    }
+
     /// Forgets the connections for which `is_open` is false, and releases their items. The estimates
     /// end with the last connection, because the next one may use another link.
     pub fn retain_connections(&mut self, is_open: impl Fn(ConnectionId) -> bool) {
+        if self.path_windows.keys().all(|path| is_open(path.connection)) {
+            return;
+        }
         self.release_requests(|request| !is_open(request.path.connection));
         self.requests.retain(|(connection, _), _| is_open(*connection));
         self.pauses.retain(|(connection, _), _| is_open(*connection));
@@ -299,7 +384,7 @@ impl<T: Clone> WorkTable<T> {
     }
 
     /// Applies the timeouts, and returns the items that need another request.
-    pub fn advance(&mut self, now: Time) -> Vec<T> {
+    pub fn advance(&mut self, is_responsive: impl Fn(ConnectionId) -> bool, now: Time) -> Vec<T> {
         self.last_advance_time = now;
         if self.requests.is_empty()
             && self
@@ -313,12 +398,18 @@ impl<T: Clone> WorkTable<T> {
         self.pauses.retain(|_, end_time| *end_time > now);
         let mut expired_keys = Vec::new();
         for (key, request) in &mut self.requests {
-            let overdue_time = request.get_overdue_time(&self.latency);
+            let overdue_time = request.get_overdue_time(&self.latency, &self.window);
             if request.state <= RequestState::Overdue {
-                request.state =
-                    if now < overdue_time { RequestState::Active } else { RequestState::Overdue };
+                request.state = if now < overdue_time && is_responsive(key.0) {
+                    RequestState::Active
+                } else {
+                    RequestState::Overdue
+                };
             }
-            expired_keys.extend((now >= overdue_time + self.limits.expiry_delay).then_some(*key));
+            expired_keys.extend(
+                (now >= request.expiry_time.unwrap_or(overdue_time + self.limits.expiry_delay))
+                    .then_some(*key),
+            );
         }
         for key in expired_keys {
             let request = self.fail(key).filter(|it| it.state != RequestState::Released);
@@ -331,7 +422,8 @@ impl<T: Clone> WorkTable<T> {
     pub fn get_deadline(&self) -> Option<Time> {
         let poll_time = self.last_advance_time + self.latency.get_timeout(Duration::ZERO);
         let times = self.requests.values().map(|request| match request.state {
-            RequestState::Active => request.get_overdue_time(&self.latency),
+            RequestState::Active => request.get_overdue_time(&self.latency, &self.window),
+            RequestState::Delivered => request.expiry_time.unwrap_or(poll_time),
             _ => poll_time,
         });
         let release_time = (!self.released_items.is_empty()).then_some(Time::ZERO);
@@ -348,7 +440,7 @@ impl<T: Clone> WorkTable<T> {
     }
 
     fn is_hedge(&self, request: &Request<T>) -> bool {
-        request.original.is_some_and(|key| self.requests.contains_key(&key))
+        request.original.and_then(|key| self.get(key)).is_some_and(Request::is_late)
     }
 
     fn iter_on(&self, connection: ConnectionId) -> impl Iterator<Item = &Request<T>> {
@@ -356,9 +448,15 @@ impl<T: Clone> WorkTable<T> {
         self.requests.range(keys).map(|(_, request)| request)
     }
 
-    fn sum_lengths(&self, priority: Priority, is_counted: impl Fn(&Request<T>) -> bool) -> usize {
+    /// A request that exceeds the window leaves room for one more, or the link would idle after it.
+    fn fits_window(
+        &self,
+        window: usize,
+        priority: Priority,
+        is_counted: impl Fn(&Request<T>) -> bool,
+    ) -> bool {
         let requests =
             self.requests.values().filter(|it| it.priority <= priority && is_counted(it));
-        requests.map(|request| request.length).sum()
+        requests.map(|request| request.length.min(window - 1)).sum::<usize>() < window
     }
 }

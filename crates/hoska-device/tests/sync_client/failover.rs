@@ -178,6 +178,18 @@ fn only_working_relay_is_found_among_paused_ones_that_accept_connections() {
 }
 
 #[test]
+fn device_connects_soon_after_a_captive_portal_that_accepts_every_connection() {
+    let (mut world, history) = (World::new(3), History::new(1, 1));
+    world.add_sender(&history);
+    world.relays.iter_mut().for_each(|relay| relay.handshake_cost = 100 * PROMISE);
+    let device = world.add_device(LinkProfile::REFERENCE, &[history.topic]);
+    world.run_for(2 * PROMISE);
+    world.relays.iter_mut().for_each(|relay| relay.handshake_cost = Duration::ZERO);
+    world.wait_for_history(device, &history, PROMISE / 2);
+    world.run_until(PROMISE / 2, |world| world.get_connectivity(device).standby.is_some());
+}
+
+#[test]
 fn handshakes_that_queue_for_long_are_not_repeated() {
     const DEVICE_COUNT: usize = 100;
     let mut world = World::new(3);

@@ -39,7 +39,10 @@ impl Shard {
         let Some(session) = self.sessions.get(client.connection) else { return };
         let (key, mut quota) =
             ((session.requests.client_key, manifest), session.requests.quota.lock());
-        let is_copied = source != self.context.id && quota.check_publish(now).is_ok();
+        // A retry of a refused publish must not use up the quota that it waits for.
+        let is_complete = self.context.fragments.get_complete_upload(key).is_some();
+        let is_copied =
+            !is_complete && source != self.context.id && quota.check_publish(now).is_ok();
         if is_copied {
             let length = MAX_ENVELOPE_LENGTH.min(manifest.length as usize);
             quota.bytes.consume(length, self.context.limits.publish_bytes_per_second, now);

@@ -106,7 +106,8 @@ fn hot_group_that_fills_an_edge_is_refused_and_a_quiet_group_is_not() {
     const FLOODER_COUNT: usize = 14;
     let mut run = start_groups(FLOODER_COUNT + 2);
     share_edge(&mut run, FLOODER_COUNT + 2);
-    (0..RELAY_COUNT).for_each(|relay| run.apply(Step::SetCommitDuration(relay, 700)));
+    // A receipt of relay 1 frees a sender's window, while the edge keeps the publish until a second.
+    [0, 2].into_iter().for_each(|relay| run.apply(Step::SetCommitDuration(relay, 700)));
     while (0..FLOODER_COUNT).all(|device| run.count_overload_refusals(device) == 0) {
         assert!(run.count_messages() < 3000, "the edge refuses nothing");
         (0..FLOODER_COUNT).for_each(|device| _ = run.send(device));
@@ -152,7 +153,6 @@ fn stalled_reader_whose_queue_is_dropped_recovers_by_resync() {
 }
 
 #[test]
-#[ignore = "takes 75.6 s of 74 s: the link idles between pairs of pages that exceed the window"]
 fn reader_on_2g_falls_behind_a_hot_group_and_catches_up_at_the_rate_of_its_link() {
     let mut run = start_groups(3);
     run.restart_on_2g(2);

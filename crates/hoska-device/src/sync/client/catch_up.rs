@@ -6,7 +6,7 @@ use super::Client;
 use crate::Error;
 use crate::replica::Replica;
 use crate::sync::Time;
-use crate::sync::publisher::{Repair, select_route};
+use crate::sync::publisher::Repair;
 use crate::sync::reconciler::Report;
 
 impl Client {
@@ -58,9 +58,9 @@ impl Client {
                 }
             }
             Report::Surplus { topic, class, epoch, ids, path, needs_upload: true } => {
-                let route = select_route(&self.links, topic, path.holder);
+                let relay = Some(path.relay);
                 let repair =
-                    Repair { ids, includes_orphans: !self.history.has_outage(topic), route };
+                    Repair { ids, includes_orphans: !self.history.has_outage(topic), relay };
                 self.publisher.queue_repair(topic, class, epoch, repair);
             }
             Report::Surplus { topic, class, epoch, ids, path, needs_upload: false } => {

@@ -2,7 +2,6 @@
 
 use hoska_wire::Class;
 use hoska_wire::frame::{MAX_BROADCAST_LENGTH, RelayFrame};
-use hoska_wire::query::Answer;
 
 use super::Client;
 use crate::sync::link::Phase;
@@ -50,26 +49,18 @@ impl Client {
                 self.directories.push(directory);
             }
             (RelayFrame::Receipt { request_id, receipt }, _) => {
-                self.publisher.handle_receipt(
-                    (connection, request_id),
-                    receipt,
-                    &mut self.links,
-                    now,
-                );
+                self.publisher.handle_receipt((connection, request_id), receipt, &self.links, now);
             }
             (RelayFrame::Refused { request_id, refusal, .. }, _) => {
+                self.publisher.handle_query_response((connection, request_id), now);
                 self.reconciler.handle_refusal((connection, request_id), &refusal, now);
                 self.publisher.handle_refusal((connection, request_id), refusal, &self.links, now);
-            }
-            (RelayFrame::Answer { request_id, answer: Answer::Compare(differences), .. }, _)
-                if differences.is_empty() =>
-            {
-                self.publisher.handle_probe_answer((connection, request_id), &mut self.links, now);
             }
             (RelayFrame::Answer { request_id, is_complete, horizon, answer, .. }, _) => {
                 let (key, response) =
                     ((connection, request_id), Response { is_complete, horizon, answer });
                 let start = self.arrivals.len();
+                self.publisher.handle_query_response(key, now);
                 self.reconciler.handle_answer(key, response, &mut self.arrivals, now);
                 self.record_arrivals(connection, start, false, now);
             }

@@ -25,7 +25,7 @@ impl Client {
         versions: Vec<HolderVersion>,
         now: Time,
     ) {
-        let mut routes = self.links.list_routes(now);
+        let mut routes = self.links.list_routes(|_| false, now);
         routes.retain(|route| route.is_responsive);
         let index = routes.iter().position(|route| route.connection == connection);
         let (Some(index), Some(session)) = (index, self.sessions.get_mut(&connection)) else {

@@ -12,10 +12,11 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use hoska_wire::frame::DeviceFrame;
-use hoska_wire::{Envelope, SignedDirectory, Topic};
+use hoska_wire::{Class, Envelope, SignedDirectory, Topic};
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 
+use super::backoff::{Backoff, RecentCount};
 use super::confirmations::Confirmations;
 use super::history::History;
 use super::links::Links;
@@ -26,12 +27,13 @@ use super::session::Session;
 use super::streams::Streams;
 use super::subscriptions::Subscriptions;
 use super::waits::Waits;
-use super::{ConnectionId, Connectivity, Time, Transport};
-use crate::Error;
+use super::{ConnectionId, Connectivity, STORE_RETRY_DELAY, Time, Transport};
 use crate::replica::Replica;
+use crate::{Error, ErrorCategory};
 
-/// The delay before a catch-up downloads again what the store could not take.
-const STORE_RETRY_DELAY: Duration = Duration::from_secs(1);
+/// Leaves time to catch up within ten seconds after space is freed.
+const STORAGE_FULL_BACKOFF: Backoff =
+    Backoff { initial: STORE_RETRY_DELAY, max: Duration::from_secs(6) };
 
 /// Lets a device compare this many topics in one round trip.
 const MAX_QUERY_COUNT: usize = 128;
@@ -44,8 +46,8 @@ pub struct Client {
     links: Links,
     subscriptions: Subscriptions,
     sessions: BTreeMap<ConnectionId, Session>,
-    /// The edge and the standby for which the sessions were last updated.
-    roles: (Option<ConnectionId>, Option<ConnectionId>),
+    /// The edge for which the sessions were last updated.
+    edge: Option<ConnectionId>,
     reconciler: Reconciler,
     confirmations: Confirmations,
     publisher: Publisher,
@@ -63,6 +65,7 @@ pub struct Client {
     unreported_time: Duration,
     request_time: Option<Time>,
     store_retry_time: Option<Time>,
+    storage_full_count: RecentCount,
     last_step_time: Option<Time>,
     is_caught_up: bool,
     received_bytes: u64,
@@ -81,7 +84,7 @@ impl Client {
             links,
             subscriptions: Subscriptions::default(),
             sessions: BTreeMap::new(),
-            roles: (None, None),
+            edge: None,
             reconciler: Reconciler::new(directory, MAX_QUERY_COUNT, StdRng::from_rng(&mut rng)),
             confirmations: Confirmations::default(),
             publisher: Publisher::new(StdRng::from_rng(&mut rng)),
@@ -97,6 +100,7 @@ impl Client {
             unreported_time: Duration::ZERO,
             request_time: None,
             store_retry_time: None,
+            storage_full_count: RecentCount::new(2 * STORAGE_FULL_BACKOFF.max),
             last_step_time: None,
             is_caught_up: false,
             received_bytes: 0,
@@ -129,7 +133,7 @@ impl Client {
     /// membership stale, so it reconnects and seals nothing until it has caught up.
     pub fn handle_suspension(&mut self, replica: &mut impl Replica) {
         self.links.close_all();
-        self.roles = (None, None);
+        self.edge = None;
         self.mark_unsynced(replica);
     }
 
@@ -146,7 +150,7 @@ impl Client {
     /// downloads it again. The error appears in [`Connectivity::last_error`].
     pub fn step(&mut self, replica: &mut impl Replica, transport: &mut impl Transport, now: Time) {
         let elapsed = now.saturating_sub(self.last_step_time.replace(now).unwrap_or(now));
-        if self.roles.0.is_some() {
+        if self.edge.is_some() {
             self.unreported_time += elapsed;
         }
         self.store_retry_time = self.store_retry_time.filter(|time| *time > now);
@@ -225,7 +229,7 @@ impl Client {
             let arrivals = std::mem::take(&mut self.arrivals);
             self.reconciler.check_pages(replica, now)?;
             self.reconciler.record_arrivals(&arrivals, now);
-            replica.receive(arrivals)?;
+            self.commit_arrivals(replica, arrivals, now)?;
         }
         if self.store_retry_time.is_some() {
             return Ok(());
@@ -253,6 +257,32 @@ impl Client {
         self.follow_changes(replica, now)
     }
 
+    /// A full store still takes control and urgent events, so only the messages are downloaded again.
+    fn commit_arrivals(
+        &mut self,
+        replica: &mut impl Replica,
+        arrivals: Vec<Envelope>,
+        now: Time,
+    ) -> Result<(), Error> {
+        let essential = arrivals.iter().filter(|envelope| envelope.header().class < Class::Message);
+        let essential_ids = Vec::from_iter(essential.map(|envelope| envelope.id().to_short()));
+        let Err(error) = replica.receive(arrivals) else { return Ok(()) };
+        if error.category() != ErrorCategory::StorageFull
+            || !replica.filter_unknown(essential_ids)?.is_empty()
+        {
+            return Err(error);
+        }
+        self.record_store_error(&error);
+        let delay =
+            STORAGE_FULL_BACKOFF.draw_delay(self.storage_full_count.get(now), &mut self.rng);
+        self.storage_full_count.increment(now);
+        self.reconciler.suspend_messages(now + delay);
+        self.subscriptions
+            .iter_subscribed()
+            .for_each(|it| self.confirmations.reset_messages(replica, it));
+        Ok(())
+    }
+
     fn send_output(
         &mut self,
         replica: &mut impl Replica,
@@ -261,7 +291,8 @@ impl Client {
     ) {
         self.follow_roles(replica, now);
         self.collect_changes(replica);
-        if let Err(error) = self.publisher.dispatch(replica, &mut self.links, now) {
+        let routes = self.reconciler.routes();
+        if let Err(error) = self.publisher.dispatch(replica, &mut self.links, routes, now) {
             self.record_store_error(&error);
         }
         self.reconciler.dispatch_queries(&mut self.links, now);

@@ -66,25 +66,15 @@ impl Client {
 
     /// Subscribes each connection that has a new role, and compares every topic through it.
     pub(super) fn follow_roles(&mut self, replica: &mut impl Replica, now: Time) {
-        let mut failures = self.links.take_failures();
-        failures.extend(self.links.iter_auditors().filter(|id| !self.is_responsive(*id, now)));
-        for connection in failures {
-            self.publisher.handle_failed_route(connection, now);
-        }
-        let (edge, standby) = (self.links.edge(), self.links.standby());
-        let (old_edge, old_standby) = std::mem::replace(&mut self.roles, (edge, standby));
-        if edge != old_edge {
+        let edge = self.links.edge();
+        if edge != std::mem::replace(&mut self.edge, edge) {
             // An auditor has been subscribed all along, so its promotion leaves the device synced.
             if !edge.is_some_and(|edge| self.sessions.contains_key(&edge)) {
                 self.mark_unsynced(replica);
             }
             (self.is_caught_up, self.reconciler.downloaded_count) = (false, 0);
-            self.publisher.handle_new_edge(&self.links);
         }
-        if standby.is_some() && standby != old_standby {
-            self.publisher.handle_new_standby(edge);
-        }
-        let routes = self.links.list_routes(now);
+        let routes = self.links.list_routes(|id| self.publisher.is_backed_up(id), now);
         self.sessions.retain(|id, _| routes.iter().any(|route| route.connection == *id));
         self.reconciler.set_routes(&routes, self.links.local_delay, now);
         for connection in routes.iter().map(|route| route.connection) {

@@ -15,6 +15,8 @@ pub(super) use self::downloads::Downloads;
 pub(super) use self::uploads::Uploads;
 use super::Time;
 
+/// A shorter publish would fit into the smallest window twice.
+pub(super) const MIN_FRAGMENTED_LENGTH: usize = 2 * MIN_WINDOW;
 /// The queue that fragments may add to a link, and so to the latency of small frames.
 const TARGET_DELAY: Duration = Duration::from_millis(300);
 /// About the initial window of TCP.

@@ -3,10 +3,11 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use bytes::Bytes;
-use hoska_wire::fragment::{Fragment, MAX_INLINE_LENGTH, Manifest};
+use hoska_wire::fragment::{Fragment, Manifest};
 use hoska_wire::frame::{DeviceFrame, EnvelopeBatch, RequestId};
 use hoska_wire::{Envelope, EventId, RelayId};
 
+use super::MIN_FRAGMENTED_LENGTH;
 use crate::sync::link::Link;
 use crate::sync::{ConnectionId, Time};
 
@@ -102,7 +103,8 @@ impl Uploads {
         let encodings = envelopes.expand().unwrap_or_default().into_iter();
         let events = Vec::from_iter(encodings.filter_map(|bytes| Envelope::parse(bytes).ok()));
         let ids = events.iter().map(Envelope::id);
-        if let Some(encoding) = envelopes.as_single().filter(|it| it.len() > MAX_INLINE_LENGTH) {
+        if let Some(encoding) = envelopes.as_single().filter(|it| it.len() > MIN_FRAGMENTED_LENGTH)
+        {
             let manifest = Manifest::compute(encoding);
             let index = self.uploads.iter().position(|upload| upload.manifest == manifest);
             let index = index.unwrap_or_else(|| {

@@ -90,6 +90,8 @@ struct Offer {
     first_epoch: Epoch,
     /// `None` once the rounds have been scheduled.
     start_time: Option<Time>,
+    /// The relay through which the gaps were found.
+    relay: Option<RelayId>,
     /// What the stand-in lacks: these events of an epoch, or all of them.
     gaps: BTreeMap<(Class, Epoch), Option<Vec<EventId>>>,
 }
@@ -217,6 +219,7 @@ impl History {
             if is_repairing {
                 offer.start_time = Some(now + MAX_OFFER_DELAY / 4);
             } else {
+                offer.relay = links.get(edge).map(|link| link.relay);
                 reconciler.compare_topic(topic, edge, None);
             }
         }
@@ -270,7 +273,7 @@ impl History {
     ) -> Result<(), Error> {
         let Some(outage) = self.outages.get_mut(&topic) else { return Ok(()) };
         let offer = outage.offer.take_if(|offer| offer.start_time.is_none());
-        let Some(Offer { first_epoch, gaps, .. }) = offer else { return Ok(()) };
+        let Some(Offer { first_epoch, gaps, relay, .. }) = offer else { return Ok(()) };
         outage.last_empty_offer = gaps.is_empty().then_some((first_epoch, now));
         let (digests, mut gaps) = (sum_classes(replica, topic)?, Vec::from_iter(gaps));
         gaps.shuffle(&mut self.rng);
@@ -286,7 +289,7 @@ impl History {
                 Some(ids) => ids.len() as u64,
                 None => epoch_count,
             };
-            let repair = Repair { ids, includes_orphans: false, route: 0 };
+            let repair = Repair { ids, includes_orphans: false, relay };
             publisher.queue_repair(topic, class, epoch, repair);
         }
         Ok(())
@@ -302,7 +305,7 @@ impl History {
                 .last_empty_offer
                 .map_or(now, |(_, time)| now.max(time + EMPTY_OFFER_INTERVAL));
             let start_time = Some(min_time + draw_late_delay(MAX_OFFER_DELAY, &mut self.rng));
-            Offer { first_epoch, start_time, gaps: BTreeMap::new() }
+            Offer { first_epoch, start_time, relay: None, gaps: BTreeMap::new() }
         });
         offer.first_epoch = offer.first_epoch.min(first_epoch);
     }

@@ -99,6 +99,8 @@ impl Peer {
             relay: id,
             unreachable_relays: Vec::new(),
             is_responsive: true,
+            fragment_time: Time::ZERO,
+            is_backed_up: false,
             round_trip: Duration::ZERO,
             receive_rate: 0.0,
         };

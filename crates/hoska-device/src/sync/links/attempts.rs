@@ -3,7 +3,7 @@
 use hoska_wire::{RelayEntry, RelayId};
 
 use super::{ABANDON_TIMEOUT, Links};
-use crate::sync::dialer::Need;
+use crate::sync::dialer::{Need, URGENT_QUEUED_COUNT};
 use crate::sync::link::{Link, Phase};
 use crate::sync::{ConnectionId, Time};
 
@@ -45,7 +45,14 @@ impl Links {
             return self.request_heartbeats(connection, now);
         }
         self.dialer.record_handshake(link.round_trip, now);
-        let relay = link.relay;
+        let (relay, stale_time) =
+            (link.relay, link.started_at.saturating_sub(ABANDON_TIMEOUT.max(4 * link.round_trip)));
+        // An attempt that a much later one has overtaken has probably reached no relay.
+        let stale = self
+            .links
+            .iter()
+            .filter(|(_, it)| it.phase == Phase::Accepted && it.started_at < stale_time);
+        Vec::from_iter(stale.map(|(id, _)| *id)).into_iter().for_each(|id| self.remove_link(id));
         let previous = self.iter_subscribed().find(|(_, link)| link.relay == relay);
         match previous.map(|(id, link)| (id, link.is_responsive(now))) {
             Some((_, true)) => return self.remove_link(connection),
@@ -64,12 +71,26 @@ impl Links {
         }
     }
 
+    /// Returns the attempt that makes way for a new one, and when. A captive portal accepts every
+    /// connection and answers none, even after it has ended. The older attempts keep their positions
+    /// at relays that are only busy, and an abandoned one costs those nothing.
+    pub(super) fn find_recycled_attempt(&self, now: Time) -> Option<(ConnectionId, Time)> {
+        let max_count = (URGENT_QUEUED_COUNT + 1).min(self.directory.relays.len());
+        let mut attempts = self.links.iter().filter(|(_, link)| link.phase == Phase::Accepted);
+        let (connection, link) = attempts.next_back()?;
+        (self.count_queued_handshakes() >= max_count && self.is_silent(now))
+            .then_some((*connection, link.started_at + ABANDON_TIMEOUT / 2))
+    }
+
     fn count_queued_handshakes(&self) -> usize {
         self.links.values().filter(|link| link.phase == Phase::Accepted).count()
     }
 
     /// Starts an attempt that is due, or abandons all if none is needed.
     pub(super) fn supervise_attempts(&mut self, now: Time) {
+        if let Some((connection, _)) = self.find_recycled_attempt(now).filter(|it| now >= it.1) {
+            self.abandon_attempt(connection, now);
+        }
         if self.find_need(now).is_none() {
             while let Some(connection) = self.find_attempt() {
                 self.remove_link(connection);

@@ -37,8 +37,6 @@ pub(super) struct Links {
     pub failover_count: u64,
     /// How long input has recently waited for this device to read it.
     pub local_delay: Duration,
-    /// When a publish that takes seconds has left the uplink, or will have.
-    pub long_upload_end: Time,
     pub sent_bytes: u64,
     pub last_error: Option<String>,
     links: BTreeMap<ConnectionId, Link>,
@@ -60,8 +58,6 @@ pub(super) struct Links {
     next_id: u64,
     opened: Vec<(ConnectionId, RelayEntry)>,
     closed: Vec<ConnectionId>,
-    /// Like `closed`, for the client instead of the transport.
-    failures: Vec<ConnectionId>,
 }
 
 impl Links {
@@ -70,7 +66,6 @@ impl Links {
             is_offline: false,
             is_low_power: false,
             failover_count: 0,
-            long_upload_end: Time::ZERO,
             local_delay: Duration::ZERO,
             sent_bytes: 0,
             last_error: None,
@@ -90,7 +85,6 @@ impl Links {
             next_id: 0,
             opened: Vec::new(),
             closed: Vec::new(),
-            failures: Vec::new(),
         };
         links.adopt_directory(network);
         links
@@ -110,17 +104,6 @@ impl Links {
 
     pub fn get_mut(&mut self, connection: ConnectionId) -> Option<&mut Link> {
         self.links.get_mut(&connection)
-    }
-
-    /// Returns the connections that have ended since the last call.
-    pub fn take_failures(&mut self) -> Vec<ConnectionId> {
-        std::mem::take(&mut self.failures)
-    }
-
-    /// Returns the latency of a request on `connection` if nothing is queued on the link.
-    pub fn get_base_latency(&self, connection: ConnectionId) -> Duration {
-        self.local_delay
-            + self.links.get(&connection).map_or(Duration::ZERO, |link| link.round_trip)
     }
 
     pub fn directory(&self) -> &Directory {
@@ -246,6 +229,7 @@ impl Links {
         let silences = self.iter_subscribed().map(|(_, link)| Some(link.get_silence_time()));
         let supervision = [
             self.get_idle_ping().map(|(_, time)| time),
+            self.find_recycled_attempt(now).map(|(_, time)| time),
             self.get_probe_time(),
             self.get_failover_time(),
             self.get_welcome_deadline(),
@@ -351,7 +335,6 @@ impl Links {
         self.direct_expiries.remove(&connection);
         self.listener_expiries.remove(&connection);
         self.closed.push(connection);
-        self.failures.push(connection);
         for role in [&mut self.edge, &mut self.standby] {
             if role.take_if(|holder| *holder == connection).is_some() {
                 self.probe = None;

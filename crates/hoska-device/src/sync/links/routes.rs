@@ -33,12 +33,18 @@ impl Links {
     }
 
     /// Lists the subscribed connections, edge first.
-    pub fn list_routes(&self, now: Time) -> Vec<Route> {
+    pub fn list_routes(
+        &self,
+        is_backed_up: impl Fn(ConnectionId) -> bool,
+        now: Time,
+    ) -> Vec<Route> {
         let to_route = |(connection, link): (ConnectionId, &Link)| Route {
             connection,
             relay: link.relay,
             unreachable_relays: link.unreachable_relays.clone(),
             is_responsive: link.is_responsive(now),
+            is_backed_up: is_backed_up(connection),
+            fragment_time: link.last_fragment_progress,
             round_trip: link.round_trip,
             receive_rate: link.receive_rate.get_rate(now),
         };

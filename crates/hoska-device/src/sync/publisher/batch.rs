@@ -2,15 +2,15 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::mem::Discriminant;
-use std::time::Duration;
 
-use hoska_wire::frame::{Refusal, RequestId};
+use hoska_wire::fragment::MAX_INLINE_LENGTH;
+use hoska_wire::frame::Refusal;
 use hoska_wire::{Envelope, EventId, RelayId, Topic};
 
-use super::ROUTE_COUNT;
 use crate::replica::{UploadPosition, UploadReport};
-use crate::sync::window::Departure;
-use crate::sync::{ConnectionId, Time};
+use crate::sync::Time;
+use crate::sync::path::Path;
+use crate::sync::work_table::{Priority, RequestKey};
 
 /// A priority among batches, highest first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -26,6 +26,10 @@ pub(super) enum Lane {
 impl Lane {
     pub const ALL: [Self; 5] =
         [Self::Control, Self::Urgent, Self::Message, Self::Repair, Self::Bulk];
+
+    pub fn priority(self) -> Priority {
+        self as Priority
+    }
 }
 
 /// Orders batches so that dependencies are sent first.
@@ -37,46 +41,25 @@ pub(super) struct BatchKey {
     pub sequence: u64,
 }
 
+/// One transmission of a batch.
+#[derive(Clone, Copy)]
+pub(super) struct Attempt {
+    pub key: BatchKey,
+    pub request: RequestKey,
+}
+
 #[derive(Clone, Copy)]
 pub(super) enum BatchState {
     Ready,
-    InFlight {
-        connection: ConnectionId,
-        departure: Departure,
-        timeout: Time,
-        transfer: Transfer,
-    },
+    /// With the path of its latest request.
+    InFlight(Path),
     /// Until this time, or until another batch of the topic gets a receipt.
     Waiting(Option<Time>),
 }
 
-/// Whether a publish has left the device's uplink.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) enum Transfer {
-    Unknown,
-    /// The answer to this query will confirm it.
-    Probed(RequestId),
-    Confirmed,
-}
-
 impl BatchState {
-    pub fn occupies_window(self) -> bool {
-        matches!(self, Self::InFlight { transfer, .. } if transfer != Transfer::Confirmed)
-    }
-
-    pub fn get_connection(self) -> Option<ConnectionId> {
-        match self {
-            Self::InFlight { connection, .. } => Some(connection),
-            Self::Ready | Self::Waiting(_) => None,
-        }
-    }
-
     pub fn get_deadline(self) -> Option<Time> {
-        match self {
-            Self::Ready => None,
-            Self::InFlight { timeout, .. } => Some(timeout),
-            Self::Waiting(time) => time,
-        }
+        if let Self::Waiting(time) = self { time } else { None }
     }
 }
 
@@ -87,20 +70,17 @@ pub(super) struct Batch {
     pub positions: Vec<UploadPosition>,
     pub length: usize,
     pub state: BatchState,
-    /// Selects the route.
-    pub attempt: u32,
+    /// The relays through which it has failed in this pass over all of them.
+    pub tried_relays: Vec<RelayId>,
+    pub pass_count: u32,
+    /// The relay to try first.
+    pub preferred_relay: Option<RelayId>,
     /// Recent requests, oldest first. Their late receipts still count.
-    pub requests: Vec<(ConnectionId, RequestId)>,
+    pub requests: Vec<RequestKey>,
     pub receipts: BTreeSet<RelayId>,
-    /// The edge that did not save this batch and gave no reason that the standby would share.
-    pub failed_edge: Option<ConnectionId>,
-    /// Whether its last timeout may have been due to a slow uplink.
-    pub has_timed_out: bool,
-    pub first_receipt_time: Option<Time>,
     pub has_paused_for_full_home: bool,
+    pub has_met_overload: bool,
     pub missing_dependency_refusal_count: u32,
-    /// The sum of the retry delays on the current route.
-    pub overload_delay: Duration,
     /// What the replica was last told, because each report costs a commit.
     pub reported: (usize, Option<Discriminant<Refusal>>),
 }
@@ -113,15 +93,14 @@ impl Batch {
             envelopes,
             positions,
             state: BatchState::Ready,
-            attempt: 0,
+            tried_relays: Vec::new(),
+            pass_count: 0,
+            preferred_relay: None,
             requests: Vec::new(),
             receipts: BTreeSet::new(),
-            failed_edge: None,
-            has_timed_out: false,
-            first_receipt_time: None,
             has_paused_for_full_home: false,
+            has_met_overload: false,
             missing_dependency_refusal_count: 0,
-            overload_delay: Duration::ZERO,
             reported: (0, None),
         }
     }
@@ -132,7 +111,9 @@ impl Batch {
         let envelopes = indices.clone().map(|index| self.envelopes[index].clone()).collect();
         let positions = indices.filter_map(|index| self.positions.get(index).copied()).collect();
         Self {
-            attempt: self.attempt,
+            tried_relays: self.tried_relays.clone(),
+            pass_count: self.pass_count,
+            preferred_relay: self.preferred_relay,
             receipts: self.receipts.clone(),
             missing_dependency_refusal_count: self.missing_dependency_refusal_count,
             ..Self::new(self.topic, envelopes, positions)
@@ -144,21 +125,9 @@ impl Batch {
         self.positions.is_empty()
     }
 
-    pub fn is_long_retry(&self) -> bool {
-        self.has_timed_out && self.length > super::MIN_WINDOW
-    }
-
-    pub fn is_seeking_second_relay(&self) -> bool {
-        self.attempt > 0 && !self.receipts.is_empty()
-    }
-
     /// Returns whether it is being delivered and no route has saved it, so that it yields to others.
     pub fn is_redundant(&self) -> bool {
-        self.attempt >= ROUTE_COUNT && !self.receipts.is_empty()
-    }
-
-    pub fn get_route(&self) -> u32 {
-        self.attempt % ROUTE_COUNT
+        self.pass_count > 0 && !self.receipts.is_empty()
     }
 
     /// Returns what the replica should learn, if anything is new.
@@ -192,13 +161,20 @@ pub(super) fn sort_topologically(envelopes: Vec<Envelope>) -> Vec<Envelope> {
     sorted
 }
 
-/// Splits `envelopes` into runs of about `max_length` bytes.
+/// Splits `envelopes` into runs of about `max_length` bytes. One that needs fragments is alone.
 pub(super) fn split_envelopes(envelopes: Vec<Envelope>, max_length: usize) -> Vec<Vec<Envelope>> {
+    let is_short = |envelope: &Envelope| envelope.bytes().len() <= MAX_INLINE_LENGTH;
     let (mut runs, mut length) = (Vec::<Vec<Envelope>>::new(), 0);
     for envelope in envelopes {
         length += envelope.bytes().len();
         match runs.last_mut() {
-            Some(run) if length <= max_length => run.push(envelope),
+            Some(run)
+                if length <= max_length
+                    && is_short(&envelope)
+                    && run.last().is_some_and(is_short) =>
+            {
+                run.push(envelope)
+            }
             _ => {
                 length = envelope.bytes().len();
                 runs.push(vec![envelope]);

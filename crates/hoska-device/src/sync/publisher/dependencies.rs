@@ -26,12 +26,12 @@ impl Publisher {
     ) -> Result<(), Error> {
         let Some(batch) = self.table.get_mut(key) else { return Ok(()) };
         let Batch { topic, length, missing_dependency_refusal_count, .. } = *batch;
-        let (is_repair, route) = (batch.is_repair(), batch.get_route());
+        let (is_repair, relay) = (batch.is_repair(), batch.preferred_relay);
         let ancestor_count = count_ancestors(key.depth.unsigned_abs(), !batch.receipts.is_empty());
         let missing_ids = &missing_ids[..missing_ids.len().min(MAX_BATCH_COUNT)];
         let mut envelopes = self.load_unbatched(replica, topic, missing_ids)?;
         self.add_ancestors(replica, topic, &mut envelopes, ancestor_count)?;
-        self.insert_batches(topic, key.lane, key.depth - 1, route, envelopes);
+        self.insert_batches(topic, key.lane, key.depth - 1, relay, envelopes);
 
         // A holder stops at the first event that it cannot store. The later ones must not wait with
         // that event, because its dependency may in turn depend on them.

@@ -1,6 +1,5 @@
 //! Uploads events that are not in the upload queue and that a comparison has found missing.
 
-use std::cmp::Reverse;
 use std::collections::BTreeSet;
 
 use hoska_wire::{Class, Envelope, Epoch, EventId, RelayId, Topic};
@@ -9,7 +8,6 @@ use super::batch::{Batch, Lane, sort_topologically, split_envelopes};
 use super::{MAX_BATCH_COUNT, Publisher};
 use crate::Error;
 use crate::replica::{Presence, Replica};
-use crate::sync::links::Links;
 
 /// Chunks of attachments are large, so few are loaded at once.
 const MAX_BULK_COUNT: usize = 8;
@@ -29,8 +27,8 @@ pub(in crate::sync) struct Repair {
     /// Whether to include events with a dependency that the device lacks. Those may be corrupted
     /// copies, which a stand-in would deliver again for a dishonest edge to multiply.
     pub includes_orphans: bool,
-    /// The first route to try; see [`select_route`].
-    pub route: u32,
+    /// A relay that reaches the holder which lacks them.
+    pub relay: Option<RelayId>,
 }
 
 /// Events of a [`Repair`] that are loaded together.
@@ -38,7 +36,7 @@ struct RepairPart {
     topic: Topic,
     ids: Vec<EventId>,
     includes_orphans: bool,
-    route: u32,
+    relay: Option<RelayId>,
 }
 
 impl Publisher {
@@ -49,7 +47,6 @@ impl Publisher {
             let merge_ids =
                 |ids: [Vec<EventId>; 2]| Vec::from_iter(BTreeSet::from_iter(ids.concat()));
             repair.ids = repair.ids.zip(queued.ids).map(|ids| merge_ids(ids.into()));
-            repair.route = repair.route.max(queued.route);
         }
         self.repairs.insert(bucket, repair);
     }
@@ -66,12 +63,12 @@ impl Publisher {
         }
         let part = self.take_repair(replica)?.or_else(|| {
             let (topic, ids) = self.held_imports.take_ids()?;
-            Some(RepairPart { topic, ids, includes_orphans: true, route: 0 })
+            Some(RepairPart { topic, ids, includes_orphans: true, relay: None })
         });
-        let Some(RepairPart { topic, ids, includes_orphans, route }) = part else {
+        let Some(RepairPart { topic, ids, includes_orphans, relay }) = part else {
             return Ok(false);
         };
-        self.wake_events(topic, route, &ids);
+        self.wake_events(topic, relay, &ids);
         let mut envelopes = self.load_unbatched(replica, topic, &ids)?;
         if !includes_orphans {
             remove_orphans(replica, &mut envelopes)?;
@@ -79,7 +76,7 @@ impl Publisher {
         // A key event that lacks wraps would hide the gap from the members that have them all, so it
         // is uploaded only as a dependency.
         envelopes.retain(Envelope::is_complete);
-        self.insert_batches(topic, Lane::Repair, 0, route, envelopes);
+        self.insert_batches(topic, Lane::Repair, 0, relay, envelopes);
         Ok(true)
     }
 
@@ -87,7 +84,7 @@ impl Publisher {
     fn take_repair(&mut self, replica: &mut impl Replica) -> Result<Option<RepairPart>, Error> {
         let Some(mut entry) = self.repairs.first_entry() else { return Ok(None) };
         let bucket @ (class, topic, epoch) = *entry.key();
-        let Repair { includes_orphans, route, .. } = *entry.get();
+        let Repair { includes_orphans, relay, .. } = *entry.get();
         let ids = match &mut entry.get_mut().ids {
             Some(ids) => ids,
             all => all.insert(replica.list_ids(topic, class, epoch)?),
@@ -105,7 +102,7 @@ impl Publisher {
         if ids.is_empty() {
             entry.remove();
         }
-        Ok(Some(RepairPart { topic, ids: selected_ids, includes_orphans, route }))
+        Ok(Some(RepairPart { topic, ids: selected_ids, includes_orphans, relay }))
     }
 
     /// Loads those of `ids` that belong to `topic` and to no batch.
@@ -132,27 +129,16 @@ impl Publisher {
         topic: Topic,
         lane: Lane,
         depth: i32,
-        route: u32,
+        relay: Option<RelayId>,
         envelopes: Vec<Envelope>,
     ) {
-        let max_length = self.get_batch_length().max(MIN_BATCH_LENGTH);
+        let max_length = self.batch_length.max(MIN_BATCH_LENGTH);
         for envelopes in split_envelopes(sort_topologically(envelopes), max_length) {
-            let batch = Batch { attempt: route, ..Batch::new(topic, envelopes, Vec::new()) };
+            let batch =
+                Batch { preferred_relay: relay, ..Batch::new(topic, envelopes, Vec::new()) };
             self.table.insert(lane, depth, batch);
         }
     }
-}
-
-/// Returns the route of a publish that reaches `holder` and the most other homes. An edge that
-/// reaches few of them would have the events saved at the same relays again.
-pub(in crate::sync) fn select_route(links: &Links, topic: Topic, holder: RelayId) -> u32 {
-    let relayed = (0..).zip([links.edge(), links.standby()]).filter_map(|(route, role)| {
-        let connection =
-            role.filter(|id| links.get(*id).is_some_and(|it| it.reaches_relay(&holder)))?;
-        Some((Reverse(links.list_reachable_homes(connection, topic).len()), route))
-    });
-    let direct = (2..).zip(links.list_homes(topic)).find(|(_, home)| *home == holder);
-    relayed.min().map(|(_, route)| route).or(direct.map(|(route, _)| route)).unwrap_or(0)
 }
 
 /// Returns how many events of `class` are loaded at once.

@@ -1,158 +1,126 @@
-//! Receipts, refusals and the retries that follow them.
+//! Receipts and refusals.
 
 use std::time::Duration;
 
-use hoska_wire::frame::{Receipt, Refusal, RequestId};
+use hoska_wire::frame::{Receipt, Refusal};
 use hoska_wire::placement::SAVED_RECEIPT_COUNT;
 
-use super::batch::{Batch, BatchKey, BatchState};
+use super::Publisher;
+use super::batch::BatchState;
+use super::dispatch::PROBE_DELAY;
 use super::retries::RETRY_BACKOFF;
-use super::{PUBLISH_TIMEOUT, Publisher, create_window};
+use crate::sync::Time;
 use crate::sync::backoff::draw_retry_delay;
 use crate::sync::links::Links;
-use crate::sync::{ConnectionId, Time};
-
-/// How long a batch is refused for overload on one route before it tries the other edge.
-const MAX_OVERLOAD_DELAY: Duration = Duration::from_secs(4);
-
-const SLOW_UPLINK_MEMORY: Duration = Duration::from_secs(60);
+use crate::sync::work_table::{Request, RequestKey};
 
 impl Publisher {
     pub fn handle_receipt(
         &mut self,
-        request: (ConnectionId, RequestId),
+        request: RequestKey,
         receipt: Receipt,
-        links: &mut Links,
+        links: &Links,
         now: Time,
     ) {
-        let Some((key, batch)) = self.table.find_request(request) else { return };
+        let Some(relay) = links.get(request.0).map(|link| link.relay) else { return };
+        let Some((key, batch)) = self.table.find_request(request) else {
+            // Another request has saved the batch.
+            return self.complete_request(request, now);
+        };
         if !links.is_listed(&receipt.relay)
             || receipt.verify(&Receipt::list_covered_ids(&batch.envelopes)).is_err()
         {
             return;
         }
-        if batch.receipts.is_empty() && has_waited_for_uplink(batch, request, now) {
-            (self.slow_uplink_until, batch.failed_edge) = (now + SLOW_UPLINK_MEMORY, None);
-            self.window = create_window();
-        }
         batch.receipts.insert(receipt.relay);
-        batch.first_receipt_time.get_or_insert(now);
-        if batch.receipts.len() < SAVED_RECEIPT_COUNT {
-            // A full home refuses sooner than another commits, so the lane was paused needlessly.
-            if std::mem::take(&mut batch.has_paused_for_full_home)
-                && matches!(batch.state, BatchState::Ready)
-            {
-                let (topic, retry_time) =
-                    (batch.topic, self.paused_until[key.lane as usize].take());
-                self.reports.extend(batch.take_report(None));
-                return self.delay_delivered_batch(key, topic, retry_time.unwrap_or(now));
-            }
-            if let BatchState::Waiting(_) = batch.state {
-                self.reports.extend(batch.take_report(None));
-            }
-            // This may be the only reachable relay, and it may now have the others' dependencies.
-            let (topic, route) = (batch.topic, batch.get_route());
-            self.wake_topic(topic, route, |other| !other.receipts.contains(&receipt.relay));
-            return;
+        // One receipt frees the window, so that a slow second holder does not delay the deliveries.
+        if let Some(&Request { length, .. }) = self.work.get(request) {
+            let timeout = PROBE_DELAY + self.work.latency.get_timeout(Duration::ZERO);
+            self.work.record_delivery(request, length, now + timeout, now);
         }
-        if let BatchState::InFlight { departure, .. } = batch.state
-            && let Some(link) = links.get_mut(request.0)
-            && batch.requests.last() == Some(&request)
-        {
-            link.record_latency(now.saturating_sub(departure.time));
-            self.window.record_completion(
-                departure,
-                batch.length,
-                links.get_base_latency(request.0),
-                now,
-            );
+        let (topic, is_saved) = (batch.topic, batch.receipts.len() >= SAVED_RECEIPT_COUNT);
+        if is_saved || !matches!(batch.state, BatchState::InFlight(_)) {
+            self.reports.extend(batch.take_report(None));
         }
-        let Some(mut batch) = self.table.remove(key) else { return };
-        self.reports.extend(batch.take_report(None));
-        self.wake_topic(batch.topic, batch.get_route(), |_| true);
-        if batch.failed_edge == links.edge() && Some(request.0) == links.standby() {
-            links.suspect_edge("edge did not save a publish that the standby saved", now);
+        if is_saved {
+            self.table.remove(key);
+            self.complete_request(request, now);
+        } else if std::mem::take(&mut batch.has_paused_for_full_home) {
+            // A full home refuses sooner than another commits, so the pause was needless.
+            self.work.resume(request.0, key.lane.priority());
         }
+        // This may be the only reachable relay, and it may now have the others' dependencies.
+        self.wake_topic(topic, Some(relay), |other| {
+            is_saved || !other.receipts.contains(&receipt.relay)
+        });
     }
 
     pub fn handle_refusal(
         &mut self,
-        request: (ConnectionId, RequestId),
+        request: RequestKey,
         refusal: Refusal,
         links: &Links,
         now: Time,
     ) {
-        let Some((key, batch)) = self.table.find_request(request) else { return };
-        let BatchState::InFlight { connection, departure, .. } = batch.state else { return };
-        if batch.requests.last() != Some(&request) {
-            return;
-        }
-        match &refusal {
-            Refusal::Full { .. } if links.misses_running_home(connection, batch.topic, now) => {
-                self.retry_on_next_route(key, Some(refusal), now);
+        let batch = self.table.find_request(request).map(|(_, batch)| batch);
+        let is_delivered = batch.is_some_and(|batch| !batch.receipts.is_empty());
+        let is_overload = matches!(refusal, Refusal::Overloaded { .. });
+        // A publish with a receipt has crossed the link, whatever the other holders say.
+        let ended = match self.work.get(request).map(|it| it.length) {
+            Some(length) if is_delivered && !is_overload => {
+                self.work.complete(request, length, now)
             }
-            Refusal::Overloaded { retry_after_ms } | Refusal::Full { retry_after_ms } => {
-                // Every route leads to the same homes, so the lane waits. Only a persistent refusal
-                // is worth another route, because the edge may be inventing it.
-                let delay = draw_retry_delay(*retry_after_ms, &mut self.rng);
-                let is_repeated = !batch.overload_delay.is_zero();
-                batch.overload_delay += delay;
-                if batch.overload_delay >= MAX_OVERLOAD_DELAY {
-                    batch.overload_delay = Duration::ZERO;
-                    batch.failed_edge = batch.failed_edge.or(links.edge());
-                    batch.attempt = u32::from(batch.attempt == 0);
+            _ => self.work.fail(request),
+        };
+        let Some(ended) = ended else { return };
+        let (key, relay) = (ended.item.key, ended.path.relay);
+        // Every connection leads to the same homes, so it waits instead of trying each batch.
+        if let Refusal::Overloaded { retry_after_ms } | Refusal::Full { retry_after_ms } = refusal
+            && (is_overload || !is_delivered)
+        {
+            self.work.pause(&ended, now + draw_retry_delay(retry_after_ms, &mut self.rng));
+        }
+        let is_latest = self.table.get_in_flight(ended.item).is_some();
+        let Some(batch) = self.table.get_mut(key).filter(|_| is_latest) else { return };
+        let topic = batch.topic;
+        let count_homes = || links.list_reachable_homes(request.0, topic).len();
+        self.reports.extend(batch.take_report(Some(refusal.clone())));
+        match refusal {
+            Refusal::Overloaded { .. } => {
+                // Many members upload the same history to a stand-in. The next history request or
+                // missing dependency shows whether this copy is still needed.
+                let is_repeated = std::mem::replace(&mut batch.has_met_overload, true);
+                if is_repeated && batch.is_repair() && count_homes() == 0 {
+                    self.table.remove(key);
+                } else {
+                    self.table.set_state(key, BatchState::Ready);
                 }
-                // One full home must not keep later batches from the home that still delivers them.
-                let is_full = matches!(refusal, Refusal::Full { .. });
-                let is_delivered = is_full && !batch.receipts.is_empty();
-                batch.has_paused_for_full_home = is_full && !is_delivered;
-                let topic = batch.topic;
-                self.reports.extend(batch.take_report(Some(refusal)));
-                if is_delivered {
-                    return self.delay_delivered_batch(key, topic, now + delay);
+            }
+            Refusal::Full { .. } if !is_delivered => {
+                batch.has_paused_for_full_home = true;
+                if links.misses_running_home(request.0, topic, now) {
+                    batch.tried_relays.push(relay);
                 }
-                self.window.record_overload(departure);
-                self.paused_until[key.lane as usize] = Some(now + delay);
                 self.table.set_state(key, BatchState::Ready);
-                if !is_full && links.list_reachable_homes(connection, topic).is_empty() {
-                    self.reroute_or_drop_copy(key, Some(connection) == links.edge(), is_repeated);
-                }
             }
             Refusal::MissingDependencies(ids) => {
-                let ids = ids.clone();
-                let delay = RETRY_BACKOFF
-                    .draw_delay(batch.missing_dependency_refusal_count + 2, &mut self.rng);
-                let (topic, route) = (batch.topic, batch.get_route());
-                // The first retry takes the route on which the dependencies are supplied.
-                batch.attempt += u32::from(batch.missing_dependency_refusal_count > 0);
+                // The first retry goes where the dependencies are supplied.
+                let refusal_count = batch.missing_dependency_refusal_count;
                 batch.missing_dependency_refusal_count += 1;
-                self.reports.extend(batch.take_report(Some(refusal)));
+                batch.preferred_relay = Some(relay);
+                batch.tried_relays.extend((refusal_count > 0).then_some(relay));
+                let delay = RETRY_BACKOFF.draw_delay(refusal_count + 2, &mut self.rng);
                 self.delay_batch(key, Some(now + delay));
-                self.wake_events(topic, route, &ids);
+                self.wake_events(topic, Some(relay), &ids);
                 self.missing_dependencies.push((key, ids));
             }
-            Refusal::Unavailable { .. } | Refusal::Unauthorized | Refusal::Invalid(_) => {
-                batch.failed_edge =
-                    links.edge().filter(|edge| *edge == connection).or(batch.failed_edge);
-                self.retry_on_next_route(key, Some(refusal), now);
-            }
+            _ => self.retry_elsewhere(key, relay),
         }
     }
 
-    /// Many members upload the same history to a stand-in, so a copy is refused at most once on each
-    /// connection. The next history request or missing dependency shows whether it is still needed.
-    fn reroute_or_drop_copy(&mut self, key: BatchKey, was_at_edge: bool, is_repeated: bool) {
-        match self.table.get_mut(key).filter(|batch| batch.positions.is_empty()) {
-            Some(_) if is_repeated => drop(self.table.remove(key)),
-            Some(batch) => batch.attempt = u32::from(was_at_edge),
-            None => {}
+    fn complete_request(&mut self, request: RequestKey, now: Time) {
+        if let Some(length) = self.work.get(request).map(|it| it.length) {
+            self.work.complete(request, length, now);
         }
     }
-}
-
-/// Returns whether `batch`, which `request` has saved, is long and timed out prematurely: either an
-/// earlier copy has arrived after all, or the last one was as slow.
-fn has_waited_for_uplink(batch: &Batch, request: (ConnectionId, RequestId), now: Time) -> bool {
-    let is_slow = matches!(batch.state, BatchState::InFlight { departure, .. } if now > departure.time + PUBLISH_TIMEOUT);
-    batch.is_long_retry() && (is_slow || batch.requests.last() != Some(&request))
 }

@@ -5,8 +5,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use hoska_wire::frame::RequestId;
 use hoska_wire::{EventId, Topic};
 
-use super::batch::{Batch, BatchKey, BatchState, Lane};
-use crate::sync::{ConnectionId, Time};
+use super::batch::{Attempt, Batch, BatchKey, BatchState, Lane};
+use crate::sync::Time;
+use crate::sync::path::Path;
+use crate::sync::work_table::RequestKey;
 
 /// The number of requests of one batch whose responses are accepted.
 const MAX_REMEMBERED_REQUESTS: usize = 5;
@@ -19,11 +21,10 @@ pub(super) struct BatchTable {
     ready: BTreeSet<BatchKey>,
     waiting: BTreeSet<(Topic, BatchKey)>,
     deadlines: BTreeSet<(Time, BatchKey)>,
-    requests: BTreeMap<(ConnectionId, RequestId), BatchKey>,
-    event_ids: BTreeSet<EventId>,
+    requests: BTreeMap<RequestKey, BatchKey>,
+    event_keys: BTreeMap<EventId, BatchKey>,
     /// Indexed by lane.
     retained_lengths: [usize; Lane::ALL.len()],
-    in_flight_lengths: [usize; Lane::ALL.len()],
     next_sequence: u64,
 }
 
@@ -35,7 +36,7 @@ impl BatchTable {
 
     fn insert_at(&mut self, key: BatchKey, batch: Batch) {
         self.retained_lengths[key.lane as usize] += batch.length;
-        self.event_ids.extend(batch.list_ids());
+        self.event_keys.extend(batch.envelopes.iter().map(|envelope| (envelope.id(), key)));
         self.ready.insert(key);
         self.batches.insert(key, batch);
     }
@@ -46,7 +47,7 @@ impl BatchTable {
         let batch = self.batches.remove(&key)?;
         self.retained_lengths[key.lane as usize] -= batch.length;
         for id in batch.list_ids() {
-            self.event_ids.remove(&id);
+            self.event_keys.remove(&id);
         }
         for request in &batch.requests {
             self.requests.remove(request);
@@ -82,18 +83,15 @@ impl BatchTable {
 
     pub fn set_state(&mut self, key: BatchKey, state: BatchState) {
         let Some(batch) = self.batches.get_mut(&key) else { return };
-        let in_flight_length = &mut self.in_flight_lengths[key.lane as usize];
         let old_state = std::mem::replace(&mut batch.state, state);
-        *in_flight_length -= batch.length * usize::from(old_state.occupies_window());
-        *in_flight_length += batch.length * usize::from(state.occupies_window());
         match old_state {
             BatchState::Ready => drop(self.ready.remove(&key)),
-            BatchState::InFlight { .. } => {}
+            BatchState::InFlight(_) => {}
             BatchState::Waiting(_) => drop(self.waiting.remove(&(batch.topic, key))),
         }
         match state {
             BatchState::Ready => drop(self.ready.insert(key)),
-            BatchState::InFlight { .. } => {}
+            BatchState::InFlight(_) => {}
             BatchState::Waiting(_) => drop(self.waiting.insert((batch.topic, key))),
         }
         if let Some(time) = old_state.get_deadline() {
@@ -102,19 +100,28 @@ impl BatchTable {
         self.deadlines.extend(state.get_deadline().map(|time| (time, key)));
     }
 
-    pub fn add_request(&mut self, key: BatchKey, request: (ConnectionId, RequestId)) {
-        let Some(batch) = self.batches.get_mut(&key) else { return };
-        if batch.requests.len() == MAX_REMEMBERED_REQUESTS {
-            self.requests.remove(&batch.requests.remove(0));
+    pub fn start_attempt(&mut self, key: BatchKey, path: Path, request_id: RequestId) -> Attempt {
+        let request = (path.connection, request_id);
+        self.set_state(key, BatchState::InFlight(path));
+        if let Some(batch) = self.batches.get_mut(&key) {
+            if batch.requests.len() == MAX_REMEMBERED_REQUESTS {
+                self.requests.remove(&batch.requests.remove(0));
+            }
+            batch.requests.push(request);
+            self.requests.insert(request, key);
         }
-        batch.requests.push(request);
-        self.requests.insert(request, key);
+        Attempt { key, request }
     }
 
-    pub fn find_request(
-        &mut self,
-        request: (ConnectionId, RequestId),
-    ) -> Option<(BatchKey, &mut Batch)> {
+    /// Returns the batch of `attempt`, unless that has been superseded.
+    pub fn get_in_flight(&self, attempt: Attempt) -> Option<&Batch> {
+        self.get(attempt.key).filter(|batch| {
+            matches!(batch.state, BatchState::InFlight(_))
+                && batch.requests.last() == Some(&attempt.request)
+        })
+    }
+
+    pub fn find_request(&mut self, request: RequestKey) -> Option<(BatchKey, &mut Batch)> {
         let key = *self.requests.get(&request)?;
         Some((key, self.batches.get_mut(&key)?))
     }
@@ -133,17 +140,16 @@ impl BatchTable {
         entries.take_while(move |entry| entry.0 == topic).map(|(_, key)| (*key, &self.batches[key]))
     }
 
-    /// Iterates over the batches that are in flight or wait for a retry time.
-    pub fn iter_scheduled(&self) -> impl Iterator<Item = (BatchKey, &Batch)> {
-        self.deadlines.iter().map(|(_, key)| (*key, &self.batches[key]))
-    }
-
     pub fn get_first_deadline(&self) -> Option<(Time, BatchKey)> {
         self.deadlines.first().copied()
     }
 
     pub fn contains_event(&self, id: &EventId) -> bool {
-        self.event_ids.contains(id)
+        self.event_keys.contains_key(id)
+    }
+
+    pub fn find_batch(&self, id: &EventId) -> Option<&Batch> {
+        self.batches.get(self.event_keys.get(id)?)
     }
 
     /// Returns whether any batch is being sent or about to be.
@@ -158,10 +164,5 @@ impl BatchTable {
 
     pub fn get_retained_length(&self, lane: Lane) -> usize {
         self.retained_lengths[lane as usize]
-    }
-
-    /// Returns the bytes in flight in `lane` and the lanes of higher priority.
-    pub fn sum_in_flight(&self, lane: Lane) -> usize {
-        self.in_flight_lengths[..=lane as usize].iter().sum()
     }
 }

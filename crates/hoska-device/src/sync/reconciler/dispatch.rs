@@ -52,6 +52,10 @@ impl Reconciler {
         }
     }
 
+    pub(super) fn is_backed_up(&self, path: Path) -> bool {
+        self.topology.find_route(path.connection).is_some_and(|route| route.is_backed_up)
+    }
+
     pub(super) fn has_any_room(&self, priority: Priority) -> bool {
         let mut routes = self.topology.routes().iter();
         routes.any(|it| it.is_responsive && self.table.has_room_on(it.connection, priority))
@@ -87,6 +91,9 @@ impl Reconciler {
         paths.retain(|path| self.table.is_usable(*path, priority));
         if paths.is_empty() && self.find_other_round(task, |_| true, now).is_some() {
             return Assignment::Preempted;
+        }
+        if !paths.iter().all(|path| self.is_backed_up(*path)) {
+            paths.retain(|path| !self.is_backed_up(*path));
         }
         // Only a round's backlog overflows to further paths. A single fetch waits for its best one.
         paths.truncate(if task.classes.is_empty() { 1 } else { usize::MAX });
@@ -182,7 +189,10 @@ impl Reconciler {
             }
             let (task, slow_path, priority) =
                 (request.item.clone(), request.path, request.priority);
-            let is_urgent = now >= request.sent_at + MAX_HEDGE_DELAY;
+            let route = self.topology.find_route(slow_path.connection);
+            let progress_time =
+                request.sent_at.max(route.map_or(Time::ZERO, |it| it.fragment_time));
+            let is_urgent = now >= progress_time + MAX_HEDGE_DELAY;
             let is_accepted = |(reconciler, path): (&Self, Path)| {
                 reconciler.table.accepts_hedge(path, priority)
                     && reconciler.select_budget(&task, path).is_none()

@@ -108,6 +108,7 @@ pub(super) struct Reconciler {
     reports: Vec<Report>,
     /// Whether a topic has been woken since the last [`Self::advance`].
     needs_advance: bool,
+    message_resume_time: Time,
     last_advance_time: Time,
     rng: StdRng,
 }
@@ -139,9 +140,14 @@ impl Reconciler {
             deferred: Vec::new(),
             reports: Vec::new(),
             needs_advance: false,
+            message_resume_time: Time::ZERO,
             last_advance_time: Time::ZERO,
             rng,
         }
+    }
+
+    pub fn routes(&self) -> &[Route] {
+        self.topology.routes()
     }
 
     pub fn set_directory(&mut self, directory: Directory) {
@@ -242,6 +248,16 @@ impl Reconciler {
         }
     }
 
+    /// Like [`Self::restart_rounds`] for messages alone, whose rounds then wait until `resume_time`.
+    pub fn suspend_messages(&mut self, resume_time: Time) {
+        self.message_resume_time = resume_time;
+        self.reports.retain(|it| !matches!(it, Report::Finished { class: Class::Message, .. }));
+        for topic in Vec::from_iter(self.topics.keys().copied()) {
+            self.abort_round(topic, Class::Message);
+            self.invalidate(topic, &[Class::Message], None);
+        }
+    }
+
     /// Discards the running and finished rounds of `topic`, so that only later ones confirm it.
     pub fn restart_topic(&mut self, topic: Topic) {
         self.abort_rounds(|other, _| other == topic);
@@ -328,7 +344,8 @@ impl Reconciler {
         for (task, path, response) in std::mem::take(&mut self.deferred) {
             self.process_difference(replica, task, path, response, now)?;
         }
-        self.table.advance(now).into_iter().for_each(|task| self.requeue_task(task));
+        let is_responsive = |id| self.topology.find_route(id).is_some_and(|it| it.is_responsive);
+        self.table.advance(is_responsive, now).into_iter().for_each(|task| self.requeue_task(task));
         self.send_hedge(replica, sink, &is_publishing, now)?;
         self.start_rounds(replica, sink, &is_publishing, 0, now)?;
         let mut preferred_topics = self.preferred_topics.iter();

@@ -201,10 +201,10 @@ impl Plan {
         self.iter_complete().any(|path| relay_count == 1 || has_partner(path))
     }
 
-    /// Returns whether two disjoint paths have found all of the device's events at complete holders.
+    /// Returns whether two disjoint paths have found all of the device's events at their holders.
     pub fn is_uploaded(&self) -> bool {
         let paths = self.outcomes.iter().filter_map(|(path, outcome)| match outcome {
-            Outcome::Finished { is_complete: true, has_surplus: false, .. } => Some(*path),
+            Outcome::Finished { has_surplus: false, .. } => Some(*path),
             _ => None,
         });
         paths.clone().any(|path| paths.clone().any(|other| other.is_disjoint(path)))

@@ -78,7 +78,8 @@ impl Reconciler {
         let (due, later): (Vec<_>, Vec<_>) = rounds.into_iter().partition(|(_, time)| *time <= now);
         let paths = due.iter().map(|(path, _)| *path);
         let usable_paths = paths.filter(|path| self.table.is_usable(*path, priority));
-        let path = usable_paths.min_by_key(|path| self.table.get_penalty(*path).0);
+        let path = usable_paths
+            .min_by_key(|path| (self.table.get_penalty(*path).0, self.is_backed_up(*path)));
         let wakeup = due.iter().chain(&later).map(|(_, time)| *time).min();
         self.wakeups.extend(wakeup.map(|time| (topic, time)));
         path
@@ -92,7 +93,11 @@ impl Reconciler {
             return Vec::new();
         }
         let paths = self.topology.list_paths(topic);
-        plan.list_rounds(&paths, self.topology.directory().relays.len())
+        let mut rounds = plan.list_rounds(&paths, self.topology.directory().relays.len());
+        if class == Class::Message {
+            rounds.iter_mut().for_each(|(_, time)| *time = self.message_resume_time.max(*time));
+        }
+        rounds
     }
 
     /// Starts the rounds of all idle classes that are due on `path`. They share one query.
@@ -249,7 +254,7 @@ impl Reconciler {
     }
 
     /// Closes the tasks of a round. Their pages are still accepted.
-    fn abort_round(&mut self, topic: Topic, class: Class) {
+    pub(super) fn abort_round(&mut self, topic: Topic, class: Class) {
         let Some(state) = self.topics.get_mut(&topic) else { return };
         let Some(round) = state.get_class(class).round.take() else { return };
         state.get_class(class).plan.request_round(round.path, round.request);
