@@ -4,6 +4,9 @@
 //! constant while the holder stores exactly those events, and equal at holders that agree. Every
 //! other change, whatever its cause, gives a new residual, with which the subscribers must compare.
 
+#[cfg(test)]
+mod tests;
+
 use std::collections::BTreeMap;
 use std::time::Duration;
 
@@ -53,7 +56,7 @@ struct Account {
     digest: Option<Digest>,
     /// The events that were passed on and that this holder has not pushed yet, with their times.
     lag: BTreeMap<EventId, Time>,
-    /// A device has compared with it before `digest` was known, so it may lack what the others have.
+    /// A device has compared with it, and `digest` is not known yet.
     was_compared_early: bool,
     has_answered: bool,
     /// As of the last [`Ledger::advance`].
@@ -85,8 +88,10 @@ impl Ledger {
             })
         }));
         self.accounts.shrink_to_fit();
-        if !previous.is_empty() {
-            self.record_loss(previous.iter().any(|it| it.was_compared_early && it.has_answered));
+        if previous.iter().any(|it| it.was_compared_early && it.has_answered) {
+            self.discard_reports();
+        } else if !previous.is_empty() {
+            self.record_loss();
         }
         self.changed_at = now;
     }
@@ -94,10 +99,14 @@ impl Ledger {
     pub fn record_digest(&mut self, holder: Peer, digest: Digest, now: Time) {
         let Some(account) = self.accounts.iter_mut().find(|it| it.holder == holder) else { return };
         (account.digest, self.changed_at) = (Some(digest), now);
-        // Every subscriber compares once anyway, and that covers the first residual.
+        let was_compared_early = std::mem::take(&mut account.was_compared_early);
+        let residual = account.get_residual(self.stream);
         if self.last_version == 0 {
+            // Every subscriber compares once anyway, and that covers the first residual.
             self.last_version = 1;
-            self.reported = Vec::from_iter(account.get_residual(self.stream).map(|it| (it, 1)));
+            self.reported.extend(residual.map(|residual| (residual, 1)));
+        } else if was_compared_early && !self.is_only_report(residual) {
+            self.discard_reports();
         }
     }
 
@@ -106,15 +115,20 @@ impl Ledger {
         if is_new {
             self.stream += id;
         }
+        let mut is_comparison_outdated = false;
         for account in &mut self.accounts {
             if account.holder == holder {
                 account.digest.iter_mut().for_each(|digest| *digest += id);
                 if !is_new && account.lag.remove(&id).is_none() {
                     self.changed_at = now;
+                    is_comparison_outdated = account.was_compared_early;
                 }
             } else if is_new {
                 account.lag.insert(id, now);
             }
+        }
+        if is_comparison_outdated {
+            self.discard_reports();
         }
     }
 
@@ -134,8 +148,15 @@ impl Ledger {
                 return (ids, Vec::new());
             }
         }
-        let is_sufficient = self.reported.iter().all(|(other, _)| Some(*other) == residual);
-        (ids, if is_sufficient { Vec::new() } else { self.list_versions(0, get_status) })
+        if self.is_only_report(residual) {
+            return (ids, Vec::new());
+        }
+        // The device cannot compare with a version that has no holder at the moment.
+        let mut versions = self.list_versions(0, get_status);
+        for stale in versions.extract_if(.., |version| version.holders.is_empty()) {
+            self.reported.retain(|(_, version)| *version != stale.version);
+        }
+        (ids, versions)
     }
 
     pub fn record_answer(&mut self, holder: Peer) {
@@ -159,7 +180,7 @@ impl Ledger {
             }
         }
         if has_lost_holder {
-            self.record_loss(false);
+            self.record_loss();
         }
         let residuals = Vec::from_iter(self.accounts.iter().map(|account| {
             let status = get_status(account.holder);
@@ -168,15 +189,14 @@ impl Ledger {
         }));
         self.reported.retain(|(old, _)| residuals.iter().flatten().any(|(new, _)| new == old));
         let consensus = find_consensus(&residuals);
-        let (mut unreported, mut is_lagging, mut lists_all) = (Vec::new(), false, false);
-        for (account, &entry) in self.accounts.iter_mut().zip(&residuals) {
-            let Some((residual, _)) = entry else { continue };
-            if self.reported.iter().any(|(other, _)| *other == residual) {
-                account.was_compared_early = false;
-            } else if account.was_compared_early || consensus.is_none_or(|it| it == residual) {
+        let (mut unreported, mut is_lagging) = (Vec::new(), false);
+        for (account, &entry) in self.accounts.iter().zip(&residuals) {
+            if let Some((residual, _)) = entry
+                && self.reported.iter().all(|(other, _)| *other != residual)
+                && consensus.is_none_or(|consensus| consensus == residual)
+            {
                 unreported.push(residual);
                 is_lagging |= !account.lag.is_empty();
-                lists_all |= account.was_compared_early;
             }
         }
         self.differs_since = (!unreported.is_empty()).then(|| self.differs_since.unwrap_or(now));
@@ -188,7 +208,7 @@ impl Ledger {
         {
             return Vec::new();
         }
-        let previous_version = if lists_all { 0 } else { self.last_version };
+        let previous_version = self.last_version;
         for residual in unreported {
             if self.reported.iter().all(|(other, _)| *other != residual) {
                 self.last_version += 1;
@@ -205,13 +225,21 @@ impl Ledger {
         self.accounts.iter().all(|account| account.lag.is_empty() && is_equal(account))
     }
 
-    /// Has the remaining holders reported again if holders differ, because devices may have left it
-    /// to the lost one to supply them. The same applies if a device has compared with an unknown digest.
-    fn record_loss(&mut self, was_compared_early: bool) {
-        if was_compared_early || self.reported.len() > 1 {
-            self.reported.clear();
-            self.last_version += 1;
+    fn is_only_report(&self, residual: Option<Digest>) -> bool {
+        self.reported.iter().all(|(other, _)| Some(*other) == residual)
+    }
+
+    /// While holders differ, devices may have left it to the lost one to supply the others.
+    fn record_loss(&mut self) {
+        if self.reported.len() > 1 {
+            self.discard_reports();
         }
+    }
+
+    /// Makes every residual new, so that all subscribers compare again.
+    fn discard_reports(&mut self) {
+        self.reported.clear();
+        self.last_version += 1;
     }
 
     /// Lists the reported versions above `previous_version`, each with its reachable holders.
