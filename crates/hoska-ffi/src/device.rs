@@ -21,6 +21,13 @@ impl Device {
     ) -> Result<T, HoskaError> {
         Ok(self.0.call(operation).await?)
     }
+
+    pub(crate) async fn exclude<T: Send + 'static>(
+        &self,
+        operation: impl FnOnce(&mut Engine) -> Result<T, Error> + Send + 'static,
+    ) -> Result<T, HoskaError> {
+        Ok(self.0.exclude(operation).await?)
+    }
 }
 
 #[uniffi::export]
@@ -107,7 +114,8 @@ impl Device {
         Ok(self.0.add_members(group_id, contacts, role).await?)
     }
 
-    /// Removes a member or leaves. Only a group's creator needs `recovery_key`, to leave.
+    /// Removes a member or a dropped user, or leaves. With `recovery_key`, a creator's leave cannot be
+    /// undone.
     #[uniffi::method(default(recovery_key = None))]
     async fn remove_member(
         &self,
@@ -115,13 +123,13 @@ impl Device {
         user_id: UserId,
         recovery_key: Option<String>,
     ) -> Result<(), HoskaError> {
-        self.call(move |engine| engine.remove_member(group_id, user_id, recovery_key.as_deref()))
+        self.exclude(move |engine| engine.remove_member(group_id, user_id, recovery_key.as_deref()))
             .await
     }
 
     /// Removes a user from every group in which this user may, and returns those groups.
     async fn remove_user(&self, user_id: UserId) -> Result<Vec<GroupId>, HoskaError> {
-        self.call(move |engine| engine.remove_user(user_id)).await
+        self.exclude(move |engine| engine.remove_user(user_id)).await
     }
 
     /// Sends a message, with or without a connection.

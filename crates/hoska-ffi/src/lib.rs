@@ -3,6 +3,7 @@
 //! A foreign `Device` wraps a [`hoska_device::Device`], and has the operations of the HTTP API with
 //! the same types and field names. `docs/embedding.md` describes how to build and use it.
 
+mod administration;
 mod compositions;
 mod device;
 mod error;

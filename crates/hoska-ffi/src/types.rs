@@ -90,6 +90,7 @@ struct GroupSummary {
     membership: Membership,
     is_closed: bool,
     needs_upgrade: bool,
+    dropped_count: u64,
     unread_count: u64,
     urgent_count: u64,
     has_composition: bool,
@@ -266,6 +267,36 @@ struct FeedEntry {
     dependencies: Vec<EventId>,
     reason: Option<String>,
     is_duplicate: bool,
+    membership: Option<MembershipEvent>,
+}
+
+#[uniffi::remote(Record)]
+struct MembershipEvent {
+    actor_user_id: UserId,
+    actor_device_id: DeviceId,
+    changes: Vec<MembershipChange>,
+}
+
+#[uniffi::remote(Record)]
+struct MembershipChange {
+    action: MembershipAction,
+    user_id: Option<UserId>,
+    name: Option<String>,
+    role: Option<Role>,
+}
+
+#[uniffi::remote(Enum)]
+enum MembershipAction {
+    Grant,
+    Remove,
+    Leave,
+    Demote,
+    Ratify,
+    Cutoff,
+    Restore,
+    UpdateDevices,
+    Rename,
+    Close,
 }
 
 #[uniffi::remote(Enum)]

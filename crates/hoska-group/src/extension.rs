@@ -4,8 +4,8 @@ use hoska_wire::codec;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-/// Grows whenever a release understands a new kind of extension. A device then evaluates again
-/// what it has held or ignored.
+/// Grows whenever a release understands a new kind of extension or content. A device then evaluates
+/// again what it has held or ignored.
 pub const EXTENSION_LEVEL: u32 = 1;
 
 /// An item that a release can skip without understanding it.

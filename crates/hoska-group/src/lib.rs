@@ -18,6 +18,7 @@
 mod amendment;
 mod control;
 mod crypto;
+mod description;
 mod error;
 mod extension;
 mod group;
@@ -36,6 +37,7 @@ pub use control::{
     ControlEvent, GroupInfo, MAX_MEMBERS, MAX_NAME_LENGTH, Removal, Role, authenticate_unsupported,
 };
 pub use crypto::{ContentKey, ControlKey, Secret, rebuild_wraps, unwrap_secret};
+pub use description::Action;
 pub use error::{AuthorError, Rejection};
 pub use extension::{EXTENSION_LEVEL, Extension};
 pub use group::{

@@ -79,6 +79,7 @@ mod tests {
             dependencies: dependencies.iter().map(|&id| EventId([id; 32])).collect(),
             reason: None,
             is_duplicate: false,
+            membership: None,
         }
     }
 

@@ -259,7 +259,7 @@ impl Engine {
         };
         engine.transact(|transaction| {
             transaction.load_upload_number()?;
-            transaction.count_migrated_epochs()?;
+            transaction.mark_migrated_urgent_messages()?;
             transaction.load_blocked_groups()?;
             transaction.load_recovery_inbox()?;
             transaction.reevaluate_after_upgrade()?;

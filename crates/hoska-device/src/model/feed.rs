@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::{EventId, GroupId, Sequence};
+use super::{DeviceId, EventId, GroupId, Role, Sequence, UserId};
 
 /// What a feed entry records.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -28,7 +28,7 @@ pub enum Change {
 pub enum EventKind {
     /// Creates a group and admits its first members.
     Create,
-    /// Grants and removals.
+    /// Grants, removals, role changes, and the group's name and closure.
     Membership,
     /// A key rotation.
     Key,
@@ -62,6 +62,63 @@ pub struct FeedEntry {
     /// Whether an earlier entry has applied the same message, which a restored device sent again.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_duplicate: bool,
+    /// What an applied create, membership or key event changes, unless it only rotates the key.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub membership: Option<MembershipEvent>,
+}
+
+/// The author and the content of a control event. The rules can void it, also later, so only the
+/// group's details have the result.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+pub struct MembershipEvent {
+    /// The user who made the changes.
+    pub actor_user_id: UserId,
+    /// The device that signed them.
+    pub actor_device_id: DeviceId,
+    /// The changes, in the event's order.
+    pub changes: Vec<MembershipChange>,
+}
+
+/// One change to one user, or to the group.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+pub struct MembershipChange {
+    /// The kind of change.
+    pub action: MembershipAction,
+    /// The target. `None` for `rename` and `close`.
+    pub user_id: Option<UserId>,
+    /// The target's name for `grant`, and the group's new name for `rename`.
+    pub name: Option<String>,
+    /// The target's new role for `grant` and `demote`.
+    pub role: Option<Role>,
+}
+
+/// The kind of a [`MembershipChange`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+#[serde(rename_all = "snake_case")]
+pub enum MembershipAction {
+    /// Adds the user, promotes it or updates its devices.
+    Grant,
+    /// Removes another user.
+    Remove,
+    /// Removes the actor.
+    Leave,
+    /// Makes an admin a member.
+    Demote,
+    /// Accepts membership changes that the user made before its own or its device's exclusion.
+    Ratify,
+    /// Decides which of the user's messages are `after_removal`.
+    Cutoff,
+    /// Gives a dropped user the messages that it has missed.
+    Restore,
+    /// Links or revokes devices of the user.
+    UpdateDevices,
+    /// Renames the group.
+    Rename,
+    /// Closes the group.
+    Close,
 }
 
 /// The state of a received event.

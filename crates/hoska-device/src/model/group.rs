@@ -51,6 +51,19 @@ pub struct NewGroup {
     pub predecessor: Option<GroupId>,
 }
 
+/// How to leave a group. Its last admin must set `successor` or `close`.
+#[derive(Clone, Default, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+pub struct LeaveOptions {
+    /// A member who becomes an admin first.
+    pub successor: Option<UserId>,
+    /// Closes the group first.
+    #[serde(default)]
+    pub close: bool,
+    /// With it, the creator cannot undo its leave by revoking this device.
+    pub recovery_key: Option<String>,
+}
+
 /// Whether this device takes part in a group, or why it does not.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
@@ -100,6 +113,8 @@ pub struct GroupSummary {
     pub is_closed: bool,
     /// Whether the group has an event that only a later release understands. Drafts wait until then.
     pub needs_upgrade: bool,
+    /// The dropped users about whom this user can decide. It is 0 unless it is an admin of an open group.
+    pub dropped_count: u64,
     /// The messages of other users that have not been marked as read, without those that are marked
     /// `after_removal`.
     pub unread_count: u64,

@@ -33,7 +33,7 @@ pub struct Operation {
     pub event_id: Option<EventId>,
     /// The relays that have acknowledged the event.
     pub relays: Vec<RelayId>,
-    /// The last refusal, or the cause of the failure.
+    /// The last refusal, the cause of the failure, or why a queued draft cannot be sealed.
     pub error: Option<String>,
     /// The text of a queued or failed draft.
     pub text: Option<String>,

@@ -58,6 +58,11 @@ pub struct Attachment {
 }
 
 impl Content {
+    /// Returns false for a placeholder.
+    pub fn is_known(&self) -> bool {
+        !matches!(self, Self::Unknown { .. })
+    }
+
     pub(super) fn get_type(&self) -> u32 {
         match self {
             Self::Text(_) => TEXT,

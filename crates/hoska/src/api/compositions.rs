@@ -16,7 +16,7 @@ use utoipa_axum::routes;
 use super::Routes;
 use super::extract::{BodyReader, JsonBody, Path, Query};
 use super::files::{BINARY_TYPE, FileBytes};
-use super::messages::SentBatch;
+use super::messages::{SentBatch, run_send};
 use crate::Error;
 
 /// Describes the file in the body of a request.
@@ -145,9 +145,11 @@ async fn send_composition(
     Path(group_id): Path<GroupId>,
     JsonBody(request): JsonBody<CompositionSend>,
 ) -> Result<Json<SentBatch>, Error> {
-    let operation_ids =
-        device.call(move |engine| engine.send_composition(group_id, request)).await?;
-    Ok(Json(SentBatch { operation_ids }))
+    let destination = request.group_id.unwrap_or(group_id);
+    let (operation_ids, warning) =
+        run_send(&device, destination, move |engine| engine.send_composition(group_id, request))
+            .await?;
+    Ok(Json(SentBatch { operation_ids, warning }))
 }
 
 /// Cancels a queued or failed send, and appends its content to a composition.

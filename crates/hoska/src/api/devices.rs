@@ -37,6 +37,16 @@ pub struct DeviceName {
     pub name: String,
 }
 
+/// The devices that remain after a reset.
+#[derive(Serialize, Deserialize, ToSchema)]
+pub struct DeviceReset {
+    /// The user's recovery key.
+    pub recovery_key: String,
+    /// The siblings to keep. This device is always kept.
+    #[serde(default, deserialize_with = "super::extract::deserialize_list")]
+    pub kept_device_ids: Vec<DeviceId>,
+}
+
 /// How often a device checks its idle connections.
 #[derive(Debug, Serialize, Deserialize, ToSchema)]
 pub struct PowerMode {
@@ -58,6 +68,7 @@ pub(super) fn build_routes() -> Routes {
         .routes(routes!(set_power_mode))
         .routes(routes!(list_devices, link_device))
         .routes(routes!(revoke_device))
+        .routes(routes!(reset_devices))
         .routes(routes!(rename_device))
 }
 
@@ -122,6 +133,16 @@ async fn revoke_device(
     Path(device_id): Path<DeviceId>,
 ) -> Result<NoContent, Error> {
     device.revoke_device(device_id).await?;
+    Ok(NoContent)
+}
+
+/// Excludes every device of the user except this one and the kept ones, whatever a stolen one does.
+#[utoipa::path(post, path = "/v1/devices/reset", request_body = DeviceReset, responses((status = NO_CONTENT)))]
+async fn reset_devices(
+    State(device): State<Device>,
+    JsonBody(DeviceReset { recovery_key, kept_device_ids }): JsonBody<DeviceReset>,
+) -> Result<NoContent, Error> {
+    device.exclude(move |engine| engine.reset_devices(&recovery_key, &kept_device_ids)).await?;
     Ok(NoContent)
 }
 

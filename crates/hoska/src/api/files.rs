@@ -16,7 +16,7 @@ use utoipa_axum::routes;
 
 use super::Routes;
 use super::extract::{BodyReader, Path, Query};
-use super::messages::SentMessage;
+use super::messages::{SentMessage, run_send};
 use crate::Error;
 
 /// The media type of a file that has no other, and of every download.
@@ -113,8 +113,9 @@ async fn send_file(
     let file = NewFile { name, media_type, bytes };
     let message = NewMessage { text, parent, idempotency_key, urgent, location: None };
     let send = if keep_metadata { Engine::send_original_file } else { Engine::send_file };
-    let operation_id = device.call(move |engine| send(engine, group_id, message, file)).await?;
-    Ok(Json(SentMessage { operation_id }))
+    let (operation_id, warning) =
+        run_send(&device, group_id, move |engine| send(engine, group_id, message, file)).await?;
+    Ok(Json(SentMessage { operation_id, warning }))
 }
 
 /// Returns a message's file. If chunks are missing, requests them and returns the progress.

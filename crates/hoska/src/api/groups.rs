@@ -3,7 +3,9 @@
 use axum::Json;
 use axum::extract::State;
 use axum::response::NoContent;
-use hoska_device::model::{GroupDetails, GroupId, GroupSummary, NewGroup, Role, UserId};
+use hoska_device::model::{
+    GroupDetails, GroupId, GroupSummary, LeaveOptions, NewGroup, Role, UserId,
+};
 use hoska_device::{Device, Engine};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
@@ -35,13 +37,6 @@ pub struct NewMembers {
     pub contacts: Vec<String>,
     /// The role of all of them. The default is `member`.
     pub role: Option<Role>,
-}
-
-/// The optional body of a removal.
-#[derive(Serialize, Deserialize, ToSchema)]
-pub struct Removal {
-    /// Needed only when a group's creator leaves.
-    pub recovery_key: Option<String>,
 }
 
 /// The groups that a user was removed from.
@@ -114,22 +109,26 @@ async fn add_members(
     Ok(NoContent)
 }
 
-/// Removes a member. The user's own ID leaves the group.
+/// Removes a member or a dropped user. The user's own ID leaves the group, and only that takes a body.
 #[utoipa::path(
     delete,
     path = "/v1/groups/{group_id}/members/{user_id}",
     params(("group_id" = GroupId, Path), ("user_id" = UserId, Path)),
-    request_body = Option<Removal>,
+    request_body = Option<LeaveOptions>,
     responses((status = NO_CONTENT))
 )]
 async fn remove_member(
     State(device): State<Device>,
     Path((group_id, user_id)): Path<(GroupId, UserId)>,
-    JsonBody(Removal { recovery_key }): JsonBody<Removal>,
+    JsonBody(options): JsonBody<LeaveOptions>,
 ) -> Result<NoContent, Error> {
-    device
-        .call(move |engine| engine.remove_member(group_id, user_id, recovery_key.as_deref()))
-        .await?;
+    if device.call(Engine::get_identity).await?.user_id == Some(user_id) {
+        device.exclude(move |engine| engine.leave_group(group_id, &options)).await?;
+    } else if options.successor.is_some() || options.close {
+        return Err(Error::invalid_argument("successor and close need the caller's own user_id"));
+    } else {
+        device.exclude(move |engine| engine.remove_member(group_id, user_id, None)).await?;
+    }
     Ok(NoContent)
 }
 
@@ -144,6 +143,6 @@ async fn remove_user(
     State(device): State<Device>,
     Path(user_id): Path<UserId>,
 ) -> Result<Json<AffectedGroups>, Error> {
-    let group_ids = device.call(move |engine| engine.remove_user(user_id)).await?;
+    let group_ids = device.exclude(move |engine| engine.remove_user(user_id)).await?;
     Ok(Json(AffectedGroups { group_ids }))
 }

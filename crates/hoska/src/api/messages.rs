@@ -2,10 +2,10 @@
 
 use axum::Json;
 use axum::extract::State;
-use hoska_device::Device;
 use hoska_device::model::{
     EventId, GroupId, Message, MessagePage, MessageQuery, NewMessage, OperationId, Recipient,
 };
+use hoska_device::{Device, Engine};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 use utoipa_axum::routes;
@@ -19,6 +19,9 @@ use crate::Error;
 pub struct SentMessage {
     /// Tracks the message until it is saved.
     pub operation_id: OperationId,
+    /// Why the group's messages do not go out even with a connection. They stay queued.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub warning: Option<String>,
 }
 
 /// Messages to send in one transaction.
@@ -34,6 +37,9 @@ pub struct MessageBatch {
 pub struct SentBatch {
     /// One operation per message, in the order of the request.
     pub operation_ids: Vec<OperationId>,
+    /// Why the group's messages do not go out even with a connection. They stay queued.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub warning: Option<String>,
 }
 
 /// The users to whom a message was addressed.
@@ -64,9 +70,9 @@ async fn send_message(
     Path(group_id): Path<GroupId>,
     JsonBody(message): JsonBody<NewMessage>,
 ) -> Result<Json<SentMessage>, Error> {
-    let operation_ids =
-        device.call(move |engine| engine.send_messages(group_id, vec![message])).await?;
-    Ok(Json(SentMessage { operation_id: operation_ids[0] }))
+    let send = move |engine: &mut Engine| engine.send_messages(group_id, vec![message]);
+    let (operation_ids, warning) = run_send(&device, group_id, send).await?;
+    Ok(Json(SentMessage { operation_id: operation_ids[0], warning }))
 }
 
 /// Sends all of the messages or none.
@@ -82,9 +88,23 @@ async fn send_batch(
     Path(group_id): Path<GroupId>,
     JsonBody(batch): JsonBody<MessageBatch, MAX_BATCH_BODY_SIZE>,
 ) -> Result<Json<SentBatch>, Error> {
-    let operation_ids =
-        device.call(move |engine| engine.send_messages(group_id, batch.messages)).await?;
-    Ok(Json(SentBatch { operation_ids }))
+    let send = move |engine: &mut Engine| engine.send_messages(group_id, batch.messages);
+    let (operation_ids, warning) = run_send(&device, group_id, send).await?;
+    Ok(Json(SentBatch { operation_ids, warning }))
+}
+
+/// Runs `send`, and returns its result with the response's `warning`.
+pub(super) async fn run_send<T: Send + 'static>(
+    device: &Device,
+    group_id: GroupId,
+    send: impl FnOnce(&mut Engine) -> Result<T, hoska_device::Error> + Send + 'static,
+) -> Result<(T, Option<String>), Error> {
+    let operation = move |engine: &mut Engine| {
+        // Nothing may fail once the message is stored.
+        let warning = engine.find_send_warning(group_id)?;
+        Ok((send(engine)?, warning))
+    };
+    Ok(device.call(operation).await?)
 }
 
 /// Lists messages in display order. Paging can skip a late arrival; the feed cannot.

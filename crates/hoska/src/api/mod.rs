@@ -1,6 +1,7 @@
 //! The HTTP API of a device, with one module per resource. `docs/api.md` describes it.
 
 mod access;
+pub mod administration;
 mod blocking;
 mod body_budget;
 pub mod compositions;
@@ -54,6 +55,7 @@ fn collect_routes() -> Routes {
     Routes::new()
         .merge(devices::build_routes())
         .merge(groups::build_routes())
+        .merge(administration::build_routes())
         .merge(messages::build_routes())
         .merge(files::build_routes())
         .merge(read_markers::build_routes())

@@ -9,6 +9,7 @@ use hoska_device::model::{DeviceId, LinkedDevice};
 use jiff::tz::TimeZone;
 
 use super::connection::DataDirectory;
+use super::input::read_recovery_key;
 use super::lookup::find_unique;
 use super::message_printer::format_time;
 use super::output::Output;
@@ -39,25 +40,30 @@ pub enum DevicesCommand {
     },
     /// Revoke another device of the user in every group
     ///
-    /// Let `hoska device` catch up first. Members that the revoked device added lose access, and its
-    /// messages are marked as late, unless this device has received them.
+    /// It takes effect at once. The messages and members that the revoked device had saved stand once
+    /// this device has caught up.
     Revoke {
         #[command(flatten)]
         data_directory: DataDirectory,
         /// The device's name, its ID or a prefix of its ID
         device: String,
     },
+    /// Exclude all other devices of the user, with the recovery key on standard input
+    ///
+    /// It overrules whatever a stolen device has done or does, and works on a revoked device too.
+    Reset {
+        #[command(flatten)]
+        data_directory: DataDirectory,
+        /// Keep this device too: its name, its ID or a prefix of its ID
+        #[arg(long, value_name = "DEVICE")]
+        keep: Vec<String>,
+    },
 }
 
 impl DevicesCommand {
     pub fn run(self, output: Output) -> Result<(), Error> {
         match self {
-            Self::List(data_directory) => {
-                let connection = data_directory.connect()?;
-                let own_id = connection.get_identity()?.device_id;
-                let list = DeviceList { devices: connection.list_devices()? };
-                output.print(&list, list.devices.iter().map(|device| format_device(device, own_id)))
-            }
+            Self::List(data_directory) => print_devices(&*data_directory.connect()?, output),
             Self::Link { data_directory, link_request, name } => {
                 let connection = data_directory.connect()?;
                 let device_id =
@@ -78,8 +84,22 @@ impl DevicesCommand {
                 connection.note_pending_upload(output);
                 output.print(&LinkResponse { device_id }, [format!("Revoked {device_id}")])
             }
+            Self::Reset { data_directory, keep } => {
+                let recovery_key = read_recovery_key(output)?;
+                let connection = data_directory.connect()?;
+                let kept = keep.iter().map(|query| find_device(&connection, query));
+                connection.reset_devices(recovery_key, kept.collect::<Result<_, _>>()?)?;
+                connection.note_pending_upload(output);
+                print_devices(&connection, output)
+            }
         }
     }
+}
+
+fn print_devices(client: &Client, output: Output) -> Result<(), Error> {
+    let own_id = client.get_identity()?.device_id;
+    let list = DeviceList { devices: client.list_devices()? };
+    output.print(&list, list.devices.iter().map(|device| format_device(device, own_id)))
 }
 
 fn find_device(client: &Client, query: &str) -> Result<DeviceId, Error> {

@@ -1,15 +1,19 @@
 //! `hoska group`.
 
-use clap::{ArgGroup, Args, Subcommand};
+use std::collections::BTreeSet;
+
+use clap::{ArgGroup, Args, Subcommand, ValueEnum};
+use hoska::Error;
 use hoska::api::groups::{AffectedGroups, CreatedGroup, GroupList};
 use hoska::arguments::parse_name;
-use hoska::{Error, ErrorCode};
-use hoska_device::model::{GroupDetails, GroupId, GroupSummary, NewGroup, Role};
+use hoska::client::Client;
+use hoska_device::model::*;
 
+use super::alerts::note_alerts;
 use super::connection::{Connection, DataDirectory};
 use super::input::read_recovery_key;
 use super::invitees::{Invitees, Report};
-use super::lookup::{find_group, find_member, find_user};
+use super::lookup::{find_group, find_member, find_unique, find_user};
 use super::output::{Output, abbreviate_id, format_variant};
 
 #[derive(Subcommand)]
@@ -45,7 +49,7 @@ pub enum GroupCommand {
         #[arg(long)]
         admin: bool,
     },
-    /// Remove a member
+    /// Remove a member or a dropped user, or cancel a queued addition
     Remove {
         #[command(flatten)]
         group: GroupArgument,
@@ -59,14 +63,60 @@ pub enum GroupCommand {
         /// The user's name, user ID or a prefix of the ID
         user: String,
     },
-    /// Leave a group
+    /// Give dropped users their roles back, and the messages that they have missed
+    ///
+    /// Check in `hoska group show` who added them: a stolen device's accomplice is dropped too.
+    Readmit {
+        #[command(flatten)]
+        group: GroupArgument,
+        /// Their names, user IDs or prefixes of the IDs
+        #[arg(value_name = "USER", required_unless_present = "all")]
+        users: Vec<String>,
+        /// Readmit all of the group's dropped users
+        #[arg(long, conflicts_with = "users")]
+        all: bool,
+    },
+    /// Promote a member, or demote a junior admin or this user
+    SetRole {
+        #[command(flatten)]
+        group: GroupArgument,
+        /// The member's name, user ID or a prefix of the ID
+        member: String,
+        /// The new role
+        #[arg(value_enum, ignore_case = true)]
+        role: RoleArgument,
+    },
+    /// Rename a group
+    Rename {
+        #[command(flatten)]
+        group: GroupArgument,
+        /// The new name
+        #[arg(value_parser = parse_name)]
+        name: String,
+    },
+    /// Close a group permanently: its messages stay readable, and nobody can send or be added
+    Close(GroupArgument),
+    /// Leave a group. Its last admin must pass --successor or --close.
     Leave {
         #[command(flatten)]
         group: GroupArgument,
-        /// Read the recovery key from standard input, as the group's creator must
+        /// Make this member an admin first
+        #[arg(long, value_name = "MEMBER")]
+        successor: Option<String>,
+        /// Close the group first
+        #[arg(long, conflicts_with = "successor")]
+        close: bool,
+        /// Read the recovery key from standard input. The group's creator then cannot undo its
+        /// leave by revoking this device.
         #[arg(long)]
         recovery_key: bool,
     },
+}
+
+#[derive(Clone, Copy, ValueEnum)]
+pub enum RoleArgument {
+    Member,
+    Admin,
 }
 
 #[derive(Args)]
@@ -93,7 +143,9 @@ impl GroupCommand {
             }
             Self::List(data_directory) => {
                 let list = GroupList { groups: data_directory.connect()?.list_groups()? };
-                output.print(&list, list.groups.iter().map(format_group))
+                output.print(&list, list.groups.iter().map(format_group))?;
+                note_alerts(&list.groups, output);
+                Ok(())
             }
             Self::Show(group) => {
                 let (connection, group_id) = group.connect()?;
@@ -112,13 +164,9 @@ impl GroupCommand {
                 note_missed_messages(&group, output);
                 output.print(&Report { result: &group, selection }, format_details(&group))
             }
-            Self::Remove { group, member } => {
-                let (connection, group_id) = group.connect()?;
-                let user_id = find_member(&connection, group_id, &member)?;
-                connection.remove_member(group_id, user_id, None)?;
-                connection.note_pending_upload(output);
-                print_group(&connection, group_id, output)
-            }
+            Self::Remove { group, member } => group.apply_change(output, |client, group_id| {
+                client.remove_member(group_id, find_member(client, group_id, &member)?, None)
+            }),
             Self::RemoveEverywhere { data_directory, user } => {
                 let connection = data_directory.connect()?;
                 let user_id = find_user(&connection, &user)?;
@@ -126,19 +174,41 @@ impl GroupCommand {
                 connection.note_pending_upload(output);
                 output.print(&groups, [format!("Removed from {} groups", groups.group_ids.len())])
             }
-            Self::Leave { group, recovery_key } => {
-                let recovery_key = recovery_key.then(|| read_recovery_key(output)).transpose()?;
-                let (connection, group_id) = group.connect()?;
-                let user_id = connection.get_identity()?.user_id;
-                let user_id = user_id.ok_or(hoska_device::Error::NotLinked)?;
-                let needs_hint = recovery_key.is_none();
-                connection.remove_member(group_id, user_id, recovery_key).inspect_err(|error| {
-                    if needs_hint && error.code == ErrorCode::NotPermitted {
-                        output.print_note("A group's creator leaves with --recovery-key.");
+            Self::Readmit { group, users, all } => {
+                group.apply_change(output, |client, group_id| {
+                    let dropped_users = client.get_group(group_id)?.dropped_users;
+                    let mut user_ids = BTreeSet::new();
+                    if all {
+                        user_ids.extend(dropped_users.iter().map(|user| user.user_id));
                     }
-                })?;
-                connection.note_pending_upload(output);
-                print_group(&connection, group_id, output)
+                    for query in &users {
+                        let users =
+                            dropped_users.iter().map(|user| (user.user_id, user.name.clone()));
+                        user_ids.insert(find_unique("dropped user", query, || Ok(users))?);
+                    }
+                    client.readmit_users(group_id, user_ids.into_iter().collect())
+                })
+            }
+            Self::SetRole { group, member, role } => {
+                group.apply_change(output, |client, group_id| {
+                    let role = match role {
+                        RoleArgument::Member => Role::Member,
+                        RoleArgument::Admin => Role::Admin,
+                    };
+                    client.set_role(group_id, find_member(client, group_id, &member)?, role)
+                })
+            }
+            Self::Rename { group, name } => {
+                group.apply_change(output, |client, group_id| client.rename_group(group_id, name))
+            }
+            Self::Close(group) => group.apply_change(output, Client::close_group),
+            Self::Leave { group, successor, close, recovery_key } => {
+                let recovery_key = recovery_key.then(|| read_recovery_key(output)).transpose()?;
+                group.apply_change(output, |client, group_id| {
+                    let successor =
+                        successor.map(|query| find_member(client, group_id, &query)).transpose()?;
+                    client.leave_group(group_id, &LeaveOptions { successor, close, recovery_key })
+                })
             }
         }
     }
@@ -150,12 +220,26 @@ impl GroupArgument {
         let group_id = find_group(&connection, &self.group)?;
         Ok((connection, group_id))
     }
+
+    /// Calls `change`, and prints the group's new state.
+    fn apply_change(
+        &self,
+        output: Output,
+        change: impl FnOnce(&Client, GroupId) -> Result<(), Error>,
+    ) -> Result<(), Error> {
+        let (connection, group_id) = self.connect()?;
+        change(&connection, group_id)?;
+        connection.note_pending_upload(output);
+        print_group(&connection, group_id, output)
+    }
 }
 
 fn print_group(connection: &Connection, group_id: GroupId, output: Output) -> Result<(), Error> {
     let group = connection.get_group(group_id)?;
     note_missed_messages(&group, output);
-    output.print(&group, format_details(&group))
+    output.print(&group, format_details(&group))?;
+    note_alerts([&group.summary], output);
+    Ok(())
 }
 
 fn format_details(group: &GroupDetails) -> impl Iterator<Item = String> {
@@ -163,7 +247,40 @@ fn format_details(group: &GroupDetails) -> impl Iterator<Item = String> {
         let (id, role) = (abbreviate_id(member.user_id), format_variant(&member.role));
         format!("  {id}  {role:6}  {}", member.name)
     });
-    [format_group(&group.summary)].into_iter().chain(members)
+    let dropped_users = group.dropped_users.iter().map(|user| format_dropped_user(group, user));
+    let queued_changes = group.queued_changes.iter().map(format_queued_change);
+    [format_group(&group.summary)]
+        .into_iter()
+        .chain(members)
+        .chain(dropped_users)
+        .chain(queued_changes)
+}
+
+/// A name is last or quoted, because its user chooses it.
+fn format_dropped_user(group: &GroupDetails, user: &DroppedUser) -> String {
+    let members = group.members.iter().map(|member| (member.user_id, &member.name));
+    let mut users =
+        members.chain(group.dropped_users.iter().map(|user| (user.user_id, &user.name)));
+    let granter = users.find(|(user_id, _)| *user_id == user.added_by_user_id);
+    format!(
+        "  {}  DROPPED {}, added by user {} ({}) on device {}: {}",
+        abbreviate_id(user.user_id),
+        format_variant(&user.role),
+        abbreviate_id(user.added_by_user_id),
+        granter.map_or("no longer a member".to_owned(), |(_, name)| format!("{name:?}")),
+        abbreviate_id(user.added_by_device_id),
+        user.name
+    )
+}
+
+fn format_queued_change(change: &QueuedChange) -> String {
+    let action =
+        change.role.map_or("leave".to_owned(), |role| format!("add as {}", format_variant(&role)));
+    let state = match &change.error {
+        Some(error) => format!("FAILED to {action} ({error})"),
+        None => format!("will {action} after the queued messages"),
+    };
+    format!("  {}  {state}: {}", abbreviate_id(change.user_id), change.name)
 }
 
 pub fn note_missed_messages(group: &GroupDetails, output: Output) {
@@ -178,12 +295,16 @@ pub fn note_missed_messages(group: &GroupDetails, output: Output) {
 
 fn format_group(group: &GroupSummary) -> String {
     let kind = match group {
+        GroupSummary { membership: Membership::Dropped, .. } => "DROPPED",
         GroupSummary { is_member: false, .. } => "former",
         GroupSummary { direct: true, .. } => "direct",
         _ => "group",
     };
     let remarks = [
         (!group.is_member).then(|| group.membership.describe().to_owned()),
+        group.is_closed.then(|| "closed".to_owned()),
+        group.needs_upgrade.then(|| "NEEDS UPGRADE".to_owned()),
+        (group.dropped_count > 0).then(|| format!("{} DROPPED", group.dropped_count)),
         (group.unread_count > 0).then(|| format!("{} unread", group.unread_count)),
         (group.urgent_count > 0).then(|| format!("{} URGENT", group.urgent_count)),
     ];

@@ -6,7 +6,7 @@ use std::str::FromStr;
 
 use hoska::client::Client;
 use hoska::{Error, ErrorCode};
-use hoska_device::model::{GroupId, UserId};
+use hoska_device::model::{GroupDetails, GroupId, UserId};
 use hoska_device::text::{fold_case, fold_name, parse_value};
 
 const MIN_PREFIX_LENGTH: usize = 4;
@@ -17,22 +17,27 @@ pub fn find_group(client: &Client, query: &str) -> Result<GroupId, Error> {
     })
 }
 
+/// Finds a member, a dropped user, or a user whose addition is queued.
 pub fn find_member(client: &Client, group_id: GroupId, query: &str) -> Result<UserId, Error> {
+    find_unique("member", query, || Ok(iter_users(client.get_group(group_id)?)))
+}
+
+/// Like [`find_member`], in any of the user's groups.
+pub fn find_user(client: &Client, query: &str) -> Result<UserId, Error> {
     find_unique("member", query, || {
-        let members = client.get_group(group_id)?.members;
-        Ok(members.into_iter().map(|member| (member.user_id, member.name)))
+        let mut users = Vec::new();
+        for group in client.list_groups()? {
+            users.extend(iter_users(client.get_group(group.group_id)?));
+        }
+        Ok(users.into_iter())
     })
 }
 
-/// Finds a member of any of the user's groups.
-pub fn find_user(client: &Client, query: &str) -> Result<UserId, Error> {
-    find_unique("member", query, || {
-        let mut members = Vec::new();
-        for group in client.list_groups()? {
-            members.extend(client.get_group(group.group_id)?.members);
-        }
-        Ok(members.into_iter().map(|member| (member.user_id, member.name)))
-    })
+fn iter_users(group: GroupDetails) -> impl Iterator<Item = (UserId, String)> {
+    let members = group.members.into_iter().map(|member| (member.user_id, member.name));
+    let dropped_users = group.dropped_users.into_iter().map(|user| (user.user_id, user.name));
+    let queued_users = group.queued_changes.into_iter().map(|change| (change.user_id, change.name));
+    members.chain(dropped_users).chain(queued_users)
 }
 
 /// Returns `query` if it is a whole ID, and otherwise the one candidate with that name or ID prefix.

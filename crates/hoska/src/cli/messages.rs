@@ -2,14 +2,17 @@
 
 use std::io;
 use std::path::PathBuf;
+use std::thread;
 use std::time::Duration;
 
 use clap::Args;
 use hoska::api::feed::FeedItem;
 use hoska::arguments::parse_location;
+use hoska::client::Client;
 use hoska::{Error, ErrorCode};
 use hoska_device::model::*;
 
+use super::alerts::{note_alerts, watch_alerts};
 use super::connection::DataDirectory;
 use super::files::send_file;
 use super::groups::GroupArgument;
@@ -78,6 +81,7 @@ impl SendCommand {
             Some(path) => send_file(&connection, group_id, message, path, self.keep_metadata)?,
             None => connection.send_message(group_id, &message)?,
         };
+        note_alerts(&connection.list_groups()?, output);
         let operation = match self.wait {
             Some(seconds) => {
                 connection.wait_until_saved(operation_id, Duration::from_secs(seconds.into()))?
@@ -98,7 +102,10 @@ impl FollowCommand {
         note_urgent_marks(&connection, output)?;
         let mut printer = MessagePrinter::new(&connection, output);
         printer.shows_group = filter.is_none();
-        for item in connection.follow_messages(after)? {
+        let (client, items) = (Client::clone(&connection), connection.follow_messages(after)?);
+        // A held event makes no feed entry, so the alerts are polled. The thread ends with the process.
+        thread::spawn(move || watch_alerts(&client, output));
+        for item in items {
             let FeedItem { entry, message } = item?;
             let Some(group_id) = entry.group_id.filter(|&id| filter.is_none_or(|it| it == id))
             else {
@@ -106,7 +113,7 @@ impl FollowCommand {
             };
             if let Some(message) = message {
                 printer.print(group_id, &[message])?;
-            } else if entry.kind == EventKind::Membership {
+            } else if entry.membership.is_some() {
                 printer.invalidate_names(group_id);
             }
         }

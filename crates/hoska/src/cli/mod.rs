@@ -1,5 +1,6 @@
 //! The command line, with one module per group of commands. `docs/cli.md` describes it.
 
+mod alerts;
 mod bidirectional;
 mod cluster;
 mod connection;
@@ -64,10 +65,10 @@ enum Command {
     Web(daemon::WebCommand),
     /// Show this device's IDs, and its contact or link request
     Me(identity::MeCommand),
-    /// List, link, name and revoke the user's devices
+    /// List, link, name, revoke and reset the user's devices
     #[command(subcommand)]
     Devices(devices::DevicesCommand),
-    /// Create and show groups, and add and remove their members
+    /// Create, show, rename and close groups, and manage their members
     #[command(subcommand)]
     Group(groups::GroupCommand),
     /// Send a message

@@ -10,6 +10,7 @@ use hoska::client::Client;
 use hoska::{Error, ErrorCode};
 use hoska_device::model::*;
 
+use super::alerts::note_alerts;
 use super::connection::DataDirectory;
 use super::groups::{GroupArgument, note_missed_messages};
 use super::lookup::find_group;
@@ -95,6 +96,7 @@ impl ReadCommand {
                 output.print_note(format!("Still unread: {count}. Print them with --unread."));
             }
         }
+        note_alerts(&connection.list_groups()?, output);
         note_urgent_marks(&connection, output)
     }
 }

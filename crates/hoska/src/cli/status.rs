@@ -7,6 +7,7 @@ use hoska_device::model::{Missing, MissingReason, Status};
 use hoska_device::sync::Connectivity;
 use serde::Serialize;
 
+use super::alerts::note_alerts;
 use super::connection::DataDirectory;
 use super::output::{Output, abbreviate_id};
 use super::reading::note_urgent_marks;
@@ -68,6 +69,7 @@ impl StatusCommand {
             lines.push("Device:     revoked; it can only read, export and import".into());
         }
         output.print(&StatusReport { status, connectivity }, lines)?;
+        note_alerts(&connection.list_groups()?, output);
         note_urgent_marks(&connection, output)
     }
 }
@@ -117,7 +119,12 @@ fn format_missing(missing: &Missing) -> String {
         MissingReason::Event => "event",
         MissingReason::Key => "the secret of key",
         MissingReason::Link => "a link to a user, in inbox",
-        MissingReason::Upgrade => "a later release of Hoska, to read",
+        MissingReason::Upgrade => {
+            let group = abbreviate_id(group_id);
+            return format!(
+                "{waiting_count} events of group {group} wait for a later release of Hoska"
+            );
+        }
     };
     format!(
         "{waiting_count} events of group {} wait for {cause} {event_id} (requested {request_count} times)",

@@ -1,5 +1,6 @@
 //! A blocking client with one method per route of the HTTP API.
 
+mod administration;
 mod compositions;
 mod files;
 mod invitees;
@@ -23,7 +24,7 @@ use crate::Error;
 use crate::api::devices::{DeviceList, DeviceName, LinkRequest, LinkResponse, PowerMode};
 use crate::api::events::{EventStatus, MissingList};
 use crate::api::feed::{EVENT_STREAM_TYPE, FeedItem, FeedPage};
-use crate::api::groups::{AffectedGroups, CreatedGroup, GroupList, NewMembers, Removal};
+use crate::api::groups::{AffectedGroups, CreatedGroup, GroupList, NewMembers};
 use crate::api::messages::{MessageBatch, SentBatch, SentMessage};
 use crate::api::operations::OperationList;
 use crate::api::transfer::{BackupRequest, ExportRequest, NDJSON_TYPE, SEQUENCE_HEADER};
@@ -119,7 +120,7 @@ impl Client {
         self.0.send_json(Method::POST, &path, &NewMembers { contacts, role: Some(role) }).map(drop)
     }
 
-    /// Removes a member or leaves. Only a group's creator needs `recovery_key`, to leave.
+    /// Removes a member or leaves. With `recovery_key`, a creator's leave cannot be undone.
     pub fn remove_member(
         &self,
         group_id: GroupId,
@@ -127,7 +128,8 @@ impl Client {
         recovery_key: Option<String>,
     ) -> Result<(), Error> {
         let path = format!("/v1/groups/{group_id}/members/{user_id}");
-        self.0.send_json(Method::DELETE, &path, &Removal { recovery_key }).map(drop)
+        let options = LeaveOptions { recovery_key, ..LeaveOptions::default() };
+        self.0.send_json(Method::DELETE, &path, &options).map(drop)
     }
 
     /// Removes a user from every group in which the caller may, and returns those groups.

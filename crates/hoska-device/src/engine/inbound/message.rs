@@ -130,7 +130,7 @@ impl Transaction<'_> {
         bucket.next_counter = bucket.next_counter.max(counter.saturating_add(1));
         bucket.last_sequence = sequence;
         if is_incoming {
-            self.record_incoming_message(envelope, sequence)?;
+            self.record_incoming_message(envelope, &message.content, sequence)?;
         }
         self.active_groups.insert(group.id());
         if let Some(operation_id) = message.operation_id {

@@ -23,6 +23,7 @@ impl Transaction<'_> {
             return Ok(());
         }
         self.gate.execute("UPDATE extension_level SET level = ?", [EXTENSION_LEVEL])?;
+        self.recount_unread_messages()?;
         self.gate.satisfy_facet(Facet::UPGRADE)?;
         // Format version 1 rejected an unknown operation as malformed, and all that followed it.
         if level == Some(0) {

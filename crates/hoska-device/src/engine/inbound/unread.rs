@@ -1,8 +1,10 @@
 //! Keeps the unread counts and the urgent marks current as messages are applied.
 //!
-//! Each message of another user is counted when it is applied. The count is corrected when an
-//! `after_removal` mark changes or a duplicate is hidden, so it does not depend on arrival order.
+//! Each message of another user is counted when it is applied, unless its content type is unknown.
+//! The count is corrected when an `after_removal` mark changes or a duplicate is hidden, so it does
+//! not depend on arrival order.
 
+use hoska_group::Content;
 use hoska_wire::{Class, Envelope, EventId, Topic};
 
 use crate::Error;
@@ -14,9 +16,10 @@ impl Transaction<'_> {
     pub(super) fn record_incoming_message(
         &mut self,
         envelope: &Envelope,
+        content: &Content,
         sequence: Sequence,
     ) -> Result<(), Error> {
-        self.edit_bucket(envelope)?.unread_count += 1;
+        self.edit_bucket(envelope)?.unread_count += u64::from(content.is_known());
         if envelope.header().class == Class::Urgent {
             self.add_urgent_mark(envelope, sequence)?;
         }
@@ -31,7 +34,7 @@ impl Transaction<'_> {
         delta: i64,
     ) -> Result<(), Error> {
         let Some(message) = self.find_message(topic, id)? else { return Ok(()) };
-        if self.is_incoming_and_unmarked(&message)? {
+        if message.body.content.is_known() && self.is_incoming_and_unmarked(&message)? {
             let bucket = self.edit_bucket(&message.envelope)?;
             bucket.unread_count = bucket.unread_count.saturating_add_signed(delta);
         }

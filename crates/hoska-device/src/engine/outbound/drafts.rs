@@ -9,7 +9,6 @@ use serde::{Deserialize, Serialize};
 
 use super::sealing::Sealer;
 use crate::Error;
-use crate::engine::inbound::Blocker;
 use crate::engine::store::buckets::MESSAGE_CLASSES;
 use crate::engine::store::operations::QUEUED;
 use crate::engine::store::reserve::Priority;
@@ -123,7 +122,7 @@ impl Transaction<'_> {
         if sends.iter().any(|(message, file)| !message.urgent || file.is_some()) {
             self.priority = Priority::Ordinary;
         }
-        let (refusal, blocker) = (self.find_send_refusal(topic)?, self.find_blocker(topic)?);
+        let refusal = self.find_send_refusal(topic)?;
         let can_seal = self.is_ready_to_seal(topic)? && !self.has_outbox_entries(topic)?;
         let mut sealer = Sealer::new(topic);
         // Consecutive IDs keep the index inserts of a batch adjacent, here and on every recipient.
@@ -152,9 +151,9 @@ impl Transaction<'_> {
             let stored_draft = (!can_seal).then(|| codec::encode(&draft));
             let position = self.gate.insert(
                 formatcp!(
-                    "INSERT INTO operations (id, topic, state, draft, error) VALUES (?, ?, {QUEUED}, ?, ?)"
+                    "INSERT INTO operations (id, topic, state, draft) VALUES (?, ?, {QUEUED}, ?)"
                 ),
-                (id.0, topic.0, stored_draft, blocker.map(Blocker::describe)),
+                (id.0, topic.0, stored_draft),
             )?;
             if can_seal {
                 // Only a key lets a restored device repeat a send that was never queued.

@@ -208,7 +208,7 @@ impl Transaction<'_> {
         }
     }
 
-    fn request_leave(
+    pub(super) fn request_leave(
         &mut self,
         topic: GroupId,
         recovery_key: Option<&RecoveryKey>,

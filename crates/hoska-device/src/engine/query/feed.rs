@@ -1,8 +1,9 @@
 //! The gate's feed, with the kind and the dependencies of each event.
 
 use hoska_gate::Entry;
+use hoska_group::{Action, ControlEvent, ControlKey};
 use hoska_wire::envelope::{Preamble, SealKind};
-use hoska_wire::{Class, EventId};
+use hoska_wire::{Class, Envelope, EventId};
 
 use super::check_limit;
 use crate::Error;
@@ -10,7 +11,10 @@ use crate::engine::Engine;
 use crate::engine::store::decode;
 use crate::engine::store::records::{Annotation, parse_envelope};
 use crate::engine::transaction::Transaction;
-use crate::model::{Change, EventKind, FeedEntry, Sequence};
+use crate::model::{
+    Change, EventKind, FeedEntry, MembershipAction, MembershipChange, MembershipEvent, Role,
+    Sequence,
+};
 
 /// The envelopes that are in memory at once while a page of the feed is read.
 const MAX_READ_BYTES: usize = 1 << 20;
@@ -45,18 +49,22 @@ impl Engine {
 impl Transaction<'_> {
     fn build_feed_entry(&self, entry: Entry, is_duplicate: bool) -> Result<FeedEntry, Error> {
         let Entry { sequence, change, id, annotation, mut payload } = entry;
-        let (mut dependencies, mut reason) = (Vec::new(), None);
+        let (mut dependencies, mut reason, mut membership) = (Vec::new(), None, None);
         let change = match change {
             hoska_gate::Change::Applied => {
                 let envelope = parse_envelope(id, payload.clone())?;
                 dependencies.extend(envelope.header().iter_dependencies());
-                // The key's view implies the group and the grant, so the header omits them.
-                if let Annotation::Message { grant, .. } | Annotation::Chunk { grant } =
-                    decode(&annotation)?
-                {
-                    let create_id = EventId(envelope.topic().0);
-                    dependencies.push(create_id);
-                    dependencies.extend((grant != create_id).then_some(grant));
+                match decode(&annotation)? {
+                    // The key's view implies the group and the grant, so the header omits them.
+                    Annotation::Message { grant, .. } | Annotation::Chunk { grant } => {
+                        let create_id = EventId(envelope.topic().0);
+                        dependencies.push(create_id);
+                        dependencies.extend((grant != create_id).then_some(grant));
+                    }
+                    Annotation::Control { control_key } => {
+                        membership = describe_control_event(&envelope, &control_key)?;
+                    }
+                    Annotation::Notice => {}
                 }
                 Change::Applied
             }
@@ -93,6 +101,38 @@ impl Transaction<'_> {
             dependencies,
             reason,
             is_duplicate,
+            membership,
         })
     }
+}
+
+fn describe_control_event(
+    envelope: &Envelope,
+    control_key: &ControlKey,
+) -> Result<Option<MembershipEvent>, Error> {
+    let event = ControlEvent::open(envelope, control_key).map_err(Error::from_corruption)?;
+    let changes = Vec::from_iter(event.list_actions().into_iter().map(convert_action));
+    Ok((event.is_membership_event() || !changes.is_empty()).then(|| MembershipEvent {
+        actor_user_id: event.author().user,
+        actor_device_id: event.author().device,
+        changes,
+    }))
+}
+
+fn convert_action(action: Action) -> MembershipChange {
+    let (action, user_id, name, role) = match action {
+        Action::Grant { user, name, role } => {
+            (MembershipAction::Grant, Some(user), Some(name), Some(role.into()))
+        }
+        Action::Remove(user) => (MembershipAction::Remove, Some(user), None, None),
+        Action::Leave(user) => (MembershipAction::Leave, Some(user), None, None),
+        Action::Demote(user) => (MembershipAction::Demote, Some(user), None, Some(Role::Member)),
+        Action::Ratify(user) => (MembershipAction::Ratify, Some(user), None, None),
+        Action::Cutoff(user) => (MembershipAction::Cutoff, Some(user), None, None),
+        Action::Restore(user) => (MembershipAction::Restore, Some(user), None, None),
+        Action::UpdateDevices(user) => (MembershipAction::UpdateDevices, Some(user), None, None),
+        Action::Rename(name) => (MembershipAction::Rename, None, Some(name), None),
+        Action::Close => (MembershipAction::Close, None, None, None),
+    };
+    MembershipChange { action, user_id, name, role }
 }

@@ -43,6 +43,12 @@ impl Engine {
         self.transact(|transaction| transaction.get_summary(group_id))
     }
 
+    /// Returns why the group's queued sends cannot be sealed even with a connection.
+    pub fn find_send_warning(&mut self, group_id: GroupId) -> Result<Option<String>, Error> {
+        let blocker = self.transact(|transaction| transaction.find_blocker(group_id))?;
+        Ok(blocker.map(|blocker| blocker.describe().to_owned()))
+    }
+
     /// Returns a group with its live members.
     pub fn get_group(&mut self, group_id: GroupId) -> Result<GroupDetails, Error> {
         self.transact(|transaction| {
@@ -98,10 +104,11 @@ impl Transaction<'_> {
             (self.is_closed(topic)?, self.find_blocker(topic)? == Some(Blocker::Unsupported));
         let (urgent_count, has_composition) =
             (self.count_urgent_marks(topic)?, self.has_composition(topic)?);
-        let query = "SELECT name, is_direct, sum(unread_count), max(last_sequence), read_sequence
-                     FROM groups JOIN buckets USING (topic) WHERE topic = ? GROUP BY topic";
+        let query = "SELECT name, is_direct, sum(unread_count), max(last_sequence), read_sequence,
+                     dropped_count FROM groups JOIN buckets USING (topic) WHERE topic = ? GROUP BY topic";
         let summary = self.gate.query_optional(query, [topic.0], |row| {
-            let (name, direct, unread_count, last_sequence, read_sequence) = row.try_into()?;
+            let (name, direct, unread_count, last_sequence, read_sequence, dropped_count) =
+                row.try_into()?;
             Ok(GroupSummary {
                 group_id: topic,
                 name,
@@ -110,6 +117,7 @@ impl Transaction<'_> {
                 membership,
                 is_closed,
                 needs_upgrade,
+                dropped_count: if membership == Membership::Member { dropped_count } else { 0 },
                 unread_count,
                 urgent_count,
                 has_composition,

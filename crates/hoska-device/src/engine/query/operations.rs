@@ -11,7 +11,7 @@ use crate::engine::outbound::Draft;
 use crate::engine::store::decode;
 use crate::engine::store::operations::{IS_UNSAVED, decode_state};
 use crate::engine::transaction::Transaction;
-use crate::model::{GroupId, NewFile, Operation, OperationId};
+use crate::model::{GroupId, NewFile, Operation, OperationId, OperationState};
 
 impl Engine {
     /// Returns a send.
@@ -72,8 +72,9 @@ impl Transaction<'_> {
         Ok(())
     }
 
+    /// The rows must be of one group.
     fn read_operations(
-        &self,
+        &mut self,
         query: &str,
         parameters: impl Params,
     ) -> Result<Vec<Operation>, Error> {
@@ -108,6 +109,15 @@ impl Transaction<'_> {
                 })
             }))
         })?;
-        operations.into_iter().collect()
+        let mut operations: Vec<Operation> = operations.into_iter().collect::<Result<_, _>>()?;
+        // A block can begin or end after a draft is queued.
+        let is_queued = |operation: &&mut Operation| operation.state == OperationState::Queued;
+        let mut queued = operations.iter_mut().filter(is_queued).peekable();
+        if let Some(first) = queued.peek()
+            && let Some(blocker) = self.find_blocker(first.group_id)?
+        {
+            queued.for_each(|operation| operation.error = Some(blocker.describe().to_owned()));
+        }
+        Ok(operations)
     }
 }

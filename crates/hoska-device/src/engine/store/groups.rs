@@ -80,9 +80,13 @@ impl Transaction<'_> {
 
     /// Stores what lists show, so that they load no group.
     pub fn store_properties(&mut self, group: &Group) -> Result<(), Error> {
+        let is_closed = group.get_current_view().is_closed;
+        let can_readmit = !is_closed && group.is_admin(self.get_user_id()?);
+        let dropped_count = if can_readmit { group.list_dropped_users().len() } else { 0 };
         self.gate.execute(
-            "UPDATE groups SET name = ?2, is_closed = ?3 WHERE topic = ?1 AND (name, is_closed) != (?2, ?3)",
-            (group.id().0, group.get_name(), group.get_current_view().is_closed),
+            "UPDATE groups SET name = ?2, is_closed = ?3, dropped_count = ?4
+             WHERE topic = ?1 AND (name, is_closed, dropped_count) != (?2, ?3, ?4)",
+            (group.id().0, group.get_name(), is_closed, dropped_count),
         )?;
         Ok(())
     }

@@ -1,8 +1,9 @@
 //! Which messages the user has read on this device. See `journal/read-state.md`.
 //!
-//! A message is unread if it is another user's, is neither marked `after_removal` nor hidden as a
-//! duplicate, and its feed sequence is above the group's `read_sequence` and in no read range of its
-//! epoch. Each bucket counts its unread messages, so a query decrypts only epochs that have some.
+//! A message is unread if it is another user's, has a known content type, is neither marked
+//! `after_removal` nor hidden as a duplicate, and its feed sequence is above the group's
+//! `read_sequence` and in no read range of its epoch. Each bucket counts its unread messages, so a
+//! query decrypts only epochs that have some.
 
 use hoska_wire::{Class, Epoch, EventId, Topic};
 
@@ -15,7 +16,8 @@ use crate::model::Sequence;
 impl Transaction<'_> {
     pub fn is_unread(&self, message: &StoredMessage) -> Result<bool, Error> {
         let id = message.envelope.id();
-        Ok(self.is_incoming_and_unmarked(message)?
+        Ok(message.body.content.is_known()
+            && self.is_incoming_and_unmarked(message)?
             && !self.is_marked_late(id)?
             && !self.is_hidden_duplicate(id)?)
     }
@@ -96,15 +98,21 @@ impl Transaction<'_> {
         Ok(())
     }
 
-    /// Completes the migration of a version 1 store. Its unread urgent messages get a mark.
-    pub fn count_migrated_epochs(&mut self) -> Result<(), Error> {
-        let query = "DELETE FROM uncounted_epochs RETURNING *";
-        let epochs: Vec<(_, _, bool)> = self.gate.query_all(query, [], |row| row.try_into())?;
-        for (topic, epoch, has_read_messages) in epochs {
+    /// Counts the unread messages again. An upgrade changes which content types are known, and a
+    /// version 1 store has counted unknown types and, in some epochs, read messages.
+    pub fn recount_unread_messages(&mut self) -> Result<(), Error> {
+        let query = "SELECT DISTINCT topic, epoch FROM buckets JOIN groups USING (topic)
+                     WHERE last_sequence > read_sequence";
+        let epochs: Vec<(_, _)> = self.gate.query_all(query, [], |row| row.try_into())?;
+        epochs.into_iter().try_for_each(|(topic, epoch)| self.recount_epoch(Topic(topic), epoch))
+    }
+
+    /// Completes the migration of a version 1 store: its unread urgent messages get a mark.
+    pub fn mark_migrated_urgent_messages(&mut self) -> Result<(), Error> {
+        let query = "DELETE FROM unmarked_epochs RETURNING *";
+        let epochs: Vec<(_, _)> = self.gate.query_all(query, [], |row| row.try_into())?;
+        for (topic, epoch) in epochs {
             let topic = Topic(topic);
-            if has_read_messages {
-                self.recount_epoch(topic, epoch)?;
-            }
             for id in self.list_ids(topic, Class::Urgent, epoch)? {
                 if let Some(message) = self.find_message(topic, id)?
                     && self.is_incoming_and_unmarked(&message)?

@@ -4,6 +4,7 @@ ALTER TABLE groups ADD COLUMN is_closed INTEGER NOT NULL DEFAULT 0;
 -- Set until the group is in the user's recovery inbox, which format version 1 did not have.
 ALTER TABLE groups ADD COLUMN needs_recovery_entry INTEGER NOT NULL DEFAULT 0;
 UPDATE groups SET needs_recovery_entry = last_epoch IS NULL;
+ALTER TABLE groups ADD COLUMN dropped_count INTEGER NOT NULL DEFAULT 0;  -- 0 unless the user is an admin
 
 -- The extension level at which held and ignored events were last evaluated.
 CREATE TABLE extension_level (level INTEGER NOT NULL) STRICT;

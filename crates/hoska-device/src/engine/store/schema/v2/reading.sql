@@ -6,22 +6,16 @@ ALTER TABLE groups DROP COLUMN read_count;
 UPDATE buckets SET unread_count = 0
 WHERE last_sequence <= (SELECT read_sequence FROM groups WHERE topic = buckets.topic);
 
--- Version 1 epochs with unread messages that need a recount, because read ones are counted too, or
--- urgent marks. Both need the keys, so the engine completes them when it opens the store.
-CREATE TABLE uncounted_epochs (
-    topic             BLOB NOT NULL,
-    epoch             INTEGER NOT NULL,
-    has_read_messages INTEGER NOT NULL,
+-- Version 1 epochs whose unread urgent messages need marks. That needs the keys, so the engine adds
+-- them when it opens the store. It also recounts the unread messages then, as after any upgrade.
+CREATE TABLE unmarked_epochs (
+    topic BLOB NOT NULL,
+    epoch INTEGER NOT NULL,
     PRIMARY KEY (topic, epoch)
 ) STRICT, WITHOUT ROWID;
-INSERT INTO uncounted_epochs
-SELECT topic, epoch, max(read_sequence > 0 AND EXISTS (
-    SELECT 1 FROM gate_log INDEXED BY gate_log_by_id
-    WHERE id BETWEEN prefix AND unhex(hex(prefix) || printf('%.64c', 'f'))
-    AND change < 3 AND sequence <= read_sequence
-)) AS has_read_messages
-FROM buckets JOIN groups USING (topic) WHERE last_sequence > read_sequence
-GROUP BY topic, epoch HAVING has_read_messages OR max(class = 1);  -- Class::Urgent
+INSERT INTO unmarked_epochs
+SELECT DISTINCT topic, epoch FROM buckets JOIN groups USING (topic)
+WHERE last_sequence > read_sequence AND class = 1;  -- Class::Urgent
 
 -- Disjoint ranges of feed sequences in which an epoch's messages are read, beside those up to
 -- groups.read_sequence.

@@ -1,0 +1,63 @@
+//! Names, roles, handovers, readmissions and resets.
+
+use hoska_device::model::*;
+
+use crate::device::Device;
+use crate::error::HoskaError;
+
+#[uniffi::export]
+impl Device {
+    /// Renames a group.
+    async fn rename_group(&self, group_id: GroupId, name: String) -> Result<(), HoskaError> {
+        self.call(move |engine| engine.rename_group(group_id, &name)).await
+    }
+
+    /// Promotes a member, or demotes a junior admin or this user.
+    async fn set_role(
+        &self,
+        group_id: GroupId,
+        user_id: UserId,
+        role: Role,
+    ) -> Result<(), HoskaError> {
+        self.exclude(move |engine| engine.set_role(group_id, user_id, role)).await
+    }
+
+    /// Closes a group permanently. Its messages stay readable, and nobody can send or be added.
+    async fn close_group(&self, group_id: GroupId) -> Result<(), HoskaError> {
+        self.call(move |engine| engine.close_group(group_id)).await
+    }
+
+    /// Leaves a group. Its last admin must promote a `successor` or `close` it. With `recovery_key`,
+    /// a creator's leave cannot be undone.
+    #[uniffi::method(default(successor = None, close = false, recovery_key = None))]
+    async fn leave_group(
+        &self,
+        group_id: GroupId,
+        successor: Option<UserId>,
+        close: bool,
+        recovery_key: Option<String>,
+    ) -> Result<(), HoskaError> {
+        let options = LeaveOptions { successor, close, recovery_key };
+        self.exclude(move |engine| engine.leave_group(group_id, &options)).await
+    }
+
+    /// Gives dropped users their former roles, and the messages that they have missed.
+    async fn readmit_users(
+        &self,
+        group_id: GroupId,
+        user_ids: Vec<UserId>,
+    ) -> Result<(), HoskaError> {
+        self.call(move |engine| engine.readmit_users(group_id, &user_ids)).await
+    }
+
+    /// Excludes every device of the user except this one and `kept_device_ids`, whatever a stolen
+    /// one does.
+    #[uniffi::method(default(kept_device_ids = []))]
+    async fn reset_devices(
+        &self,
+        recovery_key: String,
+        kept_device_ids: Vec<DeviceId>,
+    ) -> Result<(), HoskaError> {
+        self.exclude(move |engine| engine.reset_devices(&recovery_key, &kept_device_ids)).await
+    }
+}
