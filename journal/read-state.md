@@ -41,6 +41,9 @@ The first version recounted every epoch with unread messages: 0.82 s of CPU for 
 5,000,000 that never marks anything. Now only epochs that also have read messages are recounted: 0.11 s. Both gave the
 100,003 unread that the released binary showed, and marks for the 3 unread of 5 urgent messages.
 
+That optimization was later withdrawn: version 1 also counted unknown content types, which only decryption reveals. See
+`membership-in-clients.md`.
+
 ## Measurements
 
 32 shared cores at a load average of 50 to 70, `--profile quick`, the commit before and after, alternately.

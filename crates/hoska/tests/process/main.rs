@@ -5,13 +5,17 @@
 // Helper functions are not `#[test]`s, so `allow-unwrap-in-tests` does not cover them.
 #![allow(clippy::unwrap_used)]
 
+mod administration;
 mod api;
 mod cascade;
 mod cli;
 mod content;
 mod delivery;
+mod extensions;
 mod files;
 mod formats;
+mod leaks;
+mod losses;
 mod malformed;
 mod membership;
 mod operator;

@@ -1,36 +1,18 @@
 //! Membership rules, revocations and key repair.
 
-use hoska::process::DeviceProcess;
-use hoska_device::model::{GroupId, MissingReason, NewGroup, Role};
+use hoska_device::model::{MissingReason, NewGroup, Role};
 use hoska_device::transfer::{decode_line, encode_line};
 use hoska_wire::Envelope;
 use hoska_wire::envelope::WRAP_LENGTH;
 
 use crate::support::command::{run_command, run_json};
-use crate::support::{DeviceExt, Fixture, OFFLINE, ONLINE, get_binary, wait_until};
-
-fn link_sibling(fixture: &Fixture, device: &DeviceProcess, name: &str) -> DeviceProcess {
-    let network_file = fixture.cluster.operator.get_network_file();
-    DeviceProcess::create_store(get_binary(), &fixture.get_path(name), &network_file, None)
-        .unwrap();
-    let sibling = fixture.start_device(name, ONLINE);
-    device.link_device(sibling.get_identity().unwrap().link_request.unwrap()).unwrap();
-    sibling.import_from(device);
-    sibling
-}
-
-fn list_member_names(device: &DeviceProcess, group_id: GroupId) -> Vec<String> {
-    let members = device.get_group(group_id).unwrap().members;
-    let mut names: Vec<_> = members.into_iter().map(|member| member.name).collect();
-    names.sort();
-    names
-}
+use crate::support::{DeviceExt, Fixture, OFFLINE, ONLINE, wait_until};
 
 #[test]
 fn revoked_phone_reads_nothing_in_its_groups_or_in_those_that_use_its_old_contact() {
     let fixture = Fixture::start(3);
     let mut laptop = fixture.start_user("laptop", ONLINE);
-    let phone = link_sibling(&fixture, &laptop, "phone");
+    let phone = fixture.link_sibling(&laptop, "phone");
     let own_groups = ["First", "Second"].map(|name| laptop.create_group_with(name, &[]));
     for group_id in own_groups {
         laptop.send_text(group_id, "before");
@@ -85,7 +67,7 @@ fn removed_admin_backdates_only_a_void_grant_and_a_marked_message_until_it_is_re
     bob.add_members(group_id, vec![carol.get_contact()], Role::Member).unwrap();
     bob.send_text(group_id, "backdated");
     alice.import_from(&bob);
-    assert_eq!(list_member_names(&alice, group_id), ["alice"]);
+    assert_eq!(alice.list_member_names(group_id), ["alice"]);
     let list_marked_texts = || {
         let messages = alice.list_all_messages(group_id).unwrap().into_iter();
         Vec::from_iter(messages.filter(|it| it.after_removal).filter_map(|it| it.text))
@@ -95,7 +77,7 @@ fn removed_admin_backdates_only_a_void_grant_and_a_marked_message_until_it_is_re
     alice.add_members(group_id, vec![bob.get_contact()], Role::Member).unwrap();
     alice.send_text(group_id, "readmitted");
     [&bob, &carol].iter().for_each(|device| _ = device.import_from(&alice));
-    assert_eq!(list_member_names(&bob, group_id), ["alice", "bob"]);
+    assert_eq!(bob.list_member_names(group_id), ["alice", "bob"]);
     assert_eq!(bob.list_texts(group_id), ["backdated", "readmitted"]);
     assert_eq!(carol.list_texts(group_id), ["backdated"]);
     assert_eq!(list_marked_texts(), [""; 0]);
@@ -115,7 +97,7 @@ fn one_command_removes_a_user_from_a_group_and_from_its_successor() {
     let user_id = bob.get_user_id().to_string();
     run_json(&alice.data_directory, &["group", "remove-everywhere", &user_id]);
     bob.import_from(&alice);
-    let names = [first_id, second_id, foreign_id].map(|id| list_member_names(&bob, id).join(" "));
+    let names = [first_id, second_id, foreign_id].map(|id| bob.list_member_names(id).join(" "));
     assert_eq!(names, ["alice", "alice", "alice bob"]);
     assert_eq!(bob.get_group(second_id).unwrap().predecessor, Some(first_id));
 }
@@ -133,7 +115,7 @@ fn linked_device_gets_the_keyring_and_requests_a_concurrent_key_from_a_member() 
     alice.wait_until_all_saved();
     alice.process.kill().unwrap();
 
-    let laptop = link_sibling(&fixture, &bob, "laptop");
+    let laptop = fixture.link_sibling(&bob, "laptop");
     laptop.wait_for_text(group_id, "before the link");
     wait_until("the laptop has requested the key", || {
         let missing = laptop.list_missing(10).unwrap();

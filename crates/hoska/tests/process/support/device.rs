@@ -13,7 +13,10 @@ pub type History = Vec<(EventId, UserId, Option<String>, Option<EventId>)>;
 pub trait DeviceExt {
     fn get_contact(&self) -> String;
     fn get_user_id(&self) -> UserId;
+    fn get_device_id(&self) -> DeviceId;
     fn create_group_with(&self, name: &str, members: &[&Client]) -> GroupId;
+    /// Lists the names of the live members, sorted.
+    fn list_member_names(&self, group_id: GroupId) -> Vec<String>;
     fn send_text(&self, group_id: GroupId, text: &str) -> OperationId;
     /// Seals queued drafts, as an offline device does only when it exports.
     fn seal_drafts(&self);
@@ -39,10 +42,21 @@ impl DeviceExt for Client {
         self.get_identity().unwrap().user_id.unwrap()
     }
 
+    fn get_device_id(&self) -> DeviceId {
+        self.get_identity().unwrap().device_id
+    }
+
     fn create_group_with(&self, name: &str, members: &[&Client]) -> GroupId {
         let contacts = members.iter().map(|member| member.get_contact()).collect();
         self.create_group(&NewGroup { name: name.to_owned(), contacts, ..NewGroup::default() })
             .unwrap()
+    }
+
+    fn list_member_names(&self, group_id: GroupId) -> Vec<String> {
+        let members = self.get_group(group_id).unwrap().members;
+        let mut names: Vec<_> = members.into_iter().map(|member| member.name).collect();
+        names.sort();
+        names
     }
 
     fn send_text(&self, group_id: GroupId, text: &str) -> OperationId {

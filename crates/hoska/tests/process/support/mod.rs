@@ -3,6 +3,7 @@
 pub mod command;
 pub mod device;
 pub mod load;
+pub mod user;
 
 use std::fs;
 use std::path::{Path, PathBuf};
@@ -48,6 +49,17 @@ impl Fixture {
     /// Returns the recovery key of a user that [`Self::start_user`] has created.
     pub fn get_recovery_key(&self, name: &str) -> String {
         fs::read_to_string(self.get_path(&format!("{name}.recovery-key"))).unwrap()
+    }
+
+    /// Links a new device in the directory `name`, and gives it everything that `device` has.
+    pub fn link_sibling(&self, device: &DeviceProcess, name: &str) -> DeviceProcess {
+        let network_file = self.cluster.operator.get_network_file();
+        DeviceProcess::create_store(get_binary(), &self.get_path(name), &network_file, None)
+            .unwrap();
+        let sibling = self.start_device(name, ONLINE);
+        device.link_device(sibling.get_identity().unwrap().link_request.unwrap()).unwrap();
+        sibling.import_from(device);
+        sibling
     }
 
     /// Starts the store in the directory `name`.
