@@ -23,6 +23,7 @@ const MEMBER_COUNT: usize = 250;
 pub struct Fixture {
     pub device: DeviceProcess,
     pub group_id: GroupId,
+    pub recovery_key: String,
     pub cluster: LocalCluster,
     directory: TempDir,
 }
@@ -32,12 +33,16 @@ impl Fixture {
         let directory = tempfile::tempdir()?;
         let cluster = LocalCluster::start(BINARY.as_ref(), &directory.path().join("network"), 2)?;
         let start_user = |name| start_user(&cluster, &directory.path().join(name));
-        let (author, stranger, device) =
-            (start_user("author")?, start_user("stranger")?, start_user("device")?);
+        let (author, stranger) = (start_user("author")?, start_user("stranger")?);
+        let (device_directory, network) =
+            (directory.path().join("device"), cluster.operator.get_network());
+        let (_, recovery_key) =
+            Engine::create_user(&device_directory, network, "user", Environment::default())?;
+        let device = DeviceProcess::start(BINARY.as_ref(), &device_directory, true)?;
         let own_contact = Vec::from_iter(device.get_identity()?.contact);
         let group_id = author.create_group(&build_group("Large", &[]))?;
         author.add_members(group_id, own_contact.clone(), Role::Admin)?;
-        // The device can leave these groups, because it has not created them.
+        // The device can leave these groups, because it is not their last admin.
         for prefix in ["running", "stopped"] {
             for index in 0..RUN_COUNT {
                 author.create_group(&build_group(&format!("{prefix}-{index}"), &own_contact))?;
@@ -45,7 +50,7 @@ impl Fixture {
         }
         let foreign_group_id = stranger.create_group(&build_group("Foreign", &[]))?;
 
-        let fixture = Self { device, group_id, cluster, directory };
+        let fixture = Self { device, group_id, recovery_key, cluster, directory };
         let path = fixture.get_path("input.ndjson");
         for (state, source, group_id, count) in [
             ("applied", author, group_id, message_count),

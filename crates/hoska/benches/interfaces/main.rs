@@ -4,6 +4,7 @@
 //! cargo bench -p hoska --bench interfaces -- 5000000
 //! ```
 
+mod administration;
 mod commands;
 mod coverage;
 mod fixture;
@@ -43,6 +44,7 @@ fn main() -> Result {
     commands::time_interactive(&timer, &fixture, "running")?;
     commands::time_streams(&timer, &fixture, message_count)?;
     routes::time_writes(&timer, &fixture)?;
+    administration::time_administration(&timer, &fixture)?;
     commands::time_transfers(&timer, &fixture)?;
     storage::time_storage(&timer, &fixture)?;
     timer.time("hoska device (after SIGKILL)", |_| Ok(fixture.device.restart(true)?))?;

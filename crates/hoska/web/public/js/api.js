@@ -85,6 +85,15 @@ export class Api {
     await this.#request("DELETE", `devices/${deviceId}`);
   }
 
+  /**
+   * @param {string} recoveryKey
+   * @param {string[]} keptDeviceIds
+   */
+  async resetDevices(recoveryKey, keptDeviceIds) {
+    const body = { recovery_key: recoveryKey, kept_device_ids: keptDeviceIds };
+    await this.#request("POST", "devices/reset", body);
+  }
+
   /** @returns {Promise<Model.GroupSummary[]>} */
   async listGroups() {
     return (await this.#requestJson("GET", "groups")).groups;
@@ -100,7 +109,7 @@ export class Api {
 
   /**
    * @param {string} groupId
-   * @returns {Promise<{members: Model.Member[], missed_count: number}>}
+   * @returns {Promise<Model.GroupDetails>}
    */
   getGroup(groupId) {
     return this.#requestJson("GET", `groups/${groupId}`);
@@ -118,11 +127,40 @@ export class Api {
   /**
    * @param {string} groupId
    * @param {string} userId
-   * @param {string} [recoveryKey]
+   * @param {{successor?: string, close?: boolean, recovery_key?: string}} [leaveOptions]
    */
-  async removeMember(groupId, userId, recoveryKey) {
-    const body = { recovery_key: recoveryKey };
-    await this.#request("DELETE", `groups/${groupId}/members/${userId}`, body);
+  async removeMember(groupId, userId, leaveOptions = {}) {
+    await this.#request("DELETE", `groups/${groupId}/members/${userId}`, leaveOptions);
+  }
+
+  /**
+   * @param {string} groupId
+   * @param {string} userId
+   * @param {Model.Member["role"]} role
+   */
+  async setRole(groupId, userId, role) {
+    await this.#request("PUT", `groups/${groupId}/members/${userId}/role`, { role });
+  }
+
+  /**
+   * @param {string} groupId
+   * @param {string[]} userIds
+   */
+  async readmitUsers(groupId, userIds) {
+    await this.#request("POST", `groups/${groupId}/readmit`, { user_ids: userIds });
+  }
+
+  /**
+   * @param {string} groupId
+   * @param {string} name
+   */
+  async renameGroup(groupId, name) {
+    await this.#request("PUT", `groups/${groupId}/name`, { name });
+  }
+
+  /** @param {string} groupId */
+  async closeGroup(groupId) {
+    await this.#request("POST", `groups/${groupId}/close`);
   }
 
   /**

@@ -16,7 +16,10 @@
  * @property {string} name
  * @property {boolean} direct
  * @property {boolean} is_member
- * @property {"member" | "removed" | "device_revoked" | "device_pending"} membership
+ * @property {"member" | "removed" | "dropped" | "device_revoked" | "device_pending"} membership
+ * @property {boolean} is_closed
+ * @property {boolean} needs_upgrade
+ * @property {number} dropped_count Zero unless the user is an admin.
  * @property {number} unread_count
  * @property {number} last_sequence
  * @property {number} urgent_count
@@ -24,6 +27,9 @@
  */
 
 /** @typedef {{user_id: string, name: string, role: "member" | "admin", contact: string}} Member */
+/** @typedef {Omit<Member, "contact"> & {added_by_user_id: string, added_by_device_id: string}} DroppedUser */
+/** @typedef {{user_id: string, name: string, role: Member["role"] | null, error: string | null}} QueuedChange */
+/** @typedef {{members: Member[], missed_count: number, dropped_users: DroppedUser[], queued_changes: QueuedChange[]}} GroupDetails */
 /** @typedef {{device_id: string, is_live: boolean, name: string | null, linked_at_ms: number | null}} LinkedDevice */
 /** @typedef {{latitude: number, longitude: number, accuracy_meters?: number | null}} Position */
 /** @typedef {{name: string, media_type: string, size: number}} Attachment */
@@ -117,7 +123,7 @@
 /**
  * @typedef {object} Missing
  * @property {string} group_id
- * @property {"event" | "key" | "link" | "quota"} reason
+ * @property {"event" | "key" | "link" | "upgrade"} reason
  * @property {number} waiting_count
  * @property {number} request_count
  * @property {boolean} is_carried

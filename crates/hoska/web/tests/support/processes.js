@@ -65,6 +65,7 @@ class Daemon {
 }
 
 export class Device {
+  recoveryKey = "";
   #daemon = new Daemon();
   #directory;
   url = "";
@@ -255,7 +256,8 @@ export class Network {
       this.#networkFile,
       mode,
     ];
-    await promisify(execFile)(BINARY, commandArguments);
+    const { stdout } = await promisify(execFile)(BINARY, [...commandArguments, "--json"]);
+    device.recoveryKey = JSON.parse(stdout).recovery_key ?? "";
     await device.restart({ isOffline });
     return device;
   }

@@ -7,6 +7,7 @@ import { createQrCard } from "../views/qr-code.js";
 import {
   createAvatar,
   createButton,
+  createCheckboxRow,
   createField,
   createIconButton,
   createLines,
@@ -66,6 +67,7 @@ export function openAccountDialog(store) {
     createBox(
       "actions is-leading",
       linkButton,
+      createButton("Reset devices", () => openResetDialog(store), { icon: "key" }),
       createButton("Storage", () => openStorageDialog(store), { icon: "file" }),
     ),
   );
@@ -153,5 +155,45 @@ function confirmRevocation(store, device) {
     { title: "Revoke the device?", submitLabel: "Revoke", isDestructive: true, submit },
     createBox("list-row", ...describeDevice(device)),
     createElement("p", {}, text),
+  );
+}
+
+/** @param {Store} store */
+async function openResetDialog(store) {
+  const siblings = (await store.api.listDevices()).filter(
+    ({ device_id }) => device_id !== store.identity?.device_id,
+  );
+  // A thief may have revoked the user's own devices, so revoked ones can be kept too.
+  const choices = siblings.map((device) => ({
+    device,
+    checkbox: createElement("input", { type: "checkbox" }),
+  }));
+  const keyInput = createElement("input", {
+    type: "password",
+    autocomplete: "off",
+    required: true,
+  });
+  const submit = async () => {
+    const kept = choices.filter(({ checkbox }) => checkbox.checked);
+    await store.api.resetDevices(
+      keyInput.value,
+      kept.map(({ device }) => device.device_id),
+    );
+    await store.reload();
+  };
+  const text =
+    "This shuts out every device except this one and those that you tick, whatever a thief " +
+    "has done. Tick only devices that are in your hands, and compare their IDs.";
+  openFormDialog(
+    { title: "Reset devices", submitLabel: "Reset", isDestructive: true, submit },
+    createElement("p", {}, text),
+    ...choices.map(({ device: { device_id, name, is_live }, checkbox }) =>
+      createCheckboxRow(
+        `Keep ${name ?? "an unnamed device"}`,
+        `${is_live ? "" : "Revoked · "}${abbreviateId(device_id)}`,
+        checkbox,
+      ),
+    ),
+    createField("Recovery key", keyInput),
   );
 }

@@ -6,18 +6,24 @@ import {
   createAvatar,
   createButton,
   createCheckboxRow,
-  createField,
   createIconButton,
   createLines,
 } from "../views/widgets.js";
+import {
+  confirmClosure,
+  confirmLeave,
+  confirmRoleChange,
+  openRenameDialog,
+} from "./administration.js";
 import { ContactPicker } from "./contact-picker.js";
 import { keepUpdated, openConfirmation, openDialog, openFormDialog, runLocked } from "./dialog.js";
 import { openDirectConversation } from "./new-conversation.js";
+import { PendingMembers } from "./pending-members.js";
 
 /** @import {Member} from "../model.js" */
 /** @import {Store} from "../state/store.js" */
 
-/** @typedef {{key: string, member: Member, isSelf: boolean, canRemove: boolean, canWrite: boolean}} MemberRow */
+/** @typedef {{key: string, member: Member, isSelf: boolean, canManage: boolean, canWrite: boolean}} MemberRow */
 
 /**
  * @param {Store} store
@@ -25,7 +31,7 @@ import { openDirectConversation } from "./new-conversation.js";
  */
 export function openMembersDialog(store, groupId) {
   /** @param {MemberRow} row */
-  const renderMember = ({ member, isSelf, canRemove, canWrite }) => {
+  const renderMember = ({ member, isSelf, canManage, canWrite }) => {
     const { user_id, name, role } = member;
     const details = [isSelf && "You", role === "admin" && "Admin", abbreviateId(user_id)];
     const write = async () => {
@@ -37,10 +43,15 @@ export function openMembersDialog(store, groupId) {
       { className: "list-row" },
       createAvatar(user_id, name),
       createLines(createText("", name), details.filter(Boolean).join(" · ")),
-      canRemove &&
+      canManage &&
+        !isSelf &&
         createButton("Remove", () => confirmRemoval(store, groupId, member), {
           className: "link-button is-destructive",
         }),
+      canManage &&
+        createIconButton("key", `Change the role of ${name}`, () =>
+          confirmRoleChange(store, groupId, member),
+        ),
       canWrite && createIconButton("send", `Write to ${name}`, write),
     );
   };
@@ -50,15 +61,27 @@ export function openMembersDialog(store, groupId) {
     icon: "plus",
     className: "button is-primary",
   });
+  const adminButtons = [
+    addButton,
+    createButton("Rename", () => openRenameDialog(store, groupId)),
+    createButton("Close the group", () => confirmClosure(store, groupId)),
+  ];
   const leaveButton = createButton("Leave the group", () => confirmLeave(store, groupId));
-  const actions = createBox("actions is-leading", addButton, leaveButton);
-  const dialog = openDialog("Members", actions, list);
+  const actions = createBox("actions is-leading", ...adminButtons, leaveButton);
+  const pendingMembers = new PendingMembers(store, groupId, (user) =>
+    confirmRemoval(store, groupId, user),
+  );
+  const dialog = openDialog("Members", pendingMembers.element, actions, list);
 
   keepUpdated(dialog, store, () => {
-    const { members = [], isMember, isDirect } = store.findConversation(groupId) ?? {};
-    const canManage = !!isMember && !isDirect && isOwnRoleAdmin(store, groupId);
-    addButton.hidden = !canManage;
+    const { members = [], isMember, isDirect, canSend } = store.findConversation(groupId) ?? {};
+    const isAdmin = members.some(
+      ({ user_id, role }) => user_id === store.ownUserId && role === "admin",
+    );
+    const canManage = !!canSend && !isDirect && isAdmin;
+    for (const button of adminButtons) button.hidden = !canManage;
     actions.hidden = !isMember || !!isDirect;
+    if (!store.failure) pendingMembers.update();
     const sorted = members.toSorted(
       (a, b) => a.role.localeCompare(b.role) || a.name.localeCompare(b.name),
     );
@@ -69,21 +92,12 @@ export function openMembersDialog(store, groupId) {
           key: member.user_id,
           member,
           isSelf,
-          canRemove: canManage && !isSelf,
+          canManage,
           canWrite: !isSelf && !store.isRevoked,
         };
       }),
     );
   });
-}
-
-/**
- * @param {Store} store
- * @param {string} groupId
- */
-function isOwnRoleAdmin(store, groupId) {
-  const members = store.findConversation(groupId)?.members ?? [];
-  return members.some(({ user_id, role }) => user_id === store.ownUserId && role === "admin");
 }
 
 /**
@@ -111,26 +125,10 @@ function openAdditionDialog(store, groupId) {
 /**
  * @param {Store} store
  * @param {string} groupId
- * @param {Member} member
+ * @param {Pick<Member, "user_id" | "name">} member
  */
 function confirmRemoval(store, groupId, { user_id, name }) {
   const submit = () => store.api.removeMember(groupId, user_id);
   const text = "They keep the messages that they have, and cannot read new ones.";
   openConfirmation({ title: `Remove ${name}?`, text, submitLabel: "Remove", submit });
-}
-
-/**
- * @param {Store} store
- * @param {string} groupId
- */
-function confirmLeave(store, groupId) {
-  const keyInput = createElement("input", { type: "password", autocomplete: "off" });
-  const submit = () =>
-    store.api.removeMember(groupId, store.ownUserId ?? "", keyInput.value.trim() || undefined);
-  openFormDialog(
-    { title: "Leave the group?", submitLabel: "Leave", isDestructive: true, submit },
-    createElement("p", {}, "You keep the messages that you have. Only an admin can add you again."),
-    isOwnRoleAdmin(store, groupId) &&
-      createField("Recovery key, if you created the group", keyInput),
-  );
 }

@@ -19,7 +19,9 @@
  * @property {string} title
  * @property {Member | null} peer The other user of a direct conversation.
  * @property {boolean} isDirect
- * @property {boolean} isMember Whether this device can send.
+ * @property {boolean} isMember Whether this device takes part.
+ * @property {boolean} isClosed
+ * @property {boolean} canSend
  * @property {GroupSummary["membership"]} membership
  * @property {number} unreadCount
  * @property {number} urgentCount
@@ -56,6 +58,8 @@ export function buildConversations(groups, ownUserId) {
       peer,
       isDirect: primary.direct,
       isMember: primary.is_member,
+      isClosed: primary.is_closed,
+      canSend: primary.is_member && !primary.is_closed,
       membership: primary.membership,
       unreadCount: groups.reduce((sum, group) => sum + group.unread_count, 0),
       urgentCount: groups.reduce((sum, group) => sum + group.urgent_count, 0),

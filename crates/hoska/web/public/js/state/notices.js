@@ -3,6 +3,7 @@
 import { formatCount, formatError } from "../format.js";
 
 /** @import {GroupSummary, ImportReport, Missing} from "../model.js" */
+/** @import {Conversation} from "./conversations.js" */
 /** @import {Health, Store} from "./store.js" */
 
 /**
@@ -19,18 +20,23 @@ const HELD_TEXTS = {
   event: ["for a key or an earlier message", "It has not reached this device yet."],
   key: ["for a key", "This device has no copy of the key. Other members send it when online."],
   link: ["for this device to be linked", "Link it from another of your devices."],
-  quota: ["for their author to be readmitted", "A removed member has sent too many messages."],
+  upgrade: ["for a newer version of Hoska", "Upgrade Hoska on this device. Nothing is lost."],
 };
 
 /**
  * Why this device cannot send to a conversation: a summary and an explanation.
- * @type {Record<Exclude<GroupSummary["membership"], "member">, [string, string]>}
+ * @type {Record<Exclude<GroupSummary["membership"], "member"> | "closed", [string, string]>}
  */
 export const MEMBERSHIP_TEXTS = {
   removed: [
     "You are no longer a member",
     "You keep these messages, and cannot read or send new ones.",
   ],
+  dropped: [
+    "Your membership is suspended",
+    "When an admin confirms it, you get what you have missed, and your queued messages leave.",
+  ],
+  closed: ["This group is closed", "You keep these messages. Nobody can send new ones."],
   device_revoked: [
     "This device cannot send",
     "It was revoked. Your other devices are not affected.",
@@ -40,6 +46,16 @@ export const MEMBERSHIP_TEXTS = {
     "It joins when it has synchronized with another member.",
   ],
 };
+
+/**
+ * Returns why this device cannot send to `conversation`, or null if it can.
+ * @param {Conversation} conversation
+ * @returns {keyof typeof MEMBERSHIP_TEXTS | null}
+ */
+export function findSendRefusal({ membership, isClosed }) {
+  if (isClosed && ["member", "dropped"].includes(membership)) return "closed";
+  return membership === "member" ? null : membership;
+}
 
 /**
  * @param {Pick<Store, "failure" | "health" | "isRevoked">} store

@@ -4,6 +4,7 @@ import { openNewConversationDialog } from "../dialogs/new-conversation.js";
 import { openOwnContactDialog } from "../dialogs/account.js";
 import { createBox, createElement } from "../dom.js";
 import { ConversationView } from "./conversation.js";
+import { MembershipBar } from "./membership-bar.js";
 import { createQrCard } from "./qr-code.js";
 import { readScrollPosition } from "./scroll-position.js";
 import { Sidebar } from "./sidebar.js";
@@ -21,6 +22,7 @@ export class App {
   #root;
   #sidebar;
   #urgentBar;
+  #membershipBar;
   #main = createElement("main");
   #welcome;
   #screenName = "";
@@ -41,6 +43,7 @@ export class App {
     this.#root = root;
     this.#sidebar = new Sidebar(store);
     this.#urgentBar = new UrgentBar(store, (message) => this.#showMessage(message));
+    this.#membershipBar = new MembershipBar(store);
     this.#welcome = createWelcome(store);
     this.#main.append(this.#welcome);
     store.changeListeners.add(() => this.#update());
@@ -88,6 +91,7 @@ export class App {
     } else {
       this.#showScreen("conversations", () => [
         this.#urgentBar.element,
+        this.#membershipBar.element,
         createBox("panes", this.#sidebar.element, this.#main),
       ]);
       this.#updateConversations();
@@ -122,6 +126,7 @@ export class App {
     }
     this.#sidebar.update(conversation?.id);
     this.#urgentBar.update();
+    this.#membershipBar.update();
     this.#welcome.querySelector(".actions")?.toggleAttribute("hidden", isRevoked);
     const unreadCount = conversations.reduce((sum, { unreadCount }) => sum + unreadCount, 0);
     const prefixes = [urgent.count > 0 && "URGENT", unreadCount > 0 && `(${unreadCount})`];

@@ -112,15 +112,15 @@ export class Composer {
 
   update() {
     const { fields, error, isEmpty } = this.#composition;
-    const { isMember } = this.#thread.conversation;
+    const { canSend } = this.#thread.conversation;
     // A former member can still copy what it had typed.
-    this.element.hidden = !isMember && isEmpty;
+    this.element.hidden = !canSend && isEmpty;
     if (this.#input.value !== fields.text) this.#input.value = fields.text;
     this.#input.placeholder = fields.urgent ? "Urgent message" : "Message";
     this.#fitInput();
     this.#urgentButton.ariaPressed = String(fields.urgent);
     this.element.classList.toggle("is-urgent", fields.urgent);
-    this.#sendButton.disabled = isEmpty || !isMember;
+    this.#sendButton.disabled = isEmpty || !canSend;
     if (this.#error.textContent !== error) this.#error.textContent = error;
     this.#extras.update(this.#listExtras());
   }

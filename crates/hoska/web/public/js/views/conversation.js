@@ -18,6 +18,7 @@ import {
   describeHeld,
   describeMissed,
   describeStorage,
+  findSendRefusal,
 } from "../state/notices.js";
 import { Thread } from "../state/thread.js";
 import { Downloads } from "./attachment.js";
@@ -123,7 +124,7 @@ export class ConversationView {
 
   /** @param {File[]} files */
   attachFiles(files) {
-    if (this.#thread.conversation.isMember) this.#composer.attachFiles(files);
+    if (this.#thread.conversation.canSend) this.#composer.attachFiles(files);
   }
 
   close() {
@@ -142,7 +143,7 @@ export class ConversationView {
   }
 
   #updateFrame = () => {
-    const { id, title, peer, isDirect, membership, members, groups } = this.#thread.conversation;
+    const { id, title, peer, isDirect, members, groups } = this.#thread.conversation;
     const subtitle = peer
       ? `Direct · ${abbreviateId(peer.user_id)}`
       : formatCount(members.length, "member");
@@ -161,7 +162,8 @@ export class ConversationView {
       ...describeMissed(groups),
     ];
     this.#notices.update(isRoutine ? gaps : [connection, ...gaps]);
-    this.#membershipNote.update(membership === "member" ? [] : [{ key: membership }]);
+    const refusal = findSendRefusal(this.#thread.conversation);
+    this.#membershipNote.update(refusal ? [{ key: refusal }] : []);
   };
 
   /** @param {MembershipRow} row */

@@ -197,6 +197,7 @@ function renderDraft({ operation, quotation, canEdit }, actions) {
     location && renderLocation(location),
     text && createParagraph(text),
     isFailed && createBox("error", formatError(error ?? "cannot be sent")),
+    !isFailed && error && createBox("error", `Not going out. ${formatError(error)}`),
     createBox("footer", renderState(state)),
     createBox(
       "actions",

@@ -124,10 +124,10 @@ export class RowBuilder {
    */
   buildRow(index) {
     const item = this.#items[index];
-    const { isDirect, isMember } = this.#thread.conversation;
+    const { isDirect, canSend } = this.#thread.conversation;
     if (item.kind === "collapsed") return item;
     if (item.kind === "draft") {
-      return { ...item, quotation: this.#buildQuotation(item.operation), canEdit: isMember };
+      return { ...item, quotation: this.#buildQuotation(item.operation), canEdit: canSend };
     }
     const { message } = item;
     const previous = index > 0 ? this.#items[index - 1] : null;
@@ -158,7 +158,7 @@ export class RowBuilder {
       progress,
       receipts: total && !isDirect ? { count: acknowledged_by.length, total } : null,
       download: this.#downloads.getDownload(message, progress !== null),
-      canReply: isMember,
+      canReply: canSend,
     };
   }
 

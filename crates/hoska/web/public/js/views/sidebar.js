@@ -12,6 +12,7 @@ import {
   describeHeld,
   describeImports,
   describeStorage,
+  findSendRefusal,
 } from "../state/notices.js";
 import { createIcon } from "./icons.js";
 import { NameFilter } from "./name-filter.js";
@@ -125,8 +126,10 @@ export class Sidebar {
   }
 
   /** @param {Conversation} conversation */
-  #buildPreview({ membership, isDirect, lastMessage, groups, id }) {
-    if (membership !== "member") return { text: MEMBERSHIP_TEXTS[membership][0] };
+  #buildPreview(conversation) {
+    const { isDirect, lastMessage, groups, id } = conversation;
+    const refusal = findSendRefusal(conversation);
+    if (refusal) return { text: MEMBERSHIP_TEXTS[refusal][0] };
     const hasComposition = groups.some((group) => group.has_composition);
     if (hasComposition && id !== this.#openId) return { text: "You have an unsent message" };
     if (!lastMessage) return { text: "No messages yet" };

@@ -1,0 +1,41 @@
+"""Handovers, readmissions and resets through the Python bindings."""
+
+import hoska
+
+from support import NetworkTestCase, create_group, wait_until
+
+
+async def get_user_id(device: hoska.Device) -> str:
+    user_id = (await device.get_identity()).user_id
+    assert user_id is not None
+    return user_id
+
+
+class AdministrationTest(NetworkTestCase):
+    async def test_successor_renames_and_closes_the_group(self) -> None:
+        amina, bao = self.create_device("Amina"), self.create_device("Bao")
+        amina_id, bao_id = await get_user_id(amina), await get_user_id(bao)
+        group_id = await create_group(amina, bao)
+        with self.assertRaisesRegex(hoska.HoskaError.NotPermitted, "last admin"):
+            await amina.set_role(group_id, amina_id, hoska.Role.MEMBER)
+        await amina.leave_group(group_id, successor=bao_id)
+
+        async def find_leaver() -> str | None:
+            events = [entry.membership for entry in await bao.read_feed(0) if entry.membership]
+            for event in events:
+                if any(change.action == hoska.MembershipAction.LEAVE for change in event.changes):
+                    return event.actor_user_id
+            return None
+
+        self.assertEqual(await wait_until(find_leaver), amina_id)
+        with self.assertRaisesRegex(hoska.HoskaError.NotFound, "dropped user"):
+            await bao.readmit_users(group_id, [amina_id])
+        await bao.rename_group(group_id, "Depot")
+        await bao.close_group(group_id)
+        [group] = await bao.list_groups()
+        self.assertEqual((group.name, group.is_closed), ("Depot", True))
+
+    async def test_reset_needs_the_recovery_key(self) -> None:
+        amina = self.create_device("Amina", offline=True)
+        with self.assertRaisesRegex(hoska.HoskaError.InvalidArgument, "recovery_key"):
+            await amina.reset_devices("not a key")

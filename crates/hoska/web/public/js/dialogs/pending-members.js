@@ -1,0 +1,155 @@
+/** @file The part of the member list with dropped users and queued membership changes. */
+
+import { KeyedList, createBox, createElement, createText } from "../dom.js";
+import { abbreviateId, formatCount, formatError } from "../format.js";
+import { coalesceRuns } from "../tasks.js";
+import { createAvatar, createButton, createLines } from "../views/widgets.js";
+import { openFormDialog } from "./dialog.js";
+
+/** @import {DroppedUser, QueuedChange} from "../model.js" */
+/** @import {Store} from "../state/store.js" */
+
+/** @typedef {DroppedUser & {key: string, granterName: string | undefined, canDecide: boolean}} DroppedRow */
+/** @typedef {QueuedChange & {key: string}} QueuedRow */
+
+const MIN_REFRESH_INTERVAL_MS = 100;
+const ACCOMPLICE_WARNING =
+  "Check who added them: somebody whom a stolen device added is dropped too.";
+
+export class PendingMembers {
+  #store;
+  #groupId;
+  #confirmRemoval;
+  /** @type {DroppedUser[]} */
+  #droppedUsers = [];
+  #droppedList = createElement("ul", { ariaLabel: "Dropped" });
+  #droppedRows = new KeyedList(this.#droppedList, (/** @type {DroppedRow} */ row) =>
+    this.#renderDropped(row),
+  );
+  #readmitAllButton = createButton("Readmit all", () =>
+    this.#confirmReadmission(this.#droppedUsers),
+  );
+  #droppedSection = createBox(
+    "stack",
+    createElement("h3", {}, "Dropped"),
+    createBox(
+      "hint",
+      `They cannot read or send until an admin readmits them. ${ACCOMPLICE_WARNING}`,
+    ),
+    this.#droppedList,
+    createBox("actions is-leading", this.#readmitAllButton),
+  );
+  #queuedList = createElement("ul", { ariaLabel: "Queued changes" });
+  #queuedRows = new KeyedList(this.#queuedList, (/** @type {QueuedRow} */ row) =>
+    this.#renderQueued(row),
+  );
+  element = createElement("div", { hidden: true }, this.#droppedSection, this.#queuedList);
+
+  /** Reads the group again. Queued changes make no feed entries, so the store does not keep them. */
+  update = coalesceRuns(() => this.#refresh(), MIN_REFRESH_INTERVAL_MS);
+
+  /**
+   * @param {Store} store
+   * @param {string} groupId
+   * @param {(user: DroppedUser) => void} confirmRemoval
+   */
+  constructor(store, groupId, confirmRemoval) {
+    this.#store = store;
+    this.#groupId = groupId;
+    this.#confirmRemoval = confirmRemoval;
+  }
+
+  async #refresh() {
+    const conversation = this.#store.findConversation(this.#groupId);
+    if (!conversation) return;
+    const { members, dropped_users, queued_changes } = await this.#store.api.getGroup(
+      this.#groupId,
+    );
+    const names = new Map(
+      [...members, ...dropped_users].map(({ user_id, name }) => [user_id, name]),
+    );
+    const canDecide = conversation.groups[0].dropped_count > 0;
+    this.#droppedUsers = dropped_users;
+    this.#droppedRows.update(
+      dropped_users.map((user) => ({
+        ...user,
+        key: user.user_id,
+        granterName: names.get(user.added_by_user_id),
+        canDecide,
+      })),
+    );
+    this.#queuedRows.update(
+      queued_changes.map((change, index) => ({ ...change, key: `${index}` })),
+    );
+    this.#readmitAllButton.hidden = !canDecide || dropped_users.length < 2;
+    this.#droppedSection.hidden = dropped_users.length === 0;
+    this.element.hidden = dropped_users.length + queued_changes.length === 0;
+  }
+
+  /** @param {DroppedRow} row */
+  #renderDropped(row) {
+    const { user_id, name, role, granterName, added_by_user_id, added_by_device_id, canDecide } =
+      row;
+    const details = createElement(
+      "span",
+      {},
+      `${role === "admin" ? "Admin · " : ""}${abbreviateId(user_id)} · Added by `,
+      createText("", granterName ?? "a former member"),
+      ` (${abbreviateId(added_by_user_id)}) on device ${abbreviateId(added_by_device_id)}`,
+    );
+    return createElement(
+      "li",
+      { className: "list-row is-wrapping" },
+      createAvatar(user_id, name),
+      createLines(createText("", name), details),
+      canDecide &&
+        createButton("Readmit", () => this.#readmitUsers([row]), { className: "link-button" }),
+      canDecide &&
+        createButton("Remove", () => this.#confirmRemoval(row), {
+          className: "link-button is-destructive",
+        }),
+    );
+  }
+
+  /** @param {QueuedRow} row */
+  #renderQueued({ user_id, name, role, error }) {
+    const [pending, failed] = role
+      ? ["Will be added", "Was not added"]
+      : ["Will leave", "Has not left"];
+    const detail = error
+      ? `${failed}. ${formatError(error)}`
+      : `${pending} after your queued messages`;
+    const cancel = async () => {
+      await this.#store.api.removeMember(this.#groupId, user_id);
+      await this.#store.reload();
+    };
+    return createElement(
+      "li",
+      { className: "list-row is-wrapping" },
+      createAvatar(user_id, name),
+      createLines(createText("", name), detail),
+      role &&
+        createButton(error ? "Discard" : "Do not add", cancel, {
+          className: "link-button is-destructive",
+        }),
+    );
+  }
+
+  /** @param {DroppedUser[]} users */
+  #confirmReadmission(users) {
+    const title = `Readmit ${formatCount(users.length, "person", "people")}?`;
+    openFormDialog(
+      { title, submitLabel: "Readmit", submit: () => this.#readmitUsers(users) },
+      createElement("p", {}, `They get the messages that they have missed. ${ACCOMPLICE_WARNING}`),
+    );
+  }
+
+  /** @param {DroppedUser[]} users */
+  async #readmitUsers(users) {
+    await this.#store.api.readmitUsers(
+      this.#groupId,
+      users.map(({ user_id }) => user_id),
+    );
+    await this.#store.reload();
+  }
+}

@@ -1,0 +1,71 @@
+/** @file Shows above every screen where a membership state keeps messages from getting through. */
+
+import { openMembersDialog } from "../dialogs/members.js";
+import { KeyedList, createBox, createElement, createText } from "../dom.js";
+import { formatCount } from "../format.js";
+import { createIcon } from "./icons.js";
+import { createButton, createLines } from "./widgets.js";
+
+/** @import {GroupSummary} from "../model.js" */
+/** @import {Store} from "../state/store.js" */
+
+/** @typedef {{key: keyof typeof ALERTS, groupId: string, name: string, otherCount: number}} AlertRow */
+
+const ALERTS = {
+  dropped: {
+    isRaised: (/** @type {GroupSummary} */ group) => group.membership === "dropped",
+    title: "Your messages are not going out in ",
+    detail: "Your membership is suspended until an admin confirms it. Reach an admin another way.",
+  },
+  upgrade: {
+    isRaised: (/** @type {GroupSummary} */ group) => group.needs_upgrade,
+    title: "Your messages are not going out in ",
+    detail: "Upgrade Hoska on this device. Nothing is lost.",
+  },
+  readmission: {
+    isRaised: (/** @type {GroupSummary} */ group) => group.dropped_count > 0,
+    title: "People were dropped from ",
+    detail: "They cannot read or send until an admin readmits them.",
+  },
+};
+
+export class MembershipBar {
+  element = createElement("div", { className: "notices", role: "status", ariaLabel: "Membership" });
+  #store;
+  #rows = new KeyedList(this.element, (/** @type {AlertRow} */ row) => this.#renderAlert(row));
+
+  /** @param {Store} store */
+  constructor(store) {
+    this.#store = store;
+  }
+
+  /** Shows one row per kind of alert, which names its most recently active conversation. */
+  update() {
+    const keys = /** @type {AlertRow["key"][]} */ (Object.keys(ALERTS));
+    const rows = keys.flatMap((key) => {
+      const [first, ...others] = this.#store.conversations.filter(
+        ({ groups: [group] }) => !group.is_closed && ALERTS[key].isRaised(group),
+      );
+      return first ? { key, groupId: first.id, name: first.title, otherCount: others.length } : [];
+    });
+    this.#rows.update(rows);
+  }
+
+  /** @param {AlertRow} row */
+  #renderAlert({ key, groupId, name, otherCount }) {
+    const title = createElement(
+      "span",
+      {},
+      ALERTS[key].title,
+      createText("", name),
+      otherCount > 0 && ` and ${formatCount(otherCount, "other conversation")}`,
+    );
+    const needsDecision = key === "readmission";
+    return createBox(
+      `notice tone-${needsDecision ? "warning" : "danger"}`,
+      createIcon("alert"),
+      createLines(title, ALERTS[key].detail),
+      needsDecision && createButton("Review", () => openMembersDialog(this.#store, groupId)),
+    );
+  }
+}

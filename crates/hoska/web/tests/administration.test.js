@@ -1,0 +1,133 @@
+/** @file Dropped users, roles, handovers, closures and resets. */
+
+import assert from "node:assert/strict";
+import {
+  clickButton,
+  findComposerInput,
+  findRow,
+  openConversation,
+  openConversationPage,
+} from "./support/actions.js";
+import { testEachScreen } from "./support/fixture.js";
+import { waitUntil } from "./support/processes.js";
+
+/** @import {Page} from "playwright-core" */
+
+/** @param {Page} page */
+function findMembershipBar(page) {
+  return page.getByRole("status", { name: "Membership" });
+}
+
+testEachScreen("a dropped user and the admin are told, and one step readmits", async (fixture) => {
+  const { amina, bao, carlos, groupId } = await fixture.startGroup();
+  const [mallory] = await fixture.startOfflineDevices(["Mallory"]);
+  const rolePath = `groups/${groupId}/members/${(await bao.getIdentity()).user_id}/role`;
+  await amina.call("PUT", rolePath, { role: "admin" });
+  await bao.importFrom(amina);
+  await amina.removeMember(groupId, bao);
+  await bao.removeMember(groupId, carlos);
+  const contacts = [(await mallory.getIdentity()).contact];
+  await bao.call("POST", `groups/${groupId}/members`, { contacts });
+  await amina.importFrom(bao);
+  await amina.sendTexts(groupId, ["Between"]);
+  await carlos.sendTexts(groupId, ["Anyone?"]);
+  await carlos.importFrom(amina);
+
+  const droppedPage = await fixture.openPage(carlos);
+  await findMembershipBar(droppedPage)
+    .getByText("Your messages are not going out in Water")
+    .waitFor();
+  await openConversation(droppedPage, "Water");
+  await findRow(droppedPage, "Anyone?").getByText("Not going out").waitFor();
+  assert(await findComposerInput(droppedPage).isHidden());
+
+  const page = await fixture.openPage(amina);
+  await findMembershipBar(page).getByText("People were dropped from Water").waitFor();
+  await clickButton(page, "Review");
+  const rows = page.getByRole("list", { name: "Dropped" }).getByRole("listitem");
+  const accompliceRow = rows
+    .filter({ hasText: "Mallory" })
+    .filter({ hasText: "Added by a former member" });
+  await accompliceRow.getByRole("button", { name: "Remove" }).click();
+  await clickButton(page, "Remove");
+  await accompliceRow.waitFor({ state: "detached" });
+  await rows.filter({ hasText: "Added by Amina" }).getByRole("button", { name: "Readmit" }).click();
+  await findMembershipBar(page).waitFor({ state: "hidden" });
+
+  await carlos.importFrom(amina);
+  await findRow(droppedPage, "Between").waitFor();
+  await findMembershipBar(droppedPage).waitFor({ state: "hidden" });
+  await findComposerInput(droppedPage).waitFor();
+});
+
+testEachScreen(
+  "the last admin hands over, and the successor renames and closes",
+  async (fixture) => {
+    const { amina, bao, groupId } = await fixture.startGroup();
+    const page = await openConversationPage(fixture, amina);
+    await clickButton(page, "Members");
+    await clickButton(page, "Leave the group");
+    await page.getByLabel("Who takes over?").selectOption(`${(await bao.getIdentity()).user_id}`);
+    await clickButton(page, "Leave");
+    await page.getByRole("main").getByText("You are no longer a member").waitFor();
+
+    await bao.importFrom(amina);
+    const successorPage = await openConversationPage(fixture, bao);
+    await clickButton(successorPage, "Members");
+    await clickButton(successorPage, "Change the role of Carlos");
+    await clickButton(successorPage, "Make admin");
+    await successorPage
+      .getByRole("listitem")
+      .filter({ hasText: /Carlos.*Admin/ })
+      .waitFor();
+    await clickButton(successorPage, "Rename");
+    await successorPage.getByLabel("Group name").fill("Depot");
+    await clickButton(successorPage, "Save");
+    await successorPage
+      .getByRole("dialog", { name: "Rename the group" })
+      .waitFor({ state: "detached" });
+    await clickButton(successorPage, "Close the group");
+    await clickButton(successorPage, "Close the group");
+    await successorPage.getByRole("main").getByText("This group is closed").waitFor();
+    await findComposerInput(successorPage).waitFor({ state: "hidden" });
+    assert.equal((await bao.call("GET", `groups/${groupId}`)).name, "Depot");
+  },
+);
+
+testEachScreen(
+  "an addition behind queued messages is shown and can be cancelled",
+  async (fixture) => {
+    const { amina, groupId } = await fixture.startGroup();
+    const [dana] = await fixture.startOfflineDevices(["Dana"]);
+    await amina.sendTexts(groupId, ["Queued"]);
+    const contacts = [(await dana.getIdentity()).contact];
+    await amina.call("POST", `groups/${groupId}/members`, { contacts });
+    const page = await openConversationPage(fixture, amina);
+    await clickButton(page, "Members");
+    const row = page.getByRole("listitem").filter({ hasText: /Dana.*Will be added/ });
+    await row.getByRole("button", { name: "Do not add" }).click();
+    await row.waitFor({ state: "detached" });
+    await dana.importFrom(amina);
+    assert.deepEqual((await dana.call("GET", "groups")).groups, []);
+  },
+);
+
+testEachScreen("the recovery key resets the devices of a revoked laptop", async (fixture) => {
+  const [phone] = await fixture.startOfflineDevices(["Amina"]);
+  const laptop = await fixture.startDevice(null, { isOffline: true });
+  const { link_request, device_id } = await laptop.getIdentity();
+  await phone.call("POST", "devices", { link_request });
+  await phone.call("DELETE", `devices/${device_id}`);
+  await laptop.importFrom(phone);
+  await waitUntil("the laptop is revoked", async () => (await laptop.getIdentity()).is_revoked);
+
+  const page = await fixture.openPage(laptop);
+  await clickButton(page, "Account and devices");
+  await clickButton(page, "Reset devices");
+  await page.getByLabel("Recovery key").fill(phone.recoveryKey);
+  await clickButton(page, "Reset");
+  await page.getByRole("button", { name: "Link a device" }).waitFor();
+  const { devices } = await laptop.call("GET", "devices");
+  const liveDevices = devices.filter((/** @type {{is_live: boolean}} */ device) => device.is_live);
+  assert.deepEqual([liveDevices.length, liveDevices[0].device_id], [1, device_id]);
+});
