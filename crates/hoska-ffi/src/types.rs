@@ -114,6 +114,7 @@ struct DroppedUser {
     name: String,
     role: Role,
     added_by_user_id: UserId,
+    added_by_name: String,
     added_by_device_id: DeviceId,
 }
 

@@ -160,6 +160,8 @@ pub struct DroppedUser {
     pub role: Role,
     /// Who added it. Check this before readmitting: a stolen device's accomplice is dropped too.
     pub added_by_user_id: UserId,
+    /// The name of that user, who may no longer be a member.
+    pub added_by_name: String,
     /// The device that added it.
     pub added_by_device_id: DeviceId,
 }

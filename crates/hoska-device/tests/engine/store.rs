@@ -30,6 +30,27 @@ fn store_of_a_later_format_is_refused() {
 }
 
 #[test]
+fn upgrade_counts_the_unread_messages_again() {
+    let [mut alice, mut bob] = ["alice", "bob"].map(Peer::create_user);
+    let group = alice.create_group_with(&mut [&mut bob]);
+    let event_ids = ["read", "unread"].map(|text| alice.send_text(group, text));
+    bob.pull(&mut alice);
+    bob.mark_messages_read(group, &event_ids[..1]).unwrap();
+    let directory = tempfile::tempdir().unwrap();
+    bob.copy_store(directory.path()).unwrap();
+    // Release 0.1.0 counted unknown content types, so its totals can be too high.
+    rusqlite::Connection::open(directory.path().join("device.db"))
+        .unwrap()
+        .execute_batch(
+            "UPDATE buckets SET unread_count = 3 WHERE unread_count > 0;
+             UPDATE extension_level SET level = 0;",
+        )
+        .unwrap();
+    let mut upgraded = Engine::open(directory.path(), build_environment("")).unwrap();
+    assert_eq!(upgraded.get_group_summary(group).unwrap().unread_count, 1);
+}
+
+#[test]
 fn disk_that_fills_during_a_cascade_loses_and_repeats_nothing() {
     let [mut alice, mut bob] = ["alice", "bob"].map(Peer::create_user);
     let contacts = vec![bob.get_contact()];

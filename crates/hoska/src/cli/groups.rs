@@ -247,7 +247,7 @@ fn format_details(group: &GroupDetails) -> impl Iterator<Item = String> {
         let (id, role) = (abbreviate_id(member.user_id), format_variant(&member.role));
         format!("  {id}  {role:6}  {}", member.name)
     });
-    let dropped_users = group.dropped_users.iter().map(|user| format_dropped_user(group, user));
+    let dropped_users = group.dropped_users.iter().map(format_dropped_user);
     let queued_changes = group.queued_changes.iter().map(format_queued_change);
     [format_group(&group.summary)]
         .into_iter()
@@ -257,17 +257,13 @@ fn format_details(group: &GroupDetails) -> impl Iterator<Item = String> {
 }
 
 /// A name is last or quoted, because its user chooses it.
-fn format_dropped_user(group: &GroupDetails, user: &DroppedUser) -> String {
-    let members = group.members.iter().map(|member| (member.user_id, &member.name));
-    let mut users =
-        members.chain(group.dropped_users.iter().map(|user| (user.user_id, &user.name)));
-    let granter = users.find(|(user_id, _)| *user_id == user.added_by_user_id);
+fn format_dropped_user(user: &DroppedUser) -> String {
     format!(
-        "  {}  DROPPED {}, added by user {} ({}) on device {}: {}",
+        "  {}  DROPPED {}, added by user {} {:?} on device {}: {}",
         abbreviate_id(user.user_id),
         format_variant(&user.role),
         abbreviate_id(user.added_by_user_id),
-        granter.map_or("no longer a member".to_owned(), |(_, name)| format!("{name:?}")),
+        user.added_by_name,
         abbreviate_id(user.added_by_device_id),
         user.name
     )

@@ -203,7 +203,7 @@ fn member_that_a_backdated_removal_drops_is_told_and_readmitted_with_the_interva
         assert!(stderr.contains("has dropped users, who cannot read or send: 2"), "{stderr}");
     }
     let stdout = run_command(&alice.data_directory, &["group", "show", "Shelter"]).expect_success();
-    let granter = format!("added by user {:.12}", admin.get_user_id().to_string());
+    let granter = format!("added by user {:.12} \"admin\"", admin.get_user_id().to_string());
     let line = stdout.lines().find(|line| line.ends_with("mallory")).unwrap();
     assert!(line.contains("DROPPED") && line.contains(&granter), "{stdout}");
 

@@ -45,9 +45,7 @@ testEachScreen("a dropped user and the admin are told, and one step readmits", a
   await findMembershipBar(page).getByText("People were dropped from Water").waitFor();
   await clickButton(page, "Review");
   const rows = page.getByRole("list", { name: "Dropped" }).getByRole("listitem");
-  const accompliceRow = rows
-    .filter({ hasText: "Mallory" })
-    .filter({ hasText: "Added by a former member" });
+  const accompliceRow = rows.filter({ hasText: "Mallory" }).filter({ hasText: "Added by Bao" });
   await accompliceRow.getByRole("button", { name: "Remove" }).click();
   await clickButton(page, "Remove");
   await accompliceRow.waitFor({ state: "detached" });

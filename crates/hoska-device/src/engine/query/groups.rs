@@ -1,6 +1,9 @@
 //! The user and its groups.
 
-use hoska_group::Contact;
+use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
+
+use hoska_group::{Contact, Group};
 use hoska_wire::Topic;
 
 use crate::Error;
@@ -60,19 +63,12 @@ impl Engine {
                 contact: Contact { name: member.name.to_string(), log: member.log.clone() }
                     .to_string(),
             });
-            let dropped_users = group.list_dropped_users().into_iter().map(|dropped| DroppedUser {
-                user_id: dropped.contact.log.user_id(),
-                name: dropped.contact.name,
-                role: dropped.role.into(),
-                added_by_user_id: dropped.granted_by.user,
-                added_by_device_id: dropped.granted_by.device,
-            });
             Ok(GroupDetails {
                 summary: transaction.get_summary(group_id)?,
                 predecessor: group.info().predecessor,
                 missed_count: transaction.count_missed_messages(group_id)?,
                 members: members.collect(),
-                dropped_users: dropped_users.collect(),
+                dropped_users: transaction.describe_dropped_users(&group)?,
                 queued_changes: transaction.describe_queued_changes(group_id)?,
             })
         })
@@ -80,6 +76,32 @@ impl Engine {
 }
 
 impl Transaction<'_> {
+    fn describe_dropped_users(&self, group: &Group) -> Result<Vec<DroppedUser>, Error> {
+        let (mut users, mut granter_names) = (Vec::new(), BTreeMap::new());
+        for dropped in group.list_dropped_users() {
+            let granter = dropped.granted_by.user;
+            if let Entry::Vacant(entry) = granter_names.entry(granter) {
+                // A granter is a member under its grant's key, and a creator under the first key.
+                let key_id =
+                    self.find_envelope(dropped.grant)?.and_then(|grant| grant.header().key_id());
+                let key_id = key_id.or_else(|| group.list_keys().first().copied());
+                let key = key_id.and_then(|id| group.get_key_view(id));
+                let name =
+                    key.and_then(|key| Some(key.view.find_member(granter)?.name.to_string()));
+                entry.insert(name.unwrap_or_default());
+            }
+            users.push(DroppedUser {
+                user_id: dropped.contact.log.user_id(),
+                name: dropped.contact.name,
+                role: dropped.role.into(),
+                added_by_user_id: granter,
+                added_by_name: granter_names[&granter].clone(),
+                added_by_device_id: dropped.granted_by.device,
+            });
+        }
+        Ok(users)
+    }
+
     pub fn get_membership(&mut self, topic: Topic) -> Result<Membership, Error> {
         if self.find_blocker(topic)? == Some(Blocker::Dropped) {
             return Ok(Membership::Dropped);

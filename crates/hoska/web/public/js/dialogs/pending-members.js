@@ -9,7 +9,7 @@ import { openFormDialog } from "./dialog.js";
 /** @import {DroppedUser, QueuedChange} from "../model.js" */
 /** @import {Store} from "../state/store.js" */
 
-/** @typedef {DroppedUser & {key: string, granterName: string | undefined, canDecide: boolean}} DroppedRow */
+/** @typedef {DroppedUser & {key: string, canDecide: boolean}} DroppedRow */
 /** @typedef {QueuedChange & {key: string}} QueuedRow */
 
 const MIN_REFRESH_INTERVAL_MS = 100;
@@ -62,21 +62,11 @@ export class PendingMembers {
   async #refresh() {
     const conversation = this.#store.findConversation(this.#groupId);
     if (!conversation) return;
-    const { members, dropped_users, queued_changes } = await this.#store.api.getGroup(
-      this.#groupId,
-    );
-    const names = new Map(
-      [...members, ...dropped_users].map(({ user_id, name }) => [user_id, name]),
-    );
+    const { dropped_users, queued_changes } = await this.#store.api.getGroup(this.#groupId);
     const canDecide = conversation.groups[0].dropped_count > 0;
     this.#droppedUsers = dropped_users;
     this.#droppedRows.update(
-      dropped_users.map((user) => ({
-        ...user,
-        key: user.user_id,
-        granterName: names.get(user.added_by_user_id),
-        canDecide,
-      })),
+      dropped_users.map((user) => ({ ...user, key: user.user_id, canDecide })),
     );
     this.#queuedRows.update(
       queued_changes.map((change, index) => ({ ...change, key: `${index}` })),
@@ -88,20 +78,14 @@ export class PendingMembers {
 
   /** @param {DroppedRow} row */
   #renderDropped(row) {
-    const { user_id, name, role, granterName, added_by_user_id, added_by_device_id, canDecide } =
-      row;
-    const details = createElement(
-      "span",
-      {},
-      `${role === "admin" ? "Admin · " : ""}${abbreviateId(user_id)} · Added by `,
-      createText("", granterName ?? "a former member"),
-      ` (${abbreviateId(added_by_user_id)}) on device ${abbreviateId(added_by_device_id)}`,
-    );
-    return createElement(
-      "li",
-      { className: "list-row is-wrapping" },
+    const { user_id, name, role, canDecide } = row;
+    const summary = createBox(
+      "list-row",
       createAvatar(user_id, name),
-      createLines(createText("", name), details),
+      createLines(
+        createText("", name),
+        `${role === "admin" ? "Admin · " : ""}${abbreviateId(user_id)}`,
+      ),
       canDecide &&
         createButton("Readmit", () => this.#readmitUsers([row]), { className: "link-button" }),
       canDecide &&
@@ -109,6 +93,13 @@ export class PendingMembers {
           className: "link-button is-destructive",
         }),
     );
+    const origin = createBox(
+      "hint",
+      "Added by ",
+      createText("", row.added_by_name),
+      ` (${abbreviateId(row.added_by_user_id)}) on device ${abbreviateId(row.added_by_device_id)}`,
+    );
+    return createElement("li", {}, summary, origin);
   }
 
   /** @param {QueuedRow} row */
