@@ -29,10 +29,10 @@ class ApiError(Exception):
         self.status = status
 
 
-def run_command(binary: Path, *arguments: object) -> str:
-    """Run `binary` and return its standard output."""
+def run_command(binary: Path, *arguments: object, input_text: str = "") -> str:
+    """Run `binary` with `input_text` as its standard input, and return its standard output."""
     command = [str(binary), *map(str, arguments)]
-    result = subprocess.run(command, capture_output=True, text=True, check=False)
+    result = subprocess.run(command, input=input_text, capture_output=True, text=True, check=False)
     if result.returncode != 0:
         raise RuntimeError(f"{command} exited with code {result.returncode}: {result.stderr}")
     return result.stdout

@@ -27,6 +27,7 @@ MANIFEST_NAME = "population.json"
 NETWORK_NAME = "network.json"
 # The backup of a new store, which has an identity and no group.
 EMPTY_BACKUP_SUFFIX = ".empty"
+BACKUP_PASSPHRASE = "the identities of a run are disposable"
 
 
 @dataclass(frozen=True)
@@ -88,7 +89,8 @@ def create_population(
         identity = create_store(binary, network_file, store, is_sibling=owner is not None)
         if role == "member":
             backup_directory = store.with_suffix(EMPTY_BACKUP_SUFFIX)
-            run_command(binary, "backup", "--data-dir", store, backup_directory)
+            options = ["--passphrase", "--data-dir", store, backup_directory]
+            run_command(binary, "backup", *options, input_text=BACKUP_PASSPHRASE)
         device = Device(
             name=name,
             role=role,

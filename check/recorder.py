@@ -14,7 +14,7 @@ from dataclasses import dataclass
 from pathlib import Path
 
 from check.client import Client, UnreachableError, run_command, run_device, start_device
-from check.population import EMPTY_BACKUP_SUFFIX, Device
+from check.population import BACKUP_PASSPHRASE, EMPTY_BACKUP_SUFFIX, Device
 from check.record import Json, RecordWriter
 
 POLL_INTERVAL_S = 0.1
@@ -144,7 +144,8 @@ class DeviceRecorder:
         self.kill_process()
         with self._suspend_loops():
             shutil.rmtree(self.data_directory)
-            run_command(self.binary, "restore", "--data-dir", self.data_directory, directory)
+            arguments = ["restore", "--data-dir", self.data_directory, directory]
+            run_command(self.binary, *arguments, input_text=BACKUP_PASSPHRASE)
             self._restart_from_backup(Backup(directory, 0, self._read_stored_sequence(), {}))
 
     def _restart_from_backup(self, backup: Backup) -> None:
