@@ -36,8 +36,8 @@ pub fn time_administration(timer: &Timer, fixture: &Fixture) -> Result {
     })?;
     time_command("group set-role", &|index| format!("Large {} member", user_ids[index]))?;
 
-    let create_group = |_| device.create_group(&build_group("Closed", &[]));
-    let group_ids: Vec<_> = (0..2 * RUN_COUNT).map(create_group).collect::<Result<_, _>>()?;
+    let create_group = |_| Ok(device.create_group(&build_group("Closed", &[]))?);
+    let group_ids: Vec<_> = (0..2 * RUN_COUNT).map(create_group).collect::<Result<_>>()?;
     timer.time("POST /v1/groups/{group_id}/close", |index| {
         Ok(device.close_group(group_ids[index])?)
     })?;
