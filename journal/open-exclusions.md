@@ -70,8 +70,11 @@ The coalition now also authors every amendment, resets and recoveries, and the h
 | Histories | Finding | Response |
 |---|---|---|
 | 59 of 3,000 | A backdated void admin grant made a ratification due without a change of state. | Only a non-void admin grant does. |
-| 3 of 60,000 | **A head of an old revocation arrived after a reset and revived a grant.** Its signer had no revocation in its own generation. | A head must precede every carrier of a later generation. Seed 5667 is a test. |
+| 3 of 60,000 | **A head of an old revocation arrived after a reset and revived a grant.** Its signer had no revocation in its own generation. | A head must precede every carrier of a later generation. |
 | 20 of 60,000 | Voiding its own earlier cutoff makes an honest admin author one. | None: it happens once per exclusion and only marks more. The new goal was too strict, and now concerns ratifications. |
+| 33 of 1,000,000 | **A restored user left again, which gave a key that it had been restored to the current state.** | A send key follows every restoration in the frontier. |
+| 1 of 1,000,000 | **The thief carried its own revocation first,** so the creator never did, and a backdated handover counted. | Any concurrent change by the creator that follows the revocation disowns it. |
+| 33 of 1,000,000 | An honest revocation of format version 1 voided a ratified grant. | None: no release authors both. The generator no longer does. |
 
 The test skips the histories in which a stolen device hands the group over before its revocation. That is a limit in the threat model.
 

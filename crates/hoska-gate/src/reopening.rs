@@ -55,6 +55,14 @@ impl Batch<'_> {
         self.has_row(query, (topic.0, facets.start(), facets.end()))
     }
 
+    /// Lists the IDs of the roots of `topic` that have `facet`, which is not 0.
+    pub fn list_facet_roots(&self, topic: Topic, facet: u8) -> Result<Vec<EventId>, Error> {
+        let query = formatcp!(
+            "SELECT id FROM gate_conditions WHERE topic = ? AND state = {ROOT} AND facet > 0 AND facet = ?"
+        );
+        self.query_all(query, (topic.0, facet), |row| row.get(0).map(EventId))
+    }
+
     /// Lists the opaque events whose IDs start with `prefix`.
     pub fn list_opaque(&self, prefix: &[u8]) -> Result<Vec<EventId>, Error> {
         let (first, last) = EventId::bound_prefix(prefix);

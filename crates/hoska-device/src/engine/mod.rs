@@ -163,7 +163,11 @@ impl Engine {
         };
         let mut engine =
             Self::create(directory, &network, &secrets, Some((name, log)), environment)?;
-        engine.transact(|transaction| transaction.start_recovery(&recovery_key))?;
+        engine.transact(|transaction| {
+            transaction.start_recovery(&recovery_key)?;
+            // Admins with an older contact find this device in their lookups.
+            transaction.publish_revocations(&transaction.get_signer()?.contact.log)
+        })?;
         Ok(engine)
     }
 

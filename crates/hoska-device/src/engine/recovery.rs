@@ -34,7 +34,7 @@ impl Transaction<'_> {
         Ok(())
     }
 
-    /// Starts to read the recovery inbox, and tells admins with an older contact of this device.
+    /// Starts to read the recovery inbox.
     pub fn start_recovery(&mut self, recovery_key: &RecoveryKey) -> Result<(), Error> {
         self.gate.execute("DELETE FROM recovery_secret", [])?;
         self.gate.execute(
@@ -42,8 +42,16 @@ impl Transaction<'_> {
             [*recovery_key.to_agreement_secret()],
         )?;
         self.load_recovery_inbox()?;
-        let log = self.get_signer()?.contact.log.clone();
-        self.publish_revocations(&log)
+        // Some entries may have arrived in a file before the device had the secret.
+        let Some(topic) = self.memory.recovery_inbox.as_ref().map(RecoveryInbox::topic) else {
+            return Ok(());
+        };
+        for id in self.list_ids(topic, Class::Control, 0)? {
+            if let Some(envelope) = self.find_envelope(id)? {
+                self.read_recovery_notice(&envelope)?;
+            }
+        }
+        Ok(())
     }
 
     pub fn load_recovery_inbox(&mut self) -> Result<(), Error> {
@@ -65,14 +73,8 @@ impl Transaction<'_> {
         })
     }
 
-    /// Erases the secret. Call it when the recovery inbox `topic` is synced.
-    pub fn finish_recovery(&mut self, topic: Topic) -> Result<(), Error> {
-        // Some entries may have arrived in a file before the device had the secret.
-        for id in self.list_ids(topic, Class::Control, 0)? {
-            if let Some(envelope) = self.find_envelope(id)? {
-                self.read_recovery_notice(&envelope)?;
-            }
-        }
+    /// Erases the secret. Call it when two paths have confirmed the recovery inbox.
+    pub fn finish_recovery(&mut self) -> Result<(), Error> {
         // An update of the same length overwrites the row, which a deletion would leave in its page.
         self.gate.execute("UPDATE recovery_secret SET secret = zeroblob(32)", [])?;
         self.gate.execute("DELETE FROM recovery_secret", [])?;

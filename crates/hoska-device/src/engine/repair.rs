@@ -175,16 +175,35 @@ impl Transaction<'_> {
     }
 
     /// Rotates with `log` if it makes `requester` live, even with every revocation that is known.
+    /// A device that the group has excluded gets the log that says so.
     fn admit_introduced_device(
         &mut self,
         topic: Topic,
         requester: Author,
         log: &UserLog,
     ) -> Result<(), Error> {
-        let is_admissible = log.user_id() == requester.user
-            && self.get_joined_group(topic)?.is_live_with_log(requester, log)
-            && self.memory.is_synced(topic);
-        if !is_admissible {
+        let group = self.get_joined_group(topic)?;
+        let member = group.get_current_view().find_member(requester.user);
+        let Some(member) = member.filter(|_| log.user_id() == requester.user) else {
+            return Ok(());
+        };
+        if !group.is_live_with_log(requester, log) {
+            let now = (self.memory.environment.clock)();
+            let answer = (requester, EventId(topic.0), false);
+            return match log.find_device(requester.device) {
+                Some(device) if self.memory.answer_log.record_answer(now, answer) => {
+                    let known = group
+                        .list_revoking_logs()
+                        .into_iter()
+                        .find(|known| known.user_id() == member.user);
+                    known.map_or(Ok(()), |known| {
+                        self.send_notice(&device.keys, &Notice::UserLog(known))
+                    })
+                }
+                _ => Ok(()),
+            };
+        }
+        if !self.memory.is_synced(topic) {
             return Ok(());
         }
         if requester.user == self.get_user_id()? {
@@ -214,6 +233,6 @@ impl Transaction<'_> {
     }
 
     fn is_subscribed(&self, topic: Topic) -> Result<bool, Error> {
-        Ok(self.is_live_in(topic)? || self.has_invitation(topic)?)
+        Ok(self.is_live_in(topic)? || self.is_pending_in(topic)? || self.has_invitation(topic)?)
     }
 }

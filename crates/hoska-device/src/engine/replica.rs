@@ -66,9 +66,6 @@ impl Replica for Engine {
     fn set_control_synced(&mut self, topic: Topic, is_synced: bool) {
         if is_synced {
             self.memory.synced_topics.insert(topic);
-            if self.memory.is_recovery_inbox(topic) {
-                self.memory.groups_with_work.insert(topic);
-            }
         } else {
             self.memory.synced_topics.remove(&topic);
         }
@@ -77,7 +74,9 @@ impl Replica for Engine {
     fn set_history_confirmed(&mut self, topic: Topic, is_confirmed: bool) {
         if is_confirmed {
             self.memory.confirmed_topics.insert(topic);
-            if self.memory.groups_awaiting_history.remove(&topic) {
+            if self.memory.groups_awaiting_history.remove(&topic)
+                || self.memory.is_recovery_inbox(topic)
+            {
                 self.memory.groups_with_work.insert(topic);
             }
         } else {
@@ -253,10 +252,17 @@ impl Transaction<'_> {
         }
         let mut open_topics = read_topics("SELECT topic FROM invitations")?;
         open_topics.push(self.memory.get_inbox());
-        open_topics.extend(self.memory.recovery_inbox.as_ref().map(RecoveryInbox::topic));
         for &topic in &open_topics {
             interests.insert(topic, build_interest(topic, TopicMode::Subscribed, Epoch::MAX, None));
         }
+        // It has no messages, but only a topic with epochs of them is ever confirmed.
+        if let Some(topic) = self.memory.recovery_inbox.as_ref().map(RecoveryInbox::topic) {
+            interests.insert(
+                topic,
+                build_interest(topic, TopicMode::Subscribed, Epoch::MAX, Some(0..=0)),
+            );
+        }
+        open_topics.extend(read_topics("SELECT topic FROM groups WHERE is_pending")?);
         for (topic, Standing { first_epoch, last_epoch }) in self.list_standings()? {
             let (mode, last_epoch) = match last_epoch {
                 Some(epoch) if !open_topics.contains(&topic) => (TopicMode::Archived, epoch),

@@ -59,6 +59,10 @@ fn recovered_device_keeps_the_secret_of_the_recovery_inbox_only_until_it_has_syn
         recovered.mark_synced(interest.topic);
     }
     recovered.finish_work();
+    let interests = recovered.list_topics().unwrap();
+    assert_eq!(interests.len(), 2);
+    interests.iter().for_each(|interest| recovered.set_history_confirmed(interest.topic, true));
+    recovered.finish_work();
     assert_eq!(recovered.list_topics().unwrap().len(), 1);
     assert!(!has_secret(recovered.close().path()));
 }

@@ -15,6 +15,7 @@ use crate::control::{
 use crate::crypto::{ControlKey, Secret, generate_bytes};
 use crate::error::AuthorError;
 use crate::identity::{Contact, LastSeen, LocalDevice, RecoveryKey};
+use crate::membership::DroppedUser;
 
 /// The events of one operation. Store them in one transaction.
 #[derive(Clone, Debug)]
@@ -78,13 +79,47 @@ impl Group {
     }
 
     /// Grants `role` to `contacts`, and rotates. For a current member, this promotes the user or
-    /// updates its name and devices; it never demotes. A dropped user is also entitled to the keys
-    /// that it has missed.
+    /// updates its name and devices; it never demotes. A dropped user who had been accepted as a member
+    /// is also entitled to the keys that it has missed.
     pub fn grant(
         &self,
         local: LocalDevice,
         contacts: &[Contact],
         role: Role,
+        rng: &mut (impl CryptoRng + ?Sized),
+    ) -> Result<Authored, AuthorError> {
+        self.grant_and_restore(local, contacts, role, |dropped| self.was_accepted(dropped), rng)
+    }
+
+    /// Like [`Self::grant`], and entitles every dropped user to the keys that it has missed.
+    pub fn readmit(
+        &self,
+        local: LocalDevice,
+        contacts: &[Contact],
+        role: Role,
+        rng: &mut (impl CryptoRng + ?Sized),
+    ) -> Result<Authored, AuthorError> {
+        self.grant_and_restore(local, contacts, role, |_| true, rng)
+    }
+
+    /// Returns true if the user's grant stands, or a live device has built on it before the drop.
+    /// That is never so for a backdated grant, whose user must not gain from a later honest one.
+    fn was_accepted(&self, dropped: &DroppedUser) -> bool {
+        let view = self.get_current_view();
+        !dropped.is_grant_void
+            || self.dag.iter_nodes().any(|node| {
+                view.find_index(*node.author).is_some()
+                    && self.follows(node.id, dropped.grant)
+                    && !dropped.causes.iter().any(|&cause| self.follows(node.id, cause))
+            })
+    }
+
+    fn grant_and_restore(
+        &self,
+        local: LocalDevice,
+        contacts: &[Contact],
+        role: Role,
+        is_restored: impl Fn(&DroppedUser) -> bool,
         rng: &mut (impl CryptoRng + ?Sized),
     ) -> Result<Authored, AuthorError> {
         let contacts = merge_contacts(contacts.iter());
@@ -107,18 +142,18 @@ impl Group {
         let mut restorations = Vec::new();
         for dropped in self.list_dropped_users() {
             let user = dropped.contact.log.user_id();
-            if contacts.iter().any(|contact| contact.log.user_id() == user) {
+            if contacts.iter().any(|contact| contact.log.user_id() == user) && is_restored(&dropped)
+            {
                 restorations.push(Amendment::Restore { user, since: dropped.causes });
             }
         }
         let grants = contacts.into_iter().map(|contact| (contact, role)).collect();
         let mut transaction = Transaction::new(self.clone(), local, rng);
         transaction.append_membership(|_, authority| Operation::Grant { authority, grants })?;
-        let key_id = transaction.append_key(KeyOptions::default())?;
         if !restorations.is_empty() {
             transaction.append_amendments(&restorations)?;
         }
-        transaction.finish(key_id, &roster)
+        transaction.rotate_and_finish(&roster)
     }
 
     /// Removes other users, and rotates. This is final, so the device must have the group's control

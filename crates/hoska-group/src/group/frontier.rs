@@ -31,9 +31,14 @@ impl Group {
         self.frontier.get_or_init(|| {
             let heads = self.select_dependencies(&[]);
             let epoch = self.dag.compute_key_epoch(&heads) - 1;
+            // A restored user may have an earlier key's secret, although that key's view lacks it.
+            let restorations = self.ledger.list_restorations(&self.dag.merge_changes(&heads));
             let keys = self.dag.list_maximal_keys(&heads).into_iter().filter(|&index| {
                 let node = &self.dag[index];
-                node.is_key() && node.epoch == epoch && self.has_current_state(&[index])
+                node.is_key()
+                    && node.epoch == epoch
+                    && restorations.iter().all(|&change| node.changes.contains(change))
+                    && self.has_current_state(&[index])
             });
             let keys = keys.map(|index| CandidateKey { index, has_passed_audit: OnceLock::new() });
             Frontier { keys: keys.collect(), heads }

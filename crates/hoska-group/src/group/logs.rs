@@ -4,8 +4,10 @@
 //! revoked device only if each holder of its key knows the revocation, even if the device's user is
 //! no longer a member. See `journal/outdated-contacts.md`.
 
+use std::collections::BTreeMap;
+
 use super::Group;
-use crate::identity::{Author, MAX_LOG_SIZE, UserId, UserLog};
+use crate::identity::{Author, LinkedDevice, MAX_LOG_SIZE, UserId, UserLog};
 use crate::index_set::IndexSet;
 use crate::membership::{Evaluation, RosterEntry};
 
@@ -37,6 +39,13 @@ impl Group {
                 merged
             })
         })
+    }
+
+    /// Lists the devices of `user` that some log in the group has as live, by ID.
+    pub fn list_linked_devices(&self, user: UserId) -> Vec<LinkedDevice> {
+        let devices =
+            self.ledger.iter_known_logs(user).flat_map(|(_, log)| log.iter_live_devices());
+        BTreeMap::from_iter(devices.map(|device| (device.id, *device))).into_values().collect()
     }
 
     /// Iterates over the current and former members.

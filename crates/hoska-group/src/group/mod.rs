@@ -126,6 +126,14 @@ impl Group {
         Evaluation::new(&self.ledger, &self.collect_changes(), &[]).find_first_epoch(user)
     }
 
+    /// Returns true if the applied event `id` is in the past of this device's next key event.
+    pub fn is_in_frontier(&self, id: EventId) -> bool {
+        let mut heads = self.get_frontier().heads.iter();
+        self.dag
+            .find_index(id)
+            .is_some_and(|index| heads.any(|&head| self.dag.precedes(index, head)))
+    }
+
     /// Returns the current name.
     pub fn get_name(&self) -> &str {
         self.get_current_view().name.as_deref().unwrap_or(&self.info.name)

@@ -72,13 +72,10 @@ impl<'a> Evaluation<'a> {
                 decision.is_own |=
                     (needs_ratification || needs_cutoff) && exclusion.get_author() == decider;
             }
-            // A ratification closes its exclusions, so a partial one would drop honest members.
-            if let Some(authority) = authority.filter(|_| !decision.ratified.is_empty()) {
-                let mut lenient = self.relax(std::slice::from_ref(&decision), distrusted);
-                let suspended = self.list_suspended(user, &mut lenient);
-                if !suspended.into_iter().all(|change| self.ledger.can_ratify(authority, change)) {
-                    decision.ratified.clear();
-                }
+            if let Some(authority) = authority.filter(|_| !decision.ratified.is_empty())
+                && self.is_left_to_senior(&decision, authority, distrusted)
+            {
+                decision.ratified.clear();
             }
             if !decision.ratified.is_empty() || !decision.cut_off.is_empty() {
                 decisions.push(decision);
@@ -165,6 +162,24 @@ impl<'a> Evaluation<'a> {
     /// Returns true if `exclusion` has a final cutoff that is not void.
     pub(super) fn has_final_cutoff(&mut self, exclusion: &Exclusion) -> bool {
         self.iter_cutoffs(exclusion).any(|cutoff| cutoff.is_final && !self.is_void(cutoff.change))
+    }
+
+    /// A ratification closes its exclusions, so an admin who can ratify more gets to do it. Where
+    /// there is none, the users whom it cannot readmit stay dropped.
+    fn is_left_to_senior(
+        &mut self,
+        decision: &Decision,
+        authority: ChangeIndex,
+        distrusted: &[EventId],
+    ) -> bool {
+        let (ledger, mut lenient) =
+            (self.ledger, self.relax(std::slice::from_ref(decision), distrusted));
+        let mut remaining = self.list_suspended(decision.user, &mut lenient);
+        remaining.retain(|&change| !ledger.can_ratify(authority, change));
+        !remaining.is_empty()
+            && ledger.users.keys().filter_map(|&user| self.find_admin_grant(user)).any(|grant| {
+                remaining.iter().any(|&change| ledger.can_ratify(grant.change, change))
+            })
     }
 
     fn list_open_exclusions(&mut self, user: UserId) -> Vec<Exclusion> {

@@ -20,6 +20,7 @@ pub struct DroppedUser {
     pub role: Role,
     /// The event that holds that grant.
     pub grant: EventId,
+    pub(crate) is_grant_void: bool,
     /// The author of that grant. An accomplice of a stolen device looks like any dropped user.
     pub granted_by: Author,
     /// The changes that have dropped it.
@@ -54,6 +55,7 @@ impl Evaluation<'_> {
             contact: Contact { name: grant.name.to_string(), log: self.merge_logs(user)? },
             role: self.get_role(user, grant),
             grant: ledger.changes[grant.change].id,
+            is_grant_void: self.is_void(grant.change),
             granted_by: ledger.changes[grant.change].author,
             causes,
         })

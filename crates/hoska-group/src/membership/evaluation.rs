@@ -1,5 +1,6 @@
 //! Answers questions about one causal past, touching only the changes that each answer needs.
 
+use std::cell::OnceCell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 
@@ -20,6 +21,7 @@ pub(crate) struct Evaluation<'a> {
     extra_logs: &'a [UserLog],
     pub(super) leniency: Leniency,
     generations: BTreeMap<UserId, Rc<[UserLog]>>,
+    resignations: OnceCell<Rc<[ChangeIndex]>>,
     pub(super) void_flags: BTreeMap<ChangeIndex, bool>,
     pub(super) objections: BTreeMap<ChangeIndex, Rc<[Exclusion]>>,
     pub(super) valid_ratifications: Option<BTreeSet<ChangeIndex>>,
@@ -35,6 +37,7 @@ impl<'a> Evaluation<'a> {
             extra_logs,
             leniency: Leniency::default(),
             generations: BTreeMap::new(),
+            resignations: OnceCell::new(),
             void_flags: BTreeMap::new(),
             objections: BTreeMap::new(),
             valid_ratifications: None,
@@ -126,10 +129,14 @@ impl<'a> Evaluation<'a> {
     ) -> impl Iterator<Item = &'a RemovalRecord> + use<'a> {
         let (ledger, past) = (self.ledger, self.past);
         let is_root = grant == CREATE_INDEX && user == ledger.get_creator();
+        let resignations = is_root.then(|| {
+            self.resignations.get_or_init(|| ledger.list_resignations(past).into()).clone()
+        });
         ledger.get_record(user).removals.iter().rev().filter(move |removal| {
+            let follows = |&resignation: &ChangeIndex| ledger.precedes(resignation, removal.change);
             past.contains(removal.change)
                 && ledger.ends_grant(removal.change, grant)
-                && (!is_root || ledger.has_creator_resigned(removal.change, past))
+                && resignations.as_ref().is_none_or(|resignations| resignations.iter().any(follows))
         })
     }
 

@@ -1,35 +1,39 @@
 //! When the creator's original grant, on which every other depends, ends.
 
-use super::ledger::{ChangeIndex, Ledger, RemovalRecord};
+use super::ledger::{ChangeIndex, Ledger};
 use crate::index_set::IndexSet;
 
 impl Ledger {
-    /// Returns true if `change` is or follows a leave or demotion by the creator that counts.
+    /// Lists the creator's leaves and demotions of itself that count in `past`.
     ///
-    /// One without the recovery key does not count if the creator has revoked its device without
-    /// knowing of it. A stolen phone could otherwise backdate one, and void every later grant.
-    pub(super) fn has_creator_resigned(&self, change: ChangeIndex, past: &IndexSet) -> bool {
+    /// One without the recovery key does not count if the creator has acted on a revocation of its
+    /// device without knowing of it. A stolen phone could otherwise backdate one, and void every
+    /// later grant.
+    pub(super) fn list_resignations(&self, past: &IndexSet) -> Vec<ChangeIndex> {
         let creator = self.get_creator();
-        self.get_record(creator).removals.iter().any(|removal| {
-            self.changes[removal.change].author.user == creator
-                && self.precedes(removal.change, change)
-                && (removal.is_irrevocable || !self.is_disowned(removal, past))
-        })
+        let removals = self.get_record(creator).removals.iter().filter(|removal| {
+            past.contains(removal.change)
+                && self.changes[removal.change].author.user == creator
+                && (removal.is_irrevocable || !self.is_disowned(removal.change, past))
+        });
+        removals.map(|removal| removal.change).collect()
     }
 
-    fn is_disowned(&self, removal: &RemovalRecord, past: &IndexSet) -> bool {
-        let change = &self.changes[removal.change];
-        let user = change.author.user;
-        let mut concurrent = self.iter_logs(user, past).filter(|&&(carrier, _)| {
-            self.changes[carrier].author.user == user
-                && !self.precedes(carrier, removal.change)
-                && !self.precedes(removal.change, carrier)
+    fn is_disowned(&self, resignation: ChangeIndex, past: &IndexSet) -> bool {
+        let (author, known) = (self.changes[resignation].author, &*self.changes[resignation].past);
+        if !self.iter_logs(author.user, past).any(|(_, log)| log.has_exclusions()) {
+            return false;
+        }
+        let mut concurrent = past.iter().filter(|&change| {
+            self.changes[change].author.user == author.user
+                && !known.contains(change)
+                && !self.precedes(resignation, change)
         });
-        concurrent.any(|(_, log)| {
-            let known = self.iter_logs(user, &change.past);
-            !known
-                .fold(log.clone(), |union, (_, log)| union.to_union(log))
-                .is_live(change.author.device)
+        concurrent.any(|change| {
+            let combined = IndexSet::from_union([known, &self.changes[change].past]);
+            let logs = self.iter_logs(author.user, &combined).map(|(_, log)| log.clone());
+            logs.reduce(|union, log| union.to_union(&log))
+                .is_some_and(|log| !log.is_live(author.device))
         })
     }
 }

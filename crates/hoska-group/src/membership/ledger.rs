@@ -212,6 +212,12 @@ impl Ledger {
         self.changes[CREATE_INDEX].author.user
     }
 
+    /// Lists the changes in `past` that restore a user.
+    pub(crate) fn list_restorations(&self, past: &IndexSet) -> Vec<usize> {
+        let restorations = self.users.values().flat_map(|record| &record.restorations);
+        restorations.map(|(change, _)| *change).filter(|&change| past.contains(change)).collect()
+    }
+
     pub(crate) fn has_restorations(&self, user: UserId) -> bool {
         !self.get_record(user).restorations.is_empty()
     }

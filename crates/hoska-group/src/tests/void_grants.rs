@@ -149,3 +149,19 @@ fn grants_survive_a_regrant_of_their_author_and_successive_device_replacements()
         phone = replacement;
     }
 }
+
+#[test]
+fn head_that_arrives_after_a_reset_revives_no_grant() {
+    let [mut laptop] = create_members(["alice"]);
+    let mut phone = laptop.link_sibling();
+    let mut tablet = phone.link_sibling();
+    phone.rotate_key();
+    phone.grant(&Device::new("mallory"), Role::Admin).unwrap();
+    revoke_with_withheld_head(&mut tablet, &mut phone);
+    laptop.pull(&tablet);
+    assert_eq!(laptop.list_member_names(), ["alice"]);
+    laptop.log.reset(&laptop.recovery_key, vec![laptop.secrets.public_keys()], 1).unwrap();
+    laptop.rotate_key();
+    laptop.pull(&phone);
+    assert_eq!(laptop.list_member_names(), ["alice"]);
+}

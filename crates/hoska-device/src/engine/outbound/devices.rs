@@ -68,7 +68,9 @@ impl Engine {
             let generation = transaction.memory.environment.get_unix_seconds();
             log.reset(&recovery_key, keys, generation)
                 .map_err(|error| Error::from_argument("recovery_key", error))?;
-            transaction.publish_exclusion(log)
+            transaction.publish_exclusion(log)?;
+            // Some groups may have only the excluded devices.
+            transaction.start_recovery(&recovery_key)
         })
     }
 }
@@ -106,6 +108,10 @@ impl Transaction<'_> {
         // This device's own copy keeps a restore from an older backup from undoing a revocation.
         for device in previous.log.iter_live_devices().chain(revived) {
             self.send_notice(&device.keys, &notice)?;
+            if !log.is_live(device.id) {
+                self.gate
+                    .execute("INSERT OR IGNORE INTO notified_siblings VALUES (?)", [device.id.0])?;
+            }
         }
         Ok(())
     }

@@ -37,7 +37,7 @@ impl Transaction<'_> {
     pub fn run_group_work_step(&mut self, topic: Topic) -> Result<(), Error> {
         if self.memory.is_recovery_inbox(topic) {
             self.memory.groups_with_work.remove(&topic);
-            return self.finish_recovery(topic);
+            return self.finish_recovery();
         }
         self.update_changed_groups()?;
         self.rotate_if_due(topic)?;

@@ -17,6 +17,8 @@ const REVIEW_JITTER_PER_ADMIN: Duration = Duration::from_millis(500);
 /// A review waits for missing keys, but anyone can publish a key event that nobody can open.
 const KEY_WAIT_INTERVAL: Duration = Duration::from_secs(1);
 const MAX_KEY_WAIT_COUNT: u32 = 8;
+/// Like key requests, the wait for secrets lasts until a holder returns or another device decides.
+const SECRET_WAIT_INTERVAL: Duration = Duration::from_secs(5);
 
 impl Transaction<'_> {
     /// Schedules the review of an exclusion that this device has just made.
@@ -78,7 +80,15 @@ impl Transaction<'_> {
             self.limit_work_delay(KEY_WAIT_INTERVAL);
             return Ok(());
         }
-        match self.decide_exclusions(topic, progress) {
+        // A final cutoff would mark the messages that this device cannot read yet.
+        let is_unreadable =
+            progress == SyncProgress::Messages && self.lacks_frontier_secret(topic)?;
+        if is_unreadable {
+            self.limit_work_delay(SECRET_WAIT_INTERVAL);
+        }
+        match self
+            .decide_exclusions(topic, if is_unreadable { SyncProgress::Control } else { progress })
+        {
             Err(error) if error.is_refused_by_rules() => return self.end_review(topic),
             result => result?,
         }
@@ -86,6 +96,7 @@ impl Transaction<'_> {
         // On relays, other members tell a dropped user only when it asks for a key.
         let is_sender = progress == SyncProgress::FilesOnly || group.is_admin(self.get_user_id()?);
         self.notify_dropped_users(&group, is_sender)?;
+        self.notify_excluded_siblings(&group)?;
         if group.list_decisions(self.get_user_id()?, SyncProgress::Messages, &[]).is_empty() {
             return self.end_review(topic);
         }
@@ -193,6 +204,26 @@ impl Transaction<'_> {
         self.author_events(topic, |group, local, rng| {
             group.decide(local, decisions, progress, &distrusted, rng)
         })
+    }
+
+    /// Sends the user's log to each device that it excludes and that the excluding device did not
+    /// know, such as one that a lost phone has linked. That device would otherwise go on sending.
+    fn notify_excluded_siblings(&mut self, group: &Group) -> Result<(), Error> {
+        let log = self.get_signer()?.contact.log.clone();
+        for device in group.list_linked_devices(log.user_id()) {
+            let insert = "INSERT OR IGNORE INTO notified_siblings VALUES (?)";
+            if !log.is_live(device.id) && self.gate.execute(insert, [device.id.0])? > 0 {
+                self.send_notice(&device.keys, &Notice::UserLog(log.clone()))?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Only keys that live devices have built on count, so an excluded one cannot add any.
+    fn lacks_frontier_secret(&mut self, topic: Topic) -> Result<bool, Error> {
+        let (group, key_ids) =
+            (self.get_joined_group(topic)?, self.gate.list_facet_roots(topic, Facet::SECRET)?);
+        Ok(key_ids.into_iter().any(|key_id| group.is_in_frontier(key_id)))
     }
 
     fn is_excluded(&mut self, topic: Topic, author: Author) -> Result<bool, Error> {

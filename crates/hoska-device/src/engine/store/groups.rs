@@ -9,6 +9,7 @@ use super::decode;
 use super::records::{Annotation, parse_envelope};
 use crate::Error;
 use crate::engine::transaction::Transaction;
+use crate::model::Membership;
 
 /// The epochs of a group that concern this device.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -88,7 +89,19 @@ impl Transaction<'_> {
              WHERE topic = ?1 AND (name, is_closed, dropped_count) != (?2, ?3, ?4)",
             (group.id().0, group.get_name(), is_closed, dropped_count),
         )?;
+        let (topic, is_pending) =
+            (group.id(), self.get_membership(group.id())? == Membership::DevicePending);
+        let update = "UPDATE groups SET is_pending = ?2 WHERE topic = ?1 AND is_pending != ?2";
+        if self.gate.execute(update, (topic.0, is_pending))? > 0 {
+            self.memory.changes.has_new_interests = true;
+            self.gate.resume_requests(topic)?;
+        }
         Ok(())
+    }
+
+    /// Returns whether the user is a member and the group does not have this device yet.
+    pub fn is_pending_in(&self, topic: Topic) -> Result<bool, Error> {
+        Ok(self.gate.has_row("SELECT 1 FROM groups WHERE topic = ? AND is_pending", [topic.0])?)
     }
 
     pub fn is_closed(&self, topic: Topic) -> Result<bool, Error> {

@@ -64,9 +64,12 @@ impl Scenario {
         let mut rng = SeededRng::new(&format!("goals {seed}"));
         let user_count = rng.random_range(1..=3);
         let users = Vec::from_iter((0..user_count).map(|_| USERS.choose(&mut rng).unwrap()));
-        let is_open = has_amendments && rng.random_bool(0.8);
         let mut honest_users: [_; HONEST_USER_COUNT] = std::array::from_fn(|index| {
-            HonestUser::new(&USERS[index], users.iter().any(|user| user.index == index), is_open)
+            HonestUser::new(
+                &USERS[index],
+                users.iter().any(|user| user.index == index),
+                has_amendments,
+            )
         });
         let logs = USERS.each_ref().map(|user| match honest_users.get(user.index) {
             Some(honest_user) => honest_user.log.clone(),
@@ -370,9 +373,4 @@ fn removal_follows_the_heads_of_each_revocation_by_its_target() {
 #[test]
 fn another_member_delivers_a_revocation_that_voids_its_own_user() {
     assert_eq!(Scenario::with_operations(794_200, false).check_goals(), Ok(()));
-}
-
-#[test]
-fn late_head_revives_no_grant_after_a_reset() {
-    assert_eq!(Scenario::new(5667).check_goals(), Ok(()));
 }

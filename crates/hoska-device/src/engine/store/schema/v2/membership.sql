@@ -1,6 +1,8 @@
 -- Format version 2: membership.
 
 ALTER TABLE groups ADD COLUMN is_closed INTEGER NOT NULL DEFAULT 0;
+-- The user is a member, and the group does not have this device yet.
+ALTER TABLE groups ADD COLUMN is_pending INTEGER NOT NULL DEFAULT 0;
 -- Set until the group is in the user's recovery inbox, which format version 1 did not have.
 ALTER TABLE groups ADD COLUMN needs_recovery_entry INTEGER NOT NULL DEFAULT 0;
 UPDATE groups SET needs_recovery_entry = last_epoch IS NULL;
@@ -33,6 +35,9 @@ CREATE TABLE notified_users (
     cause BLOB NOT NULL,
     PRIMARY KEY (topic, user)
 ) STRICT, WITHOUT ROWID;
+
+-- The user's excluded devices that this device has told.
+CREATE TABLE notified_siblings (device BLOB PRIMARY KEY) STRICT, WITHOUT ROWID;
 
 -- A live device has vouched for an event that this one cannot apply and must not seal without.
 CREATE TABLE send_blockers (
