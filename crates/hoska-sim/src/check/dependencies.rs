@@ -47,12 +47,8 @@ pub fn check_entry(
                 event.describe()
             );
             // A device keeps a key that it got under a restoration that has become void.
-            let was_restored = |key| {
-                let events = &record.control_events[&event.topic];
-                simulation.history.iter_restorations(record.author.user, key, events).count() > 0
-            };
             ensure!(
-                is_entitled || event.key.is_some_and(was_restored),
+                is_entitled || record.was_restored(&simulation.history, event),
                 Removal,
                 "device {device} is not entitled to {}",
                 event.describe()

@@ -43,8 +43,21 @@ pub fn check_states(simulation: &mut Simulation, device: usize) -> Result<(), Vi
         *count += 1;
         record.received_ids.insert(id);
         let reported = record.outcomes.get(&id).copied();
+        let history = &simulation.history;
+        let opaque_event = history.find_event(id).filter(|_| reported == Some(Change::Opaque));
+        let is_restored = opaque_event.is_some_and(|event| {
+            event.key.is_some_and(|key| record.is_entitled(history, event.topic, key))
+        });
         ensure!(
-            outcome == reported,
+            !is_restored || outcome.is_none(),
+            Held,
+            "{id:?} is still opaque on device {device}, which a restoration has entitled to it"
+        );
+        // A restoration holds an opaque message again. It stays held if the restoration is voided.
+        let was_reopened = outcome.is_none()
+            && opaque_event.is_some_and(|event| record.was_restored(history, event));
+        ensure!(
+            outcome == reported || was_reopened,
             Held,
             "{id:?} is {state:?} on device {device}, whose feed has {reported:?}"
         );

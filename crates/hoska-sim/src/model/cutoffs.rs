@@ -42,17 +42,16 @@ impl History {
         if view.roster.contains(&author) {
             return Vec::new();
         }
-        let is_undecided = |user, objection: &_| self.is_undecided(user, objection, events, &view);
-        let void_events = self.list_sustained_objections(events, &view, is_undecided);
+        let void_events = self.list_decided_void_events(events, &view);
         let list_open_cutoffs = |exclusion, carriers: &[Id]| {
             let mut items = self.list_items(user, exclusion, carriers, events);
-            if items.iter().any(|item| item.is_final && !void_events.contains_key(&item.event)) {
+            if items.iter().any(|item| item.is_final && !void_events.contains(&item.event)) {
                 items.retain(|item| item.is_final);
             }
             items.into_iter().map(|item| Some(item.last_seen))
         };
 
-        let grants = view.iter_grants(user).filter(|(id, _)| !void_events.contains_key(id));
+        let grants = view.iter_grants(user).filter(|(id, _)| !void_events.contains(id));
         let (grants, mut cutoffs) = (Vec::from_iter(grants), Vec::new());
         let logs = Vec::from_iter(self.iter_logs(user, events));
         let generations = Log::list_generations(user, &logs);
@@ -90,6 +89,22 @@ impl History {
         cutoffs
     }
 
+    /// Lists the events that stay void if the objections of undecided exclusions are ignored. That
+    /// can revive an admin, whose own exclusion is then undecided too.
+    fn list_decided_void_events(&self, events: &EventSet, view: &View) -> EventSet {
+        let mut void_events = view.void_events.clone();
+        loop {
+            let is_undecided = |user, objection: &_| {
+                self.is_undecided(user, objection, events, (view, &void_events))
+            };
+            let remaining = self.list_sustained_objections(events, view, is_undecided);
+            if remaining.len() == void_events.len() {
+                return void_events;
+            }
+            void_events = remaining.into_keys().collect();
+        }
+    }
+
     /// Returns whether an exclusion of `user` is open, awaits a ratification and has no
     /// provisional cutoff.
     fn is_undecided(
@@ -97,10 +112,10 @@ impl History {
         user: Id,
         objection: &Objection,
         events: &EventSet,
-        view: &View,
+        (view, void_events): (&View, &EventSet),
     ) -> bool {
         let Objection { exclusion, carriers, generation, .. } = objection;
-        let grants = || view.iter_grants(user).filter(|(id, _)| !view.void_events.contains(id));
+        let grants = || view.iter_grants(user).filter(|(id, _)| !void_events.contains(id));
         let is_open = match generation {
             Some(_) => self.is_entry_open(user, carriers, grants().map(|(id, _)| id)),
             None => self.get_control(*exclusion).find_last_seen(user).is_none(),

@@ -170,14 +170,14 @@ impl History {
             let is_contested_by = |&other: &Id| {
                 let change = self.get_control(other);
                 let is_concurrent = !self.precedes(id, other) && !self.precedes(other, id);
-                let excludes_device = |log: &&Log| {
-                    let logs = self.iter_logs(creator, &resignation.past).chain([*log]);
-                    log.user == creator
-                        && !Log::from_union(creator, logs).is_live(resignation.author.device)
+                let excludes_device = || {
+                    let combined = &resignation.past | &change.past;
+                    let log = Log::from_union(creator, self.iter_logs(creator, &combined));
+                    !log.is_live(resignation.author.device)
                 };
-                change.author.user == creator
-                    && is_concurrent
-                    && change.operation.list_logs().iter().any(excludes_device)
+                let is_change =
+                    change.get_authority().is_some() || !change.operation.list_logs().is_empty();
+                change.author.user == creator && is_change && is_concurrent && excludes_device()
             };
             resignation.author.user == creator
                 && (resignation.removes(creator) || resignation.demotes(creator))

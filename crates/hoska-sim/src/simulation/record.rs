@@ -162,6 +162,13 @@ impl Record {
         }
     }
 
+    /// Returns whether an applied restoration, void or not, covers the key of `event`.
+    pub fn was_restored(&self, history: &History, event: &Event) -> bool {
+        event.key.zip(self.control_events.get(&event.topic)).is_some_and(|(key, events)| {
+            history.iter_restorations(self.author.user, key, events).count() > 0
+        })
+    }
+
     /// Returns whether the device's user may read under `key` of `topic`, by the applied events.
     pub fn is_entitled(&self, history: &History, topic: Id, key: Id) -> bool {
         let events = self.control_events.get(&topic);
