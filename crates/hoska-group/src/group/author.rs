@@ -144,7 +144,7 @@ impl Group {
             let user = dropped.contact.log.user_id();
             if contacts.iter().any(|contact| contact.log.user_id() == user) && is_restored(&dropped)
             {
-                restorations.push(Amendment::Restore { user, since: dropped.causes });
+                restorations.push(Amendment::Restore { user, since: dropped.missed_since });
             }
         }
         let grants = contacts.into_iter().map(|contact| (contact, role)).collect();

@@ -109,7 +109,7 @@ impl<'a> Evaluation<'a> {
                 && let Some(grant) = lenient.list_live_grants(user).first()
             {
                 plan.required.push(ledger.changes[grant.change].id);
-                plan.restorations.push(Amendment::Restore { user, since: dropped.causes });
+                plan.restorations.push(Amendment::Restore { user, since: dropped.missed_since });
             }
         }
         plan
@@ -118,16 +118,25 @@ impl<'a> Evaluation<'a> {
     /// Returns an evaluation in which nothing is void only because its exclusion is undecided. A
     /// final cutoff decides nothing about grants: its author may be too junior to ratify them.
     pub(super) fn relax_undecided(&mut self) -> Self {
+        let mut lenient = self.to_lenient(Leniency::default());
         let mut exclusions = BTreeSet::new();
-        for &user in self.ledger.users.keys() {
-            let open = self.list_open_exclusions(user).into_iter();
-            let undecided = open.filter(|exclusion| {
-                self.awaits_ratification(exclusion)
-                    && self.iter_cutoffs(exclusion).all(|cutoff| cutoff.is_final)
-            });
-            exclusions.extend(undecided.map(|exclusion| exclusion.id));
+        // Each pass can revive an admin, whose own exclusion then awaits a ratification too.
+        loop {
+            let previous_count = exclusions.len();
+            for &user in self.ledger.users.keys() {
+                let open = lenient.list_open_exclusions(user).into_iter();
+                let undecided = open.filter(|exclusion| {
+                    lenient.awaits_ratification(exclusion)
+                        && lenient.iter_cutoffs(exclusion).all(|cutoff| cutoff.is_final)
+                });
+                exclusions.extend(undecided.map(|exclusion| exclusion.id));
+            }
+            if exclusions.len() == previous_count {
+                return lenient;
+            }
+            let exclusions = exclusions.clone();
+            lenient = self.to_lenient(Leniency { exclusions, exceptions: BTreeSet::new() });
         }
-        self.to_lenient(Leniency { exclusions, exceptions: BTreeSet::new() })
     }
 
     /// Returns true if the exclusion leaves its cutoffs to the group. A log entry does not if it

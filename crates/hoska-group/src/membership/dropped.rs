@@ -25,6 +25,8 @@ pub struct DroppedUser {
     pub granted_by: Author,
     /// The changes that have dropped it.
     pub causes: Vec<EventId>,
+    /// The changes after which it has missed keys. None precedes `grant`.
+    pub(crate) missed_since: Vec<EventId>,
 }
 
 impl Evaluation<'_> {
@@ -49,6 +51,12 @@ impl Evaluation<'_> {
             let carriers = objections.flat_map(|objection| objection.carriers);
             causes.extend(carriers.filter(|&carrier| !ledger.precedes(change, carrier)));
         }
+        // A cause further up the authorities can be older than the user's own admission.
+        let starts = causes.iter().map(|&cause| match ledger.precedes(cause, grant.change) {
+            true => grant.change,
+            false => cause,
+        });
+        let missed_since = BTreeSet::from_iter(starts.map(|start| ledger.changes[start].id));
         let mut causes = Vec::from_iter(causes.into_iter().map(|cause| ledger.changes[cause].id));
         causes.sort_unstable();
         Some(DroppedUser {
@@ -58,6 +66,7 @@ impl Evaluation<'_> {
             is_grant_void: self.is_void(grant.change),
             granted_by: ledger.changes[grant.change].author,
             causes,
+            missed_since: missed_since.into_iter().collect(),
         })
     }
 
