@@ -48,6 +48,10 @@ follow the document, except where only an epoch decides.
 | A covered message was marked for a while | The cutoff's last message and its key were both in transit. | An unknown key counts as the highest epoch, and a concurrent key recomputes the marks. |
 | All messages of a replaced phone were marked for good | The new phone left with a final cutoff before it had the old keys. | A leave is final only on a device that has never had a sibling and lacks no key. |
 | The same, after a concurrent grant | A stale admin granted the new contact, so the revocation seemed to arrive with the user and covered nothing. | An entry is also open if a non-void grant does not follow it. |
+| **A joiner read messages from before its grant** | Its granter was dropped by an older exclusion, and the joiner's `Restore` began there. The model agreed with the product; `DraftBeforeGrant` did not. | A cause that precedes the grant is replaced by the grant. The removal check now also refuses any restored key that precedes every grant of the user. |
+| A joiner's messages were marked during two nested removals | The inner admin's grant was still void, so its removal awaited no ratification and was not suspended. | The set of undecided exclusions is a fixed point. |
+| A readmitted admin marked saved messages for good | Its cutoff listed a last message from before its own absence, and it could not read the later ones. | It lists nothing for such a device. The first version measured from its first *live* grant, which the same event's ratification could move back; seed 50 found that. |
+| A message was opaque and then applied in one transaction | A cached verdict outlived the restoration. | That verdict is not cached while its group has changed. |
 | A revoked device that reset its user stayed out of its groups | Its standings were not evaluated again. | They are. |
 | A draft was sealed for a revoked device | The quota of held events expired the revocation during a catch-up, and expired events count as present in a comparison. | Group work waits while expired events are in their first, quick requests. |
 
@@ -55,6 +59,7 @@ follow the document, except where only an epoch decides.
 
 - A reset can keep a device that was revoked. Four checks had assumed that a revocation is permanent.
 - A creator's leave does not count if its device was revoked concurrently, so it binds no sender.
+- A device can learn its own revocation from a lookup, which is no applied event.
 - A copy of a device from a backup can seal both a draft and the grant.
 - "Never marked unless the *excluding* device exchanged files" was too strict for the documented rule: any admin's export
   writes a provisional cutoff, because the file's reader may never get another. The mark ends with the final cutoff. This is a real,

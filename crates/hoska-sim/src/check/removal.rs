@@ -7,7 +7,9 @@ use std::time::Duration;
 
 use super::ensure;
 use super::expectations::check_secrecy;
-use crate::model::{Adversary, Author, Body, Event, History, Id, Log, Notice, SharedKey, View};
+use crate::model::{
+    Adversary, Author, Body, Event, EventSet, History, Id, Log, Notice, SharedKey, View,
+};
 use crate::{Simulation, Violation};
 
 const MAX_MESSAGES_PER_KEY: u32 = 500;
@@ -110,6 +112,7 @@ pub fn check_ciphertexts(simulation: &mut Simulation) -> Result<(), Violation> {
                     let is_restored = || {
                         let events = history.list_control_events(event.topic);
                         history.iter_restorations(author.user, key, &events).count() > 0
+                            && !precedes_every_grant(history, key, author.user, &events)
                     };
                     (!seal.view.members.contains(&author.user) && !is_restored(), key)
                 }
@@ -160,6 +163,12 @@ fn is_cut_off(seal: &Seal, author: Author, generations: &[Log]) -> bool {
     let generation = seal.reset_logs.get(&user).map_or(0, Log::get_generation);
     (seal.revoked_devices.contains(&device) && generation == known_log.get_generation())
         || (links.is_linked(device) && !known_log.is_live(device))
+}
+
+/// No restoration may expose a key from before the user's first admission, whatever its rule says.
+fn precedes_every_grant(history: &History, key: Id, user: Id, events: &EventSet) -> bool {
+    let controls = events.iter().map(|&id| history.get_control(id));
+    controls.filter(|control| control.grants(user)).all(|control| control.past.contains(&key))
 }
 
 /// Any member gets every control key, so control events are protected only from users whose every
