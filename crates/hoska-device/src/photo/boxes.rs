@@ -47,10 +47,8 @@ pub(super) fn list_boxes(bytes: &[u8], range: Range<usize>) -> Option<Vec<MediaB
     Some(boxes)
 }
 
-pub(super) fn strip_video(bytes: &[u8]) -> Option<Vec<u8>> {
-    let mut output = bytes.to_vec();
-    strip_top_level(bytes, &list_boxes(bytes, 0..bytes.len())?, &mut output)?;
-    Some(output)
+pub(super) fn find_box<'a>(boxes: &'a [MediaBox], name: &[u8; 4]) -> Option<&'a MediaBox> {
+    boxes.iter().find(|media_box| &media_box.name == name)
 }
 
 /// Erases each of `boxes` that playback does not need, and the metadata inside a movie box.
@@ -76,6 +74,7 @@ fn strip_container(bytes: &[u8], parent: &MediaBox, output: &mut [u8]) -> Option
                 let end = if *header.first()? == 1 { 20 } else { 12 };
                 header.get_mut(4..end)?.fill(0);
             }
+            (b"moov", name) if !matches!(name, b"mvex" | b"iods") => child.erase(output),
             _ => {}
         }
     }

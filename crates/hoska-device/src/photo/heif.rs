@@ -4,8 +4,9 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use super::Reader;
-use super::boxes::{MediaBox, list_boxes, strip_top_level};
+use super::boxes::{MediaBox, find_box, list_boxes, strip_top_level};
 use super::tiff::reduce_exif;
+use super::tracks::has_only_media_tracks;
 
 /// A TIFF header and a directory without entries.
 const EMPTY_EXIF: &[u8] = b"MM\0\x2a\0\0\0\x08\0\0\0\0\0\0";
@@ -30,6 +31,8 @@ pub(super) fn strip_heif(bytes: &[u8]) -> Option<Vec<u8>> {
     // Without tracks, data that belongs to no item is an appended video or a stale copy.
     if find_box(&boxes, b"moov").is_none() {
         erase_unreferenced_data(&boxes, &extents, &mut output);
+    } else if !has_only_media_tracks(bytes, &boxes)? {
+        return None;
     }
     let mut erased_end = 0;
     for Extent { item_id, range } in extents {
@@ -54,10 +57,6 @@ fn reduce_exif_item(data: &[u8]) -> Vec<u8> {
     let mut reader = Reader(data);
     let exif = reader.read_integer(4).and_then(|offset| reduce_exif(reader.0.get(offset..)?));
     [&[0; 4], exif.as_deref().unwrap_or(EMPTY_EXIF)].concat()
-}
-
-fn find_box<'a>(boxes: &'a [MediaBox], name: &[u8; 4]) -> Option<&'a MediaBox> {
-    boxes.iter().find(|media_box| &media_box.name == name)
 }
 
 /// Erases the boxes and the item properties that have text or times.

@@ -1,26 +1,44 @@
 //! TIFF image file directories, which are the structure of Exif data and of DNG files.
 
+use std::cell::Cell;
 use std::ops::Range;
+
+use super::JPEG_XL_SIGNATURE;
+use super::jpeg::strip_jpeg;
 
 /// Precedes the TIFF header in a JPEG segment, and in some WebP chunks.
 pub(super) const EXIF_IDENTIFIER: &[u8] = b"Exif\0\0";
 
 const ENTRY_LENGTH: usize = 12;
 const ORIENTATION: usize = 0x0112;
+const COMPRESSION: usize = 259;
+const SUBDIRECTORIES: usize = 330;
+/// The offsets and the lengths of strips, of tiles and of a JPEG thumbnail.
+const SEGMENT_TAGS: [(usize, usize); 3] = [(273, 279), (324, 325), THUMBNAIL_TAGS];
+const THUMBNAIL_TAGS: (usize, usize) = (513, 514);
+/// The compression schemes in which a segment is a JPEG or JPEG XL file.
+const FILE_COMPRESSIONS: [usize; 4] = [6, 7, 34892, 52546];
 /// The pointers to the Exif and GPS directories.
 const METADATA_DIRECTORIES: [usize; 2] = [0x8769, 0x8825];
 
-struct Tiff<'a>(&'a [u8]);
+/// Far above the number of tiles and directories in a file of 16 MiB.
+const MAX_ITEM_COUNT: usize = 1 << 18;
+
+struct Tiff<'a> {
+    bytes: &'a [u8],
+    remaining_item_count: Cell<usize>,
+}
 
 struct Entry {
     offset: usize,
     tag: usize,
+    item_length: usize,
     value: Range<usize>,
 }
 
 /// Returns Exif data that has only the orientation of `exif`, or `None` if that has none.
 pub(super) fn reduce_exif(exif: &[u8]) -> Option<Vec<u8>> {
-    let tiff = Tiff(exif.strip_prefix(EXIF_IDENTIFIER).unwrap_or(exif));
+    let tiff = Tiff::new(exif.strip_prefix(EXIF_IDENTIFIER).unwrap_or(exif));
     let directory = tiff.locate_directory(tiff.read_integer(4..8)?)?;
     let entry = tiff.iter_entries(&directory).flatten().find(|entry| entry.tag == ORIENTATION)?;
     let orientation = u8::try_from(tiff.read_integer(entry.value)?).ok()?;
@@ -31,7 +49,7 @@ pub(super) fn reduce_exif(exif: &[u8]) -> Option<Vec<u8>> {
 /// Overwrites the metadata in place, because image data is addressed by offsets. The tags that
 /// georeference a GeoTIFF map are its content, and stay.
 pub(super) fn strip_tiff(bytes: &[u8]) -> Option<Vec<u8>> {
-    let (tiff, mut output) = (Tiff(bytes), bytes.to_vec());
+    let (tiff, mut output) = (Tiff::new(bytes), bytes.to_vec());
     // Directories and values do not overlap, so more bytes than the file has imply a cycle.
     let mut remaining_length = bytes.len();
     let mut overwrite = |range: Range<usize>, content: &[u8]| {
@@ -41,9 +59,21 @@ pub(super) fn strip_tiff(bytes: &[u8]) -> Option<Vec<u8>> {
         rest.fill(0);
         Some(())
     };
-    let mut offset = tiff.read_integer(4..8)?;
-    while offset != 0 {
+    let mut offsets = vec![tiff.read_integer(4..8)?];
+    while let Some(offset) = offsets.pop() {
+        if offset == 0 {
+            continue;
+        }
         let (directory, mut kept_entries) = (tiff.locate_directory(offset)?, Vec::new());
+        // A preview is a JPEG file, with its own copy of the metadata.
+        for segment in tiff.locate_embedded_files(&directory)? {
+            match bytes.get(segment.clone())? {
+                file @ [0xff, 0xd8, 0xff, ..] => overwrite(segment, &strip_jpeg(file)?)?,
+                file if file.starts_with(JPEG_XL_SIGNATURE) => return None,
+                _ => {}
+            }
+        }
+        offsets.extend(tiff.read_integers(&directory, SUBDIRECTORIES)?);
         for entry in tiff.iter_entries(&directory) {
             let entry = entry?;
             if METADATA_DIRECTORIES.contains(&entry.tag) {
@@ -65,7 +95,7 @@ pub(super) fn strip_tiff(bytes: &[u8]) -> Option<Vec<u8>> {
             directory,
             &[&count, &kept_entries.concat()[..], bytes.get(link.clone())?].concat(),
         )?;
-        offset = tiff.read_integer(link)?;
+        offsets.push(tiff.read_integer(link)?);
     }
     Some(output)
 }
@@ -77,8 +107,8 @@ fn is_metadata_tag(tag: usize) -> bool {
         || matches!(tag, 700 | 33432 | 33723 | 34377)
         // Exif tags, which TIFF/EP puts into the image's own directory.
         || matches!(tag, 36864..=37723 | 40091..=42111)
-        // DNG's serial number and its copy of the maker note.
-        || matches!(tag, 50735 | 50740)
+        // DNG's serial number, and its copies of the maker note and of the camera's original file.
+        || matches!(tag, 50735 | 50740 | 50827 | 50828)
 }
 
 impl Entry {
@@ -88,13 +118,17 @@ impl Entry {
     }
 }
 
-impl Tiff<'_> {
+impl<'a> Tiff<'a> {
+    fn new(bytes: &'a [u8]) -> Self {
+        Self { bytes, remaining_item_count: Cell::new(MAX_ITEM_COUNT) }
+    }
+
     fn is_little_endian(&self) -> bool {
-        self.0.starts_with(b"II")
+        self.bytes.starts_with(b"II")
     }
 
     fn read_integer(&self, range: Range<usize>) -> Option<usize> {
-        let bytes = self.0.get(range).filter(|bytes| bytes.len() <= 4)?.iter();
+        let bytes = self.bytes.get(range).filter(|bytes| bytes.len() <= 4)?.iter();
         let append = |value: usize, &byte| value << 8 | usize::from(byte);
         Some(if self.is_little_endian() { bytes.rfold(0, append) } else { bytes.fold(0, append) })
     }
@@ -103,6 +137,35 @@ impl Tiff<'_> {
     fn locate_directory(&self, offset: usize) -> Option<Range<usize>> {
         let entry_count = self.read_integer(offset..offset.checked_add(2)?)?;
         Some(offset..offset + 2 + entry_count * ENTRY_LENGTH + 4)
+    }
+
+    /// Returns the values of `tag`, which are none if `directory` lacks it.
+    fn read_integers(&self, directory: &Range<usize>, tag: usize) -> Option<Vec<usize>> {
+        let mut entries = self.iter_entries(directory).flatten();
+        let Some(Entry { item_length, value, .. }) = entries.find(|entry| entry.tag == tag) else {
+            return Some(Vec::new());
+        };
+        // Directories can share a list, so the lists of a file have one limit together.
+        self.remaining_item_count
+            .set(self.remaining_item_count.get().checked_sub(value.len() / item_length)?);
+        value
+            .step_by(item_length)
+            .map(|start| self.read_integer(start..start + item_length))
+            .collect()
+    }
+
+    /// Returns the ranges of the image data in `directory` that may be whole files.
+    fn locate_embedded_files(&self, directory: &Range<usize>) -> Option<Vec<Range<usize>>> {
+        let compression = self.read_integers(directory, COMPRESSION)?;
+        let has_files = compression.iter().any(|scheme| FILE_COMPRESSIONS.contains(scheme));
+        let mut ranges = Vec::new();
+        for tags in SEGMENT_TAGS.into_iter().filter(|&tags| has_files || tags == THUMBNAIL_TAGS) {
+            let starts = self.read_integers(directory, tags.0)?;
+            for (start, length) in starts.into_iter().zip(self.read_integers(directory, tags.1)?) {
+                ranges.push(start..start.checked_add(length)?);
+            }
+        }
+        Some(ranges)
     }
 
     /// Yields `None` for an invalid entry.
@@ -118,7 +181,7 @@ impl Tiff<'_> {
             let start =
                 if length <= 4 { offset + 8 } else { self.read_integer(offset + 8..offset + 12)? };
             let tag = self.read_integer(offset..offset + 2)?;
-            Some(Entry { offset, tag, value: start..start.checked_add(length)? })
+            Some(Entry { offset, tag, item_length, value: start..start.checked_add(length)? })
         })
     }
 }

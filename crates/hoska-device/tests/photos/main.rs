@@ -11,7 +11,12 @@ use std::path::Path;
 use hoska_device::Error;
 use hoska_device::model::NewFile;
 
-const FIXTURE_NAMES: [&str; 9] = [
+const FIXTURE_NAMES: [&str; 14] = [
+    "drone.mp4",
+    "photo.gif",
+    "preview.dng",
+    "uncompressed.mov",
+    "xavc.mp4",
     "photo.avif",
     "photo.heic",
     "photo.jpg",
@@ -63,8 +68,28 @@ fn video_of_a_motion_photo_is_removed() {
 
 #[test]
 fn other_files_are_unchanged() {
-    for bytes in [&b""[..], b"SECRET", b"RIFF\0\0\0\0WAVESECRET", b"\0\0\0\x18ftypcrx SECRET"] {
+    for bytes in
+        [&b""[..], b"SECRET", b"RIFF\0\0\0\0WAVESECRET", b"The wide river", b"The ftypisom"]
+    {
         assert_eq!(strip_metadata(bytes).unwrap(), bytes);
+    }
+}
+
+#[test]
+fn photo_or_video_whose_location_cannot_be_removed_is_refused() {
+    let headers: [&[u8]; 7] = [
+        b"\0\0\0\x18ftypcrx ",
+        b"\0\0\0\x0cJXL ",
+        b"\0\0\0\x0cjP  ",
+        b"\x1a\x45\xdf\xa3",
+        b"RIFF\0\0\0\0AVI ",
+        b"II+\0",
+        b"FUJIFILMCCD-RAW",
+    ];
+    let files = headers.map(|header| [header, b"SECRET"].concat());
+    for file in files.into_iter().chain([read_fixture("fragmented-drone.mp4")]) {
+        let error = strip_metadata(&file).unwrap_err().to_string();
+        assert!(error.ends_with("it can be sent only with its metadata"), "{error}");
     }
 }
 

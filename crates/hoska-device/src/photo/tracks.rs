@@ -1,0 +1,117 @@
+//! The tracks of a video. Drones, action cameras and dashboard cameras record their route in a
+//! subtitle or data track, or between the samples.
+
+use std::ops::Range;
+
+use super::Reader;
+use super::boxes::{MediaBox, find_box, list_boxes, strip_top_level};
+
+/// The handler types of video, sound, image sequences and their alpha or depth planes.
+const MEDIA_HANDLERS: [&[u8]; 4] = [b"vide", b"soun", b"pict", b"auxv"];
+
+/// Far above one chunk per frame in a file of 16 MiB.
+const MAX_CHUNK_COUNT: usize = 1 << 19;
+
+/// Consecutive samples of one track.
+struct Chunk {
+    range: Range<usize>,
+    is_media: bool,
+}
+
+/// Keeps only the video and sound tracks, and only the data that their sample tables reference.
+pub(super) fn strip_video(bytes: &[u8]) -> Option<Vec<u8>> {
+    let (boxes, mut output) = (list_boxes(bytes, 0..bytes.len())?, bytes.to_vec());
+    strip_top_level(bytes, &boxes, &mut output)?;
+    let movie = list_children(bytes, &boxes, &[b"moov"])?;
+    if find_box(&movie, b"mvex").is_some() {
+        // The samples of a fragmented file are not in the tables.
+        return has_only_media_tracks(bytes, &boxes)?.then_some(output);
+    }
+    let has_data_track = !has_only_media_tracks(bytes, &boxes)?;
+    let mut chunks = Vec::new();
+    for track in movie.iter().filter(|child| &child.name == b"trak") {
+        let children = list_boxes(bytes, track.content.clone())?;
+        append_chunks(bytes, &children, &mut chunks)?;
+        if !MEDIA_HANDLERS.contains(&read_handler(bytes, &children)?) {
+            track.erase(&mut output);
+        } else if has_data_track && let Some(references) = find_box(&children, b"tref") {
+            references.erase(&mut output);
+        }
+    }
+    // A compressed movie box has no readable tracks.
+    if chunks.is_empty() {
+        return None;
+    }
+    chunks.sort_by_key(|chunk| chunk.range.start);
+    let next_starts = chunks.iter().skip(1).map(|next| next.range.start).chain([bytes.len()]);
+    let mut media_data = vec![0; bytes.len()];
+    for (chunk, next_start) in chunks.iter().zip(next_starts).filter(|(chunk, _)| chunk.is_media) {
+        let range = chunk.range.start..chunk.range.end.min(next_start);
+        media_data.get_mut(range.clone())?.copy_from_slice(&bytes[range]);
+    }
+    for MediaBox { content, .. } in boxes.iter().filter(|it| &it.name == b"mdat") {
+        output[content.clone()].copy_from_slice(&media_data[content.clone()]);
+    }
+    Some(output)
+}
+
+/// Returns whether each track in the top-level `boxes` has one of the [`MEDIA_HANDLERS`].
+pub(super) fn has_only_media_tracks(bytes: &[u8], boxes: &[MediaBox]) -> Option<bool> {
+    for track in list_children(bytes, boxes, &[b"moov"])?.iter().filter(|it| &it.name == b"trak") {
+        let children = list_boxes(bytes, track.content.clone())?;
+        if !MEDIA_HANDLERS.contains(&read_handler(bytes, &children)?) {
+            return Some(false);
+        }
+    }
+    Some(true)
+}
+
+/// Lists the children of the box at `path`, whose first element is one of `boxes`.
+fn list_children(bytes: &[u8], boxes: &[MediaBox], path: &[&[u8; 4]]) -> Option<Vec<MediaBox>> {
+    let (name, rest) = path.split_first()?;
+    let children = list_boxes(bytes, find_box(boxes, name)?.content.clone())?;
+    if rest.is_empty() { Some(children) } else { list_children(bytes, &children, rest) }
+}
+
+fn read_handler<'a>(bytes: &'a [u8], track: &[MediaBox]) -> Option<&'a [u8]> {
+    let media = list_children(bytes, track, &[b"mdia"])?;
+    bytes[find_box(&media, b"hdlr")?.content.clone()].get(8..12)
+}
+
+fn append_chunks(bytes: &[u8], track: &[MediaBox], chunks: &mut Vec<Chunk>) -> Option<()> {
+    let handler = read_handler(bytes, track)?;
+    let tables = list_children(bytes, track, &[b"mdia", b"minf", b"stbl"])?;
+    // Each table starts with a version and flags.
+    let open_table = |name| Some(Reader(bytes[find_box(&tables, name)?.content.clone()].get(4..)?));
+    let (mut offsets, offset_length) = match open_table(b"co64") {
+        Some(offsets) => (offsets, 8),
+        None => (open_table(b"stco")?, 4),
+    };
+    let (mut sizes, mut runs) = (open_table(b"stsz")?, open_table(b"stsc")?);
+    let (uniform_size, _total_sample_count) = (sizes.read_integer(4)?, sizes.read_integer(4)?);
+    let run_count = runs.read_integer(4)?;
+    let mut runs = runs.read_bytes(run_count.checked_mul(12)?)?.chunks(12).peekable();
+    let mut sample_count = 0;
+    for chunk_number in 1..=offsets.read_integer(4)? {
+        // A run has the number of its first chunk, and the sample count of each of its chunks.
+        if let Some(run) = runs.next_if(|run| Reader(run).read_integer(4) == Some(chunk_number)) {
+            sample_count = Reader(&run[4..]).read_integer(4)?;
+        }
+        let length = match uniform_size {
+            0 => (0..sample_count)
+                .try_fold(0usize, |sum, _| sum.checked_add(sizes.read_integer(4)?))?,
+            // QuickTime's uncompressed sound has a nominal size, so its chunk ends at the next one.
+            1 if handler == b"soun" => usize::MAX,
+            size => size.checked_mul(sample_count)?,
+        };
+        let start = offsets.read_integer(offset_length)?;
+        if chunks.len() == MAX_CHUNK_COUNT {
+            return None;
+        }
+        if length > 0 {
+            let is_media = MEDIA_HANDLERS.contains(&handler);
+            chunks.push(Chunk { range: start..start.saturating_add(length), is_media });
+        }
+    }
+    Some(())
+}
