@@ -7,6 +7,7 @@
 use std::cell::Cell;
 use std::ffi::{CStr, c_int};
 use std::fs::File;
+use std::path::Path;
 use std::ptr;
 use std::sync::Once;
 
@@ -23,6 +24,8 @@ struct WalMethods {
     original: &'static ffi::sqlite3_io_methods,
     /// SQLite takes no POSIX lock on a WAL, so closing this second descriptor releases none.
     file: Option<File>,
+    /// Synced with the first commit. SQLite does that too, but discards the result.
+    directory: Option<File>,
     has_synced: Cell<bool>,
     /// SQLite ignores a failed sync of an automatic checkpoint, and a kernel may report it only once.
     has_failed: Cell<bool>,
@@ -71,10 +74,11 @@ pub fn wrap_wal_methods(connection: &Connection) {
     let Some(original) = original.filter(|methods| !is_wrapped(methods)) else { return };
     let path = connection.path().filter(|_| has_fdatasync);
     let file = path.and_then(|path| File::open(format!("{path}-wal")).ok());
+    let directory = path.and_then(|path| File::open(Path::new(path).parent()?).ok());
     let (has_synced, has_failed) = Default::default();
     let methods =
         ffi::sqlite3_io_methods { xSync: Some(sync_wal), xClose: Some(CLOSE_WAL), ..*original };
-    let methods = WalMethods { methods, original, file, has_synced, has_failed };
+    let methods = WalMethods { methods, original, file, directory, has_synced, has_failed };
     wal.pMethods = Box::into_raw(Box::new(methods)).cast();
 }
 
@@ -109,10 +113,13 @@ fn get_pointer<T>(connection: &Connection, opcode: c_int) -> *mut T {
 unsafe extern "C" fn sync_wal(wal: *mut ffi::sqlite3_file, flags: c_int) -> c_int {
     // SAFETY: SQLite reaches this function only through the `WalMethods` of `wal`.
     let methods = unsafe { &*(*wal).pMethods.cast::<WalMethods>() };
-    // The first sync of a new WAL also syncs its directory, so it stays with SQLite.
-    let status = match (&methods.file, methods.original.xSync) {
-        (Some(file), _) if methods.has_synced.get() => {
-            file.sync_data().map_or(ffi::SQLITE_IOERR_FSYNC, |()| ffi::SQLITE_OK)
+    let files = methods.file.as_ref().zip(methods.directory.as_ref());
+    let status = match (files, methods.original.xSync) {
+        (Some((file, directory)), _) => {
+            let sync_entry =
+                |()| if methods.has_synced.get() { Ok(()) } else { directory.sync_all() };
+            let result = file.sync_data().and_then(sync_entry);
+            result.map_or(ffi::SQLITE_IOERR_FSYNC, |()| ffi::SQLITE_OK)
         }
         // SAFETY: `original` has the methods with which `wal` was opened.
         (_, Some(sync)) => unsafe { sync(wal, flags) },
@@ -163,6 +170,22 @@ mod tests {
         let (_directory, connection) = create_connection();
         let error =
             execute_with_failing_sync(&connection, "CREATE TABLE second (value)").unwrap_err();
+        assert_eq!(error.sqlite_error().unwrap().extended_code.get(), ffi::SQLITE_IOERR_FSYNC);
+    }
+
+    #[test]
+    fn first_commit_fails_if_the_directory_cannot_be_synced() {
+        let (directory, connection) = create_connection();
+        drop(connection);
+        let connection = super::super::database::open(directory.path()).unwrap();
+        let wal = get_pointer::<ffi::sqlite3_file>(&connection, ffi::SQLITE_FCNTL_JOURNAL_POINTER);
+        // SAFETY: as in `execute_with_failing_sync`.
+        unsafe {
+            assert!(is_wrapped(&*(*wal).pMethods));
+            let methods = &mut *(*wal).pMethods.cast::<WalMethods>().cast_mut();
+            methods.directory = Some(File::open("/dev/null").unwrap());
+        }
+        let error = connection.execute_batch("CREATE TABLE second (value)").unwrap_err();
         assert_eq!(error.sqlite_error().unwrap().extended_code.get(), ffi::SQLITE_IOERR_FSYNC);
     }
 
