@@ -56,4 +56,4 @@ pages after an update.
 - A full device downloads its backlog again every second, and refuses it: 6.3 MB/s on loopback.
 - The free size ignores per-user quotas. A file system without `fallocate`, such as exFAT through FUSE, has no reserve
   against other programs.
-- A queued file that no longer fits cannot be sealed, and the drafts behind it wait until it is cancelled or space is freed.
+- The reserve has the space for sealing queued files (see `client-trial.md`), but not for megabytes of queued text.

@@ -198,3 +198,34 @@ fn disk_that_fills_after_a_large_import_can_still_be_read() {
         unmount_disk(bob);
     });
 }
+
+#[test]
+#[ignore = "needs the right to create a user namespace"]
+fn queued_file_does_not_block_an_urgent_message_or_leaving_on_a_full_disk() {
+    run_in_namespace(|| {
+        let fixture = Fixture::start(2);
+        let (alice, mut bob) =
+            (fixture.start_user("alice", ONLINE), start_on_small_disk(&fixture, "bob"));
+        let water = alice.create_group_with("Water", &[&bob]);
+        alice.send_text(water, "first");
+        bob.wait_for_text(water, "first");
+        bob.process.kill().unwrap();
+        bob.restart(OFFLINE).unwrap();
+        let file = FileParameters { name: "map".into(), text: "map".into(), ..Default::default() };
+        // The disk has room for this draft, but not for its events too.
+        let refusal = bob.send_file(water, &file, &vec![7; 2 * FILE_SIZE]).unwrap_err();
+        assert_eq!(refusal.code, ErrorCode::StorageFull);
+        bob.send_file(water, &file, &vec![7; FILE_SIZE]).unwrap();
+
+        bob.process.kill().unwrap();
+        fill_disk(&bob.data_directory);
+        run_json(&bob.data_directory, &["send", "Water", "need help", "--urgent"]);
+        fill_disk(&bob.data_directory);
+        bob.restart(ONLINE).unwrap();
+        alice.wait_for_text(water, "need help");
+        download_file(&alice, water, alice.get_history(water)[1].0);
+        run_json(&bob.data_directory, &["group", "leave", "Water"]);
+        wait_until("bob has left", || alice.get_group(water).unwrap().members.len() == 1);
+        unmount_disk(bob);
+    });
+}

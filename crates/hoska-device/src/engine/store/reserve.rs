@@ -13,6 +13,7 @@ use rustix::fs::{FallocateFlags, fallocate, fstatvfs};
 
 use super::{database, sqlite};
 use crate::Error;
+use crate::model::MAX_ATTACHMENT_SIZE;
 
 const FILE_NAME: &str = "reserve";
 /// About 3,000 urgent messages with their acknowledgments, above [`DELETION_SIZE`].
@@ -23,6 +24,8 @@ const DELETION_SIZE: u64 = 1 << 20;
 const SLACK_SIZE: u64 = 64 << 10;
 /// Live commits leave less than this in the WAL, so they never resize the file.
 const GRANULARITY: u64 = 1 << 20;
+/// The most that one transaction seals: a batch of 4 MiB, and then the largest file.
+const MAX_SEALED_SIZE: u64 = (4 << 20) + MAX_ATTACHMENT_SIZE as u64;
 
 /// How much of the reserve a transaction may use to add pages to the store.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -41,6 +44,9 @@ pub struct Space {
     pub store_size: u64,
     /// What the database file must grow by at the next checkpoint.
     checkpoint_size: u64,
+    /// What sealing the queued files needs. Drafts are sealed in order, so a file that did not fit
+    /// would block the urgent messages and membership changes behind it.
+    sealing_size: u64,
     free_size: u64,
     reserved_size: u64,
 }
@@ -61,7 +67,7 @@ pub struct Reserve {
 impl Space {
     /// Returns whether a commit, or the checkpoint after it, may need the reserve.
     pub fn is_low(&self) -> bool {
-        self.free_size < RESERVE_SIZE + 2 * self.checkpoint_size
+        self.free_size < self.get_protected_size() + 2 * self.checkpoint_size
     }
 
     /// Returns whether the next checkpoint may need the reserve.
@@ -80,7 +86,12 @@ impl Space {
     }
 
     fn get_target_size(&self) -> u64 {
-        RESERVE_SIZE + self.checkpoint_size / GRANULARITY * GRANULARITY
+        self.get_protected_size() + self.checkpoint_size / GRANULARITY * GRANULARITY
+    }
+
+    /// Returns the space that ordinary transactions must leave.
+    fn get_protected_size(&self) -> u64 {
+        RESERVE_SIZE + self.sealing_size
     }
 }
 
@@ -129,9 +140,11 @@ impl Reserve {
         let Some(file) = &self.file else {
             return Ok(Space { store_size, free_size: u64::MAX, ..Space::default() });
         };
+        let sealing_size = measure_sealing_size(connection)?;
         let measure = || {
             Ok(Space {
                 store_size,
+                sealing_size,
                 checkpoint_size: store_size.saturating_sub(self.database_path.metadata()?.len()),
                 free_size: get_free_size(file)?,
                 reserved_size: get_allocated_size(file)?,
@@ -204,7 +217,7 @@ impl Reserve {
         let remaining_size = space.get_available_size().saturating_sub(growth);
         match priority {
             Priority::Ordinary => {
-                remaining_size >= RESERVE_SIZE
+                remaining_size >= space.get_protected_size()
                     && self.size_limit.is_none_or(|limit| space.store_size <= limit)
             }
             Priority::Essential => remaining_size >= DELETION_SIZE,
@@ -216,12 +229,24 @@ impl Reserve {
 impl Drop for Reserve {
     /// Takes the slack back, or each start on a disk that keeps filling would cost that much.
     fn drop(&mut self) {
+        let size = self.space.get_protected_size();
         if let Some(file) = self.file.as_ref().filter(|_| !self.is_complete())
-            && let Err(error) = resize_file(file, RESERVE_SIZE, RESERVE_SIZE)
+            && let Err(error) = resize_file(file, size, size)
         {
             tracing::debug!(%error, "cannot allocate the reserve");
         }
     }
+}
+
+/// A file's events are about 5% larger than the file, and are in the WAL and the database file at
+/// once. The next transaction reuses the pages of the sealed drafts.
+fn measure_sealing_size(connection: &Connection) -> Result<u64, Error> {
+    // The 64 largest drafts cover a batch.
+    let query = "SELECT ifnull(sum(size), 0) FROM (
+                 SELECT length(draft) AS size FROM operations INDEXED BY large_drafts
+                 WHERE state = 0 AND length(draft) > 65536 ORDER BY length(draft) DESC LIMIT 64)";
+    let size: u64 = connection.prepare_cached(query)?.query_row([], |row| row.get(0))?;
+    Ok(size.min(MAX_SEALED_SIZE) * 9 / 4)
 }
 
 fn get_free_size(file: &File) -> io::Result<u64> {

@@ -9,3 +9,6 @@ CREATE TRIGGER show_readmitted_group AFTER UPDATE OF last_epoch ON groups WHEN n
 BEGIN
     DELETE FROM deleted_groups WHERE topic = new.topic;
 END;
+
+-- Queued drafts with files, for whose sealing the reserve holds space; see store/reserve.rs.
+CREATE INDEX large_drafts ON operations (length(draft)) WHERE state = 0 AND length(draft) > 65536;
