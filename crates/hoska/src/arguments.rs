@@ -1,7 +1,9 @@
 //! The values of command-line arguments that have a syntax of their own.
 
-use hoska_device::text::is_blank;
+use std::net::{AddrParseError, SocketAddr};
+
 pub use hoska_device::text::parse_location;
+use hoska_device::text::{is_blank, normalize_text};
 use hoska_relay::provision::RelaySpec;
 use hoska_wire::address::{AddressError, check_address};
 
@@ -10,13 +12,20 @@ pub fn parse_name(text: &str) -> Result<String, &'static str> {
     if is_blank(text) { Err("a name must not be blank") } else { Ok(text.to_owned()) }
 }
 
+/// Parses `IP:PORT`.
+pub fn parse_socket_address(text: &str) -> Result<SocketAddr, AddrParseError> {
+    normalize_text(text).parse()
+}
+
 /// Parses `HOST:PORT`.
 pub fn parse_peer_address(text: &str) -> Result<String, AddressError> {
-    check_address(text).map(|_| text.to_owned())
+    let address = normalize_text(text);
+    check_address(&address).map(|_| address)
 }
 
 /// Parses `HOST:PORT[,zone=NAME][,listen=IP:PORT][,metrics=IP:PORT]`.
 pub fn parse_relay_spec(text: &str) -> Result<RelaySpec, String> {
+    let text = normalize_text(text);
     let mut parts = text.split(',').map(str::trim).filter(|part| !part.is_empty());
     let mut spec = RelaySpec::new(parts.next().unwrap_or_default());
     for part in parts {

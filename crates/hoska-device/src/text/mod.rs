@@ -37,9 +37,14 @@ pub fn parse_contacts(text: &str) -> Result<ContactList, Error> {
     Ok(list)
 }
 
+/// Returns `text` with ASCII digits and hyphens, and without invisible characters.
+pub fn normalize_text(text: &str) -> String {
+    normalize_characters(text).collect()
+}
+
 /// Parses a number or an ID in any script's digits, without the punctuation around it.
 pub fn parse_value<T: FromStr>(text: &str) -> Result<T, T::Err> {
-    let text = String::from_iter(normalize_characters(text));
+    let text = normalize_text(text);
     let is_enclosing = |character| ENCLOSING_CHARACTERS.contains(character);
     let is_trailing =
         |character| is_enclosing(character) || TRAILING_PUNCTUATION.contains(character);

@@ -1,5 +1,6 @@
 //! `hoska cluster`: relays on this machine, and the state of any network's relays.
 
+use std::num::NonZeroU16;
 use std::path::PathBuf;
 
 use clap::{Args, Subcommand};
@@ -7,6 +8,7 @@ use futures_util::future::join_all;
 use hoska::process::LocalCluster;
 use hoska::server::build_runtime;
 use hoska::{Error, ErrorCode};
+use hoska_device::text::{describe_error, parse_value};
 use hoska_relay::admin::{self, AdminError, RelayStatus};
 use hoska_relay::provision::Operator;
 use hoska_wire::{Network, RelayEntry};
@@ -20,6 +22,7 @@ use super::input::read_network_file;
 use super::output::{Output, abbreviate_id};
 
 const DEFAULT_RELAY_COUNT: u16 = 3;
+const MAX_RELAY_COUNT: u16 = 256;
 
 #[derive(Subcommand)]
 pub enum ClusterCommand {
@@ -35,8 +38,8 @@ pub struct UpCommand {
     #[arg(long, value_name = "DIRECTORY")]
     data_dir: PathBuf,
     /// The number of relays [default: 3, or the number that the directory has]
-    #[arg(long, value_name = "COUNT", value_parser = clap::value_parser!(u16).range(1..=256))]
-    relays: Option<u16>,
+    #[arg(long, value_name = "COUNT", value_parser = parse_relay_count)]
+    relays: Option<NonZeroU16>,
 }
 
 #[derive(Args)]
@@ -76,7 +79,7 @@ impl UpCommand {
         let (termination, mut child_exits) = runtime.block_on(async {
             Ok::<_, Error>((listen_for_termination()?, signal(SignalKind::child())?))
         })?;
-        let relay_count = self.relays.unwrap_or(DEFAULT_RELAY_COUNT).into();
+        let relay_count = self.relays.map_or(DEFAULT_RELAY_COUNT, NonZeroU16::get).into();
         let mut cluster =
             LocalCluster::start(&std::env::current_exe()?, &self.data_dir, relay_count)?;
         let manifest = cluster.write_manifest()?;
@@ -110,7 +113,7 @@ impl UpCommand {
             return Ok(());
         };
         let actual = Operator::open(&self.data_dir)?.directory().relays.len();
-        if actual == usize::from(expected) {
+        if actual == usize::from(expected.get()) {
             return Ok(());
         }
         let path = self.data_dir.display();
@@ -156,7 +159,7 @@ pub fn request_from_relays(
     let directory = network.verify_directory().map_err(Error::invalid_argument)?;
     let requests = directory.relays.iter().map(async |entry| {
         let result = request(network, entry).await;
-        let error = result.as_ref().err().map(AdminError::to_string);
+        let error = result.as_ref().err().map(describe_error);
         RelayReport { entry: entry.clone(), status: result.ok(), error }
     });
     Ok(build_runtime()?.block_on(join_all(requests)))
@@ -164,6 +167,11 @@ pub fn request_from_relays(
 
 pub fn print_reports(reports: &[RelayReport], output: Output) -> Result<(), Error> {
     output.print(&json!({ "relays": reports }), reports.iter().map(format_report))
+}
+
+fn parse_relay_count(text: &str) -> Result<NonZeroU16, String> {
+    let count = parse_value(text).ok().filter(|count: &NonZeroU16| count.get() <= MAX_RELAY_COUNT);
+    count.ok_or_else(|| format!("expected a number from 1 to {MAX_RELAY_COUNT}"))
 }
 
 fn format_report(RelayReport { entry, status, error }: &RelayReport) -> String {

@@ -6,7 +6,7 @@ use std::path::PathBuf;
 
 use clap::Args;
 use hoska::Error;
-use hoska::arguments::parse_peer_address;
+use hoska::arguments::{parse_peer_address, parse_socket_address};
 use hoska::server::{Server, build_runtime};
 use hoska_device::{Device, DeviceOptions, LanOptions};
 use hoska_relay::RelayConfig;
@@ -27,7 +27,7 @@ pub struct DeviceCommand {
     #[arg(long)]
     low_power: bool,
     /// Let other devices synchronize directly, for example on 0.0.0.0:7450
-    #[arg(long, value_name = "IP:PORT")]
+    #[arg(long, value_name = "IP:PORT", value_parser = parse_socket_address)]
     lan_listen: Option<SocketAddr>,
     /// Synchronize directly with the device that listens at this address. May be repeated
     #[arg(long, value_name = "HOST:PORT", value_parser = parse_peer_address)]

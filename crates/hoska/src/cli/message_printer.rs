@@ -2,14 +2,15 @@
 
 use std::collections::HashMap;
 
-use hoska::Error;
 use hoska::client::Client;
+use hoska::{Error, ErrorCode};
 use hoska_device::model::{GroupDetails, GroupId, Location, Message, UserId};
 use jiff::Timestamp;
 use jiff::tz::TimeZone;
 use serde::Serialize;
 
 use super::output::{Output, abbreviate_id, print_json_lines, print_lines};
+use super::standard_output::check_open;
 
 /// Prints messages with the names of their authors.
 pub struct MessagePrinter<'a> {
@@ -44,6 +45,10 @@ impl<'a> MessagePrinter<'a> {
     }
 
     pub fn print(&mut self, group_id: GroupId, messages: &[Message]) -> Result<(), Error> {
+        // The caller may mark the printed messages as read, or dismiss them.
+        check_open().map_err(|error| {
+            Error::new(ErrorCode::Internal, format!("cannot write standard output: {error}"))
+        })?;
         let messages = messages.iter();
         if self.output.is_json() {
             return print_json_lines(messages.map(|message| GroupMessage { group_id, message }));
@@ -106,7 +111,11 @@ pub fn format_time(time_zone: &TimeZone, unix_milliseconds: u64) -> String {
 
 /// Omits the decimals that the accuracy does not support.
 pub fn format_location(Location { latitude, longitude, accuracy_meters }: Location) -> String {
-    let Some(meters) = accuracy_meters else { return format!("at {latitude}, {longitude}") };
+    let Some(meters) = accuracy_meters else {
+        // Minutes and seconds convert to numbers such as 23.810000000000002.
+        let round_degrees = |degrees: f64| (degrees * 1e7).round() / 1e7;
+        return format!("at {}, {}", round_degrees(latitude), round_degrees(longitude));
+    };
     // The fifth decimal of a degree is about one meter.
     let decimal_count = 5usize.saturating_sub(meters.max(1).ilog10() as usize);
     format!("at {latitude:.decimal_count$}, {longitude:.decimal_count$} ± {meters} m")

@@ -33,6 +33,7 @@ fn accept_typed_value(argument: Arg) -> Arg {
         if has_type::<T>(&argument) { argument.value_parser(parse_value::<T>) } else { argument }
     }
     let replacements = [
+        replace_parser::<u16>,
         replace_parser::<u32>,
         replace_parser::<u64>,
         replace_parser::<usize>,

@@ -19,11 +19,14 @@ extern "C" fn record_closed_state() {
     IS_CLOSED.store(rustix::io::fcntl_getfd(rustix::stdio::stdout()).is_err(), Ordering::Relaxed);
 }
 
+/// Fails if the process started with a closed standard output.
+pub fn check_open() -> io::Result<()> {
+    if IS_CLOSED.load(Ordering::Relaxed) { Err(io::Error::other("it is closed")) } else { Ok(()) }
+}
+
 /// Fails unless standard output has taken all of `text`.
 pub fn write_checked(text: &str) -> io::Result<()> {
-    if IS_CLOSED.load(Ordering::Relaxed) {
-        return Err(io::Error::other("it is closed"));
-    }
+    check_open()?;
     // `io::stdout` hides EBADF, the error of a descriptor that is open only for reading.
     let descriptor = rustix::stdio::stdout().try_clone_to_owned()?;
     std::fs::File::from(descriptor).write_all(text.as_bytes())

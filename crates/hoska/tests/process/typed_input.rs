@@ -1,12 +1,14 @@
 //! Arguments as people type and paste them, and the errors that they read.
 
 use std::fs;
+use std::net::TcpListener;
+use std::process::Command;
 
 use hoska_device::model::{AttachmentContent, MAX_TEXT_LENGTH, Order};
 
 use crate::cli::create_store;
 use crate::support::command::{format_path, run_command, run_json, run_with_input};
-use crate::support::{DeviceExt, Fixture, OFFLINE};
+use crate::support::{DeviceExt, Fixture, OFFLINE, ONLINE, get_binary};
 
 const PHOTO: &[u8] = include_bytes!("../../../hoska-device/tests/photos/fixtures/photo.jpg");
 const STRIPPED_PHOTO: &[u8] =
@@ -87,4 +89,49 @@ fn errors_have_no_error_number_and_no_whole_id() {
     run(&["group", "show", &"a".repeat(64)]).expect_failure(3, "group aaaaaaaaaaaa was not found");
     run(&["group", "create", "A", "--roster", "absent.csv"])
         .expect_failure(3, "absent.csv: No such file or directory\n");
+}
+
+#[test]
+fn ports_and_counts_may_have_any_digits() {
+    let root = tempfile::tempdir().unwrap();
+    let directory = root.path().join("network");
+    let run = |arguments: &[&str]| {
+        run_command(&directory, &[arguments, &["--data-dir", format_path(&directory)]].concat())
+    };
+    run(&["network", "create", "127.0.0.1:১,listen=[::1]:١", "127.0.0.1:2"]).expect_success();
+    run(&["cluster", "up", "--relays", "৩"]).expect_failure(5, "--relays is 3");
+    run(&["cluster", "up", "--relays", "২৫৭"]).expect_failure(2, "from 1 to 256");
+    let addresses = ["--port", "৮০৮০", "--lan-listen", "[::1]:٧٤٥٠", "--lan-peer", "localhost:৭"];
+    run(&[&["device"], &addresses[..]].concat()).expect_failure(3, "store");
+}
+
+#[test]
+fn status_of_stopped_relays_has_no_error_number() {
+    let directory = tempfile::tempdir().unwrap();
+    let run = |arguments: &[&str]| {
+        let option = ["--data-dir", format_path(directory.path())];
+        run_command(directory.path(), &[arguments, &option].concat())
+    };
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    run(&["network", "create", &listener.local_addr().unwrap().to_string()]).expect_success();
+    drop(listener);
+    let outcome = run(&["cluster", "status"]);
+    assert!(outcome.stdout.ends_with("Connection refused\n"), "{outcome:?}");
+}
+
+#[test]
+fn closed_standard_output_neither_marks_nor_dismisses_a_message() {
+    let fixture = Fixture::start(2);
+    let (alice, bob) = (fixture.start_user("alice", ONLINE), fixture.start_user("bob", ONLINE));
+    let group_id = alice.create_group_with("Water", &[&bob]);
+    run_json(&alice.data_directory, &["send", "Water", "Evacuate", "--urgent"]);
+    bob.wait_for_text(group_id, "Evacuate");
+    for arguments in [&["read", "Water", "--mark-read"][..], &["urgent", "--dismiss"]] {
+        let mut command = Command::new("sh");
+        command.args(["-c", r#"exec "$0" "$@" >&-"#]).arg(get_binary()).args(arguments);
+        let output = command.env("HOSKA_DATA_DIR", &bob.data_directory).output().unwrap();
+        assert_eq!(output.status.code(), Some(1), "{output:?}");
+    }
+    let summary = bob.get_group(group_id).unwrap().summary;
+    assert_eq!((summary.unread_count, summary.urgent_count), (1, 1));
 }
