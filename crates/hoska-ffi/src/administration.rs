@@ -58,6 +58,6 @@ impl Device {
         recovery_key: String,
         kept_device_ids: Vec<DeviceId>,
     ) -> Result<(), HoskaError> {
-        self.exclude(move |engine| engine.reset_devices(&recovery_key, &kept_device_ids)).await
+        Ok(self.0.reset_devices(recovery_key, kept_device_ids).await?)
     }
 }

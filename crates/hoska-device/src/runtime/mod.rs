@@ -114,6 +114,18 @@ impl Device {
         self.exclude(move |engine| engine.revoke_device(device_id)).await
     }
 
+    /// Calls [`Engine::reset_devices`] after a lookup of the user's earlier recoveries and resets.
+    pub async fn reset_devices(
+        &self,
+        recovery_key: String,
+        kept: Vec<DeviceId>,
+    ) -> Result<(), Error> {
+        // A group without contacts looks up only the own user.
+        let admission = self.call(|engine| engine.prepare_group(&NewGroup::default())).await?;
+        self.wait_for_precondition(admission.to_precondition()).await?;
+        self.exclude(move |engine| engine.reset_devices(&recovery_key, &kept)).await
+    }
+
     /// Runs a call that removes or demotes a user or revokes a device, and then waits at most five
     /// seconds for the catch-up after which the device decides which of their events stand.
     pub async fn exclude<T: Send + 'static>(

@@ -303,3 +303,34 @@ fn contact_after_a_revocation_names_no_group_and_does_not_grow_with_them() {
     });
     assert_eq!(lengths[0], lengths[1]);
 }
+
+#[test]
+fn messages_stay_readable_when_their_restoration_becomes_void() {
+    let (mut branch, mut alice) = create_with_admin();
+    let (group, bob, helper) = (branch.group, &mut branch.bob, &mut branch.helper);
+    alice.pull(bob);
+    alice.remove(group, &mut branch.author);
+    alice.finish_sync(group);
+    branch.author.remove(group, bob);
+    alice.pull(&mut branch.author);
+    alice.send_text(group, "between");
+    helper.pull(&mut alice);
+    alice.remove(group, helper);
+    alice.finish_sync(group);
+    helper.readmit_users(group, &[bob.get_user_id()]).unwrap();
+    bob.pull(helper);
+    bob.pull(&mut alice);
+    assert_eq!(get_membership(bob, group), Membership::Dropped);
+    assert_eq!(bob.open_crash_image().get_texts(group), ["saved", "help", "between"]);
+}
+
+#[test]
+fn reset_outranks_a_recovery_from_a_later_clock_that_a_lookup_has_found() {
+    let (mut laptop, recovery_key) = Peer::create_recoverable_user("alice");
+    let lost = hoska_group::DeviceSecrets::from_seed(&[7; 32]).public_keys();
+    let mut log = hoska_group::UserLog::recover(&recovery_key.parse().unwrap(), lost, 1 << 40);
+    laptop.record_revocations(std::slice::from_ref(&log)).unwrap();
+    laptop.reset_devices(&recovery_key, &[]).unwrap();
+    log.merge(&laptop.get_contact().parse::<hoska_group::Contact>().unwrap().log).unwrap();
+    assert!(log.is_live(laptop.get_device_id()) && !log.is_live(lost.derive_id()));
+}

@@ -130,10 +130,14 @@ impl UserLog {
         if recovery_key.user_id() != self.user_id() {
             return Err(LogError::WrongUser(recovery_key.user_id()));
         }
-        let highest = self.iter_actions().filter_map(Action::find_generation).max().unwrap_or(0);
-        let generation = min_generation.max(highest.saturating_add(1));
+        let generation = min_generation.max(self.compute_next_generation());
         *self = Self::from_root(recovery_key, Action::Reset { generation, kept })?;
         Ok(())
+    }
+
+    /// Returns the lowest generation that outranks every reset and recovery in the log.
+    pub fn compute_next_generation(&self) -> Generation {
+        self.iter_actions().filter_map(Action::find_generation).max().unwrap_or(0).saturating_add(1)
     }
 
     /// Returns the generation of the log's reset, or 0.

@@ -142,7 +142,7 @@ async fn reset_devices(
     State(device): State<Device>,
     JsonBody(DeviceReset { recovery_key, kept_device_ids }): JsonBody<DeviceReset>,
 ) -> Result<NoContent, Error> {
-    device.exclude(move |engine| engine.reset_devices(&recovery_key, &kept_device_ids)).await?;
+    device.reset_devices(recovery_key, kept_device_ids).await?;
     Ok(NoContent)
 }
 

@@ -54,6 +54,9 @@ impl Engine {
 
     /// Excludes every device of the user but this one and `kept`, whatever a stolen device has done
     /// or does. It also shrinks the user's contact to those devices.
+    ///
+    /// It must outrank every earlier use of the recovery key, and knows only this store and the
+    /// clock. [`crate::Device::reset_devices`] asks relays first.
     pub fn reset_devices(&mut self, recovery_key: &str, kept: &[DeviceId]) -> Result<(), Error> {
         let recovery_key = parse_recovery_key(recovery_key)?;
         self.transact(|transaction| {
@@ -65,7 +68,10 @@ impl Engine {
                     log.find_device(id).ok_or_else(|| Error::from_unknown_id("device", id))?;
                 keys.extend((!keys.contains(&device.keys)).then_some(device.keys));
             }
-            let generation = transaction.memory.environment.get_unix_seconds();
+            // A lookup may have found a recovery or reset from a clock that is ahead of this one.
+            let known = transaction.find_revoking_log(log.user_id())?;
+            let generation = (transaction.memory.environment.get_unix_seconds())
+                .max(known.map_or(0, |known| known.compute_next_generation()));
             log.reset(&recovery_key, keys, generation)
                 .map_err(|error| Error::from_argument("recovery_key", error))?;
             transaction.publish_exclusion(log)?;

@@ -7,6 +7,8 @@ use hoska_gate::Condition;
 use hoska_group::{ContentKey, ControlKey, KeyView, Secret, SharedKey};
 use hoska_wire::{Envelope, Epoch, EventId, Topic};
 
+use super::decode;
+use super::records::Annotation;
 use crate::Error;
 use crate::engine::transaction::{Facet, Transaction};
 
@@ -48,8 +50,8 @@ impl Transaction<'_> {
         let Some(view) = group.get_key_view(key_id) else { return Ok(KeyAccess::Invalid) };
         let access = match self.get_author().map(|author| group.is_entitled(author.user, &view)) {
             None => return Ok(KeyAccess::Missing),
-            Some(false) => KeyAccess::Unentitled(view.epoch),
-            Some(true) => {
+            Some(false) if !self.has_read_under(key_id)? => KeyAccess::Unentitled(view.epoch),
+            Some(_) => {
                 let Some(secret) = self.find_secret(key_id)? else { return Ok(KeyAccess::Missing) };
                 let content_key = secret.derive_content_key();
                 KeyAccess::Readable(Arc::new(ReadKey { view, secret, content_key }))
@@ -57,6 +59,21 @@ impl Transaction<'_> {
         };
         self.memory.key_accesses.put((topic, key_id), access.clone());
         Ok(access)
+    }
+
+    /// A restoration can become void, but the messages that it has made readable stay so.
+    fn has_read_under(&self, key_id: EventId) -> Result<bool, Error> {
+        let mut has_message = false;
+        if self.find_verified_secret(key_id)?.is_some() {
+            self.gate.visit_applied(&key_id.key_prefix().0, |_, annotation| {
+                has_message |= matches!(
+                    decode(annotation)?,
+                    Annotation::Message { .. } | Annotation::Chunk { .. }
+                );
+                Ok::<_, Error>(())
+            })?;
+        }
+        Ok(has_message)
     }
 
     /// Returns the secret of a stored key event, and keeps only that candidate.
