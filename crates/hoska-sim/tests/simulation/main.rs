@@ -7,6 +7,7 @@ mod backups;
 mod crashes;
 mod keys;
 mod membership;
+mod mishaps;
 mod orphans;
 mod outdated_contacts;
 mod overload;
