@@ -52,8 +52,17 @@ follow the document, except where only an epoch decides.
 | A joiner's messages were marked during two nested removals | The inner admin's grant was still void, so its removal awaited no ratification and was not suspended. | The set of undecided exclusions is a fixed point. |
 | A readmitted admin marked saved messages for good | Its cutoff listed a last message from before its own absence, and it could not read the later ones. | It lists nothing for such a device. The first version measured from its first *live* grant, which the same event's ratification could move back; seed 50 found that. |
 | A message was opaque and then applied in one transaction | A cached verdict outlived the restoration. | That verdict is not cached while its group has changed. |
+| An explicit readmission restored nothing | The engine called the ordinary grant, which restores only what a live device has built on. No random check requires a `Restore`; a named test in `mishaps.rs` found it. | The engine calls the readmission. |
 | A revoked device that reset its user stayed out of its groups | Its standings were not evaluated again. | They are. |
 | A draft was sealed for a revoked device | The quota of held events expired the revocation during a catch-up, and expired events count as present in a comparison. | Group work waits while expired events are in their first, quick requests. |
+
+## Open
+
+An excluding device that imports a file before it has synced rejects its target's grants in that file, even those that relays had
+saved before the exclusion. It uploads the file itself, so it cannot tell them from backdated ones afterwards. Their users are dropped
+and told, and their messages are marked until an admin readmits them. `SavedStands` reports this and has no exemption for it. Accepting
+the grants would let a stolen device add an accomplice by file. Asking the relays for those events before uploading them would
+separate the two cases, and is not built.
 
 ## Where the checks were wrong
 

@@ -61,9 +61,8 @@ impl Simulation {
         let ids = Vec::from_iter(users.iter().map(|user| UserId(user.0)));
         let outcome =
             self.call_engine(device, |engine| engine.readmit_users(Topic(topic.0), &ids))?;
-        let queued_users = self.list_queued_users(device, topic);
         self.check_effect("readmissions", (device, group), outcome, |view| {
-            users.iter().all(|user| view.members.contains(user) || queued_users.contains(user))
+            users.is_subset(&view.members)
         })
     }
 

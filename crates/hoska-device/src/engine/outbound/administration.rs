@@ -68,11 +68,10 @@ impl Engine {
                 let users = users.iter().filter(|user| user.role == role);
                 let contacts = Vec::from_iter(users.map(|user| user.contact.clone()));
                 if !contacts.is_empty() {
-                    transaction.admit_members(
-                        group_id,
-                        &Admission::from_contacts(contacts),
-                        role,
-                    )?;
+                    let mut admission = Admission::from_contacts(contacts);
+                    admission.is_readmission = true;
+                    // It need not wait for drafts, because it restores their interval anyway.
+                    transaction.grant(group_id, &admission, role)?;
                 }
             }
             Ok(())

@@ -18,6 +18,8 @@ pub struct Admission {
     contacts: Vec<(Contact, RevocationInbox)>,
     /// The result of [`Self::to_precondition`]. Users without an outcome are looked up afterwards.
     pub lookups: LookupOutcomes,
+    /// Whether an admin has chosen to give dropped users the messages that they have missed.
+    pub(super) is_readmission: bool,
 }
 
 impl Admission {
@@ -34,7 +36,8 @@ impl Admission {
     }
 
     pub(super) fn from_contacts(contacts: Vec<Contact>) -> Self {
-        let mut admission = Self { contacts: Vec::new(), lookups: LookupOutcomes::new() };
+        let mut admission =
+            Self { contacts: Vec::new(), lookups: LookupOutcomes::new(), is_readmission: false };
         contacts.into_iter().for_each(|contact| admission.add_contact(contact));
         admission
     }

@@ -169,7 +169,11 @@ impl Transaction<'_> {
         self.rotate_before_membership_event(topic)?;
         let (signer, group) = (self.get_signer()?, self.get_joined_group(topic)?);
         let (local, rng) = (signer.as_local(), &mut self.memory.environment.rng);
-        let authored = match group.grant(local, &contacts, role, rng) {
+        let result = match admission.is_readmission {
+            true => group.readmit(local, &contacts, role, rng),
+            false => group.grant(local, &contacts, role, rng),
+        };
+        let authored = match result {
             Err(AuthorError::Invalid(Rejection::NotAdmin)) if is_device_update => {
                 let logs: Vec<_> = contacts.into_iter().map(|contact| contact.log).collect();
                 group.rotate_key(local, KeyOptions { logs: &logs, ..KeyOptions::default() }, rng)?
