@@ -9,6 +9,8 @@ use super::Time;
 const TARGET_QUEUE_DELAY: Duration = Duration::from_millis(150);
 /// Leaves time for a hedge and a second fault within ten seconds.
 const MAX_TIMEOUT: Duration = Duration::from_secs(3);
+/// Live traffic on a full link looks like a slow relay, and a larger window would add to its queue.
+const MAX_SERVICE_TIME: Duration = Duration::from_secs(1);
 /// The number of windows over which a stall is remembered.
 const STALL_MEMORY: f64 = 16.0;
 /// TCP recovers from most losses in this many round trips.
@@ -47,7 +49,7 @@ impl LatencyEstimator {
         let mut sorted = self.recent;
         sorted.sort();
         if is_unloaded {
-            self.service_time = sorted[1];
+            self.service_time = sorted[1].min(MAX_SERVICE_TIME);
         } else if latency > self.get_base() * 5 / 4 {
             self.service_time -= self.service_time / 8;
         }

@@ -161,6 +161,10 @@ impl<T: Clone> WorkTable<T> {
             / self.latency.get_target().as_secs_f64()
     }
 
+    pub fn has_active_request(&self, priority: Priority) -> bool {
+        self.requests.values().any(|it| it.priority == priority && it.state == RequestState::Active)
+    }
+
     pub fn is_busy(&self, connection: ConnectionId) -> bool {
         self.iter_on(connection).any(|request| request.state == RequestState::Active)
     }

@@ -28,26 +28,34 @@ enum Assignment {
 impl Reconciler {
     /// Sends the queued tasks that fit into the windows.
     pub fn dispatch_queries(&mut self, sink: &mut impl QuerySink, now: Time) {
-        // Control events go first, those that drafts wait for before the others.
-        for is_preferred in [true, false] {
-            let mut start = (Class::Control, 0, 0);
-            while let Some((&key, task)) = self.queue.range(start..).next() {
-                start = (key.0, key.1, key.2 + 1);
-                let priority = self.get_priority(task);
-                if is_preferred && (key.0 > Class::Control || self.preferred_topics.is_empty()) {
-                    break;
-                } else if is_preferred != (priority == 0) {
-                    continue;
-                } else if !self.has_any_room(priority) {
-                    break;
-                }
-                let Some(task) = self.queue.remove(&key) else { break };
-                match self.assign_task(&task, now) {
-                    Assignment::Send(path) => self.send_task(sink, task, path, None, now),
-                    Assignment::Wait => drop(self.queue.insert(key, task)),
-                    Assignment::Exhausted => self.abandon_fetch(&task, now),
-                    Assignment::Preempted => self.fail_rounds(&task, now),
-                }
+        self.dispatch_tasks(sink, true, now);
+        self.dispatch_tasks(sink, false, now);
+    }
+
+    /// Sends either the tasks that drafts wait for, or the others.
+    pub(super) fn dispatch_tasks(
+        &mut self,
+        sink: &mut impl QuerySink,
+        is_preferred: bool,
+        now: Time,
+    ) {
+        let mut start = (Class::Control, 0, 0);
+        while let Some((&key, task)) = self.queue.range(start..).next() {
+            start = (key.0, key.1, key.2 + 1);
+            let priority = self.get_priority(task);
+            if is_preferred && (key.0 > Class::Control || self.preferred_topics.is_empty()) {
+                break;
+            } else if is_preferred != (priority == 0) {
+                continue;
+            } else if !self.has_any_room(priority) {
+                break;
+            }
+            let Some(task) = self.queue.remove(&key) else { break };
+            match self.assign_task(&task, now) {
+                Assignment::Send(path) => self.send_task(sink, task, path, None, now),
+                Assignment::Wait => drop(self.queue.insert(key, task)),
+                Assignment::Exhausted => self.abandon_fetch(&task, now),
+                Assignment::Preempted => self.fail_rounds(&task, now),
             }
         }
     }
@@ -77,11 +85,11 @@ impl Reconciler {
 
     fn assign_task(&mut self, task: &Task, now: Time) -> Assignment {
         let (topic, priority) = (task.topic, self.get_priority(task));
-        // Messages that arrive before their keys would take the gate's slow path.
-        if task.get_class() == Class::Message
-            && self.is_downloading(topic, Class::Control)
-            && self.is_catching_up(topic, Class::Control)
-        {
+        // Messages that arrive before their keys would take the gate's slow path. Nor may they fill
+        // the link ahead of the queries that drafts wait for.
+        let lacks_keys = self.is_downloading(topic, Class::Control)
+            && self.is_catching_up(topic, Class::Control);
+        if task.get_class() == Class::Message && (lacks_keys || self.table.is_throttled) {
             return Assignment::Wait;
         }
         let mut paths = self.list_task_paths(task);

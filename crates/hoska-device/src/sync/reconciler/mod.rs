@@ -348,9 +348,10 @@ impl Reconciler {
         self.table.advance(is_responsive, now).into_iter().for_each(|task| self.requeue_task(task));
         self.send_hedge(replica, sink, &is_publishing, now)?;
         self.start_rounds(replica, sink, &is_publishing, 0, now)?;
-        let mut preferred_topics = self.preferred_topics.iter();
+        self.dispatch_tasks(sink, true, now);
+        let has_round = |topic: &Topic| self.find_round(*topic, Class::Control).is_some();
         self.table.is_throttled =
-            preferred_topics.any(|it| self.find_round(*it, Class::Control).is_some());
+            self.preferred_topics.iter().any(has_round) && self.table.has_active_request(0);
         self.dispatch_queries(sink, now);
         self.start_rounds(replica, sink, &is_publishing, Priority::MAX, now)?;
         self.needs_advance = false;
