@@ -208,9 +208,6 @@ fn uplink_that_slows_to_2g_is_not_filled_with_retries() {
         [(1, MAX_TEXT_LENGTH), (4, MAX_TEXT_LENGTH), (6, 16_000), (300, 500)]
     {
         let mut run = start_groups(3);
-        if matches!(count, 4 | 6) {
-            // See `known-failures/repeated-upload-on-a-slowed-link.jsonl`.
-        }
         run.apply(Step::SetLink(Device(0), Some(LinkProfile::MOBILE_2G)));
         let (sent_bytes, failover_count) =
             (run.get_connectivity(0).sent_bytes, count_failovers(&run, 3));
@@ -227,7 +224,6 @@ fn uplink_that_slows_to_2g_is_not_filled_with_retries() {
 #[test]
 fn query_that_waits_behind_the_longest_message_on_2g_causes_no_failover() {
     let mut run = start_groups(3);
-    // See `known-failures/query-behind-the-longest-message.jsonl`.
     run.restart_on_2g(0);
     let failover_count = count_failovers(&run, 3);
     let messages = run.flood(0, 1, MAX_TEXT_LENGTH);

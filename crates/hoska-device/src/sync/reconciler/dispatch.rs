@@ -243,7 +243,7 @@ impl Reconciler {
         original: Option<RequestKey>,
         now: Time,
     ) {
-        let event_length = self.get_event_length(task.topic);
+        let event_length = self.get_event_length(&task);
         let get_size = |length: usize| PageSize { length, event_length };
         let window = get_size(self.table.get_window(path));
         let mut page = get_size(self.table.get_request_length(path).min(MAX_PAGE_BYTES as usize));

@@ -105,7 +105,7 @@ impl Reconciler {
     /// Short fetches have a budget of their own, so that a quiet topic passes the queue of a busy one.
     pub(super) fn select_budget(&self, task: &Task, path: Path) -> Option<usize> {
         let is_announced = matches!(task.work, Work::Fetch(Fetch { announcer: Some(_), .. }));
-        let length = task.count_events() as usize * self.get_event_length(task.topic);
+        let length = task.count_events() as usize * self.get_event_length(task);
         (is_announced && !self.is_faster_than_edge(path))
             .then_some(usize::from(length <= PACKET_LENGTH))
     }

@@ -358,8 +358,11 @@ impl Reconciler {
         Ok(std::mem::take(&mut self.reports))
     }
 
-    fn get_event_length(&self, topic: Topic) -> usize {
-        self.topics.get(&topic).map_or(INITIAL_EVENT_LENGTH, |state| state.event_length)
+    fn get_event_length(&self, task: &Task) -> usize {
+        let index = usize::from(task.get_class() != Class::Control);
+        self.topics
+            .get(&task.topic)
+            .map_or(INITIAL_EVENT_LENGTH, |state| state.event_lengths[index])
     }
 
     fn wake_topics(&mut self) {

@@ -67,7 +67,8 @@ impl Reconciler {
         if let Some(mean_length) = length.checked_div(envelopes.len())
             && let Some(state) = self.topics.get_mut(&task.topic)
         {
-            state.event_length = state.event_length.midpoint(mean_length);
+            let index = usize::from(envelopes[0].header().class != Class::Control);
+            state.event_lengths[index] = state.event_lengths[index].midpoint(mean_length);
         }
         self.downloaded_count += envelopes.len() as u64;
         match (&task.work, remainder) {

@@ -73,7 +73,8 @@ pub(super) struct TopicState {
     /// Indexed by class.
     pub classes: [ClassState; Class::ALL.len()],
     /// A moving average. The window would be underused if reservations exceeded the answers.
-    pub event_length: usize,
+    /// Control events, which can be much longer, are first.
+    pub event_lengths: [usize; 2],
     /// The expired epochs below this one have been listed.
     pub listed_horizon: Epoch,
 }
@@ -83,7 +84,7 @@ impl TopicState {
         Self {
             interest,
             classes: Default::default(),
-            event_length: INITIAL_EVENT_LENGTH,
+            event_lengths: [INITIAL_EVENT_LENGTH; 2],
             listed_horizon: 0,
         }
     }
