@@ -66,7 +66,9 @@ impl Confirmations {
         now: Time,
     ) {
         for (&topic, entry) in &mut self.fallbacks {
-            let Some(fallback) = entry.as_mut().filter(|it| now >= it.time) else { continue };
+            let Some(fallback) = entry.as_mut().filter(|fallback| now >= fallback.time) else {
+                continue;
+            };
             if let Some(extension) = fallback.extension.take().filter(|_| is_downloading(topic)) {
                 fallback.time = now + extension;
             } else {

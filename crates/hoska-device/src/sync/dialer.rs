@@ -78,6 +78,8 @@ pub(super) struct Dialer {
     last_attempt_time: Option<Time>,
     urgent_time: Time,
     relaxed_time: Time,
+    /// Like `relaxed_time`, unless drafts wait for a second connection.
+    replacement_time: Time,
     /// Failed attempts since the last successful one.
     failure_count: u32,
     /// Those of them that a relay had accepted.
@@ -95,6 +97,7 @@ impl Dialer {
             last_attempt_time: None,
             urgent_time: Time::ZERO,
             relaxed_time: Time::ZERO,
+            replacement_time: Time::ZERO,
             failure_count: 0,
             shed_count: 0,
             losses: RecentCount::new(LOSS_MEMORY),
@@ -133,7 +136,10 @@ impl Dialer {
             Need::Urgent | Need::Listener => {
                 (self.urgent_time, queued_count.saturating_sub(URGENT_QUEUED_COUNT))
             }
-            Need::Relaxed => (self.urgent_time.max(self.relaxed_time), 2 * queued_count),
+            Need::Relaxed => (
+                self.urgent_time.max(self.relaxed_time).max(self.replacement_time),
+                2 * queued_count,
+            ),
         };
         let stagger = match queued_count {
             0 => ATTEMPT_STAGGER,
@@ -159,7 +165,7 @@ impl Dialer {
 
     /// The next handshake waits in proportion to this one, which was slow if relays are busy.
     pub fn record_handshake(&mut self, duration: Duration, now: Time) {
-        self.last_attempt_time = None;
+        (self.last_attempt_time, self.replacement_time) = (None, Time::ZERO);
         let max_delay = duration.min(MAX_FIRST_STANDBY_DELAY);
         self.relaxed_time = now + self.rng.random_range(Duration::ZERO..=max_delay);
     }
@@ -196,9 +202,13 @@ impl Dialer {
 
     /// Delays the next standby after a failure that other devices have noticed at the same time.
     pub fn delay_replacement(&mut self, now: Time) {
-        if self.relaxed_time <= now {
-            self.relaxed_time = now + self.rng.random_range(REPLACEMENT_DELAY);
+        if self.relaxed_time.max(self.replacement_time) <= now {
+            self.replacement_time = now + self.rng.random_range(REPLACEMENT_DELAY);
         }
+    }
+
+    pub fn cancel_replacement_delay(&mut self) {
+        self.replacement_time = Time::ZERO;
     }
 
     /// Records that a connection which had worked was lost or demoted.

@@ -13,10 +13,10 @@ use super::fragments::FragmentWindow;
 use super::rate::RateMeter;
 
 /// The least time by which a heartbeat may be late.
-const MIN_TOLERANCE: Duration = Duration::from_millis(500);
+const MIN_TIMEOUT: Duration = Duration::from_millis(500);
 /// Leaves time for a failover and a catch-up within the ten-second promise.
-const MAX_TOLERANCE: Duration = Duration::from_secs(3);
-/// A late heartbeat raises the tolerance for this long.
+const MAX_TIMEOUT: Duration = Duration::from_secs(3);
+/// A late heartbeat raises the timeout for this long.
 const LATENESS_MEMORY: Duration = Duration::from_secs(60);
 /// Pages take less than this. A single large event on a slow link can take any time.
 const LONG_FRAME_TIME: Duration = Duration::from_secs(2);
@@ -179,7 +179,7 @@ impl Link {
     /// Returns when to ping because an expected frame is late and the next heartbeat is far off.
     pub fn get_request_ping_time(&self) -> Option<Time> {
         let request_time = self.request_time.filter(|_| self.is_idle() && !self.is_pinged())?;
-        Some(request_time + self.get_tolerance())
+        Some(request_time + self.get_timeout())
     }
 
     /// Asks for a heartbeat now and after every silence of `intervals`.
@@ -261,15 +261,15 @@ impl Link {
         self.round_trip.min(MAX_ROUND_TRIP)
     }
 
-    /// Returns the tolerance of a link whose heartbeats have been on time.
-    pub fn get_base_tolerance(&self) -> Duration {
+    /// Returns the timeout of a link whose heartbeats have been on time.
+    pub fn get_base_timeout(&self) -> Duration {
         (self.round_trip * 3)
-            .clamp(MIN_TOLERANCE, MIN_TOLERANCE + self.get_bounded_round_trip() * 4 / 3)
+            .clamp(MIN_TIMEOUT, MIN_TIMEOUT + self.get_bounded_round_trip() * 4 / 3)
     }
 
     /// Returns by how much a heartbeat may be late before the relay is presumed to have failed.
-    pub fn get_tolerance(&self) -> Duration {
-        (self.peak_lateness.0 * 2).clamp(self.get_base_tolerance(), MAX_TOLERANCE)
+    pub fn get_timeout(&self) -> Duration {
+        (self.peak_lateness.0 * 2).clamp(self.get_base_timeout(), MAX_TIMEOUT)
     }
 
     /// Returns when the next heartbeat is due if nothing else arrives.
@@ -303,6 +303,6 @@ impl Link {
 
     /// Returns when the link counts as silent if nothing arrives.
     pub fn get_silence_time(&self) -> Time {
-        self.get_heartbeat_time() + self.get_tolerance()
+        self.get_heartbeat_time() + self.get_timeout()
     }
 }

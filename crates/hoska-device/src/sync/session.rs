@@ -43,7 +43,8 @@ impl Session {
         let previous = self.previous_deliveries.entry(handle).or_default();
         let bytes = coded.expand(previous).ok()?;
         let envelope = Envelope::parse(bytes.clone()).ok();
-        if envelope.as_ref().is_none_or(|it| it.core_bytes().len() <= MAX_INLINE_LENGTH) {
+        if envelope.as_ref().is_none_or(|envelope| envelope.core_bytes().len() <= MAX_INLINE_LENGTH)
+        {
             bytes[..bytes.len().min(MAX_SHARED_LENGTH)].clone_into(previous);
         }
         envelope

@@ -46,13 +46,18 @@ impl Subscriptions {
 
     pub fn iter_subscribed(&self) -> impl Iterator<Item = Topic> {
         let interests = self.interests.values();
-        interests.filter(|it| it.mode == TopicMode::Subscribed).map(|it| it.topic)
+        interests
+            .filter(|interest| interest.mode == TopicMode::Subscribed)
+            .map(|interest| interest.topic)
     }
 
     /// Iterates over the subscribed topics, with the first epoch of their messages if it is known.
     pub fn iter_first_epochs(&self) -> impl Iterator<Item = (Topic, Option<Epoch>)> {
-        let interests = self.interests.values().filter(|it| it.mode == TopicMode::Subscribed);
-        interests.map(|it| (it.topic, it.message_epochs.as_ref().map(|epochs| *epochs.start())))
+        let interests =
+            self.interests.values().filter(|interest| interest.mode == TopicMode::Subscribed);
+        interests.map(|interest| {
+            (interest.topic, interest.message_epochs.as_ref().map(|epochs| *epochs.start()))
+        })
     }
 
     pub fn is_subscribed(&self, topic: Topic) -> bool {

@@ -94,7 +94,8 @@ impl Waits {
                 || now >= wait.get_deadline(connecting_since)
         };
         self.waits.extract_if(.., has_ended).for_each(|wait| (wait.callback)(wait.outcomes));
-        lookups.retain_lookups(|user| self.waits.iter().any(|it| it.pending_users.contains(user)));
+        lookups
+            .retain_lookups(|user| self.waits.iter().any(|wait| wait.pending_users.contains(user)));
     }
 
     pub fn get_deadline(&self) -> Option<Time> {

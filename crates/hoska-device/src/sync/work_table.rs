@@ -137,7 +137,8 @@ impl<T: Clone> WorkTable<T> {
 
     /// Iterates over the items that have not been released.
     pub fn iter_pending_items(&self) -> impl Iterator<Item = &T> {
-        let requests = self.requests.values().filter(|it| it.state != RequestState::Released);
+        let requests =
+            self.requests.values().filter(|request| request.state != RequestState::Released);
         requests.map(|request| &request.item)
     }
 
@@ -162,7 +163,9 @@ impl<T: Clone> WorkTable<T> {
     }
 
     pub fn has_active_request(&self, priority: Priority) -> bool {
-        self.requests.values().any(|it| it.priority == priority && it.state == RequestState::Active)
+        self.requests
+            .values()
+            .any(|request| request.priority == priority && request.state == RequestState::Active)
     }
 
     pub fn is_busy(&self, connection: ConnectionId) -> bool {
@@ -172,7 +175,7 @@ impl<T: Clone> WorkTable<T> {
     /// Orders paths by the evidence against them: a late request on the connection, and then a
     /// window that has shrunk.
     pub fn get_penalty(&self, path: Path) -> (bool, usize) {
-        let is_late = self.iter_on(path.connection).any(|it| it.is_late());
+        let is_late = self.iter_on(path.connection).any(|request| request.is_late());
         (
             is_late,
             self.limits.initial_window / self.get_window(path).min(self.limits.initial_window),
@@ -181,8 +184,9 @@ impl<T: Clone> WorkTable<T> {
 
     /// Returns whether `path` is neither paused nor blocked by a late request.
     pub fn is_usable(&self, path: Path, priority: Priority) -> bool {
-        let is_blocking =
-            |it: &Request<T>| it.path == path && it.priority <= priority && it.is_late();
+        let is_blocking = |request: &Request<T>| {
+            request.path == path && request.priority <= priority && request.is_late()
+        };
         self.pauses.range((path.connection, 0)..=(path.connection, priority)).next().is_none()
             && !self.iter_on(path.connection).any(is_blocking)
     }
@@ -190,22 +194,24 @@ impl<T: Clone> WorkTable<T> {
     /// Returns whether more than a window of requests with `min_priority` or a lower one are in
     /// flight on `connection`, so that a new request would wait behind them.
     pub fn is_backed_up(&self, connection: ConnectionId, min_priority: Priority) -> bool {
-        let requests = self.iter_on(connection).filter(|it| it.priority >= min_priority);
+        let requests = self.iter_on(connection).filter(|request| request.priority >= min_priority);
         requests.map(|request| request.length).sum::<usize>() > 2 * self.window.size()
     }
 
     /// Returns whether `connection` may send a request on some path. Requests of lower priority do
     /// not count, so they cannot delay it.
     pub fn has_room_on(&self, connection: ConnectionId, priority: Priority) -> bool {
-        let is_counted = |it: &Request<T>| match it.state {
+        let is_counted = |request: &Request<T>| match request.state {
             RequestState::Active => true,
-            RequestState::Overdue | RequestState::Hedged => it.path.connection == connection,
+            RequestState::Overdue | RequestState::Hedged => request.path.connection == connection,
             RequestState::Released | RequestState::Delivered => false,
         };
         let is_throttled = self.is_throttled && priority > 0;
         let window = if is_throttled { self.limits.min_window } else { self.window.size() };
-        let request_count =
-            self.iter_on(connection).filter(|it| it.state != RequestState::Delivered).count();
+        let request_count = self
+            .iter_on(connection)
+            .filter(|request| request.state != RequestState::Delivered)
+            .count();
         let mut recent_connections = self.recent_connections.iter();
         // An idle connection gets a share of the requests in any case, which keeps it measured.
         (request_count == 0 && recent_connections.all(|other| *other != connection))
@@ -216,24 +222,25 @@ impl<T: Clone> WorkTable<T> {
     pub fn has_room(&self, path: Path, priority: Priority) -> bool {
         self.has_room_on(path.connection, priority)
             && self.is_usable(path, priority)
-            && self.fits_window(self.get_window(path), priority, |it| it.path == path)
+            && self.fits_window(self.get_window(path), priority, |request| request.path == path)
     }
 
     /// Lists the paths of the requests from before `time` that their relays may not have received.
     pub fn list_unacknowledged(&self, time: Time) -> Vec<Path> {
-        let requests = self.requests.values().filter(|it| it.is_late());
+        let requests = self.requests.values().filter(|request| request.is_late());
         requests
-            .filter(|it| it.sent_at <= time && it.expiry_time.is_none())
-            .map(|it| it.path)
+            .filter(|request| request.sent_at <= time && request.expiry_time.is_none())
+            .map(|request| request.path)
             .collect()
     }
 
     /// Records that the relay has received the requests from before `time`.
     pub fn acknowledge(&mut self, connection: ConnectionId, time: Time, expiry_time: Time) {
-        let requests = self.requests.values_mut().filter(|it| it.path.connection == connection);
+        let requests =
+            self.requests.values_mut().filter(|request| request.path.connection == connection);
         requests
-            .filter(|it| it.sent_at < time)
-            .for_each(|it| _ = it.expiry_time.get_or_insert(expiry_time));
+            .filter(|request| request.sent_at < time)
+            .for_each(|request| _ = request.expiry_time.get_or_insert(expiry_time));
     }
 
     /// Lists the overdue requests that may be hedged now, most urgent first. One hedge is active at
@@ -241,14 +248,15 @@ impl<T: Clone> WorkTable<T> {
     pub fn list_overdue(&self) -> Vec<RequestKey> {
         let mut requests = self.requests.values();
         if self.last_advance_time < self.next_hedge_time
-            || requests.any(|it| it.state == RequestState::Active && self.is_hedge(it))
+            || requests
+                .any(|request| request.state == RequestState::Active && self.is_hedge(request))
         {
             return Vec::new();
         }
         let requests = self.requests.iter();
-        let mut overdue = Vec::from_iter(
-            requests.filter(|(_, it)| it.state == RequestState::Overdue && !self.is_hedge(it)),
-        );
+        let mut overdue = Vec::from_iter(requests.filter(|(_, request)| {
+            request.state == RequestState::Overdue && !self.is_hedge(request)
+        }));
         overdue.sort_by_key(|(_, request)| (request.priority, request.sent_at));
         overdue.into_iter().map(|(key, _)| *key).collect()
     }
@@ -257,13 +265,13 @@ impl<T: Clone> WorkTable<T> {
     pub fn accepts_hedge(&self, path: Path, priority: Priority) -> bool {
         self.is_usable(path, priority)
             && !self.is_backed_up(path.connection, 0)
-            && !self.iter_on(path.connection).any(|it| self.is_hedge(it))
+            && !self.iter_on(path.connection).any(|request| self.is_hedge(request))
     }
 
     pub fn insert(&mut self, request_id: RequestId, item: T, sent: Transmission, now: Time) {
         let Transmission { path, round_trip, priority, length, original } = sent;
         self.latency.record_round_trip(round_trip);
-        let active = self.requests.values().filter(|it| it.state == RequestState::Active);
+        let active = self.requests.values().filter(|request| request.state == RequestState::Active);
         // A request on another connection may take half of the link.
         let queued_length = active.map(|request| request.length).sum::<usize>() + 2 * length;
         self.recent_connections.truncate(MEASUREMENT_PERIOD - 1);
@@ -305,7 +313,8 @@ impl<T: Clone> WorkTable<T> {
         now: Time,
     ) {
         let is_delivered = |request: &Request<T>| request.state == RequestState::Delivered;
-        let Some(request) = self.requests.get_mut(&key).filter(|it| !is_delivered(it)) else {
+        let Some(request) = self.requests.get_mut(&key).filter(|request| !is_delivered(request))
+        else {
             return;
         };
         let state = std::mem::replace(&mut request.state, RequestState::Delivered);
@@ -338,7 +347,9 @@ impl<T: Clone> WorkTable<T> {
             self.next_hedge_time = now + self.latency.get_timeout(request.round_trip);
         }
         let original = request.original.take().and_then(|key| self.get(key));
-        if let Some(loser) = original.filter(|it| it.is_late()).map(|it| it.path) {
+        if let Some(loser) =
+            original.filter(|request| request.is_late()).map(|request| request.path)
+        {
             self.release_requests(|other| match other.state {
                 RequestState::Active => other.path == loser,
                 _ => other.is_late() && !other.path.is_disjoint(loser),
@@ -416,7 +427,7 @@ impl<T: Clone> WorkTable<T> {
             );
         }
         for key in expired_keys {
-            let request = self.fail(key).filter(|it| it.state != RequestState::Released);
+            let request = self.fail(key).filter(|request| request.state != RequestState::Released);
             self.released_items.extend(request.map(|request| request.item));
         }
         std::mem::take(&mut self.released_items)
@@ -459,8 +470,10 @@ impl<T: Clone> WorkTable<T> {
         priority: Priority,
         is_counted: impl Fn(&Request<T>) -> bool,
     ) -> bool {
-        let requests =
-            self.requests.values().filter(|it| it.priority <= priority && is_counted(it));
+        let requests = self
+            .requests
+            .values()
+            .filter(|request| request.priority <= priority && is_counted(request));
         requests.map(|request| request.length.min(window - 1)).sum::<usize>() < window
     }
 }

@@ -5,12 +5,11 @@ use std::time::Duration;
 
 use hoska_device::model::{EventState, MAX_PAGE_LENGTH, Message, OperationState, Order, Status};
 use hoska_sim::scenario::{CrashKind, LinkProfile, Node, Setup, Step};
-use hoska_sim::{Promise, Simulation, Summary, Verbosity};
+use hoska_sim::{Simulation, Summary, Verbosity};
 use hoska_wire::Envelope;
 
 pub struct Run {
     simulation: Simulation,
-    allows_late_deliveries: bool,
 }
 
 impl Run {
@@ -21,10 +20,7 @@ impl Run {
 
     pub fn start_with(setup: &Setup, user_count: usize, member_count: usize) -> Self {
         // The test harness shows the output only for a failure.
-        let mut run = Self {
-            simulation: Simulation::new(setup, Verbosity::Events),
-            allows_late_deliveries: false,
-        };
+        let mut run = Self { simulation: Simulation::new(setup, Verbosity::Events) };
         (0..user_count).for_each(|_| run.apply(Step::CreateUser));
         run.apply(Step::CreateGroup {
             device: 0,
@@ -38,14 +34,7 @@ impl Run {
     #[track_caller]
     pub fn apply(&mut self, step: Step) {
         self.perform(step).unwrap();
-        if !self.allows_late_deliveries {
-            self.check_deadlines().unwrap();
-        }
-    }
-
-    /// Keeps the other assertions of a test running while its scenario is in `known-failures`.
-    pub fn allow_late_deliveries(&mut self) {
-        self.allows_late_deliveries = true;
+        self.check_deadlines().unwrap();
     }
 
     #[track_caller]
@@ -76,14 +65,7 @@ impl Run {
 
     #[track_caller]
     pub fn finish(&mut self) -> Summary {
-        match self.simulation.finish() {
-            Err(violation)
-                if self.allows_late_deliveries && violation.promise == Promise::TenSeconds =>
-            {
-                Summary::default()
-            }
-            result => result.unwrap(),
-        }
+        self.simulation.finish().unwrap()
     }
 
     /// Returns the number of the message.

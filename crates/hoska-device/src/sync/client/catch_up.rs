@@ -23,6 +23,9 @@ impl Client {
             self.handle_report(replica, report, now)?;
         }
         self.history.finish_offers(replica, &self.reconciler, &mut self.publisher, now)?;
+        if !replica.get_groups_with_drafts().is_empty() {
+            self.links.expedite_standby();
+        }
         let is_downloading = |topic| self.reconciler.is_downloading(topic, Class::Control);
         self.confirmations.advance(replica, is_downloading, now);
         let is_caught_up = self.links.edge().is_some() && self.reconciler.is_caught_up();

@@ -66,7 +66,10 @@ impl Client {
             }
             (RelayFrame::Deliver { handle, envelope }, Some(session)) => {
                 let Some(topic) = self.subscriptions.find_topic(handle) else { return };
-                match session.expand_delivery(handle, &envelope).filter(|it| it.topic() == topic) {
+                match session
+                    .expand_delivery(handle, &envelope)
+                    .filter(|event| event.topic() == topic)
+                {
                     Some(envelope) if envelope.header().class == Class::Bulk => {}
                     Some(envelope) => {
                         self.arrivals.push(envelope);
@@ -101,7 +104,7 @@ impl Client {
                     && payload.len() <= MAX_BROADCAST_LENGTH =>
             {
                 self.broadcasts.extend(
-                    self.subscriptions.find_topic(handle).map(|it| (connection, it, payload)),
+                    self.subscriptions.find_topic(handle).map(|topic| (connection, topic, payload)),
                 );
             }
             _ => {}

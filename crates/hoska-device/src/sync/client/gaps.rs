@@ -89,7 +89,7 @@ impl Client {
         if let Some(edge) = self.links.edge().filter(|_| self.streams.has_new_announcements()) {
             self.links.get_mut(edge).into_iter().for_each(|edge| edge.expect_frame(now));
         }
-        let grace_period = MAX_GRACE_PERIOD.min(self.links.get_request_tolerance(now) * 3 / 2);
+        let grace_period = MAX_GRACE_PERIOD.min(self.links.get_delivery_timeout(now) * 3 / 2);
         for announcement in self.streams.take_missing_events(replica, grace_period, now)? {
             let Announcement { connection, topic, ids, is_overdue } = announcement;
             if is_overdue {

@@ -279,7 +279,7 @@ impl Client {
         self.reconciler.suspend_messages(now + delay);
         self.subscriptions
             .iter_subscribed()
-            .for_each(|it| self.confirmations.reset_messages(replica, it));
+            .for_each(|topic| self.confirmations.reset_messages(replica, topic));
         Ok(())
     }
 

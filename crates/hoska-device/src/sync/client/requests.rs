@@ -53,7 +53,7 @@ impl Client {
             Request::Broadcast { topic, ref payload } => {
                 SYNCED_CLASSES.iter().any(|class| self.reconciler.is_catching_up(topic, *class))
                     && hoska_group::Request::decode(payload)
-                        .is_ok_and(|it| it.kind == RequestKind::LostEvents)
+                        .is_ok_and(|request| request.kind == RequestKind::LostEvents)
             }
         }
     }

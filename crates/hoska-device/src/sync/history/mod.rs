@@ -130,7 +130,8 @@ impl History {
             return Ok(());
         }
         let mut first_epochs = BTreeMap::new();
-        let groups = subscriptions.iter_first_epochs().filter(|it| it.0 != replica.get_inbox());
+        let groups =
+            subscriptions.iter_first_epochs().filter(|entry| entry.0 != replica.get_inbox());
         for (topic, first_epoch) in groups.filter(|_| !unreachable.is_empty()) {
             if links.list_homes(topic).iter().all(|home| unreachable.contains(home)) {
                 first_epochs.insert(topic, first_epoch.unwrap_or(CONTROL_ONLY));
@@ -141,7 +142,8 @@ impl History {
         for (topic, first_epoch) in first_epochs {
             // Messages under the previous key can be concurrent with a rotation.
             let digests = replica.list_digests(topic, Class::Message)?;
-            let recent_epoch = digests.iter().nth_back(1).map_or(0, |it| it.0).max(first_epoch);
+            let recent_epoch =
+                digests.iter().nth_back(1).map_or(0, |entry| entry.0).max(first_epoch);
             // Where messages expire, older epochs differ between members permanently.
             let has_retention = links.directory().retention_seconds.is_some();
             let first_requested_epoch = if has_retention { recent_epoch } else { first_epoch };

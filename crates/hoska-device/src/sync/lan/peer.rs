@@ -236,7 +236,7 @@ impl Peer {
         let PeerIdentity { binding, .. } = self.identity;
         let groups = interests.iter().filter(|interest| interest.topic != inbox);
         let tags: Vec<_> =
-            groups.map(|it| compute_tag(&binding, self.is_dialer, it.topic)).collect();
+            groups.map(|group| compute_tag(&binding, self.is_dialer, group.topic)).collect();
         if self.own_tags.replace(tags.clone()).as_ref() != Some(&tags) {
             self.send(&PeerFrame::Topics { inbox, tags });
         }

@@ -28,6 +28,11 @@ impl Links {
         Some(connection)
     }
 
+    /// Replaces a lost standby without the usual delay, because drafts wait for its confirmation.
+    pub fn expedite_standby(&mut self) {
+        self.dialer.cancel_replacement_delay();
+    }
+
     /// Keeps only the first accepted one of the attempts that an outage has accumulated.
     pub fn handle_accepted(&mut self, connection: ConnectionId, now: Time) {
         let mut others = self.list_unanswered_attempts();
@@ -51,7 +56,7 @@ impl Links {
         let stale = self
             .links
             .iter()
-            .filter(|(_, it)| it.phase == Phase::Accepted && it.started_at < stale_time);
+            .filter(|(_, other)| other.phase == Phase::Accepted && other.started_at < stale_time);
         Vec::from_iter(stale.map(|(id, _)| *id)).into_iter().for_each(|id| self.remove_link(id));
         let previous = self.iter_subscribed().find(|(_, link)| link.relay == relay);
         match previous.map(|(id, link)| (id, link.is_responsive(now))) {
@@ -88,7 +93,9 @@ impl Links {
 
     /// Starts an attempt that is due, or abandons all if none is needed.
     pub(super) fn supervise_attempts(&mut self, now: Time) {
-        if let Some((connection, _)) = self.find_recycled_attempt(now).filter(|it| now >= it.1) {
+        if let Some((connection, _)) =
+            self.find_recycled_attempt(now).filter(|attempt| now >= attempt.1)
+        {
             self.abandon_attempt(connection, now);
         }
         if self.find_need(now).is_none() {

@@ -25,7 +25,7 @@ pub(super) struct CutHomes {
 impl Links {
     /// Returns whether another connection reaches a home of `topic` that `connection` does not.
     pub fn misses_running_home(&self, connection: ConnectionId, topic: Topic, now: Time) -> bool {
-        let mut relays = self.get(connection).into_iter().flat_map(|it| &it.unreachable_relays);
+        let mut relays = self.get(connection).into_iter().flat_map(|link| &link.unreachable_relays);
         relays.any(|relay| self.is_reached(relay, now) && self.list_homes(topic).contains(relay))
     }
 

@@ -12,7 +12,7 @@ const MIN_PROBE_GRACE: Duration = Duration::from_millis(100);
 const WELCOME_TIMEOUT: Duration = Duration::from_secs(3);
 /// Failovers from an edge that still responds are this far apart, so that they cannot oscillate.
 const SUSPICION_INTERVAL: Duration = Duration::from_secs(10);
-const MAX_REQUEST_TOLERANCE: Duration = Duration::from_secs(2);
+const MAX_DELIVERY_TIMEOUT: Duration = Duration::from_secs(2);
 /// Failovers within this time suggest that every relay is overloaded, so they raise the timeouts.
 pub(super) const FAILOVER_MEMORY: Duration = Duration::from_secs(60);
 
@@ -38,17 +38,17 @@ impl Links {
         }
     }
 
-    /// Returns by how much the edge may be late with a delivery or a receipt. Late heartbeats do not
+    /// Returns by how much the edge may be late with a delivery. Late heartbeats do not
     /// raise it, because an earlier outage would then excuse an edge that omits events.
-    pub fn get_request_tolerance(&self, now: Time) -> Duration {
-        let tolerance = self.edge.map_or(Duration::ZERO, |id| self.links[&id].get_base_tolerance());
-        (tolerance * (1 << self.suspicions.get(now).min(2))).min(MAX_REQUEST_TOLERANCE)
+    pub fn get_delivery_timeout(&self, now: Time) -> Duration {
+        let timeout = self.edge.map_or(Duration::ZERO, |id| self.links[&id].get_base_timeout());
+        (timeout * (1 << self.suspicions.get(now).min(2))).min(MAX_DELIVERY_TIMEOUT)
     }
 
-    /// Returns whether the edge's heartbeat is overdue, in which case its tolerance decides.
+    /// Returns whether the edge's heartbeat is overdue, in which case its timeout decides.
     pub fn is_edge_late(&self, now: Time) -> bool {
         let edge = self.edge.map(|id| &self.links[&id]);
-        edge.is_some_and(|it| now > it.get_heartbeat_time() + it.get_base_tolerance() / 2)
+        edge.is_some_and(|link| now > link.get_heartbeat_time() + link.get_base_timeout() / 2)
     }
 
     /// Fails over only if the standby answers while the edge stays silent. When the device's own
@@ -97,7 +97,7 @@ impl Links {
 
     pub(super) fn get_probe_time(&self) -> Option<Time> {
         let edge = &self.links[&self.edge?];
-        Some(edge.get_heartbeat_time() + edge.get_tolerance() / 2)
+        Some(edge.get_heartbeat_time() + edge.get_timeout() / 2)
     }
 
     pub(super) fn get_failover_time(&self) -> Option<Time> {
@@ -107,15 +107,15 @@ impl Links {
     }
 
     /// Keeps the old edge as the standby, so a failover from a relay that is only slow costs no
-    /// handshake. The new edge gets twice the tolerance, so overload cannot make the roles oscillate.
+    /// handshake. The new edge gets twice the timeout, so overload cannot make the roles oscillate.
     fn swap_roles(&mut self, reason: &str, now: Time) {
         let Some((edge, standby)) = self.edge.zip(self.standby) else { return };
         let Some(old_edge) = self.links.get_mut(&edge) else { return };
         tracing::debug!(relay = %old_edge.relay, reason, "demoting the edge");
         self.last_error = Some(format!("relay {}: {reason}", old_edge.relay));
-        let tolerance = old_edge.get_tolerance();
+        let timeout = old_edge.get_timeout();
         if let Some(new_edge) = self.links.get_mut(&standby) {
-            new_edge.record_lateness(tolerance, now);
+            new_edge.record_lateness(timeout, now);
         }
         (self.standby, self.probe) = (Some(edge), None);
         self.promote_link(standby, now);

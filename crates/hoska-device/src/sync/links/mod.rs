@@ -121,7 +121,7 @@ impl Links {
                 self.directory = directory.clone();
                 for link in self.links.values_mut() {
                     link.is_serving =
-                        directory.find_relay(&link.relay).is_some_and(|it| !it.is_draining);
+                        directory.find_relay(&link.relay).is_some_and(|entry| !entry.is_draining);
                 }
             }
             Err(error) => self.last_error = Some(format!("relay directory is invalid: {error}")),
@@ -278,13 +278,13 @@ impl Links {
                 _ => {
                     let silence_time = link.get_silence_time();
                     let is_own_fault =
-                        self.links.values().any(|it| it.has_answered_after(silence_time));
+                        self.links.values().any(|other| other.has_answered_after(silence_time));
                     silence_time + if is_own_fault { ABANDON_TIMEOUT } else { STALL_TIMEOUT }
                 }
             };
             (
                 *connection,
-                self.direct_expiries.get(connection).map_or(timeout, |it| timeout.min(*it)),
+                self.direct_expiries.get(connection).map_or(timeout, |expiry| timeout.min(*expiry)),
             )
         })
     }

@@ -30,7 +30,9 @@ impl DirectConnections {
         let mut connections: BTreeMap<_, _> = (links.edge().into_iter())
             .chain(links.iter_auditors())
             .chain(self.connections.iter().copied())
-            .filter_map(|id| Some((links.get(id).filter(|it| it.is_responsive(now))?.relay, id)))
+            .filter_map(|id| {
+                Some((links.get(id).filter(|link| link.is_responsive(now))?.relay, id))
+            })
             .collect();
         if !connections.is_empty() {
             self.dial_relays(&connections, links, inbox, now);

@@ -74,7 +74,8 @@ impl Lookup {
             read.skip = 0;
             read.state = holder.map_or(ReadState::Exhausted, |_| ReadState::NeedsPage);
         }
-        let read = self.reads.get_mut(&connection).filter(|it| it.state == ReadState::NeedsPage)?;
+        let read =
+            self.reads.get_mut(&connection).filter(|read| read.state == ReadState::NeedsPage)?;
         let holder = Holder::Exactly(*read.holders.last()?);
         let request_id = links.get_mut(connection)?.send_request(|request_id| DeviceFrame::Query {
             request_id,
@@ -100,7 +101,7 @@ impl Lookup {
         logs: &mut Vec<UserLog>,
     ) {
         let read = self.reads.get_mut(&connection);
-        let Some(read) = read.filter(|it| it.state == ReadState::InFlight(request_id)) else {
+        let Some(read) = read.filter(|read| read.state == ReadState::InFlight(request_id)) else {
             return;
         };
         read.state = match response {

@@ -24,7 +24,7 @@ use crate::replica::{LookupOutcome, LookupOutcomes, Replica};
 /// The queries in flight on one connection: a full group, or about a second of a 2G uplink.
 const MAX_FAST_QUERIES: usize = 256;
 const MAX_SLOW_QUERIES: usize = 64;
-/// How long other paths may take after the first has ended, on top of the edge's tolerance.
+/// How long other paths may take after the first has ended, on top of the edge's timeout.
 const SECOND_PATH_TIMEOUT: Duration = Duration::from_secs(1);
 const RETRY_BACKOFF: Backoff =
     Backoff { initial: Duration::from_secs(2), max: Duration::from_mins(10) };
@@ -158,7 +158,7 @@ impl Lookups {
                 continue;
             };
             let max_count = if link.is_fast() { MAX_FAST_QUERIES } else { MAX_SLOW_QUERIES };
-            let deadline = now + SECOND_PATH_TIMEOUT + link.get_tolerance();
+            let deadline = now + SECOND_PATH_TIMEOUT + link.get_timeout();
             let route = self.routes.entry(connection).or_default();
             for (&user, lookup) in &mut self.running {
                 if route.paused_until.is_none() && route.in_flight.len() < max_count {
@@ -186,7 +186,8 @@ impl Lookups {
         if !reported.is_empty() {
             replica.finish_lookups(&reported)?;
         }
-        if self.listing_time.is_none() && reported.values().any(|it| *it == LookupOutcome::Partial)
+        if self.listing_time.is_none()
+            && reported.values().any(|outcome| *outcome == LookupOutcome::Partial)
         {
             self.listing_time =
                 Some(now + RETRY_BACKOFF.draw_delay(self.retry_count, &mut self.rng));

@@ -107,7 +107,8 @@ impl Batch {
 
     /// Returns a batch of the selected events that is ready, and keeps the receipts and the route.
     pub fn select_events(&self, is_selected: impl Fn(&EventId) -> bool) -> Self {
-        let indices = (0..self.envelopes.len()).filter(|it| is_selected(&self.envelopes[*it].id()));
+        let indices =
+            (0..self.envelopes.len()).filter(|index| is_selected(&self.envelopes[*index].id()));
         let envelopes = indices.clone().map(|index| self.envelopes[index].clone()).collect();
         let positions = indices.filter_map(|index| self.positions.get(index).copied()).collect();
         Self {

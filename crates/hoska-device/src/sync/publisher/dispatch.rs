@@ -74,8 +74,9 @@ impl Publisher {
             !batch.tried_relays.contains(&path.relay) && self.work.is_usable(*path, priority)
         };
         // A publish must not overtake its dependencies.
-        let required =
-            self.find_dependency_path(batch).filter(|it| !batch.tried_relays.contains(&it.relay));
+        let required = self
+            .find_dependency_path(batch)
+            .filter(|path| !batch.tried_relays.contains(&path.relay));
         let preferred = batch.preferred_relay.filter(|relay| !batch.tried_relays.contains(relay));
         let preferred = preferred.and_then(|relay| find_path(links, paths, relay, now));
         let mut candidates = match required.or(preferred.filter(is_usable)) {
@@ -147,7 +148,9 @@ impl Publisher {
 
     /// Handles any response to a query, which may be a probe.
     pub fn handle_query_response(&mut self, (connection, request_id): RequestKey, now: Time) {
-        if let Some(&(_, sent_at)) = self.probes.get(&connection).filter(|it| it.0 == request_id) {
+        if let Some(&(_, sent_at)) =
+            self.probes.get(&connection).filter(|probe| probe.0 == request_id)
+        {
             self.probes.remove(&connection);
             self.work.acknowledge(connection, sent_at, now + PROBE_DELAY);
         }

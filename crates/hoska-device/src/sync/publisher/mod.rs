@@ -105,7 +105,7 @@ impl Publisher {
 
     /// Returns whether events of `topic` are being sent, or may be queued behind others.
     pub fn is_publishing(&self, topic: Topic) -> bool {
-        let has_backlog = self.is_repairing() || self.cursors.iter().any(|it| it.has_more);
+        let has_backlog = self.is_repairing() || self.cursors.iter().any(|cursor| cursor.has_more);
         self.table.is_active() && (has_backlog || self.table.has_active_batch(topic))
     }
 

@@ -153,6 +153,8 @@ fn remove_orphans(replica: &mut impl Replica, envelopes: &mut Vec<Envelope>) -> 
     let absent_ids: BTreeSet<_> = presences
         .filter_map(|(presence, id)| (presence == Presence::Absent).then_some(id))
         .collect();
-    envelopes.retain(|it| !it.header().iter_dependencies().any(|id| absent_ids.contains(&id)));
+    envelopes.retain(|envelope| {
+        !envelope.header().iter_dependencies().any(|id| absent_ids.contains(&id))
+    });
     Ok(())
 }

@@ -66,7 +66,7 @@ impl Publisher {
         let is_delivered = batch.is_some_and(|batch| !batch.receipts.is_empty());
         let is_overload = matches!(refusal, Refusal::Overloaded { .. });
         // A publish with a receipt has crossed the link, whatever the other holders say.
-        let ended = match self.work.get(request).map(|it| it.length) {
+        let ended = match self.work.get(request).map(|pending| pending.length) {
             Some(length) if is_delivered && !is_overload => {
                 self.work.complete(request, length, now)
             }
@@ -119,7 +119,7 @@ impl Publisher {
     }
 
     fn complete_request(&mut self, request: RequestKey, now: Time) {
-        if let Some(length) = self.work.get(request).map(|it| it.length) {
+        if let Some(length) = self.work.get(request).map(|pending| pending.length) {
             self.work.complete(request, length, now);
         }
     }

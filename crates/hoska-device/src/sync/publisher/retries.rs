@@ -58,7 +58,7 @@ impl Publisher {
             return self.table.set_state(key, BatchState::Ready);
         }
         let retrying_key =
-            self.retrying_keys.get(&topic).filter(|it| self.table.get(**it).is_some());
+            self.retrying_keys.get(&topic).filter(|other| self.table.get(**other).is_some());
         if retrying_key.is_some_and(|other| *other != key) {
             return self.delay_batch(key, None);
         }

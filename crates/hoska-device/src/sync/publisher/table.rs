@@ -62,7 +62,7 @@ impl BatchTable {
         key: BatchKey,
         is_selected: impl Fn(&EventId) -> bool,
     ) -> Option<Batch> {
-        let state = self.get(key).filter(|it| it.list_ids().iter().any(&is_selected))?.state;
+        let state = self.get(key).filter(|batch| batch.list_ids().iter().any(&is_selected))?.state;
         let batch = self.remove(key)?;
         let rest = batch.select_events(|id| !is_selected(id));
         if !rest.envelopes.is_empty() {
@@ -159,7 +159,7 @@ impl BatchTable {
 
     pub fn has_active_batch(&self, topic: Topic) -> bool {
         let mut batches = self.batches.values();
-        batches.any(|it| it.topic == topic && !matches!(it.state, BatchState::Waiting(_)))
+        batches.any(|batch| batch.topic == topic && !matches!(batch.state, BatchState::Waiting(_)))
     }
 
     pub fn get_retained_length(&self, lane: Lane) -> usize {

@@ -140,9 +140,10 @@ impl Reconciler {
             return;
         }
         // What a further round finds is usually being delivered by the edge, so its IDs suffice.
-        let state = self.topics.get(&parent.topic).map(|it| &it.classes[range.class as usize]);
+        let state =
+            self.topics.get(&parent.topic).map(|topic| &topic.classes[range.class as usize]);
         let is_listed = !self.is_catching_up(parent.topic, range.class)
-            || state.is_some_and(|it| it.was_inexact);
+            || state.is_some_and(|state| state.was_inexact);
         let read = Read { range, skip, end, expected_count, is_listed };
         self.enqueue_task(parent.derive(Work::Read(read)));
     }
@@ -192,7 +193,10 @@ fn has_uploadable_event(
     let all_ids = if ids.is_none() { replica.list_ids(topic, class, epoch)? } else { Vec::new() };
     for ids in ids.unwrap_or(&all_ids).chunks(PRESENCE_BATCH_COUNT) {
         let presences = replica.list_presences(ids)?;
-        if presences.iter().any(|it| matches!(it, Presence::Settled | Presence::HeldImport)) {
+        if presences
+            .iter()
+            .any(|presence| matches!(presence, Presence::Settled | Presence::HeldImport))
+        {
             return Ok(true);
         }
     }

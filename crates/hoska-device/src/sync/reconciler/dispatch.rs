@@ -66,7 +66,8 @@ impl Reconciler {
 
     pub(super) fn has_any_room(&self, priority: Priority) -> bool {
         let mut routes = self.topology.routes().iter();
-        routes.any(|it| it.is_responsive && self.table.has_room_on(it.connection, priority))
+        routes
+            .any(|route| route.is_responsive && self.table.has_room_on(route.connection, priority))
     }
 
     /// The first comparison of a topic precedes those that only confirm it.
@@ -122,7 +123,9 @@ impl Reconciler {
         paths.retain(|(path, _)| fetch.accepts_path(*path));
         let state = task.classes.first().zip(self.topics.get(&task.topic));
         let state = state.map(|(class, topic)| &topic.classes[*class as usize]);
-        if let Some((plan, round)) = state.and_then(|it| Some((&it.plan, it.round.as_ref()?))) {
+        if let Some((plan, round)) =
+            state.and_then(|state| Some((&state.plan, state.round.as_ref()?)))
+        {
             paths.retain(|&(path, role)| {
                 let is_promising = (role == HolderRole::Home || path.holder == round.path.holder)
                     && !plan.is_deficient(path)
@@ -139,7 +142,7 @@ impl Reconciler {
             let edge = self.topology.routes().first().filter(|_| fetch.announcer.is_some());
             paths.sort_by_cached_key(|&(path, role)| {
                 let tried_paths = fetch.tried_paths.iter();
-                let shared_count: usize = tried_paths.map(|it| path.count_shared(*it)).sum();
+                let shared_count: usize = tried_paths.map(|other| path.count_shared(*other)).sum();
                 let is_announcer = fetch.announcer == Some(path.connection);
                 let has_edge = edge.is_some_and(|edge| path.contains(edge.relay));
                 let is_idle = role == HolderRole::IdleStandIn;
@@ -199,7 +202,7 @@ impl Reconciler {
                 (request.item.clone(), request.path, request.priority);
             let route = self.topology.find_route(slow_path.connection);
             let progress_time =
-                request.sent_at.max(route.map_or(Time::ZERO, |it| it.fragment_time));
+                request.sent_at.max(route.map_or(Time::ZERO, |route| route.fragment_time));
             let is_urgent = now >= progress_time + MAX_HEDGE_DELAY;
             let is_accepted = |(reconciler, path): (&Self, Path)| {
                 reconciler.table.accepts_hedge(path, priority)

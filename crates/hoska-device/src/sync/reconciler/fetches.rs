@@ -59,7 +59,7 @@ impl Reconciler {
             return false;
         }
         let mut pending_ids = BTreeSet::<ShortId>::new();
-        for task in self.iter_open_tasks().filter(|it| it.topic == topic) {
+        for task in self.iter_open_tasks().filter(|task| task.topic == topic) {
             if let Work::Fetch(pending) = &task.work
                 && (fetch.is_repeated || !pending.is_repeated)
                 && (fetch.announcer.is_some() || task.classes.is_empty())
@@ -79,7 +79,7 @@ impl Reconciler {
             self.compare_topic(task.topic, announcer, None);
         }
         if let Some(round) =
-            task.classes.first().and_then(|it| self.find_round_mut(task.topic, *it))
+            task.classes.first().and_then(|class| self.find_round_mut(task.topic, *class))
         {
             round.is_holder_complete = false;
         }

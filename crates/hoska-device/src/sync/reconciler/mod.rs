@@ -177,7 +177,9 @@ impl Reconciler {
 
     /// Adds or updates a topic, and compares the classes that the change affects.
     pub fn set_interest(&mut self, new: &TopicInterest) {
-        let get_control = |it: &TopicInterest| (it.mode, it.wrap_hint, it.control_epochs.clone());
+        let get_control = |interest: &TopicInterest| {
+            (interest.mode, interest.wrap_hint, interest.control_epochs.clone())
+        };
         let old = self.topics.get(&new.topic).map(|state| get_control(&state.interest));
         let state = self.topics.entry(new.topic).or_insert_with(|| TopicState::new(new.clone()));
         state.interest = new.clone();
@@ -251,7 +253,8 @@ impl Reconciler {
     /// Like [`Self::restart_rounds`] for messages alone, whose rounds then wait until `resume_time`.
     pub fn suspend_messages(&mut self, resume_time: Time) {
         self.message_resume_time = resume_time;
-        self.reports.retain(|it| !matches!(it, Report::Finished { class: Class::Message, .. }));
+        self.reports
+            .retain(|report| !matches!(report, Report::Finished { class: Class::Message, .. }));
         for topic in Vec::from_iter(self.topics.keys().copied()) {
             self.abort_round(topic, Class::Message);
             self.invalidate(topic, &[Class::Message], None);
@@ -261,8 +264,9 @@ impl Reconciler {
     /// Discards the running and finished rounds of `topic`, so that only later ones confirm it.
     pub fn restart_topic(&mut self, topic: Topic) {
         self.abort_rounds(|other, _| other == topic);
-        self.reports
-            .retain(|it| !matches!(it, Report::Finished { topic: other, .. } if *other == topic));
+        self.reports.retain(
+            |report| !matches!(report, Report::Finished { topic: other, .. } if *other == topic),
+        );
         self.invalidate(topic, &SYNCED_CLASSES, None);
     }
 
@@ -300,7 +304,7 @@ impl Reconciler {
     /// Returns whether two distinct holders have all of the device's events.
     pub fn is_uploaded(&self, topic: Topic) -> bool {
         let mut classes = self.topics.get(&topic).into_iter().flat_map(|state| &state.classes);
-        classes.all(|it| !it.plan.is_automatic || it.plan.is_uploaded())
+        classes.all(|class| !class.plan.is_automatic || class.plan.is_uploaded())
     }
 
     pub fn is_caught_up(&self) -> bool {
@@ -310,7 +314,7 @@ impl Reconciler {
     /// Returns whether every topic has been compared through two connections.
     pub fn is_cross_checked(&self) -> bool {
         let mut classes = self.topics.values().flat_map(|state| &state.classes);
-        classes.all(|it| !it.plan.is_automatic || it.plan.is_cross_checked())
+        classes.all(|class| !class.plan.is_automatic || class.plan.is_cross_checked())
     }
 
     pub fn count_remaining_events(&self) -> u64 {
@@ -344,7 +348,8 @@ impl Reconciler {
         for (task, path, response) in std::mem::take(&mut self.deferred) {
             self.process_difference(replica, task, path, response, now)?;
         }
-        let is_responsive = |id| self.topology.find_route(id).is_some_and(|it| it.is_responsive);
+        let is_responsive =
+            |id| self.topology.find_route(id).is_some_and(|route| route.is_responsive);
         self.table.advance(is_responsive, now).into_iter().for_each(|task| self.requeue_task(task));
         self.send_hedge(replica, sink, &is_publishing, now)?;
         self.start_rounds(replica, sink, &is_publishing, 0, now)?;

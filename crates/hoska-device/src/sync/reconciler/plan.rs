@@ -129,7 +129,8 @@ impl Plan {
                 Some(Outcome::Finished { time, .. }) => (Time::ZERO, *time),
                 None => (Time::ZERO, Time::ZERO),
             };
-            let shared_count: usize = self.outcomes.keys().map(|it| path.count_shared(*it)).sum();
+            let shared_count: usize =
+                self.outcomes.keys().map(|other| path.count_shared(*other)).sum();
             let is_repeated = Some(path.connection) == self.last_connection;
             let rank =
                 (is_repeated, last_time, role, retry_time, !would_confirm(path), shared_count);
@@ -181,7 +182,7 @@ impl Plan {
 
     pub fn needs_round(&self, connection: ConnectionId) -> bool {
         self.requests.iter().any(|(path, request)| path.connection == connection && request.is_due)
-            || (self.is_automatic && self.outcomes.keys().all(|it| it.connection != connection))
+            || (self.is_automatic && self.outcomes.keys().all(|path| path.connection != connection))
     }
 
     pub fn has_complete_path(&self, connection: ConnectionId) -> bool {
@@ -190,7 +191,8 @@ impl Plan {
 
     /// Returns whether rounds have finished through two connections.
     pub fn is_cross_checked(&self) -> bool {
-        let finished = self.outcomes.iter().filter(|it| matches!(it.1, Outcome::Finished { .. }));
+        let finished =
+            self.outcomes.iter().filter(|entry| matches!(entry.1, Outcome::Finished { .. }));
         let mut connections = finished.map(|(path, _)| path.connection);
         connections.next().is_some_and(|first| connections.any(|other| other != first))
     }

@@ -55,7 +55,9 @@ impl Reconciler {
                 _ => request.item.estimate_length(PageSize { length: 0, event_length: 1 }),
             };
             let request = self.table.complete(key, length, now);
-            return self.deferred.extend(request.map(|it| (it.item, it.path, response)));
+            return self
+                .deferred
+                .extend(request.map(|request| (request.item, request.path, response)));
         }
         let Some(Page { envelopes, remainder }) = parse_page(&request.item, response.answer) else {
             return self.handle_refusal(key, &Refusal::Invalid(String::new()), now);
@@ -237,7 +239,8 @@ fn parse_page(task: &Task, answer: Answer) -> Option<Page> {
 }
 
 fn parse_envelopes(page: &EnvelopeBatch, topic: Topic) -> Option<Vec<Envelope>> {
-    let parse =
-        |bytes: &Bytes| Envelope::parse(bytes.clone()).ok().filter(|it| it.topic() == topic);
+    let parse = |bytes: &Bytes| {
+        Envelope::parse(bytes.clone()).ok().filter(|envelope| envelope.topic() == topic)
+    };
     map_in_parallel(&page.expand().ok()?, parse).into_iter().collect()
 }

@@ -111,7 +111,10 @@ impl Reconciler {
         now: Time,
     ) -> Result<(), Error> {
         let paths = self.topology.list_paths(topic);
-        let role = paths.iter().find(|it| it.0 == path).map_or(HolderRole::IdleStandIn, |it| it.1);
+        let role = paths
+            .iter()
+            .find(|entry| entry.0 == path)
+            .map_or(HolderRole::IdleStandIn, |entry| entry.1);
         let (mut classes, mut ranges) = (Vec::new(), Vec::new());
         for class in Class::ALL {
             let rounds = self.list_needed_rounds(topic, class);
@@ -230,7 +233,9 @@ impl Reconciler {
 
     /// Ends the rounds of `task`, whose path has failed or stalled. The next ones prefer other paths.
     pub(super) fn fail_rounds(&mut self, task: &Task, now: Time) {
-        if let Some(round) = task.classes.first().and_then(|it| self.find_round(task.topic, *it)) {
+        if let Some(round) =
+            task.classes.first().and_then(|class| self.find_round(task.topic, *class))
+        {
             let path = round.path;
             task.classes.iter().for_each(|class| self.fail_round(task.topic, *class, path, now));
         }
@@ -246,7 +251,7 @@ impl Reconciler {
     pub(super) fn abort_rounds(&mut self, is_selected: impl Fn(Topic, &Round) -> bool) {
         for topic in Vec::from_iter(self.topics.keys().copied()) {
             for class in Class::ALL {
-                if self.find_round(topic, class).is_some_and(|it| is_selected(topic, it)) {
+                if self.find_round(topic, class).is_some_and(|round| is_selected(topic, round)) {
                     self.abort_round(topic, class);
                 }
             }
@@ -265,7 +270,7 @@ impl Reconciler {
         for other in Class::ALL {
             if self
                 .find_round(topic, other)
-                .is_some_and(|it| !it.open_tasks.is_disjoint(&round.open_tasks))
+                .is_some_and(|sibling| !sibling.open_tasks.is_disjoint(&round.open_tasks))
             {
                 self.abort_round(topic, other);
             }
