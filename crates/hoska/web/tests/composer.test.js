@@ -225,6 +225,20 @@ testEachScreen("a photo keeps its metadata only on request", async (fixture) => 
   ]);
 });
 
+testEachScreen("a raw photo is refused until the user keeps its metadata", async (fixture) => {
+  const { bao } = await fixture.startGroup();
+  const page = await openConversationPage(fixture, bao);
+  const file = buildFile("roof.raf", "FUJIFILMCCD-RAW 0201", "application/octet-stream");
+  await chooseFile(page, ATTACH_LABEL, file);
+  await page.getByText("it can be sent only with its metadata").waitFor();
+  await clickButton(page, "Original");
+  await page.getByLabel("Keep its metadata").check();
+  await clickButton(page, "Attach");
+  await page.getByRole("dialog").waitFor({ state: "detached" });
+  await sendText(page, "The roof");
+  await findRow(page, "The roof").getByText("roof.raf").waitFor();
+});
+
 testEachScreen("a position shows only the digits that its accuracy supports", async (fixture) => {
   const { amina, bao } = await fixture.startGroup();
   const page = await openConversationPage(fixture, bao);

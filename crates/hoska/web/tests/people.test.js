@@ -58,6 +58,26 @@ testEachScreen("a form keeps its input, and cannot be cancelled in vain", async 
   await page.getByRole("heading", { name: "Shelter" }).waitFor();
 });
 
+testEachScreen(
+  "a form opens with its text after a reload, until it is cancelled",
+  async (fixture) => {
+    const [amina, bao] = await fixture.startOfflineDevices(["Amina", "Bao"]);
+    const page = await fixture.openPage(amina);
+    page.on("dialog", (prompt) => prompt.accept());
+    await clickButton(page, "New conversation");
+    await page.getByLabel("Group name").fill("Shelter");
+    await page.getByLabel("Paste contacts").fill(`${(await bao.getIdentity()).contact}`);
+    await page.reload();
+    await clickButton(page, "New conversation");
+    assert.equal(await page.getByLabel("Group name").inputValue(), "Shelter");
+    await page.getByText("Will be added").waitFor();
+    await clickButton(page, "Cancel");
+    await page.getByRole("dialog").waitFor({ state: "detached" });
+    await clickButton(page, "New conversation");
+    assert.equal(await page.getByLabel("Group name").inputValue(), "");
+  },
+);
+
 testEachScreen("a roster is shown by name, and readmits only on request", async (fixture) => {
   const { amina, bao, carlos, groupId } = await fixture.startGroup();
   const [dana, elodie] = await fixture.startOfflineDevices(["Dana", "Élodie"]);

@@ -87,6 +87,46 @@ testEachScreen("an urgent mark outlasts an unattended screen and a dialog", asyn
   await waitUntil("it is read", async () => !(await bao.listMessages(groupId)).at(-1)?.is_unread);
 });
 
+testEachScreen("the urgent bar works above a form, which keeps its input", async (fixture) => {
+  const { amina, bao, groupId } = await fixture.startGroup();
+  await amina.sendMessage(groupId, { text: "Evacuate now", urgent: true });
+  await bao.importFrom(amina);
+  const page = await fixture.openPage(bao);
+  const list = page.getByRole("dialog", { name: "Urgent messages" });
+  await findUrgentBar(page).waitFor();
+  await clickButton(page, "New conversation");
+  await page.getByLabel("Group name").fill("Shelter");
+  await page.mouse.click(100, 30);
+  await list.getByText("Evacuate now").waitFor();
+  await clickButton(page, "Close");
+  assert.equal(await page.getByLabel("Group name").inputValue(), "Shelter");
+  await clickButton(page, "Cancel");
+
+  await clickButton(page, "Account and devices");
+  await page.mouse.click(100, 30);
+  await list.getByText("Evacuate now").click();
+  await waitUntilVisible(page, "Evacuate now");
+  await page.getByRole("dialog").waitFor({ state: "detached" });
+});
+
+testEachScreen("the urgent bar shows the start of a long Arabic message", async (fixture) => {
+  const { amina, bao, groupId } = await fixture.startGroup();
+  await amina.sendMessage(groupId, { text: "أخلوا المبنى الآن ".repeat(30), urgent: true });
+  await bao.importFrom(amina);
+  const page = await fixture.openPage(bao);
+  // The summary is longer than the bar only in a narrow window.
+  await page.setViewportSize({ width: 390, height: 800 });
+  const title = findUrgentBar(page).locator(".lines-title");
+  const overflowWidth = await title.evaluate((element) => {
+    const text = document.createTreeWalker(element, NodeFilter.SHOW_TEXT).nextNode();
+    const firstLetter = new Range();
+    firstLetter.setStart(text ?? element, 0);
+    firstLetter.setEnd(text ?? element, 1);
+    return firstLetter.getBoundingClientRect().right - element.getBoundingClientRect().right;
+  });
+  assert(overflowWidth < 1, `the first letter is ${overflowWidth} px outside the bar`);
+});
+
 testEachScreen("what was read stays read, and nothing else becomes read", async (fixture) => {
   const { amina, bao, carlos, groupId } = await fixture.startGroup();
   await carlos.sendTexts(groupId, buildTexts("Late", 6));

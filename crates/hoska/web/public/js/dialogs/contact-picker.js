@@ -35,6 +35,7 @@ export class ContactPicker {
   #api;
   #groupId;
   #input = createElement("textarea", {
+    name: "contacts",
     className: "code-input",
     rows: 2,
     placeholder: `${CONTACT_PREFIX}…`,

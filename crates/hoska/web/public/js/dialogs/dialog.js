@@ -7,6 +7,9 @@ import { createButton, createIconButton } from "../views/widgets.js";
 /** @import {Child} from "../dom.js" */
 /** @import {Store} from "../state/store.js" */
 
+/** Fires on the window when the user clicks the urgent bar while a dialog is open. */
+export const URGENT_REQUEST_EVENT = "urgentrequest";
+
 /**
  * @param {string} title
  * @param {Child[]} children
@@ -20,8 +23,14 @@ export function openDialog(title, ...children) {
     createIconButton("close", "Close", () => dialog.close()),
   );
   const controls = createElement("fieldset", {}, header, createBox("dialog-body", ...children));
+  // A modal dialog makes the urgent bar inert, so this transparent button covers the bar.
+  const urgentButton = createElement("button", {
+    className: "urgent-cover",
+    ariaLabel: "Show urgent messages",
+    onclick: () => dispatchEvent(new Event(URGENT_REQUEST_EVENT)),
+  });
   /** @type {HTMLDialogElement} */
-  const dialog = createElement("dialog", { ariaLabel: title }, controls);
+  const dialog = createElement("dialog", { ariaLabel: title }, controls, urgentButton);
   dialog.addEventListener("close", () => dialog.remove());
   // For browsers without the `closedby` attribute.
   dialog.oncancel = (event) => event.target !== dialog || !isProtected(dialog);
@@ -40,6 +49,14 @@ export function openDialog(title, ...children) {
  */
 function isProtected(dialog) {
   return dialog.getAttribute("closedby") === "none";
+}
+
+/** Closes the dialogs from the topmost down to the first that is protected. */
+export function closeUnprotectedDialogs() {
+  for (const dialog of [...document.querySelectorAll("dialog")].reverse()) {
+    if (isProtected(dialog)) return;
+    dialog.close();
+  }
 }
 
 export function hasProtectedDialog() {
@@ -98,7 +115,28 @@ export function openFormDialog({ title, submitLabel, isDestructive, submit }, ..
     }
   };
   const dialog = openDialog(title, form);
+  persistNamedFields(dialog);
   return dialog;
+}
+
+/**
+ * Keeps the fields that have a `name` in session storage until `dialog` closes. After a reload or
+ * a discard of the tab, the same dialog in the same conversation opens with them. A field for a
+ * secret must have no name.
+ * @param {HTMLDialogElement} dialog
+ */
+function persistNamedFields(dialog) {
+  for (const element of dialog.querySelectorAll("input[name]:not([type]), textarea[name]")) {
+    const field = /** @type {HTMLInputElement} */ (element);
+    const key = JSON.stringify([location.hash, dialog.ariaLabel, field.name]);
+    const storedValue = sessionStorage.getItem(key);
+    if (storedValue) {
+      field.value = storedValue;
+      dispatchInput(field);
+    }
+    field.addEventListener("input", () => sessionStorage.setItem(key, field.value));
+    dialog.addEventListener("close", () => sessionStorage.removeItem(key));
+  }
 }
 
 /**

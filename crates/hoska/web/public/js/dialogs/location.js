@@ -16,7 +16,11 @@ const POSITION_OPTIONS = { enableHighAccuracy: true, timeout: 30_000 };
  * @param {(position: Position) => void} onChoose
  */
 export function openLocationDialog(api, current, onChoose) {
-  const input = createElement("input", { placeholder: "-19.8333, 34.8500", required: true });
+  const input = createElement("input", {
+    name: "location",
+    placeholder: "-19.8333, 34.8500",
+    required: true,
+  });
   const status = createElement("div", { className: "hint", role: "status" });
   /**
    * The browser's position, until the user edits its text.

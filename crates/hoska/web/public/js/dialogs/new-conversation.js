@@ -13,7 +13,7 @@ const DIRECT_NAME = "Direct conversation";
 /** @param {Store} store */
 export function openNewConversationDialog(store) {
   const placeholder = "Leave empty to write to one person";
-  const nameInput = createElement("input", { placeholder, autofocus: true });
+  const nameInput = createElement("input", { name: "name", placeholder, autofocus: true });
   const picker = new ContactPicker(store, store.listKnownUsers());
   const submit = async () => {
     const name = nameInput.value.trim();

@@ -95,10 +95,11 @@ export class Composition {
    * @param {string} key A file ID or the key of an upload.
    */
   findOriginalPhoto(key) {
-    const file = this.#originals.get(key) ?? this.uploads.find((item) => item.key === key)?.file;
-    return file && /^(image|video)\//.test(file.type) && file.size <= MAX_ATTACHMENT_SIZE
-      ? file
-      : null;
+    const upload = this.uploads.find((item) => item.key === key);
+    const file = this.#originals.get(key) ?? upload?.file;
+    // The browser knows no media type for some formats that the device refuses, such as raw photos.
+    const isOffered = upload?.error || /^(image|video)\//.test(file?.type ?? "");
+    return file && isOffered && file.size <= MAX_ATTACHMENT_SIZE ? file : null;
   }
 
   /**

@@ -1,6 +1,11 @@
 /** @file The bar above every screen that leads to urgent messages until they are dismissed. */
 
-import { keepUpdated, openDialog } from "../dialogs/dialog.js";
+import {
+  URGENT_REQUEST_EVENT,
+  closeUnprotectedDialogs,
+  keepUpdated,
+  openDialog,
+} from "../dialogs/dialog.js";
 import { KeyedList, createBox, createElement, createText } from "../dom.js";
 import { formatCount, formatTimeOrDay, summarizeMessage } from "../format.js";
 import { createIcon } from "./icons.js";
@@ -28,6 +33,10 @@ export class UrgentBar {
   constructor(store, showMessage) {
     this.#store = store;
     this.#showMessage = showMessage;
+    addEventListener(URGENT_REQUEST_EVENT, () => {
+      closeUnprotectedDialogs();
+      this.#openList();
+    });
   }
 
   update() {
