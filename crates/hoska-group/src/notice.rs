@@ -66,6 +66,13 @@ pub enum Notice {
     },
     /// A notice of a later release. Nothing depends on a notice, so it is held until an upgrade.
     Extension(Extension),
+    /// The urgent messages that the user has dismissed, for a sibling that the sender has linked.
+    Dismissals {
+        /// The user's log, which proves that the sender is a sibling.
+        log: UserLog,
+        /// The messages.
+        ids: Vec<EventId>,
+    },
 }
 
 /// What helps a user to recognize a device. It is never part of a contact or a group.
@@ -146,7 +153,9 @@ pub fn open_notice(
             }
             check_log(&contact.log)?;
         }
-        Notice::UserLog(log) | Notice::DeviceLabels { log, .. } => check_log(log)?,
+        Notice::UserLog(log)
+        | Notice::DeviceLabels { log, .. }
+        | Notice::Dismissals { log, .. } => check_log(log)?,
         Notice::Invitation { .. }
         | Notice::KeyShare { .. }
         | Notice::Acknowledgment { .. }

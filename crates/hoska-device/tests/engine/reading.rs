@@ -148,6 +148,31 @@ fn each_urgent_message_keeps_its_mark_until_it_is_dismissed() {
 }
 
 #[test]
+fn linked_device_marks_only_what_the_user_has_not_dismissed_in_any_arrival_order() {
+    for seed in 0..8 {
+        let [mut alice, mut bob] = ["alice", "bob"].map(Peer::create_user);
+        let group = alice.create_group_with(&mut [&mut bob]);
+        let dismissed_id = alice.send(group, build_urgent("dismissed"));
+        alice.send(group, build_urgent("marked"));
+        bob.pull(&mut alice);
+        bob.dismiss_urgent_marks(&[dismissed_id]).unwrap();
+        alice.send(group, build_urgent("unseen"));
+        let (mut linker, rng) = (bob, &mut StdRng::seed_from_u64(seed));
+        for name in ["phone", "tablet"] {
+            let mut device = Peer::create_unlinked(name);
+            linker.link_device(&device.get_identity().unwrap().link_request.unwrap()).unwrap();
+            let mut envelopes = [linker.export(), alice.export()].concat();
+            envelopes.shuffle(rng);
+            envelopes.into_iter().for_each(|envelope| device.deliver(vec![envelope]));
+            let mut texts = list_urgent_texts(&mut device);
+            texts.sort();
+            assert_eq!(texts, ["marked", "unseen"], "{name} with seed {seed}");
+            linker = device;
+        }
+    }
+}
+
+#[test]
 fn duplicate_or_message_after_removal_has_no_urgent_mark() {
     let [mut alice, mut bob, mut carol] = ["alice", "bob", "carol"].map(Peer::create_user);
     let group = alice.create_group_with(&mut [&mut bob, &mut carol]);

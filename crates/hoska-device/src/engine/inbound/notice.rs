@@ -46,7 +46,10 @@ impl Transaction<'_> {
             Notice::DeviceLabels { log, labels } if is_linked => {
                 self.receive_labels(sender, &log, labels)?;
             }
-            Notice::UserLog(_) | Notice::DeviceLabels { .. } => {
+            Notice::Dismissals { log, ids } if is_linked => {
+                self.receive_dismissals(sender, &log, &ids)?;
+            }
+            Notice::UserLog(_) | Notice::DeviceLabels { .. } | Notice::Dismissals { .. } => {
                 let condition = Condition { id: EventId(inbox.0), facet: Facet::LINK };
                 return Ok(self.gate.hold(ready, condition)?);
             }

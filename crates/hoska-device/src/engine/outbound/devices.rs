@@ -29,6 +29,7 @@ impl Engine {
             let contact = (*transaction.get_signer()?.contact).clone();
             transaction.send_notice(&keys, &Notice::Link { token, contact })?;
             transaction.record_link_date(device_id)?;
+            transaction.share_dismissals(&keys)?;
             Ok(device_id)
         })
     }

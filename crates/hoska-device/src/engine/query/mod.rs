@@ -1,6 +1,7 @@
 //! What applications read. Nothing here shows an event that is not applied.
 
 mod attachments;
+mod dismissals;
 mod feed;
 mod groups;
 mod invitees;

@@ -63,7 +63,7 @@ impl Engine {
 impl Transaction<'_> {
     pub fn add_urgent_mark(&self, envelope: &Envelope, sequence: Sequence) -> Result<(), Error> {
         self.gate.execute(
-            "INSERT OR IGNORE INTO urgent_marks VALUES (?, ?, ?)",
+            "INSERT OR IGNORE INTO urgent_marks SELECT ?1, ?2, ?3 WHERE ?1 NOT IN sibling_dismissals",
             (envelope.id().0, envelope.topic().0, sequence),
         )?;
         Ok(())

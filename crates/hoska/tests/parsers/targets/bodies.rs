@@ -118,6 +118,7 @@ pub(super) fn list_notices() -> Vec<Vec<u8>> {
             keys: vec![(id, SharedKey::Secret(Secret::from_bytes([3; 32])))],
         },
         Notice::Acknowledgment { group, ids: vec![id] },
+        Notice::Dismissals { log: get_creator_log(), ids: vec![id] },
         Notice::DeviceLabels {
             log: get_creator_log(),
             labels: vec![hoska_group::DeviceLabel::new(FIXTURE.devices[1].id())],
