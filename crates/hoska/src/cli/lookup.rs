@@ -1,6 +1,6 @@
 //! Resolves the names and abbreviated IDs that people type.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::Display;
 use std::str::FromStr;
 
@@ -9,11 +9,25 @@ use hoska::{Error, ErrorCode};
 use hoska_device::model::{GroupDetails, GroupId, UserId};
 use hoska_device::text::{fold_case, fold_name, parse_value};
 
+use super::direct::list_direct_groups;
+
 const MIN_PREFIX_LENGTH: usize = 4;
 
+/// If no group matches `query`, finds the direct conversation with the user of that name.
 pub fn find_group(client: &Client, query: &str) -> Result<GroupId, Error> {
-    find_unique("group", query, || {
+    let result = find_unique("group", query, || {
         Ok(client.list_groups()?.into_iter().map(|group| (group.group_id, group.name)))
+    });
+    if !result.as_ref().is_err_and(|error| error.code == ErrorCode::NotFound) {
+        return result;
+    }
+    find_unique("group", query, || {
+        // Like the device, it chooses the lowest ID among the groups of one pair.
+        let mut groups = BTreeMap::new();
+        for (group, peer) in list_direct_groups(client)? {
+            groups.entry(peer.user_id).or_insert((group.group_id, peer.name));
+        }
+        Ok(groups.into_values())
     })
 }
 
@@ -56,7 +70,12 @@ pub fn find_unique<Id: FromStr + Display + PartialEq, Candidates: Iterator<Item 
         fold_name(name) == plain_name
             || (prefix.len() >= MIN_PREFIX_LENGTH && id.to_string().starts_with(&prefix))
     };
-    let mut matches = Vec::from_iter(list_candidates()?.filter(is_match));
+    let (mut matches, others): (Vec<_>, Vec<_>) = list_candidates()?.partition(is_match);
+    if matches.is_empty() {
+        // A name can have its own quotation marks or period, so they are ignored only now.
+        let bare_name = fold_name(&prefix);
+        matches.extend(others.into_iter().filter(|(_, name)| fold_name(name) == bare_name));
+    }
     // Typed accents are deliberate. Their absence is not, so "Elodie" may still mean Élodie.
     let has_accents = |(_, name): &(Id, String)| fold_case(name) == accented_name;
     if accented_name != plain_name && matches.iter().any(has_accents) {
@@ -90,6 +109,7 @@ mod tests {
     #[test]
     fn names_and_prefixes_match_in_any_case() {
         assert_eq!(find("amina"), Ok(UserId([0xaa; 32])));
+        assert_eq!(find("“Amina”."), Ok(UserId([0xaa; 32])));
         assert_eq!(find("BBBB"), Ok(UserId([0xbb; 32])));
         assert_eq!(find("bb"), Err(ErrorCode::NotFound));
     }

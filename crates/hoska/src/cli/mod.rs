@@ -8,6 +8,7 @@ mod daemon;
 mod demo;
 mod destination;
 mod devices;
+mod direct;
 mod files;
 mod groups;
 mod identity;

@@ -12,6 +12,7 @@ use hoska_device::model::*;
 
 use super::alerts::note_alerts;
 use super::connection::DataDirectory;
+use super::direct::note_other_direct_groups;
 use super::groups::{GroupArgument, note_missed_messages};
 use super::lookup::find_group;
 use super::message_printer::MessagePrinter;
@@ -61,7 +62,8 @@ pub struct DismissCommand {
 impl ReadCommand {
     pub fn run(self, output: Output) -> Result<(), Error> {
         let (connection, group_id) = self.group.connect()?;
-        note_missed_messages(&connection.get_group(group_id)?, output);
+        let group = connection.get_group(group_id)?;
+        note_missed_messages(&group, output);
         let mut printer = MessagePrinter::new(&connection, output);
         let mut print_page = |messages: &[Message]| {
             printer.print(group_id, messages)?;
@@ -96,6 +98,7 @@ impl ReadCommand {
                 output.print_note(format!("Still unread: {count}. Print them with --unread."));
             }
         }
+        note_other_direct_groups(&connection, &group, output)?;
         note_alerts(&connection.list_groups()?, output);
         note_urgent_marks(&connection, output)
     }

@@ -4,7 +4,7 @@ use std::fs;
 use std::net::TcpListener;
 use std::process::Command;
 
-use hoska_device::model::{AttachmentContent, MAX_TEXT_LENGTH, Order};
+use hoska_device::model::{AttachmentContent, MAX_TEXT_LENGTH, NewGroup, Order};
 
 use crate::cli::create_store;
 use crate::support::command::{format_path, run_command, run_json, run_with_input};
@@ -134,4 +134,29 @@ fn closed_standard_output_neither_marks_nor_dismisses_a_message() {
     }
     let summary = bob.get_group(group_id).unwrap().summary;
     assert_eq!((summary.unread_count, summary.urgent_count), (1, 1));
+}
+
+#[test]
+fn direct_conversation_that_both_users_started_is_found_by_name_and_hides_no_message() {
+    let fixture = Fixture::start(2);
+    let [mut alice, mut bob] = ["alice", "bob"].map(|name| fixture.start_user(name, OFFLINE));
+    let mut group_ids = [(&alice, &bob), (&bob, &alice)].map(|(creator, peer)| {
+        let contacts = vec![peer.get_identity().unwrap().contact.unwrap()];
+        let group = NewGroup { name: "Direct".into(), contacts, direct: true, predecessor: None };
+        let group_id = creator.create_group(&group).unwrap();
+        creator.send_text(group_id, "hello");
+        group_id
+    });
+    for device in [&mut alice, &mut bob] {
+        device.process.kill().unwrap();
+        device.restart(ONLINE).unwrap();
+    }
+    alice.wait_for_text(group_ids[1], "hello");
+    bob.wait_for_text(group_ids[0], "hello");
+    group_ids.sort();
+    run_json(&alice.data_directory, &["send", "Bob", "reply"]);
+    bob.wait_for_text(group_ids[0], "reply");
+    let outcome = run_command(&bob.data_directory, &["read", "Alice"]);
+    let expected = format!("hoska read {:.12}", group_ids[1].to_string());
+    assert!(outcome.stdout.contains("reply") && outcome.stderr.contains(&expected), "{outcome:?}");
 }

@@ -35,6 +35,9 @@ CREATE TABLE urgent_marks (
 ) STRICT, WITHOUT ROWID;
 CREATE INDEX urgent_marks_by_topic ON urgent_marks (topic);
 
+-- Urgent messages that the user had dismissed on the device that linked this one.
+CREATE TABLE sibling_dismissals (id BLOB PRIMARY KEY) STRICT, WITHOUT ROWID;
+
 -- Input that the user has not sent yet.
 CREATE TABLE compositions (
     topic           BLOB PRIMARY KEY,

@@ -9,6 +9,3 @@ UPDATE carried_topics SET event_count =
 -- The imported events that have reached two relays. An import into an empty carried_topics resets it.
 CREATE TABLE saved_imports (event_count INTEGER NOT NULL) STRICT;
 INSERT INTO saved_imports VALUES (0);
-
--- Urgent messages that the user had dismissed on the device that linked this one.
-CREATE TABLE sibling_dismissals (id BLOB PRIMARY KEY) STRICT, WITHOUT ROWID;

@@ -1,0 +1,43 @@
+//! Direct conversations by the other user. A pair has several groups if both users started one
+//! before either invitation arrived.
+
+use hoska::Error;
+use hoska::client::Client;
+use hoska_device::model::{GroupDetails, GroupSummary, Member};
+
+use super::output::{Output, abbreviate_id};
+
+/// Lists the direct groups that the user is in, by ascending ID, each with its other member.
+pub fn list_direct_groups(client: &Client) -> Result<Vec<(GroupSummary, Member)>, Error> {
+    let own_id = client.get_identity()?.user_id;
+    let mut groups = Vec::new();
+    for summary in client.list_groups()?.into_iter().filter(|it| it.direct && it.is_member) {
+        let mut members = client.get_group(summary.group_id)?.members.into_iter();
+        groups.extend(members.find(|it| Some(it.user_id) != own_id).map(|peer| (summary, peer)));
+    }
+    groups.sort_by_key(|(summary, _)| summary.group_id);
+    Ok(groups)
+}
+
+/// Names the other groups that have messages of the direct conversation `group`.
+pub fn note_other_direct_groups(
+    client: &Client,
+    group: &GroupDetails,
+    output: Output,
+) -> Result<(), Error> {
+    if !group.summary.direct {
+        return Ok(());
+    }
+    for (other, peer) in list_direct_groups(client)? {
+        let has_same_peer = group.members.iter().any(|member| member.user_id == peer.user_id);
+        if has_same_peer && other.group_id != group.summary.group_id {
+            output.print_note(format!(
+                "You have another conversation with {} ({} unread). Run `hoska read {}`.",
+                peer.name,
+                other.unread_count,
+                abbreviate_id(other.group_id)
+            ));
+        }
+    }
+    Ok(())
+}
