@@ -11,6 +11,7 @@ mod joining;
 mod late_messages;
 mod live_commits;
 mod messages;
+mod mishaps;
 mod outbox;
 mod outdated_contacts;
 mod reading;

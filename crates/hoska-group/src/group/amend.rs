@@ -94,18 +94,26 @@ impl Group {
         Evaluation::new(&self.ledger, &self.collect_changes(), &[]).needs_recovery_key(user)
     }
 
+    /// Returns true if `user` is an admin of an open group with other members.
+    pub fn needs_successor(&self, user: UserId) -> bool {
+        let view = self.get_current_view();
+        self.is_admin(user) && !self.info.is_direct && !view.is_closed && view.members.len() > 1
+    }
+
     /// Fails if the group would have members but no admin once `user` is none.
     pub fn check_successor(&self, user: UserId) -> Result<(), AuthorError> {
-        let view = self.get_current_view();
-        let mut others = view.members.iter().filter(|member| member.user != user).peekable();
-        let is_needed = self.is_admin(user)
-            && !self.info.is_direct
-            && !view.is_closed
-            && others.peek().is_some();
-        if is_needed && others.all(|member| member.role != Role::Admin) {
+        let mut others = self.get_current_view().members.iter().filter(|it| it.user != user);
+        if self.needs_successor(user) && others.all(|member| member.role != Role::Admin) {
             return Err(AuthorError::LastAdmin);
         }
         Ok(())
+    }
+
+    /// Returns true if `user` has a removal or leave outside the pasts of `heads`, or a demotion if
+    /// `role` is admin.
+    pub fn has_exclusion_outside(&self, user: UserId, role: Role, heads: &[EventId]) -> bool {
+        let heads = Vec::from_iter(heads.iter().filter_map(|&id| self.dag.find_index(id)));
+        self.ledger.has_exclusion_outside(user, role, &self.dag.merge_changes(&heads))
     }
 
     /// Lists what a device of `user` should decide about open exclusions at `progress`.

@@ -208,6 +208,12 @@ impl Ledger {
             || changes.iter().all(|index| past.contains(index) || self.changes[index].is_cutoff)
     }
 
+    pub(crate) fn has_exclusion_outside(&self, user: UserId, role: Role, past: &IndexSet) -> bool {
+        self.get_record(user).removals.iter().any(|removal| {
+            !past.contains(removal.change) && (!removal.is_demotion || role == Role::Admin)
+        })
+    }
+
     pub(crate) fn get_creator(&self) -> UserId {
         self.changes[CREATE_INDEX].author.user
     }

@@ -2,12 +2,17 @@
 //!
 //! Only the word of a live device counts, so removing a member that lies ends the block.
 
-use hoska_group::{Author, ControlKey, DeviceId, DeviceKeys, UserId, authenticate_unsupported};
+use std::collections::BTreeMap;
+
+use hoska_group::{ControlKey, DeviceId, DeviceKeys, UserId, authenticate_unsupported};
 use hoska_wire::{Envelope, EventId, Topic};
 
 use crate::Error;
 use crate::engine::transaction::Transaction;
 use crate::model::Membership;
+
+/// Anyone can send notices, so only the newest from devices that are not known as live are kept.
+const MAX_UNVERIFIED_BLOCKERS: usize = 4096;
 
 /// Why a device seals nothing in a group. The values are stored.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -27,34 +32,38 @@ impl Blocker {
     }
 }
 
-/// The user, device, kind and ID of a row of `send_blockers`.
-type BlockerRow = ([u8; 32], [u8; 32], u8, [u8; 32]);
-
 impl Transaction<'_> {
     /// Returns why this device may not seal in the group although nobody has removed it.
     pub fn find_blocker(&mut self, topic: Topic) -> Result<Option<Blocker>, Error> {
-        let query =
-            "SELECT user, device, kind, id FROM send_blockers WHERE topic = ? ORDER BY kind";
-        let rows: Vec<BlockerRow> = self.gate.query_all(query, [topic.0], |row| row.try_into())?;
-        if rows.is_empty() && self.is_live_in(topic)? {
-            return Ok(None);
-        }
-        let (Some(group), Some(own)) = (self.find_group(topic)?, self.get_author()) else {
-            return Ok(None);
-        };
-        if !group.is_live(own)
+        if !self.is_live_in(topic)?
+            && let (Some(group), Some(own)) = (self.find_group(topic)?, self.get_author())
             && !self.memory.is_revoked()
             && group.find_dropped_user(own.user).is_some()
         {
             return Ok(Some(Blocker::Dropped));
         }
-        let mut rows = rows.into_iter().filter(|&(user, device, _, id)| {
-            group.is_live(Author { user: UserId(user), device: DeviceId(device) })
-                && !group.contains(EventId(id))
+        Ok(self.list_blockers(topic)?.first().map(|&(blocker, _)| blocker))
+    }
+
+    /// Lists the blockers that count, each with the member whose device is its source.
+    pub fn list_blockers(&mut self, topic: Topic) -> Result<Vec<(Blocker, UserId)>, Error> {
+        let query = "SELECT device, kind, id FROM send_blockers WHERE topic = ? ORDER BY kind";
+        let rows: Vec<([u8; 32], u8, [u8; 32])> =
+            self.gate.query_all(query, [topic.0], |row| row.try_into())?;
+        let group = if rows.is_empty() { None } else { self.find_group(topic)? };
+        let Some(group) = group else { return Ok(Vec::new()) };
+        let roster = group.get_current_view().iter_roster();
+        let users = BTreeMap::from_iter(roster.map(|it| (it.author.device, it.author.user)));
+        let blockers = rows.into_iter().filter_map(|(device, kind, id)| {
+            let blocker = if kind == Blocker::Dropped as u8 {
+                Blocker::Dropped
+            } else {
+                Blocker::Unsupported
+            };
+            let user = users.get(&DeviceId(device)).filter(|_| !group.contains(EventId(id)))?;
+            Some((blocker, *user))
         });
-        Ok(rows.next().map(|(_, _, kind, _)| {
-            if kind == Blocker::Dropped as u8 { Blocker::Dropped } else { Blocker::Unsupported }
-        }))
+        Ok(blockers.collect())
     }
 
     pub fn check_not_blocked(&mut self, topic: Topic) -> Result<(), Error> {
@@ -62,20 +71,21 @@ impl Transaction<'_> {
             .map_or(Ok(()), |blocker| Err(Error::NotPermitted(blocker.describe().into())))
     }
 
-    /// Handles a [`hoska_group::Notice::Dropped`].
+    /// Handles a [`hoska_group::Notice::Dropped`], which can arrive before the events of its group.
     pub(super) fn record_drop(
         &mut self,
         topic: Topic,
         cause: EventId,
         sender: DeviceKeys,
     ) -> Result<(), Error> {
-        let Some(group) = self.find_group(topic)?.filter(|group| !group.contains(cause)) else {
+        let group = self.find_group(topic)?;
+        if group.as_ref().is_some_and(|group| group.contains(cause)) {
             return Ok(());
-        };
-        for entry in group.get_current_view().iter_roster().filter(|entry| entry.keys == sender) {
-            self.add_blocker(topic, entry.author, Blocker::Dropped, cause)?;
         }
-        Ok(())
+        let is_live = group.is_some_and(|group| {
+            group.get_current_view().iter_roster().any(|entry| entry.keys == sender)
+        });
+        self.add_blocker(topic, sender.derive_id(), Blocker::Dropped, cause, is_live)
     }
 
     /// Blocks the group if a live device has signed the unsupported `envelope`.
@@ -87,7 +97,7 @@ impl Transaction<'_> {
         let Some(group) = self.find_group(envelope.topic())? else { return Ok(()) };
         let find_keys = |author| Some(group.get_current_view().find_entry(author)?.keys);
         authenticate_unsupported(envelope, control_key, find_keys).map_or(Ok(()), |author| {
-            self.add_blocker(group.id(), author, Blocker::Unsupported, envelope.id())
+            self.add_blocker(group.id(), author.device, Blocker::Unsupported, envelope.id(), true)
         })
     }
 
@@ -106,12 +116,18 @@ impl Transaction<'_> {
     fn add_blocker(
         &mut self,
         topic: Topic,
-        author: Author,
+        device: DeviceId,
         blocker: Blocker,
         id: EventId,
+        is_live: bool,
     ) -> Result<(), Error> {
-        let row = (topic.0, author.user.0, author.device.0, blocker as u8, id.0);
+        let row = (topic.0, device.0, blocker as u8, id.0, is_live);
         self.gate.execute("REPLACE INTO send_blockers VALUES (?, ?, ?, ?, ?)", row)?;
+        self.gate.execute(
+            "DELETE FROM send_blockers
+             WHERE NOT was_live AND rowid <= (SELECT max(rowid) FROM send_blockers) - ?",
+            [MAX_UNVERIFIED_BLOCKERS],
+        )?;
         Ok(())
     }
 }

@@ -10,7 +10,7 @@ use crate::Error;
 use crate::engine::store::decode;
 use crate::engine::store::operations::{FAILED, IS_QUEUED};
 use crate::engine::transaction::Transaction;
-use crate::model::OperationId;
+use crate::model::{Membership, OperationId};
 
 /// The drafts that one transaction of pending work seals.
 const MAX_SEALED_COUNT: usize = 2048;
@@ -75,6 +75,9 @@ impl Transaction<'_> {
             "UPDATE operations SET state = {FAILED}, error = ? WHERE topic = ? AND {IS_QUEUED}"
         );
         self.gate.execute(update, (cause, topic.0))?;
+        if self.get_membership(topic)? == Membership::Removed {
+            self.cancel_queued_leaves(topic)?;
+        }
         let update = "UPDATE queued_changes SET error = ? WHERE topic = ? AND error IS NULL";
         self.gate.execute(update, (cause, topic.0))?;
         Ok(())

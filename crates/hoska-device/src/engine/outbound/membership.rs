@@ -81,7 +81,7 @@ impl Engine {
     /// Removes a member or a dropped user at once, or leaves after the drafts that the group has now.
     ///
     /// Which of the user's earlier events stand is decided when an entitled device has synced. The
-    /// last admin cannot leave. With `recovery_key`, the creator's leave cannot be undone.
+    /// last admin cannot leave, so an admin's leave also waits for a sync or an export. With `recovery_key`, the creator's leave cannot be undone.
     pub fn remove_member(
         &mut self,
         group_id: GroupId,
@@ -217,8 +217,13 @@ impl Transaction<'_> {
         topic: GroupId,
         recovery_key: Option<&RecoveryKey>,
     ) -> Result<(), Error> {
-        self.get_joined_group(topic)?;
-        if !self.has_unsealed_work(topic)? || self.find_blocker(topic)?.is_some() {
+        self.cancel_queued_leaves(topic)?;
+        // On a stale view, the last two admins could both leave. The recovery key cannot be stored.
+        let needs_sync = recovery_key.is_none()
+            && self.is_live_in(topic)?
+            && self.get_joined_group(topic)?.needs_successor(self.get_user_id()?)
+            && !self.is_ready_to_seal(topic)?;
+        if !(self.has_unsealed_work(topic)? || needs_sync) || self.find_blocker(topic)?.is_some() {
             return self.leave(topic, recovery_key);
         }
         if recovery_key.is_some() {

@@ -1,11 +1,12 @@
 //! Grants and leaves that wait for the drafts before them.
 //!
 //! A grant that overtook a draft would let its user read what was written before it joined, and a
-//! leave would make the draft fail. A removal never waits.
+//! leave would make the draft fail. An admin's leave also waits for a sync, which shows whether an
+//! admin remains. A removal never waits.
 
 use const_format::formatcp;
 use hoska_group::{Contact, Role, UserId};
-use hoska_wire::{Topic, codec};
+use hoska_wire::{EventId, Topic, codec};
 use serde::{Deserialize, Serialize};
 
 use super::Admission;
@@ -13,6 +14,9 @@ use crate::engine::store::decode;
 use crate::engine::store::operations::IS_QUEUED;
 use crate::engine::transaction::Transaction;
 use crate::{Error, model};
+
+/// A removal ends a concurrent grant, and sealing the grant later must not reverse that.
+const EXCLUDED_MEANWHILE: &str = "the user was removed or demoted while the addition was queued";
 
 /// A membership change as it is stored until it is sealed.
 #[derive(Debug, Serialize, Deserialize)]
@@ -25,6 +29,8 @@ pub enum QueuedChange {
 struct QueueEntry {
     position: i64,
     change: QueuedChange,
+    /// The group's control heads at the time of the call.
+    heads: Vec<EventId>,
     /// Why it can never be sealed.
     error: Option<String>,
 }
@@ -43,13 +49,8 @@ impl Transaction<'_> {
         topic: Topic,
         change: &QueuedChange,
     ) -> Result<(), Error> {
-        let insert = formatcp!(
-            "INSERT INTO queued_changes VALUES (NULL, ?1,
-             (SELECT ifnull(max(position), 0) FROM operations WHERE topic = ?1 AND {IS_QUEUED}), ?2, NULL)"
-        );
-        self.gate.execute(insert, (topic.0, codec::encode(change)))?;
         self.memory.groups_with_work.insert(topic);
-        Ok(())
+        self.insert_change(topic, change, None)
     }
 
     /// Lists the group's queued and failed changes for each user, oldest first.
@@ -71,12 +72,11 @@ impl Transaction<'_> {
     }
 
     fn list_queued_changes(&self, topic: Topic) -> Result<Vec<QueueEntry>, Error> {
-        let query = "SELECT position, change, error FROM queued_changes
+        let query = "SELECT position, change, heads, error FROM queued_changes
                      WHERE topic = ? ORDER BY position";
-        let rows: Vec<(i64, Vec<u8>, Option<String>)> =
-            self.gate.query_all(query, [topic.0], |row| row.try_into())?;
-        let parse = |(position, change, error): (_, Vec<u8>, _)| {
-            Ok(QueueEntry { position, change: decode(&change)?, error })
+        let rows = self.gate.query_all(query, [topic.0], |row| row.try_into())?;
+        let parse = |(position, change, heads, error): (_, Vec<u8>, Vec<u8>, _)| {
+            Ok(QueueEntry { position, change: decode(&change)?, heads: decode(&heads)?, error })
         };
         rows.into_iter().map(parse).collect()
     }
@@ -91,19 +91,49 @@ impl Transaction<'_> {
     pub(super) fn seal_first_change(&mut self, topic: Topic) -> Result<(), Error> {
         let mut entries = self.list_queued_changes(topic)?.into_iter();
         let Some(entry) = entries.find(|entry| entry.error.is_none()) else { return Ok(()) };
-        let result = match entry.change {
-            QueuedChange::Grant { contacts, role } => {
-                self.grant(topic, &Admission::from_contacts(contacts), role)
+        let QueueEntry { position, change, heads, .. } = entry;
+        let (group, own_user) = (self.get_joined_group(topic)?, self.get_user_id()?);
+        let result = match change {
+            QueuedChange::Grant { mut contacts, role } => {
+                let is_excluded = |contact: &mut Contact| {
+                    group.has_exclusion_outside(contact.log.user_id(), role, &heads)
+                };
+                let excluded = Vec::from_iter(contacts.extract_if(.., is_excluded));
+                drop(group);
+                if !excluded.is_empty() {
+                    let failed = QueuedChange::Grant { contacts: excluded, role };
+                    self.insert_change(topic, &failed, Some(EXCLUDED_MEANWHILE))?;
+                }
+                if contacts.is_empty() {
+                    return self.delete_queued_change(position);
+                }
+                let admission = Admission::from_contacts(contacts.clone());
+                self.replace_change(position, &QueuedChange::Grant { contacts, role })?;
+                self.grant(topic, &admission, role)
             }
-            QueuedChange::Leave => self.leave(topic, None),
+            // The user has left since the call, and has been granted again.
+            QueuedChange::Leave if group.has_exclusion_outside(own_user, Role::Member, &heads) => {
+                Ok(())
+            }
+            QueuedChange::Leave => {
+                drop(group);
+                self.leave(topic, None)
+            }
         };
         match result {
             Err(error) if error.is_refused_by_rules() => {
                 let update = "UPDATE queued_changes SET error = ? WHERE position = ?";
-                Ok(self.gate.execute(update, (error.to_string(), entry.position)).map(drop)?)
+                Ok(self.gate.execute(update, (error.to_string(), position)).map(drop)?)
             }
-            result => result.and_then(|()| self.delete_queued_change(entry.position)),
+            result => result.and_then(|()| self.delete_queued_change(position)),
         }
+    }
+
+    /// Deletes the group's queued and failed leaves.
+    pub(super) fn cancel_queued_leaves(&mut self, topic: Topic) -> Result<(), Error> {
+        let delete = "DELETE FROM queued_changes WHERE topic = ? AND change = ?";
+        self.gate.execute(delete, (topic.0, codec::encode(&QueuedChange::Leave)))?;
+        Ok(())
     }
 
     /// Takes `user` out of the queued grants, or only out of the failed ones. Returns whether it was
@@ -127,11 +157,31 @@ impl Transaction<'_> {
             if contacts.is_empty() {
                 self.delete_queued_change(entry.position)?;
             } else {
-                let update = "UPDATE queued_changes SET change = ? WHERE position = ?";
-                self.gate.execute(update, (codec::encode(&entry.change), entry.position))?;
+                self.replace_change(entry.position, &entry.change)?;
             }
         }
         Ok(has_cancelled)
+    }
+
+    fn insert_change(
+        &mut self,
+        topic: Topic,
+        change: &QueuedChange,
+        error: Option<&str>,
+    ) -> Result<(), Error> {
+        let heads = codec::encode(&self.get_joined_group(topic)?.list_heads());
+        let insert = formatcp!(
+            "INSERT INTO queued_changes VALUES (NULL, ?1,
+             (SELECT ifnull(max(position), 0) FROM operations WHERE topic = ?1 AND {IS_QUEUED}), ?2, ?3, ?4)"
+        );
+        self.gate.execute(insert, (topic.0, codec::encode(change), heads, error))?;
+        Ok(())
+    }
+
+    fn replace_change(&self, position: i64, change: &QueuedChange) -> Result<(), Error> {
+        let update = "UPDATE queued_changes SET change = ? WHERE position = ?";
+        self.gate.execute(update, (codec::encode(change), position))?;
+        Ok(())
     }
 
     fn delete_queued_change(&self, position: i64) -> Result<(), Error> {

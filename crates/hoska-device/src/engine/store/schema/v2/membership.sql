@@ -40,24 +40,34 @@ CREATE TABLE notified_users (
 CREATE TABLE notified_siblings (device BLOB PRIMARY KEY) STRICT, WITHOUT ROWID;
 
 -- A live device has vouched for an event that this one cannot apply and must not seal without.
-CREATE TABLE send_blockers (
-    topic  BLOB NOT NULL,
-    user   BLOB NOT NULL,
-    device BLOB NOT NULL,
-    kind   INTEGER NOT NULL,  -- Blocker
-    id     BLOB NOT NULL,
-    PRIMARY KEY (topic, user, device, kind)
-) STRICT, WITHOUT ROWID;
 
--- Grants and leaves that wait for the drafts before them.
+-- A device has vouched for an event that this one cannot apply and must not seal without. A row
+-- counts while that device is live.
+CREATE TABLE send_blockers (
+    topic    BLOB NOT NULL,
+    device   BLOB NOT NULL,
+    kind     INTEGER NOT NULL,  -- Blocker
+    id       BLOB NOT NULL,
+    was_live INTEGER NOT NULL,  -- on arrival; the other rows can be anyone's, so they are bounded
+    UNIQUE (topic, device, kind)
+) STRICT;
+
+-- Grants and leaves that wait for the drafts before them, or for a sync.
 CREATE TABLE queued_changes (
     position        INTEGER PRIMARY KEY,
     topic           BLOB NOT NULL,
     after_operation INTEGER NOT NULL,  -- a position in operations
     change          BLOB NOT NULL,
+    heads           BLOB NOT NULL,     -- the group's control heads at the time of the call
     error           TEXT               -- set if it can never be sealed
 ) STRICT;
 CREATE INDEX queued_changes_by_topic ON queued_changes (topic);
 
 -- Opens the recovery inbox. It has a row only from a recovery until the first sync.
 CREATE TABLE recovery_secret (secret BLOB NOT NULL) STRICT;
+
+-- SQLite reuses the highest position, and the next draft would then precede the change.
+CREATE TRIGGER lower_queued_changes AFTER DELETE ON operations BEGIN
+    UPDATE queued_changes SET after_operation =
+        min(after_operation, (SELECT ifnull(max(position), 0) FROM operations));
+END;

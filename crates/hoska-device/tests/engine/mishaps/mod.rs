@@ -1,0 +1,55 @@
+//! What users expect after stale devices, restores and concurrent admins, whatever the rules are.
+
+mod admins;
+mod notices;
+mod queued_changes;
+mod relay;
+
+use hoska_device::model::*;
+
+use self::relay::Relay;
+use crate::support::{Peer, build_message};
+
+const NO_TEXTS: [&str; 0] = [];
+
+fn create_group(relay: &mut Relay, creator: &mut Peer, members: &mut [&mut Peer]) -> GroupId {
+    let contacts = members.iter_mut().map(|member| member.get_contact()).collect();
+    let group = NewGroup { name: "Water".to_owned(), contacts, ..NewGroup::default() };
+    let group_id = creator.create_group(&group).unwrap();
+    relay.connect(&mut [creator]);
+    relay.connect(members);
+    group_id
+}
+
+fn link_device(relay: &mut Relay, peer: &mut Peer, name: &str) -> Peer {
+    let mut sibling = peer.link_sibling(name);
+    relay.connect(&mut [peer, &mut sibling]);
+    sibling
+}
+
+fn add_member(relay: &mut Relay, group: GroupId, admin: &mut Peer, user: &mut Peer, role: Role) {
+    admin.add_members(group, &[user.get_contact()], role).unwrap();
+    relay.connect(&mut [admin, user]);
+}
+
+fn save_text(relay: &mut Relay, group: GroupId, sender: &mut Peer, text: &str) {
+    sender.queue_draft(group, build_message(text));
+    relay.connect(&mut [sender]);
+}
+
+fn leave_group(peer: &mut Peer, group: GroupId) {
+    let user_id = peer.get_user_id();
+    peer.remove_member(group, user_id, None).unwrap();
+}
+
+fn get_membership(peer: &mut Peer, group: GroupId) -> Membership {
+    peer.get_group_summary(group).unwrap().membership
+}
+
+fn has_admin(peer: &mut Peer, group: GroupId) -> bool {
+    peer.get_group(group).unwrap().members.iter().any(|member| member.role == Role::Admin)
+}
+
+fn has_text(peer: &mut Peer, group: GroupId, text: &str) -> bool {
+    peer.get_texts(group).iter().any(|other| other == text)
+}
