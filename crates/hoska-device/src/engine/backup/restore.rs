@@ -31,10 +31,11 @@ impl Engine {
             return Err(Error::BackupMissing(backup.to_owned()));
         }
         let store = StagedStore::create(directory)?;
-        let engine = match is_encrypted {
+        let mut engine = match is_encrypted {
             true => stage_archive(&archive, store.path(), read_secret)?,
             false => stage_plaintext(backup, store.path())?,
         };
+        engine.transact(|transaction| transaction.record_restored_drafts())?;
         store.commit(engine)
     }
 

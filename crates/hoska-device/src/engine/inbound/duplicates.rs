@@ -28,6 +28,14 @@ pub struct BlockKey {
 pub type Block = [Sequence; INDEX_MASK as usize + 1];
 
 impl BlockKey {
+    /// Returns the block of a draft, and its index in that block.
+    fn locate_draft(topic: Topic, author: Author, mut id: OperationId) -> (Self, usize) {
+        let [.., lowest_byte] = &mut id.0;
+        let index = *lowest_byte & INDEX_MASK;
+        *lowest_byte -= index;
+        (Self { first_id: id, topic, author }, usize::from(index))
+    }
+
     fn encode(&self) -> Vec<u8> {
         let scope =
             blake3::hash([self.topic.0, self.author.user.0, self.author.device.0].as_flattened());
@@ -57,14 +65,10 @@ impl Transaction<'_> {
         &mut self,
         topic: Topic,
         author: Author,
-        mut operation_id: OperationId,
+        operation_id: OperationId,
         sequence: Sequence,
     ) -> Result<(), Error> {
-        let [.., lowest_byte] = &mut operation_id.0;
-        let index = *lowest_byte & INDEX_MASK;
-        *lowest_byte -= index;
-        let key = BlockKey { first_id: operation_id, topic, author };
-        let index = usize::from(index);
+        let (key, index) = BlockKey::locate_draft(topic, author, operation_id);
         let previous =
             std::mem::replace(&mut self.draft_blocks.edit_row(&self.gate, key)?[index], sequence);
         if previous == 0 {
@@ -81,6 +85,17 @@ impl Transaction<'_> {
             self.adjust_unread_count(topic, hidden.id, -1)?;
         }
         Ok(())
+    }
+
+    /// Returns the feed sequence of the shown copy of a draft.
+    pub fn find_shown_copy(
+        &mut self,
+        topic: Topic,
+        author: Author,
+        operation_id: OperationId,
+    ) -> Result<Option<Sequence>, Error> {
+        let (key, index) = BlockKey::locate_draft(topic, author, operation_id);
+        Ok(Some(self.draft_blocks.edit_row(&self.gate, key)?[index]).filter(|&it| it != 0))
     }
 
     pub fn is_hidden_duplicate(&self, id: EventId) -> Result<bool, Error> {

@@ -28,6 +28,11 @@ impl Transaction<'_> {
                 self.limit_work_delay(REFETCH_POLL_INTERVAL);
                 Ok(())
             }
+            Some(topic) if self.awaits_sent_drafts(topic)? => {
+                self.memory.groups_with_work.remove(&topic);
+                self.memory.groups_awaiting_history.insert(topic);
+                Ok(())
+            }
             Some(topic) => self.run_group_work_step(topic),
             None => Ok(()),
         }
@@ -89,6 +94,7 @@ impl Transaction<'_> {
         Ok(self.memory.is_synced(topic)
             && self.gate.get_counts().pending == 0
             && !self.gate.is_refetching(topic)?
+            && !self.awaits_sent_drafts(topic)?
             && self.find_blocker(topic)?.is_none())
     }
 
@@ -116,10 +122,16 @@ impl Transaction<'_> {
             if change_position.is_some_and(|position| position < next_position) {
                 return self.seal_first_change(topic);
             }
+            if next.is_none() {
+                return self.forget_restored_drafts(topic);
+            }
             let Some((position, id, draft)) = next.filter(|_| byte_count < MAX_SEALED_BYTES) else {
                 break;
             };
             byte_count += draft.len();
+            if self.adopt_sent_draft(topic, position, OperationId(id))? {
+                continue;
+            }
             match self.seal_operation(&mut sealer, position, Some(OperationId(id)), decode(&draft)?)
             {
                 Err(error) if error.is_refused_by_rules() => {

@@ -8,6 +8,7 @@ mod drafts;
 mod group_work;
 mod membership;
 mod queued_changes;
+mod restored_drafts;
 mod reviews;
 mod rotation;
 mod sealing;

@@ -86,17 +86,23 @@ impl Transaction<'_> {
             content: &content,
         };
         let event_id = self.submit_message(&current.key, position, &message)?;
-        self.gate.execute(
-            formatcp!(
-                "UPDATE operations SET state = {SEALED}, event_id = ?, draft = NULL, error = NULL
-                 WHERE position = ?"
-            ),
-            (event_id.0, position),
-        )?;
+        self.record_sealed_operation(position, event_id)?;
         current.message_count += 1;
         current.next_counter = current.next_counter.saturating_add(1);
         sealer.current = Some(current);
         Ok(())
+    }
+
+    pub(super) fn record_sealed_operation(
+        &mut self,
+        position: i64,
+        event_id: EventId,
+    ) -> Result<(), Error> {
+        let update = formatcp!(
+            "UPDATE operations SET state = {SEALED}, event_id = ?, draft = NULL, error = NULL
+             WHERE position = ?"
+        );
+        Ok(self.gate.execute(update, (event_id.0, position)).map(drop)?)
     }
 
     fn select_key(

@@ -1,4 +1,8 @@
-//! Grants and leaves that are sealed long after their calls.
+//! Drafts, grants and leaves that are sealed long after their calls.
+
+use hoska_device::Engine;
+use hoska_wire::Class;
+use tempfile::TempDir;
 
 use super::*;
 
@@ -83,4 +87,27 @@ fn restored_backup_does_not_repeat_a_queued_leave_after_a_readmission() {
     relay.connect(&mut [&mut restored, &mut alice]);
     assert_eq!(alice.get_member_names(group), ["alice", "bob"]);
     assert_eq!(restored.get_group(group).unwrap().queued_changes, []);
+}
+
+#[test]
+fn restored_backup_does_not_send_an_old_draft_to_a_later_joiner() {
+    let relay = &mut Relay::default();
+    let [mut alice, mut bob] = ["alice", "bob"].map(Peer::create_user);
+    let group = create_group(relay, &mut alice, &mut []);
+    let operation_id = alice.queue_draft(group, build_message("before the grant"));
+    let [backup, directory] = [(); 2].map(|()| TempDir::new().unwrap());
+    alice.copy_store(backup.path()).unwrap();
+    add_member(relay, group, &mut alice, &mut bob, Role::Member);
+
+    Engine::restore_backup(backup.path(), directory.path(), |_| unreachable!()).unwrap();
+    let mut restored = Peer::open(directory, "restored");
+    restored.queue_draft(group, build_message("after the restore"));
+    let control = relay.envelopes.iter().filter(|event| event.header().class == Class::Control);
+    restored.deliver(control.cloned().collect());
+    restored.mark_synced(group);
+    restored.finish_work();
+    relay.connect(&mut [&mut restored, &mut bob]);
+    assert_eq!(bob.get_texts(group), ["after the restore"]);
+    let expected = alice.get_operation(operation_id).unwrap().event_id;
+    assert_eq!(restored.get_operation(operation_id).unwrap().event_id, expected);
 }

@@ -66,6 +66,12 @@ CREATE INDEX queued_changes_by_topic ON queued_changes (topic);
 -- Opens the recovery inbox. It has a row only from a recovery until the first sync.
 CREATE TABLE recovery_secret (secret BLOB NOT NULL) STRICT;
 
+-- The groups that had drafts when this store was restored from a backup, until those are sealed.
+CREATE TABLE restored_outboxes (
+    topic        BLOB PRIMARY KEY,
+    change_count INTEGER NOT NULL  -- Group::count_changes at that time
+) STRICT, WITHOUT ROWID;
+
 -- SQLite reuses the highest position, and the next draft would then precede the change.
 CREATE TRIGGER lower_queued_changes AFTER DELETE ON operations BEGIN
     UPDATE queued_changes SET after_operation =
