@@ -106,6 +106,7 @@ struct GroupDetails {
     members: Vec<Member>,
     dropped_users: Vec<DroppedUser>,
     queued_changes: Vec<QueuedChange>,
+    blocked_by: Vec<UserId>,
 }
 
 #[uniffi::remote(Record)]

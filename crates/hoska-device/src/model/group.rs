@@ -144,8 +144,12 @@ pub struct GroupDetails {
     pub members: Vec<Member>,
     /// The users whose `membership` is `dropped`, by ascending ID.
     pub dropped_users: Vec<DroppedUser>,
-    /// This device's additions and leaves that wait for earlier drafts, or have failed, oldest first.
+    /// This device's additions and leaves that wait for earlier drafts or a sync, or have failed,
+    /// oldest first.
     pub queued_changes: Vec<QueuedChange>,
+    /// The members because of whose notice or event this device shows `dropped` or `needs_upgrade`,
+    /// by ascending ID. If that is false, removing them ends it.
+    pub blocked_by: Vec<UserId>,
 }
 
 /// A user who has lost its membership without being removed by anyone entitled to.

@@ -245,7 +245,8 @@ fn print_group(connection: &Connection, group_id: GroupId, output: Output) -> Re
 fn format_details(group: &GroupDetails) -> impl Iterator<Item = String> {
     let members = group.members.iter().map(|member| {
         let (id, role) = (abbreviate_id(member.user_id), format_variant(&member.role));
-        format!("  {id}  {role:6}  {}", member.name)
+        let note = if group.blocked_by.contains(&member.user_id) { "BLOCKS SENDING  " } else { "" };
+        format!("  {id}  {role:6}  {note}{}", member.name)
     });
     let dropped_users = group.dropped_users.iter().map(format_dropped_user);
     let queued_changes = group.queued_changes.iter().map(format_queued_change);
@@ -274,7 +275,7 @@ fn format_queued_change(change: &QueuedChange) -> String {
         change.role.map_or("leave".to_owned(), |role| format!("add as {}", format_variant(&role)));
     let state = match &change.error {
         Some(error) => format!("FAILED to {action} ({error})"),
-        None => format!("will {action} after the queued messages"),
+        None => format!("will {action} after the queued messages, at the next sync or export"),
     };
     format!("  {}  {state}: {}", abbreviate_id(change.user_id), change.name)
 }

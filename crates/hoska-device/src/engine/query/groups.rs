@@ -3,6 +3,8 @@
 use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
 
+use std::collections::BTreeSet;
+
 use hoska_group::{Contact, Group};
 use hoska_wire::Topic;
 
@@ -63,6 +65,8 @@ impl Engine {
                 contact: Contact { name: member.name.to_string(), log: member.log.clone() }
                     .to_string(),
             });
+            let blockers = transaction.list_blockers(group_id)?.into_iter();
+            let blocked_by = BTreeSet::from_iter(blockers.map(|(_, user_id)| user_id));
             Ok(GroupDetails {
                 summary: transaction.get_summary(group_id)?,
                 predecessor: group.info().predecessor,
@@ -70,6 +74,7 @@ impl Engine {
                 members: members.collect(),
                 dropped_users: transaction.describe_dropped_users(&group)?,
                 queued_changes: transaction.describe_queued_changes(group_id)?,
+                blocked_by: blocked_by.into_iter().collect(),
             })
         })
     }

@@ -15,4 +15,5 @@ fn dropped_user_is_told_by_the_file_that_also_has_its_invitation() {
     carol.import(bob.export()).unwrap();
     carol.finish_work();
     assert_eq!(get_membership(&mut carol, group), Membership::Dropped);
+    assert_eq!(carol.get_group(group).unwrap().blocked_by, [bob.get_user_id()]);
 }
