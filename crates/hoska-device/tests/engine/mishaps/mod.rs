@@ -3,6 +3,8 @@
 mod admins;
 mod notices;
 mod queued_changes;
+mod random_histories;
+mod recoveries;
 mod relay;
 
 use hoska_device::model::*;

@@ -17,3 +17,29 @@ fn dropped_user_is_told_by_the_file_that_also_has_its_invitation() {
     assert_eq!(get_membership(&mut carol, group), Membership::Dropped);
     assert_eq!(carol.get_group(group).unwrap().blocked_by, [bob.get_user_id()]);
 }
+
+#[test]
+fn device_that_the_lost_phone_has_linked_is_told() {
+    let relay = &mut Relay::default();
+    let [mut phone, mut bob] = ["alice", "bob"].map(Peer::create_user);
+    let group = create_group(relay, &mut bob, &mut [&mut phone]);
+    let mut laptop = link_device(relay, &mut phone, "laptop");
+    let mut tablet = link_device(relay, &mut phone, "tablet");
+    laptop.revoke_device(phone.get_device_id()).unwrap();
+    relay.connect(&mut [&mut laptop, &mut bob, &mut tablet]);
+    assert_eq!(get_membership(&mut tablet, group), Membership::DeviceRevoked);
+    assert!(tablet.send_messages(group, vec![build_message("help")]).is_err());
+}
+
+#[test]
+fn device_that_a_stale_reset_excludes_is_told() {
+    let relay = &mut Relay::default();
+    let ((mut phone, recovery_key), mut bob) =
+        (Peer::create_recoverable_user("alice"), Peer::create_user("bob"));
+    let group = create_group(relay, &mut bob, &mut [&mut phone]);
+    let mut laptop = link_device(relay, &mut phone, "laptop");
+    let mut tablet = link_device(relay, &mut phone, "tablet");
+    laptop.reset_devices(&recovery_key, &[]).unwrap();
+    relay.connect(&mut [&mut laptop, &mut bob, &mut tablet]);
+    assert_ne!(get_membership(&mut tablet, group), Membership::Member);
+}

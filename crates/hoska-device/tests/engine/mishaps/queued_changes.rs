@@ -111,3 +111,16 @@ fn restored_backup_does_not_send_an_old_draft_to_a_later_joiner() {
     let expected = alice.get_operation(operation_id).unwrap().event_id;
     assert_eq!(restored.get_operation(operation_id).unwrap().event_id, expected);
 }
+
+#[test]
+fn draft_between_a_removal_and_a_regrant_is_not_read_by_their_target() {
+    let relay = &mut Relay::default();
+    let [mut alice, mut bob] = ["alice", "bob"].map(Peer::create_user);
+    let group = create_group(relay, &mut alice, &mut [&mut bob]);
+    alice.remove(group, &mut bob);
+    alice.queue_draft(group, build_message("about bob"));
+    alice.add_members(group, &[bob.get_contact()], Role::Member).unwrap();
+    relay.connect(&mut [&mut alice, &mut bob]);
+    assert_eq!(get_membership(&mut bob, group), Membership::Member);
+    assert!(!has_text(&mut bob, group, "about bob"));
+}

@@ -43,14 +43,17 @@ impl Relay {
         }
     }
 
+    /// Gives `peer` the logs in `inbox`.
+    pub fn look_up_logs(&self, peer: &mut Peer, inbox: &RevocationInbox) {
+        let envelopes = self.envelopes.iter().filter(|event| event.topic() == inbox.topic());
+        let logs = Vec::from_iter(envelopes.filter_map(|event| inbox.open_log(event)));
+        peer.record_revocations(&logs).unwrap();
+    }
+
     fn sync(&mut self, peer: &mut Peer) {
         self.download(peer);
         let inboxes = peer.list_unchecked_users().unwrap();
-        for inbox in &inboxes {
-            let envelopes = self.envelopes.iter().filter(|event| event.topic() == inbox.topic());
-            let logs = Vec::from_iter(envelopes.filter_map(|event| inbox.open_log(event)));
-            peer.record_revocations(&logs).unwrap();
-        }
+        inboxes.iter().for_each(|inbox| self.look_up_logs(peer, inbox));
         let users = inboxes.iter().map(RevocationInbox::user_id);
         peer.finish_lookups(&users.map(|user| (user, LookupOutcome::Complete)).collect()).unwrap();
         for interest in peer.list_topics().unwrap() {
@@ -67,7 +70,8 @@ impl Relay {
         }
     }
 
-    fn store(&mut self, envelope: Envelope) {
+    /// Stores `envelope` as if some device had uploaded it.
+    pub fn store(&mut self, envelope: Envelope) {
         if self.ids.insert(envelope.id()) {
             self.envelopes.push(envelope);
         }
