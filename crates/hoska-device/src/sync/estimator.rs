@@ -88,6 +88,8 @@ impl LatencyEstimator {
 pub(super) struct Window {
     /// Unlike the size, it can fall below the bounds.
     estimate: usize,
+    /// False while the estimate is only a lower bound.
+    pub is_saturated: bool,
     bounds: RangeInclusive<usize>,
     delivered_length: usize,
     last_delivery_time: Time,
@@ -102,7 +104,13 @@ pub(super) struct SendSnapshot {
 
 impl Window {
     pub fn new(initial_size: usize, bounds: RangeInclusive<usize>) -> Self {
-        Self { estimate: initial_size, bounds, delivered_length: 0, last_delivery_time: Time::ZERO }
+        Self {
+            estimate: initial_size,
+            is_saturated: false,
+            bounds,
+            delivered_length: 0,
+            last_delivery_time: Time::ZERO,
+        }
     }
 
     pub fn size(&self) -> usize {
@@ -135,6 +143,7 @@ impl Window {
         let delivered_length = self.delivered_length.wrapping_sub(sent.delivered_length);
         let estimate = (delivered_length as f64 / latency_ratio) as usize;
         let max_estimate = (sent.size * MAX_GROWTH).min(*self.bounds.end());
+        self.is_saturated |= latency_ratio > 1.0;
         // A fast sample may come from a window that was not full, so it is only a lower bound. A slow
         // one is a measurement of goodput only if much was delivered meanwhile.
         self.estimate = if latency_ratio <= 1.0 {

@@ -162,6 +162,12 @@ impl<T: Clone> WorkTable<T> {
             / self.latency.get_target().as_secs_f64()
     }
 
+    /// Returns the window of `path` if its limit is known. Any other path may be faster than all those.
+    pub fn get_capacity(&self, path: Path) -> usize {
+        let window = self.path_windows.get(&path).filter(|window| window.is_saturated);
+        window.map_or(usize::MAX, Window::get_estimate)
+    }
+
     pub fn has_active_request(&self, priority: Priority) -> bool {
         self.requests
             .values()

@@ -1,5 +1,6 @@
 //! Assigns queued tasks to paths, and hedges the overdue ones.
 
+use std::cmp::Reverse;
 use std::time::Duration;
 
 use hoska_wire::query::MAX_PAGE_BYTES;
@@ -134,8 +135,13 @@ impl Reconciler {
                     || (!task.is_bound() && is_promising)
                     || fetch.tried_paths.contains(&round.path)
             });
+            // Both connections may lead through one slow relay, so a backlog tries every path.
+            let length = task.count_events().saturating_mul(self.get_event_length(task) as u64);
+            let is_backlog = length > 2 * self.table.get_window(round.path) as u64;
             paths.sort_by_cached_key(|&(path, _)| {
-                (path != round.path, self.table.get_penalty(path), path.count_shared(round.path))
+                let capacity = is_backlog.then(|| self.table.get_capacity(path));
+                let penalty = self.table.get_penalty(path);
+                (Reverse(capacity), path != round.path, penalty, path.count_shared(round.path))
             });
         } else {
             // The edge has not delivered what was announced, so it counts as tried.
