@@ -13,8 +13,6 @@ const MAX_TIMEOUT: Duration = Duration::from_secs(3);
 const MAX_SERVICE_TIME: Duration = Duration::from_secs(1);
 /// The number of windows over which a stall is remembered.
 const STALL_MEMORY: f64 = 16.0;
-/// TCP recovers from most losses in this many round trips.
-const MAX_STALL_ROUND_TRIPS: u32 = 3;
 /// The factor by which one round trip can enlarge a window.
 const MAX_GROWTH: usize = 4;
 
@@ -63,8 +61,7 @@ impl LatencyEstimator {
     /// Earlier stalls fade with the `window_share` that has been delivered.
     pub fn record_stall(&mut self, duration: Duration, window_share: f64) {
         let faded = self.stall.mul_f64(1.0 - window_share.min(1.0) / STALL_MEMORY);
-        self.stall =
-            faded.max(duration.min(self.round_trip.unwrap_or_default() * MAX_STALL_ROUND_TRIPS));
+        self.stall = faded.max(duration);
     }
 
     /// Returns the latency at which a window is large enough. It must cover the stalls of

@@ -32,6 +32,8 @@ pub(super) struct Limits {
     pub initial_window: usize,
     pub max_window: usize,
     pub max_request_count: usize,
+    /// The longest stall of a path that the windows cover.
+    pub stall_round_trip_count: u32,
     /// How long after becoming overdue a request is forgotten, which unblocks its path.
     pub expiry_delay: Duration,
 }
@@ -97,7 +99,7 @@ pub(super) struct WorkTable<T> {
     window: Window,
     path_windows: BTreeMap<Path, Window>,
     requests: BTreeMap<RequestKey, Request<T>>,
-    /// A refusal for overload pauses its connection for its priority and the lower ones.
+    /// A refusal for overload pauses its connection for some priorities.
     pauses: BTreeMap<(ConnectionId, Priority), Time>,
     /// Those of the latest requests.
     recent_connections: VecDeque<ConnectionId>,
@@ -193,7 +195,7 @@ impl<T: Clone> WorkTable<T> {
         let is_blocking = |request: &Request<T>| {
             request.path == path && request.priority <= priority && request.is_late()
         };
-        self.pauses.range((path.connection, 0)..=(path.connection, priority)).next().is_none()
+        !self.pauses.contains_key(&(path.connection, priority))
             && !self.iter_on(path.connection).any(is_blocking)
     }
 
@@ -233,8 +235,7 @@ impl<T: Clone> WorkTable<T> {
 
     /// Lists the paths of the requests from before `time` that their relays may not have received.
     pub fn list_unacknowledged(&self, time: Time) -> Vec<Path> {
-        let requests = self.requests.values().filter(|request| request.is_late());
-        requests
+        (self.requests.values())
             .filter(|request| request.sent_at <= time && request.expiry_time.is_none())
             .map(|request| request.path)
             .collect()
@@ -333,7 +334,9 @@ impl<T: Clone> WorkTable<T> {
         let transfer_time = self.window.get_transfer_time(2 * length, self.latency.get_target());
         if state != RequestState::Released {
             self.latency.record_stall(
-                pause.saturating_sub(transfer_time),
+                pause
+                    .saturating_sub(transfer_time)
+                    .min(request.round_trip * self.limits.stall_round_trip_count),
                 length as f64 / self.window.size() as f64,
             );
         }
@@ -377,10 +380,12 @@ impl<T: Clone> WorkTable<T> {
         Some(request)
     }
 
-    /// Reacts to a refusal of `request` for overload.
-    pub fn pause(&mut self, request: &Request<T>, end_time: Time) {
+    /// Reacts to a refusal of `request` for overload, from its priority down to `last_priority`.
+    pub fn pause(&mut self, request: &Request<T>, last_priority: Priority, end_time: Time) {
         self.window.record_congestion(request.snapshots[0]);
-        self.pauses.insert((request.path.connection, request.priority), end_time);
+        for priority in request.priority..=last_priority {
+            self.pauses.insert((request.path.connection, priority), end_time);
+        }
     }
 
     pub fn resume(&mut self, connection: ConnectionId, priority: Priority) {

@@ -140,6 +140,17 @@ fn full_relays_refuse_visibly_and_the_upload_is_saved_later() {
 }
 
 #[test]
+fn message_behind_a_refused_control_event_is_refused_visibly_too() {
+    let (mut world, history) = (World::new(3), History::new(1, 1));
+    world.relays.iter().for_each(|relay| relay.storage.set_capacity(Some(0)));
+    let sender = world.add_device(LinkProfile::REFERENCE, &[history.topic]);
+    world.get_replica(sender).queue_uploads(&history.events);
+    world.run_until(PROMISE, |world| {
+        world.devices[sender].replica.refused_positions.len() == history.events.len()
+    });
+}
+
+#[test]
 fn missing_dependencies_are_supplied_to_any_depth() {
     let (mut world, mut history) = (World::new(3), History::new(1, 0));
     (0..300).for_each(|_| history.rotate_key());

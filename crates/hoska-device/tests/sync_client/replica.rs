@@ -24,6 +24,7 @@ pub struct MemoryReplica {
     pub duplicate_count: usize,
     pub unsaved: BTreeMap<UploadPosition, Envelope>,
     pub last_refusal: Option<Refusal>,
+    pub refused_positions: BTreeSet<UploadPosition>,
     pub synced_topics: BTreeSet<Topic>,
     pub confirmed_topics: BTreeSet<Topic>,
     pub groups_with_drafts: BTreeSet<Topic>,
@@ -46,6 +47,7 @@ impl MemoryReplica {
             duplicate_count: 0,
             unsaved: BTreeMap::new(),
             last_refusal: None,
+            refused_positions: BTreeSet::new(),
             synced_topics: BTreeSet::new(),
             confirmed_topics: BTreeSet::new(),
             groups_with_drafts: BTreeSet::new(),
@@ -243,6 +245,8 @@ impl Replica for MemoryReplica {
     fn record_uploads(&mut self, reports: &[UploadReport]) -> Result<(), Error> {
         self.check_space()?;
         for report in reports {
+            self.refused_positions
+                .extend(report.positions.iter().filter(|_| report.refusal.is_some()));
             self.last_refusal = report.refusal.clone().or(self.last_refusal.take());
             if report.relays.len() >= 2 {
                 for position in &report.positions {

@@ -34,6 +34,8 @@ const LIMITS: Limits = Limits {
     initial_window: 4 << 10,
     max_window: 1 << 20,
     max_request_count: 256,
+    // TCP recovers from most losses in this time.
+    stall_round_trip_count: 3,
     // Only for a relay that ignores the probe too.
     expiry_delay: Duration::from_secs(30),
 };

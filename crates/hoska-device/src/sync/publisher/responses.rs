@@ -74,11 +74,16 @@ impl Publisher {
         };
         let Some(ended) = ended else { return };
         let (key, relay) = (ended.item.key, ended.path.relay);
-        // Every connection leads to the same homes, so it waits instead of trying each batch.
+        // Every connection leads to the same homes, so it waits instead of trying each batch. Other
+        // lanes go on, so that their operations show a refusal too.
         if let Refusal::Overloaded { retry_after_ms } | Refusal::Full { retry_after_ms } = refusal
             && (is_overload || !is_delivered)
         {
-            self.work.pause(&ended, now + draw_retry_delay(retry_after_ms, &mut self.rng));
+            self.work.pause(
+                &ended,
+                ended.priority,
+                now + draw_retry_delay(retry_after_ms, &mut self.rng),
+            );
         }
         let is_latest = self.table.get_in_flight(ended.item).is_some();
         let Some(batch) = self.table.get_mut(key).filter(|_| is_latest) else { return };

@@ -133,6 +133,8 @@ impl Reconciler {
                 // Bounds the memory of a catch-up, and the size of its commits.
                 max_window: 4 << 20,
                 max_request_count,
+                // Live events between two pages look like a stall, and would wait behind more pages.
+                stall_round_trip_count: 1,
                 expiry_delay: EXPIRY_DELAY,
             }),
             duplicate_budgets: Default::default(),

@@ -14,7 +14,7 @@ use crate::replica::Replica;
 use crate::sync::Time;
 use crate::sync::backoff::draw_retry_delay;
 use crate::sync::path::Path;
-use crate::sync::work_table::{Request, RequestKey};
+use crate::sync::work_table::{Priority, Request, RequestKey};
 use crate::thread_pool::map_in_parallel;
 
 /// A read may overlap the live deliveries by this many pages.
@@ -113,7 +113,11 @@ impl Reconciler {
     pub fn handle_refusal(&mut self, key: RequestKey, refusal: &Refusal, now: Time) {
         let Some(request) = self.table.fail(key) else { return };
         if let Refusal::Overloaded { retry_after_ms } = refusal {
-            self.table.pause(&request, now + draw_retry_delay(*retry_after_ms, &mut self.rng));
+            self.table.pause(
+                &request,
+                1 + Class::Bulk as Priority,
+                now + draw_retry_delay(*retry_after_ms, &mut self.rng),
+            );
             self.retry_task(request.item);
         } else {
             self.handle_failure(request.item, request.path, now);
