@@ -35,6 +35,7 @@ runs unless they list several, and losses are drawn anew in each.
 | | Its cost: the group with a draft, of 120, reference link / 2G | 0.18 / 3.8 s | 0.35 / 4.2 s |
 | Downloads in the work table | Late catch-ups with one slow relay | 16 of 120 | 1 of 120 |
 | | Catch-up through an edge that ignores, refuses or replays | 5.5 s | 0.5 to 0.7 s |
+| A backlog tries every path whose limit is unknown | Late catch-ups with one slow relay | 1 of 120 | 0 of 120 |
 | Publishes in the work table | Known failures and regressions that fail, first seed | 34 listed | 16 of 164 |
 | Both, before fragments and checkpoints | Live traffic on 56 kbit/s after a burst, maximum | 70 s | 10.5 s; later 9.9 and 14.4 s |
 | | Download at 800 ms and 5% loss, share of plain TCP's rate | 47% | 102%; later 95 and 102% |
@@ -42,11 +43,41 @@ runs unless they list several, and losses are drawn anew in each.
 | | Upload at 800 ms and 5% loss | 19% | 55% |
 | | Upload on 2G at 1 s and 5% loss | 39% | 65% |
 | Stalls enlarge the window, and are remembered for 16 windows | Upload at 800 ms and 5% loss | 55%, 63% | 71%, 86%, 63% |
-| | The same on 2G | 65%, 54% | 66% |
+| | The same on 2G | 65%, 54% | 66%, 75% |
 | No hedge onto a backed-up connection, timeouts that follow the estimate, and a remote receipt frees the window | Failures of the 164 | 16 | 10 |
 | Message pages wait for the confirmation, and the service time is capped | A returning 56 kbit/s device's sends, maximum | 22 s | 3.4 s |
 | The newest accepted handshake is replaced every 3 s | Reconnection after a captive portal | 21.8 s | 0.5 s; at most about 3 s by its timer |
 | Silence after 0.5 s and 4/3 of a round trip instead of three | NAT drop at a 1 s round trip, maximum | 11.5 s | 11.2 and 10.3 s |
+
+## Seeds
+
+Late seeds of each kind, under the strict checker. The second and third rows include the checkpoints and the new membership rules.
+
+| Product | First seeds | Seeds per kind | Ordinary | Relay faults | Overload | Greatest lateness |
+|---|---|---|---|---|---|---|
+| `8de296b` | 0, 1,000,000,000, 2,000,000,000 | 5,000 | 7 | 8 | 38 | 30.0 s |
+| `6d38852` | 3,000,000, 1,003,000,000, 2,003,000,000 | 1,000 | 0 | 2 | 5 | 15.0 s |
+| About `99b6387` | 4,000,000, 1,004,000,000, 2,004,100,000 | 1,500 | 1 | 3 | 9 | 6.3 s |
+
+The rate has hardly fallen, from 0.35% to 0.29%; the lateness has. Of the last 13, by the faults in force and mostly without a trace:
+six have a device on a link of 250 kbit/s or less, with at most 2 s; three have a publish quota; two have a slow relay; and two a
+partition. Seed 2004101163 has a quota as its only fault. Three further seeds violated other promises: 3000362, 4000319 and 2004101302.
+
+## Storms
+
+Old and new alternately, but at a load average of 90 to 190, and with the new binaries built without LTO. Only large differences mean anything.
+
+| Scenario | Measure | `9a82dee` | `6d38852` |
+|---|---|---|---|
+| `failover-storm` | p99 of send-to-apply | 5.4 s | 1.4 s |
+| | Bytes per message beyond its text | 215 | 258 |
+| `reconnect-storm` | p99 of the catch-up | 4.2 and 4.6 s | 5.6 and 5.4 s |
+| | p99 of the newest message | 3.9 and 4.3 s | 2.2 and 2.1 s |
+| `backlog-storm` | p99 of the catch-up | 1.9 and 1.5 s | 2.4 and 4.3 s |
+| `join-storm` | p99 of send-to-apply | 0.24 and 0.10 s | 0.36 s |
+
+Catch-ups in a storm were slower in all four pairs. A likely cause is the download window, which starts at 16 KiB instead of 32,
+and falls to 8 KiB at a busy relay instead of 12 KiB plus 2 KiB per unfinished round. It needs a repetition on an idle machine.
 
 ## What failed
 
@@ -66,6 +97,7 @@ runs unless they list several, and losses are drawn anew in each.
   slowest of two holders. The first receipt of any relay is enough, and the second has its own timeout.
 - **Moving a partial read to another holder as a list from position 0** cost 6.5 KB per reconnection. The position is a good guess
   there, because the round is repeated anyway.
+- **Pausing all lower classes after a refusal** hid `Full` from the operations of messages, which were never sent.
 - **Fragments for short uploads exposed a livelock** in the relay: every resumed upload was charged to the quota that its publish
   waited for.
 
@@ -77,6 +109,8 @@ runs unless they list several, and losses are drawn anew in each.
 - **Lossy uploads** reach 63 to 86% of plain TCP's rate, against a target of 80%.
 - **A round trip of 1 s** misses the ten seconds after a NAT drop by up to 1 s: detection takes 2.6 s, the handshake 2 s, and a
   comparison, a list and a fetch 3 s more.
+- **Five seconds of uptime per minute at that round trip** deliver almost nothing, as before: each period repeats the same chain.
+- **Live messages wait behind a backlog on a 56 kbit/s link** with one queue: 4 to 8 s at the median.
 - **A faster third relay is never tried** while the edge and the standby both work slowly.
 - **The fallback for sealing** adds 3 s on a side of a partition, which makes about one seed in a thousand late by up to 2 s.
 - **Oversized requests do not teach the estimator much.** Two 16 KB events fill any small window, so it grows slowly behind slow commits.
