@@ -47,4 +47,8 @@ phone could read neither later message from a full export.
 
 ## Failures
 
+The first test of a removal that a restarted relay lacks started that relay and nine senders together, as in the report. It passed, but the
+same steps leaked 0 of 108 drafts in seven runs of release 0.1.0 too, because the relay caught up first. The test now pauses the two other
+relays for 1.5 s. With pauses that ended 0.5 s and 1.5 s after the senders were up, release 0.1.0 leaked 36 and 88 of 108, and this version none.
+
 The promise check restored a backup without a secret, which has failed since backups are encrypted. It now uses a passphrase.

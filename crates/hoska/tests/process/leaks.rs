@@ -1,9 +1,11 @@
 //! Ordinary mishaps after which nobody may read more than they should.
 
 use std::thread;
+use std::time::Duration;
 
 use hoska_device::model::*;
 use hoska_group::{Contact, DeviceSecrets};
+use rustix::process::Signal;
 
 use crate::support::command::{format_path, run_json, run_with_input};
 use crate::support::device::build_message;
@@ -11,6 +13,14 @@ use crate::support::{DeviceExt, Fixture, OFFLINE, ONLINE, TIMEOUT, wait_until};
 
 /// The most bytes in a QR code.
 const MAX_QR_CODE_LENGTH: usize = 2953;
+/// Half of the time after which a sender assumes a partition and seals on one relay's word.
+const RELAY_PAUSE: Duration = Duration::from_millis(1500);
+
+fn signal_current_relays(fixture: &mut Fixture, signal: Signal) {
+    for relay in &mut fixture.cluster.relays[1..] {
+        relay.process.send_signal(signal).unwrap();
+    }
+}
 
 #[test]
 fn removal_binds_senders_that_reconnect_together_with_a_relay_that_lacks_it() {
@@ -36,11 +46,16 @@ fn removal_binds_senders_that_reconnect_together_with_a_relay_that_lacks_it() {
     assert_eq!(alice.remove_user(mallory.get_user_id()).unwrap().len(), group_ids.len());
     alice.wait_until_all_saved();
 
+    // Otherwise the stale relay catches up before a sender can ask it.
+    signal_current_relays(&mut fixture, Signal::STOP);
+    fixture.restart_relays(&[0]);
+    wait_until("the stale relay responds", || fixture.cluster.get_relay_status(0).is_ok());
     thread::scope(|scope| {
         for sender in &mut senders {
             scope.spawn(|| sender.restart(ONLINE).unwrap());
         }
-        fixture.restart_relays(&[0]);
+        thread::sleep(RELAY_PAUSE);
+        signal_current_relays(&mut fixture, Signal::CONT);
     });
     for group_id in group_ids {
         wait_until("all drafts arrive", || alice.list_texts(group_id).len() == 1 + 9 * 4);
