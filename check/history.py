@@ -9,6 +9,8 @@ from check.population import Device, Population
 from check.record import Json
 
 KEY_LENGTH = 16
+# The action in a feed entry -> the action of the request that causes it.
+REQUEST_ACTIONS = {"grant": "add", "remove": "remove"}
 
 
 @dataclass
@@ -30,6 +32,7 @@ class Change:
 
     line: Json
     end_time: float = inf
+    # The last feed sequence at which its event may appear.
     end_sequence: float = inf
 
 
@@ -47,7 +50,10 @@ class History:
         self.changes = {line["change_id"]: Change(line) for line in self.lines["change"]}
         for line in self.lines["changed"]:
             change = self.changes[line["change_id"]]
-            change.end_time, change.end_sequence = line["time"], line["sequence"]
+            change.end_time = line["time"]
+            # An addition waits for earlier drafts. A removal never does.
+            if not (line.get("is_queued") and change.line["action"] == "add"):
+                change.end_sequence = line["sequence"]
         self._changes_by_target: dict[tuple[str, str], list[Change]] = defaultdict(list)
         for change in self.changes.values():
             self._changes_by_target[change.line["action"], change.line["target"]].append(change)
@@ -105,16 +111,19 @@ class History:
     def _index_views(self) -> None:
         """Find the request behind each membership event, and the members in each event's past.
 
-        One admin changes a group's members, one request at a time, so its feed orders them.
+        One admin changes a group's members, with one open request per guest, so its feed orders
+        them. An event that matches no request entitles nobody.
         """
         self.membership_changes: dict[str, Change] = {}
         for group in self.population.groups:
             requests = [c for c in self.changes.values() if c.line["device"] == group.admin]
+            matched_ids = set()
             for entry in self.streamed_feeds[group.admin][-1]:
                 if entry["kind"] == "membership" and entry["group_id"] == group.group_id:
-                    earlier = [c for c in requests if c.line["sequence"] < entry["sequence"]]
-                    if earlier and entry["sequence"] <= earlier[-1].end_sequence:
-                        self.membership_changes[entry["event_id"]] = earlier[-1]
+                    request = self._find_request(entry, requests)
+                    if request and request.line["change_id"] not in matched_ids:
+                        matched_ids.add(request.line["change_id"])
+                        self.membership_changes[entry["event_id"]] = request
         # `events` is in dependency order, unless a feed breaks the rule that says so.
         self.pasts: dict[str, frozenset[str]] = {}
         for event_id, entry in self.events.items():
@@ -125,6 +134,18 @@ class History:
             event_id: self.compute_members(self.events[event_id]["group_id"], past)
             for event_id, past in self.pasts.items()
         }
+
+    def _find_request(self, entry: Json, requests: list[Change]) -> Change | None:
+        """Return the latest request for what `entry` describes, if `entry` is in its window."""
+        changes = entry.get("membership", {}).get("changes", [])
+        subjects = {(REQUEST_ACTIONS.get(item["action"]), item["user_id"]) for item in changes}
+        earlier = [
+            request
+            for request in requests
+            if request.line["sequence"] < entry["sequence"]
+            and (request.line["action"], self.devices[request.line["target"]].user_id) in subjects
+        ]
+        return earlier[-1] if earlier and entry["sequence"] <= earlier[-1].end_sequence else None
 
     def compute_members(self, group_id: str, past: frozenset[str] | None = None) -> set[str]:
         """Return the user IDs after the membership events in `past`, or after all of them."""

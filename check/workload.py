@@ -80,17 +80,26 @@ class Workload:
         sequence = client.get_json("/v1/status")["sequence"]
         self._recorder.record("change", change_id=change_id, sequence=sequence, **change)
         client.request_json(method, path, body)
+        is_queued = False
+        if change["action"] == "add":
+            queued_changes = client.get_json(f"/v1/groups/{change['group_id']}")["queued_changes"]
+            target = next(d for d in self._population.devices if d.name == change["target"])
+            is_queued = any(item["user_id"] == target.user_id for item in queued_changes)
         sequence = client.get_json("/v1/status")["sequence"]
-        self._recorder.record("changed", change_id=change_id, sequence=sequence)
+        self._recorder.record(
+            "changed", change_id=change_id, sequence=sequence, is_queued=is_queued
+        )
 
     def _change_member(self) -> None:
         name = self._recorder.device.name
         group_id = next(group.group_id for group in self._population.groups if group.admin == name)
         guest = self._generator.choice(self._population.select_devices("guest"))
-        members = self._recorder.client.get_json(f"/v1/groups/{group_id}")["members"]
+        group = self._recorder.client.get_json(f"/v1/groups/{group_id}")
+        if any(change["user_id"] == guest.user_id for change in group["queued_changes"]):
+            return
         path = f"/v1/groups/{group_id}/members"
         subject = {"group_id": group_id, "target": guest.name}
-        if any(member["user_id"] == guest.user_id for member in members):
+        if any(member["user_id"] == guest.user_id for member in group["members"]):
             path += f"/{guest.user_id}"
             self._request_change("DELETE", path, None, action="remove", **subject)
         else:

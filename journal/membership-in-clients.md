@@ -51,4 +51,7 @@ The first test of a removal that a restarted relay lacks started that relay and 
 same steps leaked 0 of 108 drafts in seven runs of release 0.1.0 too, because the relay caught up first. The test now pauses the two other
 relays for 1.5 s. With pauses that ended 0.5 s and 1.5 s after the senders were up, release 0.1.0 leaked 36 and 88 of 108, and this version none.
 
-The promise check restored a backup without a secret, which has failed since backups are encrypted. It now uses a passphrase.
+The promise check restored a backup without a secret, which has failed since backups are encrypted. It now uses a passphrase. Its next run reported 631 violations of `no-loss`, `removal` and `convergence`, from
+two additions that had waited for drafts: the checker took whichever membership event fell between a request and its response as that request's.
+It now also requires the event to name the request's action and target, which keeps cutoffs out, and accepts a later event only for an addition that
+the admin listed as queued. The same run's three violations of `refusal` were the product's: a message behind a refused event showed no error.

@@ -62,6 +62,7 @@ def build_message(event_id: str) -> Json:
 def build_entry(device: str, event_id: str) -> Json:
     kind, dependencies = EVENTS[event_id]
     is_readable = kind != "message" or device in MESSAGES[event_id][1]
+    change = {"action": "grant" if event_id == "add" else "remove", "user_id": "guest"}
     return {
         "sequence": list(EVENTS).index(event_id) + 1,
         "change": "applied" if is_readable else "opaque",
@@ -69,6 +70,7 @@ def build_entry(device: str, event_id: str) -> Json:
         "kind": kind,
         "group_id": GROUP_ID,
         "dependencies": list(dependencies),
+        **({"membership": {"changes": [change]}} if kind == "membership" else {}),
     }
 
 

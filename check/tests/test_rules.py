@@ -116,6 +116,25 @@ class RuleTest(unittest.TestCase):
         self.lines.remove(self.find_line("feed", device="admin", event_id="remove"))
         self.assert_violation("no-loss", "no membership event")
 
+    def test_only_a_queued_addition_may_follow_its_response(self) -> None:
+        for change_id in ("add", "remove"):
+            self.find_line("changed", change_id=change_id)["sequence"] -= 1
+        self.assert_violation("no-loss", "change add returned")
+        for change_id in ("add", "remove"):
+            self.find_line("changed", change_id=change_id)["is_queued"] = True
+        self.assert_violation("no-loss", "change remove returned")
+        self.assertNotIn("change add returned", "\n".join(self.list_violations("no-loss")))
+
+    def test_queued_addition_is_lost(self) -> None:
+        self.find_line("changed", change_id="add")["is_queued"] = True
+        self.lines.remove(self.find_line("feed", device="admin", event_id="add"))
+        self.assert_violation("no-loss", "change add returned")
+
+    def test_event_changes_another_user_than_its_request(self) -> None:
+        entry = self.find_line("feed", device="admin", event_id="remove")["entry"]
+        entry["membership"]["changes"][0]["user_id"] = "witness"
+        self.assert_violation("no-loss", "change remove returned")
+
     def test_reply_before_its_parent(self) -> None:
         self.delay_first_message("linker", 400)
         self.assert_violation("dependencies-first", "reply before its dependency first")

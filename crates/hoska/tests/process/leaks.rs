@@ -3,9 +3,9 @@
 use std::thread;
 use std::time::Duration;
 
+use hoska::process::Signal;
 use hoska_device::model::*;
 use hoska_group::{Contact, DeviceSecrets};
-use rustix::process::Signal;
 
 use crate::support::command::{format_path, run_json, run_with_input};
 use crate::support::device::build_message;
