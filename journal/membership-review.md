@@ -37,6 +37,7 @@ Each of these was reproduced.
 | No admin remains | Both admins step down offline, or leave by files. The revoked phone of the only admin backdates a leave. The stale laptop of a creator who has left removes the successor. A former admin's stale laptop revokes the phone that promoted the successor, and exports. |
 | Users whose grants relays had saved are dropped. They can be readmitted. | A device revokes offline, and imports a file before it has synced with relays. It distrusts the target's imported events, saved or not. By the code, a LAN peer has the same effect. |
 | The lost phone reads on | Every device that the recovered one knows in a group has been replaced, and no member is connected at the same time as it. |
+| An admin whose grant was saved is dropped. It can be readmitted. | Its granter hands over and leaves from a stale sibling, and exports. The successor is too junior to ratify that grant. |
 | A saved message is marked for good | An admin's grant is concurrent with the key of the target's last message, and that admin later removes the target. A cutoff without tips covers only epochs below the admission, not every key that its author could not read. |
 | The lost phone reads on until a second reset | The reset is made offline, with a clock behind that phone's recovery. |
 
