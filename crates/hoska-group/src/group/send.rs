@@ -15,8 +15,15 @@ use crate::membership::{Evaluation, KeyView};
 /// A device never seals under a key once it has seen this many messages under it.
 pub const MAX_MESSAGES_PER_KEY: u32 = 500;
 
-/// The message count at which a key's author replaces it. See `journal/rotation-staggering.md`.
+/// The mean message count of the concurrent keys at which the author of the first replaces them.
+/// See `journal/rotation-staggering.md`.
 const AUTHOR_ROTATION_COUNT: u32 = 410;
+/// The most concurrent keys that share the messages of an epoch. It bounds the cost of a page of
+/// messages, which sorts a whole epoch. See `journal/concurrent-keys.md`.
+const MAX_SHARED_KEY_COUNT: usize = 32;
+/// Concurrent keys take turns of this many messages. Consecutive messages then have the same key
+/// ID, which a connection omits, and every key keeps room for replies.
+const TURN_MESSAGE_COUNT: u32 = 100;
 /// Going back from [`MAX_MESSAGES_PER_KEY`], the share of the other devices that would rotate
 /// halves every this many messages.
 const STAGGER_INTERVAL: u32 = 6;
@@ -64,15 +71,21 @@ impl Group {
         if !self.is_live(local.to_author()) {
             return Err(Rejection::NotLive.into());
         }
-        for candidate in &self.get_frontier().keys {
-            let node = &self.dag[candidate.index];
-            if parent_key.is_some_and(|parent_key| !self.follows(node.id, parent_key)) {
+        if self.is_rotation_due(local, |id| get_usage(id).map_or(0, |it| it.message_count)) {
+            return Ok(KeySelection::Rotate);
+        }
+        // Each device that sends while a rotation is delayed rotates too. Using all of those keys
+        // keeps the number of keys per message independent of the delay.
+        let mut candidates: Vec<_> = (self.get_frontier().keys.iter())
+            .map(|candidate| (candidate, self.dag[candidate.index].id))
+            .filter(|&(_, id)| parent_key.is_none_or(|parent_key| self.follows(id, parent_key)))
+            .filter_map(|(candidate, id)| Some((candidate, id, get_usage(id)?)))
+            .take(MAX_SHARED_KEY_COUNT)
+            .collect();
+        candidates.sort_by_key(|(_, _, usage)| usage.message_count / TURN_MESSAGE_COUNT);
+        for (candidate, id, usage) in candidates {
+            if usage.message_count >= compute_staggered_count(id, local.secrets.id()) {
                 continue;
-            }
-            let Some(usage) = get_usage(node.id) else { continue };
-            // Moving to a concurrent key instead would sort new messages before older ones.
-            if usage.message_count >= self.compute_rotation_count(candidate, local) {
-                break;
             }
             let key = self.build_key_view(candidate.index);
             let audit = || self.audit_wraps(candidate, &key, local, &usage.secret);
@@ -83,27 +96,21 @@ impl Group {
         Ok(KeySelection::Rotate)
     }
 
-    /// Returns true if this device authored the key in use and should replace it now, without
-    /// waiting for a message of its own. Ask after applying messages, while connected and synced.
+    /// Returns true if this device authored the first of the keys in use and should replace them
+    /// now, without waiting for a message of its own. Ask after applying messages, while connected
+    /// and synced.
     ///
     /// In a hot group, this lets one device rotate before any sender reaches its threshold.
     pub fn is_rotation_due(
         &self,
         local: LocalDevice,
-        count_messages: impl FnOnce(EventId) -> u32,
+        mut count_messages: impl FnMut(EventId) -> u32,
     ) -> bool {
-        self.get_frontier().keys.first().map(|key| &self.dag[key.index]).is_some_and(|node| {
-            *node.author == local.to_author() && count_messages(node.id) >= AUTHOR_ROTATION_COUNT
-        })
-    }
-
-    fn compute_rotation_count(&self, key: &CandidateKey, local: LocalDevice) -> u32 {
-        let node = &self.dag[key.index];
-        if *node.author == local.to_author() {
-            AUTHOR_ROTATION_COUNT
-        } else {
-            compute_staggered_count(node.id, local.secrets.id())
-        }
+        let keys = self.get_frontier().keys.iter().take(MAX_SHARED_KEY_COUNT);
+        let nodes = keys.map(|key| &self.dag[key.index]);
+        let due_count = u64::from(AUTHOR_ROTATION_COUNT) * nodes.len() as u64;
+        nodes.clone().next().is_some_and(|node| *node.author == local.to_author())
+            && nodes.map(|node| u64::from(count_messages(node.id))).sum::<u64>() >= due_count
     }
 
     /// Returns false if the author of a small group's key gave some device a bad wrap. Messages
@@ -124,7 +131,7 @@ impl Group {
     }
 }
 
-/// Returns the message count at which `device` replaces a key that it did not author.
+/// Returns the message count from which `device` does not seal under `key_id`.
 fn compute_staggered_count(key_id: EventId, device: DeviceId) -> u32 {
     let hash = u64::from_le_bytes(derive_prefix("hoska v1 rotation rank", &[&key_id.0, &device.0]));
     MAX_MESSAGES_PER_KEY - STAGGER_INTERVAL * hash.leading_zeros().min(STAGGER_INTERVAL_COUNT)

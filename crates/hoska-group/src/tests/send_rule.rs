@@ -53,6 +53,30 @@ fn concurrent_rotations_converge_on_one_key() {
 }
 
 #[test]
+fn concurrent_keys_take_turns_and_are_replaced_when_their_mean_count_is_due() {
+    let mut devices = create_members(["alice", "bob", "carol"]);
+    let mut key_ids = devices.each_mut().map(Device::rotate_key);
+    let author_index = (0..3).min_by_key(|&index| key_ids[index]).unwrap();
+    let events = Vec::from_iter(devices.iter().flat_map(|it| it.applied.last().cloned()));
+    key_ids.sort();
+    for (index, device) in devices.iter_mut().enumerate() {
+        device.receive(&events);
+        let mut select_key = |counts: [u32; 3], parent_key| {
+            device.message_counts.extend(key_ids.into_iter().zip(counts));
+            let key = device.select_key(parent_key).unwrap();
+            key.and_then(|key| key_ids.iter().position(|&id| id == key.id))
+        };
+        assert_eq!(select_key([99, 0, 0], None), Some(0));
+        assert_eq!(select_key([100, 0, 0], None), Some(1));
+        assert_eq!(select_key([100, 0, 0], Some(key_ids[0])), Some(0));
+        assert_eq!(select_key([500, 300, 200], None), Some(2));
+        assert_eq!(select_key([500, 300, 200], Some(key_ids[0])), None);
+        assert_eq!(select_key([410; 3], None), (index != author_index).then_some(0));
+        assert_eq!(select_key([500; 3], None), None);
+    }
+}
+
+#[test]
 fn neither_key_qualifies_after_removals_on_two_sides_of_a_partition() {
     let [mut alice, mut bob, xavier, yvonne] = create_members(["alice", "bob", "xavier", "yvonne"]);
     promote(&mut alice, &mut bob);

@@ -99,14 +99,16 @@ impl Transaction<'_> {
 
     /// Returns the number of messages that this device has seen under a key.
     pub fn count_messages(
-        &mut self,
+        &self,
         topic: Topic,
         epoch: Epoch,
         key_id: EventId,
     ) -> Result<u32, Error> {
-        let buckets = self.list_buckets(topic, &MESSAGE_CLASSES, epoch)?.into_iter();
-        let own_buckets = buckets.filter(|(prefix, _)| *prefix == key_id.key_prefix());
-        let count: u64 = own_buckets.map(|(_, bucket)| bucket.digest.count).sum();
+        let mut count = 0;
+        for class in MESSAGE_CLASSES {
+            let key = BucketKey { topic, class, epoch, prefix: key_id.key_prefix() };
+            count += self.buckets.get_row(&self.gate, key)?.digest.count;
+        }
         Ok(count.try_into().unwrap_or(u32::MAX))
     }
 

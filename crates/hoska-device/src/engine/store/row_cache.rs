@@ -21,6 +21,17 @@ pub trait CachedRow: Default {
 pub struct RowCache<R: CachedRow>(HashMap<<R as CachedRow>::Key, R>);
 
 impl<R: CachedRow> RowCache<R> {
+    /// Returns a copy of the row with `key`.
+    pub fn get_row(&self, batch: &Batch<'_>, key: R::Key) -> Result<R, Error>
+    where
+        R: Clone,
+    {
+        match self.0.get(&key) {
+            Some(row) => Ok(row.clone()),
+            None => Ok(R::load(batch, key)?.unwrap_or_default()),
+        }
+    }
+
     /// Returns the row with `key`, which [`Self::flush`] writes back.
     pub fn edit_row(&mut self, batch: &Batch<'_>, key: R::Key) -> Result<&mut R, Error> {
         Ok(match self.0.entry(key) {
