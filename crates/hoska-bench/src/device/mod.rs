@@ -7,6 +7,7 @@ mod link;
 mod observer;
 mod operations;
 pub mod plan;
+mod queued_grants;
 mod shaping;
 
 use std::cell::{Cell, RefCell};
@@ -31,6 +32,7 @@ use commits::CommitTimes;
 use link::Link;
 use observer::KnownGroup;
 use plan::{DevicePlan, Operation, Phase, Progress};
+use queued_grants::QueuedGrant;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(500);
 /// Replaces [`POLL_INTERVAL`] for the feed of a device that has joined and will not crash.
@@ -51,6 +53,8 @@ struct Application {
     /// The sends that are neither saved nor failed, and whether a refusal is recorded for each.
     unsaved: RefCell<BTreeMap<SendIndex, (OperationId, bool)>>,
     has_sent: Notify,
+    queued_grants: RefCell<Vec<QueuedGrant>>,
+    has_queued_grant: Notify,
 }
 
 /// Runs a device until its shard finishes it.
@@ -79,12 +83,15 @@ pub async fn run(plan: DevicePlan, mut channel: UnixStream) -> Result<()> {
         groups: RefCell::default(),
         unsaved: RefCell::default(),
         has_sent: Notify::new(),
+        queued_grants: RefCell::default(),
+        has_queued_grant: Notify::new(),
         plan,
     };
     let (commands, reports) = channel.split();
     tokio::select! {
         result = application.follow_phases(commands) => result?,
         result = application.follow_operations() => result?,
+        result = application.follow_queued_grants() => result?,
         result = application.report_progress(reports) => result?,
     }
     application.record_final_state().await

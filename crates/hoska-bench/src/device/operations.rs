@@ -5,11 +5,14 @@ use std::collections::BTreeMap;
 use anyhow::{Context, Result};
 use futures_util::future::try_join_all;
 use hoska_device::Engine;
-use hoska_device::model::{EventId, EventKind, GroupId, MAX_PAGE_LENGTH, NewMessage, Role};
+use hoska_device::model::{
+    EventId, EventKind, FeedEntry, GroupId, MAX_PAGE_LENGTH, NewMessage, QueuedChange, Role,
+};
 use hoska_wire::{Class, Envelope};
 
 use super::Application;
 use super::plan::{ChangeRequest, Operation, parse_name};
+use super::queued_grants::QueuedGrant;
 use crate::clock::{Micros, get_time};
 use crate::record::Entry;
 use crate::schedule::{ChangeIndex, GroupIndex, Reply, Send, SendIndex, derive_rng};
@@ -99,10 +102,7 @@ impl Application {
     async fn make_change(&self, change: ChangeIndex, request: &ChangeRequest) -> Result<()> {
         match request.clone() {
             ChangeRequest::Grant { group, contact } => {
-                let id = self.get_group_id(group).await?;
-                let grant =
-                    move |engine: &mut Engine| engine.add_members(id, &[contact], Role::Member);
-                self.record_change(change, EventKind::Membership, grant).await
+                self.add_member(change, group, contact).await
             }
             ChangeRequest::Remove { group, user } => {
                 let id = self.get_group_id(group).await?;
@@ -123,6 +123,31 @@ impl Application {
         }
     }
 
+    /// Records the grant's event, or leaves that to [`Self::follow_queued_grants`].
+    async fn add_member(
+        &self,
+        change: ChangeIndex,
+        group: GroupIndex,
+        contact: String,
+    ) -> Result<()> {
+        let group_id = self.get_group_id(group).await?;
+        let call = self.device.call(move |engine| {
+            let sequence = engine.get_feed_sequence();
+            engine.add_members(group_id, &[contact], Role::Member)?;
+            let queued = engine.get_group(group_id)?.queued_changes.pop();
+            let entries = engine.read_feed(sequence, MAX_PAGE_LENGTH)?;
+            Ok((queued.filter(|it| it.error.is_none()), entries, engine.get_feed_sequence()))
+        });
+        let (queued, entries, sequence) = call.await?;
+        let Some(QueuedChange { user_id, .. }) = queued else {
+            return self.record_change_events(change, EventKind::Membership, entries).await;
+        };
+        let grant = QueuedGrant { change, group, group_id, user_id, sequence };
+        self.queued_grants.borrow_mut().push(grant);
+        self.has_queued_grant.notify_one();
+        Ok(())
+    }
+
     /// Runs `operation`, and records the events of `kind` that it adds to the feed.
     async fn record_change(
         &self,
@@ -137,7 +162,16 @@ impl Application {
             operation(engine)?;
             engine.read_feed(sequence, MAX_PAGE_LENGTH)
         });
-        for entry in entries.await?.into_iter().filter(|entry| entry.kind == kind) {
+        self.record_change_events(change, kind, entries.await?).await
+    }
+
+    async fn record_change_events(
+        &self,
+        change: ChangeIndex,
+        kind: EventKind,
+        entries: Vec<FeedEntry>,
+    ) -> Result<()> {
+        for entry in entries.into_iter().filter(|entry| entry.kind == kind) {
             if let Some(group_id) = entry.group_id
                 && let Some(group) = self.find_group_index(group_id).await?
             {
