@@ -31,7 +31,7 @@ impl DeviceCheck<'_> {
             }
             // A message whose sender was cut off too was not reachable when this device returned.
             let waiting = incoming.clone().filter_map(|(send, time)| {
-                let mut interruptions = deadlines.iter_sender_interruptions(send);
+                let mut interruptions = deadlines.iter_sender_interruptions(send, Micros::MAX);
                 let is_waiting = interval.contains(&send.time)
                     && !interruptions.any(|it| it.start < deadline && send.time < it.end);
                 Some((send.time, time.filter(|_| is_waiting)?))

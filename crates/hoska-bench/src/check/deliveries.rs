@@ -24,7 +24,8 @@ impl DeviceCheck<'_> {
         let incoming: Vec<_> = (entitled.iter().map(|&(_, send)| send))
             .filter(|&send| schedule.get_send(send).device != self.device)
             .collect();
-        let deadlines = Deadlines::new(schedule, self.links, device, incoming.iter().copied());
+        let deadlines =
+            Deadlines::new(schedule, self.outcomes, self.links, device, incoming.iter().copied());
         self.measure_catch_ups(&deadlines, &incoming, apply_times);
         let latencies = entitled.into_iter().filter_map(|(membership, send)| {
             let apply_time = apply_times.get(&send).copied();
@@ -103,7 +104,7 @@ impl DeviceCheck<'_> {
         if send.device == self.device || !deadlines.is_measured(send) {
             return None;
         }
-        let latency = apply_time.map(|time| deadlines.compute_latency(send, time));
+        let latency = apply_time.map(|time| deadlines.compute_latency(index, time));
         self.measurements
             .get_window(schedule.get_window(send.time))
             .latency

@@ -7,6 +7,7 @@ use hoska_wire::placement::SAVED_RECEIPT_COUNT;
 use serde::{Deserialize, Serialize};
 
 use super::DeviceCheck;
+use crate::clock::{Micros, RunClock};
 use crate::record::{Entry, Record};
 use crate::report::{MissingCause, Promise};
 use crate::schedule::{ChangeIndex, DeviceIndex, GroupIndex, Schedule, SendIndex};
@@ -19,14 +20,22 @@ pub struct Outcomes {
     change_events: BTreeMap<(ChangeIndex, GroupIndex), EventKey>,
     /// The scheduled sends that were never reported as saved, and how far each got.
     unsaved: BTreeMap<SendIndex, MissingCause>,
+    /// When the sends of devices with outages were first reported as saved. Those of all devices
+    /// would be too many to exchange.
+    save_times: BTreeMap<SendIndex, Micros>,
     /// The pairs in which the sender sealed the message before applying a change with an earlier
     /// scheduled time, or after applying one with a later time.
     reordered: BTreeSet<(SendIndex, ChangeIndex)>,
 }
 
 impl Outcomes {
-    /// Collects the changes that a device made, and those of its `sends` that were not saved.
-    pub fn collect_operations(sends: &[SendIndex], record: &Record) -> Self {
+    /// Collects the changes that a device made, and the results of its `sends`.
+    pub fn collect_operations(
+        schedule: &Schedule,
+        clock: RunClock,
+        sends: &[SendIndex],
+        record: &Record,
+    ) -> Self {
         let unsaved = sends.iter().map(|&send| (send, MissingCause::SendNotCalled)).collect();
         let mut outcomes = Self { unsaved, ..Self::default() };
         for entry in record.iter().flatten() {
@@ -34,8 +43,12 @@ impl Outcomes {
                 Entry::Changed { change, group, event } => {
                     outcomes.change_events.insert((change, group), event);
                 }
-                Entry::Saved { send, .. } => {
-                    outcomes.unsaved.remove(&send);
+                Entry::Saved { send, time, .. } => {
+                    if outcomes.unsaved.remove(&send).is_some()
+                        && !schedule.get_device(schedule.get_send(send).device).outages.is_empty()
+                    {
+                        outcomes.save_times.insert(send, time - clock.origin);
+                    }
                 }
                 Entry::Sending { send, .. } => {
                     outcomes.update_cause(send, MissingCause::SendNotSaved)
@@ -85,6 +98,7 @@ impl Outcomes {
     pub fn merge(mut self, other: Self) -> Self {
         self.change_events.extend(other.change_events);
         self.unsaved.extend(other.unsaved);
+        self.save_times.extend(other.save_times);
         self.reordered.extend(other.reordered);
         self
     }
@@ -92,6 +106,11 @@ impl Outcomes {
     /// Returns `None` if `send` was saved.
     pub fn get_unsaved_cause(&self, send: SendIndex) -> Option<MissingCause> {
         self.unsaved.get(&send).copied()
+    }
+
+    /// Returns the time from which `send` is known to be reachable without its sender.
+    pub fn get_save_time(&self, send: SendIndex) -> Micros {
+        self.save_times.get(&send).copied().unwrap_or(Micros::MAX)
     }
 
     pub fn has_happened(&self, change: ChangeIndex, group: GroupIndex) -> bool {

@@ -6,7 +6,7 @@ use super::*;
 use crate::clock::{Micros, SECOND};
 use crate::record::{FeedRecord, FinalState, GroupState, ShownMessage};
 use crate::report::{ClassMeasurements, MissingCause};
-use crate::schedule::{ChangeKind, GroupIndex, SendIndex, UserIndex};
+use crate::schedule::{ChangeKind, GroupIndex, Outage, OutageKind, SendIndex, UserIndex};
 use crate::testing::parse_scenario;
 use crate::text::EventKey;
 
@@ -134,9 +134,11 @@ impl Run {
 
     fn check(&self) -> Measurements {
         let (schedule, records) = (&self.schedule, (0..).zip(&self.records));
+        let clock = RunClock { origin: 0 };
         let operations = records.clone().map(|(device, record)| {
             let sends = (0..).zip(&schedule.sends).filter(|(_, send)| send.device == device);
-            Outcomes::collect_operations(&sends.map(|(index, _)| index).collect::<Vec<_>>(), record)
+            let sends = Vec::from_iter(sends.map(|(index, _)| index));
+            Outcomes::collect_operations(schedule, clock, &sends, record)
         });
         let operations = operations.fold(Outcomes::default(), Outcomes::merge);
         let reorderings = records
@@ -145,8 +147,7 @@ impl Run {
         let outcomes = reorderings.fold(operations.clone(), Outcomes::merge);
         let references = ClassMeasurements::default();
         let links = Links::new(schedule, &references);
-        let checker =
-            Checker { schedule, outcomes: &outcomes, links: &links, clock: RunClock { origin: 0 } };
+        let checker = Checker { schedule, outcomes: &outcomes, links: &links, clock };
         let results = records.map(|(device, record)| checker.check_device(device, record));
         results.fold(Measurements::default(), Measurements::merge)
     }
@@ -158,6 +159,21 @@ impl Run {
         self.edit_entries(device, |entries| {
             let index = find_message(entries, send);
             iter_feed(&mut entries[index..]).next().unwrap().time = time;
+        });
+    }
+
+    /// Gives the sender of [`Self::find_delivery`] an outage, and sets when it saves that message.
+    /// Both count from the send.
+    fn interrupt_first_sender(&mut self, outage: Outage, save_delay: Micros) {
+        let index = self.find_delivery().1;
+        let send = *self.schedule.get_send(index);
+        let interval = send.time + outage.interval.start..send.time + outage.interval.end;
+        self.schedule.devices[send.device as usize].outages = vec![Outage { interval, ..outage }];
+        self.edit_entries(send.device, |entries| {
+            entries.insert(
+                0,
+                Entry::Saved { send: index, time: send.time + save_delay, relay_count: 2 },
+            );
         });
     }
 
@@ -353,6 +369,30 @@ fn downtime_of_a_link_pauses_the_deadline_and_the_latency() {
     assert_eq!(run.check().sum_latencies().get_quantile(1.0), 9e6);
     run.set_first_latency(43 * SECOND);
     run.assert_violations(&[Promise::TenSeconds]);
+}
+
+#[test]
+fn outage_of_the_sender_extends_the_deadline_only_until_the_message_is_saved() {
+    for kind in [OutageKind::Disconnect, OutageKind::NoSignal] {
+        for (save_delay, expected) in [(21 * SECOND, &[][..]), (LATENCY, &[Promise::TenSeconds])] {
+            let mut run = Run::build("");
+            run.interrupt_first_sender(Outage { interval: SECOND..20 * SECOND, kind }, save_delay);
+            run.set_first_latency(22 * SECOND);
+            run.assert_violations(expected);
+        }
+    }
+}
+
+#[test]
+fn saved_draft_is_due_before_the_other_drafts_are_uploaded() {
+    let links = "links=[{name='', share=1, round_trip_ms=1, up_kbit_s=1, down_kbit_s=1e8}]";
+    for (save_delay, expected) in [(40 * SECOND, &[][..]), (15 * SECOND, &[Promise::TenSeconds])] {
+        let mut run = Run::build_with("", &[links]);
+        let outage = Outage { interval: -SECOND..SECOND, kind: OutageKind::Disconnect };
+        run.interrupt_first_sender(outage, save_delay);
+        run.set_first_latency(41 * SECOND);
+        run.assert_violations(expected);
+    }
 }
 
 #[test]

@@ -192,8 +192,9 @@ impl Clients for DeviceShard {
         }
         let (schedule, tracker) = (&*self.schedule, &*self.tracker);
         let devices = tracker.list_devices();
-        let collect =
-            |slot, record: &Record| Outcomes::collect_operations(tracker.list_sends(slot), record);
+        let collect = |slot, record: &Record| {
+            Outcomes::collect_operations(schedule, clock, tracker.list_sends(slot), record)
+        };
         let local = self.fold_records(collect, Outcomes::merge)?;
         let outcomes =
             node.hub.gather(local).await?.into_iter().fold(Outcomes::default(), Outcomes::merge);
