@@ -53,3 +53,28 @@ stays under one relay's quota. The fixed seeds and the regression scenarios stil
 | An orphan that the product has expired is exempt for good, if the scenario shortens the lifetime. | This checker would not see an expiry that comes too early. Found by reading. |
 | Propagation delay extends nothing. | With 6 s to every relay, the check demands the impossible: one round trip takes longer than the deadline. It follows the promise's words, so written scenarios must keep delays realistic. |
 | The backlog times of the links on one path are added, although they overlap. | Errs towards passing, by at most the shorter ones. |
+
+## The benchmark's check
+
+A second review, also by a non-author, compared `crates/hoska-bench/src/check/{deadlines,link_time}.rs` with the same words. The
+ideal queue and its busy periods hold. Three exemptions had one defect: they went on after the message was saved, and so reachable.
+
+| Case | Before | After |
+|---|---|---|
+| The sender saves at 0.05 s and is offline from 1 to 20 s | Due at 30 s | Due at 10 s |
+| The same with the downtime of a link with `uptime` | Due at 29 s, and the reported latency omitted the 19 s | Due at 10 s; latency counts them |
+| The first of 3,000 drafts is saved at once | Due 10 s after the link time of all drafts | Due 10 s after it was saved |
+
+Nodes now exchange the save times of devices with outages. Those of all devices would be 1.8M entries to each of 424 nodes.
+
+| Finding that remains | Errs towards |
+|---|---|
+| A sender without an outage keeps the exemption for its whole live backlog | Passing |
+| The factor of 1.25 after an outage, and 220 B per message, come from T4 and T8, not from the promise | Passing |
+| On a lossy link, the slowest reference backlog gives the rate for all messages. A history of a few messages would mostly measure the handshake. No scenario has one | Passing |
+| A busy period includes later messages, so a link that stays above 100% has no deadline until the traffic ends | Passing |
+| A message that has left its sender just before a partition gets no link time for the backlog after the heal | Failing |
+
+The first run also showed a defect of the recording. Grants now wait for earlier drafts, and the benchmark looked for a grant's event
+only during the call. `partition-heal` therefore reported 42 removal and 192 convergence violations for one legitimate member. The
+feed names no authors, so the benchmark now watches `queued_changes` and takes the membership event that the invitations follow.
