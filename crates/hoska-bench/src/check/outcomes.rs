@@ -8,9 +8,9 @@ use serde::{Deserialize, Serialize};
 
 use super::DeviceCheck;
 use crate::clock::{Micros, RunClock};
-use crate::record::{Entry, Record};
+use crate::record::{Entry, FeedRecord, Record};
 use crate::report::{MissingCause, Promise};
-use crate::schedule::{ChangeIndex, DeviceIndex, GroupIndex, Schedule, SendIndex};
+use crate::schedule::{ChangeIndex, ChangeKind, DeviceIndex, GroupIndex, Schedule, SendIndex};
 use crate::text::EventKey;
 
 /// The facts that the checker of one shard needs from the records of the others.
@@ -29,7 +29,7 @@ pub struct Outcomes {
 }
 
 impl Outcomes {
-    /// Collects the changes that a device made, and the results of its `sends`.
+    /// Collects the changes that a device made, and the results of its `sends`, which are sorted.
     pub fn collect_operations(
         schedule: &Schedule,
         clock: RunClock,
@@ -57,10 +57,34 @@ impl Outcomes {
                     outcomes.update_cause(send, MissingCause::SendRefused)
                 }
                 Entry::Failed { send, .. } => outcomes.update_cause(send, MissingCause::SendFailed),
+                Entry::Feed(ref entry)
+                    if entry.message.is_some_and(|it| sends.binary_search(&it.send).is_ok()) =>
+                {
+                    outcomes.record_revocations(schedule, entry)
+                }
                 _ => {}
             }
         }
         outcomes
+    }
+
+    /// Records the key of the device's own message as the event of its earlier revocations. The call
+    /// that revokes a device authors no event, but nothing that its caller seals later may reach it.
+    fn record_revocations(&mut self, schedule: &Schedule, entry: &FeedRecord) {
+        let Some(message) = entry.message else { return };
+        let send = schedule.get_send(message.send);
+        let Some(&key) = entry.dependencies.iter().find(|&&id| Some(id) != message.parent) else {
+            return;
+        };
+        for &index in &schedule.get_group(send.group).changes {
+            let change = schedule.get_change(index);
+            if matches!(change.kind, ChangeKind::Revoke { .. })
+                && change.actor == send.device
+                && change.time < send.time
+            {
+                self.change_events.entry((index, send.group)).or_insert(key);
+            }
+        }
     }
 
     fn update_cause(&mut self, send: SendIndex, cause: MissingCause) {

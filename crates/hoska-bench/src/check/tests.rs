@@ -315,6 +315,32 @@ fn reading_after_a_removal_or_before_a_grant_is_a_violation() {
 }
 
 #[test]
+fn reading_what_a_device_sealed_after_it_revoked_the_reader_is_a_violation() {
+    let mut run = Run::build_with("", &["population.device_count_weights=[0, 1]"]);
+    let actor = run.find_delivery().0;
+    let (device, index) = (actor + 1, run.schedule.changes.len() as u32);
+    let kind = ChangeKind::Revoke { device };
+    run.schedule.changes.push(crate::schedule::Change { time: 40 * SECOND, actor, kind });
+    run.schedule.groups[GROUP as usize].changes.push(index);
+    run.schedule.devices[device as usize].revocation = Some(index);
+    let mut sends = run.schedule.sends.iter();
+    let send =
+        sends.position(|it| it.device == actor && it.time > 40 * SECOND).unwrap() as SendIndex;
+    run.edit_entries(actor, |entries| {
+        let index = find_message(entries, send);
+        iter_feed(&mut entries[index..]).next().unwrap().dependencies = vec![2];
+        entries.insert(index, build_feed_entry(40 * SECOND, EventKind::Key, 2, None));
+    });
+    assert!(run.check().violations.contains_key(&Promise::Removal));
+    for later_send in send..run.schedule.sends.len() as SendIndex {
+        if run.schedule.get_send(later_send).device == actor {
+            run.remove_delivery(device, later_send);
+        }
+    }
+    assert!(!run.check().violations.contains_key(&Promise::Removal));
+}
+
+#[test]
 fn what_the_sender_had_applied_decides_who_may_read() {
     let mut run = Run::build("");
     let send = run.schedule.sends.partition_point(|send| send.time < CHANGE_TIME) as SendIndex - 1;

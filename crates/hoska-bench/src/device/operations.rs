@@ -109,16 +109,19 @@ impl Application {
                 let members = self.device.call(move |engine| engine.get_group(id)).await?.members;
                 let member = members.iter().find(|member| parse_name(&member.name) == Some(user));
                 let user_id = member.with_context(|| format!("user {user} is not listed"))?.user_id;
-                let remove = move |engine: &mut Engine| engine.remove_member(id, user_id, None);
-                self.record_change(change, EventKind::Membership, remove).await
+                let entries = self.device.call(move |engine| {
+                    let sequence = engine.get_feed_sequence();
+                    engine.remove_member(id, user_id, None)?;
+                    engine.read_feed(sequence, MAX_PAGE_LENGTH)
+                });
+                self.record_change(change, entries.await?).await
             }
             ChangeRequest::Link { link_request } => {
                 self.device.call(move |engine| engine.link_device(&link_request)).await?;
                 Ok(())
             }
             ChangeRequest::Revoke { device_id } => {
-                let revoke = move |engine: &mut Engine| engine.revoke_device(device_id);
-                self.record_change(change, EventKind::Key, revoke).await
+                Ok(self.device.call(move |engine| engine.revoke_device(device_id)).await?)
             }
         }
     }
@@ -140,7 +143,7 @@ impl Application {
         });
         let (queued, entries, sequence) = call.await?;
         let Some(QueuedChange { user_id, .. }) = queued else {
-            return self.record_change_events(change, EventKind::Membership, entries).await;
+            return self.record_change(change, entries).await;
         };
         let grant = QueuedGrant { change, group, group_id, user_id, sequence };
         self.queued_grants.borrow_mut().push(grant);
@@ -148,30 +151,9 @@ impl Application {
         Ok(())
     }
 
-    /// Runs `operation`, and records the events of `kind` that it adds to the feed.
-    async fn record_change(
-        &self,
-        change: ChangeIndex,
-        kind: EventKind,
-        operation: impl FnOnce(&mut Engine) -> Result<(), hoska_device::Error>
-        + std::marker::Send
-        + 'static,
-    ) -> Result<()> {
-        let entries = self.device.call(move |engine| {
-            let sequence = engine.get_feed_sequence();
-            operation(engine)?;
-            engine.read_feed(sequence, MAX_PAGE_LENGTH)
-        });
-        self.record_change_events(change, kind, entries.await?).await
-    }
-
-    async fn record_change_events(
-        &self,
-        change: ChangeIndex,
-        kind: EventKind,
-        entries: Vec<FeedEntry>,
-    ) -> Result<()> {
-        for entry in entries.into_iter().filter(|entry| entry.kind == kind) {
+    /// Records the membership events among `entries` as those of `change`.
+    async fn record_change(&self, change: ChangeIndex, entries: Vec<FeedEntry>) -> Result<()> {
+        for entry in entries.into_iter().filter(|entry| entry.kind == EventKind::Membership) {
             if let Some(group_id) = entry.group_id
                 && let Some(group) = self.find_group_index(group_id).await?
             {
