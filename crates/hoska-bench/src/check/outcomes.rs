@@ -44,9 +44,9 @@ impl Outcomes {
                     outcomes.change_events.insert((change, group), event);
                 }
                 Entry::Saved { send, time, .. } => {
-                    if outcomes.unsaved.remove(&send).is_some()
-                        && !schedule.get_device(schedule.get_send(send).device).outages.is_empty()
-                    {
+                    let is_first = outcomes.unsaved.remove(&send).is_some();
+                    let sender = schedule.get_device(schedule.get_send(send).device);
+                    if is_first && !sender.outages.is_empty() {
                         outcomes.save_times.insert(send, time - clock.origin);
                     }
                 }

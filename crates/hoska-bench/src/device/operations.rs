@@ -4,7 +4,6 @@ use std::collections::BTreeMap;
 
 use anyhow::{Context, Result};
 use futures_util::future::try_join_all;
-use hoska_device::Engine;
 use hoska_device::model::{
     EventId, EventKind, FeedEntry, GroupId, MAX_PAGE_LENGTH, NewMessage, QueuedChange, Role,
 };
