@@ -73,3 +73,25 @@ separate the two cases, and is not built.
 - "Never marked unless the *excluding* device exchanged files" was too strict for the documented rule: any admin's export
   writes a provisional cutoff, because the file's reader may never get another. The mark ends with the final cutoff. This is a real,
   temporary mark on an honest message, and the check now allows it.
+
+## Results
+
+At `29ec434`, with `--allow-late`, on a machine with a load of 120 to 340. That is 9,900 seeds, of a goal of 200,000 without a failure.
+
+| Seeds | Kind | Late | Other violations |
+|---|---|---|---|
+| 100,000 to 102,699 | Ordinary | 2 | 1 |
+| 1,000,100,000 to 1,000,102,399 | Overlapping relay faults | 2 | 1 |
+| 2,000,100,000 to 2,000,102,399 | Overload | 5 | 0 |
+| 3,000,100,000 to 3,000,102,399 | Membership mishaps | 2 | 2 |
+
+| Seed | Violation | Cause |
+|---|---|---|
+| 101400 | `Removal` | The checker. A creator's leave did not count, and a later removal made it seem that it had. It now requires the same removal in both views; the batch was not rerun. |
+| 1000101539 | `SavedStands` | The open fault above, with an import before the sync. |
+| 3000100654 | `SavedStands` | The creator left from a stale device. Its sibling had added an admin who outranks every remaining one, so nobody can ratify that grant. A fresh, junior grant in the decision would fix it. |
+| 3000101945 | `StaysOrIsTold` | The creator's devices revoked each other. The only `Dropped` notice came from a member who had joined on the other branch, and so was probably unknown to its recipient. Not shrunk. |
+| 102214 | Late | A removal had not reached a device 91 s after its deadline. Not diagnosed. |
+
+About 17,000 earlier seeds ran on intermediate commits and found the faults above. Seeds 1000010769 and 3000001421 violated `SavedStands` there and
+passed after other changes, without a confirmed cause. In the first, a device that a reset had excluded wrote a cutoff, and void cutoffs count.

@@ -177,9 +177,10 @@ fn is_removed_for_good(history: &History, topic: Id, seal: &Seal, user: Id) -> b
     history.iter_events().filter(|event| event.topic == topic).all(|event| match &event.body {
         Body::Control(control) if control.grants(user) => {
             // A concurrent revocation of the creator's device undoes the leave that it has made.
-            let get_final_view = || history.evaluate_view(&history.list_control_events(topic));
-            seal.view.is_grant_ended(user, event.id)
-                && get_final_view().is_grant_ended(user, event.id)
+            seal.view.iter_removals(user, event.id).any(|removal| {
+                let final_view = history.evaluate_view(&history.list_control_events(topic));
+                final_view.iter_removals(user, event.id).any(|id| id == removal)
+            })
         }
         _ => true,
     })

@@ -43,9 +43,9 @@ impl View {
             && !self.void_events.contains(&grant)
     }
 
-    /// Returns whether a removal ends the grant of `user` in the event `grant`.
-    pub fn is_grant_ended(&self, user: Id, grant: Id) -> bool {
-        self.grants.get(&(user, grant)).is_some_and(|state| !state.removals.is_empty())
+    /// Iterates over the removals that end the grant of `user` in the event `grant`.
+    pub fn iter_removals(&self, user: Id, grant: Id) -> impl Iterator<Item = Id> {
+        self.grants.get(&(user, grant)).into_iter().flat_map(|state| state.removals.iter().copied())
     }
 
     /// Iterates over the grants of `user`, each with its event.
