@@ -57,6 +57,9 @@ impl Generator {
         let (device, group) = self.choose_member(simulation, false)?;
         let (count, text_length) =
             (self.rng.random_range(4..=16), *[1000, 4000, 16_000].choose(&mut self.rng)?);
+        // As many bytes, in texts that travel in fragments.
+        let factor = if count % 4 == 0 { 4 } else { 1 };
+        let (count, text_length) = (count / factor, text_length * factor);
         self.queue.push_back(Step::Flood { device, group, count, text_length });
         self.rng.random_ratio(1, 3).then(|| Step::Wait(self.rng.random_range(10_000..30_000)))
     }
