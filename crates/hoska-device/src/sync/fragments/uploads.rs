@@ -66,6 +66,11 @@ impl Uploads {
         });
     }
 
+    /// Returns whether this device has recently uploaded the envelope, and so need not download it.
+    pub fn has_sent(&self, manifest: Manifest) -> bool {
+        self.sources.iter().any(|(other, _)| *other == manifest)
+    }
+
     /// Handles the relay's report that it has `length` bytes of an upload.
     pub fn handle_progress(
         &mut self,

@@ -150,6 +150,7 @@ impl Links {
                 RelayFrame::Uploaded { manifest, length } => {
                     self.uploads.handle_progress((connection, link), manifest, length, now);
                 }
+                RelayFrame::OfferEvent { manifest, .. } if self.uploads.has_sent(manifest) => {}
                 RelayFrame::OfferEvent { handle, manifest } => {
                     let envelope = FrontCoded::compress(&[], &Default::default());
                     downloads.add_offer(
