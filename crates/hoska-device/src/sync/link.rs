@@ -56,7 +56,9 @@ pub(super) struct Link {
     /// Only the first request is answered.
     pub has_requested_directory: bool,
     /// Frames that have not been passed to the transport.
-    pub output: Vec<u8>,
+    output: Vec<u8>,
+    /// The writes that precede `output`.
+    writes: Vec<Vec<u8>>,
     /// The publishes of long envelopes, and all that follow while `has_uploads`.
     pub deferred_publishes: Vec<(RequestId, EnvelopeBatch)>,
     pub has_uploads: bool,
@@ -94,6 +96,7 @@ impl Link {
             unreachable_relays: Vec::new(),
             has_requested_directory: false,
             output: Vec::new(),
+            writes: Vec::new(),
             deferred_publishes: Vec::new(),
             has_uploads: false,
             upload_window: FragmentWindow::default(),
@@ -164,12 +167,18 @@ impl Link {
         request_id
     }
 
-    /// Returns the frames to pass to the transport.
-    pub fn take_output(&mut self, now: Time) -> Vec<u8> {
+    /// Starts a new write, and so a new TLS record. The relay can read a record only as a whole.
+    pub fn finish_write(&mut self) {
+        self.writes.extend(Some(std::mem::take(&mut self.output)).filter(|it| !it.is_empty()));
+    }
+
+    /// Returns the writes to pass to the transport.
+    pub fn take_writes(&mut self, now: Time) -> Vec<Vec<u8>> {
         if std::mem::take(&mut self.has_unsent_request) {
             self.expect_frame(now);
         }
-        std::mem::take(&mut self.output)
+        self.finish_write();
+        std::mem::take(&mut self.writes)
     }
 
     pub fn expect_frame(&mut self, now: Time) {

@@ -238,10 +238,14 @@ impl Outbox {
     pub fn take_backlog(&mut self, buffer: &mut Vec<u8>, max_length: usize) -> usize {
         let (end, answer_count) = (buffer.len() + max_length, self.long_answers.len());
         while buffer.len() < end
-            && let Some((_, answer)) = self.long_answers.pop_front()
+            && let Some((request_id, answer)) = self.long_answers.pop_front()
         {
             self.answers_length -= answer.len();
             buffer.extend_from_slice(&answer);
+            // Fragments in one TLS record would arrive together, and the link would idle in between.
+            if request_id.is_none() {
+                break;
+            }
         }
         answer_count - self.long_answers.len()
     }

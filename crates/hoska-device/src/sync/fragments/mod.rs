@@ -54,14 +54,6 @@ impl FragmentWindow {
     fn release(&mut self, manifest: Manifest, round_trip: Duration, now: Time) -> Option<u32> {
         let index = self.in_flight.iter().position(|(other, ..)| *other == manifest)?;
         let (_, range, request_time) = self.in_flight.remove(index)?;
-        tracing::trace!(
-            ?range,
-            ?request_time,
-            ?now,
-            ?round_trip,
-            self.size,
-            "fragment is complete"
-        );
         self.size = match now <= request_time + round_trip + TARGET_DELAY {
             true => MAX_WINDOW.min(self.size + 2 * range.len()),
             false => MIN_WINDOW.max(self.size.saturating_sub(range.len() / 2)),

@@ -165,6 +165,7 @@ impl Upload {
         let Some((_, Some(offset))) = &mut self.cursor else { return };
         while let Some(length) = link.upload_window.try_reserve(manifest, *offset, now) {
             let fragment = Fragment::cut(manifest, &self.encoding, *offset, length as usize);
+            link.finish_write();
             link.send(&DeviceFrame::Fragment(fragment));
             *offset += length;
         }

@@ -263,10 +263,11 @@ impl Links {
                 transport.send(connection, &bytes);
                 link.phase = Phase::AwaitingWelcome(now);
             }
-            if link.is_established() && !link.output.is_empty() {
-                let bytes = link.take_output(now);
-                self.sent_bytes += bytes.len() as u64;
-                transport.send(connection, &bytes);
+            if link.is_established() {
+                for bytes in link.take_writes(now) {
+                    self.sent_bytes += bytes.len() as u64;
+                    transport.send(connection, &bytes);
+                }
             }
         }
     }
