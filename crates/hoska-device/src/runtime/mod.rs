@@ -31,7 +31,7 @@ pub struct DeviceOptions {
     /// Makes no connections to relays.
     pub offline: bool,
     /// Checks idle connections once a minute instead of every few seconds, which cuts an idle
-    /// device's traffic from 110 to 26 KB per hour and lets its radio sleep. It is off by default,
+    /// device's traffic from 115 to 23 KB per hour and lets its radio sleep. It is off by default,
     /// because messages then wait up to a minute if both connections fail silently. Turn it on while
     /// the application is in the background (`journal/idle-connections.md`).
     pub low_power: bool,
