@@ -39,6 +39,8 @@ pub(crate) enum Amendment {
         exclusions: Vec<ExclusionId>,
         last_seen: Vec<LastSeen>,
         is_final: bool,
+        /// The author could not read under these keys, so their messages stand too.
+        unread_keys: Vec<EventId>,
     },
     /// `user` may read under the keys that follow one of the changes `since`, which dropped it.
     Restore {

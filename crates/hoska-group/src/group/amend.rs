@@ -11,7 +11,10 @@ use crate::amendment::Amendment;
 use crate::control::{CREATOR_LEAVE_CONTEXT, MAX_NAME_LENGTH, Operation, Role};
 use crate::error::{AuthorError, Rejection};
 use crate::identity::{LastSeen, LocalDevice, RecoveryKey, UserId};
-use crate::membership::{Decision, Evaluation, RatificationPlan, SyncProgress};
+use crate::membership::{Decision, DroppedUser, Evaluation, RatificationPlan, SyncProgress};
+
+/// Bounds a cutoff, which its target could otherwise inflate with backdated keys.
+const MAX_UNREAD_KEYS: usize = 256;
 
 impl Group {
     /// Removes another user, member or dropped, and rotates. [`Self::decide`] must follow.
@@ -150,12 +153,43 @@ impl Group {
         }
         let mut transaction = Transaction::new(self.clone(), local, rng);
         let key_id = transaction.prepare_membership_key(&plan.required)?;
-        let amendments = transaction.group.list_decision_items(&plan, decisions, progress, key_id);
+        let amendments = transaction.group.list_decision_items(
+            local.to_author().user,
+            &plan,
+            decisions,
+            progress,
+            key_id,
+        );
         transaction.append_under(key_id, |authority| build_amendment(authority, &amendments))?;
         if plan.restorations.is_empty() {
             return Ok(transaction.authored);
         }
+        // No ratification revives an admin grant that is senior to its author, but a new one can be made.
+        let is_restored = |dropped: &DroppedUser| {
+            let is_target = |item: &Amendment| matches!(item, Amendment::Restore { user, .. } if *user == dropped.contact.log.user_id());
+            plan.restorations.iter().any(is_target)
+        };
+        let remaining = transaction.group.list_dropped_users().into_iter().filter(is_restored);
+        let grants = Vec::from_iter(remaining.map(|dropped| (dropped.contact, dropped.role)));
+        if !grants.is_empty() {
+            transaction.append_membership(|_, authority| Operation::Grant { authority, grants })?;
+        }
         transaction.rotate_and_finish(&Vec::from_iter(self.get_current_view().iter_roster()))
+    }
+
+    /// Lists the newest keys since the admission of `decider` that are concurrent with its grants.
+    fn list_unread_keys(&self, decider: UserId) -> Vec<EventId> {
+        let changes = self.collect_changes();
+        let mut evaluation = Evaluation::new(&self.ledger, &changes, &[]);
+        let (first_epoch, grants) =
+            (evaluation.find_readmission_epoch(decider), evaluation.list_unended_grants(decider));
+        let keys = self.dag.iter_nodes().filter(|node| {
+            node.is_key()
+                && node.epoch >= first_epoch
+                && grants.iter().all(|&grant| !node.changes.contains(grant))
+        });
+        let mut key_ids = Vec::from_iter(keys.map(|node| node.id));
+        key_ids.split_off(key_ids.len().saturating_sub(MAX_UNREAD_KEYS))
     }
 
     /// Omits each device whose last seen messages all precede the readmission of `decider`. Its chain
@@ -192,6 +226,7 @@ impl Group {
     /// Lists the items of a decision under `key_id`, which follows what `plan` requires.
     pub(crate) fn list_decision_items(
         &self,
+        decider: UserId,
         plan: &RatificationPlan,
         decisions: Vec<(Decision, Vec<LastSeen>)>,
         progress: SyncProgress,
@@ -206,7 +241,14 @@ impl Group {
             }
             if !cut_off.is_empty() {
                 let is_final = progress == SyncProgress::Messages;
-                items.push(Amendment::Cutoff { user, exclusions: cut_off, last_seen, is_final });
+                let unread_keys = self.list_unread_keys(decider);
+                items.push(Amendment::Cutoff {
+                    user,
+                    exclusions: cut_off,
+                    last_seen,
+                    is_final,
+                    unread_keys,
+                });
             }
         }
         items

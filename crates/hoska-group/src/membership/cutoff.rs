@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use hoska_wire::Epoch;
+use hoska_wire::{Epoch, EventId};
 
 use super::Evaluation;
 use super::ledger::ChangeIndex;
@@ -17,6 +17,8 @@ pub struct Cutoff {
     /// Messages under keys of a lower epoch are covered too, because the remover was not entitled
     /// to them. It is 0 if `last_seen` is not empty: the links then reach those messages.
     pub exempt_below_epoch: Epoch,
+    /// So are the messages under these later keys, to which the remover was not entitled either.
+    pub exempt_keys: Vec<EventId>,
 }
 
 impl Evaluation<'_> {
@@ -45,7 +47,7 @@ impl Evaluation<'_> {
                     Some(cutoffs) if is_direct => {
                         let messages = cutoffs.flat_map(|cutoff| &cutoff.last_seen);
                         let last_seen = select_device(messages, author.device);
-                        vec![Cutoff { last_seen, exempt_below_epoch: 0 }]
+                        vec![Cutoff { last_seen, ..Cutoff::default() }]
                     }
                     None if self.is_entry_open(&exclusion) => {
                         self.list_decided_cutoffs(&exclusion, author)
@@ -81,7 +83,7 @@ impl Evaluation<'_> {
                 None => self.list_decided_cutoffs(&ledger.describe_removal(user, removal), author),
                 Some(last_seen) if ledger.changes[removal.change].author.user == user => {
                     let last_seen = select_device(last_seen.iter(), author.device);
-                    vec![Cutoff { last_seen, exempt_below_epoch: 0 }]
+                    vec![Cutoff { last_seen, ..Cutoff::default() }]
                 }
                 Some(last_seen) => vec![self.build_cutoff(removal.change, last_seen, author)],
             })
@@ -93,7 +95,12 @@ impl Evaluation<'_> {
     fn list_decided_cutoffs(&mut self, exclusion: &Exclusion, author: Author) -> Vec<Cutoff> {
         let is_decided = self.has_final_cutoff(exclusion);
         let cutoffs = self.iter_cutoffs(exclusion).filter(|cutoff| cutoff.is_final || !is_decided);
-        cutoffs.map(|cutoff| self.build_cutoff(cutoff.change, &cutoff.last_seen, author)).collect()
+        cutoffs
+            .map(|cutoff| Cutoff {
+                exempt_keys: cutoff.unread_keys.clone(),
+                ..self.build_cutoff(cutoff.change, &cutoff.last_seen, author)
+            })
+            .collect()
     }
 
     fn build_cutoff(&self, change: ChangeIndex, last_seen: &[LastSeen], target: Author) -> Cutoff {
@@ -101,16 +108,19 @@ impl Evaluation<'_> {
         let decider = self.ledger.changes[change].author.user;
         let exempt_below_epoch =
             if last_seen.is_empty() { self.find_admission_epoch(decider, change) } else { 0 };
-        Cutoff { last_seen, exempt_below_epoch }
+        Cutoff { last_seen, exempt_below_epoch, exempt_keys: Vec::new() }
     }
 
     /// Returns the first epoch after the earliest grant of `user` that is not ended. A void one
     /// counts, because the ratification beside a cutoff can revive it.
     pub(crate) fn find_readmission_epoch(&mut self, user: UserId) -> Epoch {
-        let grants = self.iter_grants(user).map(|grant| grant.change);
-        let grants =
-            grants.filter(|&grant| self.iter_ending_removals(user, grant).next().is_none());
+        let grants = self.list_unended_grants(user).into_iter();
         grants.map(|grant| self.ledger.changes[grant].epoch + 1).min().unwrap_or(0)
+    }
+
+    pub(crate) fn list_unended_grants(&self, user: UserId) -> Vec<ChangeIndex> {
+        let grants = self.iter_grants(user).map(|grant| grant.change);
+        grants.filter(|&grant| self.iter_ending_removals(user, grant).next().is_none()).collect()
     }
 
     /// Returns the first epoch of the membership that `user` had when it authored `change`.

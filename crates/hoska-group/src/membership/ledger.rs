@@ -88,6 +88,7 @@ pub(super) struct CutoffRecord {
     pub(super) exclusions: Vec<ExclusionId>,
     pub(super) last_seen: Vec<LastSeen>,
     pub(super) is_final: bool,
+    pub(super) unread_keys: Vec<EventId>,
 }
 
 static EMPTY_RECORD: UserRecord = UserRecord {

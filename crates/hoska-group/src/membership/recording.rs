@@ -111,8 +111,8 @@ impl Ledger {
                     self.ratifying_changes.push(change);
                 }
             }
-            Amendment::Cutoff { user, exclusions, last_seen, is_final } => {
-                let cutoff = CutoffRecord { change, exclusions, last_seen, is_final };
+            Amendment::Cutoff { user, exclusions, last_seen, is_final, unread_keys } => {
+                let cutoff = CutoffRecord { change, exclusions, last_seen, is_final, unread_keys };
                 self.edit_record(user).cutoffs.push(cutoff);
             }
             Amendment::Restore { user, since } => {

@@ -29,13 +29,34 @@ pub enum Operation {
 #[derive(Clone, Debug, Deserialize)]
 #[serde(remote = "Self")]
 pub enum Amendment {
-    Remove { user: Id },
-    Leave { recovery_signature: Option<Signature> },
-    Demote { user: Id },
-    Ratify { user: Id, exclusions: Vec<Id>, rejected: Vec<Id> },
-    Cutoff { user: Id, exclusions: Vec<Id>, last_seen: Vec<LastSeen>, is_final: bool },
-    Restore { user: Id, since: Vec<Id> },
-    Rename { name: String },
+    Remove {
+        user: Id,
+    },
+    Leave {
+        recovery_signature: Option<Signature>,
+    },
+    Demote {
+        user: Id,
+    },
+    Ratify {
+        user: Id,
+        exclusions: Vec<Id>,
+        rejected: Vec<Id>,
+    },
+    Cutoff {
+        user: Id,
+        exclusions: Vec<Id>,
+        last_seen: Vec<LastSeen>,
+        is_final: bool,
+        unread_keys: Vec<Id>,
+    },
+    Restore {
+        user: Id,
+        since: Vec<Id>,
+    },
+    Rename {
+        name: String,
+    },
     Close,
 }
 

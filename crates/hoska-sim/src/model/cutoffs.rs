@@ -6,14 +6,15 @@ use super::body::{Amendment, LastSeen, Role};
 use super::objections::Objection;
 use super::{Author, EventSet, History, Id, Log, View};
 
-/// The `last_seen` list of a cutoff, or `None` for one that covers nothing.
-type Cutoff<'a> = Option<&'a [LastSeen]>;
+/// The `last_seen` and `unread_keys` of a cutoff, or `None` for one that covers nothing.
+type Cutoff<'a> = Option<(&'a [LastSeen], &'a [Id])>;
 
 /// A `Cutoff` amendment.
 struct Item<'a> {
     event: Id,
     last_seen: &'a [LastSeen],
     is_final: bool,
+    unread_keys: &'a [Id],
 }
 
 impl History {
@@ -27,8 +28,10 @@ impl History {
     ) -> BTreeMap<Id, bool> {
         let cutoffs = self.list_cutoffs(author, events);
         let derive_mark = |&id: &Id| {
+            let key = self.find_event(id).and_then(|event| event.key);
             let coverage = Vec::from_iter(cutoffs.iter().map(|cutoff| match cutoff {
-                Some(last_seen) => is_covered(id, author.device, last_seen, links),
+                Some((_, keys)) if key.is_some_and(|key| keys.contains(&key)) => Some(true),
+                Some((last_seen, _)) => is_covered(id, author.device, last_seen, links),
                 None => Some(false),
             }));
             let is_marked = coverage.contains(&Some(false));
@@ -48,7 +51,7 @@ impl History {
             if items.iter().any(|item| item.is_final && !void_events.contains(&item.event)) {
                 items.retain(|item| item.is_final);
             }
-            items.into_iter().map(|item| Some(item.last_seen))
+            items.into_iter().map(|item| Some((item.last_seen, item.unread_keys)))
         };
 
         let grants = view.iter_grants(user).filter(|(id, _)| !void_events.contains(id));
@@ -83,7 +86,7 @@ impl History {
         for removal in last_removals {
             match self.get_control(removal).find_last_seen(user) {
                 None => cutoffs.extend(list_open_cutoffs(removal, &[removal])),
-                cutoff => cutoffs.push(cutoff),
+                Some(last_seen) => cutoffs.push(Some((last_seen, &[]))),
             }
         }
         cutoffs
@@ -155,12 +158,12 @@ impl History {
         events: &EventSet,
     ) -> Vec<Item<'_>> {
         let items = self.iter_amendments(events).filter_map(|(event, item)| match item {
-            Amendment::Cutoff { user: target, exclusions, last_seen, is_final }
+            Amendment::Cutoff { user: target, exclusions, last_seen, is_final, unread_keys }
                 if *target == user
                     && exclusions.contains(&exclusion)
                     && carriers.iter().any(|&carrier| self.precedes(carrier, event)) =>
             {
-                Some(Item { event, last_seen, is_final: *is_final })
+                Some(Item { event, last_seen, is_final: *is_final, unread_keys })
             }
             _ => None,
         });

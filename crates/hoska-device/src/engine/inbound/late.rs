@@ -134,7 +134,9 @@ impl Transaction<'_> {
             if reach == Reach::Uncovered && in_transit.iter().any(may_precede) {
                 continue;
             }
-            if reach == Reach::Uncovered && epoch >= cutoff.exempt_below_epoch {
+            let is_exempt = epoch < cutoff.exempt_below_epoch
+                || cutoff.exempt_keys.contains(&message.key.view.id);
+            if reach == Reach::Uncovered && !is_exempt {
                 uncovered.push(link.1);
             }
             if let Some(previous) = get_previous_link(&message.body) {

@@ -159,3 +159,35 @@ fn backdated_leave_of_the_only_admin_is_reported_and_leaks_nothing() {
         assert_eq!(peer.get_texts(group), NO_TEXTS);
     }
 }
+
+#[test]
+fn admin_whose_grant_is_concurrent_with_a_key_marks_no_message_under_it() {
+    let relay = &mut Relay::default();
+    let [mut alice, mut bob, mut admin] = ["alice", "bob", "admin"].map(Peer::create_user);
+    let group = create_group(relay, &mut alice, &mut [&mut bob]);
+    alice.add_members(group, &[admin.get_contact()], Role::Admin).unwrap();
+    link_device(relay, &mut bob, "laptop");
+    save_text(relay, group, &mut bob, "saved");
+    relay.connect(&mut [&mut alice, &mut admin]);
+    admin.remove(group, &mut bob);
+    relay.connect(&mut [&mut admin]);
+    relay.connect(&mut [&mut alice]);
+    assert_eq!(alice.get_late_texts(group), NO_TEXTS);
+}
+
+#[test]
+fn exported_handover_from_a_stale_sibling_drops_nobody() {
+    let relay = &mut Relay::default();
+    let [mut phone, mut bob, mut carol, mut dave] =
+        ["alice", "bob", "carol", "dave"].map(Peer::create_user);
+    let group = create_group(relay, &mut phone, &mut [&mut bob]);
+    let mut laptop = link_device(relay, &mut phone, "laptop");
+    add_member(relay, group, &mut phone, &mut carol, Role::Admin);
+    add_member(relay, group, &mut phone, &mut dave, Role::Member);
+    laptop.rename_group(group, "Food").unwrap();
+    laptop.set_role(group, bob.get_user_id(), Role::Admin).unwrap();
+    leave_group(&mut laptop, group);
+    laptop.export();
+    relay.connect(&mut [&mut laptop, &mut bob, &mut carol, &mut dave]);
+    assert_eq!(bob.get_member_names(group), ["bob", "carol", "dave"]);
+}

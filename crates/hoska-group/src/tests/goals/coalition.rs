@@ -156,6 +156,7 @@ fn generate_amendment(history: &mut History, entry: RosterEntry) -> Amendment {
             exclusions,
             last_seen: list_late_messages(target),
             is_final: rng.random(),
+            unread_keys: Vec::new(),
         },
         4 => Amendment::Restore { user, since: ids },
         _ => Amendment::Ratify { user, exclusions, rejected: Vec::new() },

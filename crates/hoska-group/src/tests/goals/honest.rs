@@ -111,7 +111,8 @@ impl HonestUser {
         let Some(key_id) = self.rotate_with_logs(history, Vec::new(), &plan.required) else {
             return false;
         };
-        let items = history.honest.list_decision_items(&plan, decisions, progress, key_id);
+        let items =
+            history.honest.list_decision_items(self.user.id, &plan, decisions, progress, key_id);
         self.amend(history, key_id, &items);
         true
     }
