@@ -54,5 +54,6 @@ relays for 1.5 s. With pauses that ended 0.5 s and 1.5 s after the senders were 
 The promise check restored a backup without a secret, which has failed since backups are encrypted. It now uses a passphrase. Its next run reported 631 violations of `no-loss`, `removal` and `convergence`, from
 two additions that had waited for drafts: the checker took whichever membership event fell between a request and its response as that request's.
 It now also requires the event to name the request's action and target, which keeps cutoffs out, and accepts a later event only for an addition that
-the admin listed as queued. The same run's three violations of `refusal` were the product's: a full relay's refusal pauses
-the connection, so a message behind a refused control event was never offered and showed no error. It now shows that event's refusal.
+the admin listed as queued. The same run's three violations of `refusal` were the product's: a full relay's refusal paused
+every class, so a message behind a refused control event was never offered and showed no error. Copying that event's refusal to the waiting sends
+(commit f4dace9) worked, and was removed when the publisher began to pause only the refused class.

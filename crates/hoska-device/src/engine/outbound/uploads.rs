@@ -4,7 +4,6 @@ use std::collections::BTreeSet;
 
 use const_format::formatcp;
 use hoska_group::rebuild_wraps;
-use hoska_wire::frame::Refusal;
 use hoska_wire::placement::SAVED_RECEIPT_COUNT;
 use hoska_wire::{Class, Envelope, EventId, RelayId, codec};
 
@@ -90,13 +89,6 @@ impl Transaction<'_> {
         let mut relays: BTreeSet<RelayId> =
             stored_relays.as_deref().map(decode).transpose()?.unwrap_or_default();
         relays.extend(&report.relays);
-        match &report.refusal {
-            Some(refusal @ Refusal::Full { .. }) if relays.is_empty() => {
-                self.memory.refused_uploads.insert(position, refusal.clone());
-            }
-            None if relays.is_empty() => {}
-            _ => drop(self.memory.refused_uploads.remove(&position)),
-        }
         let encoded_relays = codec::encode(&relays);
         let is_saved = relays.len() >= SAVED_RECEIPT_COUNT;
         if is_saved {

@@ -110,16 +110,6 @@ impl Transaction<'_> {
             }))
         })?;
         let mut operations: Vec<Operation> = operations.into_iter().collect::<Result<_, _>>()?;
-        // An event that waits behind a refused one is never offered, so it has no refusal of its own.
-        if let Some(refusal) = self.memory.refused_uploads.values().next() {
-            for operation in &mut operations {
-                if operation.state == OperationState::Sealed && operation.relays.is_empty() {
-                    operation
-                        .error
-                        .get_or_insert_with(|| crate::text::describe_error(refusal.to_string()));
-                }
-            }
-        }
         // A block can begin or end after a draft is queued.
         let is_queued = |operation: &&mut Operation| operation.state == OperationState::Queued;
         let mut queued = operations.iter_mut().filter(is_queued).peekable();
