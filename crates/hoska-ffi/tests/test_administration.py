@@ -2,7 +2,7 @@
 
 import hoska
 
-from support import NetworkTestCase, create_group, wait_until
+from support import HoskaError, NetworkTestCase, create_group, wait_until
 
 
 async def get_user_id(device: hoska.Device) -> str:
@@ -16,7 +16,7 @@ class AdministrationTest(NetworkTestCase):
         amina, bao = self.create_device("Amina"), self.create_device("Bao")
         amina_id, bao_id = await get_user_id(amina), await get_user_id(bao)
         group_id = await create_group(amina, bao)
-        with self.assertRaisesRegex(hoska.HoskaError.NotPermitted, "last admin"):
+        with self.assertRaisesRegex(HoskaError.NotPermitted, "last admin"):
             await amina.set_role(group_id, amina_id, hoska.Role.MEMBER)
         await amina.leave_group(group_id, successor=bao_id)
 
@@ -28,7 +28,7 @@ class AdministrationTest(NetworkTestCase):
             return None
 
         self.assertEqual(await wait_until(find_leaver), amina_id)
-        with self.assertRaisesRegex(hoska.HoskaError.NotFound, "dropped user"):
+        with self.assertRaisesRegex(HoskaError.NotFound, "dropped user"):
             await bao.readmit_users(group_id, [amina_id])
         await bao.rename_group(group_id, "Depot")
         await bao.close_group(group_id)
@@ -37,5 +37,5 @@ class AdministrationTest(NetworkTestCase):
 
     async def test_reset_needs_the_recovery_key(self) -> None:
         amina = self.create_device("Amina", offline=True)
-        with self.assertRaisesRegex(hoska.HoskaError.InvalidArgument, "recovery_key"):
+        with self.assertRaisesRegex(HoskaError.InvalidArgument, "recovery_key"):
             await amina.reset_devices("not a key")
