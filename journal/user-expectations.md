@@ -93,5 +93,5 @@ At `29ec434`, with `--allow-late`, on a machine with a load of 120 to 340. That 
 | 3000101945 | `StaysOrIsTold` | The creator's devices revoked each other. The only `Dropped` notice came from a member who had joined on the other branch, and so was probably unknown to its recipient. Not shrunk. |
 | 102214 | Late | A removal had not reached a device 91 s after its deadline. Not diagnosed. |
 
-About 17,000 earlier seeds ran on intermediate commits and found the faults above. Seeds 1000010769 and 3000001421 violated `SavedStands` there and
+18,000 earlier seeds ran on intermediate commits and found the faults above. Seeds 1000010769 and 3000001421 violated `SavedStands` there and
 passed after other changes, without a confirmed cause. In the first, a device that a reset had excluded wrote a cutoff, and void cutoffs count.
