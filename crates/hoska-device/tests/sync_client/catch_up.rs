@@ -159,6 +159,24 @@ fn full_disk_loses_neither_arrivals_nor_receipts() {
 }
 
 #[test]
+fn full_store_stays_synced_and_retries_its_messages_with_backoff() {
+    let (mut world, mut history) = (World::new(3), History::new(1, 10));
+    let sender = world.add_sender(&history);
+    let device = world.add_member(LinkProfile::REFERENCE, &history);
+    world.get_replica(device).is_disk_full = true;
+    world.get_replica(sender).queue_uploads(&history.add_messages(400));
+    world.run_for(2 * PROMISE);
+    let received_bytes = world.get_connectivity(device).received_bytes;
+    world.run_for(6 * PROMISE);
+    let length = world.get_connectivity(device).received_bytes - received_bytes;
+    assert!(length < 60 * 20_000, "{length}");
+    assert!(world.devices[device].replica.synced_topics.contains(&history.topic));
+
+    world.get_replica(device).is_disk_full = false;
+    world.wait_for_history(device, &history, PROMISE);
+}
+
+#[test]
 fn archived_topic_is_downloaded_but_not_followed() {
     let (mut world, mut history) = (World::new(3), History::new(1, 10));
     let sender = world.add_sender(&history);

@@ -178,6 +178,21 @@ fn topic_is_not_synced_on_the_word_of_one_relay() {
 }
 
 #[test]
+fn stale_topic_is_confirmed_only_by_new_rounds() {
+    let (mut world, mut history) = (World::new(3), History::new(1, 10));
+    let sender = world.add_sender(&history);
+    let device = world.add_member(LinkProfile::REFERENCE, &history);
+    world.relays.iter_mut().for_each(omit_live_events);
+    world.get_replica(sender).queue_uploads(&history.add_messages(1));
+    world.wait_until_saved(sender, PROMISE);
+    assert!(!world.devices[device].replica.has_events(&history.events));
+
+    world.get_replica(device).mark_stale(history.topic);
+    world.run_until(PROMISE, |world| !world.devices[device].replica.confirmed_topics.is_empty());
+    assert!(world.devices[device].replica.has_events(&history.events));
+}
+
+#[test]
 fn lone_relay_syncs_a_topic_after_the_fallback_and_never_confirms_it() {
     let (mut world, history) = (World::new(3), History::new(1, 10));
     world.add_sender(&history);

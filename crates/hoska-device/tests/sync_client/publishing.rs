@@ -203,6 +203,20 @@ fn carried_topic_is_uploaded_and_released_without_a_download() {
 }
 
 #[test]
+fn carried_topic_is_released_by_two_relays_and_not_by_one() {
+    let (mut world, history) = (World::new(3), History::new(1, 10));
+    world.relays[1..].iter_mut().for_each(|relay| relay.is_silent = true);
+    let carrier = world.add_device(LinkProfile::REFERENCE, &[]);
+    world.get_replica(carrier).store_events(&history.events);
+    world.get_replica(carrier).set_topic(history.topic, TopicMode::Carried);
+    world.run_for(3 * PROMISE);
+    assert!(!world.devices[carrier].replica.topics.is_empty());
+
+    world.restart_relay(1, world.relays[1].storage.clone());
+    world.run_until(6 * PROMISE, |world| world.devices[carrier].replica.topics.is_empty());
+}
+
+#[test]
 fn dependencies_that_alternate_between_two_batches_are_supplied() {
     // The order within a batch depends on the IDs.
     for seed in 0..8 {

@@ -67,6 +67,12 @@ impl MemoryReplica {
         self.changes.has_new_interests = true;
     }
 
+    /// Forgets that `topic` is confirmed, as the engine does after an exclusion.
+    pub fn mark_stale(&mut self, topic: Topic) {
+        self.confirmed_topics.remove(&topic);
+        self.changes.stale_topics.insert(topic);
+    }
+
     pub fn store_events(&mut self, envelopes: &[Envelope]) {
         for envelope in envelopes {
             let (id, header) = (envelope.id(), envelope.header());
