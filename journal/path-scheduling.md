@@ -37,31 +37,32 @@ runs unless they list several, and losses are drawn anew in each.
 | | Catch-up through an edge that ignores, refuses or replays | 5.5 s | 0.5 to 0.7 s |
 | A backlog tries every path whose limit is unknown | Late catch-ups with one slow relay | 1 of 120 | 0 of 120 |
 | Publishes in the work table | Known failures and regressions that fail, first seed | 34 listed | 16 of 164 |
-| Both, before fragments and checkpoints | Live traffic on 56 kbit/s after a burst, maximum | 70 s | 10.5 s; later 9.9 and 14.4 s |
-| | Download at 800 ms and 5% loss, share of plain TCP's rate | 47% | 102%; later 95 and 102% |
+| Both, before fragments and checkpoints | Live traffic on 56 kbit/s after a burst, maximum | 70 s | 10.5 s; later 9.9, 14.4 and 9.8 s |
+| | Download at 800 ms and 5% loss, share of plain TCP's rate | 47% | 102%; later 95, 102 and 117% |
 | | Live messages at 1.5 s and 10% loss, maximum to or from a reference link | 17 s | 7.8 s; later 6.5 s |
 | | Upload at 800 ms and 5% loss | 19% | 55% |
 | | Upload on 2G at 1 s and 5% loss | 39% | 65% |
-| Stalls enlarge the window, and are remembered for 16 windows | Upload at 800 ms and 5% loss | 55%, 63% | 71%, 86%, 63% |
+| Stalls enlarge the window, and are remembered for 16 windows | Upload at 800 ms and 5% loss | 55%, 63% | 71%, 86%, 63%; at `7c1ceb7` 99%, 58%, 56% |
 | | The same on 2G | 65%, 54% | 66%, 75% |
 | No hedge onto a backed-up connection, timeouts that follow the estimate, and a remote receipt frees the window | Failures of the 164 | 16 | 10 |
-| Message pages wait for the confirmation, and the service time is capped | A returning 56 kbit/s device's sends, maximum | 22 s | 3.4 s |
+| Message pages wait for the confirmation, and the service time is capped | A returning 56 kbit/s device's sends, maximum | 12 to 27 s | 3.4 s; at `7c1ceb7` 11.1, 7.9 and 1.6 s |
 | The newest accepted handshake is replaced every 3 s | Reconnection after a captive portal | 21.8 s | 0.5 s; at most about 3 s by its timer |
-| Silence after 0.5 s and 4/3 of a round trip instead of three | NAT drop at a 1 s round trip, maximum | 11.5 s | 11.2 and 10.3 s |
+| Silence after 0.5 s and 4/3 of a round trip instead of three | NAT drop at a 1 s round trip, maximum | 11.5 s | 11.2, 10.3 and 10.3 s |
 
 ## Seeds
 
-Late seeds of each kind, under the strict checker. The second and third rows include the checkpoints and the new membership rules.
+Late seeds of each kind, under the strict checker. The later rows include the checkpoints and the new membership rules.
 
 | Product | First seeds | Seeds per kind | Ordinary | Relay faults | Overload | Greatest lateness |
 |---|---|---|---|---|---|---|
 | `8de296b` | 0, 1,000,000,000, 2,000,000,000 | 5,000 | 7 | 8 | 38 | 30.0 s |
 | `6d38852` | 3,000,000, 1,003,000,000, 2,003,000,000 | 1,000 | 0 | 2 | 5 | 15.0 s |
 | About `99b6387` | 4,000,000, 1,004,000,000, 2,004,100,000 | 1,500 | 1 | 3 | 9 | 6.3 s |
+| `7c1ceb7` | 5,000,000, 1,005,000,000, 2,005,100,000 | 1,500 | 1 | 1 | 6 | 5.7 s |
 
-The rate has hardly fallen, from 0.35% to 0.29%; the lateness has. Of the last 13, by the faults in force and mostly without a trace:
+The rates are 0.35%, 0.23%, 0.29% and 0.18%, from small samples; the lateness has clearly fallen. Of the third row's 13, by the faults in force and mostly without a trace:
 six have a device on a link of 250 kbit/s or less, with at most 2 s; three have a publish quota; two have a slow relay; and two a
-partition. Seed 2004101163 has a quota as its only fault. Three further seeds violated other promises: 3000362, 4000319 and 2004101302.
+partition. Seeds 2004101163 (a quota) and 2005101054 (a slow relay) have only one fault. Three further seeds violated other promises: 3000362, 4000319 and 2004101302.
 
 ## Storms
 
@@ -98,19 +99,22 @@ and falls to 8 KiB at a busy relay instead of 12 KiB plus 2 KiB per unfinished r
 - **Moving a partial read to another holder as a list from position 0** cost 6.5 KB per reconnection. The position is a good guess
   there, because the round is repeated anyway.
 - **Pausing all lower classes after a refusal** hid `Full` from the operations of messages, which were never sent.
+- **Ranking a path at zero goodput after a dropped publish** did not help `dropping-edge-and-a-slow-standby`, and made another case
+  late. It was not kept. Probing every publish of 1.5 s, and covering shorter stalls of downloads, showed no measurable gain either.
 - **Fragments for short uploads exposed a livelock** in the relay: every resumed upload was charged to the quota that its publish
   waited for.
 
 ## Misses
 
-- **Size.** The goal was 5,400 lines and 30 time constants. The client has about 9,500 lines and 66, with fragments and the
+- **Size.** The goal was 5,400 lines and 30 time constants. The client has about 9,600 lines and 66, with fragments and the
   checks of the live streams. The scheduler replaced rules one for one in lines: it removed the concepts, but rounds, repairs,
   lookups, history requests, dialing and LAN sync remain.
-- **Lossy uploads** reach 63 to 86% of plain TCP's rate, against a target of 80%.
+- **Lossy uploads** reach 56 to 99% of plain TCP's rate, against a target of 80%.
 - **A round trip of 1 s** misses the ten seconds after a NAT drop by up to 1 s: detection takes 2.6 s, the handshake 2 s, and a
   comparison, a list and a fetch 3 s more.
 - **Five seconds of uptime per minute at that round trip** deliver almost nothing, as before: each period repeats the same chain.
-- **Live messages wait behind a backlog on a 56 kbit/s link** with one queue: 4 to 8 s at the median.
+- **Live messages wait behind a backlog on a 56 kbit/s link** with one queue: 4 to 9 s at the median, and
+  `slow-link-drafts` still fails its check in every run.
 - **A faster third relay is never tried** while the edge and the standby both work slowly.
 - **The fallback for sealing** adds 3 s on a side of a partition, which makes about one seed in a thousand late by up to 2 s.
 - **Oversized requests do not teach the estimator much.** Two 16 KB events fill any small window, so it grows slowly behind slow commits.
