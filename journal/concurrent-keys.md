@@ -56,12 +56,15 @@ of 140 to 210. Every check was clean.
 | Seed 21 | 12.1 | 72 | 15 | 0.55 s, 0.34 s |
 | Seed 22 | 12.3 | 95 | 25 | 0.76 s, 0.76 s |
 | Seed 23, 25% replies | 11.9 | 164 | 13 | 2.1 s, 1.9 s |
+| Seed 21, 25% replies, 250 s | 59.8 | not run | 80 | 2.3 s after |
 
 ## Costs and misses
 
 - The keys of the last epoch are made in advance. Seed 22 ended with 20 keys that had carried 3,400 of their 8,200 messages. So the
   budget holds with an excess of up to one key per sender, which a short run can show as twice the required number.
-- A membership change discards those keys.
+- The long run has 1.34 times the required keys, just over the budget. One epoch of 29 keys ended after 8,800 of its 11,900
+  messages, probably at a reply to a key that lagging devices had filled.
+- A membership change discards unused keys.
 - An epoch can now have 16,000 messages, and a page sorts a whole epoch. That is why only 32 keys take turns, and why more than 32
   devices that rotate at once still exceed the budget (the last two rows of the model). I did not time such a page.
 

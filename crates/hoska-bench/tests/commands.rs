@@ -94,6 +94,13 @@ fn sends_over_the_quota_are_refused_and_then_delivered() {
 }
 
 #[test]
+fn grants_that_wait_for_drafts_violate_no_promise() {
+    let timeline = "[{at_s=1,duration_s=4,action='disconnect_devices',share=1},\
+                    {at_s=4,action='change_members',count=6}]";
+    finish_command(start_command(&format!("{SMOKE} --set timeline={timeline}"), None));
+}
+
+#[test]
 #[ignore = "needs iproute2, and root or `unshare --map-root-user`"]
 fn packet_links_carry_messages_across_an_address_change_and_a_partition() {
     let output = tempfile::tempdir().unwrap();
