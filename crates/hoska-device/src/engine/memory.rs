@@ -1,12 +1,12 @@
 //! The state and the caches that outlast a transaction.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::num::NonZeroUsize;
 use std::sync::Arc;
 use std::time::Duration;
 
 use hoska_group::{Contact, DeviceId, DeviceSecrets, Group, RecoveryInbox, SyncProgress};
-use hoska_wire::{Epoch, EventId, Topic};
+use hoska_wire::{EventId, Topic};
 use lru::LruCache;
 
 use super::Environment;
@@ -39,8 +39,6 @@ pub struct Memory {
     pub groups_awaiting_history: BTreeSet<Topic>,
     /// Groups with a grant of this device for which no lookup has ended.
     pub groups_awaiting_lookups: BTreeSet<Topic>,
-    /// For each group, the epoch that this device's last rotation ended, and its message count then.
-    pub ended_epochs: BTreeMap<Topic, (Epoch, u64)>,
     pub synced_topics: BTreeSet<Topic>,
     /// The topics of which the device has every event that relays had saved when it compared.
     pub confirmed_topics: BTreeSet<Topic>,
@@ -72,7 +70,6 @@ impl Memory {
             groups_with_work: BTreeSet::new(),
             groups_awaiting_history: BTreeSet::new(),
             groups_awaiting_lookups: BTreeSet::new(),
-            ended_epochs: BTreeMap::new(),
             synced_topics: BTreeSet::new(),
             confirmed_topics: BTreeSet::new(),
             peer_synced_topics: BTreeSet::new(),

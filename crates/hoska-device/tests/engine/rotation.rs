@@ -54,23 +54,3 @@ fn delayed_key_events_keep_the_rotation_budget_and_the_display_order() {
     let budget = 1.3 * (turn_count * BATCH_LENGTH) as f64 / 500.0 + peers.len() as f64;
     assert!(key_ids.len() as f64 <= budget, "{} keys; the budget is {budget}", key_ids.len());
 }
-
-#[test]
-fn author_rotates_earlier_by_the_messages_that_were_sealed_while_its_key_was_delayed() {
-    let [mut alice, mut bob] = ["alice", "bob"].map(Peer::create_user);
-    let group = alice.create_group_with(&mut [&mut bob]);
-    alice.mark_synced(group);
-    bob.mark_synced(group);
-    let mut count_keys_after = |message_count, has_new_key| {
-        if has_new_key {
-            bob.pull(&mut alice);
-        }
-        bob.send_messages(group, vec![build_message("text"); message_count]).unwrap();
-        alice.pull(&mut bob);
-        alice.count_feed_entries(|entry| entry.kind == EventKind::Key)
-    };
-    assert_eq!(count_keys_after(410, false), 2);
-    assert_eq!(count_keys_after(25, false), 2);
-    assert_eq!(count_keys_after(384, true), 2);
-    assert_eq!(count_keys_after(1, true), 3);
-}

@@ -1,7 +1,7 @@
 //! The send rule: which key a device may seal under, and when it rotates instead.
 
+use hoska_wire::EventId;
 use hoska_wire::envelope::hash_wraps;
-use hoska_wire::{Epoch, EventId};
 
 use super::Group;
 use super::dag::NodeKind;
@@ -94,11 +94,6 @@ impl Group {
             }
         }
         Ok(KeySelection::Rotate)
-    }
-
-    /// Returns the highest epoch in the frontier, which a rotation ends.
-    pub fn get_send_epoch(&self) -> Epoch {
-        self.dag.compute_key_epoch(&self.get_frontier().heads) - 1
     }
 
     /// Returns true if this device authored the first of the keys in use and should replace them

@@ -1,10 +1,9 @@
 //! Replaces a key whose message count is high, or whose group lacks a link or a revocation.
 
 use hoska_group::{Group, KeyOptions, Notice, UserId, UserLog};
-use hoska_wire::{Epoch, EventId, Topic};
+use hoska_wire::{EventId, Topic};
 
 use crate::Error;
-use crate::engine::store::buckets::MESSAGE_CLASSES;
 use crate::engine::transaction::Transaction;
 use crate::model::Membership;
 
@@ -16,9 +15,6 @@ impl Transaction<'_> {
             (self.list_revoking_logs(users.into_iter())?, self.list_distrusted(topic, false)?);
         let options =
             KeyOptions { logs: &logs, required: parent_key.as_slice(), distrusted: &distrusted };
-        let epoch = self.get_joined_group(topic)?.get_send_epoch();
-        let message_count = self.count_epoch_messages(topic, epoch)?;
-        self.memory.ended_epochs.insert(topic, (epoch, message_count));
         self.author_events(topic, |group, local, rng| group.rotate_key(local, options, rng))
     }
 
@@ -117,28 +113,14 @@ impl Transaction<'_> {
         let (Ok(signer), Some(group)) = (self.get_signer(), self.find_group(topic)?) else {
             return Ok(false);
         };
-        // Members use the previous key until a rotation reaches them. Counting those messages too
-        // makes the next rotation earlier by the same delay.
-        let mut late_count = match self.memory.ended_epochs.get(&topic).copied() {
-            Some((epoch, count)) if epoch + 1 == group.get_send_epoch() => {
-                self.count_epoch_messages(topic, epoch)?.saturating_sub(count)
-            }
-            _ => 0,
-        };
         let mut failure = None;
         let is_due = group.is_rotation_due(signer.as_local(), |key_id| {
             let epoch = group.get_epoch(key_id).unwrap_or(0);
             self.count_messages(topic, epoch, key_id)
                 .map_err(|error| failure = Some(error))
                 .unwrap_or(0)
-                .saturating_add(std::mem::take(&mut late_count).try_into().unwrap_or(u32::MAX))
         });
         failure.map_or(Ok(is_due), Err)
-    }
-
-    fn count_epoch_messages(&mut self, topic: Topic, epoch: Epoch) -> Result<u64, Error> {
-        let buckets = self.list_buckets(topic, &MESSAGE_CLASSES, epoch)?;
-        Ok(buckets.iter().map(|(_, bucket)| bucket.digest.count).sum())
     }
 
     /// Lists the logs of `users` that revoke a device, except the own user's.
