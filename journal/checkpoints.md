@@ -54,5 +54,6 @@ The two mechanisms never ran in one build. We built each alone and ran the same 
 The gain is in removed rules and duplicates, not in bytes. The missed events of that heal need about 2,950 KB, and the rest is mostly
 fetches of single IDs. The failure rate did not fall; most of the late seeds have a publish quota or a 2G publisher.
 
-`partition-heal-large-groups.toml` has no valid measurement, because both variants failed at a load average above 150. The smaller
-`partition-heal.toml` cost 752 bytes per message, against 678 before, in single runs under load. Both need an idle machine.
+`partition-heal-large-groups.toml` cost 688 bytes per message, against 824 before protocol version 2, with the same maximum latency of 2.5 s.
+That is one run each at a load average near 40, and the later build also has the new scheduler, so the gain is not that of checkpoints alone.
+The smaller `partition-heal.toml` cost 752 bytes per message, against 678 before, in single runs at a load average near 170.

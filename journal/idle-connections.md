@@ -45,5 +45,5 @@ IP bytes per hour over IPv4, from `t10-idle.toml`. A run includes 1 to 2 KB of s
 The longer header of IPv6 would raise the default to about 145 KB, above the target.
 
 On the virtual clock, a silent edge delays a message by 0.7 to 1.05 s while traffic flows, as before, and by 0.82 s after a pause in both
-modes. Recovery from the loss of both connections takes at most 4.4 s, or 6.7 s over 2G. `silent-relay.toml` was inconclusive at a load
-average above 90: its maximum was 1.4 to 1.6 s in three runs before, and 1.6 and 2.4 s after, in a less optimized build.
+modes. Recovery from the loss of both connections takes at most 4.4 s, or 6.7 s over 2G. In two seeds of `silent-relay.toml` at a load
+average of 20 to 45, the maximum latency was 1.43 and 1.35 s before, and 1.58 and 1.35 s after. The p99 of the worst window rose by 50 and 80 ms.
