@@ -110,7 +110,7 @@ fn hundred_quiet_topics_are_confirmed_soon_after_the_handshakes() {
     let sender = world.add_device(LinkProfile::FAST, &[]);
     world.get_replica(sender).queue_uploads(&events);
     world.wait_until_saved(sender, PROMISE);
-    for (profile, limit_ms) in [(LinkProfile::REFERENCE, 400), (LinkProfile::SLOW, 8_000)] {
+    for (profile, limit_ms) in [(LinkProfile::REFERENCE, 350), (LinkProfile::SLOW, 7_500)] {
         let device = world.add_device(profile, &topics);
         world.get_replica(device).store_events(&events);
         let elapsed = world.run_until(PROMISE, |world| {
@@ -155,7 +155,7 @@ fn full_disk_loses_neither_arrivals_nor_receipts() {
     world.get_replica(device).is_disk_full = false;
     world.wait_for_history(device, &history, PROMISE);
     world.wait_until_saved(device, PROMISE);
-    world.run_until(PROMISE, |world| !world.devices[device].replica.synced_topics.is_empty());
+    assert!(world.devices[device].replica.synced_topics.contains(&history.topic));
 }
 
 #[test]

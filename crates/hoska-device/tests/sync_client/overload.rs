@@ -183,7 +183,7 @@ fn device_in_many_groups_catches_up_through_relays_that_queue_pages() {
 
 #[test]
 fn group_with_drafts_is_synced_before_the_others() {
-    for (profile, timeout_ms) in [(LinkProfile::REFERENCE, 400), (LinkProfile::SLOW, 5000)] {
+    for (profile, timeout_ms) in [(LinkProfile::REFERENCE, 300), (LinkProfile::SLOW, 5000)] {
         let mut world = World::new(3);
         let (topics, _) =
             publish_groups(&mut world, |history| (0..20).for_each(|_| history.rotate_key()));

@@ -1,0 +1,46 @@
+# Review of changed tests and checkers
+
+A model that wrote none of the changes compared them with `9a82dee`, and ran the old versions of the Rust tests against `6bf92f6`.
+The questions: is the new version as strict, and does it follow from the words of a promise?
+
+## Restored
+
+| Test | Change | Old version at `6bf92f6` |
+|---|---|---|
+| `group_with_drafts_is_synced_before_the_others` | Bound raised from 300 to 400 ms | Passes, at 294 ms |
+| `full_disk_loses_neither_arrivals_nor_receipts` | An immediate assertion became a wait of up to 10 s | Passes |
+| `seed-809443`, `seed-892044` | Moved to `known-failures` | Pass with all four seeds of the test. They were late with other seeds or commits, so they are borderline. |
+
+## Weakened
+
+| Test | Change | Old version at `6bf92f6` | Assessment |
+|---|---|---|---|
+| `hundred_quiet_topics_…` | Bounds raised from 160 and 3,500 ms to 400 and 8,000 ms | Fails: 334 and 7,312 ms | The cost of the second path before sealing, which serves promise 5. Both are inside promise 6. The bounds are now 350 and 7,500 ms, which is about the old margin. |
+| `event_that_no_relay_delivers_or_announces_…` | Deleted with the periodic comparison | Fails: not delivered in 31 min | Its three omitting relays exceed the fault model of one. Its successor has a bound of 10 s, but tests another fault. Nothing bounds an undetected gap now. |
+| `removed_admin_cannot_admit_another_user_…` | Waits 1 s after the removal | Fails: the removed admin's grantee is a member | A grant that is saved before the remover's next sync now stands, even if the remover is connected. The threat model lists this limit. It follows from a design decision, not from a promise. |
+| Eight scenarios of `regressions` | Moved to `known-failures`, where deadlines are only checked by an ignored test | Late, see below | Each violates promise 6. |
+| `saved_grant_stands_if_the_remover_first_gets_it_in_a_file` | New, and ignored | Not run | A documented violation of `SavedStands`. |
+
+`only-relay-damages-an-unsaved-event` (1.4 s late) and `seed-22116` (0.5 s) passed the stricter deadline checker before the sync client's rewrite, so
+they are regressions of the product. The other six were first moved when that checker arrived: `uplink-that-slows-while-a-query-waits` (10.5 s),
+`both-fetches-of-an-omission-fail` (8.5 s), `seed-1002003447` (5.9 s), `member-carries-an-event-from-a-cut-home` (4.7 s), `seed-1084335` (1.1 s) and
+`full-homes-cannot-copy-from-a-stand-in` (0.04 s). All five scenarios that are new in `known-failures` are late too, by up to 11.1 s.
+
+## Accepted
+
+- **`roles_are_not_swapped_while_every_relay_stalls`** is stricter: no failover instead of two.
+- **`hot_group_that_fills_an_edge_…`** slows two relays instead of three, and keeps every assertion. The old workload now fails only the
+  precondition, because the edge refuses nothing. The quiet group's 2 s bound is no longer tested with all three relays slow.
+- **`member_uploads_a_message_before_the_only_home_…`** asserts the second copy in all eight seeds. The old test fails only its precondition, that some
+  seed still has one copy after 60 s. It no longer exercises an upload after the home's failure.
+- `relay_faults.rs` lost one comment, and `crashes.rs` is unchanged. No test allows late deliveries, apart from `known-failures`. The five other
+  new `#[ignore]` attributes are on tests that need namespaces.
+
+## Matching requests to events in the promise check
+
+`19c7297` is stricter in two ways: an event must name its request's action and target, and a request has at most one event. An unmatched event
+entitles nobody, so a wrong match shows as a violation.
+
+It is weaker in one: the event of an addition that the admin lists as queued may follow the response. That follows from promise 5, "new members cannot read
+what preceded their grant", and from `docs/api.md`. A queued addition that is lost still fails `no-loss`, and removals have no exemption. However, the checker
+does not verify that an earlier draft existed, and does not bound the addition's delay within the run.
