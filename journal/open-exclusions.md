@@ -83,3 +83,9 @@ The test skips the histories in which a stolen device hands the group over befor
 After 20,000 marks an author's messages were held, covered ones too, so histories depended on arrival order. Any quota by count has
 that fault, and one by sequence fails because an author can reuse sequences. We removed it. Its other purpose was to bound the walk along
 the chain, so a message that extends a marked one under the same key is now marked without a walk.
+
+## A log before its group
+
+A device kept another user's log only if that user was in one of its groups, so that strangers could not fill its store. Seed 2004101302
+delivered a reset just before the group, and the device then sealed for an excluded phone. The rule had protected nothing, because the notice
+itself is stored. Every verified log is now kept.

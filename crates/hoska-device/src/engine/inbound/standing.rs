@@ -48,18 +48,16 @@ impl Transaction<'_> {
         Ok(())
     }
 
-    /// Handles the verified `log` of a notice. Another user's is stored only if that user has a
-    /// grant in some group, so strangers cannot fill the store.
+    /// Handles the verified `log` of a notice, which can arrive before any group of its user.
     pub(super) fn receive_log(&mut self, log: &UserLog) -> Result<(), Error> {
         if log.user_id() == self.get_user_id()? {
             return self.merge_own_log(log);
         }
+        self.record_log(log)?;
         self.update_changed_groups()?;
         for topic in self.list_live_groups()? {
             let group = self.get_joined_group(topic)?;
-            // A former member counts too, because the notice can arrive before its user's regrant.
-            if group.find_first_epoch(log.user_id()).is_some() {
-                self.record_log(log)?;
+            if group.lacks_log_entries(log) {
                 self.schedule_log_delivery(&group)?;
             }
         }

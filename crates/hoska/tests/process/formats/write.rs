@@ -203,7 +203,8 @@ fn copy_without_logs(source: &Path, destination: &Path) {
 
 fn remove_process_files(directory: &Path) {
     for path in fs::read_dir(directory).unwrap().map(|entry| entry.unwrap().path()) {
-        let names = ["api.json", "cluster.lock", "device.log", "relay.log"];
+        // `reserve` is 4 MiB of zeros, which opening the store allocates again.
+        let names = ["api.json", "cluster.lock", "device.log", "relay.log", "reserve"];
         if path.is_dir() {
             remove_process_files(&path);
         } else if names.iter().any(|name| path.ends_with(name)) {
