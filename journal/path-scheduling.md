@@ -104,6 +104,17 @@ and falls to 8 KiB at a busy relay instead of 12 KiB plus 2 KiB per unfinished r
 - **Fragments for short uploads exposed a livelock** in the relay: every resumed upload was charged to the quota that its publish
   waited for.
 
+## Refusals that did not show
+
+- **A paused class retries only its head.** With every relay full and other sends ahead, a send stayed `sealed` without an error
+  (2 of 4 runs of the process test), because it was never offered. Pausing each class separately had fixed that only across classes,
+  so removing the copied refusal of f4dace9 was wrong. An operation now shows the `Full` or `Overloaded` refusal that pauses its
+  class. Offering the waiting batches in turn was rejected without a trial: one window per 2 s pause falls behind a steady sender.
+- **`overload.toml` no longer overloaded anything.** The publisher now uses the quotas of both connections. At 6 events/s per relay,
+  one run showed 0 refused sends and a maximum latency of 91 ms; another, on a saturated machine, showed 81. At 3 it showed 104
+  (2.9 s), and at 2 it showed 261 (6.5 s). The scenario now has 3, which is the earlier 6 per device.
+- **Left:** the pause covers the class in all topics, so a group whose holders are full delays groups whose holders are not.
+
 ## Misses
 
 - **Size.** The goal was 5,400 lines and 30 time constants. The client has about 9,600 lines and 66, with fragments and the

@@ -1,18 +1,19 @@
 //! The state and the caches that outlast a transaction.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::num::NonZeroUsize;
 use std::sync::Arc;
 use std::time::Duration;
 
 use hoska_group::{Contact, DeviceId, DeviceSecrets, Group, RecoveryInbox, SyncProgress};
+use hoska_wire::frame::Refusal;
 use hoska_wire::{EventId, Topic};
 use lru::LruCache;
 
 use super::Environment;
 use super::repair::AnswerLog;
 use super::store::keyring::KeyAccess;
-use crate::replica::Changes;
+use crate::replica::{Changes, UploadPosition};
 
 /// A group that is not cached is replayed from the store when it is next needed.
 const CACHED_GROUP_COUNT: NonZeroUsize = NonZeroUsize::new(256).unwrap();
@@ -49,6 +50,9 @@ pub struct Memory {
     /// The connected time until the gate has a root to request.
     pub request_delay: Option<Duration>,
     pub last_upload_number: u64,
+    /// The uploads without a receipt whose latest refusal pauses their class. The publisher's limit
+    /// on retained batches bounds their number.
+    pub blocking_uploads: BTreeMap<UploadPosition, Refusal>,
     pub answer_log: AnswerLog,
     pub changes: Changes,
 }
@@ -76,6 +80,7 @@ impl Memory {
             rotation_delay: None,
             request_delay: None,
             last_upload_number: 0,
+            blocking_uploads: BTreeMap::new(),
             answer_log: AnswerLog::default(),
             changes: Changes::default(),
         }

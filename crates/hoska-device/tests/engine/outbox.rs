@@ -95,6 +95,31 @@ fn operation_is_saved_by_two_distinct_relays_across_a_restart() {
 }
 
 #[test]
+fn sends_behind_a_refused_upload_show_its_refusal_until_it_has_a_receipt() {
+    for refusal in [Refusal::Full { retry_after_ms: 5 }, Refusal::Overloaded { retry_after_ms: 5 }]
+    {
+        let mut alice = Peer::create_user("alice");
+        let groups = [(); 2].map(|()| alice.create_group_with(&mut []));
+        groups.iter().for_each(|&group| alice.mark_synced(group));
+        alice.queue_draft(groups[0], build_message("refused"));
+        let positions = vec![alice.list_uploads(Class::Message, 0, 10, 1).unwrap()[0].position];
+        let report = UploadReport { positions, relays: Vec::new(), refusal: Some(refusal.clone()) };
+        alice.record_uploads(std::slice::from_ref(&report)).unwrap();
+
+        let waiting_id = alice.queue_draft(groups[1], build_message("waiting"));
+        assert_eq!(alice.get_operation(waiting_id).unwrap().error, Some(refusal.to_string()));
+        let urgent = NewMessage { urgent: true, ..build_message("another class") };
+        let urgent_id = alice.queue_draft(groups[1], urgent);
+        let operation = alice.get_operation(urgent_id).unwrap();
+        assert_eq!((operation.state, operation.error), (OperationState::Sealed, None));
+
+        let relays = vec![PublicKey([1; 32])];
+        alice.record_uploads(&[UploadReport { relays, refusal: None, ..report }]).unwrap();
+        assert_eq!(alice.get_operation(waiting_id).unwrap().error, None);
+    }
+}
+
+#[test]
 fn batch_with_one_invalid_message_sends_nothing() {
     let mut alice = Peer::create_user("alice");
     let group = alice.create_group_with(&mut []);

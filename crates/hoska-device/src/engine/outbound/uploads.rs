@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 
 use const_format::formatcp;
 use hoska_group::rebuild_wraps;
+use hoska_wire::frame::Refusal;
 use hoska_wire::placement::SAVED_RECEIPT_COUNT;
 use hoska_wire::{Class, Envelope, EventId, RelayId, codec};
 
@@ -11,6 +12,7 @@ use crate::Error;
 use crate::engine::store::decode;
 use crate::engine::store::operations::{SAVED, SEALED};
 use crate::engine::transaction::Transaction;
+use crate::model::OperationId;
 use crate::replica::{Upload, UploadPosition, UploadReport};
 
 /// A position has the class above this many bits, so that each class is one range of the table.
@@ -82,6 +84,14 @@ impl Transaction<'_> {
         position: UploadPosition,
         report: &UploadReport,
     ) -> Result<(), Error> {
+        match &report.refusal {
+            Some(refusal @ (Refusal::Full { .. } | Refusal::Overloaded { .. }))
+                if report.relays.is_empty() =>
+            {
+                self.memory.blocking_uploads.insert(position, refusal.clone());
+            }
+            _ => drop(self.memory.blocking_uploads.remove(&position)),
+        }
         let query = "SELECT operation, relays FROM uploads WHERE position = ?";
         let row: Option<(Option<i64>, Option<Vec<u8>>)> =
             self.gate.query_optional(query, [position], |row| row.try_into())?;
@@ -111,6 +121,27 @@ impl Transaction<'_> {
             (operation, encoded_relays, is_saved, report.refusal.as_ref().map(ToString::to_string)),
         )?;
         Ok(())
+    }
+
+    /// Returns the refusal that pauses the class of an upload of `operation_id`. The publisher retries
+    /// only the head of a paused class, so the other uploads get no refusal of their own.
+    pub fn find_blocking_refusal(
+        &self,
+        operation_id: OperationId,
+    ) -> Result<Option<&Refusal>, Error> {
+        for class in Class::ALL {
+            let (first, last) = (get_first_position(class), get_last_position(class));
+            let Some((_, refusal)) = self.memory.blocking_uploads.range(first..=last).next() else {
+                continue;
+            };
+            let query = "SELECT 1 FROM uploads WHERE position BETWEEN ? AND ?
+                         AND operation = (SELECT position FROM operations WHERE id = ?)";
+            let parameters = (first, last, operation_id.0);
+            if self.gate.query_optional(query, parameters, |_| Ok(()))?.is_some() {
+                return Ok(Some(refusal));
+            }
+        }
+        Ok(None)
     }
 
     /// Returns a key event with all its wraps if this device can recompute them, and otherwise

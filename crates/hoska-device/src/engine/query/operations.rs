@@ -110,6 +110,12 @@ impl Transaction<'_> {
             }))
         })?;
         let mut operations: Vec<Operation> = operations.into_iter().collect::<Result<_, _>>()?;
+        for operation in &mut operations {
+            if operation.state == OperationState::Sealed && operation.error.is_none() {
+                let refusal = self.find_blocking_refusal(operation.operation_id)?;
+                operation.error = refusal.map(ToString::to_string).map(crate::text::describe_error);
+            }
+        }
         // A block can begin or end after a draft is queued.
         let is_queued = |operation: &&mut Operation| operation.state == OperationState::Queued;
         let mut queued = operations.iter_mut().filter(is_queued).peekable();
