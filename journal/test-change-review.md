@@ -34,7 +34,7 @@ they are regressions of the product. The other six were first moved when that ch
 - **`member_uploads_a_message_before_the_only_home_…`** asserts the second copy in all eight seeds. The old test fails only its precondition, that some
   seed still has one copy after 60 s. It no longer exercises an upload after the home's failure.
 - `relay_faults.rs` lost one comment, and `crashes.rs` is unchanged. No test allows late deliveries, apart from `known-failures`. The five other
-  new `#[ignore]` attributes are on tests that need namespaces.
+  new `#[ignore]` attributes are on tests that need namespaces, which `.ci/run` runs separately.
 
 ## Matching requests to events in the promise check
 
@@ -44,3 +44,9 @@ entitles nobody, so a wrong match shows as a violation.
 It is weaker in one: the event of an addition that the admin lists as queued may follow the response. That follows from promise 5, "new members cannot read
 what preceded their grant", and from `docs/api.md`. A queued addition that is lost still fails `no-loss`, and removals have no exemption. However, the checker
 does not verify that an earlier draft existed, and does not bound the addition's delay within the run.
+
+## The browser test of a handover
+
+`.ci/check-web` failed on both screens: the test expected an offline admin's leave to be immediate, but since `3621cb6` it waits for a sync or an export, as
+`docs/api.md` says. The page meanwhile said "after your queued messages", although there were none. It now names the sync or export. The test asserts that
+text, exports, and keeps all its earlier assertions. This change is the reviewer's own, and nobody else has checked it.

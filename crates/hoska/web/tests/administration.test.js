@@ -67,9 +67,11 @@ testEachScreen(
     await clickButton(page, "Leave the group");
     await page.getByLabel("Who takes over?").selectOption(`${(await bao.getIdentity()).user_id}`);
     await clickButton(page, "Leave");
+    // An admin's leave waits for a sync or an export, and these devices are offline.
+    await page.getByText("Will leave after the next sync or export").waitFor();
+    await bao.importFrom(amina);
     await page.getByRole("main").getByText("You are no longer a member").waitFor();
 
-    await bao.importFrom(amina);
     const successorPage = await openConversationPage(fixture, bao);
     await clickButton(successorPage, "Members");
     await clickButton(successorPage, "Change the role of Carlos");

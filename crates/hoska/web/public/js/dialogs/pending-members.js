@@ -105,11 +105,9 @@ export class PendingMembers {
   /** @param {QueuedRow} row */
   #renderQueued({ user_id, name, role, error }) {
     const [pending, failed] = role
-      ? ["Will be added", "Was not added"]
-      : ["Will leave", "Has not left"];
-    const detail = error
-      ? `${failed}. ${formatError(error)}`
-      : `${pending} after your queued messages`;
+      ? ["Will be added after your queued messages", "Was not added"]
+      : ["Will leave after the next sync or export", "Has not left"];
+    const detail = error ? `${failed}. ${formatError(error)}` : pending;
     const cancel = async () => {
       await this.#store.api.removeMember(this.#groupId, user_id);
       await this.#store.reload();
