@@ -36,7 +36,9 @@ A key's varies by ±50%. Each device also lags by an exponential amount that is 
 | | 200, 120 | 29.1 | 16.9 | 14.9 | 2.92 | 2.92 |
 
 I expected the author's count to be the fix. It cancels the mean delay, and busy devices vary by more than the 90 messages that
-remain. Beside turns it gains in some rows and loses in others, and needs state in the engine, so it is left out.
+remain. Beside turns it gains in some rows and loses in others. I also built it beside turns (`2b00389`, removed in `9d09845`): four runs
+had 14, 14, 37 and 24 keys against 28, 25, 13 and 29 without it. Epochs with three or more keys fell from 6 to 3, but each such
+epoch leaves most of the excess, and it needs state in the engine.
 
 Keys in sequence reach 1.3 to 1.5 without replies and fail with them: a reply must use its parent's key or a later one, so the first
 reply to a full key ends the epoch. Selecting the least used key for each message does as well as turns, but changes the key in 31 to
@@ -56,6 +58,7 @@ of 140 to 210. Every check was clean.
 | Seed 21 | 12.1 | 72 | 15 | 0.55 s, 0.34 s |
 | Seed 22 | 12.3 | 95 | 25 | 0.76 s, 0.76 s |
 | Seed 23, 25% replies | 11.9 | 164 | 13 | 2.1 s, 1.9 s |
+| Seeds 21, 22, 23 at `b18fdff`, load 48 | 12.1, 12.3, 11.9 | not run | 28, 25, 13 | 0.14 to 0.16 s after |
 | Seed 21, 25% replies, 250 s | 59.8 | not run | 80 | 2.3 s after |
 
 ## Costs and misses
@@ -70,13 +73,13 @@ of 140 to 210. Every check was clean.
 
 ## Keys per membership change
 
-`scenarios/t8-churn.toml`, one run each, after exclusions became open.
+`scenarios/t8-churn.toml`, one run per figure, after exclusions became open.
 
 | Churn | Required | At `9a82dee` | Now |
 |---|---|---|---|
-| Grants and removals | 58 | not run | 59 |
+| Grants and removals | 58 | not run | 59 and 57 |
 | Links and revocations | 66 | 68 | 97 and 100 |
-| Both | 103 | 101 | 188 |
+| Both | 103 | 101 | 188 and 181 |
 | Links and revocations, with every user in every group | 61 | not run | 67 |
 
 The excess comes from `rotate_before_membership_event`. A device that knows of a revocation by a user outside the group makes a new
