@@ -50,3 +50,7 @@ does not verify that an earlier draft existed, and does not bound the addition's
 `.ci/check-web` failed on both screens: the test expected an offline admin's leave to be immediate, but since `3621cb6` it waits for a sync or an export, as
 `docs/api.md` says. The page meanwhile said "after your queued messages", although there were none. It now names the sync or export. The test asserts that
 text, exports, and keeps all its earlier assertions. This change is the reviewer's own, and nobody else has checked it.
+
+With that change, all tests passed in both browsers. A second run in Chromium then failed `what was read stays read, and nothing else becomes read (phone)`:
+after a reload, 75 messages were unread instead of 77. The test passed in the two earlier full runs and in eight isolated ones. It is unfixed and unchanged.
+An unconfirmed cause: `scroll-position.js` saves the first visible message without its pixel offset, so a reload can show further rows, which become read.
