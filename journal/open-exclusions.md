@@ -76,6 +76,7 @@ The coalition now also authors every amendment, resets and recoveries, and the h
 | 1 of 1,000,000 | **The thief carried its own revocation first,** so the creator never did, and a backdated handover counted. | Any concurrent change by the creator that follows the revocation disowns it. |
 | 33 of 1,000,000 | An honest revocation of format version 1 voided a ratified grant. | None: no release authors both. The generator no longer does. |
 
+After these responses 500,000 histories passed, before the later changes to unread keys and regrants.
 The test skips the histories in which a stolen device hands the group over before its revocation. That is a limit in the threat model.
 
 ## The quota of late messages

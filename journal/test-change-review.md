@@ -52,5 +52,8 @@ does not verify that an earlier draft existed, and does not bound the addition's
 text, exports, and keeps all its earlier assertions. This change is the reviewer's own, and nobody else has checked it.
 
 With that change, all tests passed in both browsers. A second run in Chromium then failed `what was read stays read, and nothing else becomes read (phone)`:
-after a reload, 75 messages were unread instead of 77. The test passed in the two earlier full runs and in eight isolated ones. It is unfixed and unchanged.
-An unconfirmed cause: `scroll-position.js` saves the first visible message without its pixel offset, so a reload can show further rows, which become read.
+after a reload, 75 messages were unread instead of 77. The test passed in the two earlier full runs and in eight isolated ones.
+The first guess, that the saved position lacks a pixel offset, was wrong. A trace of 42 runs showed, in all four failures, a reflow of the old page just before it
+unloaded: the rows above the viewport shrank and it moved by two rows. That fits Chromium ending its touch emulation, and with it `pointer: coarse` and the 16 px font.
+A change of the font size did the same to users. The scroller now keeps its first visible row through a reflow, and a narrow screen has 16 px with any pointer.
+Correcting only in the resize observer failed in 15 of 108 runs, because a scroll event or a render can come first. The read-state test is unchanged.

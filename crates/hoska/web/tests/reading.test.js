@@ -165,6 +165,25 @@ testEachScreen("what was read stays read, and nothing else becomes read", async 
   assert.equal(await bao.getUnreadCount(groupId), belowCount);
 });
 
+testEachScreen("a change of the font size keeps the reader's position", async (fixture) => {
+  const { amina, bao, groupId } = await fixture.startGroup();
+  await amina.sendTexts(groupId, buildTexts("Report", 180));
+  await bao.importFrom(amina);
+  const page = await openConversationPage(fixture, bao);
+  await waitUntilVisible(page, "Report 0");
+  await readDownTo(page, "Report 96");
+  const [firstText, secondText] = await listVisibleTexts(page);
+
+  await page.evaluate(async () => {
+    document.documentElement.style.fontSize = "12px";
+    // Resize observers run after the callbacks of the first frame.
+    await new Promise(requestAnimationFrame);
+    await new Promise(requestAnimationFrame);
+  });
+  const [newFirstText] = await listVisibleTexts(page);
+  assert([firstText, secondText].includes(newFirstText), `${firstText} became ${newFirstText}`);
+});
+
 testEachScreen("a conversation opens at the first of 1,201 unread messages", async (fixture) => {
   const { amina, bao, groupId } = await fixture.startGroup();
   await amina.sendTexts(groupId, buildTexts("Old", 200));

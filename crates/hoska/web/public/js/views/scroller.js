@@ -35,6 +35,11 @@ export class Scroller {
   #onViewportChange;
   #resizeObserver = new ResizeObserver(() => this.#handleResize());
   #lastScrollTop = 0;
+  /**
+   * The first visible row and its offset in the list, as of the last viewport change.
+   * @type {{row: HTMLElement, offsetTop: number} | null}
+   */
+  #reflowAnchor = null;
 
   /**
    * @param {(index: number) => Row} buildRow
@@ -81,7 +86,7 @@ export class Scroller {
   render(loaded = this.#loaded) {
     const { keys } = loaded;
     // A scroll event arrives a frame after the position has changed.
-    this.#updateIsAtEnd();
+    this.#updatePosition();
     const { start, end } = this.getVisibleRange();
     const { keys: renderedKeys, startIndex } = this.#rendered;
     const visibleKeys = renderedKeys.slice(start - startIndex, end - startIndex);
@@ -144,6 +149,12 @@ export class Scroller {
     // Any assignment ends a momentum scroll in some browsers.
     if (Math.abs(scrollTop - this.element.scrollTop) >= 1) this.element.scrollTop = scrollTop;
     this.#lastScrollTop = this.element.scrollTop;
+    this.#reportViewport();
+  }
+
+  #reportViewport() {
+    const row = this.#list.children.item(this.getVisibleRange().start - this.#rendered.startIndex);
+    this.#reflowAnchor = row instanceof HTMLElement ? { row, offsetTop: row.offsetTop } : null;
     this.#onViewportChange();
   }
 
@@ -154,25 +165,31 @@ export class Scroller {
     return isLastRendered && scrollHeight - scrollTop - clientHeight <= END_TOLERANCE_PX;
   }
 
-  /** Only scrolling leaves the end. A row that grows or a keyboard that opens does not. */
-  #updateIsAtEnd() {
+  /** Accounts for scrolling and reflow since the last viewport change. */
+  #updatePosition() {
+    // Only scrolling leaves the end. A row that grows or a keyboard that opens does not.
     if (this.element.scrollTop !== this.#lastScrollTop) this.isAtEnd = this.#measureIsAtEnd();
+    // Rotation and zoom resize the rows above the viewport, which must not move it.
+    const anchor = this.#reflowAnchor;
+    const shiftPx = anchor && !this.isAtEnd ? anchor.row.offsetTop - anchor.offsetTop : 0;
+    if (shiftPx !== 0) this.element.scrollTop += shiftPx;
+    this.#reflowAnchor = null;
     this.#lastScrollTop = this.element.scrollTop;
   }
 
   #handleScroll() {
-    this.#updateIsAtEnd();
+    this.#updatePosition();
     const { start, end } = this.getVisibleRange();
     const { keys, startIndex } = this.#rendered;
     const endIndex = startIndex + keys.length;
     const isNearStart = startIndex > 0 && start - startIndex < MIN_OVERSCAN_COUNT;
     const isNearEnd = endIndex < this.rowCount && endIndex - end < MIN_OVERSCAN_COUNT;
     if (isNearStart || isNearEnd) this.render();
-    else this.#onViewportChange();
+    else this.#reportViewport();
   }
 
   #handleResize() {
-    this.#updateIsAtEnd();
+    this.#updatePosition();
     this.#setScrollTop(this.isAtEnd ? this.element.scrollHeight : this.element.scrollTop);
   }
 }
