@@ -56,7 +56,7 @@ testEachScreen(
     const truncated = file.subarray(0, file.indexOf("\n", file.length / 2) + 1);
     assert.match(await importFile(page, truncated), /tone-danger: The import is incomplete/);
     assert.match(await importFile(page, file), /tone-good: The whole file was imported/);
-    await page.getByText("This device may have the only copy").waitFor();
+    await page.getByRole("button", { name: "This device may have the only copy" }).waitFor();
     assert.equal(await page.getByText("waiting for").count(), 0);
     await openConnectionDialog(page);
     const unsavedCount = page
