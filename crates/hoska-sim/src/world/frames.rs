@@ -38,7 +38,10 @@ impl World {
             }
             _ => Vec::new(),
         };
-        for line in lines.into_iter().filter(|line| !line.contains(" B Heartbeat")) {
+        for mut line in lines.into_iter().filter(|line| !line.contains(" B Heartbeat")) {
+            for (index, relay) in self.relays.iter().enumerate() {
+                line = line.replace(&format!("{:?}", relay.id), &format!("Relay({index})"));
+            }
             self.trace.print(now, || format!("    {sender:?} -> {receiver:?}: {line:.1000}"));
         }
     }
