@@ -1,5 +1,5 @@
 //! Promise 4. The feed only grows, and has one outcome per event and one message per send.
-//! Only an opaque event can have a second outcome, when it is applied.
+//! Only an opaque event can have a second outcome, when a restoration supplies its key.
 
 use hoska_device::model::{Change, FeedEntry};
 
@@ -21,8 +21,10 @@ pub fn check_entry(
         entry.sequence
     );
     let outcome = record.outcomes.get(&id).filter(|_| entry.change != Change::Flagged);
-    // `dependencies` checks that a restoration has entitled the device to it meanwhile.
-    let is_restored = (outcome, entry.change) == (Some(&Change::Opaque), Change::Applied);
+    // Only the key reveals a forgery. `dependencies` checks the entitlement of an applied event.
+    let is_genuine = simulation.history.find_event(id).is_some();
+    let decrypted_outcome = if is_genuine { Change::Applied } else { Change::Rejected };
+    let is_restored = (outcome, entry.change) == (Some(&Change::Opaque), decrypted_outcome);
     ensure!(
         outcome.is_none() || is_restored,
         AtMostOnce,
