@@ -1,5 +1,7 @@
 //! Events of a later release.
 
+use std::fs;
+
 use aws_lc_rs::aead::{AES_256_GCM, Aad, LessSafeKey, Nonce, UnboundKey};
 use hoska_device::model::{EventState, GroupId, MissingReason, OperationState};
 use hoska_device::transfer::encode_line;
@@ -13,7 +15,7 @@ use rand::rngs::StdRng;
 
 use crate::support::command::run_command;
 use crate::support::user::MemoryUser;
-use crate::support::{DeviceExt, Fixture, ONLINE, wait_until};
+use crate::support::{DeviceExt, Fixture, OFFLINE, ONLINE, wait_until};
 
 /// An operation whose variant index no release has.
 const FUTURE_OPERATION: [u8; 4] = [99, 1, 2, 3];
@@ -116,4 +118,21 @@ fn unknown_content_is_not_unread_and_an_unknown_operation_is_held_with_a_warning
     bob.seal_drafts();
     let draft = &bob.list_unsaved_operations(group_id).unwrap()[0];
     assert!(draft.state == OperationState::Queued && draft.error.is_some(), "{draft:?}");
+}
+
+/// Release 0.1.0 wrote the store. It had applied the message "0" in "Shelter", and rejected a rename
+/// to "Depot", the removal of carol and the messages "1" to "20".
+#[test]
+fn upgrade_applies_the_events_that_the_first_release_has_rejected() {
+    let fixture = Fixture::start(2);
+    fs::create_dir(fixture.get_path("bob")).unwrap();
+    let store = include_bytes!("../fixtures/v1-rejected.db");
+    fs::write(fixture.get_path("bob/device.db"), store).unwrap();
+    let bob = fixture.start_device("bob", OFFLINE);
+    assert_eq!(bob.wait_for_cascade().rejected, 0);
+    let group_id = bob.list_groups().unwrap()[0].group_id;
+    assert_eq!(bob.list_member_names(group_id), ["alice", "bob"]);
+    assert_eq!(bob.list_texts(group_id), Vec::from_iter((0..=20).map(|index| index.to_string())));
+    let stdout = run_command(&bob.data_directory, &["read", "Depot", "--json"]).expect_success();
+    assert_eq!(stdout.lines().count(), 21);
 }

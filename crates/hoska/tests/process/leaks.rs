@@ -7,7 +7,7 @@ use hoska::process::Signal;
 use hoska_device::model::*;
 use hoska_group::{Contact, DeviceSecrets};
 
-use crate::support::command::{format_path, run_json, run_with_input};
+use crate::support::command::{format_path, run_command, run_json, run_with_input};
 use crate::support::device::build_message;
 use crate::support::{DeviceExt, Fixture, OFFLINE, ONLINE, TIMEOUT, wait_until};
 
@@ -43,7 +43,8 @@ fn removal_binds_senders_that_reconnect_together_with_a_relay_that_lacks_it() {
         sender.process.kill().unwrap();
     }
     fixture.kill_relays(&[0]);
-    assert_eq!(alice.remove_user(mallory.get_user_id()).unwrap().len(), group_ids.len());
+    let remove = ["group", "remove-everywhere", &mallory.get_user_id().to_string()];
+    run_command(&alice.data_directory, &remove).expect_success();
     alice.wait_until_all_saved();
 
     // Otherwise the stale relay catches up before a sender can ask it.
@@ -99,9 +100,13 @@ fn recovered_device_lists_every_group_and_revokes_the_lost_phone_in_each() {
     run_with_input(&fixture.get_path("recovered"), &init, &fixture.get_recovery_key("alice"))
         .expect_success();
     let recovered = fixture.start_device("recovered", ONLINE);
+    // Only one of the admins readmits it.
+    run_json(&bob.data_directory, &["group", "add", "Shelter", &recovered.get_contact()]);
     for (_, group_id) in groups {
         recovered.wait_for_membership(group_id, true, TIMEOUT).unwrap();
     }
+    let stdout = run_command(&recovered.data_directory, &["group", "list"]).expect_success();
+    assert_eq!(stdout.matches("Shelter").count(), groups.len(), "{stdout}");
     run_json(&recovered.data_directory, &["devices", "revoke", &phone.get_device_id().to_string()]);
     for (admin, group_id) in groups {
         recovered.send_text(group_id, "revoked");
@@ -123,6 +128,8 @@ fn reset_excludes_a_thief_that_links_a_device_revokes_the_owner_and_fills_the_lo
     phone.revoke_device(laptop.get_device_id()).unwrap();
     wait_until("the laptop is revoked", || laptop.get_identity().unwrap().is_revoked);
     phone.restart(OFFLINE).unwrap();
+    // Bob gets this counter-revocation, and the rest of the log, only after the reset.
+    phone.revoke_device(tablet.get_device_id()).unwrap();
     let is_log_full = (0..=u8::MAX).any(|seed| {
         let link_request = DeviceSecrets::from_seed(&[seed; 32]).to_link_request().to_string();
         phone.link_device(link_request).and_then(|id| phone.revoke_device(id)).is_err()
@@ -154,12 +161,42 @@ fn contact_after_a_revocation_names_no_group_and_fits_a_qr_code() {
     let phone = fixture.link_sibling(&laptop, "phone");
     group_ids.iter().for_each(|&group_id| _ = phone.send_text(group_id, "hello"));
     group_ids.iter().for_each(|&group_id| laptop.wait_for_text(group_id, "hello"));
-    laptop.revoke_device(phone.get_device_id()).unwrap();
+    run_json(&laptop.data_directory, &["devices", "revoke", &phone.get_device_id().to_string()]);
     laptop.wait_until_all_saved();
 
     let contact = laptop.get_contact();
+    let stdout = run_command(&laptop.data_directory, &["me", "--contact"]).expect_success();
+    assert_eq!(stdout.trim_end(), contact);
     assert!(contact.len() < MAX_QR_CODE_LENGTH / 4, "{}", contact.len());
     let bytes = hoska_wire::codec::encode(&contact.parse::<Contact>().unwrap());
     let is_revealed = |group_id: &GroupId| bytes.windows(32).any(|window| window == group_id.0);
     assert!(!group_ids.iter().any(is_revealed));
+}
+
+#[test]
+fn revoked_phone_that_a_fork_of_an_admin_adds_reads_no_grant_of_the_original() {
+    let fixture = Fixture::start(3);
+    let [mut alice, mut phone, dave] =
+        ["alice", "carol", "dave"].map(|name| fixture.start_user(name, ONLINE));
+    let group_id = alice.create_group_with("Shelter", &[]);
+    alice.process.kill().unwrap();
+    let fork = fixture.start_copy(&alice, "fork");
+    alice.restart(ONLINE).unwrap();
+    run_json(&fork.data_directory, &["group", "add", "Shelter", &phone.get_contact(), "--admin"]);
+
+    // Alice learns the revocation in another group.
+    let other_group_id = phone.create_group_with("Depot", &[&alice]);
+    let laptop = fixture.link_sibling(&phone, "laptop");
+    phone.restart(OFFLINE).unwrap();
+    run_json(&laptop.data_directory, &["devices", "revoke", &phone.get_device_id().to_string()]);
+    laptop.send_text(other_group_id, "revoked");
+    alice.wait_for_text(other_group_id, "revoked");
+    run_json(&alice.data_directory, &["group", "add", "Shelter", &dave.get_contact()]);
+    alice.send_text(group_id, "secret");
+    dave.wait_for_text(group_id, "secret");
+
+    phone.import_from(&fork);
+    phone.import_from(&alice);
+    assert_eq!(phone.list_member_names(group_id), ["alice", "carol"]);
+    assert_eq!(phone.list_texts(group_id), [""; 0]);
 }

@@ -5,13 +5,14 @@ use hoska_device::model::*;
 
 use crate::support::command::{run_command, run_json};
 use crate::support::device::build_message;
+use crate::support::slow_link::start_slow_link;
 use crate::support::user::MemoryUser;
 use crate::support::{DeviceExt, Fixture, OFFLINE, ONLINE, TIMEOUT, wait_until};
 
 const ADDED_COUNT: usize = 42;
 
 /// Makes `author` send, and add carol and 41 others, itself or through an admin that it adds.
-/// Returns carol once everything is saved.
+/// It adds one at a time, so that a slow link has only some. Returns carol once everything is saved.
 fn add_people(
     fixture: &Fixture,
     author: &DeviceProcess,
@@ -29,9 +30,9 @@ fn add_people(
     let seeds = 1 + u64::from(is_through_admin)..ADDED_COUNT as u64;
     let contacts = seeds.map(|seed| MemoryUser::generate(seed).contact.to_string());
     let granter = helper.as_ref().unwrap_or(author);
-    granter
-        .add_members(group_id, contacts.chain([carol.get_contact()]).collect(), Role::Member)
-        .unwrap();
+    for contact in contacts.chain([carol.get_contact()]) {
+        granter.add_members(group_id, vec![contact], Role::Member).unwrap();
+    }
     carol.wait_for_membership(group_id, true, TIMEOUT).unwrap();
     carol.send_text(group_id, "help");
     author.wait_for_text(group_id, "help");
@@ -69,39 +70,64 @@ fn check_nothing_is_lost(
     assert_eq!(excluded.list_texts(group_id), ["saved", "help"]);
 }
 
-fn revoke_phone_from_a_stale_laptop(is_stopped: bool, is_through_admin: bool) {
+/// The state of the laptop when it revokes.
+enum LaptopState {
+    Stopped,
+    Offline,
+    OnSlowLink,
+}
+
+fn revoke_phone_from_a_stale_laptop(state: LaptopState, is_through_admin: bool) {
     let fixture = Fixture::start(3);
     let [phone, bob] = ["alice", "bob"].map(|name| fixture.start_user(name, ONLINE));
     let group_id = phone.create_group_with("Shelter", &[&bob]);
-    let mut laptop = fixture.link_sibling(&phone, "laptop");
+    let network_file = match state {
+        LaptopState::OnSlowLink => start_slow_link(&fixture),
+        _ => fixture.cluster.operator.get_network_file(),
+    };
+    let mut laptop = fixture.link_sibling_on(&network_file, &phone, "laptop");
     laptop.restart(OFFLINE).unwrap();
     let carol = add_people(&fixture, &phone, group_id, is_through_admin);
-    if is_stopped {
-        laptop.process.kill().unwrap();
+    match state {
+        LaptopState::Stopped => _ = laptop.process.kill().unwrap(),
+        LaptopState::Offline => {}
+        LaptopState::OnSlowLink => laptop.restart(ONLINE).unwrap(),
     }
     run_json(&laptop.data_directory, &["devices", "revoke", &phone.get_device_id().to_string()]);
-    laptop.restart(ONLINE).unwrap();
+    if !matches!(state, LaptopState::OnSlowLink) {
+        laptop.restart(ONLINE).unwrap();
+    }
     check_nothing_is_lost([&laptop, &carol, &phone], group_id, ADDED_COUNT + 2);
 }
 
 #[test]
 fn stopped_laptop_revokes_a_phone_that_has_added_people() {
-    revoke_phone_from_a_stale_laptop(true, false);
+    revoke_phone_from_a_stale_laptop(LaptopState::Stopped, false);
 }
 
 #[test]
 fn stopped_laptop_revokes_a_phone_whose_admin_has_added_people() {
-    revoke_phone_from_a_stale_laptop(true, true);
+    revoke_phone_from_a_stale_laptop(LaptopState::Stopped, true);
 }
 
 #[test]
 fn offline_laptop_revokes_a_phone_that_has_added_people() {
-    revoke_phone_from_a_stale_laptop(false, false);
+    revoke_phone_from_a_stale_laptop(LaptopState::Offline, false);
 }
 
 #[test]
 fn offline_laptop_revokes_a_phone_whose_admin_has_added_people() {
-    revoke_phone_from_a_stale_laptop(false, true);
+    revoke_phone_from_a_stale_laptop(LaptopState::Offline, true);
+}
+
+#[test]
+fn laptop_on_a_slow_link_revokes_a_phone_that_has_added_people() {
+    revoke_phone_from_a_stale_laptop(LaptopState::OnSlowLink, false);
+}
+
+#[test]
+fn laptop_on_a_slow_link_revokes_a_phone_whose_admin_has_added_people() {
+    revoke_phone_from_a_stale_laptop(LaptopState::OnSlowLink, true);
 }
 
 /// Returns alice, the creator, and an admin that she has added.
@@ -149,8 +175,10 @@ fn admin_who_has_added_people_leaves_replaces_its_phone_and_rejoins() {
         names.contains(&"carol".into()) && !names.contains(&"admin".into())
     });
     let replacement = fixture.link_sibling(&phone, "replacement");
-    replacement.revoke_device(phone.get_device_id()).unwrap();
-    alice.add_members(group_id, vec![replacement.get_contact()], Role::Admin).unwrap();
+    let phone_id = phone.get_device_id().to_string();
+    run_json(&replacement.data_directory, &["devices", "revoke", &phone_id]);
+    let add = ["group", "add", "Shelter", &replacement.get_contact(), "--admin"];
+    run_json(&alice.data_directory, &add);
     check_nothing_is_lost([&alice, &carol, &phone], group_id, ADDED_COUNT + 2);
     replacement.wait_for_text(group_id, "secret reply");
 }
@@ -166,7 +194,7 @@ fn messages_arrive_after_two_users_replace_their_phones_concurrently() {
         let mut phone = fixture.link_sibling(&old_phones[index], &format!("new-{index}"));
         old_phones[index].process.kill().unwrap();
         phone.wait_for_membership(group_id, true, TIMEOUT).unwrap();
-        phone.send_batch(group_id, vec![build_message("hello"); 5]).unwrap();
+        (0..5).for_each(|_| _ = run_json(&phone.data_directory, &["send", "Shelter", "hello"]));
         phone.wait_until_all_saved();
         phone.process.kill().unwrap();
         phone
@@ -174,6 +202,8 @@ fn messages_arrive_after_two_users_replace_their_phones_concurrently() {
     new_phones.iter_mut().for_each(|phone| phone.restart(ONLINE).unwrap());
     for phone in &new_phones {
         wait_until("all messages arrive", || phone.list_texts(group_id).len() == 10);
+        let stdout = run_command(&phone.data_directory, &["read", "Shelter"]).expect_success();
+        assert_eq!(stdout.matches("hello").count(), 10);
     }
 }
 
@@ -226,7 +256,7 @@ fn covered_messages_apply_after_more_than_20_000_marked_ones() {
     mallory.send_batch(group_id, vec![build_message("covered"); 5]).unwrap();
     alice.import_from(&mallory);
     let covered_ids = Vec::from_iter(alice.get_history(group_id).into_iter().map(|entry| entry.0));
-    alice.remove_member(group_id, mallory.get_user_id(), None).unwrap();
+    run_json(&alice.data_directory, &["group", "remove", "Shelter", "mallory"]);
     alice.seal_drafts();
     for _ in 0..3 {
         mallory.send_batch(group_id, vec![build_message("late"); 6_700]).unwrap();
@@ -248,4 +278,7 @@ fn covered_messages_apply_after_more_than_20_000_marked_ones() {
     let unmarked = expected.iter().filter(|(_, is_marked)| !is_marked);
     assert!(unmarked.map(|(id, _)| id).eq(&covered_ids));
     assert!(actual == expected);
+    let read = ["read", "Shelter", "--all", "--json"];
+    let stdout = run_command(&bob.data_directory, &read).expect_success();
+    assert_eq!(stdout.matches(r#""after_removal":false"#).count(), covered_ids.len());
 }

@@ -3,6 +3,7 @@
 pub mod command;
 pub mod device;
 pub mod load;
+pub mod slow_link;
 pub mod user;
 
 use std::fs;
@@ -53,8 +54,17 @@ impl Fixture {
 
     /// Links a new device in the directory `name`, and gives it everything that `device` has.
     pub fn link_sibling(&self, device: &DeviceProcess, name: &str) -> DeviceProcess {
-        let network_file = self.cluster.operator.get_network_file();
-        DeviceProcess::create_store(get_binary(), &self.get_path(name), &network_file, None)
+        self.link_sibling_on(&self.cluster.operator.get_network_file(), device, name)
+    }
+
+    /// Like [`Self::link_sibling`], with the relays of `network_file`.
+    pub fn link_sibling_on(
+        &self,
+        network_file: &Path,
+        device: &DeviceProcess,
+        name: &str,
+    ) -> DeviceProcess {
+        DeviceProcess::create_store(get_binary(), &self.get_path(name), network_file, None)
             .unwrap();
         let sibling = self.start_device(name, ONLINE);
         device.link_device(sibling.get_identity().unwrap().link_request.unwrap()).unwrap();
