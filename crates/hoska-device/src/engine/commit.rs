@@ -45,6 +45,7 @@ impl Engine {
         let record = is_replayable.then(|| self.redo_log.build_record(&envelopes)).flatten();
         self.transact_with_record(record, |transaction| {
             transaction.priority = priority;
+            transaction.verify_imports(&envelopes)?;
             transaction.admit_all(envelopes, Source::Relay).map(drop)
         })
     }

@@ -54,6 +54,8 @@ pub struct Memory {
     /// on retained batches bounds their number.
     pub blocking_uploads: BTreeMap<UploadPosition, Refusal>,
     pub answer_log: AnswerLog,
+    /// Whether the caller is the LAN protocol, from which no import is withheld.
+    pub is_serving_peers: bool,
     pub changes: Changes,
 }
 
@@ -82,6 +84,7 @@ impl Memory {
             last_upload_number: 0,
             blocking_uploads: BTreeMap::new(),
             answer_log: AnswerLog::default(),
+            is_serving_peers: false,
             changes: Changes::default(),
         }
     }

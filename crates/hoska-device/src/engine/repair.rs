@@ -39,7 +39,7 @@ impl AnswerLog {
     }
 
     /// Returns false if the answer was given already, or if the window's quota is exhausted.
-    fn record_answer(&mut self, now: SystemTime, answer: (Author, EventId, bool)) -> bool {
+    pub fn record_answer(&mut self, now: SystemTime, answer: (Author, EventId, bool)) -> bool {
         let age = self.window_start.and_then(|start| now.duration_since(start).ok());
         if age.is_none_or(|age| age > ANSWER_WINDOW) {
             self.window_start = Some(now);
@@ -102,23 +102,8 @@ impl Transaction<'_> {
             return Ok(());
         };
         let now = (self.memory.environment.clock)();
-        if let Some(dropped) = group.find_dropped_user(request.requester.user) {
-            let device = dropped
-                .contact
-                .log
-                .iter_live_devices()
-                .find(|device| device.id == request.requester.device);
-            return match device.zip(dropped.causes.first()) {
-                Some((device, &cause))
-                    if self
-                        .memory
-                        .answer_log
-                        .record_answer(now, (request.requester, cause, false)) =>
-                {
-                    self.send_notice(&device.keys, &Notice::Dropped { group: topic, cause })
-                }
-                _ => Ok(()),
-            };
+        if group.get_current_view().find_member(request.requester.user).is_none() {
+            return self.answer_former_member(&group, &request);
         }
         if !group.is_live(request.requester) {
             let log = group.open_introduction(&request.introduction);
@@ -143,6 +128,7 @@ impl Transaction<'_> {
                     };
                     // One upload serves every requester.
                     if group.contains(envelope.header().key_id().unwrap_or(id))
+                        && !self.is_unverified_import(id)?
                         && self.memory.answer_log.record_answer(now, (own, id, false))
                         && self.complete_wraps(envelope.clone())?.is_complete()
                     {

@@ -45,7 +45,10 @@ impl Replica for Engine {
     }
 
     fn finish_carrying(&mut self, topic: Topic) -> Result<(), Error> {
-        self.transact(|transaction| transaction.record_saved_imports(topic))
+        self.transact(|transaction| match transaction.sum_withheld(topic)?.is_empty() {
+            true => transaction.record_saved_imports(topic),
+            false => Ok(()),
+        })
     }
 
     fn get_first_imported_epoch(&mut self, topic: Topic) -> Result<Epoch, Error> {
@@ -89,7 +92,17 @@ impl Replica for Engine {
     }
 
     fn list_digests(&mut self, topic: Topic, class: Class) -> Result<Vec<(Epoch, Digest)>, Error> {
-        self.transact(|transaction| transaction.list_digests(topic, class))
+        self.transact(|transaction| {
+            let mut digests = transaction.list_digests(topic, class)?;
+            if class == Class::Control {
+                let withheld = transaction.sum_withheld(topic)?;
+                digests.retain_mut(|(epoch, digest)| {
+                    *digest -= withheld.get(epoch).copied().unwrap_or_default();
+                    digest.count > 0
+                });
+            }
+            Ok(digests)
+        })
     }
 
     fn list_ids(
@@ -98,7 +111,12 @@ impl Replica for Engine {
         class: Class,
         epoch: Epoch,
     ) -> Result<Vec<EventId>, Error> {
-        self.transact(|transaction| transaction.list_ids(topic, class, epoch))
+        self.transact(|transaction| {
+            let withheld_ids = transaction.load_withheld_ids()?;
+            let mut ids = transaction.list_ids(topic, class, epoch)?;
+            ids.retain(|id| !withheld_ids.contains(id));
+            Ok(ids)
+        })
     }
 
     fn sort_by_arrival(&mut self, ids: Vec<EventId>) -> Result<Vec<EventId>, Error> {
@@ -113,9 +131,10 @@ impl Replica for Engine {
 
     fn filter_unknown(&mut self, ids: Vec<ShortId>) -> Result<Vec<ShortId>, Error> {
         self.transact(|transaction| {
-            let mut unknown_ids = Vec::new();
+            let (mut unknown_ids, withheld_ids) = (Vec::new(), transaction.load_withheld_ids()?);
             for id in ids {
-                if transaction.gate.list_by_prefix(&id.0)?.is_empty() {
+                let matches = transaction.gate.list_by_prefix(&id.0)?;
+                if matches.iter().all(|(id, _)| withheld_ids.contains(id)) {
                     unknown_ids.push(id);
                 }
             }
@@ -124,13 +143,21 @@ impl Replica for Engine {
     }
 
     fn list_presences(&mut self, ids: &[EventId]) -> Result<Vec<Presence>, Error> {
-        self.transact(|transaction| ids.iter().map(|id| transaction.get_presence(*id)).collect())
+        self.transact(|transaction| {
+            let withheld_ids = transaction.load_withheld_ids()?;
+            let get_presence = |id| match withheld_ids.contains(id) {
+                true => Ok(Presence::Absent),
+                false => transaction.get_presence(*id),
+            };
+            ids.iter().map(get_presence).collect()
+        })
     }
 
     fn load_envelopes(&mut self, ids: &[EventId]) -> Result<Vec<Envelope>, Error> {
         self.transact(|transaction| {
             let mut envelopes = Vec::with_capacity(ids.len());
-            for &id in ids {
+            let withheld_ids = transaction.load_withheld_ids()?;
+            for &id in ids.iter().filter(|id| !withheld_ids.contains(id)) {
                 if transaction.gate.get_state(id)? != Some(State::Settled(Outcome::Rejected))
                     && let Some(envelope) = transaction.find_envelope(id)?
                     && !envelope.is_pruned()

@@ -106,7 +106,7 @@ impl Lan {
                 self.peers.handle_closed(connection, &error.to_string(), now)
             }
         });
-        self.peers.step(engine, &mut self.sockets, now);
+        engine.serve_peers(|engine| self.peers.step(engine, &mut self.sockets, now));
         has_more_input
     }
 

@@ -40,9 +40,19 @@ fn offline_removal_of_an_admin_keeps_its_joiner_and_marks_nothing() {
 
 #[test]
 fn joiner_that_a_file_drops_is_told_and_gets_the_missed_messages_when_readmitted() {
-    let mut run = remove_admin_offline();
+    let mut run = Run::start(3, 2);
+    run.promote(ADMIN);
+    run.wait(2000);
+    // No relay has the grant when the remover decides.
+    run.set_offline(&[REMOVER, ADMIN, JOINER], true);
+    run.grant(ADMIN, JOINER);
+    run.transfer(ADMIN, JOINER);
+    run.remove(REMOVER, ADMIN);
     run.transfer(JOINER, REMOVER);
     run.set_offline(&[REMOVER], false);
+    run.wait(5000);
+    assert_eq!(run.filter_members(REMOVER, 0..3), [REMOVER]);
+    run.set_offline(&[ADMIN, JOINER], false);
     run.wait_until(|run| get_membership(run, JOINER) == Membership::Dropped);
     let (missed, draft) = (run.send(REMOVER), run.send(JOINER));
     run.wait(2000);
@@ -54,7 +64,6 @@ fn joiner_that_a_file_drops_is_told_and_gets_the_missed_messages_when_readmitted
 }
 
 #[test]
-#[ignore = "the remover rejects the grants in a file; see docs/testing.md"]
 fn saved_grant_stands_if_the_remover_first_gets_it_in_a_file() {
     let mut run = remove_admin_offline();
     run.transfer(JOINER, REMOVER);

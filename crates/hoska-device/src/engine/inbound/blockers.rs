@@ -51,9 +51,20 @@ impl Transaction<'_> {
         let rows: Vec<([u8; 32], u8, [u8; 32])> =
             self.gate.query_all(query, [topic.0], |row| row.try_into())?;
         let group = if rows.is_empty() { None } else { self.find_group(topic)? };
+        // A device that knows its own exclusion needs no other reason.
+        let own = self.get_author().filter(|_| !self.memory.is_revoked());
+        let group = group.filter(|group| {
+            own.is_some_and(|own| group.get_current_view().find_member(own.user).is_some())
+        });
         let Some(group) = group else { return Ok(Vec::new()) };
         let roster = group.get_current_view().iter_roster();
-        let users = BTreeMap::from_iter(roster.map(|it| (it.author.device, it.author.user)));
+        let mut users = BTreeMap::from_iter(roster.map(|it| (it.author.device, it.author.user)));
+        // If a member's devices have revoked each other, none is less credible than another.
+        for member in group.get_current_view().members.iter() {
+            if member.log.iter_live_devices().next().is_none() {
+                users.extend(member.log.iter_revoked_devices().map(|id| (id, member.user)));
+            }
+        }
         let blockers = rows.into_iter().filter_map(|(device, kind, id)| {
             let blocker = if kind == Blocker::Dropped as u8 {
                 Blocker::Dropped
@@ -79,8 +90,20 @@ impl Transaction<'_> {
         sender: DeviceKeys,
     ) -> Result<(), Error> {
         let group = self.find_group(topic)?;
+        // The create event drops nobody, so it withdraws the sender's notice.
+        if cause.0 == topic.0 {
+            let delete = "DELETE FROM send_blockers WHERE topic = ? AND device = ? AND kind = ?";
+            let row = (topic.0, sender.derive_id().0, Blocker::Dropped as u8);
+            if self.gate.execute(delete, row)? > 0 {
+                self.changed_groups.insert(topic);
+            }
+            return Ok(());
+        }
         if group.as_ref().is_some_and(|group| group.contains(cause)) {
             return Ok(());
+        }
+        if self.memory.is_revoked() {
+            self.changed_groups.insert(topic);
         }
         let is_live = group.is_some_and(|group| {
             group.get_current_view().iter_roster().any(|entry| entry.keys == sender)

@@ -90,7 +90,7 @@ impl Transaction<'_> {
     ) -> Result<(), Error> {
         let (id, topic) = (envelope.id(), envelope.topic());
         let live_siblings = self.list_live_siblings(topic)?;
-        self.record_if_distrusted(topic, event, ready.event().is_pinned)?;
+        self.record_if_distrusted(topic, event)?;
         if let Err(rejection) = self.update_group(topic, event)? {
             return self.reject_control(ready.into(), rejection);
         }

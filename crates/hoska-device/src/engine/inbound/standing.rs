@@ -106,6 +106,9 @@ impl Transaction<'_> {
             if is_live {
                 self.gate.resume_requests(topic)?;
             }
+            if is_live && stored.is_some_and(|stored| stored.last_epoch.is_some()) {
+                self.withdraw_drop_notices(group)?;
+            }
         }
         self.store_properties(group)?;
         self.reevaluate_restored_messages(group)?;
@@ -117,6 +120,7 @@ impl Transaction<'_> {
             // With an invitation, the events that admit this device are still to come.
             if !self.has_invitation(topic)? {
                 self.delegate_log_delivery(topic)?;
+                self.notify_after_exclusion(group)?;
             }
         }
         match self.find_send_refusal(topic)? {

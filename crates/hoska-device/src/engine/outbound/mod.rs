@@ -5,6 +5,7 @@ mod admission;
 mod control;
 mod devices;
 mod drafts;
+mod drop_notices;
 mod group_work;
 mod membership;
 mod queued_changes;

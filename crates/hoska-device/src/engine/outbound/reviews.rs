@@ -3,11 +3,12 @@
 
 use std::time::Duration;
 
-use hoska_group::{Author, ControlEvent, DroppedUser, Group, Notice, SyncProgress};
+use hoska_group::{Author, ControlEvent, Group, Notice, SyncProgress};
 use hoska_wire::{EventId, Topic};
 use rand::RngExt;
 
 use crate::Error;
+use crate::engine::inbound::Blocker;
 use crate::engine::transaction::{Facet, Transaction};
 
 /// The device that has made an exclusion gets this long to decide before another one does.
@@ -71,6 +72,14 @@ impl Transaction<'_> {
             return self.end_review(topic);
         }
         let progress = self.memory.get_sync_progress(topic);
+        if progress > SyncProgress::FilesOnly {
+            self.release_imports(topic)?;
+        }
+        // What has dropped this device can also hide messages, which a cutoff would mark.
+        if self.find_blocker(topic)? == Some(Blocker::Dropped) {
+            self.limit_work_delay(SECRET_WAIT_INTERVAL);
+            return Ok(());
+        }
         if progress > SyncProgress::FilesOnly
             && attempt_count < MAX_KEY_WAIT_COUNT
             && self.gate.has_roots(topic, Facet::CONTROL_KEY..=Facet::SECRET)?
@@ -124,14 +133,12 @@ impl Transaction<'_> {
         &mut self,
         topic: Topic,
         event: &ControlEvent,
-        is_imported: bool,
     ) -> Result<(), Error> {
         let Some(own) = self.get_author().filter(|_| event.is_membership_event()) else {
             return Ok(());
         };
         let author = event.author();
-        let query = "SELECT 1 FROM reviews WHERE topic = ? AND is_local";
-        let is_imported = is_imported && self.gate.has_row(query, [topic.0])?;
+        let is_imported = self.is_unverified_import(event.id())?;
         let other_log =
             if author.user == own.user { None } else { self.find_revoking_log(author.user)? };
         if !is_imported && other_log.as_ref().is_none_or(|log| log.is_live(author.device)) {
@@ -144,7 +151,7 @@ impl Transaction<'_> {
         Ok(())
     }
 
-    /// Lists the distrusted changes of a group, or only those that came in a file.
+    /// Lists the distrusted changes of a group, or only those that no relay has supplied.
     pub(super) fn list_distrusted(
         &self,
         topic: Topic,
@@ -152,33 +159,6 @@ impl Transaction<'_> {
     ) -> Result<Vec<EventId>, Error> {
         let query = "SELECT id FROM distrusted_changes WHERE topic = ? AND is_imported >= ?";
         Ok(self.gate.query_all(query, (topic.0, only_imported), |row| row.get(0).map(EventId))?)
-    }
-
-    /// Tells each dropped user once. It may be unable to read the event that has dropped it.
-    fn notify_dropped_users(&mut self, group: &Group, is_sender: bool) -> Result<(), Error> {
-        for (dropped, cause) in self.list_unnotified(group)? {
-            let row = (group.id().0, dropped.contact.log.user_id().0, cause.0);
-            self.gate.execute("REPLACE INTO notified_users VALUES (?, ?, ?)", row)?;
-            for device in dropped.contact.log.iter_live_devices().filter(|_| is_sender) {
-                self.send_notice(&device.keys, &Notice::Dropped { group: group.id(), cause })?;
-            }
-        }
-        Ok(())
-    }
-
-    fn list_unnotified(&self, group: &Group) -> Result<Vec<(DroppedUser, EventId)>, Error> {
-        let mut unnotified = Vec::new();
-        for dropped in group.list_dropped_users() {
-            let Some(&cause) = dropped.causes.first() else { continue };
-            let query = "SELECT 1 FROM notified_users WHERE topic = ? AND user = ? AND cause = ?";
-            if !self
-                .gate
-                .has_row(query, (group.id().0, dropped.contact.log.user_id().0, cause.0))?
-            {
-                unnotified.push((dropped, cause));
-            }
-        }
-        Ok(unnotified)
     }
 
     fn decide_exclusions(&mut self, topic: Topic, progress: SyncProgress) -> Result<(), Error> {
@@ -241,13 +221,15 @@ impl Transaction<'_> {
     pub fn end_review(&mut self, topic: Topic) -> Result<(), Error> {
         if self.gate.execute("DELETE FROM reviews WHERE topic = ?", [topic.0])? > 0 {
             self.gate.execute("DELETE FROM distrusted_changes WHERE topic = ?", [topic.0])?;
+            self.release_imports(topic)?;
+            self.gate.execute("DELETE FROM unverified_imports WHERE topic = ?", [topic.0])?;
         }
         self.memory.groups_awaiting_history.remove(&topic);
         Ok(())
     }
 
     /// A live connection can lag, so only rounds that start now show what was saved until now.
-    fn request_fresh_sync(&mut self, topic: Topic) {
+    pub fn request_fresh_sync(&mut self, topic: Topic) {
         let memory = &mut *self.memory;
         memory.synced_topics.remove(&topic);
         memory.confirmed_topics.remove(&topic);

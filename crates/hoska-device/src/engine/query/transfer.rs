@@ -100,6 +100,7 @@ impl Engine {
             let first_epochs =
                 transaction.find_first_new_epochs(if has_retention { &envelopes } else { &[] })?;
             transaction.cut_off_before_import()?;
+            transaction.withhold_imports(&envelopes)?;
             let accepted_counts = transaction.admit_all(envelopes, Source::Local)?;
             transaction.update_changed_groups()?;
             for (&topic, &event_count) in &accepted_counts {

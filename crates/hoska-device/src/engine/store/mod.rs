@@ -17,6 +17,7 @@ mod revocations;
 pub(super) mod row_cache;
 mod schema;
 pub mod sqlite;
+mod unverified_imports;
 
 use hoska_gate::Batch;
 use hoska_wire::codec;

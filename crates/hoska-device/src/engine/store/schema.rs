@@ -4,7 +4,7 @@ use rusqlite::Connection;
 
 /// The scripts at index `n` turn version `n` into version `n + 1`. A new store runs them all, so
 /// it has exactly the schema of a migrated one.
-const MIGRATIONS: [&[&str]; 2] = [
+const MIGRATIONS: [&[&str]; 3] = [
     &[hoska_gate::SCHEMA, include_str!("schema/v1.sql")],
     &[
         include_str!("schema/v2/membership.sql"),
@@ -13,6 +13,7 @@ const MIGRATIONS: [&[&str]; 2] = [
         include_str!("schema/v2/sync.sql"),
         include_str!("schema/v2/transfer.sql"),
     ],
+    &[include_str!("schema/v3/membership.sql")],
 ];
 
 /// The value of `PRAGMA user_version` in a current store.

@@ -43,3 +43,32 @@ fn device_that_a_stale_reset_excludes_is_told() {
     relay.connect(&mut [&mut laptop, &mut bob, &mut tablet]);
     assert_ne!(get_membership(&mut tablet, group), Membership::Member);
 }
+
+#[test]
+fn removed_granter_tells_a_dropped_user_while_no_member_is_connected() {
+    let relay = &mut Relay::default();
+    let [mut alice, mut bob, mut carol, mut dave] =
+        ["alice", "bob", "carol", "dave"].map(Peer::create_user);
+    let group = create_group(relay, &mut alice, &mut []);
+    add_member(relay, group, &mut alice, &mut bob, Role::Admin);
+    add_member(relay, group, &mut alice, &mut dave, Role::Member);
+    alice.remove(group, &mut bob);
+    relay.connect(&mut [&mut alice]);
+    add_member(relay, group, &mut bob, &mut carol, Role::Member);
+    assert_eq!(get_membership(&mut carol, group), Membership::Dropped);
+}
+
+#[test]
+fn revocation_reaches_the_group_when_two_devices_revoke_each_other() {
+    let relay = &mut Relay::default();
+    let [mut phone, mut bob] = ["alice", "bob"].map(Peer::create_user);
+    let group = create_group(relay, &mut bob, &mut [&mut phone]);
+    let mut laptop = link_device(relay, &mut phone, "laptop");
+    phone.revoke_device(laptop.get_device_id()).unwrap();
+    relay.connect(&mut [&mut phone]);
+    laptop.revoke_device(phone.get_device_id()).unwrap();
+    relay.connect(&mut [&mut laptop, &mut bob]);
+    save_text(relay, group, &mut bob, "secret");
+    phone.deliver(relay.envelopes.clone());
+    assert_eq!((bob.get_texts(group).len(), phone.get_texts(group).len()), (1, 0));
+}

@@ -1,0 +1,152 @@
+//! Tells users that they are dropped. They may be unable to read the event that has dropped them.
+//!
+//! A recipient believes only a device that it knows. Those may all be excluded by now, so excluded
+//! devices tell too. Whoever knows of their exclusion ignores them.
+
+use hoska_group::{DroppedUser, Group, Notice, Request, UserLog};
+use hoska_wire::{EventId, Topic};
+
+use crate::Error;
+use crate::engine::inbound::Blocker;
+use crate::engine::transaction::Transaction;
+
+impl Transaction<'_> {
+    /// Tells each dropped user once. If `is_sender` is false, it only records them as told.
+    pub(super) fn notify_dropped_users(
+        &mut self,
+        group: &Group,
+        is_sender: bool,
+    ) -> Result<(), Error> {
+        for (dropped, cause) in self.list_unnotified(group)? {
+            self.record_notified_user(group.id(), &dropped.contact.log, cause)?;
+            if is_sender {
+                self.send_drop_notices(group.id(), &dropped.contact.log, cause)?;
+                self.notify_revoked_granter(group, &dropped, cause)?;
+            }
+        }
+        Ok(())
+    }
+
+    pub(super) fn list_unnotified(
+        &self,
+        group: &Group,
+    ) -> Result<Vec<(DroppedUser, EventId)>, Error> {
+        let mut unnotified = Vec::new();
+        for dropped in group.list_dropped_users() {
+            let Some(&cause) = dropped.causes.first() else { continue };
+            let query = "SELECT 1 FROM notified_users WHERE topic = ? AND user = ? AND cause = ?";
+            let row = (group.id().0, dropped.contact.log.user_id().0, cause.0);
+            if !self.gate.has_row(query, row)? {
+                unnotified.push((dropped, cause));
+            }
+        }
+        Ok(unnotified)
+    }
+
+    /// Tells the requester, whose user is dropped or removed, that it has missed a key. It may have
+    /// every cause of a drop, and lack only the event that voids their ratification.
+    pub fn answer_former_member(&mut self, group: &Group, request: &Request) -> Result<(), Error> {
+        let requester = request.requester;
+        let dropped = group.find_dropped_user(requester.user);
+        let missed_id = request.ids.iter().find(|&&id| group.is_in_frontier(id));
+        let causes = dropped.iter().flat_map(|user| user.causes.first()).chain(missed_id);
+        let log = group.get_user_log(requester.user);
+        let device = log
+            .as_ref()
+            .and_then(|log| log.iter_live_devices().find(|device| device.id == requester.device));
+        let Some(device) = device else { return Ok(()) };
+        let now = (self.memory.environment.clock)();
+        for &cause in causes {
+            if self.memory.answer_log.record_answer(now, (requester, cause, false)) {
+                self.send_notice(&device.keys, &Notice::Dropped { group: group.id(), cause })?;
+                if let Some(dropped) = &dropped {
+                    self.notify_revoked_granter(group, dropped, cause)?;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// If `dropped` cannot know this device, asks the revoked device that has granted it to pass
+    /// the notice on. Unlike a removed admin, that device cannot read `cause` itself.
+    fn notify_revoked_granter(
+        &mut self,
+        group: &Group,
+        dropped: &DroppedUser,
+        cause: EventId,
+    ) -> Result<(), Error> {
+        let own = self.get_signer()?.as_local().to_author();
+        let grant = self.find_envelope(dropped.grant)?;
+        let key = grant.and_then(|grant| group.get_key_view(grant.header().key_id()?));
+        let Some(key) = key.filter(|key| key.view.find_index(own).is_none()) else { return Ok(()) };
+        let log = group.get_user_log(dropped.granted_by.user);
+        match key.view.find_entry(dropped.granted_by) {
+            Some(granter) if log.is_some_and(|log| !log.is_live(granter.author.device)) => {
+                self.send_notice(&granter.keys, &Notice::Dropped { group: group.id(), cause })
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// Tells dropped users on behalf of a group in which this device is not live.
+    pub fn notify_after_exclusion(&mut self, group: &Group) -> Result<(), Error> {
+        let (topic, own_user) = (group.id(), self.get_user_id()?);
+        let is_member = group.get_current_view().find_member(own_user).is_some();
+        // If dropped users told each other, the notices would grow with the square of their number.
+        if self.memory.is_revoked() || (!is_member && group.find_dropped_user(own_user).is_none()) {
+            self.notify_dropped_users(group, true)?;
+        }
+        if !self.memory.is_revoked() {
+            return Ok(());
+        }
+        let query = "SELECT id FROM send_blockers WHERE topic = ? AND kind = ?";
+        let parameters = (topic.0, Blocker::Dropped as u8);
+        let cause = self.gate.query_optional(query, parameters, |row| row.get(0).map(EventId))?;
+        let Some(cause) = cause else { return Ok(()) };
+        // Anyone can name a cause, so each user gets only the first.
+        for member in group.get_current_view().members.iter() {
+            let query = "SELECT 1 FROM notified_users WHERE topic = ? AND user = ?";
+            if member.user != own_user && !self.gate.has_row(query, (topic.0, member.user.0))? {
+                self.record_notified_user(topic, &member.log, cause)?;
+                self.send_drop_notices(topic, &member.log, cause)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Withdraws the notices that this device has passed on unchecked. Call it when a reset has made
+    /// the device live again, because they would then count.
+    pub fn withdraw_drop_notices(&mut self, group: &Group) -> Result<(), Error> {
+        let topic = group.id();
+        for member in group.get_current_view().members.iter() {
+            let delete = "DELETE FROM notified_users WHERE topic = ? AND user = ? RETURNING cause";
+            let parameters = (topic.0, member.user.0);
+            let causes = self.gate.query_all(delete, parameters, |row| row.get(0).map(EventId))?;
+            if causes.into_iter().any(|cause| !group.contains(cause)) {
+                self.send_drop_notices(topic, &member.log, EventId(topic.0))?;
+            }
+        }
+        Ok(())
+    }
+
+    fn record_notified_user(
+        &mut self,
+        topic: Topic,
+        log: &UserLog,
+        cause: EventId,
+    ) -> Result<(), Error> {
+        let row = (topic.0, log.user_id().0, cause.0);
+        self.gate.execute("REPLACE INTO notified_users VALUES (?, ?, ?)", row)?;
+        Ok(())
+    }
+
+    fn send_drop_notices(
+        &mut self,
+        topic: Topic,
+        log: &UserLog,
+        cause: EventId,
+    ) -> Result<(), Error> {
+        let notice = Notice::Dropped { group: topic, cause };
+        log.iter_live_devices().try_for_each(|device| self.send_notice(&device.keys, &notice))
+    }
+}
