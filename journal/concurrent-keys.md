@@ -82,6 +82,23 @@ of 140 to 210. Every check was clean.
 | Both | 103 | 101 | 188 and 181 |
 | Links and revocations, with every user in every group | 61 | not run | 67 |
 
-The excess comes from `rotate_before_membership_event`. A device that knows of a revocation by a user outside the group makes a new
-key before each grant, removal and cutoff, because an admin may have passed the current one on with that user's outdated contact.
-Only a key that has never left the device rules that out, so the cost follows from the safety rule, and T8 is missed.
+The excess came from the rule for [strangers' revocations](stranger-revocations.md).
+
+## Comparing before rotating
+
+Turns left one unused key per sender, because I had assumed that a sender may not wait. It may: a draft already waits for a comparison
+with relays whenever the device has just connected. The key is usually saved by then and only its delivery is late, so the same
+comparison fetches it.
+
+A send that finds no key, where another device should have made one, now becomes a draft and restarts the group's sync. A draft
+rotates if it still has no key, so it waits once, and no timer is added. Urgent messages do not wait, nor does the keys' own author.
+
+The same happened after every grant and removal, which no scenario had shown: the membership event arrived, its key did not, and every
+sender rotated. Turns did not help there, because the next change discards the keys.
+
+| Alternative | Why not |
+|---|---|
+| Wait whenever the send rule rotates | After a leave or a heal no key is coming, so the wait only adds latency |
+| Wait for the author's key with a timeout | A new timer, and a relay that withholds the key is not asked |
+| Several keys at once, in proportion to the message rate | The lead is still a count, it needs a rate estimate, and it does nothing after a membership change |
+

@@ -12,6 +12,7 @@ use lru::LruCache;
 
 use super::Environment;
 use super::repair::AnswerLog;
+use super::revocation_order::RevocationOrder;
 use super::store::keyring::KeyAccess;
 use crate::replica::{Changes, UploadPosition};
 
@@ -32,6 +33,7 @@ pub struct Memory {
     pub key_accesses: LruCache<(Topic, EventId), KeyAccess>,
     /// Groups that lack no revocation that this device knows from elsewhere.
     pub groups_with_current_logs: BTreeSet<Topic>,
+    pub revocation_order: RevocationOrder,
     /// Other users' devices that were sent the current version of the user's log, by group.
     pub log_delegates: BTreeSet<(Topic, DeviceId)>,
     /// Groups that may have drafts to seal or a rotation to make once they are synced.
@@ -72,6 +74,7 @@ impl Memory {
             groups,
             key_accesses: LruCache::new(CACHED_KEY_COUNT),
             groups_with_current_logs: BTreeSet::new(),
+            revocation_order: RevocationOrder::default(),
             log_delegates: BTreeSet::new(),
             groups_with_work: BTreeSet::new(),
             groups_awaiting_history: BTreeSet::new(),

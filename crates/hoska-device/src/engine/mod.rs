@@ -34,6 +34,7 @@ mod query;
 mod recovery;
 mod repair;
 mod replica;
+mod revocation_order;
 mod staging;
 mod storage;
 mod store;

@@ -4,7 +4,7 @@ use hoska_wire::EventId;
 use hoska_wire::envelope::hash_wraps;
 
 use super::Group;
-use super::dag::NodeKind;
+use super::dag::{Node, NodeKind};
 use super::frontier::CandidateKey;
 use crate::crypto::wraps::compute_wraps;
 use crate::crypto::{Secret, derive_prefix};
@@ -111,6 +111,37 @@ impl Group {
         let due_count = u64::from(AUTHOR_ROTATION_COUNT) * nodes.len() as u64;
         nodes.clone().next().is_some_and(|node| *node.author == local.to_author())
             && nodes.map(|node| u64::from(count_messages(node.id))).sum::<u64>() >= due_count
+    }
+
+    /// Returns true if this device has no key to seal under, and another device should have made
+    /// one: the author of the exhausted keys, or that of the last grant or removal.
+    pub fn is_rotation_expected(
+        &self,
+        local: LocalDevice,
+        mut count_messages: impl FnMut(EventId) -> u32,
+    ) -> bool {
+        let frontier = self.get_frontier();
+        let mut keys =
+            frontier.keys.iter().take(MAX_SHARED_KEY_COUNT).map(|key| &self.dag[key.index]);
+        let is_other_device = |node: &Node| *node.author != local.to_author();
+        match keys.clone().next() {
+            Some(first) => {
+                let get_limit = |id| compute_staggered_count(id, local.secrets.id());
+                is_other_device(first)
+                    && keys.all(|key| count_messages(key.id) >= get_limit(key.id))
+            }
+            None => frontier.heads.iter().map(|&index| &self.dag[index]).any(|node| {
+                matches!(node.kind, NodeKind::Membership)
+                    && is_other_device(node)
+                    && self.is_live(*node.author)
+            }),
+        }
+    }
+
+    /// Returns true if there is a key to seal under, and each such key is or follows `event`.
+    pub fn has_only_keys_after(&self, event: EventId) -> bool {
+        let keys = &self.get_frontier().keys;
+        !keys.is_empty() && keys.iter().all(|key| self.follows(self.dag[key.index].id, event))
     }
 
     /// Returns false if the author of a small group's key gave some device a bad wrap. Messages

@@ -34,6 +34,7 @@ impl Transaction<'_> {
         // With all keys known first, a create event applies without waiting for its successor.
         for (key_id, secret) in &secrets {
             self.add_verified_secret(*key_id, secret)?;
+            self.memory.revocation_order.record_own_key(topic, *key_id);
             for envelope in events.iter().filter(|envelope| envelope.id() == *key_id) {
                 let event = ControlEvent::open(envelope, &secret.derive_control_key());
                 self.add_held_keys(topic, &event.map_err(AuthorError::from)?)?;

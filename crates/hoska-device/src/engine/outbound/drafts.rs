@@ -77,7 +77,7 @@ fn hash_operation_id(context: &str, input: &[u8]) -> OperationId {
 
 impl Engine {
     /// Stores messages durably, in order, and returns an operation for each. A synced device
-    /// seals them in the same transaction.
+    /// seals them in the same transaction, unless it expects another device's key.
     pub fn send_messages(
         &mut self,
         group_id: GroupId,
@@ -123,7 +123,10 @@ impl Transaction<'_> {
             self.priority = Priority::Ordinary;
         }
         let refusal = self.find_send_refusal(topic)?;
-        let can_seal = self.is_ready_to_seal(topic)? && !self.has_outbox_entries(topic)?;
+        let is_urgent = sends.iter().any(|(message, _)| message.urgent);
+        let can_seal = self.is_ready_to_seal(topic)?
+            && !self.has_outbox_entries(topic)?
+            && (is_urgent || refusal.is_some() || !self.sync_if_rotation_is_expected(topic)?);
         let mut sealer = Sealer::new(topic);
         // Consecutive IDs keep the index inserts of a batch adjacent, here and on every recipient.
         // The content is hashed too, because recipients hide one of two drafts with the same ID, and

@@ -1,6 +1,6 @@
 //! Replaces a key whose message count is high, or whose group lacks a link or a revocation.
 
-use hoska_group::{Group, KeyOptions, Notice, UserId, UserLog};
+use hoska_group::{Group, KeyOptions, LocalDevice, Notice, UserId, UserLog};
 use hoska_wire::{EventId, Topic};
 
 use crate::Error;
@@ -32,8 +32,8 @@ impl Transaction<'_> {
 
     /// Like [`Self::rotate_if_logs_are_missing`], also for the revocations of users who are no
     /// members. An admin can pass an existing key on with a grant of an outdated contact, or has
-    /// done so concurrently. The group must not learn of strangers, so the key cannot show whether
-    /// its holders know their revocations, and only a new one is safe.
+    /// done so concurrently. The group must not learn of strangers, so a key cannot show whether
+    /// its holders know their revocations. See `journal/stranger-revocations.md`.
     pub fn rotate_before_membership_event(&mut self, topic: Topic) -> Result<(), Error> {
         self.rotate_if_logs_are_missing(topic)?;
         let group = self.get_joined_group(topic)?;
@@ -42,11 +42,28 @@ impl Transaction<'_> {
         let user_count =
             self.gate.query_optional(query, [self.get_user_id()?.0], |row| row.get::<_, u32>(0))?;
         let has_revoking_stranger = user_count.is_some_and(|count| count as usize > logs.len());
-        if has_revoking_stranger || logs.iter().any(|log| group.lacks_former_revocation(log)) {
+        let is_key_current =
+            self.memory.is_synced(topic) && self.memory.revocation_order.precedes_keys(&group);
+        if (has_revoking_stranger && !is_key_current)
+            || logs.iter().any(|log| group.lacks_former_revocation(log))
+        {
             drop(group);
             self.rotate_key(topic, None)?;
         }
         Ok(())
+    }
+
+    /// Returns true if a send should wait as a draft, because the key that it needs is probably on
+    /// its way. A comparison with relays then fetches that key, where each sender would otherwise
+    /// make its own. A draft never waits again. See `journal/concurrent-keys.md`.
+    pub(super) fn sync_if_rotation_is_expected(&mut self, topic: Topic) -> Result<bool, Error> {
+        let is_expected = self.evaluate_key_usage(topic, |group, local, count_messages| {
+            group.is_rotation_expected(local, count_messages)
+        })?;
+        if is_expected {
+            self.request_fresh_sync(topic);
+        }
+        Ok(is_expected)
     }
 
     /// Sends the user's log to other members if this device cannot take it to the group, and returns
@@ -112,17 +129,28 @@ impl Transaction<'_> {
     }
 
     fn is_rotation_due(&mut self, topic: Topic) -> Result<bool, Error> {
+        self.evaluate_key_usage(topic, |group, local, count_messages| {
+            group.is_rotation_due(local, count_messages)
+        })
+    }
+
+    /// Calls `predicate` with a function that counts the messages under a key of the group.
+    fn evaluate_key_usage(
+        &mut self,
+        topic: Topic,
+        predicate: impl FnOnce(&Group, LocalDevice, &mut dyn FnMut(EventId) -> u32) -> bool,
+    ) -> Result<bool, Error> {
         let (Ok(signer), Some(group)) = (self.get_signer(), self.find_group(topic)?) else {
             return Ok(false);
         };
         let mut failure = None;
-        let is_due = group.is_rotation_due(signer.as_local(), |key_id| {
+        let result = predicate(&group, signer.as_local(), &mut |key_id| {
             let epoch = group.get_epoch(key_id).unwrap_or(0);
             self.count_messages(topic, epoch, key_id)
                 .map_err(|error| failure = Some(error))
                 .unwrap_or(0)
         });
-        failure.map_or(Ok(is_due), Err)
+        failure.map_or(Ok(result), Err)
     }
 
     /// Lists the logs of `users` that revoke a device, except the own user's.

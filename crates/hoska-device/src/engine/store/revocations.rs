@@ -80,6 +80,9 @@ impl Transaction<'_> {
             self.gate
                 .execute(insert, (user.0, device.0, has_recovery_link, has_changed.is_err()))?;
         }
+        if has_changed != Ok(false) {
+            self.memory.revocation_order.record_log_change(user);
+        }
         if has_changed == Ok(true) {
             let replace = "REPLACE INTO revoking_users VALUES (?, ?)";
             self.gate.execute(replace, (user.0, codec::encode(&merged)))?;
