@@ -51,6 +51,10 @@ pub(crate) enum Amendment {
         name: String,
     },
     Close,
+    /// A grant of the admin role to its own author, the most senior member of a group without one.
+    Succeed {
+        name: String,
+    },
 }
 
 impl Amendment {

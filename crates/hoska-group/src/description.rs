@@ -77,5 +77,6 @@ fn describe_amendment(amendment: Amendment, author: UserId) -> Action {
         Amendment::Restore { user, .. } => Action::Restore(user),
         Amendment::Rename { name } => Action::Rename(name),
         Amendment::Close => Action::Close,
+        Amendment::Succeed { name } => Action::Grant { user: author, name, role: Role::Admin },
     }
 }

@@ -56,6 +56,9 @@ pub enum Rejection {
     /// The target of a demotion is not an admin.
     #[error("user {0} is not an admin")]
     TargetNotAdmin(UserId),
+    /// The author of a succession is not the most senior member of an open group without an admin.
+    #[error("only the most senior member of an open group without an admin may take that role")]
+    NotSuccessor,
     /// One event names a user twice.
     #[error("user {0} is listed more than once")]
     DuplicateUser(UserId),

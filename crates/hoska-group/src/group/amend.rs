@@ -1,8 +1,6 @@
 //! Authors amendments: open exclusions, the decisions about them, and a group's properties.
 
-use std::collections::BTreeSet;
-
-use hoska_wire::{Epoch, EventId};
+use hoska_wire::{Envelope, EventId};
 use rand::CryptoRng;
 
 use super::transaction::Transaction;
@@ -10,11 +8,8 @@ use super::{Authored, Group};
 use crate::amendment::Amendment;
 use crate::control::{CREATOR_LEAVE_CONTEXT, MAX_NAME_LENGTH, Operation, Role};
 use crate::error::{AuthorError, Rejection};
-use crate::identity::{LastSeen, LocalDevice, RecoveryKey, UserId};
+use crate::identity::{Contact, LastSeen, LocalDevice, RecoveryKey, UserId};
 use crate::membership::{Decision, DroppedUser, Evaluation, RatificationPlan, SyncProgress};
-
-/// Bounds a cutoff, which its target could otherwise inflate with backdated keys.
-const MAX_UNREAD_KEYS: usize = 256;
 
 impl Group {
     /// Removes another user, member or dropped, and rotates. [`Self::decide`] must follow.
@@ -87,6 +82,50 @@ impl Group {
         self.amend(local, Amendment::Close, rng)
     }
 
+    /// Returns true if `user` is the most senior member of an open group that has no admin.
+    pub fn is_successor(&self, user: UserId) -> bool {
+        !self.info.is_direct
+            && self.get_current_view().members.iter().all(|member| member.role != Role::Admin)
+            && Evaluation::new(&self.ledger, &self.collect_changes(), &[]).find_successor()
+                == Some(user)
+    }
+
+    /// Takes the admin role. [`Self::is_successor`] must be true for the device's user.
+    pub fn succeed(
+        &self,
+        local: LocalDevice,
+        rng: &mut (impl CryptoRng + ?Sized),
+    ) -> Result<Authored, AuthorError> {
+        let member = self.get_current_view().find_member(local.log.user_id());
+        let item = Amendment::Succeed { name: member.ok_or(Rejection::NotLive)?.name.to_string() };
+        let heads = Evaluation::new(&self.ledger, &self.collect_changes(), &[]).list_admin_heads();
+        let mut transaction = Transaction::new(self.clone(), local, rng);
+        let key_id = transaction.prepare_membership_key(&heads)?;
+        transaction.append_under(key_id, |authority| build_amendment(authority, &[item]))?;
+        Ok(transaction.authored)
+    }
+
+    /// Returns true if a ratified removal or demotion has missed a concurrent grant, and `user` can
+    /// repeat it.
+    pub fn has_exclusions_to_repeat(&self, user: UserId) -> bool {
+        !self.list_repeated_exclusions(user).is_empty()
+    }
+
+    /// Repeats the exclusions of [`Self::has_exclusions_to_repeat`], and rotates. They are open.
+    pub fn repeat_exclusions(
+        &self,
+        local: LocalDevice,
+        rng: &mut (impl CryptoRng + ?Sized),
+    ) -> Result<Authored, AuthorError> {
+        let mut transaction = Transaction::new(self.clone(), local, rng);
+        transaction.append_amendments(&self.list_repeated_exclusions(local.log.user_id()))?;
+        transaction.rotate_and_finish(&Vec::from_iter(self.get_current_view().iter_roster()))
+    }
+
+    pub(crate) fn list_repeated_exclusions(&self, user: UserId) -> Vec<Amendment> {
+        Evaluation::new(&self.ledger, &self.collect_changes(), &[]).list_repeated_exclusions(user)
+    }
+
     /// Returns true if `user` is a member with the admin role.
     pub fn is_admin(&self, user: UserId) -> bool {
         self.get_current_view().find_member(user).is_some_and(|member| member.role == Role::Admin)
@@ -137,12 +176,16 @@ impl Group {
 
     /// Authors the results of [`Self::list_decisions`], each with its user's last messages. If that
     /// readmits users, it entitles them to the keys that they have missed, and rotates.
+    ///
+    /// `unreadable_keys` are the key events, applied or not, under which the device may have messages
+    /// that it cannot read.
     pub fn decide(
         &self,
         local: LocalDevice,
         mut decisions: Vec<(Decision, Vec<LastSeen>)>,
         progress: SyncProgress,
         distrusted: &[EventId],
+        unreadable_keys: &[Envelope],
         rng: &mut (impl CryptoRng + ?Sized),
     ) -> Result<Authored, AuthorError> {
         let plan = self.plan_ratification(&decisions, distrusted);
@@ -154,7 +197,7 @@ impl Group {
         let mut transaction = Transaction::new(self.clone(), local, rng);
         let key_id = transaction.prepare_membership_key(&plan.required)?;
         let amendments = transaction.group.list_decision_items(
-            local.to_author().user,
+            &self.list_unread_keys(local.to_author(), unreadable_keys),
             &plan,
             decisions,
             progress,
@@ -164,53 +207,21 @@ impl Group {
         if plan.restorations.is_empty() {
             return Ok(transaction.authored);
         }
-        // No ratification revives an admin grant that is senior to its author, but a new one can be made.
-        let is_restored = |dropped: &DroppedUser| {
-            let is_target = |item: &Amendment| matches!(item, Amendment::Restore { user, .. } if *user == dropped.contact.log.user_id());
-            plan.restorations.iter().any(is_target)
-        };
-        let remaining = transaction.group.list_dropped_users().into_iter().filter(is_restored);
-        let grants = Vec::from_iter(remaining.map(|dropped| (dropped.contact, dropped.role)));
+        let grants = transaction.group.list_regrants(&plan);
         if !grants.is_empty() {
             transaction.append_membership(|_, authority| Operation::Grant { authority, grants })?;
         }
         transaction.rotate_and_finish(&Vec::from_iter(self.get_current_view().iter_roster()))
     }
 
-    /// Lists the newest keys since the admission of `decider` that are concurrent with its grants.
-    fn list_unread_keys(&self, decider: UserId) -> Vec<EventId> {
-        let changes = self.collect_changes();
-        let mut evaluation = Evaluation::new(&self.ledger, &changes, &[]);
-        let (first_epoch, grants) =
-            (evaluation.find_readmission_epoch(decider), evaluation.list_unended_grants(decider));
-        let keys = self.dag.iter_nodes().filter(|node| {
-            node.is_key()
-                && node.epoch >= first_epoch
-                && grants.iter().all(|&grant| !node.changes.contains(grant))
-        });
-        let mut key_ids = Vec::from_iter(keys.map(|node| node.id));
-        key_ids.split_off(key_ids.len().saturating_sub(MAX_UNREAD_KEYS))
-    }
-
-    /// Omits each device whose last seen messages all precede the readmission of `decider`. Its chain
-    /// may continue under keys of that absence, which a cutoff covers only if it lists nothing.
-    fn omit_stale_chains(&self, decider: UserId, last_seen: &mut Vec<LastSeen>) {
-        let changes = self.collect_changes();
-        let first_epoch =
-            Evaluation::new(&self.ledger, &changes, &[]).find_readmission_epoch(decider);
-        let is_current = |seen: &&LastSeen| {
-            self.find_message_epoch(seen.id).is_none_or(|epoch| epoch >= first_epoch)
+    /// Lists the users of `plan` whom its ratification has left dropped. None revives an admin grant
+    /// that is senior to its author, but a new grant can be made.
+    pub(crate) fn list_regrants(&self, plan: &RatificationPlan) -> Vec<(Contact, Role)> {
+        let add_role = |DroppedUser { contact, .. }| {
+            let role = *plan.roles.get(&contact.log.user_id())?;
+            Some((contact, role))
         };
-        let devices =
-            BTreeSet::from_iter(last_seen.iter().filter(is_current).map(|seen| seen.device));
-        last_seen.retain(|seen| devices.contains(&seen.device));
-    }
-
-    /// Returns the epoch of the key that the message `id` is under, if that key is applied.
-    pub fn find_message_epoch(&self, id: EventId) -> Option<Epoch> {
-        let key_id =
-            self.list_keys().into_iter().find(|key| key.key_prefix() == id.key_prefix())?;
-        self.get_epoch(key_id)
+        self.list_dropped_users().into_iter().filter_map(add_role).collect()
     }
 
     pub(crate) fn plan_ratification(
@@ -226,7 +237,7 @@ impl Group {
     /// Lists the items of a decision under `key_id`, which follows what `plan` requires.
     pub(crate) fn list_decision_items(
         &self,
-        decider: UserId,
+        unread_keys: &[EventId],
         plan: &RatificationPlan,
         decisions: Vec<(Decision, Vec<LastSeen>)>,
         progress: SyncProgress,
@@ -241,13 +252,12 @@ impl Group {
             }
             if !cut_off.is_empty() {
                 let is_final = progress == SyncProgress::Messages;
-                let unread_keys = self.list_unread_keys(decider);
                 items.push(Amendment::Cutoff {
                     user,
                     exclusions: cut_off,
                     last_seen,
                     is_final,
-                    unread_keys,
+                    unread_keys: unread_keys.to_vec(),
                 });
             }
         }

@@ -12,6 +12,7 @@ mod logs;
 mod send;
 mod sharing;
 mod transaction;
+mod unread;
 
 use std::collections::VecDeque;
 use std::sync::{Arc, Mutex, OnceLock, PoisonError};
@@ -112,12 +113,19 @@ impl Group {
         self.dag.find_key(key_id).map(|index| self.build_key_view(index))
     }
 
-    /// Lists the live devices that a grant has not invited because their link is concurrent with it,
-    /// each with that grant. The event `id` is whichever of the two was applied last.
+    /// Lists the devices that two concurrent events make live without inviting them, each with the
+    /// event that it must apply. `id` is whichever of the two was applied last. They are a grant and a
+    /// link, or the creator's leave and a change that disowns it.
     pub fn list_uninvited_devices(&self, id: EventId) -> Vec<(RosterEntry, EventId)> {
         let find_entry =
             |(author, grant)| Some((self.get_current_view().find_entry(author)?, grant));
-        self.ledger.list_uninvited_devices(id).into_iter().filter_map(find_entry).collect()
+        let mut uninvited = self.ledger.list_uninvited_devices(id);
+        if let Some(disowner) = self.ledger.find_new_disowner(id) {
+            let authors = self.get_current_view().iter_roster().map(|entry| entry.author);
+            let devices = authors.filter(|author| author.user == self.ledger.get_creator());
+            uninvited.extend(devices.map(|author| (author, disowner)));
+        }
+        uninvited.into_iter().filter_map(find_entry).collect()
     }
 
     /// Returns the epoch below which `user` is entitled to no key, or `None` if it has no grant.

@@ -350,6 +350,11 @@ impl UserLog {
         self.find_cutoffs(index, group).into_iter().flatten().flat_map(|cutoff| &cutoff.heads)
     }
 
+    /// Iterates over the heads that any entry lists for `group`.
+    pub(crate) fn iter_all_heads(&self, group: Topic) -> impl Iterator<Item = &EventId> {
+        (0..self.0.entries.len()).flat_map(move |index| self.iter_heads(index, group))
+    }
+
     pub(crate) fn get_exclusion_id(&self, index: usize) -> ExclusionId {
         ExclusionId(self.0.entries[index].0.0)
     }

@@ -1,11 +1,11 @@
 //! The open exclusions of a past, and what an honest device decides about them.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use hoska_wire::EventId;
 
 use super::Evaluation;
-use super::ledger::{ChangeIndex, CutoffRecord};
+use super::ledger::{ChangeIndex, CutoffRecord, Grant};
 use super::objection::{Exclusion, Leniency, Origin};
 use crate::amendment::{Amendment, ExclusionId};
 use crate::control::Role;
@@ -38,6 +38,8 @@ pub struct Decision {
 pub(crate) struct RatificationPlan {
     pub(crate) required: Vec<EventId>,
     pub(crate) restorations: Vec<Amendment>,
+    /// The role that each of those users has if every accepted change stands.
+    pub(crate) roles: BTreeMap<UserId, Role>,
     rejected: Vec<ChangeIndex>,
 }
 
@@ -91,8 +93,8 @@ impl<'a> Evaluation<'a> {
         distrusted: &[EventId],
     ) -> RatificationPlan {
         let (ledger, mut lenient) = (self.ledger, self.relax(decisions, distrusted));
-        let (required, restorations, rejected) = Default::default();
-        let mut plan = RatificationPlan { required, restorations, rejected };
+        let (required, restorations, roles, rejected) = Default::default();
+        let mut plan = RatificationPlan { required, restorations, roles, rejected };
         for decision in decisions.iter().filter(|decision| !decision.ratified.is_empty()) {
             let suspended = self.list_suspended(decision.user, &mut lenient);
             plan.required.extend(suspended.into_iter().map(|change| ledger.changes[change].id));
@@ -110,9 +112,47 @@ impl<'a> Evaluation<'a> {
             {
                 plan.required.push(ledger.changes[grant.change].id);
                 plan.restorations.push(Amendment::Restore { user, since: dropped.missed_since });
+                let admin_grant = lenient.find_admin_grant(user);
+                plan.roles.insert(user, admin_grant.map_or(Role::Member, |_| Role::Admin));
             }
         }
         plan
+    }
+
+    /// Lists the removals and demotions that `decider` should repeat.
+    ///
+    /// A grant is exempt from a concurrent one whose author it knew as excluded. If that one has been
+    /// ratified since, it would have ended or demoted the grant, and no later event can make it do so.
+    pub(crate) fn list_repeated_exclusions(&mut self, decider: UserId) -> Vec<Amendment> {
+        let (ledger, past, mut items) = (self.ledger, self.past, Vec::new());
+        let authority = self.find_admin_grant(decider).filter(|_| !ledger.exempt_grants.is_empty());
+        let Some(rank) = authority.map(|grant| ledger.get_rank(grant)) else { return items };
+        for (&user, record) in &ledger.users {
+            let grants = self.list_live_grants(user);
+            let admin_grants = grants.iter().filter(|it| self.get_role(user, it) == Role::Admin);
+            let admin_grants = Vec::from_iter(admin_grants.copied());
+            let mut is_evaded = |grants: &[&Grant], is_demotion: bool| {
+                let mut is_exempt = |grant: &&Grant| {
+                    record.removals.iter().any(|removal| {
+                        removal.is_demotion == is_demotion
+                            && ledger.exempt_grants.contains(&(removal.change, grant.change))
+                            && ledger.changes[removal.change].author.user != user
+                            && past.contains(removal.change)
+                            && !self.is_void(removal.change)
+                    })
+                };
+                !grants.is_empty() && grants.iter().all(&mut is_exempt)
+            };
+            let item = if is_evaded(&grants, false) {
+                Amendment::Remove { user }
+            } else if is_evaded(&admin_grants, true) {
+                Amendment::Demote { user }
+            } else {
+                continue;
+            };
+            items.extend(self.check_removable(user, rank).is_ok().then_some(item));
+        }
+        items
     }
 
     /// Returns an evaluation in which nothing is void only because its exclusion is undecided. A

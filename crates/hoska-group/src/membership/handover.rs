@@ -1,5 +1,7 @@
 //! When the creator's original grant, on which every other depends, ends.
 
+use hoska_wire::EventId;
+
 use super::ledger::{ChangeIndex, Ledger};
 use crate::index_set::IndexSet;
 
@@ -14,22 +16,42 @@ impl Ledger {
         let removals = self.get_record(creator).removals.iter().filter(|removal| {
             past.contains(removal.change)
                 && self.changes[removal.change].author.user == creator
-                && (removal.is_irrevocable || !self.is_disowned(removal.change, past))
+                && (removal.is_irrevocable
+                    || self.iter_disowners(removal.change, past).next().is_none())
         });
         removals.map(|removal| removal.change).collect()
     }
 
-    fn is_disowned(&self, resignation: ChangeIndex, past: &IndexSet) -> bool {
+    /// Returns a change that disowns a leave of the creator, if the event `id` is the later applied
+    /// of the two and no earlier change has disowned that leave.
+    pub(crate) fn find_new_disowner(&self, id: EventId) -> Option<EventId> {
+        let (&index, creator) = (self.change_indices.get(&id)?, self.get_creator());
+        let is_by_creator = |change: ChangeIndex| self.changes[change].author.user == creator;
+        let past = is_by_creator(index).then(|| IndexSet::from_prefix(index + 1))?;
+        let mut leaves = self.get_record(creator).removals.iter().filter(|removal| {
+            !removal.is_demotion && !removal.is_irrevocable && is_by_creator(removal.change)
+        });
+        leaves.find_map(|leave| {
+            let disowner = self.iter_disowners(leave.change, &past).next()?;
+            (disowner.max(leave.change) == index).then_some(self.changes[disowner].id)
+        })
+    }
+
+    /// Iterates over the creator's changes in `past` that are concurrent with `resignation` and
+    /// exclude its device, in the order of application.
+    pub(super) fn iter_disowners<'a>(
+        &'a self,
+        resignation: ChangeIndex,
+        past: &'a IndexSet,
+    ) -> impl Iterator<Item = ChangeIndex> {
         let (author, known) = (self.changes[resignation].author, &*self.changes[resignation].past);
-        if !self.iter_logs(author.user, past).any(|(_, log)| log.has_exclusions()) {
-            return false;
-        }
-        let mut concurrent = past.iter().filter(|&change| {
+        let has_exclusions = self.iter_logs(author.user, past).any(|(_, log)| log.has_exclusions());
+        let concurrent = past.iter().take_while(move |_| has_exclusions).filter(move |&change| {
             self.changes[change].author.user == author.user
                 && !known.contains(change)
                 && !self.precedes(resignation, change)
         });
-        concurrent.any(|change| {
+        concurrent.filter(move |&change| {
             let combined = IndexSet::from_union([known, &self.changes[change].past]);
             let logs = self.iter_logs(author.user, &combined).map(|(_, log)| log.clone());
             logs.reduce(|union, log| union.to_union(&log))

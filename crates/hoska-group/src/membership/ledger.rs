@@ -35,6 +35,8 @@ pub(crate) struct Ledger {
     pub(super) ratifying_changes: Vec<ChangeIndex>,
     pub(super) renames: Vec<(ChangeIndex, Arc<str>)>,
     pub(super) closures: Vec<ChangeIndex>,
+    /// Each with the creator's resignations that count in its past.
+    pub(super) successions: BTreeMap<ChangeIndex, Vec<ChangeIndex>>,
 }
 
 #[derive(Clone, Debug)]
@@ -44,7 +46,7 @@ pub(super) struct Change {
     pub(super) author: Author,
     /// The change that holds the author's grant. Create and key events have none.
     pub(super) authority: Option<ChangeIndex>,
-    /// The highest role that a grant event gives.
+    /// The highest role that a grant or succession gives.
     pub(super) granted_role: Option<Role>,
     /// Whether it has only cutoffs, which affect no grant.
     pub(super) is_cutoff: bool,
@@ -120,6 +122,7 @@ impl Ledger {
             ratifying_changes: Vec::new(),
             renames: Vec::new(),
             closures: Vec::new(),
+            successions: BTreeMap::new(),
         }
     }
 

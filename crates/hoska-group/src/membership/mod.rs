@@ -13,6 +13,7 @@ mod ledger;
 mod objection;
 mod permission;
 mod recording;
+mod succession;
 mod view;
 
 pub use cutoff::Cutoff;

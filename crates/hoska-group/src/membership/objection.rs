@@ -96,6 +96,7 @@ impl Evaluation<'_> {
             .filter(|removal| !ledger.precedes(change, removal.change))
             .map(|removal| ledger.describe_removal(user, removal))
             .collect();
+        objections.extend(ledger.find_succession_objection(change, past));
 
         // Once `authority` has ended or a reset has come, only heads in the past of each count.
         // Otherwise a user could keep a grant void until all others are removed, and release a head.

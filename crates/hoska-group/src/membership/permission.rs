@@ -82,7 +82,7 @@ impl<'a> Evaluation<'a> {
         grants.find(|grant| self.get_role(user, grant) == Role::Admin)
     }
 
-    /// Returns the user that `amendment` excludes, if any.
+    /// Returns the user that `amendment` excludes or promotes, if any.
     fn check_amendment(
         &mut self,
         event: &ControlEvent,
@@ -92,17 +92,18 @@ impl<'a> Evaluation<'a> {
     ) -> Result<Option<UserId>, Rejection> {
         let author = event.author().user;
         match *amendment {
-            Amendment::Remove { .. } | Amendment::Demote { .. } | Amendment::Close if is_direct => {
+            Amendment::Remove { .. }
+            | Amendment::Demote { .. }
+            | Amendment::Close
+            | Amendment::Succeed { .. }
+                if is_direct =>
+            {
                 Err(Rejection::DirectConversation)
             }
             // The target may be dropped, which a ratification would otherwise undo.
             Amendment::Remove { user } => {
                 let rank = self.find_admin_rank(author, authority)?;
-                let is_ended =
-                    |grant: &Grant| self.iter_ending_removals(user, grant.change).count() > 0;
-                let grants =
-                    Vec::from_iter(self.iter_grants(user).filter(|grant| !is_ended(grant)));
-                self.check_target(user, &grants, rank).map(|()| Some(user))
+                self.check_removable(user, rank).map(|()| Some(user))
             }
             Amendment::Demote { user } => {
                 let rank = self.find_admin_rank(author, authority)?;
@@ -125,7 +126,25 @@ impl<'a> Evaluation<'a> {
             }
             Amendment::Close => self.find_admin_rank(author, authority).map(|_| None),
             Amendment::Rename { .. } => Ok(None),
+            Amendment::Succeed { ref name } => {
+                check_name(name)?;
+                let is_successor = self.find_successor() == Some(author);
+                is_successor.then_some(Some(author)).ok_or(Rejection::NotSuccessor)
+            }
         }
+    }
+
+    /// Checks that `target` has a grant that is not ended, and no such admin grant as senior as
+    /// `author_rank`.
+    pub(super) fn check_removable(
+        &self,
+        target: UserId,
+        author_rank: Rank,
+    ) -> Result<(), Rejection> {
+        let is_unended =
+            |grant: &&Grant| self.iter_ending_removals(target, grant.change).next().is_none();
+        let grants = Vec::from_iter(self.iter_grants(target).filter(is_unended));
+        self.check_target(target, &grants, author_rank)
     }
 
     /// Returns the keys of `author` if it is a live device of a member.

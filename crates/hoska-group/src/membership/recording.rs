@@ -25,11 +25,12 @@ impl Ledger {
         }
         let authority =
             operation.find_authority().and_then(|id| self.change_indices.get(&id).copied());
+        let amendments = event.list_amendments();
+        let is_succession = amendments.iter().any(|item| matches!(item, Amendment::Succeed { .. }));
         let granted_role = match operation {
             Operation::Grant { grants, .. } => grants.iter().map(|(_, role)| *role).max(),
-            _ => None,
+            _ => is_succession.then_some(Role::Admin),
         };
-        let amendments = event.list_amendments();
         let is_cutoff = !amendments.is_empty()
             && amendments.iter().all(|item| matches!(item, Amendment::Cutoff { .. }));
         let (index, id, epoch) = (self.changes.len(), event.id(), event.envelope.header().epoch);
@@ -126,6 +127,13 @@ impl Ledger {
                 }
             }
             Amendment::Close => self.closures.push(change),
+            Amendment::Succeed { name } => {
+                self.successions.insert(change, self.list_resignations(past));
+                let grant =
+                    Grant { change, operation_index: 0, role: Role::Admin, name: name.into() };
+                let pairs = self.add_grant(author, grant);
+                self.resolve_conflicts(pairs);
+            }
         }
     }
 
@@ -159,17 +167,19 @@ impl Ledger {
         let mut pairs = BTreeSet::new();
         for (operation_index, (contact, role)) in grants.enumerate() {
             self.record_log(change, &contact.log);
-            let record = self.edit_record(contact.log.user_id());
-            record.grants.reserve_exact(1);
-            record.grants.push(Grant {
-                change,
-                operation_index,
-                role,
-                name: contact.name[..].into(),
-            });
-            pairs.extend(record.removals.iter().map(|removal| (removal.change, change)));
+            let grant = Grant { change, operation_index, role, name: contact.name[..].into() };
+            pairs.extend(self.add_grant(contact.log.user_id(), grant));
         }
         self.resolve_conflicts(pairs);
+    }
+
+    /// Returns the pairs of a removal of `user` and `grant`, for [`Self::resolve_conflicts`].
+    fn add_grant(&mut self, user: UserId, grant: Grant) -> BTreeSet<(ChangeIndex, ChangeIndex)> {
+        let record = self.edit_record(user);
+        let pairs = record.removals.iter().map(|removal| (removal.change, grant.change)).collect();
+        record.grants.reserve_exact(1);
+        record.grants.push(grant);
+        pairs
     }
 
     fn record_removal(&mut self, user: UserId, removal: RemovalRecord) {

@@ -106,6 +106,11 @@ impl KeyView {
 }
 
 impl Evaluation<'_> {
+    pub(super) fn is_closed(&mut self) -> bool {
+        let (ledger, past) = (self.ledger, self.past);
+        ledger.closures.iter().any(|&change| past.contains(change) && !self.is_void(change))
+    }
+
     /// Evaluates every user.
     pub(crate) fn build_view(&mut self) -> View {
         let ledger = self.ledger;
@@ -143,9 +148,8 @@ impl Evaluation<'_> {
         }
         members.shrink_to_fit();
         roster.shrink_to_fit();
-        let past = self.past;
+        let (past, is_closed) = (self.past, self.is_closed());
         let mut stands = |change| past.contains(change) && !self.is_void(change);
-        let is_closed = ledger.closures.iter().any(|&change| stands(change));
         let name = (ledger.renames.iter().filter(|(change, _)| stands(*change)))
             .max_by_key(|(change, _)| (ledger.changes[*change].epoch, ledger.changes[*change].id))
             .map(|(_, name)| name.clone());

@@ -254,3 +254,41 @@ fn restored_user_decrypts_its_ejection_but_not_a_later_absence() {
     carol.request_keys(&alice);
     assert_boundary(&[&carol], &alice, &[ejected], &[absent]);
 }
+
+#[test]
+fn admins_that_left_concurrently_decrypt_nothing_that_their_successor_seals() {
+    let [mut alice, mut carol, mut bob] = create_members(["alice", "carol", "bob"]);
+    promote(&mut alice, &mut bob);
+    let earlier = alice.send("earlier");
+    for admin in [&mut alice, &mut bob] {
+        admin.leave_unsynced();
+        carol.pull(admin);
+    }
+    let start = carol.applied.len();
+    carol.succeed().unwrap();
+    assert_eq!(carol.decide(SyncProgress::Messages, &[&alice, &bob]), 2);
+    let succession = carol.applied[start..].to_vec();
+
+    [&mut alice, &mut bob].into_iter().for_each(|it| _ = it.request_keys(&carol));
+    let sealed = [seal_every_kind(&mut carol), succession].concat();
+    assert_boundary(&[&alice, &bob], &carol, &[earlier], &sealed);
+}
+
+#[test]
+fn target_of_a_repeated_removal_decrypts_nothing_that_follows_it() {
+    let [mut laptop, mut mallory] = create_members(["alice", "mallory"]);
+    let mut phone = laptop.link_sibling();
+    laptop.rotate_key();
+    let earlier = laptop.send("earlier");
+    phone.pull(&laptop);
+    phone.remove_unsynced(&mallory);
+    laptop.log.revoke_device(LogSigner::Device(&laptop.secrets), phone.secrets.id()).unwrap();
+    laptop.grant(&mallory, Role::Admin).unwrap();
+    laptop.pull(&phone);
+    assert!(!laptop.group().has_exclusions_to_repeat(laptop.user()));
+    laptop.decide(SyncProgress::Control, &[]);
+    laptop.commit(|group, local, rng| group.repeat_exclusions(local, rng)).unwrap();
+    mallory.request_keys(&laptop);
+    let sealed = seal_every_kind(&mut laptop);
+    assert_boundary(&[&mallory, &phone], &laptop, &[earlier], &sealed);
+}

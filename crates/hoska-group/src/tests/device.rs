@@ -185,8 +185,10 @@ impl Device {
         let decisions = Vec::from_iter(decisions.into_iter().map(add_last_seen));
         let decision_count = decisions.len();
         if decision_count > 0 {
-            self.commit(|group, local, rng| group.decide(local, decisions, progress, &[], rng))
-                .unwrap();
+            self.commit(|group, local, rng| {
+                group.decide(local, decisions, progress, &[], &[], rng)
+            })
+            .unwrap();
         }
         decision_count
     }
@@ -194,6 +196,14 @@ impl Device {
     pub(super) fn leave(&mut self) -> Result<Authored, AuthorError> {
         let last_seen = Vec::from_iter(self.last_message);
         self.commit(|group, local, rng| group.leave(local, last_seen, None, rng))
+    }
+
+    pub(super) fn leave_unsynced(&mut self) {
+        self.commit(|group, local, rng| group.leave_unsynced(local, None, rng)).unwrap();
+    }
+
+    pub(super) fn succeed(&mut self) -> Result<Authored, AuthorError> {
+        self.commit(|group, local, rng| group.succeed(local, rng))
     }
 
     pub(super) fn rotate_key(&mut self) -> EventId {

@@ -14,6 +14,7 @@ mod messages;
 mod notices;
 mod reference;
 mod send_rule;
+mod successions;
 mod user_log;
 mod vectors;
 mod void_grants;

@@ -58,6 +58,9 @@ pub enum Amendment {
         name: String,
     },
     Close,
+    Succeed {
+        _name: String,
+    },
 }
 
 #[derive(Clone, Debug, Deserialize)]

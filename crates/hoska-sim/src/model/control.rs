@@ -18,8 +18,12 @@ impl Control {
             Operation::Grant { grants, .. } => {
                 grants.iter().map(|(contact, role)| (contact.log.user, *role)).collect()
             }
-            _ => Vec::new(),
+            _ => Vec::from_iter(self.is_succession().then_some((self.author.user, Role::Admin))),
         }
+    }
+
+    pub(super) fn is_succession(&self) -> bool {
+        self.operation.list_amendments().iter().any(|it| matches!(it, Amendment::Succeed { .. }))
     }
 
     /// Returns whether the event admits `user`.

@@ -162,26 +162,41 @@ impl History {
 
     /// Returns whether `exclusion` is or follows a leave or demotion by `creator` that counts.
     fn follows_resignation(&self, creator: Id, exclusion: Id, events: &EventSet) -> bool {
-        self.get_control(exclusion).past.iter().any(|&id| {
-            let resignation = self.get_control(id);
-            let is_final = resignation.find_last_seen(creator).is_some()
-                || (resignation.operation.list_amendments().iter())
-                    .any(|item| matches!(item, Amendment::Leave { recovery_signature: Some(_) }));
-            let is_contested_by = |&other: &Id| {
-                let change = self.get_control(other);
-                let is_concurrent = !self.precedes(id, other) && !self.precedes(other, id);
-                let excludes_device = || {
-                    let combined = &resignation.past | &change.past;
-                    let log = Log::from_union(creator, self.iter_logs(creator, &combined));
-                    !log.is_live(resignation.author.device)
-                };
-                let is_change =
-                    change.get_authority().is_some() || !change.operation.list_logs().is_empty();
-                change.author.user == creator && is_change && is_concurrent && excludes_device()
-            };
-            resignation.author.user == creator
-                && (resignation.removes(creator) || resignation.demotes(creator))
-                && (is_final || !events.iter().any(is_contested_by))
+        self.iter_resignations(creator, exclusion)
+            .any(|id| self.list_disowners(id, events).is_empty())
+    }
+
+    /// Iterates over the leaves of `creator`, and its demotions of itself, in the past of `later`.
+    pub(super) fn iter_resignations(&self, creator: Id, later: Id) -> impl Iterator<Item = Id> {
+        self.get_control(later).past.iter().copied().filter(move |&id| {
+            let control = self.get_control(id);
+            control.author.user == creator && (control.removes(creator) || control.demotes(creator))
         })
+    }
+
+    /// Lists the changes among `events` because of which the resignation `id` does not count.
+    pub(super) fn list_disowners(&self, id: Id, events: &EventSet) -> Vec<Id> {
+        let resignation = self.get_control(id);
+        let creator = resignation.author.user;
+        let is_final = resignation.find_last_seen(creator).is_some()
+            || (resignation.operation.list_amendments().iter())
+                .any(|item| matches!(item, Amendment::Leave { recovery_signature: Some(_) }));
+        let is_disowner = |&other: &Id| {
+            let change = self.get_control(other);
+            let is_concurrent = !self.precedes(id, other) && !self.precedes(other, id);
+            let excludes_device = || {
+                let combined = &resignation.past | &change.past;
+                let log = Log::from_union(creator, self.iter_logs(creator, &combined));
+                !log.is_live(resignation.author.device)
+            };
+            let is_change =
+                change.get_authority().is_some() || !change.operation.list_logs().is_empty();
+            !is_final
+                && change.author.user == creator
+                && is_change
+                && is_concurrent
+                && excludes_device()
+        };
+        events.iter().copied().filter(is_disowner).collect()
     }
 }

@@ -88,7 +88,21 @@ impl History {
         objections.retain(|objection| {
             !objection.carriers.iter().all(|&carrier| self.precedes(id, carrier))
         });
+        objections.extend(self.find_succession_objection(id, events));
         objections
+    }
+
+    /// A succession is void once a resignation that counts in its past is disowned.
+    fn find_succession_objection(&self, id: Id, events: &EventSet) -> Option<Objection> {
+        let control = self.get_control(id);
+        let group = self.find_event(id).filter(|_| control.is_succession())?.topic;
+        let counted = (self.iter_resignations(self.get_control(group).author.user, id))
+            .filter(|&resignation| self.list_disowners(resignation, &control.past).is_empty());
+        let carriers = Vec::from_iter(
+            counted.flat_map(|resignation| self.list_disowners(resignation, events)),
+        );
+        let exclusion = *carriers.iter().min()?;
+        Some(Objection { exclusion, carriers, generation: None, is_own: false })
     }
 
     /// Returns whether a ratification among `standing` overrules `objection` to the event `id`.

@@ -52,6 +52,15 @@ impl History {
             // Another rename is valid and ignored, but no honest device authors one.
             Amendment::Rename { .. } => is_admin,
             Amendment::Close => is_admin && !is_direct,
+            Amendment::Succeed { .. } => {
+                let live =
+                    view.grants.iter().filter(|((user, id), _)| view.is_grant_live(*user, *id));
+                let senior = live.min_by_key(|((_, id), grant)| (self.get_rank(*id), grant.index));
+                view.admins.is_empty()
+                    && !view.is_closed
+                    && !is_direct
+                    && senior.is_some_and(|((user, _), _)| *user == author)
+            }
         };
         match &control.operation {
             Operation::Amend { items, .. } => items.iter().all(is_valid_item),

@@ -84,13 +84,6 @@ fn scenarios_that_are_known_to_fail_keep_every_promise() {
     assert!(failures.is_empty(), "{failures:#?}");
 }
 
-#[test]
-#[ignore = "these fail; see docs/testing.md"]
-fn scenarios_with_open_membership_faults_keep_every_promise() {
-    let failures = run_stored_scenarios("open-violations", |_| true);
-    assert!(failures.is_empty(), "{failures:#?}");
-}
-
 /// Runs each scenario with [`SEED_COUNT`] seeds, and returns the violations of the selected promises.
 fn run_stored_scenarios(directory_name: &str, is_selected: fn(Promise) -> bool) -> Vec<String> {
     let directory =

@@ -125,6 +125,10 @@ impl Transaction<'_> {
         admission: &Admission,
         role: hoska_group::Role,
     ) -> Result<(), Error> {
+        // In the order of the calls, the grant would follow the leave.
+        if self.has_queued_leave(topic)? {
+            return Err(Error::NotPermitted("this user's leave of the group is queued".into()));
+        }
         let (contacts, group) = (self.update_contacts(admission)?, self.get_joined_group(topic)?);
         let users = || admission.iter_logs().map(UserLog::user_id);
         let has_joiner = users().any(|user| group.get_current_view().find_member(user).is_none());

@@ -3,6 +3,7 @@
 mod administration;
 mod admission;
 mod control;
+mod decisions;
 mod devices;
 mod drafts;
 mod drop_notices;

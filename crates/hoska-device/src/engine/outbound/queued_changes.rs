@@ -129,6 +129,11 @@ impl Transaction<'_> {
         }
     }
 
+    pub(super) fn has_queued_leave(&self, topic: Topic) -> Result<bool, Error> {
+        let query = "SELECT 1 FROM queued_changes WHERE topic = ? AND change = ? AND error IS NULL";
+        Ok(self.gate.has_row(query, (topic.0, codec::encode(&QueuedChange::Leave)))?)
+    }
+
     /// Deletes the group's queued and failed leaves.
     pub(super) fn cancel_queued_leaves(&mut self, topic: Topic) -> Result<(), Error> {
         let delete = "DELETE FROM queued_changes WHERE topic = ? AND change = ?";

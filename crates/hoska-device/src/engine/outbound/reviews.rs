@@ -7,6 +7,7 @@ use hoska_group::{Author, ControlEvent, Group, Notice, SyncProgress};
 use hoska_wire::{EventId, Topic};
 use rand::RngExt;
 
+use super::decisions::has_pending_decision;
 use crate::Error;
 use crate::engine::inbound::Blocker;
 use crate::engine::transaction::{Facet, Transaction};
@@ -35,8 +36,7 @@ impl Transaction<'_> {
         if self.has_review(topic)? {
             return Ok(());
         }
-        let decisions = group.list_decisions(user, SyncProgress::Messages, &[]);
-        if decisions.is_empty() && self.list_unnotified(group)?.is_empty() {
+        if !has_pending_decision(group, user) && self.list_unnotified(group)?.is_empty() {
             return Ok(());
         }
         self.gate.execute("INSERT INTO reviews VALUES (?, 0, 0, 0)", [topic.0])?;
@@ -159,31 +159,6 @@ impl Transaction<'_> {
     ) -> Result<Vec<EventId>, Error> {
         let query = "SELECT id FROM distrusted_changes WHERE topic = ? AND is_imported >= ?";
         Ok(self.gate.query_all(query, (topic.0, only_imported), |row| row.get(0).map(EventId))?)
-    }
-
-    fn decide_exclusions(&mut self, topic: Topic, progress: SyncProgress) -> Result<(), Error> {
-        self.rotate_if_logs_are_missing(topic)?;
-        let (signer, distrusted) = (self.get_signer()?, self.list_distrusted(topic, true)?);
-        let list_decisions = |transaction: &mut Self| {
-            let group = transaction.get_joined_group(topic)?;
-            Ok::<_, Error>(group.list_decisions(
-                signer.contact.log.user_id(),
-                progress,
-                &distrusted,
-            ))
-        };
-        if list_decisions(self)?.is_empty() {
-            return Ok(());
-        }
-        self.rotate_before_membership_event(topic)?;
-        let mut decisions = Vec::new();
-        for decision in list_decisions(self)? {
-            let last_seen = self.list_last_seen(topic, |author| author.user == decision.user)?;
-            decisions.push((decision, last_seen));
-        }
-        self.author_events(topic, |group, local, rng| {
-            group.decide(local, decisions, progress, &distrusted, rng)
-        })
     }
 
     /// Sends the user's log to each device that it excludes and that the excluding device did not

@@ -1,11 +1,13 @@
 //! What users expect after stale devices, restores and concurrent admins, whatever the rules are.
 
 mod admins;
+mod decisions;
 mod notices;
 mod queued_changes;
 mod random_histories;
 mod recoveries;
 mod relay;
+mod successions;
 
 use hoska_device::model::*;
 
@@ -50,6 +52,13 @@ fn get_membership(peer: &mut Peer, group: GroupId) -> Membership {
 
 fn has_admin(peer: &mut Peer, group: GroupId) -> bool {
     peer.get_group(group).unwrap().members.iter().any(|member| member.role == Role::Admin)
+}
+
+fn list_admin_names(peer: &mut Peer, group: GroupId) -> Vec<String> {
+    let members = peer.get_group(group).unwrap().members.into_iter();
+    let mut names = Vec::from_iter(members.filter(|it| it.role == Role::Admin).map(|it| it.name));
+    names.sort();
+    names
 }
 
 fn has_text(peer: &mut Peer, group: GroupId, text: &str) -> bool {

@@ -50,6 +50,14 @@ impl Coalition {
             let log = choose_recent(&history.logs[user.index], &mut history.rng).clone();
             let logs = Vec::from_iter(history.rng.random_bool(0.3).then_some(log));
             if let Some((entry, key_id)) = append_key(history, logs) {
+                let mut members = history.key_views[&key_id].members.iter();
+                if self.amendment_probability.is_some() && members.all(|it| it.role != Role::Admin)
+                {
+                    let succession = Amendment::Succeed { name: String::new() };
+                    if history.try_append_amendment(entry, key_id, &[succession]).is_ok() {
+                        return;
+                    }
+                }
                 if self.choose_amendment(&mut history.rng) {
                     let items = [(); 2].map(|()| generate_amendment(history, entry));
                     let item_count = history.rng.random_range(1..=items.len());
@@ -164,7 +172,10 @@ fn generate_amendment(history: &mut History, entry: RosterEntry) -> Amendment {
 }
 
 /// Appends a key event to a random past in which a device of the coalition is live, if it finds one.
-fn append_key(history: &mut History, logs: Vec<UserLog>) -> Option<(RosterEntry, EventId)> {
+pub(super) fn append_key(
+    history: &mut History,
+    logs: Vec<UserLog>,
+) -> Option<(RosterEntry, EventId)> {
     let History { rng, events, complete, .. } = history;
     let (dependencies, view, entry) = (0..4).find_map(|_| {
         let dependencies = (0..rng.random_range(1..4)).map(|_| choose_recent(events, rng).0.id());

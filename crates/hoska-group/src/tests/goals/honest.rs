@@ -99,6 +99,16 @@ impl HonestUser {
 
     /// Makes the decisions of a synced device, and returns whether there were any.
     pub(super) fn decide(&mut self, history: &mut History) -> bool {
+        self.ratify_and_cut_off(history) || self.repeat_exclusions(history)
+    }
+
+    fn repeat_exclusions(&mut self, history: &mut History) -> bool {
+        let items = history.honest.list_repeated_exclusions(self.user.id);
+        let key_id = if items.is_empty() { None } else { self.rotate_key(history) };
+        key_id.inspect(|&key_id| self.amend(history, key_id, &items)).is_some()
+    }
+
+    fn ratify_and_cut_off(&mut self, history: &mut History) -> bool {
         self.sync_log(history);
         let (group, progress) = (&history.honest, SyncProgress::Messages);
         let decisions = group.list_decisions(self.user.id, progress, &[]);
@@ -111,9 +121,11 @@ impl HonestUser {
         let Some(key_id) = self.rotate_with_logs(history, Vec::new(), &plan.required) else {
             return false;
         };
-        let items =
-            history.honest.list_decision_items(self.user.id, &plan, decisions, progress, key_id);
+        let items = history.honest.list_decision_items(&[], &plan, decisions, progress, key_id);
         self.amend(history, key_id, &items);
+        for (contact, role) in history.honest.list_regrants(&plan) {
+            self.grant_user(history, &contact.log, role);
+        }
         true
     }
 

@@ -6,6 +6,7 @@
 mod coalition;
 mod history;
 mod honest;
+mod successions;
 mod trace;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -333,20 +334,23 @@ fn has_coalition(view: &View) -> bool {
         || view.iter_roster().any(|entry| is_coalition_device(entry.author))
 }
 
-#[test]
-fn expelled_coalition_gains_nothing_from_further_events() {
+/// Calls `check_seed` for each seed, on every core.
+fn run_seeds(check_seed: impl Fn(usize) + Sync) {
     let thread_count = std::thread::available_parallelism().map_or(1, usize::from);
-    let failed_seeds = std::sync::Mutex::new(BTreeMap::<_, BTreeSet<_>>::new());
-    let check_seeds = |first_seed| {
-        for seed in (first_seed..get_seed_count(DEFAULT_SEED_COUNT)).step_by(thread_count) {
-            if let Err(violation) = Scenario::new(seed).check_goals() {
-                failed_seeds.lock().unwrap().entry(violation).or_default().insert(seed);
-            }
-        }
-    };
     std::thread::scope(|scope| {
         for first_seed in 0..thread_count {
-            scope.spawn(move || check_seeds(first_seed));
+            let seeds = (first_seed..get_seed_count(DEFAULT_SEED_COUNT)).step_by(thread_count);
+            scope.spawn(|| seeds.for_each(&check_seed));
+        }
+    });
+}
+
+#[test]
+fn expelled_coalition_gains_nothing_from_further_events() {
+    let failed_seeds = std::sync::Mutex::new(BTreeMap::<_, BTreeSet<_>>::new());
+    run_seeds(|seed| {
+        if let Err(violation) = Scenario::new(seed).check_goals() {
+            failed_seeds.lock().unwrap().entry(violation).or_default().insert(seed);
         }
     });
     let failed_seeds = failed_seeds.into_inner().unwrap();

@@ -1,0 +1,86 @@
+//! Decisions by devices that cannot read everything, or that were stale.
+
+use super::*;
+
+#[test]
+fn admin_that_cannot_open_a_concurrent_key_marks_no_message_under_it() {
+    let relay = &mut Relay::default();
+    let [mut alice, mut bob, mut admin] = ["alice", "bob", "admin"].map(Peer::create_user);
+    let group = create_group(relay, &mut alice, &mut [&mut bob]);
+    alice.add_members(group, &[admin.get_contact()], Role::Admin).unwrap();
+    let grant = alice.export();
+    link_device(relay, &mut bob, "laptop");
+    save_text(relay, group, &mut bob, "saved");
+    grant.into_iter().for_each(|envelope| relay.store(envelope));
+    relay.connect(&mut [&mut admin]);
+    admin.remove(group, &mut bob);
+    relay.connect(&mut [&mut admin]);
+    relay.connect(&mut [&mut alice]);
+    assert_eq!(alice.get_texts(group), ["saved"]);
+    assert_eq!(alice.get_late_texts(group), NO_TEXTS);
+}
+
+#[test]
+fn device_whose_link_is_concurrent_with_a_key_marks_no_message_under_it() {
+    let relay = &mut Relay::default();
+    let [mut phone, mut bob, mut carol] = ["alice", "bob", "carol"].map(Peer::create_user);
+    let group = create_group(relay, &mut phone, &mut [&mut bob, &mut carol]);
+    let mut laptop = phone.link_sibling("laptop");
+    laptop.pull(&mut phone);
+    link_device(relay, &mut bob, "tablet");
+    save_text(relay, group, &mut bob, "saved");
+    laptop.remove(group, &mut bob);
+    relay.connect(&mut [&mut laptop]);
+    relay.connect(&mut [&mut carol, &mut phone]);
+    assert_eq!(carol.get_texts(group), ["saved"]);
+    assert_eq!(carol.get_late_texts(group), NO_TEXTS);
+}
+
+#[test]
+fn grant_by_a_stale_laptop_does_not_undo_a_ratified_removal() {
+    let relay = &mut Relay::default();
+    let [mut phone, mut bob, mut mallory] = ["alice", "bob", "mallory"].map(Peer::create_user);
+    let group = create_group(relay, &mut phone, &mut [&mut bob, &mut mallory]);
+    let mut laptop = link_device(relay, &mut phone, "laptop");
+    save_text(relay, group, &mut mallory, "saved");
+    phone.remove(group, &mut mallory);
+    relay.connect(&mut [&mut phone, &mut bob]);
+    laptop.revoke_device(phone.get_device_id()).unwrap();
+    laptop.set_role(group, mallory.get_user_id(), Role::Admin).unwrap();
+    laptop.queue_draft(group, build_message("secret"));
+    relay.connect(&mut [&mut laptop, &mut bob]);
+    assert_eq!(bob.get_member_names(group), ["alice", "bob"]);
+    assert_eq!(bob.get_texts(group), ["saved", "secret"]);
+    assert_eq!(bob.get_late_texts(group), NO_TEXTS);
+    mallory.deliver(relay.envelopes.clone());
+    assert!(!has_text(&mut mallory, group, "secret"));
+}
+
+#[test]
+fn grant_by_a_stale_laptop_does_not_undo_a_ratified_demotion() {
+    let relay = &mut Relay::default();
+    let [mut phone, mut bob] = ["alice", "bob"].map(Peer::create_user);
+    let group = create_group(relay, &mut phone, &mut [&mut bob]);
+    let mut laptop = link_device(relay, &mut phone, "laptop");
+    for role in [Role::Admin, Role::Member] {
+        phone.set_role(group, bob.get_user_id(), role).unwrap();
+        relay.connect(&mut [&mut phone]);
+    }
+    laptop.revoke_device(phone.get_device_id()).unwrap();
+    laptop.set_role(group, bob.get_user_id(), Role::Admin).unwrap();
+    relay.connect(&mut [&mut laptop, &mut bob]);
+    assert_eq!(list_admin_names(&mut bob, group), ["alice"]);
+}
+
+#[test]
+fn addition_after_a_queued_leave_is_refused() {
+    let relay = &mut Relay::default();
+    let [mut alice, mut bob, mut carol] = ["alice", "bob", "carol"].map(Peer::create_user);
+    let group = create_group(relay, &mut alice, &mut []);
+    add_member(relay, group, &mut alice, &mut bob, Role::Admin);
+    leave_group(&mut alice, group);
+    for contact in [alice.get_contact(), carol.get_contact()] {
+        let error = alice.add_members(group, &[contact], Role::Admin).unwrap_err();
+        assert!(matches!(error, hoska_device::Error::NotPermitted(_)), "{error}");
+    }
+}
