@@ -63,6 +63,27 @@ impl Group {
         selected
     }
 
+    /// Extends `last_seen` to cover every message of `user` up to `epoch`, in which relays have
+    /// deleted messages that this device lacks. An entry that names a key is a message that never
+    /// arrives, so it covers all that have a lower sequence and no higher epoch.
+    pub fn cover_expired_messages(
+        &self,
+        user: UserId,
+        epoch: Epoch,
+        last_seen: &mut Vec<LastSeen>,
+    ) {
+        let keys = self.dag.iter_nodes().filter(|node| node.is_key() && node.epoch == epoch);
+        let Some(id) = keys.map(|node| node.id).min() else { return };
+        for device in self.list_linked_devices(user) {
+            let is_later = |seen: &LastSeen| {
+                seen.device == device.id && self.find_message_epoch(seen.id) > Some(epoch)
+            };
+            if !last_seen.iter().any(is_later) {
+                last_seen.push(LastSeen { device: device.id, sequence: u64::MAX, id });
+            }
+        }
+    }
+
     /// Omits each device whose last seen messages all precede the readmission of `decider`. Its chain
     /// may continue under keys of that absence, which a cutoff covers only if it lists nothing.
     pub(super) fn omit_stale_chains(&self, decider: UserId, last_seen: &mut Vec<LastSeen>) {

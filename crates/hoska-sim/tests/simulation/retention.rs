@@ -94,3 +94,28 @@ fn import_of_a_recent_message_uploads_no_expired_one() {
     run.wait(9000);
     assert_eq!([expired, recent..recent + 1].map(|messages| count_stored(&run, &messages)), [0, 1]);
 }
+
+#[test]
+fn removal_by_an_admin_that_has_missed_expired_messages_marks_only_later_ones() {
+    let mut run = Run::start(3, 3);
+    run.apply(Step::SetRetention(RETENTION_SECONDS));
+    run.promote(2);
+    run.send(1);
+    run.wait(1000);
+    run.set_offline(&[0], true);
+    run.send_many(1, 5);
+    run.wait(1000);
+    run.rotate(2);
+    run.wait(u64::from(RETENTION_SECONDS) * 1300);
+    run.set_offline(&[1], true);
+    run.set_offline(&[0], false);
+    run.remove(0, 1);
+    run.wait(5000);
+    assert_eq!(count_missed(&mut run, 0), 5);
+    run.send(1);
+    run.transfer(1, 2);
+    run.wait(1000);
+    let marks = Vec::from_iter(run.list_messages(2).iter().map(|message| message.after_removal));
+    assert_eq!(marks.iter().filter(|&&is_marked| is_marked).count(), 1, "{marks:?}");
+    assert_eq!(marks.len(), 7);
+}

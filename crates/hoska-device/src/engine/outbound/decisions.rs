@@ -1,6 +1,6 @@
 //! The events that a review authors: a succession, ratifications, cutoffs and repeated exclusions.
 
-use hoska_group::{Group, SyncProgress, UserId};
+use hoska_group::{Group, LastSeen, SyncProgress, UserId};
 use hoska_wire::{Envelope, Topic};
 
 use crate::Error;
@@ -51,13 +51,26 @@ impl Transaction<'_> {
         self.rotate_before_membership_event(topic)?;
         let mut decisions = Vec::new();
         for decision in list_decisions(self)? {
-            let last_seen = self.list_last_seen(topic, |author| author.user == decision.user)?;
+            let last_seen = self.list_covered_messages(topic, decision.user)?;
             decisions.push((decision, last_seen));
         }
         let unreadable_keys = self.list_unreadable_keys(topic)?;
         self.author_events(topic, |group, local, rng| {
             group.decide(local, decisions, progress, &distrusted, &unreadable_keys, rng)
         })
+    }
+
+    /// Returns the `last_seen` of a cutoff for `user`.
+    pub(super) fn list_covered_messages(
+        &mut self,
+        topic: Topic,
+        user: UserId,
+    ) -> Result<Vec<LastSeen>, Error> {
+        let mut last_seen = self.list_last_seen(topic, |author| author.user == user)?;
+        if let Some(epoch) = self.find_last_missed_epoch(topic)? {
+            self.get_joined_group(topic)?.cover_expired_messages(user, epoch, &mut last_seen);
+        }
+        Ok(last_seen)
     }
 
     /// Lists the key events that this device cannot open, or that have messages which it cannot read.

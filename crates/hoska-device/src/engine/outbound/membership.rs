@@ -259,7 +259,7 @@ impl Transaction<'_> {
             has_all_own_events && (recovery_key.is_some() || !group.needs_recovery_key(user));
         drop(group);
         self.rotate_before_membership_event(topic)?;
-        let last_seen = self.list_last_seen(topic, |author| author.user == user)?;
+        let last_seen = self.list_covered_messages(topic, user)?;
         self.author_events(topic, |group, local, rng| match is_final {
             true => group.leave(local, last_seen, recovery_key, rng),
             false => group.leave_unsynced(local, recovery_key, rng),

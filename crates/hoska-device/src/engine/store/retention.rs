@@ -2,11 +2,18 @@
 
 use std::collections::BTreeMap;
 
+use const_format::formatcp;
 use hoska_wire::{Class, Envelope, Epoch, Topic};
 
 use crate::Error;
 use crate::engine::Engine;
 use crate::engine::transaction::Transaction;
+
+/// For each epoch of the topic `?1`, how many expired messages of the classes `?2` and `?3` are missing.
+const MISSED_COUNTS: &str = "SELECT topic, epoch, max(0, message_count - (
+        SELECT coalesce(sum(event_count), 0) FROM buckets
+        WHERE topic = ?1 AND class IN (?2, ?3) AND epoch = expired_epochs.epoch
+    )) AS missed_count FROM expired_epochs WHERE topic = ?1";
 
 impl Engine {
     pub(in crate::engine) fn has_retention(&self) -> bool {
@@ -28,12 +35,18 @@ impl Transaction<'_> {
 
     /// Counts the expired messages that the device has not obtained from any source.
     pub fn count_missed_messages(&self, topic: Topic) -> Result<u64, Error> {
-        let query = "SELECT sum(max(0, message_count - (
-                         SELECT coalesce(sum(event_count), 0) FROM buckets
-                         WHERE topic = ?1 AND class IN (?2, ?3) AND epoch = expired_epochs.epoch
-                     ))) FROM expired_epochs WHERE topic = ?1 GROUP BY topic";
+        let query = formatcp!("SELECT sum(missed_count) FROM ({MISSED_COUNTS}) GROUP BY topic");
         let parameters = (topic.0, Class::Urgent as u8, Class::Message as u8);
         Ok(self.gate.query_optional(query, parameters, |row| row.get(0))?.unwrap_or(0))
+    }
+
+    /// Returns the highest epoch that has such a message.
+    pub fn find_last_missed_epoch(&self, topic: Topic) -> Result<Option<Epoch>, Error> {
+        let query = formatcp!(
+            "SELECT epoch FROM ({MISSED_COUNTS}) WHERE missed_count > 0 ORDER BY epoch DESC"
+        );
+        let parameters = (topic.0, Class::Urgent as u8, Class::Message as u8);
+        Ok(self.gate.query_optional(query, parameters, |row| row.get(0))?)
     }
 
     /// Returns the lowest epoch of each topic in which `envelopes` has a new message or chunk.
