@@ -114,6 +114,7 @@ impl Transaction<'_> {
         self.reevaluate_restored_messages(group)?;
         if is_live {
             self.schedule_log_delivery(group)?;
+            self.schedule_merge(group)?;
             self.schedule_review(group)?;
         } else {
             self.end_review(topic)?;

@@ -99,6 +99,15 @@ impl Transaction<'_> {
         Ok(false)
     }
 
+    /// Schedules the key that opens a concurrent branch to the devices that this one has admitted.
+    pub fn schedule_merge(&mut self, group: &Group) -> Result<(), Error> {
+        if group.is_merge_due(self.get_signer()?.as_local()) {
+            self.require_rotation(group.id())?;
+            self.memory.groups_with_work.insert(group.id());
+        }
+        Ok(())
+    }
+
     /// Marks the groups with new messages as having work if this device should replace their key.
     pub fn schedule_due_rotations(&mut self) -> Result<(), Error> {
         while let Some(topic) = self.active_groups.pop_first() {
@@ -117,7 +126,9 @@ impl Transaction<'_> {
         if !self.is_live_in(topic)? || self.delegate_log_delivery(topic)? {
             return Ok(());
         }
-        let result = match self.is_rotation_due(topic)? {
+        let is_merge_due =
+            self.get_joined_group(topic)?.is_merge_due(self.get_signer()?.as_local());
+        let result = match is_merge_due || self.is_rotation_due(topic)? {
             true => self.rotate_key(topic, None),
             false => self.rotate_if_logs_are_missing(topic),
         };

@@ -1,6 +1,7 @@
 //! What users expect after stale devices, restores and concurrent admins, whatever the rules are.
 
 mod admins;
+mod concurrent_joiners;
 mod decisions;
 mod notices;
 mod queued_changes;

@@ -1,0 +1,135 @@
+//! Devices that enter a group through a stale device, and cannot open the keys that it has missed.
+
+use super::*;
+
+/// Removes `target` under a key that no earlier view of the group has.
+fn remove_under_new_key(relay: &mut Relay, group: GroupId, admin: &mut Peer, target: &mut Peer) {
+    add_member(relay, group, admin, &mut Peer::create_user("dave"), Role::Member);
+    admin.remove(group, target);
+    relay.connect(&mut [admin]);
+}
+
+#[test]
+fn saved_removal_binds_a_member_that_a_stale_admin_adds() {
+    let relay = &mut Relay::default();
+    let [mut alice, mut bob, mut carol, mut mallory] =
+        ["alice", "bob", "carol", "mallory"].map(Peer::create_user);
+    let group = create_group(relay, &mut alice, &mut [&mut mallory]);
+    add_member(relay, group, &mut alice, &mut bob, Role::Admin);
+    remove_under_new_key(relay, group, &mut alice, &mut mallory);
+    bob.add_members(group, &[carol.get_contact()], Role::Member).unwrap();
+    relay.connect(&mut [&mut bob]);
+    relay.connect(&mut [&mut carol]);
+    save_text(relay, group, &mut carol, "secret");
+    mallory.deliver(relay.envelopes.clone());
+    assert_eq!(mallory.get_texts(group), NO_TEXTS);
+    relay.connect(&mut [&mut alice, &mut carol]);
+    assert_eq!(alice.get_texts(group), ["secret"]);
+}
+
+#[test]
+fn saved_removal_binds_a_laptop_that_a_stale_phone_links() {
+    let relay = &mut Relay::default();
+    let [mut alice, mut phone, mut mallory] = ["alice", "bob", "mallory"].map(Peer::create_user);
+    let group = create_group(relay, &mut alice, &mut [&mut phone, &mut mallory]);
+    remove_under_new_key(relay, group, &mut alice, &mut mallory);
+    let mut laptop = phone.link_sibling("laptop");
+    relay.connect(&mut [&mut phone]);
+    relay.connect(&mut [&mut laptop]);
+    save_text(relay, group, &mut laptop, "secret");
+    mallory.deliver(relay.envelopes.clone());
+    assert_eq!(mallory.get_texts(group), NO_TEXTS);
+    relay.connect(&mut [&mut alice, &mut laptop]);
+    assert_eq!(alice.get_texts(group), ["secret"]);
+}
+
+#[test]
+fn laptop_that_a_stale_phone_links_is_told_of_its_users_removal() {
+    let relay = &mut Relay::default();
+    let [mut alice, mut phone] = ["alice", "bob"].map(Peer::create_user);
+    let group = create_group(relay, &mut alice, &mut [&mut phone]);
+    remove_under_new_key(relay, group, &mut alice, &mut phone);
+    let mut laptop = phone.link_sibling("laptop");
+    relay.connect(&mut [&mut alice, &mut phone, &mut laptop]);
+    let membership = laptop.get_group_summary(group).map(|summary| summary.membership);
+    assert_ne!(membership.ok(), Some(Membership::Member));
+}
+
+#[test]
+fn member_that_a_stale_admin_adds_is_told_of_its_concurrent_removal() {
+    let relay = &mut Relay::default();
+    let [mut alice, mut bob, mut carol] = ["alice", "bob", "carol"].map(Peer::create_user);
+    let group = create_group(relay, &mut alice, &mut []);
+    add_member(relay, group, &mut alice, &mut bob, Role::Admin);
+    let mut laptop = link_device(relay, &mut carol, "laptop");
+    add_member(relay, group, &mut alice, &mut carol, Role::Member);
+    alice.remove(group, &mut carol);
+    relay.connect(&mut [&mut alice]);
+    let mut tablet = link_device(relay, &mut laptop, "tablet");
+    bob.add_members(group, &[tablet.get_contact()], Role::Member).unwrap();
+    relay.connect(&mut [&mut alice, &mut bob, &mut carol, &mut laptop, &mut tablet]);
+    let membership = tablet.get_group_summary(group).map(|summary| summary.membership);
+    assert_ne!(membership.ok(), Some(Membership::Member));
+}
+
+#[test]
+fn member_that_a_stale_admin_adds_is_told_that_the_group_is_closed() {
+    let relay = &mut Relay::default();
+    let [mut alice, mut bob, mut carol] = ["alice", "bob", "carol"].map(Peer::create_user);
+    let group = create_group(relay, &mut alice, &mut []);
+    add_member(relay, group, &mut alice, &mut bob, Role::Admin);
+    add_member(relay, group, &mut alice, &mut Peer::create_user("dave"), Role::Member);
+    alice.close_group(group).unwrap();
+    relay.connect(&mut [&mut alice]);
+    bob.add_members(group, &[carol.get_contact()], Role::Member).unwrap();
+    relay.connect(&mut [&mut alice, &mut bob, &mut carol]);
+    assert!(carol.get_group_summary(group).unwrap().is_closed);
+}
+
+#[test]
+fn saved_removal_by_a_stale_admin_binds_a_member_that_it_had_missed() {
+    let relay = &mut Relay::default();
+    let [mut alice, mut bob, mut carol, mut mallory] =
+        ["alice", "bob", "carol", "mallory"].map(Peer::create_user);
+    let group = create_group(relay, &mut alice, &mut [&mut mallory]);
+    add_member(relay, group, &mut alice, &mut bob, Role::Admin);
+    add_member(relay, group, &mut alice, &mut carol, Role::Member);
+    bob.add_members(group, &[Peer::create_user("dave").get_contact()], Role::Member).unwrap();
+    bob.remove(group, &mut mallory);
+    relay.connect(&mut [&mut bob]);
+    save_text(relay, group, &mut carol, "secret");
+    mallory.deliver(relay.envelopes.clone());
+    assert_eq!(mallory.get_texts(group), NO_TEXTS);
+}
+
+#[test]
+fn member_that_a_stale_admin_adds_reads_a_later_message_of_a_member_that_it_had_missed() {
+    let relay = &mut Relay::default();
+    let [mut alice, mut bob, mut carol, mut dave] =
+        ["alice", "bob", "carol", "dave"].map(Peer::create_user);
+    let group = create_group(relay, &mut alice, &mut []);
+    add_member(relay, group, &mut alice, &mut bob, Role::Admin);
+    add_member(relay, group, &mut alice, &mut carol, Role::Member);
+    add_member(relay, group, &mut bob, &mut dave, Role::Member);
+    save_text(relay, group, &mut carol, "saved");
+    relay.connect(&mut [&mut alice, &mut bob, &mut carol, &mut dave]);
+    assert_eq!(dave.get_texts(group), ["saved"]);
+}
+
+#[test]
+fn concurrent_grants_cost_at_most_one_further_key_per_admin() {
+    let relay = &mut Relay::default();
+    let [mut alice, mut bob, mut carol] = ["alice", "bob", "carol"].map(Peer::create_user);
+    let group = create_group(relay, &mut alice, &mut [&mut carol]);
+    add_member(relay, group, &mut alice, &mut bob, Role::Admin);
+    relay.connect(&mut [&mut carol]);
+    let count_keys = |peer: &mut Peer| peer.count_feed_entries(|it| it.kind == EventKind::Key);
+    let previous_count = count_keys(&mut carol);
+    for (admin, name) in [(&mut alice, "dave"), (&mut bob, "erin")] {
+        admin.add_members(group, &[Peer::create_user(name).get_contact()], Role::Member).unwrap();
+    }
+    relay.connect(&mut [&mut alice, &mut bob, &mut carol]);
+    save_text(relay, group, &mut carol, "text");
+    let key_count = count_keys(&mut carol) - previous_count;
+    assert!((3..=4).contains(&key_count), "{key_count} keys for two grants");
+}
