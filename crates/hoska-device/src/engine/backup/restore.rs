@@ -35,7 +35,11 @@ impl Engine {
             true => stage_archive(&archive, store.path(), read_secret)?,
             false => stage_plaintext(backup, store.path())?,
         };
-        engine.transact(|transaction| transaction.record_restored_drafts())?;
+        engine.transact(|transaction| {
+            transaction.record_restoration()?;
+            transaction.fail_restored_grants()?;
+            transaction.record_restored_drafts()
+        })?;
         store.commit(engine)
     }
 

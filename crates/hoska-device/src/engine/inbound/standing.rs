@@ -53,8 +53,12 @@ impl Transaction<'_> {
         if log.user_id() == self.get_user_id()? {
             return self.merge_own_log(log);
         }
+        let previous = self.find_revoking_log(log.user_id())?;
         self.record_log(log)?;
         self.update_changed_groups()?;
+        if previous.is_none_or(|mut previous| previous.merge(log) == Ok(true)) {
+            self.forward_log(log)?;
+        }
         for topic in self.list_live_groups()? {
             let group = self.get_joined_group(topic)?;
             if group.lacks_log_entries(log) {
@@ -83,6 +87,7 @@ impl Transaction<'_> {
             self.share_labels(|device| !previous.log.is_live(device))?;
             self.gate.execute("UPDATE groups SET needs_rotation = last_epoch IS NULL", [])?;
             self.limit_work_delay(ROTATION_DELAY);
+            self.repeat_revocations()?;
         }
         Ok(())
     }

@@ -1,7 +1,7 @@
 //! Submits the control events and notices that this device authors.
 
 use hoska_group::{
-    Author, AuthorError, Authored, ControlEvent, DeviceKeys, Group, LocalDevice, Notice,
+    Author, AuthorError, Authored, ControlEvent, DeviceId, DeviceKeys, Group, LocalDevice, Notice,
     seal_notice,
 };
 use hoska_wire::{Envelope, EventId, Topic, codec};
@@ -53,12 +53,26 @@ impl Transaction<'_> {
         let group = self.get_joined_group(topic)?;
         for entry in group.get_current_view().iter_roster() {
             if previous_view.find_index(entry.author).is_none() {
-                let key_ids = match entry.author.user {
-                    user if user == own.user => group.list_keys(),
-                    user => group.list_restored_keys(user),
-                };
-                self.share_keys(&group, entry.author, &key_ids)?;
+                let Author { user, device } = entry.author;
+                if user == own.user {
+                    let insert = "INSERT OR IGNORE INTO queued_keyrings VALUES (?, ?)";
+                    self.gate.execute(insert, (topic.0, device.0))?;
+                    self.memory.groups_with_work.insert(topic);
+                } else {
+                    self.share_keys(&group, entry.author, &group.list_restored_keys(user))?;
+                }
             }
+        }
+        if self.memory.is_synced(topic) { self.send_keyrings(topic) } else { Ok(()) }
+    }
+
+    /// Sends the keyring to the new siblings that are still live. It waits for a sync or an export,
+    /// so that revoking a mistaken link before then keeps the history from that device.
+    pub(super) fn send_keyrings(&mut self, topic: Topic) -> Result<(), Error> {
+        let delete = "DELETE FROM queued_keyrings WHERE topic = ? RETURNING device";
+        for device in self.gate.query_all(delete, [topic.0], |row| row.get(0).map(DeviceId))? {
+            let (user, group) = (self.get_user_id()?, self.get_joined_group(topic)?);
+            self.share_keys(&group, Author { user, device }, &group.list_keys())?;
         }
         Ok(())
     }

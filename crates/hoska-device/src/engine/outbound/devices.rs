@@ -3,8 +3,8 @@
 use hoska_group::{LinkRequest, LogError, LogSigner, Notice, RevocationInbox, UserLog};
 
 use crate::Error;
+use crate::engine::Engine;
 use crate::engine::transaction::Transaction;
-use crate::engine::{Engine, parse_recovery_key};
 use crate::model::DeviceId;
 
 impl Engine {
@@ -20,6 +20,7 @@ impl Engine {
                 return Ok(device_id);
             }
             log.link_device(LogSigner::Device(&signer.secrets), keys).map_err(convert_log_error)?;
+            transaction.publish_revocations(&log)?;
             transaction.publish_log(log)?;
             for topic in transaction.list_live_groups()? {
                 if !transaction.delegate_log_delivery(topic)? {
@@ -49,35 +50,9 @@ impl Engine {
             }
             log.revoke_device(LogSigner::Device(&signer.secrets), device_id)
                 .map_err(convert_log_error)?;
+            let insert = "INSERT OR IGNORE INTO own_revocations VALUES (?)";
+            transaction.gate.execute(insert, [device_id.0])?;
             transaction.publish_exclusion(log)
-        })
-    }
-
-    /// Excludes every device of the user but this one and `kept`, whatever a stolen device has done
-    /// or does. It also shrinks the user's contact to those devices.
-    ///
-    /// It must outrank every earlier use of the recovery key, and knows only this store and the
-    /// clock. [`crate::Device::reset_devices`] asks relays first.
-    pub fn reset_devices(&mut self, recovery_key: &str, kept: &[DeviceId]) -> Result<(), Error> {
-        let recovery_key = parse_recovery_key(recovery_key)?;
-        self.transact(|transaction| {
-            let signer = transaction.get_signer()?;
-            let mut log = signer.contact.log.clone();
-            let mut keys = vec![signer.secrets.public_keys()];
-            for &id in kept {
-                let device =
-                    log.find_device(id).ok_or_else(|| Error::from_unknown_id("device", id))?;
-                keys.extend((!keys.contains(&device.keys)).then_some(device.keys));
-            }
-            // A lookup may have found a recovery or reset from a clock that is ahead of this one.
-            let known = transaction.find_revoking_log(log.user_id())?;
-            let generation = (transaction.memory.environment.get_unix_seconds())
-                .max(known.map_or(0, |known| known.compute_next_generation()));
-            log.reset(&recovery_key, keys, generation)
-                .map_err(|error| Error::from_argument("recovery_key", error))?;
-            transaction.publish_exclusion(log)?;
-            // Some groups may have only the excluded devices.
-            transaction.start_recovery(&recovery_key)
         })
     }
 }
@@ -88,7 +63,7 @@ impl Transaction<'_> {
         self.send_notice(&RevocationInbox::new(log).public_keys(), &Notice::UserLog(log.clone()))
     }
 
-    fn publish_exclusion(&mut self, log: UserLog) -> Result<(), Error> {
+    pub(super) fn publish_exclusion(&mut self, log: UserLog) -> Result<(), Error> {
         self.publish_revocations(&log)?;
         self.publish_log(log)?;
         // A reset can revive this device, and a group that it has not entered needs the log too.
@@ -108,6 +83,7 @@ impl Transaction<'_> {
     fn publish_log(&mut self, log: UserLog) -> Result<(), Error> {
         let previous = self.get_signer()?.contact;
         self.store_own_log(log.clone())?;
+        self.update_reset_log(&log)?;
         let revived = log
             .iter_live_devices()
             .filter(|device| previous.log.iter_revoked_devices().any(|id| id == device.id));

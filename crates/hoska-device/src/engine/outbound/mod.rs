@@ -10,6 +10,7 @@ mod drop_notices;
 mod group_work;
 mod membership;
 mod queued_changes;
+mod resets;
 mod restored_drafts;
 mod reviews;
 mod rotation;

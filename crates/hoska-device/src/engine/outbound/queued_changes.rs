@@ -18,6 +18,9 @@ use crate::{Error, model};
 /// A removal ends a concurrent grant, and sealing the grant later must not reverse that.
 const EXCLUDED_MEANWHILE: &str = "the user was removed or demoted while the addition was queued";
 
+/// Cancelling a queued grant leaves no event, so a backup cannot know of it.
+const RESTORED: &str = "the addition was restored from a backup; repeat it if it is still intended";
+
 /// A membership change as it is stored until it is sealed.
 #[derive(Debug, Serialize, Deserialize)]
 pub enum QueuedChange {
@@ -69,6 +72,19 @@ impl Transaction<'_> {
             }));
         }
         Ok(changes)
+    }
+
+    /// Fails every queued grant. Call it on a store that was just restored.
+    pub fn fail_restored_grants(&mut self) -> Result<(), Error> {
+        let query = "SELECT position, change FROM queued_changes WHERE error IS NULL";
+        let rows: Vec<(i64, Vec<u8>)> = self.gate.query_all(query, [], |row| row.try_into())?;
+        for (position, change) in rows {
+            if let QueuedChange::Grant { .. } = decode(&change)? {
+                let update = "UPDATE queued_changes SET error = ? WHERE position = ?";
+                self.gate.execute(update, (RESTORED, position))?;
+            }
+        }
+        Ok(())
     }
 
     fn list_queued_changes(&self, topic: Topic) -> Result<Vec<QueueEntry>, Error> {

@@ -1,11 +1,14 @@
 //! Replaces a key whose message count is high, or whose group lacks a link or a revocation.
 
-use hoska_group::{Group, KeyOptions, LocalDevice, Notice, UserId, UserLog};
+use hoska_group::{
+    Group, KeyOptions, LocalDevice, Notice, RevocationInbox, RosterEntry, UserId, UserLog,
+};
 use hoska_wire::{EventId, Topic};
 
 use crate::Error;
 use crate::engine::transaction::Transaction;
 use crate::model::Membership;
+use crate::replica::LookupOutcome;
 
 impl Transaction<'_> {
     /// Authors a key event that follows `parent_key` and has every log entry that this device knows.
@@ -22,6 +25,10 @@ impl Transaction<'_> {
     /// sealing anything, so that a device that is revoked anywhere is revoked here.
     pub fn rotate_if_logs_are_missing(&mut self, topic: Topic) -> Result<(), Error> {
         self.update_changed_groups()?;
+        // Its view can be months old, and a key would admit it to that view.
+        if self.is_pending_in(topic)? {
+            return Err(Error::NotPermitted(Membership::DevicePending.describe().into()));
+        }
         let (signer, group) = (self.get_signer()?, self.get_joined_group(topic)?);
         if group.lacks_log_entries(&signer.contact.log) || self.lacks_member_revocation(&group)? {
             drop(group);
@@ -78,12 +85,39 @@ impl Transaction<'_> {
             return Ok(false);
         };
         let notice = Notice::UserLog(log);
-        for delegate in delegates {
-            if self.memory.log_delegates.insert((topic, delegate.author.device)) {
-                self.send_notice(&delegate.keys, &notice)?;
+        for RosterEntry { author, keys, .. } in delegates {
+            if self.memory.log_delegates.insert((topic, author.device)) {
+                self.send_notice(&keys, &notice)?;
+                // This device may know only an old view, whose devices have been replaced since.
+                if let Some(log) = group.get_user_log(author.user).filter(|_| is_pending) {
+                    let inbox = RevocationInbox::new(&log);
+                    self.track_grant(topic, &inbox, Some(LookupOutcome::Partial))?;
+                }
+            }
+            let known = self.find_revoking_log(author.user)?;
+            for device in known.iter().flat_map(UserLog::iter_live_devices) {
+                if self.memory.log_delegates.insert((topic, device.id)) {
+                    self.send_notice(&device.keys, &notice)?;
+                }
             }
         }
         Ok(true)
+    }
+
+    /// Passes another user's `log` on in each group that this device is no longer in and that lacks
+    /// it. Its sender may know no later member.
+    pub fn forward_log(&mut self, log: &UserLog) -> Result<(), Error> {
+        let (own_user, notice) = (self.get_user_id()?, Notice::UserLog(log.clone()));
+        for (topic, standing) in self.list_standings()? {
+            let group = if standing.last_epoch.is_some() { self.find_group(topic)? } else { None };
+            let Some(group) = group.filter(|group| group.lacks_log_entries(log)) else { continue };
+            for entry in group.list_introducers() {
+                if ![own_user, log.user_id()].contains(&entry.author.user) {
+                    self.send_notice(&entry.keys, &notice)?;
+                }
+            }
+        }
+        Ok(())
     }
 
     /// Returns true if another member's stored log has entries that `group` lacks.

@@ -16,12 +16,22 @@ impl Transaction<'_> {
     pub fn list_unchecked_users(&self) -> Result<Vec<RevocationInbox>, Error> {
         let query = "SELECT inbox FROM unchecked_grants GROUP BY user";
         let inboxes: Vec<Vec<u8>> = self.gate.query_all(query, [], |row| row.get(0))?;
-        inboxes.iter().map(|inbox| decode(inbox)).collect()
+        let mut inboxes: Vec<RevocationInbox> =
+            inboxes.iter().map(|inbox| decode(inbox)).collect::<Result<_, _>>()?;
+        if let Some(own) = self.find_unchecked_reset()?
+            && inboxes.iter().all(|inbox| inbox.user_id() != own.user_id())
+        {
+            inboxes.push(own);
+        }
+        Ok(inboxes)
     }
 
     /// Schedules the rotations that the lookups have made necessary, and releases invitations.
     pub fn finish_lookups(&mut self, outcomes: &LookupOutcomes) -> Result<(), Error> {
         for (&user, outcome) in outcomes {
+            if user == self.get_user_id()? {
+                self.check_reset(*outcome)?;
+            }
             let query = "SELECT topic FROM unchecked_grants WHERE user = ?";
             for topic in self.gate.query_all(query, [user.0], |row| row.get(0).map(Topic))? {
                 self.finish_grant(topic, user)?;
@@ -33,6 +43,10 @@ impl Transaction<'_> {
                 }
             };
             self.gate.execute(statement, [user.0])?;
+        }
+        let query = "SELECT topic FROM groups WHERE is_pending";
+        for topic in self.gate.query_all(query, [], |row| row.get(0).map(Topic))? {
+            self.delegate_log_delivery(topic)?;
         }
         self.load_blocked_groups()
     }

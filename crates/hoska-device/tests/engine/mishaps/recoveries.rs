@@ -1,8 +1,11 @@
 //! Recoveries and resets, with members who are connected at other times.
 
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, UNIX_EPOCH};
 
 use hoska_device::Engine;
+use hoska_device::replica::Replica;
 use hoska_group::{Contact, RevocationInbox};
 use tempfile::TempDir;
 
@@ -11,8 +14,13 @@ use crate::support::{build_environment, build_network};
 
 /// Recovers a device into `directory`, with a clock that shows `seconds` since 1970.
 fn recover_at(directory: &TempDir, recovery_key: &str, seconds: u64) -> Peer {
-    let mut environment = build_environment(&format!("recovered at {seconds}"));
-    environment.clock = Box::new(move || UNIX_EPOCH + Duration::from_secs(seconds));
+    recover_with_clock(directory, recovery_key, Arc::new(AtomicU64::new(seconds)))
+}
+
+fn recover_with_clock(directory: &TempDir, recovery_key: &str, seconds: Arc<AtomicU64>) -> Peer {
+    let mut environment = build_environment(&format!("recovered at {seconds:?}"));
+    environment.clock =
+        Box::new(move || UNIX_EPOCH + Duration::from_secs(seconds.load(Ordering::Relaxed)));
     let (mut peer, network) = (Peer::create_unlinked("replaced"), build_network());
     let path = directory.path();
     *peer = Engine::recover_user(path, network, "alice", recovery_key, None, environment).unwrap();
@@ -169,4 +177,83 @@ fn reset_with_a_slow_clock_excludes_a_recovered_phone_after_a_lookup() {
     save_text(relay, group, &mut bob, "secret");
     phone.deliver(relay.envelopes.clone());
     assert!(!has_text(&mut phone, group, "secret"));
+}
+
+/// Checks that `lost` cannot read a message that `sender` saves now.
+#[track_caller]
+fn check_cannot_read(relay: &mut Relay, group: GroupId, sender: &mut Peer, lost: &mut Peer) {
+    save_text(relay, group, sender, "secret");
+    lost.deliver(relay.envelopes.clone());
+    assert_eq!((has_text(sender, group, "secret"), has_text(lost, group, "secret")), (true, false));
+}
+
+#[test]
+fn offline_reset_with_a_slow_clock_is_repeated_after_the_lookup() {
+    for has_earlier_reset in [false, true] {
+        let relay = &mut Relay::default();
+        let directories = [(); 2].map(|()| TempDir::new().unwrap());
+        let ((_, recovery_key), mut bob) =
+            (Peer::create_recoverable_user("alice"), Peer::create_user("bob"));
+        let mut phone = recover_at(&directories[0], &recovery_key, 1_800_000_000);
+        let group = create_group(relay, &mut bob, &mut [&mut phone]);
+        if has_earlier_reset {
+            phone.reset_devices(&recovery_key, &[]).unwrap();
+            relay.connect(&mut [&mut phone, &mut bob]);
+        }
+        let mut recovered = recover_at(&directories[1], &recovery_key, 1_700_000_000);
+        recovered.reset_devices(&recovery_key, &[]).unwrap();
+        relay.connect(&mut [&mut recovered, &mut bob]);
+        check_cannot_read(relay, group, &mut bob, &mut phone);
+        assert_eq!(get_membership(&mut recovered, group), Membership::Member);
+        assert!(recovered.list_unchecked_users().unwrap().is_empty());
+    }
+}
+
+#[test]
+fn device_stolen_after_an_offline_reset_does_not_undo_the_owners_later_reset() {
+    let relay = &mut Relay::default();
+    let directories = [(); 2].map(|()| TempDir::new().unwrap());
+    let ((_, recovery_key), mut bob) =
+        (Peer::create_recoverable_user("alice"), Peer::create_user("bob"));
+    let seconds = Arc::new(AtomicU64::new(1_700_000_000));
+    let mut stolen = recover_with_clock(&directories[0], &recovery_key, seconds.clone());
+    let group = create_group(relay, &mut bob, &mut [&mut stolen]);
+    stolen.reset_devices(&recovery_key, &[]).unwrap();
+    let mut recovered = recover_at(&directories[1], &recovery_key, 1_700_001_000);
+    recovered.reset_devices(&recovery_key, &[]).unwrap();
+    relay.connect(&mut [&mut recovered, &mut bob]);
+    seconds.store(1_700_002_000, Ordering::Relaxed);
+    relay.connect(&mut [&mut stolen, &mut bob]);
+    check_cannot_read(relay, group, &mut bob, &mut stolen);
+}
+
+#[test]
+fn recovery_reaches_a_replaced_device_that_is_never_connected_at_the_same_time() {
+    let relay = &mut Relay::default();
+    let ((mut phone, recovery_key), mut bob) =
+        (Peer::create_recoverable_user("alice"), Peer::create_user("bob"));
+    let group = create_group(relay, &mut bob, &mut [&mut phone]);
+    let mut replacement = link_device(relay, &mut bob, "replacement");
+    replacement.revoke_device(bob.get_device_id()).unwrap();
+    relay.connect(&mut [&mut replacement]);
+    let mut recovered = Peer::recover("alice", &recovery_key);
+    recovered.reset_devices(&recovery_key, &[]).unwrap();
+    relay.connect(&mut [&mut recovered]);
+    check_cannot_read(relay, group, &mut replacement, &mut phone);
+}
+
+#[test]
+fn recovery_reaches_later_members_through_one_that_has_left() {
+    let relay = &mut Relay::default();
+    let (mut phone, recovery_key) = Peer::create_recoverable_user("alice");
+    let [mut bob, mut carol] = ["bob", "carol"].map(Peer::create_user);
+    let group = create_group(relay, &mut bob, &mut [&mut phone]);
+    add_member(relay, group, &mut bob, &mut carol, Role::Admin);
+    leave_group(&mut bob, group);
+    relay.connect(&mut [&mut bob, &mut carol]);
+    let mut recovered = Peer::recover("alice", &recovery_key);
+    recovered.reset_devices(&recovery_key, &[]).unwrap();
+    relay.connect(&mut [&mut recovered]);
+    relay.connect(&mut [&mut bob]);
+    check_cannot_read(relay, group, &mut carol, &mut phone);
 }

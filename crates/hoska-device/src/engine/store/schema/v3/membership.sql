@@ -9,11 +9,19 @@ CREATE TABLE unverified_imports (
 ) STRICT, WITHOUT ROWID;
 CREATE INDEX unverified_imports_by_topic ON unverified_imports (topic);
 
--- The devices that this one has revoked since it last synced its inbox.
-CREATE TABLE unsynced_revocations (device BLOB PRIMARY KEY) STRICT, WITHOUT ROWID;
+-- The devices that this one has revoked. A reset discards those revocations from the log.
+CREATE TABLE own_revocations (device BLOB PRIMARY KEY) STRICT, WITHOUT ROWID;
 
--- A reset that may have to be repeated. It has a row until a lookup of the user's logs is complete.
-CREATE TABLE unchecked_reset (recovery_key TEXT NOT NULL, kept BLOB NOT NULL) STRICT;
+-- These have a row from a reset until a lookup of the user's logs is complete.
+CREATE TABLE unchecked_reset (log BLOB NOT NULL) STRICT;
+CREATE TABLE reset_secret (recovery_key TEXT NOT NULL) STRICT;
 
 -- It has a row if this store was restored from a backup, so that another device may have its keys.
 CREATE TABLE restorations (is_restored INTEGER PRIMARY KEY) STRICT;
+
+-- The siblings that this device has admitted, and that get the group's keys at a sync or an export.
+CREATE TABLE queued_keyrings (
+    topic  BLOB NOT NULL,
+    device BLOB NOT NULL,
+    PRIMARY KEY (topic, device)
+) STRICT, WITHOUT ROWID;

@@ -1,0 +1,140 @@
+//! Resetting the user's devices, and repeating the exclusions that another generation discards.
+
+use hoska_group::{DeviceId, DeviceKeys, LogSigner, RecoveryKey, RevocationInbox, UserLog};
+use hoska_wire::codec;
+use zeroize::Zeroizing;
+
+use crate::Error;
+use crate::engine::store::query_decoded;
+use crate::engine::transaction::Transaction;
+use crate::engine::{Engine, parse_recovery_key};
+use crate::replica::LookupOutcome;
+
+const RESTORED_STORE: &str = "this store was restored from a backup, so a reset would keep every \
+    other copy of it; start a new device with `hoska init --recover` and reset there";
+
+impl Engine {
+    /// Excludes every device of the user but this one and `kept`, whatever a stolen device has done
+    /// or does. It also shrinks the user's contact to those devices.
+    ///
+    /// It must outrank every earlier use of the recovery key, so the device stores that key until it
+    /// has looked up the user's logs, and repeats the reset if necessary. A store that was restored
+    /// from a backup refuses, because the lost device has the same keys.
+    pub fn reset_devices(&mut self, recovery_key: &str, kept: &[DeviceId]) -> Result<(), Error> {
+        let recovery_key = parse_recovery_key(recovery_key)?;
+        self.transact(|transaction| {
+            if transaction.gate.has_row("SELECT 1 FROM restorations", [])? {
+                return Err(Error::NotPermitted(RESTORED_STORE.into()));
+            }
+            let signer = transaction.get_signer()?;
+            let log = &signer.contact.log;
+            let mut keys = vec![signer.secrets.public_keys()];
+            for &id in kept {
+                let device =
+                    log.find_device(id).ok_or_else(|| Error::from_unknown_id("device", id))?;
+                keys.extend((!keys.contains(&device.keys)).then_some(device.keys));
+                transaction.gate.execute("DELETE FROM own_revocations WHERE device = ?", [id.0])?;
+            }
+            transaction.publish_reset(&recovery_key, keys)?;
+            transaction.track_reset(&recovery_key)?;
+            // Some groups may have only the excluded devices.
+            transaction.start_recovery(&recovery_key)
+        })
+    }
+}
+
+impl Transaction<'_> {
+    /// Records that another device may have the keys of this store.
+    pub fn record_restoration(&mut self) -> Result<(), Error> {
+        self.gate.execute("INSERT OR IGNORE INTO restorations VALUES (1)", [])?;
+        self.forget_reset()
+    }
+
+    /// Revokes again each device that this one has revoked and that is live after a reset. That
+    /// reset may not have known the revocation, and nothing in it shows whether it did.
+    pub fn repeat_revocations(&mut self) -> Result<(), Error> {
+        let signer = self.get_signer()?;
+        let (mut log, mut has_changed) = (signer.contact.log.clone(), false);
+        let query = "SELECT device FROM own_revocations";
+        for device in self.gate.query_all(query, [], |row| row.get(0).map(DeviceId))? {
+            // It fails if this device is not live either, or if the log is full.
+            has_changed |= log.is_live(device)
+                && log.revoke_device(LogSigner::Device(&signer.secrets), device).is_ok();
+        }
+        if has_changed { self.publish_exclusion(log) } else { Ok(()) }
+    }
+
+    /// Returns the user's own inbox if a reset awaits its lookup.
+    pub(super) fn find_unchecked_reset(&self) -> Result<Option<RevocationInbox>, Error> {
+        Ok(self.find_reset_log()?.as_ref().map(RevocationInbox::new))
+    }
+
+    /// Repeats the unchecked reset if the lookup of the user's logs has found a higher generation.
+    pub(super) fn check_reset(&mut self, outcome: LookupOutcome) -> Result<(), Error> {
+        let Some(reset_log) = self.find_reset_log()? else { return Ok(()) };
+        let own = self.get_signer()?.contact.log.clone();
+        let logs = Vec::from_iter(self.find_revoking_log(own.user_id())?.into_iter().chain([own]));
+        let is_outranked =
+            |log: &UserLog| log.compute_next_generation() > reset_log.compute_next_generation();
+        // A reset that is not from the future may be the owner's response to this device's theft.
+        let now = self.memory.environment.get_unix_seconds();
+        let generation = logs.iter().map(UserLog::generation).max().unwrap_or(0);
+        let is_superseded = generation > reset_log.generation() && generation <= now;
+        if logs.iter().any(is_outranked) && !is_superseded {
+            let query = "SELECT recovery_key FROM reset_secret";
+            let text = self.gate.query_optional(query, [], |row| row.get::<_, String>(0))?;
+            let recovery_key = parse_recovery_key(&Zeroizing::new(text.unwrap_or_default()))?;
+            let keys = reset_log.iter_live_devices().map(|device| device.keys).collect();
+            self.publish_reset(&recovery_key, keys)?;
+        }
+        if outcome == LookupOutcome::Complete { self.forget_reset() } else { Ok(()) }
+    }
+
+    /// Keeps the devices of a repeated reset in step with this device's links and revocations.
+    pub(super) fn update_reset_log(&mut self, log: &UserLog) -> Result<(), Error> {
+        self.gate.execute("UPDATE unchecked_reset SET log = ?", [codec::encode(log)])?;
+        Ok(())
+    }
+
+    fn find_reset_log(&self) -> Result<Option<UserLog>, Error> {
+        query_decoded(&self.gate, "SELECT log FROM unchecked_reset", [])
+    }
+
+    fn publish_reset(
+        &mut self,
+        recovery_key: &RecoveryKey,
+        kept: Vec<DeviceKeys>,
+    ) -> Result<(), Error> {
+        let mut log = self.get_signer()?.contact.log.clone();
+        // A lookup may have found a recovery or reset from a clock that is ahead of this one.
+        let known = self.find_revoking_log(log.user_id())?;
+        let generation = (self.memory.environment.get_unix_seconds())
+            .max(known.map_or(0, |known| known.compute_next_generation()));
+        log.reset(recovery_key, kept, generation)
+            .map_err(|error| Error::from_argument("recovery_key", error))?;
+        self.publish_exclusion(log)
+    }
+
+    /// Starts the lookup. Until it ends, drafts wait, because they could be sealed for a lost device.
+    fn track_reset(&mut self, recovery_key: &RecoveryKey) -> Result<(), Error> {
+        self.forget_reset()?;
+        let log = self.get_signer()?.contact.log.clone();
+        let text = Zeroizing::new(recovery_key.to_text());
+        self.gate.execute("INSERT INTO reset_secret VALUES (?)", [text.as_str()])?;
+        self.gate.execute("INSERT INTO unchecked_reset VALUES (?)", [codec::encode(&log)])?;
+        self.memory.changes.has_unchecked_grants = true;
+        let inbox = RevocationInbox::new(&log);
+        let topics = self.list_live_groups()?;
+        topics.into_iter().try_for_each(|topic| self.track_grant(topic, &inbox, None))
+    }
+
+    fn forget_reset(&mut self) -> Result<(), Error> {
+        // An update of the same length overwrites the row, which a deletion would leave in its page.
+        let erase =
+            "UPDATE reset_secret SET recovery_key = printf('%*s', length(recovery_key), '')";
+        for statement in [erase, "DELETE FROM reset_secret", "DELETE FROM unchecked_reset"] {
+            self.gate.execute(statement, [])?;
+        }
+        Ok(())
+    }
+}
