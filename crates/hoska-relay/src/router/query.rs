@@ -15,7 +15,7 @@ use crate::refusal::UNAVAILABLE;
 
 /// After this long, another holder is asked as well. A silent link is bypassed sooner.
 const RETRY_TIMEOUT: Duration = Duration::from_millis(1500);
-const QUERY_TIMEOUT: Duration = Duration::from_secs(4);
+pub(super) const QUERY_TIMEOUT: Duration = Duration::from_secs(4);
 
 pub(super) struct PendingQuery {
     request: DeviceQuery,
@@ -53,11 +53,12 @@ impl Router {
             _ if !query.pending_holders.contains(&peer) => {}
             Ok(mut answer) => {
                 self.ledgers.record_answer(query.request.topic, peer);
-                self.root_cache.record_answer(&query.request, peer, &answer.answer, now);
+                self.root_cache.record_response(&query.request, peer, Some(&answer.answer), now);
                 answer.is_complete &= !self.get_route(&query.request.topic).depends_on_one_home();
                 return self.respond_to_query(&query.request, peer.id, Ok(answer));
             }
             Err(refusal) => {
+                self.root_cache.record_response(&query.request, peer, None, now);
                 query.pending_holders.retain(|holder| *holder != peer);
                 query.last_refusal = Some((peer.id, refusal));
             }
@@ -84,10 +85,15 @@ impl Router {
             && needs_holder
             && let Some(peer) = self.choose_holder(&query, now)
         {
-            if let Some(answer) = self.root_cache.find_answer(&query.request, peer, now) {
+            if let Some(answer) = self.root_cache.find_answer(&query.request, now) {
                 // The next page comes from the holder, and tells whether that is complete.
                 let answer = HolderAnswer { is_complete: true, horizon: 0, answer };
                 return self.respond_to_query(&query.request, peer.id, Ok(answer));
+            }
+            if self.root_cache.is_loading(&query.request, peer, query.started_at) {
+                // The next tick looks again.
+                self.queries.insert(request_id, query);
+                return;
             }
             self.forward_query(request_id, &mut query, peer, now);
         }
@@ -110,6 +116,7 @@ impl Router {
         if let Query::Compare(_) = query.request.query {
             self.complete_comparison(topic, client, holder);
         }
+        self.root_cache.record_query(&query.request, holder, now);
         query.tried_holders.push(holder);
         query.pending_holders.push(holder);
         query.forwarded_at = now;

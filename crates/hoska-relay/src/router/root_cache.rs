@@ -1,4 +1,4 @@
-//! Keeps large create events at the edge, because every device of a new group reads the same one.
+//! Keeps create events at the edge, because every device of a new group reads the same one at once.
 //!
 //! No other page is cached: one that is older than a device's subscription could hide an event.
 
@@ -9,86 +9,101 @@ use bytes::Bytes;
 use hoska_wire::query::{Answer, Query, Range};
 use hoska_wire::{Class, Envelope, Topic};
 
+use super::query::QUERY_TIMEOUT;
 use crate::endpoint::Time;
 use crate::message::{DeviceQuery, Peer};
 
-/// A shorter event shares its page with others, which a cached answer would postpone.
-const MIN_EVENT_LENGTH: usize = 16 << 10;
+/// An event of this length is worth a page of its own, whatever the query allows.
+const LONG_EVENT_LENGTH: usize = 16 << 10;
 const MAX_LENGTH: usize = 64 << 20;
+const ENTRY_OVERHEAD: usize = 256;
 const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
 
 #[derive(Default)]
 pub(super) struct RootCache {
     entries: BTreeMap<Topic, Entry>,
     length: usize,
+    /// When the newest unanswered first read was sent to each remote holder.
+    read_times: BTreeMap<(Topic, Peer), Time>,
 }
 
 struct Entry {
     envelope: Bytes,
-    /// The holders in whose arrival order the event is first.
-    holders: Vec<Peer>,
     last_used: Time,
 }
 
-fn is_first_read(query: &Query) -> bool {
-    matches!(
-        query,
-        Query::Read { range: Range { class: Class::Control, first: 0, .. }, skip: 0, .. }
-    )
+/// Returns the `max_bytes` of a read that starts with the create event. That is the first event at
+/// every holder, because all others of its group depend on it.
+fn parse_first_read(query: &Query) -> Option<usize> {
+    match *query {
+        Query::Read {
+            range: Range { class: Class::Control, first: 0, .. },
+            skip: 0,
+            max_bytes,
+            ..
+        } => Some(max_bytes as usize),
+        _ => None,
+    }
 }
 
 impl RootCache {
-    /// Returns a page with only the create event, if `holder` would answer with that event first.
-    pub fn find_answer(
-        &mut self,
-        request: &DeviceQuery,
-        holder: Peer,
-        now: Time,
-    ) -> Option<Answer> {
-        let entry = self.entries.get_mut(&request.topic).filter(|_| is_first_read(&request.query));
-        let entry = entry.filter(|entry| entry.holders.contains(&holder))?;
+    /// Returns a page with only the create event, unless that would postpone the events after it.
+    pub fn find_answer(&mut self, request: &DeviceQuery, now: Time) -> Option<Answer> {
+        let min_length = parse_first_read(&request.query)?.min(LONG_EVENT_LENGTH);
+        let entry = self.entries.get_mut(&request.topic)?;
         entry.last_used = now;
-        Some(Answer::Read {
+        (entry.envelope.len() >= min_length).then(|| Answer::Read {
             envelopes: [entry.envelope.clone()].into_iter().collect(),
             next: Some((0, 1)),
         })
     }
 
-    pub fn record_answer(
+    /// Returns whether a read from before `start_time` may still bring what `request` asks for. Only
+    /// one at the same `holder` counts, so that a slow holder delays no query for another.
+    pub fn is_loading(&self, request: &DeviceQuery, holder: Peer, start_time: Time) -> bool {
+        parse_first_read(&request.query).is_some()
+            && !self.entries.contains_key(&request.topic)
+            && self.read_times.get(&(request.topic, holder)).is_some_and(|time| *time <= start_time)
+    }
+
+    pub fn record_query(&mut self, request: &DeviceQuery, holder: Peer, now: Time) {
+        if holder.link.is_some() && parse_first_read(&request.query).is_some() {
+            self.read_times.insert((request.topic, holder), now);
+        }
+    }
+
+    /// `answer` is `None` for a refusal.
+    pub fn record_response(
         &mut self,
         request: &DeviceQuery,
         holder: Peer,
-        answer: &Answer,
+        answer: Option<&Answer>,
         now: Time,
     ) {
-        if holder.link.is_some()
-            && is_first_read(&request.query)
-            && self.length < MAX_LENGTH
-            && let Answer::Read { envelopes, .. } = answer
+        if holder.link.is_none() || parse_first_read(&request.query).is_none() {
+            return;
+        }
+        self.read_times.remove(&(request.topic, holder));
+        if self.length < MAX_LENGTH
+            && !self.entries.contains_key(&request.topic)
+            && let Some(Answer::Read { envelopes, .. }) = answer
             && let Some(bytes) = envelopes.expand().ok().and_then(|all| all.into_iter().next())
-            && bytes.len() >= MIN_EVENT_LENGTH
             && Envelope::parse(bytes.clone())
                 .is_ok_and(|root| Topic::from(root.id()) == request.topic)
         {
-            let entry = self.entries.entry(request.topic).or_insert_with(|| {
-                self.length += bytes.len();
-                // A slice would keep the link's whole input buffer alive.
-                Entry {
-                    envelope: Bytes::copy_from_slice(&bytes),
-                    holders: Vec::new(),
-                    last_used: now,
-                }
-            });
-            entry.holders.retain(|other| other.id != holder.id);
-            entry.holders.push(holder);
+            self.length += bytes.len() + ENTRY_OVERHEAD;
+            // A slice would keep the link's whole input buffer alive.
+            let envelope = Bytes::copy_from_slice(&bytes);
+            self.entries.insert(request.topic, Entry { envelope, last_used: now });
         }
     }
 
     pub fn remove_idle(&mut self, now: Time) {
+        self.read_times.retain(|_, time| now < *time + QUERY_TIMEOUT);
         for (_, entry) in
             self.entries.extract_if(.., |_, entry| now > entry.last_used + IDLE_TIMEOUT)
         {
-            self.length -= entry.envelope.len();
+            self.length -= entry.envelope.len() + ENTRY_OVERHEAD;
         }
     }
 }

@@ -10,6 +10,7 @@ mod device;
 mod directory;
 mod failures;
 mod fragments;
+mod joins;
 mod overload;
 mod partitions;
 mod random_faults;

@@ -24,6 +24,11 @@ pub struct Group {
 impl Group {
     /// Creates a group with its first key.
     pub fn new(seed: u64) -> Self {
+        Self::with_ciphertext(&seed.to_be_bytes())
+    }
+
+    /// The same, with `ciphertext` in the create event.
+    pub fn with_ciphertext(ciphertext: &[u8]) -> Self {
         let header = Header {
             topic: Topic([0; 32]),
             class: Class::Control,
@@ -32,7 +37,7 @@ impl Group {
             dependencies: Vec::new(),
             nonce: [0; 24],
         };
-        let create = assemble(&header, &seed.to_be_bytes());
+        let create = assemble(&header, ciphertext);
         let mut group =
             Self { topic: create.topic(), control_events: vec![create], event_count: 0.into() };
         group.rotate_key();
