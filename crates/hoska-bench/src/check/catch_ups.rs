@@ -23,7 +23,8 @@ impl DeviceCheck<'_> {
         let incoming =
             incoming.iter().map(|it| (schedule.get_send(*it), apply_times.get(it).copied()));
         for interval in device.iter_interruptions() {
-            let idle_time = deadlines.downlink.find_idle_time(interval.end);
+            let idle_time = (deadlines.downlink.find_idle_time(interval.end))
+                .max(self.links.relay_egress.find_idle_time(interval.end));
             let deadline = idle_time + RECONNECT_TIME;
             let next_outage = device.outages.iter().find(|it| it.interval.start > interval.end);
             if next_outage.is_some_and(|next| next.interval.start < deadline) {

@@ -2,6 +2,7 @@
 
 use std::ops::Range;
 
+use super::relay_egress::RelayEgress;
 use crate::clock::{Micros, to_micros};
 use crate::report::ClassMeasurements;
 use crate::scenario::Direction;
@@ -24,13 +25,16 @@ pub struct Links<'a> {
     references: &'a ClassMeasurements,
     /// By the index of the device.
     pub uplinks: Vec<LinkQueue<'a>>,
+    pub relay_egress: RelayEgress,
     /// By the index of the send, the time at which it has left an uplink that keeps the order.
     departure_times: Vec<Micros>,
 }
 
 impl<'a> Links<'a> {
     pub fn new(schedule: &'a Schedule, references: &'a ClassMeasurements) -> Self {
-        let mut links = Self { schedule, references, uplinks: vec![], departure_times: vec![] };
+        let relay_egress = RelayEgress::new(schedule);
+        let mut links =
+            Self { schedule, references, uplinks: vec![], relay_egress, departure_times: vec![] };
         links.uplinks = schedule
             .devices
             .iter()

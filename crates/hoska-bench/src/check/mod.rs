@@ -10,6 +10,7 @@ mod feed;
 mod link_time;
 mod outcomes;
 mod outliers;
+mod relay_egress;
 mod state;
 #[cfg(test)]
 mod tests;

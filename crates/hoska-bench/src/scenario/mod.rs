@@ -67,6 +67,8 @@ pub struct Relays {
     pub count: usize,
     /// Pins each relay to this many cores.
     pub cores: Option<usize>,
+    /// What the network lets each relay send. Only the bound of a catch-up uses it.
+    pub uplink_kbit_s: Option<f64>,
     #[serde(default)]
     pub limits: Limits,
 }

@@ -19,6 +19,7 @@ impl Scenario {
         check_range("window_s", self.window_s, self.duration_s / 1e4..=MAX_DURATION_S)?;
         check_range("relays.count", self.relays.count, 2..=1000)?;
         check_range("relays.cores", self.relays.cores.unwrap_or(1), 1..=1024)?;
+        check_range("relays.uplink_kbit_s", self.relays.uplink_kbit_s.unwrap_or(1.0), 1.0..=1e9)?;
         self.validate_population()?;
         self.validate_traffic()?;
         self.validate_links()?;
