@@ -1,6 +1,6 @@
 //! Times messages and control events on one core, in a group of 250 users with 690 devices.
 //!
-//! `cargo bench -p hoska-group -- [messages|history]`. Every run checks its results.
+//! `cargo bench -p hoska-group -- [messages|history|revocations]`. Every run checks its results.
 
 use crate::KeyOptions;
 use std::error::Error;
@@ -194,6 +194,28 @@ fn measure_history(users: &[User], rng: &mut StdRng) -> Result<()> {
     Ok(())
 }
 
+/// Times what a device evaluates after each change, once every user has revoked a device.
+fn measure_revocations(users: &[User], rng: &mut StdRng) -> Result<()> {
+    let creator = users[0].iter_devices().next().ok_or("user has no device")?;
+    let contacts: Vec<_> = users[1..].iter().map(|user| user.contact.clone()).collect();
+    let (mut history, _) = History::create(creator, &contacts, rng)?;
+    for user in users {
+        let (secrets, mut log) = (&user.devices[0], user.contact.log.clone());
+        log.revoke_device(LogSigner::Device(secrets), user.devices[1].id())?;
+        let local = LocalDevice { secrets, log: &log };
+        history.append(history.group.rotate_key(local, KeyOptions::default(), rng)?)?;
+    }
+    let mut groups: Vec<_> =
+        (0..RUN_COUNT).map(|_| history.replay(false)).collect::<Result<_>>()?;
+    report("find the cutoffs of 250 revoked devices", 1, || {
+        let group = groups.pop().ok_or("no group with empty caches is left")?;
+        let authors = group.list_former_authors();
+        assert_eq!(authors.len(), USER_COUNT);
+        assert!(authors.into_iter().all(|author| group.find_cutoffs(author).is_empty()));
+        Ok(())
+    })
+}
+
 /// Returns `None` except on Linux.
 fn read_resident_kib() -> Option<usize> {
     let status = std::fs::read_to_string("/proc/self/status").ok()?;
@@ -208,11 +230,15 @@ fn main() -> Result<()> {
         .map(|index| User::generate(count_devices(index), &mut rng))
         .collect::<Result<_>>()?;
     let filter = std::env::args().skip(1).find(|argument| !argument.starts_with('-'));
-    if filter.as_deref() != Some("history") {
+    let is_selected = |name| filter.as_deref().is_none_or(|filter| filter == name);
+    if is_selected("messages") {
         measure_messages(&users, &mut rng)?;
     }
-    if filter.as_deref() != Some("messages") {
+    if is_selected("history") {
         measure_history(&users, &mut rng)?;
+    }
+    if is_selected("revocations") {
+        measure_revocations(&users, &mut rng)?;
     }
     Ok(())
 }

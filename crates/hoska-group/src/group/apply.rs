@@ -59,6 +59,7 @@ impl Group {
             ledger: Ledger::new(id),
             views: ViewCache::default(),
             current_view: OnceLock::new(),
+            undecided_exclusions: OnceLock::new(),
             frontier: OnceLock::new(),
         })
     }
@@ -112,6 +113,7 @@ impl Group {
         self.frontier.take();
         if self.count_changes() != change_count {
             self.current_view.take();
+            self.undecided_exclusions.take();
         }
     }
 }

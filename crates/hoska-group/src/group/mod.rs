@@ -14,7 +14,7 @@ mod sharing;
 mod transaction;
 mod unread;
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::sync::{Arc, Mutex, OnceLock, PoisonError};
 
 #[cfg(test)]
@@ -26,6 +26,7 @@ pub use transaction::KeyOptions;
 
 use self::dag::{Dag, NodeIndex};
 use self::frontier::Frontier;
+use crate::amendment::ExclusionId;
 use crate::control::GroupInfo;
 use crate::crypto::ControlKey;
 use crate::error::Rejection;
@@ -48,6 +49,8 @@ pub struct Group {
     views: ViewCache,
     /// Reset by every change.
     current_view: OnceLock<Arc<View>>,
+    /// Reset by every change. It evaluates every user, and each former author's cutoffs need it.
+    undecided_exclusions: OnceLock<BTreeSet<ExclusionId>>,
     /// Reset by every event.
     frontier: OnceLock<Frontier>,
 }
@@ -211,7 +214,12 @@ impl Group {
         if self.is_live(author) {
             return Vec::new();
         }
-        Evaluation::new(&self.ledger, &self.collect_changes(), &[]).list_cutoffs(author)
+        let changes = self.collect_changes();
+        let evaluation = Evaluation::new(&self.ledger, &changes, &[]);
+        evaluation.list_cutoffs(
+            author,
+            self.undecided_exclusions.get_or_init(|| evaluation.collect_undecided()),
+        )
     }
 
     fn select_restored_keys(&self, user: UserId, mut key_ids: Vec<EventId>) -> Vec<EventId> {

@@ -1,12 +1,13 @@
 //! Which messages of an author that is no longer live were seen before its removal.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use hoska_wire::{Epoch, EventId};
 
 use super::Evaluation;
 use super::ledger::ChangeIndex;
-use super::objection::Exclusion;
+use super::objection::{Exclusion, Leniency};
+use crate::amendment::ExclusionId;
 use crate::identity::{Author, DeviceId, LastSeen, UserId};
 
 /// What one removal or revocation vouches for. The default covers nothing.
@@ -23,9 +24,14 @@ pub struct Cutoff {
 
 impl Evaluation<'_> {
     /// Returns the cutoffs of `author`, which is not live. There are none while it is undecided
-    /// which of its messages stand.
-    pub(crate) fn list_cutoffs(&mut self, author: Author) -> Vec<Cutoff> {
-        let mut lenient = self.relax_undecided();
+    /// which of its messages stand. `undecided` is the result of [`Self::collect_undecided`].
+    pub(crate) fn list_cutoffs(
+        &self,
+        author: Author,
+        undecided: &BTreeSet<ExclusionId>,
+    ) -> Vec<Cutoff> {
+        let mut lenient = self
+            .to_lenient(Leniency { exclusions: undecided.clone(), exceptions: BTreeSet::new() });
         let is_member = !lenient.list_live_grants(author.user).is_empty();
         let mut causes = lenient.list_device_cutoffs(author);
         if !is_member {

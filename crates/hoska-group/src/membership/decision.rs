@@ -155,9 +155,9 @@ impl<'a> Evaluation<'a> {
         items
     }
 
-    /// Returns an evaluation in which nothing is void only because its exclusion is undecided. A
-    /// final cutoff decides nothing about grants: its author may be too junior to ratify them.
-    pub(super) fn relax_undecided(&mut self) -> Self {
+    /// Returns the open exclusions whose objections mark no message yet. A final cutoff decides
+    /// nothing about grants: its author may be too junior to ratify them.
+    pub(crate) fn collect_undecided(&self) -> BTreeSet<ExclusionId> {
         let mut lenient = self.to_lenient(Leniency::default());
         let mut exclusions = BTreeSet::new();
         // Each pass can revive an admin, whose own exclusion then awaits a ratification too.
@@ -172,7 +172,7 @@ impl<'a> Evaluation<'a> {
                 exclusions.extend(undecided.map(|exclusion| exclusion.id));
             }
             if exclusions.len() == previous_count {
-                return lenient;
+                return exclusions;
             }
             let exclusions = exclusions.clone();
             lenient = self.to_lenient(Leniency { exclusions, exceptions: BTreeSet::new() });
