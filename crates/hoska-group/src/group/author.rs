@@ -80,7 +80,7 @@ impl Group {
 
     /// Grants `role` to `contacts`, and rotates. For a current member, this promotes the user or
     /// updates its name and devices; it never demotes. A dropped user who had been accepted as a member
-    /// is also entitled to the keys that it has missed.
+    /// is also entitled to the keys that it has missed, unless a removal or leave of it may be genuine.
     pub fn grant(
         &self,
         local: LocalDevice,
@@ -88,7 +88,9 @@ impl Group {
         role: Role,
         rng: &mut (impl CryptoRng + ?Sized),
     ) -> Result<Authored, AuthorError> {
-        self.grant_and_restore(local, contacts, role, |dropped| self.was_accepted(dropped), rng)
+        let is_restored =
+            |dropped: &DroppedUser| !dropped.has_undecided_removal && self.was_accepted(dropped);
+        self.grant_and_restore(local, contacts, role, is_restored, rng)
     }
 
     /// Like [`Self::grant`], and entitles every dropped user to the keys that it has missed.

@@ -208,6 +208,26 @@ impl<'a> Evaluation<'a> {
         })
     }
 
+    /// Returns true if `change` is void by an exclusion whose decider has not accepted it. Until then,
+    /// it may have been saved before that exclusion.
+    pub(super) fn is_rejected(&mut self, change: ChangeIndex) -> bool {
+        let ledger = self.ledger;
+        ledger.iter_authority_chain(change).any(|change| {
+            self.list_sustained_objections(change).iter().any(|objection| {
+                // Nobody ratifies for a user without the admin role, but a cutoff shows what was saved.
+                let is_unseen = |cutoff: &CutoffRecord| {
+                    cutoff.is_final && !ledger.precedes(change, cutoff.change)
+                };
+                self.is_ratified(objection)
+                    || self.iter_cutoffs(objection).any(is_unseen)
+                    || self
+                        .list_open_exclusions(objection.user)
+                        .iter()
+                        .all(|it| it.id != objection.id)
+            })
+        })
+    }
+
     /// Returns true if `exclusion` has a final cutoff that is not void.
     pub(super) fn has_final_cutoff(&mut self, exclusion: &Exclusion) -> bool {
         self.iter_cutoffs(exclusion).any(|cutoff| cutoff.is_final && !self.is_void(cutoff.change))
@@ -251,13 +271,16 @@ impl<'a> Evaluation<'a> {
     /// Even a void ratification closes an exclusion. Otherwise voiding it would make an honest
     /// admin accept whatever the target has backdated since.
     fn awaits_ratification(&mut self, exclusion: &Exclusion) -> bool {
-        let mut ratifications = self.ledger.get_record(exclusion.user).ratifications.iter();
         self.iter_grants(exclusion.user)
             .any(|grant| grant.role == Role::Admin && !self.is_void(grant.change))
-            && !ratifications.any(|ratification| {
-                self.past.contains(ratification.change)
-                    && ratification.exclusions.contains(&exclusion.id)
-            })
+            && !self.is_ratified(exclusion)
+    }
+
+    fn is_ratified(&self, exclusion: &Exclusion) -> bool {
+        self.ledger.get_record(exclusion.user).ratifications.iter().any(|ratification| {
+            self.past.contains(ratification.change)
+                && ratification.exclusions.contains(&exclusion.id)
+        })
     }
 
     fn awaits_cutoff(&mut self, exclusion: &Exclusion, progress: SyncProgress) -> bool {

@@ -21,6 +21,8 @@ pub struct DroppedUser {
     /// The event that holds that grant.
     pub grant: EventId,
     pub(crate) is_grant_void: bool,
+    /// Whether a removal or leave of the user is void only by exclusions that nobody has decided.
+    pub(crate) has_undecided_removal: bool,
     /// The author of that grant. An accomplice of a stolen device looks like any dropped user.
     pub granted_by: Author,
     /// The changes that have dropped it.
@@ -46,6 +48,7 @@ impl Evaluation<'_> {
         // An earlier grant may have been void through an absence that a later one has not restored.
         let grant = grants.into_iter().max_by_key(|grant| ledger.get_rank(grant))?;
         causes.extend(self.iter_ending_removals(user, grant.change).map(|removal| removal.change));
+        let has_undecided_removal = !causes.iter().all(|&removal| self.is_rejected(removal));
         for change in ledger.iter_authority_chain(grant.change) {
             let objections = self.list_sustained_objections(change).into_iter();
             let carriers = objections.flat_map(|objection| objection.carriers);
@@ -64,6 +67,7 @@ impl Evaluation<'_> {
             role: self.get_role(user, grant),
             grant: ledger.changes[grant.change].id,
             is_grant_void: self.is_void(grant.change),
+            has_undecided_removal,
             granted_by: ledger.changes[grant.change].author,
             causes,
             missed_since: missed_since.into_iter().collect(),

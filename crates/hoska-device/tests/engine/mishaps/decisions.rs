@@ -84,3 +84,38 @@ fn addition_after_a_queued_leave_is_refused() {
         assert!(matches!(error, hoska_device::Error::NotPermitted(_)), "{error}");
     }
 }
+
+#[test]
+fn addition_restores_no_absence_after_a_leave_that_a_stale_revocation_voids() {
+    let relay = &mut Relay::default();
+    let [mut alice, mut phone] = ["alice", "bob"].map(Peer::create_user);
+    let group = create_group(relay, &mut alice, &mut [&mut phone]);
+    let mut laptop = link_device(relay, &mut phone, "laptop");
+    leave_group(&mut phone, group);
+    relay.connect(&mut [&mut phone, &mut alice]);
+    save_text(relay, group, &mut alice, "secret");
+    laptop.revoke_device(phone.get_device_id()).unwrap();
+    laptop.export();
+    relay.connect(&mut [&mut laptop, &mut alice]);
+    add_member(relay, group, &mut alice, &mut laptop, Role::Member);
+    save_text(relay, group, &mut alice, "later");
+    laptop.deliver(relay.envelopes.clone());
+    assert_eq!(laptop.get_texts(group), ["later"]);
+}
+
+#[test]
+fn addition_restores_no_absence_after_a_removal_that_awaits_its_ratification() {
+    let relay = &mut Relay::default();
+    let [mut alice, mut admin, mut mallory] = ["alice", "admin", "mallory"].map(Peer::create_user);
+    let group = create_group(relay, &mut alice, &mut [&mut mallory]);
+    add_member(relay, group, &mut alice, &mut admin, Role::Admin);
+    admin.remove(group, &mut mallory);
+    save_text(relay, group, &mut admin, "secret");
+    alice.remove(group, &mut admin);
+    alice.import(admin.export()).unwrap();
+    alice.finish_work();
+    add_member(relay, group, &mut alice, &mut mallory, Role::Member);
+    save_text(relay, group, &mut alice, "later");
+    mallory.deliver(relay.envelopes.clone());
+    assert_eq!(mallory.get_texts(group), ["later"]);
+}

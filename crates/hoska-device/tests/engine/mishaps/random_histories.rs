@@ -32,7 +32,7 @@ struct History {
 }
 
 impl History {
-    /// Each user has the devices `2 * index` and `2 * index + 1`. The creator never leaves.
+    /// Each user has the devices `2 * index` and `2 * index + 1`.
     fn new() -> Self {
         let (mut relay, mut peers) = (Relay::default(), Vec::new());
         let mut recovery_keys = Vec::new();
@@ -64,9 +64,13 @@ impl History {
         }
     }
 
-    fn run_step(&mut self, rng: &mut StdRng, step: usize) {
+    /// With `has_resignations`, a user often leaves or steps down, and the creator does too.
+    fn run_step(&mut self, rng: &mut StdRng, step: usize, has_resignations: bool) {
         let (group, index) = (self.group, rng.random_range(0..2 * USER_COUNT));
-        let target = 2 * rng.random_range(1..USER_COUNT);
+        let target = match has_resignations && rng.random_bool(0.6) {
+            true => index & !1,
+            false => 2 * rng.random_range(1..USER_COUNT),
+        };
         let (contact, target_id) =
             (self.peers[target].get_contact(), self.peers[target].get_user_id());
         let sibling_id = self.peers[index ^ 1].get_device_id();
@@ -158,15 +162,24 @@ impl History {
         let (indices, mut peers): (Vec<_>, Vec<_>) = peers.into_iter().unzip();
         self.relay.connect(&mut peers);
         let mut violations = Vec::new();
-        peers[0].queue_draft(group, build_message("last"));
+        let is_member = |peer: &mut &mut Peer| {
+            peer.get_group_summary(group).is_ok_and(|it| it.membership == Membership::Member)
+        };
+        let Some(sender) = peers.iter_mut().position(is_member) else {
+            return (violations, self.trace);
+        };
+        peers[sender].queue_draft(group, build_message("last"));
         self.relay.connect(&mut peers);
         let event_count = self.relay.envelopes.len();
         self.relay.connect(&mut peers);
         if self.relay.envelopes.len() != event_count {
             violations.push("idle devices author events".to_owned());
         }
-        let expected = peers[0].get_group(group).unwrap();
-        let expected_late = BTreeSet::from_iter(peers[0].get_late_texts(group));
+        let expected = peers[sender].get_group(group).unwrap();
+        let expected_late = BTreeSet::from_iter(peers[sender].get_late_texts(group));
+        if expected.members.iter().all(|member| member.role != Role::Admin) {
+            violations.push("no admin".to_owned());
+        }
         for text in expected_late.intersection(&self.protected_texts) {
             violations.push(format!("marked: {text}"));
         }
@@ -200,16 +213,24 @@ impl History {
     }
 }
 
-fn run_history(seed: u64) -> (Vec<String>, Vec<String>) {
+fn run_history(seed: u64, has_resignations: bool) -> (Vec<String>, Vec<String>) {
     let (mut rng, mut history) = (StdRng::seed_from_u64(seed), History::new());
-    (0..STEP_COUNT).for_each(|step| history.run_step(&mut rng, step));
+    (0..STEP_COUNT).for_each(|step| history.run_step(&mut rng, step, has_resignations));
     history.list_violations()
 }
 
 #[test]
 fn random_histories_eject_nobody_mark_nothing_and_converge() {
     for seed in 0..SEED_COUNT {
-        let (violations, trace) = run_history(seed);
+        let (violations, trace) = run_history(seed, false);
+        assert!(violations.is_empty(), "seed {seed}: {violations:?} after {trace:#?}");
+    }
+}
+
+#[test]
+fn random_histories_with_resignations_keep_an_admin() {
+    for seed in 0..SEED_COUNT {
+        let (violations, trace) = run_history(seed, true);
         assert!(violations.is_empty(), "seed {seed}: {violations:?} after {trace:#?}");
     }
 }
