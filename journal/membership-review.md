@@ -24,6 +24,9 @@ tests, 17 failed. All use only the product's own calls.
 | A dropped user shows as a member | Its notice was discarded if it was processed before the group, as in any single file. | The notice is stored, and its sender is judged later. |
 | A joiner misses a message | SQLite reused a discarded draft's position, so the next draft overtook a queued grant. | A trigger lowers the grant's position. |
 | A member can silence another anonymously | A false notice blocks sending until its sender is removed, and nothing named the sender. | `blocked_by` |
+| Users whose grants relays had saved are dropped | A device revoked offline, and imported a file before it had synced. | [It hides the imports from relays](unverifiable-claims.md), and trusts those that they supply. |
+| The lost phone reads on | Every device that the recovered one knew had been replaced, and no member was connected at the same time. | It looks up those users, and former members pass its log on. |
+| The lost phone reads on until a second reset | The reset was made offline, with a clock behind that phone's recovery. | The device repeats it after a lookup. |
 
 For restored drafts, failing them all at the restore would have been simpler, but a backup would then no longer deliver what it holds.
 Waiting after every restore would have blocked urgent messages in a partition without need, so they wait only after a change.
@@ -35,17 +38,11 @@ Each of these was reproduced.
 | Result | How |
 |---|---|
 | No admin remains | Both admins step down offline, or leave by files. The revoked phone of the only admin backdates a leave. The stale laptop of a creator who has left removes the successor. A former admin's stale laptop revokes the phone that promoted the successor, and exports. |
-| Users whose grants relays had saved are dropped. They can be readmitted. | A device revokes offline, and imports a file before it has synced with relays. It distrusts the target's imported events, saved or not. By the code, a LAN peer has the same effect. |
-| The lost phone reads on | Every device that the recovered one knows in a group has been replaced, and no member is connected at the same time as it. |
 | An admin whose grant was saved is dropped. It can be readmitted. | Its granter hands over and leaves from a stale sibling, and exports. The successor is too junior to ratify that grant. |
 | A saved message is marked for good | An admin's grant is concurrent with the key of the target's last message, and that admin later removes the target. A cutoff without tips covers only epochs below the admission, not every key that its author could not read. |
-| The lost phone reads on until a second reset | The reset is made offline, with a clock behind that phone's recovery. |
 
 The review proposed one rule for the first row: without an admin, the most senior member is one. It was rejected, because a member and
 any backdated leave would then gain the role in a branch, and that member's events would stand in the merged view.
-
-For the second row, the device could fetch the distrusted events from relays and trust those that it gets. It would have to keep them out
-of its own uploads until then, which needs a change to reconciliation. There was no time for that.
 
 ## Not broken
 

@@ -36,6 +36,27 @@ async fn invitation_messages_and_a_leave_travel_without_relays() {
 }
 
 #[tokio::test]
+async fn device_with_an_undecided_removal_passes_control_events_between_peers() {
+    let fixture = Fixture::new();
+    let ana = fixture.start_device("ana", build_options(true, &[]));
+    let [ben, cleo] =
+        ["ben", "cleo"].map(|name| fixture.start_device(name, build_options(true, &[&ana])));
+    let dan = fixture.start_device("dan", build_options(true, &[]));
+    let group = create_group(&ana, &[&ben, &cleo, &dan]).await;
+    for (author, target, member_count) in [(&ana, &dan, 3), (&ben, &ben, 2)] {
+        let user = target.call(Engine::get_identity).await.unwrap().user_id.unwrap();
+        author.call(move |engine| engine.remove_member(group, user, None)).await.unwrap();
+        for device in [&ben, &cleo] {
+            wait_until(async || {
+                let details = device.call(move |engine| engine.get_group(group)).await;
+                details.is_ok_and(|details| details.members.len() == member_count)
+            })
+            .await;
+        }
+    }
+}
+
+#[tokio::test]
 async fn connected_peer_uploads_the_messages_of_a_device_that_is_never_online() {
     let mut fixture = Fixture::new();
     fixture.start_relays();

@@ -74,12 +74,16 @@ impl Transaction<'_> {
     }
 
     /// Sends the user's log to other members if this device cannot take it to the group, and returns
-    /// true in that case: the group does not have this device, the log has no live device, or the log
-    /// voids the user's grants.
+    /// true in that case: the group does not have this device or has dropped its user, or the log has
+    /// no live device or voids the user's grants.
     pub fn delegate_log_delivery(&mut self, topic: Topic) -> Result<bool, Error> {
         let (log, group) = (self.get_signer()?.contact.log.clone(), self.get_joined_group(topic)?);
         let is_pending = self.get_membership(topic)? == Membership::DevicePending;
-        let is_stranded = log.iter_live_devices().next().is_none() && group.lacks_log_entries(&log);
+        // A readmission would bring back the devices that a dropped user has revoked since.
+        let is_stranded = match group.find_dropped_user(log.user_id()) {
+            Some(dropped) => log.has_revocation_outside(Some(&dropped.contact.log)),
+            None => log.iter_live_devices().next().is_none() && group.lacks_log_entries(&log),
+        };
         let introducers = || (is_pending || is_stranded).then(|| group.list_introducers());
         let Some(delegates) = group.list_log_delegates(&log).or_else(introducers) else {
             return Ok(false);

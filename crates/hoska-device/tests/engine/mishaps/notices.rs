@@ -1,5 +1,9 @@
 //! Users and devices are told when they are no longer live.
 
+use hoska_group::{Contact, DeviceSecrets, Notice, seal_notice};
+use rand::SeedableRng;
+use rand::rngs::StdRng;
+
 use super::*;
 
 #[test]
@@ -71,4 +75,48 @@ fn revocation_reaches_the_group_when_two_devices_revoke_each_other() {
     save_text(relay, group, &mut bob, "secret");
     phone.deliver(relay.envelopes.clone());
     assert_eq!((bob.get_texts(group).len(), phone.get_texts(group).len()), (1, 0));
+}
+
+#[test]
+fn revocation_by_a_dropped_user_binds_the_group_after_the_ratification() {
+    let relay = &mut Relay::default();
+    let [mut alice, mut admin, mut phone] = ["alice", "admin", "carol"].map(Peer::create_user);
+    let group = create_group(relay, &mut alice, &mut []);
+    add_member(relay, group, &mut alice, &mut admin, Role::Admin);
+    let mut laptop = link_device(relay, &mut phone, "laptop");
+    add_member(relay, group, &mut admin, &mut phone, Role::Member);
+    alice.remove(group, &mut admin);
+    alice.export().into_iter().for_each(|envelope| relay.store(envelope));
+    relay.connect(&mut [&mut laptop]);
+    assert_eq!(get_membership(&mut laptop, group), Membership::Dropped);
+    laptop.revoke_device(phone.get_device_id()).unwrap();
+    relay.connect(&mut [&mut laptop]);
+    save_text(relay, group, &mut alice, "secret");
+    phone.deliver(relay.envelopes.clone());
+    assert_eq!(alice.get_member_names(group), ["alice", "carol"]);
+    assert!(!has_text(&mut phone, group, "secret"));
+}
+
+#[test]
+fn false_notice_that_a_revoked_device_has_passed_on_ends_when_a_reset_keeps_that_device() {
+    let relay = &mut Relay::default();
+    let ((mut phone, recovery_key), mut bob) =
+        (Peer::create_recoverable_user("alice"), Peer::create_user("bob"));
+    let group = create_group(relay, &mut bob, &mut [&mut phone]);
+    let mut stolen = link_device(relay, &mut phone, "stolen");
+    let contact: Contact = phone.get_contact().parse().unwrap();
+    let keys = contact.log.find_device(phone.get_device_id()).unwrap().keys;
+    stolen.revoke_device(phone.get_device_id()).unwrap();
+    relay.connect(&mut [&mut stolen, &mut bob, &mut phone]);
+    let (sender, rng) = (DeviceSecrets::from_seed(&[0; 32]), &mut StdRng::seed_from_u64(0));
+    let notice = Notice::Dropped { group, cause: EventId([1; 32]) };
+    relay.store(seal_notice(&sender, &keys, &notice, rng).unwrap());
+    relay.connect(&mut [&mut phone, &mut bob]);
+    assert_eq!(get_membership(&mut bob, group), Membership::Member);
+
+    phone.reset_devices(&recovery_key, &[]).unwrap();
+    relay.connect(&mut [&mut phone, &mut bob]);
+    save_text(relay, group, &mut bob, "welcome back");
+    relay.connect(&mut [&mut phone]);
+    assert_eq!(phone.get_texts(group), ["welcome back"]);
 }
