@@ -141,15 +141,26 @@ impl<'a> Reader<'a> {
         Ok(ids)
     }
 
-    fn sum_prefix(&self, bucket: Bucket, count: u64) -> Result<Digest> {
-        let mut digest = Digest::default();
-        for skip in (0..count).step_by(MAX_LISTED_IDS) {
-            let limit = (count - skip).min(MAX_LISTED_IDS as u64) as usize;
-            digest += self.list_ids(bucket, skip, limit)?.into_iter().sum::<Digest>();
-            if digest.count < skip + limit as u64 {
-                break;
-            }
+    /// Scans the shorter side of `count`, so a device that lacks a few events of a long epoch costs
+    /// only those.
+    fn sum_prefix(&self, bucket @ Bucket { class, epoch }: Bucket, count: u64) -> Result<Digest> {
+        let digests = self.list_digests(Range { class, first: epoch, last: epoch })?;
+        let mut digest = reconcile::sum_digests(&digests);
+        if count <= digest.count / 2 {
+            return self.sum_positions(bucket, 0..count);
         }
+        digest -= self.sum_positions(bucket, count..digest.count)?;
         Ok(digest)
     }
+
+    fn sum_positions(&self, bucket: Bucket, positions: std::ops::Range<u64>) -> Result<Digest> {
+        let sum_page = |skip: u64| {
+            let limit = (positions.end - skip).min(MAX_LISTED_IDS as u64) as usize;
+            Ok(self.list_ids(bucket, skip, limit)?.into_iter().sum::<Digest>())
+        };
+        positions.clone().step_by(MAX_LISTED_IDS).map(sum_page).sum()
+    }
 }
+
+#[cfg(test)]
+mod tests;
