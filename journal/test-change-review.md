@@ -57,3 +57,39 @@ The first guess, that the saved position lacks a pixel offset, was wrong. A trac
 unloaded: the rows above the viewport shrank and it moved by two rows. That fits Chromium ending its touch emulation, and with it `pointer: coarse` and the 16 px font.
 A change of the font size did the same to users. The scroller now keeps its first visible row through a reflow, and a narrow screen has 16 px with any pointer.
 Correcting only in the resize observer failed in 15 of 108 runs, because a scroll event or a render can come first. The read-state test is unchanged.
+
+## The benchmark's history checker
+
+This reviews `6576d12`, `a40fd27`, `10fbdf5` and `ecee5a6`, by a model that wrote none of them. The fixes are the reviewer's own, and nobody
+else has checked them. Each has a test in `check/tests.rs`, except the two that change how a device records an event.
+
+| Exemption | Words of the promise | Verdict |
+|---|---|---|
+| `SealedForOtherMembers` | Promise 5: removed devices cannot decrypt, and new members cannot read what preceded their grant | Follows. Reading such a message is a violation. |
+| `AccessEnded` | The main job delivers to "every member device" | **Too wide, fixed.** The scheduled time counted, even if the call had failed or a partition kept the removal from the device. A removal now counts from when the device applies it, and a revocation only if its call succeeded. |
+| A grant or removal without an event binds nobody | Promise 7 allows an explicit error | **Too wide, fixed.** A queued grant that stayed queued had no error either, and the run was clean. That is now a violation. Its event is found by author and target instead of by the kinds of its neighbors. |
+| A revocation binds a group from the key of its author's next message there | None | **Weaker than at `9a82dee`, fixed.** Without such a message no sender was bound. The event is now the key that carries the revocation; the old rule remains for a device that fails to make one. |
+| `SendFailed`, `SendRefused` | Promises 1 and 7: never saved, with an explicit error | Follows |
+| A sender's outages and uplink count only until its message is saved | Promise 6: "once all dependencies are reachable" | Follows, and is stricter than before |
+| Outages and partitions restart the ten seconds; a link's downtime pauses them | "Reachable" and "a connected device" | Follows. A partition exempts every message between its sides, also one that was saved just before it. |
+| A link's busy period extends a deadline, at plain TCP's measured rate if it loses packets | "The time the link needs to carry a backlog" | Follows. Later messages of the period count too, so a link that stays full has no deadline. |
+| After an outage that time is multiplied by 1.25 | T4, not promise 6 | Does not follow, and was the same at `9a82dee`. It is the only allowance for comparisons and control events, which the link model omits. Left. |
+
+Not checked at all: a deadline for control events. A sender that applies a grant late makes more messages `SealedForOtherMembers`, and only
+the final member lists show one that never applies it.
+
+My first fix was wrong. It reported 28 saved messages as lost at a device that was linked 23 s after its user's removal, and so never entered the
+group or applied that removal. For such a device the removal's own time counts. The run was repeated with the corrected checker.
+
+### Missing deliveries in a partition
+
+A run with 11,000 devices had 661 missing deliveries and no causes. `partition-churn.toml` has its kind: 101 devices, 60 s of partition, and
+changes of members and devices on both sides. The checker attributes every pair of a scheduled message and a scheduled member that has no delivery.
+
+| Checker | Applied | `SealedForOtherMembers` | `AccessEnded` | Any cause that is a violation |
+|---|---|---|---|---|
+| Before this review | 37,774 | 218 | 426 | 0 |
+| After it | 37,769 | 218 | 41 | 0 |
+
+The 385 that are no longer listed were sealed after their sender had applied a revocation, and are now checked as forbidden. No product fault showed.
+The old run cannot be attributed afterwards, but its listed cases were removed members, and the same kind here is `AccessEnded`.

@@ -45,6 +45,10 @@ pub enum Entry {
         group: GroupIndex,
         event: EventKey,
     },
+    /// The device has revoked a sibling. The events that carry this follow as [`Self::Changed`].
+    Revoked {
+        change: ChangeIndex,
+    },
     /// A scheduled operation other than a send failed.
     OperationFailed {
         error: String,

@@ -2,22 +2,30 @@
 
 use std::collections::HashMap;
 
+use hoska_device::model::Change;
+
 use super::DeviceCheck;
 use super::deadlines::{Deadline, Deadlines};
+use super::feed::TimedEntry;
 use crate::clock::{Micros, to_seconds};
 use crate::record::Entry;
 use crate::report::{MissingCause, Promise};
 use crate::schedule::{ChangeIndex, DELIVERY_LIMIT, Membership, SendIndex};
 
 impl DeviceCheck<'_> {
-    pub(super) fn check_deliveries(&mut self, apply_times: &HashMap<SendIndex, Micros>) {
+    pub(super) fn check_deliveries(
+        &mut self,
+        feed: &[TimedEntry],
+        apply_times: &HashMap<SendIndex, Micros>,
+    ) {
         let schedule = self.schedule;
         let device = schedule.get_device(self.device);
         let mut entitled = Vec::new();
         for membership in schedule.list_memberships(self.device) {
+            let access_end = self.find_access_end(membership, feed);
             for &send in &schedule.get_group(membership.group).sends {
                 if self.check_entitlement(membership, send, apply_times.contains_key(&send)) {
-                    entitled.push((membership, send));
+                    entitled.push((access_end, send));
                 }
             }
         }
@@ -27,9 +35,9 @@ impl DeviceCheck<'_> {
         let deadlines =
             Deadlines::new(schedule, self.outcomes, self.links, device, incoming.iter().copied());
         self.measure_catch_ups(&deadlines, &incoming, apply_times);
-        let latencies = entitled.into_iter().filter_map(|(membership, send)| {
+        let latencies = entitled.into_iter().filter_map(|(access_end, send)| {
             let apply_time = apply_times.get(&send).copied();
-            Some((self.check_delivery(&deadlines, membership, send, apply_time)?, send))
+            Some((self.check_delivery(&deadlines, access_end, send, apply_time)?, send))
         });
         if let Some((latency, send)) = latencies.max() {
             self.record_slowest_delivery(latency, send);
@@ -72,18 +80,37 @@ impl DeviceCheck<'_> {
         membership.removal.into_iter().chain(self.schedule.get_device(self.device).revocation)
     }
 
+    /// Returns the time from which the device is no member device: when it applied its user's
+    /// removal, or when a sibling revoked it. A removal that has not reached it exempts nothing.
+    fn find_access_end(&self, membership: &Membership, feed: &[TimedEntry]) -> Micros {
+        let device = self.schedule.get_device(self.device);
+        let removal_time = membership.removal.and_then(|change| {
+            let event = self.outcomes.find_change_event(change, membership.group)?;
+            let mut entries = feed.iter().filter(|(_, entry)| {
+                (entry.change, entry.group) == (Change::Applied, Some(membership.group))
+            });
+            // A device that is linked after its user's removal never enters the group.
+            if device.link.is_some() && entries.clone().next().is_none() {
+                return Some(self.schedule.get_change(change).time);
+            }
+            entries.find(|(_, entry)| entry.event == event).map(|&(time, _)| time)
+        });
+        let revocation_time = (device.revocation)
+            .filter(|&change| self.outcomes.has_revocation(change))
+            .map(|change| self.schedule.get_change(change).time);
+        removal_time.into_iter().chain(revocation_time).min().unwrap_or(Micros::MAX)
+    }
+
     /// Returns the send-to-apply latency, if it is finite and counts.
     fn check_delivery(
         &mut self,
         deadlines: &Deadlines,
-        membership: &Membership,
+        access_end: Micros,
         index: SendIndex,
         apply_time: Option<Micros>,
     ) -> Option<Micros> {
         let (schedule, deadline) = (self.schedule, deadlines.find_deadline(index));
-        let is_before_deadline =
-            |change| schedule.get_change(change).time < deadline.time.max(DELIVERY_LIMIT);
-        if self.iter_endings(membership).any(is_before_deadline) {
+        if access_end < deadline.time.max(DELIVERY_LIMIT) {
             if apply_time.is_none() {
                 self.add_missing_delivery(MissingCause::AccessEnded, index);
             }

@@ -51,9 +51,10 @@ impl Checker<'_> {
             DeviceCheck { schedule, outcomes, links, clock, device, record, measurements };
         check.measurements.totals.device_count = 1;
         check.check_sends();
+        check.check_changes();
         let feed = check.join_feeds();
         let apply_times = check.check_feed(&feed);
-        check.check_deliveries(&apply_times);
+        check.check_deliveries(&feed, &apply_times);
         check.record_send_delays(&apply_times);
         check.check_final_state(&feed);
         check.measurements

@@ -10,7 +10,10 @@ use super::DeviceCheck;
 use crate::clock::{Micros, RunClock};
 use crate::record::{Entry, FeedRecord, Record};
 use crate::report::{MissingCause, Promise};
-use crate::schedule::{ChangeIndex, ChangeKind, DeviceIndex, GroupIndex, Schedule, SendIndex};
+use crate::schedule::{
+    Change as ScheduledChange, ChangeIndex, ChangeKind, DeviceIndex, GroupIndex, Schedule,
+    SendIndex,
+};
 use crate::text::EventKey;
 
 /// The facts that the checker of one shard needs from the records of the others.
@@ -18,6 +21,8 @@ use crate::text::EventKey;
 pub struct Outcomes {
     /// The event with which a change entered a group.
     change_events: BTreeMap<(ChangeIndex, GroupIndex), EventKey>,
+    /// The revocations whose calls succeeded.
+    revocations: BTreeSet<ChangeIndex>,
     /// The scheduled sends that were never reported as saved, and how far each got.
     unsaved: BTreeMap<SendIndex, MissingCause>,
     /// When the sends of devices with outages were first reported as saved. Those of all devices
@@ -41,8 +46,9 @@ impl Outcomes {
         for entry in record.iter().flatten() {
             match *entry {
                 Entry::Changed { change, group, event } => {
-                    outcomes.change_events.insert((change, group), event);
+                    outcomes.change_events.entry((change, group)).or_insert(event);
                 }
+                Entry::Revoked { change } => _ = outcomes.revocations.insert(change),
                 Entry::Saved { send, time, .. } => {
                     let is_first = outcomes.unsaved.remove(&send).is_some();
                     let sender = schedule.get_device(schedule.get_send(send).device);
@@ -68,8 +74,8 @@ impl Outcomes {
         outcomes
     }
 
-    /// Records the key of the device's own message as the event of its earlier revocations. The call
-    /// that revokes a device authors no event, but nothing that its caller seals later may reach it.
+    /// Records the key of the device's own message as the event of each earlier revocation that has
+    /// none, because nothing that the revoking device seals after the call may reach its target.
     fn record_revocations(&mut self, schedule: &Schedule, entry: &FeedRecord) {
         let Some(message) = entry.message else { return };
         let send = schedule.get_send(message.send);
@@ -121,6 +127,7 @@ impl Outcomes {
 
     pub fn merge(mut self, other: Self) -> Self {
         self.change_events.extend(other.change_events);
+        self.revocations.extend(other.revocations);
         self.unsaved.extend(other.unsaved);
         self.save_times.extend(other.save_times);
         self.reordered.extend(other.reordered);
@@ -135,6 +142,14 @@ impl Outcomes {
     /// Returns the time from which `send` is known to be reachable without its sender.
     pub fn get_save_time(&self, send: SendIndex) -> Micros {
         self.save_times.get(&send).copied().unwrap_or(Micros::MAX)
+    }
+
+    pub fn find_change_event(&self, change: ChangeIndex, group: GroupIndex) -> Option<EventKey> {
+        self.change_events.get(&(change, group)).copied()
+    }
+
+    pub fn has_revocation(&self, change: ChangeIndex) -> bool {
+        self.revocations.contains(&change)
     }
 
     pub fn has_happened(&self, change: ChangeIndex, group: GroupIndex) -> bool {
@@ -202,6 +217,27 @@ impl DeviceCheck<'_> {
         }
         for send in started.difference(&answered) {
             let description = format_args!("send {send} is neither saved nor refused");
+            self.add_violation(Promise::RefuseNeverLose, description);
+        }
+    }
+
+    /// Checks that each of the device's grants and removals has an event or an explicit error. One
+    /// without an event entitles and excludes nobody in the other checks.
+    pub(super) fn check_changes(&mut self) {
+        let changes = (0..).zip(&self.schedule.changes).filter(|(_, it)| it.actor == self.device);
+        let lacks_event = |&(index, change): &(ChangeIndex, &ScheduledChange)| match change.kind {
+            ChangeKind::Grant { group, .. } | ChangeKind::Remove { group, .. } => {
+                !self.outcomes.has_happened(index, group)
+            }
+            ChangeKind::Link { .. } | ChangeKind::Revoke { .. } => false,
+        };
+        let unfinished_count = changes.filter(lacks_event).count();
+        let error_count =
+            self.iter_entries().filter(|it| matches!(it, Entry::OperationFailed { .. })).count();
+        if unfinished_count > error_count {
+            let description = format_args!(
+                "{unfinished_count} membership changes have no event, and {error_count} operations failed"
+            );
             self.add_violation(Promise::RefuseNeverLose, description);
         }
     }

@@ -327,6 +327,7 @@ fn reading_what_a_device_sealed_after_it_revoked_the_reader_is_a_violation() {
     let send =
         sends.position(|it| it.device == actor && it.time > 40 * SECOND).unwrap() as SendIndex;
     run.edit_entries(actor, |entries| {
+        entries.push(Entry::Revoked { change: index });
         let index = find_message(entries, send);
         iter_feed(&mut entries[index..]).next().unwrap().dependencies = vec![2];
         entries.insert(index, build_feed_entry(40 * SECOND, EventKind::Key, 2, None));
@@ -445,6 +446,64 @@ fn message_from_just_before_a_removal_may_be_missing() {
     run.remove_delivery(run.find_changed_device(true), send);
     run.assert_violations(&[]);
     assert_eq!(run.count_missing_deliveries(), [(MissingCause::AccessEnded, 1)]);
+}
+
+#[test]
+fn removal_exempts_no_delivery_that_is_due_before_the_device_applies_it() {
+    let mut run = Run::build("");
+    let send = run.schedule.sends.partition_point(|send| send.time < CHANGE_TIME) as SendIndex - 1;
+    let device = run.find_changed_device(true);
+    run.remove_delivery(device, send);
+    run.edit_entries(device, |entries| {
+        let changes = iter_feed(entries).filter(|entry| entry.kind == EventKind::Membership);
+        changes.for_each(|entry| entry.time += 11 * SECOND);
+    });
+    run.assert_violations(&[Promise::Saved]);
+}
+
+#[test]
+fn device_that_is_linked_after_its_users_removal_is_owed_nothing() {
+    for (link_time, is_clean) in [(35 * SECOND, true), (SECOND, false)] {
+        let mut run = Run::build_with("", &["population.device_count_weights=[0, 1]"]);
+        let actor = run.find_changed_device(true);
+        let (device, change) = (actor + 1, run.schedule.changes.len() as u32);
+        let kind = ChangeKind::Link { device };
+        run.schedule.changes.push(crate::schedule::Change { time: link_time, actor, kind });
+        let linked = &mut run.schedule.devices[device as usize];
+        linked.link = Some(change);
+        linked.outages = vec![Outage { interval: -SECOND..link_time, kind: OutageKind::Unlinked }];
+        run.edit_entries(device, |entries| entries.retain(|it| !matches!(it, Entry::Feed(_))));
+        assert_eq!(run.check().violations.is_empty(), is_clean, "linked at {link_time}");
+    }
+}
+
+#[test]
+fn revocation_exempts_deliveries_only_if_its_call_succeeded() {
+    let mut run = Run::build_with("", &["population.device_count_weights=[0, 1]"]);
+    let actor = run.find_delivery().0;
+    let (device, change) = (actor + 1, run.schedule.changes.len() as u32);
+    let send = run.schedule.sends.iter().rposition(|send| send.device != device).unwrap();
+    let (time, kind) = (run.schedule.sends[send].time + 1, ChangeKind::Revoke { device });
+    run.schedule.changes.push(crate::schedule::Change { time, actor, kind });
+    run.schedule.devices[device as usize].revocation = Some(change);
+    run.remove_delivery(device, send as SendIndex);
+    run.assert_violations(&[Promise::Saved]);
+    run.edit_entries(actor, |entries| entries.push(Entry::Revoked { change }));
+    assert_eq!(run.count_missing_deliveries(), [(MissingCause::AccessEnded, 1)]);
+}
+
+#[test]
+fn change_without_an_event_needs_an_explicit_error() {
+    let mut run = Run::build("");
+    let actor = run.schedule.get_change(0).actor;
+    run.edit_entries(actor, |entries| {
+        entries.retain(|entry| !matches!(entry, Entry::Changed { change: 0, .. }))
+    });
+    assert!(run.check().violations.contains_key(&Promise::RefuseNeverLose));
+    run.edit_entries(actor, |entries| {
+        entries.push(Entry::OperationFailed { error: String::new() })
+    });
+    assert!(!run.check().violations.contains_key(&Promise::RefuseNeverLose));
 }
 
 #[test]

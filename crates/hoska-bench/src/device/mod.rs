@@ -8,6 +8,7 @@ mod observer;
 mod operations;
 pub mod plan;
 mod queued_grants;
+mod revocations;
 mod shaping;
 
 use std::cell::{Cell, RefCell};
@@ -33,6 +34,7 @@ use link::Link;
 use observer::KnownGroup;
 use plan::{DevicePlan, Operation, Phase, Progress};
 use queued_grants::QueuedGrant;
+use revocations::Revocation;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(500);
 /// Replaces [`POLL_INTERVAL`] for the feed of a device that has joined and will not crash.
@@ -55,6 +57,7 @@ struct Application {
     has_sent: Notify,
     queued_grants: RefCell<Vec<QueuedGrant>>,
     has_queued_grant: Notify,
+    revocations: RefCell<Vec<Revocation>>,
 }
 
 /// Runs a device until its shard finishes it.
@@ -85,6 +88,7 @@ pub async fn run(plan: DevicePlan, mut channel: UnixStream) -> Result<()> {
         has_sent: Notify::new(),
         queued_grants: RefCell::default(),
         has_queued_grant: Notify::new(),
+        revocations: RefCell::default(),
         plan,
     };
     let (commands, reports) = channel.split();

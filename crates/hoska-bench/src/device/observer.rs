@@ -47,6 +47,7 @@ impl Application {
             if let Some(group) = group.filter(|_| message.is_some()) {
                 self.track_message(group, entry.event_id);
             }
+            group.map(|group| self.record_carrier(&entry, group)).transpose()?;
             self.sequence.set(entry.sequence);
             self.append(&Entry::Feed(FeedRecord {
                 sequence: entry.sequence,

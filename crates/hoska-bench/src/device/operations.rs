@@ -119,9 +119,7 @@ impl Application {
                 self.device.call(move |engine| engine.link_device(&link_request)).await?;
                 Ok(())
             }
-            ChangeRequest::Revoke { device_id } => {
-                Ok(self.device.call(move |engine| engine.revoke_device(device_id)).await?)
-            }
+            ChangeRequest::Revoke { device_id } => self.revoke_device(change, device_id).await,
         }
     }
 

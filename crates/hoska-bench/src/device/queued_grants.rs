@@ -2,7 +2,8 @@
 
 use anyhow::Result;
 use hoska_device::model::{
-    EventId, EventKind, FeedEntry, GroupId, MAX_PAGE_LENGTH, Sequence, UserId,
+    EventId, FeedEntry, GroupId, MAX_PAGE_LENGTH, MembershipAction, MembershipChange, Sequence,
+    UserId,
 };
 use hoska_device::{Engine, Error};
 
@@ -55,7 +56,6 @@ struct GrantProgress {
     finished: Vec<(QueuedGrant, Option<EventId>)>,
 }
 
-/// `grants` are in the order of their calls, in which each group also seals them.
 fn poll_grants(engine: &mut Engine, grants: Vec<QueuedGrant>) -> Result<GrantProgress, Error> {
     let mut progress = GrantProgress::default();
     for grant in grants {
@@ -64,15 +64,19 @@ fn poll_grants(engine: &mut Engine, grants: Vec<QueuedGrant>) -> Result<GrantPro
             progress.queued.push(QueuedGrant { sequence: engine.get_feed_sequence(), ..grant });
             continue;
         }
-        // The feed names no authors. Only the author of a grant applies the invitations with it.
-        let entries = engine.read_feed(grant.sequence, MAX_PAGE_LENGTH)?;
-        let is_own_grant = |window: &&[FeedEntry]| {
-            let kinds = window.iter().map(|entry| entry.kind);
-            window[0].group_id == Some(grant.group_id)
-                && kinds.eq([EventKind::Membership, EventKind::Key, EventKind::Notice])
+        let device_id = engine.get_identity()?.device_id;
+        let is_target = |change: &MembershipChange| {
+            (change.action, change.user_id) == (MembershipAction::Grant, Some(grant.user_id))
         };
-        let mut event_ids = entries.windows(3).filter(is_own_grant).map(|it| it[0].event_id);
-        let event_id = event_ids.find(|&id| progress.finished.iter().all(|it| it.1 != Some(id)));
+        let is_own_grant = |entry: &FeedEntry| {
+            entry.group_id == Some(grant.group_id)
+                && entry.membership.as_ref().is_some_and(|membership| {
+                    membership.actor_device_id == device_id
+                        && membership.changes.iter().any(is_target)
+                })
+        };
+        let entries = engine.read_feed(grant.sequence, MAX_PAGE_LENGTH)?;
+        let event_id = entries.into_iter().find(is_own_grant).map(|entry| entry.event_id);
         progress.finished.push((grant, event_id));
     }
     Ok(progress)
