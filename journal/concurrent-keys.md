@@ -102,3 +102,17 @@ sender rotated. Turns did not help there, because the next change discards the k
 | Wait for the author's key with a timeout | A new timer, and a relay that withholds the key is not asked |
 | Several keys at once, in proportion to the message rate | The lead is still a count, it needs a rate estimate, and it does nothing after a membership change |
 
+Key events of `6391715` and of this change side by side, built with `--profile quick`, on a shared 32-core VM at a load of 60 to 110. Every
+check was clean. The first row's two runs were two minutes apart.
+
+| `t8-delayed-keys.toml` | Required | Before | After | p99 send-to-apply, before and after |
+|---|---|---|---|---|
+| Seed 21 | 12.1 | 38 | 12 | Not comparable |
+| Seed 22 | 12.3 | 28 | 12 | 0.38 s, 0.37 s |
+| Seed 23 | 11.9 | 13 | 12 | 0.34 s, 0.40 s |
+| 40 users, 40 messages/s and 0.3 membership changes/s | 17.1 | 167 | 14 | 0.44 s, 0.40 s |
+
+The last row is now `t8-delayed-keys-churn.toml`. The rule for strangers has no effect in these runs, which have no revocation.
+
+A waiting send takes one more round of control events: about two round trips, and at most the 3 s after which any draft is sealed
+without a confirmation. If the keys' author is offline, one send in 500 waits for nothing.

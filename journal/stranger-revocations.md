@@ -27,6 +27,14 @@ that are not saved yet. The order of keys and revocations is in memory, so a res
 
 ## Results
 
+`t8-churn.toml --set churn.device_changes_per_second=0.3`, one run per figure, with every check clean. "After" includes the
+[wait for a delayed key](concurrent-keys.md#comparing-before-rotating), but no key is delayed here.
+
+| Seed | Required | Before | After | Bytes per message, before and after |
+|---|---|---|---|---|
+| 1 | 103 | 189 (1.83 x) | 121 (1.17 x) | 601, 532 |
+| 2 | 152 | 281 (1.85 x) | 188 (1.24 x) | 768, 680 |
+| 3 | 126.9 | 203 (1.60 x) | 148 (1.17 x) | 673, 620 |
 
 The first membership event of an admin device in a group after each new revocation still costs a key. Where strangers' revocations
 are more frequent than an admin's changes, a grant or removal costs two keys, and T8 is missed. Only the fourth option removes that.
