@@ -158,6 +158,23 @@ impl Group {
         }
     }
 
+    /// Returns a key that follows every change of the frontier but cutoffs. The same state is not
+    /// enough: a user who was added and removed since the key has learned its control key.
+    pub(super) fn find_membership_key(&self, local: LocalDevice) -> Option<&Node> {
+        if self.lacks_log_entries(local.log) {
+            return None;
+        }
+        let frontier = self.get_frontier();
+        let changes = self.dag.merge_changes(&frontier.heads);
+        let mut keys = frontier.keys.iter().map(|key| &self.dag[key.index]);
+        keys.find(|key| self.ledger.has_all_but_cutoffs(&key.changes, &changes))
+    }
+
+    /// Returns true if a membership event of this device would be under another user's key.
+    pub fn has_membership_key_of_other_user(&self, local: LocalDevice) -> bool {
+        self.find_membership_key(local).is_some_and(|key| key.author.user != local.log.user_id())
+    }
+
     /// Returns true if there is a key to seal under, and each such key is or follows `event`.
     pub fn has_only_keys_after(&self, event: EventId) -> bool {
         let keys = &self.get_frontier().keys;

@@ -116,7 +116,7 @@ impl<'a, R: CryptoRng + ?Sized> Transaction<'a, R> {
     ) -> Result<EventId, AuthorError> {
         let follows_all =
             |&key_id: &EventId| required.iter().all(|&id| self.group.follows(key_id, id));
-        match self.find_membership_key().filter(follows_all) {
+        match self.group.find_membership_key(self.local).map(|key| key.id).filter(follows_all) {
             Some(key_id) => Ok(key_id),
             None => self.append_key(KeyOptions { required, ..KeyOptions::default() }),
         }
@@ -152,19 +152,6 @@ impl<'a, R: CryptoRng + ?Sized> Transaction<'a, R> {
         let body = encode_body(self.local, build_operation(authority));
         header.nonce = self.local.secrets.generate_hedged(&header.encode(), &body, self.rng);
         self.append_event(seal_control(&header, &control_key, self.local, &body)?, &control_key)
-    }
-
-    /// Returns a key that follows every change of the frontier but cutoffs. The same state is not
-    /// enough: a user who was added and removed since the key has learned its control key.
-    fn find_membership_key(&self) -> Option<EventId> {
-        if self.group.lacks_log_entries(self.local.log) {
-            return None;
-        }
-        let (dag, frontier) = (&self.group.dag, self.group.get_frontier());
-        let changes = dag.merge_changes(&frontier.heads);
-        let mut keys = frontier.keys.iter().map(|key| &dag[key.index]);
-        keys.find(|key| self.group.ledger.has_all_but_cutoffs(&key.changes, &changes))
-            .map(|key| key.id)
     }
 
     fn append_event(

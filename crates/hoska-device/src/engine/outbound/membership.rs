@@ -81,7 +81,9 @@ impl Engine {
     /// Removes a member or a dropped user at once, or leaves after the drafts that the group has now.
     ///
     /// Which of the user's earlier events stand is decided when an entitled device has synced. The
-    /// last admin cannot leave, so an admin's leave also waits for a sync or an export. With `recovery_key`, the creator's leave cannot be undone.
+    /// last admin cannot leave, so an admin's leave also waits for a sync or an export. So does a leave
+    /// under a key of this user, which newer members could not open. With `recovery_key`,
+    /// the creator's leave cannot be undone.
     pub fn remove_member(
         &mut self,
         group_id: GroupId,
@@ -225,7 +227,8 @@ impl Transaction<'_> {
         // On a stale view, the last two admins could both leave. The recovery key cannot be stored.
         let needs_sync = recovery_key.is_none()
             && self.is_live_in(topic)?
-            && self.get_joined_group(topic)?.needs_successor(self.get_user_id()?)
+            && (self.get_joined_group(topic)?.needs_successor(self.get_user_id()?)
+                || self.needs_own_key_to_leave(topic)?)
             && !self.is_ready_to_seal(topic)?;
         if !(self.has_unsealed_work(topic)? || needs_sync) || self.find_blocker(topic)?.is_some() {
             return self.leave(topic, recovery_key);

@@ -44,20 +44,32 @@ impl Transaction<'_> {
     pub fn rotate_before_membership_event(&mut self, topic: Topic) -> Result<(), Error> {
         self.rotate_if_logs_are_missing(topic)?;
         let group = self.get_joined_group(topic)?;
+        if self.lacks_non_member_revocation(&group)? {
+            drop(group);
+            self.rotate_key(topic, None)?;
+        }
+        Ok(())
+    }
+
+    /// Returns true if a leave would be under a key of this user. Devices that were admitted
+    /// concurrently cannot open that key, and after the leave its author cannot merge the branches.
+    pub(super) fn needs_own_key_to_leave(&mut self, topic: Topic) -> Result<bool, Error> {
+        let (signer, group) = (self.get_signer()?, self.get_joined_group(topic)?);
+        Ok(!group.has_membership_key_of_other_user(signer.as_local())
+            || self.lacks_member_revocation(&group)?
+            || self.lacks_non_member_revocation(&group)?)
+    }
+
+    fn lacks_non_member_revocation(&self, group: &Group) -> Result<bool, Error> {
         let logs = self.list_revoking_logs(group.iter_granted_users())?;
         let query = "SELECT count(*) FROM revoking_users WHERE user != ?";
         let user_count =
             self.gate.query_optional(query, [self.get_user_id()?.0], |row| row.get::<_, u32>(0))?;
         let has_revoking_stranger = user_count.is_some_and(|count| count as usize > logs.len());
         let is_key_current =
-            self.memory.is_synced(topic) && self.memory.revocation_order.precedes_keys(&group);
-        if (has_revoking_stranger && !is_key_current)
-            || logs.iter().any(|log| group.lacks_former_revocation(log))
-        {
-            drop(group);
-            self.rotate_key(topic, None)?;
-        }
-        Ok(())
+            self.memory.is_synced(group.id()) && self.memory.revocation_order.precedes_keys(group);
+        Ok((has_revoking_stranger && !is_key_current)
+            || logs.iter().any(|log| group.lacks_former_revocation(log)))
     }
 
     /// Returns true if a send should wait as a draft, because the key that it needs is probably on

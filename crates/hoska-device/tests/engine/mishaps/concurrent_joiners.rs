@@ -133,3 +133,17 @@ fn concurrent_grants_cost_at_most_one_further_key_per_admin() {
     let key_count = count_keys(&mut carol) - previous_count;
     assert!((3..=4).contains(&key_count), "{key_count} keys for two grants");
 }
+
+#[test]
+fn saved_leave_of_a_stale_device_binds_a_member_that_it_had_missed() {
+    let relay = &mut Relay::default();
+    let [mut alice, mut bob, mut carol] = ["alice", "bob", "carol"].map(Peer::create_user);
+    let group = create_group(relay, &mut alice, &mut [&mut bob]);
+    add_member(relay, group, &mut alice, &mut carol, Role::Member);
+    bob.link_sibling("laptop");
+    leave_group(&mut bob, group);
+    relay.connect(&mut [&mut bob]);
+    save_text(relay, group, &mut carol, "secret");
+    bob.deliver(relay.envelopes.clone());
+    assert_eq!(bob.get_texts(group), NO_TEXTS);
+}
