@@ -93,3 +93,8 @@ changes of members and devices on both sides. The checker attributes every pair 
 
 The 385 that are no longer listed were sealed after their sender had applied a revocation, and are now checked as forbidden. No product fault showed.
 The old run cannot be attributed afterwards, but its listed cases were removed members, and the same kind here is `AccessEnded`.
+
+### The relays' egress in a catch-up's bound
+
+`d4a1ea0` is accepted. T4 names "all backlogs / spare relay egress" with the same factor, and the change reaches only the count of slow catch-ups, not
+a promise. The rate is whatever the scenario states, so a value below the real uplink would hide slow catch-ups.
