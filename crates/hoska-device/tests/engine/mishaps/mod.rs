@@ -3,12 +3,17 @@
 mod admins;
 mod concurrent_joiners;
 mod decisions;
+mod lost_phones;
 mod notices;
 mod queued_changes;
+mod random_devices;
 mod random_histories;
 mod recoveries;
 mod relay;
+mod replaced_devices;
+mod stale_decisions;
 mod successions;
+mod unopened_keys;
 
 use hoska_device::model::*;
 
