@@ -200,3 +200,47 @@ fn revoked_phone_that_a_fork_of_an_admin_adds_reads_no_grant_of_the_original() {
     assert_eq!(phone.list_member_names(group_id), ["alice", "carol"]);
     assert_eq!(phone.list_texts(group_id), [""; 0]);
 }
+
+#[test]
+#[ignore = "this fails in most runs; see journal/membership-mishaps.md"]
+fn saved_removal_binds_a_member_that_a_stale_admin_adds() {
+    let fixture = Fixture::start(3);
+    let [mut alice, mut bob, mut carol, mut dave, mallory] =
+        ["alice", "bob", "carol", "dave", "mallory"].map(|name| fixture.start_user(name, ONLINE));
+    let group_id = alice.create_group_with("Shelter", &[&mallory]);
+    alice.add_members(group_id, vec![bob.get_contact()], Role::Admin).unwrap();
+    wait_until("bob is an admin", || bob.get_group(group_id).is_ok_and(|it| it.members.len() == 3));
+    [&mut bob, &mut carol].into_iter().for_each(|device| device.restart(OFFLINE).unwrap());
+    // The removal is then under a key that neither of them has.
+    alice.add_members(group_id, vec![dave.get_contact()], Role::Member).unwrap();
+    alice.remove_member(group_id, mallory.get_user_id(), None).unwrap();
+    alice.wait_until_all_saved();
+    alice.restart(OFFLINE).unwrap();
+    dave.process.kill().unwrap();
+
+    run_json(&bob.data_directory, &["group", "add", "Shelter", &carol.get_contact()]);
+    bob.restart(ONLINE).unwrap();
+    wait_until("bob has the removal", || {
+        !bob.list_member_names(group_id).contains(&"mallory".into())
+    });
+    bob.wait_until_all_saved();
+    bob.process.kill().unwrap();
+    carol.restart(ONLINE).unwrap();
+    carol.wait_for_membership(group_id, true, TIMEOUT).unwrap();
+    run_json(&carol.data_directory, &["send", "Shelter", "secret", "--wait"]);
+    alice.import_from(&carol);
+    mallory.import_from(&carol);
+    assert_eq!(alice.list_texts(group_id), ["secret"]);
+    assert_eq!(mallory.list_texts(group_id), [""; 0]);
+}
+
+#[test]
+fn restored_backup_refuses_a_reset_that_would_keep_the_lost_original() {
+    let fixture = Fixture::start(2);
+    let (backup, restored) = (fixture.get_path("backup"), fixture.get_path("restored"));
+    fixture.start_user("alice", ONLINE).create_backup(&backup, None).unwrap();
+    let key = fixture.get_recovery_key("alice");
+    run_with_input(&restored, &["restore", format_path(&backup)], &key).expect_success();
+    let _device = fixture.start_device("restored", ONLINE);
+    run_with_input(&restored, &["devices", "reset"], &key).expect_failure(4, "init --recover");
+}
