@@ -12,6 +12,7 @@ use rand::rngs::StdRng;
 
 use super::Time;
 use super::backoff::{Backoff, RecentCount, draw_retry_delay};
+use super::link::FAULT_MEMORY;
 
 const RANK_CONTEXT: &str = "hoska v1 edge rank";
 
@@ -29,31 +30,27 @@ const CHURN_BACKOFF: Backoff =
     Backoff { initial: Duration::from_millis(500), max: Duration::from_secs(3) };
 /// Losing the edge and the standby once is not churn.
 const TOLERATED_LOSS_COUNT: u32 = 2;
-/// Lost connections are forgotten after this long without another.
-const LOSS_MEMORY: Duration = Duration::from_secs(30);
 /// Spreads the handshakes of the devices that have lost the same relay and still have an edge. It
 /// leaves time to notice within ten seconds what that edge omits.
 const REPLACEMENT_DELAY: Range<Duration> = Duration::from_millis(500)..Duration::from_secs(3);
 /// The longest delay of the first standby, without which an edge's omissions go unnoticed.
 const MAX_FIRST_STANDBY_DELAY: Duration = Duration::from_secs(2);
-/// An attempt that takes longer than this is joined by one to the next relay.
+/// An attempt that takes longer than this, and than half a round trip, is joined by another.
 const ATTEMPT_STAGGER: Duration = Duration::from_millis(500);
-/// Replaces it once a relay has accepted an attempt, which then costs that relay a handshake.
-const QUEUED_ATTEMPT_STAGGER: Duration = Duration::from_secs(1);
-/// The whole fleet dials the relays that are reported unreachable. This leaves time to catch up
-/// within ten seconds at one that returns on another side of a partition.
-const LISTENER_ATTEMPT_INTERVAL: Duration = Duration::from_secs(6);
+/// Ends an attempt that nothing has accepted, and a silent connection while another one answers. It
+/// also separates the attempts for a listener, because the whole fleet dials an unreachable relay.
+pub(super) const ABANDON_TIMEOUT: Duration = Duration::from_secs(6);
 
-/// A paused relay accepts connections too, so a device without an edge tries this many at the full
-/// rate before it concludes that they are busy.
-pub(super) const URGENT_QUEUED_COUNT: usize = 4;
+/// The most unanswered attempts, which all reach the relays when a link returns. A paused relay accepts
+/// connections too, so a device also dials this many at the full rate before it presumes them busy.
+pub(super) const MAX_ATTEMPT_COUNT: usize = 4;
 
 /// Why a device needs a connection.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Need {
     /// Events are not arriving.
     Urgent,
-    /// Only the standby is missing.
+    /// The edge works, and a connection to any other relay is missing.
     Relaxed,
     /// The edge or the standby does not reach some relays, which have probably failed.
     Listener,
@@ -63,10 +60,8 @@ struct Candidate {
     entry: RelayEntry,
     failure_count: u32,
     retry_time: Time,
-    /// Replaces `retry_time` for [`Need::Listener`], if it is later.
-    listener_retry_time: Time,
-    /// Other relays are preferred until this time.
-    postponed_until: Time,
+    /// The start of the latest attempt that has not succeeded. Relays take turns in this order.
+    last_failure_time: Option<Time>,
 }
 
 pub(super) struct Dialer {
@@ -86,6 +81,9 @@ pub(super) struct Dialer {
     shed_count: u32,
     /// Connections lost or demoted recently.
     losses: RecentCount,
+    /// Those of the latest connection.
+    handshake_duration: Duration,
+    round_trip: Duration,
     rng: StdRng,
 }
 
@@ -100,7 +98,9 @@ impl Dialer {
             replacement_time: Time::ZERO,
             failure_count: 0,
             shed_count: 0,
-            losses: RecentCount::new(LOSS_MEMORY),
+            losses: RecentCount::new(FAULT_MEMORY / 2),
+            handshake_duration: Duration::ZERO,
+            round_trip: Duration::ZERO,
             rng,
         }
     }
@@ -114,14 +114,12 @@ impl Dialer {
             entry,
             failure_count: 0,
             retry_time: Time::ZERO,
-            listener_retry_time: Time::ZERO,
-            postponed_until: Time::ZERO,
+            last_failure_time: None,
         };
         self.candidates = entries.into_iter().map(to_candidate).collect();
     }
 
-    /// Returns the best usable relay and when to dial it, which is `now` or later. A draining
-    /// relay is a last resort, because it still serves newer directories.
+    /// Returns the best usable relay and when to dial it, which is `now` or later.
     ///
     /// Each of `queued_count` handshakes that a relay has accepted and not answered doubles the
     /// wait, because it will still cost that relay its time.
@@ -130,11 +128,12 @@ impl Dialer {
         need: Need,
         queued_count: usize,
         is_usable: impl Fn(&RelayEntry) -> bool,
+        is_last_resort: impl Fn(&RelayEntry) -> bool,
         now: Time,
     ) -> Option<(&RelayEntry, Time)> {
         let (time, doubling_count) = match need {
             Need::Urgent | Need::Listener => {
-                (self.urgent_time, queued_count.saturating_sub(URGENT_QUEUED_COUNT))
+                (self.urgent_time, queued_count.saturating_sub(MAX_ATTEMPT_COUNT))
             }
             Need::Relaxed => (
                 self.urgent_time.max(self.relaxed_time).max(self.replacement_time),
@@ -142,21 +141,31 @@ impl Dialer {
             ),
         };
         let stagger = match queued_count {
-            0 => ATTEMPT_STAGGER,
-            _ => QUEUED_ATTEMPT_STAGGER * (1 << doubling_count.min(6)),
+            0 => ATTEMPT_STAGGER.max(self.round_trip / 2),
+            _ => ATTEMPT_STAGGER * (2 << doubling_count.min(6)),
         };
         let earliest =
             now.max(time).max(self.last_attempt_time.map_or(now, |start| start + stagger));
         let candidates = self.candidates.iter().filter(|candidate| is_usable(&candidate.entry));
-        let get_time = |candidate: &Candidate| match need {
-            Need::Listener => earliest.max(candidate.retry_time).max(candidate.listener_retry_time),
-            _ => earliest.max(candidate.retry_time),
+        let get_time = |candidate: &Candidate| {
+            let failure_time = candidate.last_failure_time.filter(|_| need == Need::Listener);
+            (earliest.max(candidate.retry_time))
+                .max(failure_time.map_or(now, |time| time + ABANDON_TIMEOUT))
         };
         let best = candidates.min_by_key(|candidate| {
-            let Candidate { entry, failure_count, postponed_until, .. } = candidate;
-            (get_time(candidate), entry.is_draining, now.max(*postponed_until), *failure_count)
+            let Candidate { entry, failure_count, last_failure_time, .. } = candidate;
+            (get_time(candidate), is_last_resort(entry), *last_failure_time, *failure_count)
         })?;
         Some((&best.entry, get_time(best)))
+    }
+
+    pub fn get_handshake_duration(&self) -> Duration {
+        self.handshake_duration
+    }
+
+    /// Returns 2 if a second attempt would be due before an accepted one can complete, or else 1.
+    pub fn count_parallel_handshakes(&self) -> usize {
+        1 + usize::from(self.round_trip > ATTEMPT_STAGGER)
     }
 
     pub fn record_attempt(&mut self, now: Time) {
@@ -166,14 +175,14 @@ impl Dialer {
     /// The next handshake waits in proportion to this one, which was slow if relays are busy.
     pub fn record_handshake(&mut self, duration: Duration, now: Time) {
         (self.last_attempt_time, self.replacement_time) = (None, Time::ZERO);
-        let max_delay = duration.min(MAX_FIRST_STANDBY_DELAY);
-        self.relaxed_time = now + self.rng.random_range(Duration::ZERO..=max_delay);
+        self.handshake_duration = duration.min(MAX_FIRST_STANDBY_DELAY);
+        self.relaxed_time = now + self.rng.random_range(Duration::ZERO..=self.handshake_duration);
     }
 
-    pub fn record_welcome(&mut self, relay: RelayId) {
-        (self.failure_count, self.shed_count) = (0, 0);
+    pub fn record_welcome(&mut self, relay: RelayId, round_trip: Duration) {
+        (self.failure_count, self.shed_count, self.round_trip) = (0, 0, round_trip);
         if let Some(candidate) = find_candidate(&mut self.candidates, relay) {
-            candidate.failure_count = 0;
+            (candidate.failure_count, candidate.last_failure_time) = (0, None);
         }
     }
 
@@ -185,13 +194,12 @@ impl Dialer {
         was_accepted: bool,
         now: Time,
     ) {
-        if let Some(candidate) = find_candidate(&mut self.candidates, relay) {
-            candidate.listener_retry_time = started_at + LISTENER_ATTEMPT_INTERVAL;
-        }
+        self.postpone_relay(relay, started_at);
         self.last_attempt_time.take_if(|time| *time == started_at);
-        self.urgent_time = self
-            .urgent_time
-            .max(now + URGENT_BACKOFF.draw_delay(self.failure_count, &mut self.rng));
+        // An attempt that has timed out has already waited.
+        let backoff_start = if now < started_at + ABANDON_TIMEOUT { now } else { started_at };
+        let delay = URGENT_BACKOFF.draw_delay(self.failure_count, &mut self.rng);
+        self.urgent_time = self.urgent_time.max(backoff_start + delay);
         if was_accepted {
             let delay = SHED_BACKOFF.draw_delay(self.shed_count, &mut self.rng);
             self.relaxed_time = self.relaxed_time.max(now + delay);
@@ -219,19 +227,26 @@ impl Dialer {
         }
     }
 
-    /// Prefers the other relays to `relay` until `time`, without counting a failure.
-    pub fn postpone_relay(&mut self, relay: RelayId, time: Time) {
+    /// Prefers the other relays to `relay`, whose attempt from `started_at` has not succeeded.
+    pub fn postpone_relay(&mut self, relay: RelayId, started_at: Time) {
         if let Some(candidate) = find_candidate(&mut self.candidates, relay) {
-            candidate.postponed_until = time;
+            candidate.last_failure_time = Some(started_at);
         }
     }
 
-    /// Excludes `relay` for its backoff, and for the delay that it has asked for.
-    pub fn exclude_relay(&mut self, relay: RelayId, retry_after_ms: Option<u32>, now: Time) {
+    /// Excludes `relay` for its backoff from `backoff_start`, and for the delay that it has asked for.
+    pub fn exclude_relay(
+        &mut self,
+        relay: RelayId,
+        retry_after_ms: Option<u32>,
+        backoff_start: Time,
+        now: Time,
+    ) {
         if let Some(candidate) = find_candidate(&mut self.candidates, relay) {
             let backoff = RELAY_BACKOFF.draw_delay(candidate.failure_count, &mut self.rng);
             let requested = retry_after_ms.map(|delay| draw_retry_delay(delay, &mut self.rng));
-            candidate.retry_time = now + backoff.max(requested.unwrap_or_default());
+            candidate.retry_time =
+                (backoff_start + backoff).max(now + requested.unwrap_or_default());
             candidate.failure_count = candidate.failure_count.saturating_add(1);
         }
     }

@@ -12,12 +12,14 @@ use super::Time;
 use super::fragments::FragmentWindow;
 use super::rate::RateMeter;
 
+/// What scheduling and jitter may add to a round trip.
+pub(super) const MIN_SLACK: Duration = Duration::from_millis(100);
 /// The least time by which a heartbeat may be late.
-const MIN_TIMEOUT: Duration = Duration::from_millis(500);
+pub(super) const MIN_TIMEOUT: Duration = Duration::from_millis(500);
 /// Leaves time for a failover and a catch-up within the ten-second promise.
 const MAX_TIMEOUT: Duration = Duration::from_secs(3);
-/// A late heartbeat raises the timeout for this long.
-const LATENESS_MEMORY: Duration = Duration::from_secs(60);
+/// A late heartbeat or a failover raises the timeouts for this long.
+pub(super) const FAULT_MEMORY: Duration = Duration::from_secs(60);
 /// Pages take less than this. A single large event on a slow link can take any time.
 const LONG_FRAME_TIME: Duration = Duration::from_secs(2);
 /// A longer round trip was measured across a stall, and must not extend the timeouts.
@@ -38,12 +40,25 @@ pub(super) enum Phase {
     Welcomed,
 }
 
+/// Why a connection was opened.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Purpose {
+    Subscription,
+    /// A listener for waiting work, if no stage of its handshake is slow.
+    Trial,
+    /// Single requests, without subscriptions.
+    Direct,
+}
+
 pub(super) struct Link {
     pub relay: RelayId,
     /// Whether the directory lists the relay and does not drain it.
     pub is_serving: bool,
+    pub purpose: Purpose,
     pub phase: Phase,
     pub started_at: Time,
+    /// When a listener or a direct connection was last needed.
+    pub last_use_time: Time,
     pub round_trip: Duration,
     /// When the last byte arrived, whether or not it completed a frame.
     pub last_progress: Time,
@@ -53,6 +68,8 @@ pub(super) struct Link {
     pub receive_rate: RateMeter,
     /// The relays that this one cannot reach.
     pub unreachable_relays: Vec<RelayId>,
+    /// Whether the edge has sent bytes since this connection subscribed, so no gap separates their streams.
+    pub has_overlapped_edge: bool,
     /// Only the first request is answered.
     pub has_requested_directory: bool,
     /// Frames that have not been passed to the transport.
@@ -66,6 +83,8 @@ pub(super) struct Link {
     pub download_window: FragmentWindow,
     /// The requested heartbeat intervals of an active and of an idle connection, or zero.
     pub intervals: [Duration; 2],
+    /// Whether the last bytes ended inside a frame or a TLS record, so more are queued.
+    pub is_receiving: bool,
     /// Whether the last frame was [`RelayFrame::Idle`].
     is_relay_idle: bool,
     has_unsent_request: bool,
@@ -82,18 +101,21 @@ pub(super) struct Link {
 }
 
 impl Link {
-    pub fn new(entry: &RelayEntry, now: Time) -> Self {
+    pub fn new(entry: &RelayEntry, purpose: Purpose, now: Time) -> Self {
         Self {
             relay: entry.id,
             is_serving: !entry.is_draining,
+            purpose,
             phase: Phase::Connecting,
             started_at: now,
+            last_use_time: now,
             round_trip: Duration::ZERO,
             last_progress: now,
             last_fragment_progress: now,
             receive_rate: RateMeter::default(),
             frame_start: now,
             unreachable_relays: Vec::new(),
+            has_overlapped_edge: false,
             has_requested_directory: false,
             output: Vec::new(),
             writes: Vec::new(),
@@ -102,6 +124,7 @@ impl Link {
             upload_window: FragmentWindow::default(),
             download_window: FragmentWindow::default(),
             intervals: Default::default(),
+            is_receiving: false,
             is_relay_idle: false,
             has_unsent_request: false,
             request_time: None,
@@ -114,21 +137,17 @@ impl Link {
 
     pub fn handle_connected(&mut self, now: Time) {
         self.phase = Phase::Connected;
-        // An upper bound. A connector may hide the round trip of TCP, but not that of TLS.
-        self.round_trip = now.saturating_sub(self.started_at);
+        // An upper bound, from TLS alone: a connector may hide TCP's handshake, and an outage extends it.
+        self.round_trip = now.saturating_sub(self.last_progress);
         self.last_progress = now;
     }
 
     pub fn handle_welcome(&mut self, now: Time) {
         if let Phase::AwaitingWelcome(hello_time) = self.phase {
-            self.record_latency(now.saturating_sub(hello_time));
+            // Queues and busy threads only add to a round trip.
+            self.round_trip = self.round_trip.min(now.saturating_sub(hello_time));
             self.phase = Phase::Welcomed;
         }
-    }
-
-    /// The round trip is the lowest latency seen, because queues and busy threads only add to it.
-    pub fn record_latency(&mut self, latency: Duration) {
-        self.round_trip = self.round_trip.min(latency);
     }
 
     pub fn send(&mut self, frame: &DeviceFrame) {
@@ -225,7 +244,7 @@ impl Link {
     }
 
     pub fn record_lateness(&mut self, lateness: Duration, now: Time) {
-        if lateness >= self.peak_lateness.0 || now > self.peak_lateness.1 + LATENESS_MEMORY {
+        if lateness >= self.peak_lateness.0 || now > self.peak_lateness.1 + FAULT_MEMORY {
             self.peak_lateness = (lateness, now);
         }
     }
@@ -237,9 +256,6 @@ impl Link {
     pub fn receive(&mut self, bytes: &[u8], now: Time) -> Result<Vec<RelayFrame>, DecodeError> {
         if self.has_heartbeats() {
             self.record_lateness(now.saturating_sub(self.get_heartbeat_time()), now);
-        }
-        if self.phase == Phase::Connecting {
-            self.phase = Phase::Accepted;
         }
         (self.last_progress, self.response_time, self.request_time) = (now, None, None);
         self.receive_rate.record_bytes(bytes.len(), now);
@@ -254,6 +270,7 @@ impl Link {
         if let Some(frame) = frames.last() {
             self.is_relay_idle = matches!(frame, RelayFrame::Idle);
         }
+        self.is_receiving = bytes.is_empty() || !self.input.is_empty();
         if is_large {
             self.input = BytesMut::from(&self.input[..]);
         }

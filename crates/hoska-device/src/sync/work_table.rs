@@ -176,6 +176,13 @@ impl<T: Clone> WorkTable<T> {
             .any(|request| request.priority == priority && request.state == RequestState::Active)
     }
 
+    /// Returns whether a request is overdue, or a relay has refused one for overload.
+    pub fn is_delayed(&self) -> bool {
+        let mut states = self.requests.values().map(|request| request.state);
+        !self.pauses.is_empty()
+            || states.any(|state| matches!(state, RequestState::Overdue | RequestState::Hedged))
+    }
+
     pub fn is_busy(&self, connection: ConnectionId) -> bool {
         self.iter_on(connection).any(|request| request.state == RequestState::Active)
     }

@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use hoska_wire::frame::DeviceFrame;
+
 use crate::faulty_relays::omit_live_events;
 use crate::history::History;
 use crate::world::{LinkProfile, PROMISE, World};
@@ -79,6 +81,20 @@ fn silent_loss_of_both_connections_is_repaired_within_the_promise() {
         }));
         println!("{profile:?}: {latencies:?}");
     }
+}
+
+#[test]
+fn topic_is_compared_before_it_is_synced_again_after_the_loss_of_both_connections() {
+    let (mut world, history, [_, member]) = start_world(LinkProfile::REFERENCE, Duration::ZERO);
+    let is_synced =
+        |world: &World| world.devices[member].replica.synced_topics.contains(&history.topic);
+    for relay in &mut world.relays {
+        relay.ignore = |frame| matches!(frame, DeviceFrame::Query { .. });
+    }
+    world.cut_connections(member);
+    world.run_until(PROMISE, |world| !is_synced(world));
+    world.run_for(PROMISE / 2);
+    assert!(world.get_connectivity(member).edge.is_some() && !is_synced(&world));
 }
 
 #[test]

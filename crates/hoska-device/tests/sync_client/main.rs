@@ -7,6 +7,7 @@ mod failover;
 mod faulty_relays;
 mod history;
 mod idle;
+mod listeners;
 mod long_events;
 mod overload;
 mod publishing;

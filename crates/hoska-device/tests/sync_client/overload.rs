@@ -104,7 +104,7 @@ fn request_event(world: &mut World, device: usize, topic: Topic, id: EventId) {
 
 #[test]
 fn unanswered_fetch_is_sent_once_on_each_connection() {
-    let (mut world, mut history) = (World::new(3), History::new(1, 10));
+    let (mut world, mut history) = (World::new(2), History::new(1, 10));
     world.add_sender(&history);
     let member = world.add_member(LinkProfile::REFERENCE, &history);
     world.run_for(PROMISE);
@@ -118,7 +118,8 @@ fn unanswered_fetch_is_sent_once_on_each_connection() {
 
 #[test]
 fn control_event_is_not_fetched_while_a_round_reads_it() {
-    let (mut world, history) = (World::new(3), History::new(1, 10));
+    // A third relay would be dialed for the overdue read, and get a round of its own.
+    let (mut world, history) = (World::new(2), History::new(1, 10));
     world.add_sender(&history);
     world.run_for(PROMISE);
     for relay in &mut world.relays {

@@ -71,11 +71,7 @@ impl Client {
                     self.history.record_gap(topic, class, epoch, ids);
                 }
             }
-            Report::Recovered(connection) => {
-                if Some(connection) == self.links.standby() && !self.links.is_edge_late(now) {
-                    self.links.suspect_edge("standby is much faster at delivering events", now);
-                }
-            }
+            Report::Recovered(connection) => self.links.prefer_auditor(connection, now),
         }
         Ok(())
     }

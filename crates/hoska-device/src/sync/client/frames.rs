@@ -4,7 +4,6 @@ use hoska_wire::Class;
 use hoska_wire::frame::{MAX_BROADCAST_LENGTH, RelayFrame};
 
 use super::Client;
-use crate::sync::link::Phase;
 use crate::sync::reconciler::Response;
 use crate::sync::{ConnectionId, Time};
 
@@ -17,9 +16,6 @@ impl Client {
     ///
     /// Events accumulate until [`Client::step`], so the caller bounds what it reads between steps.
     pub fn handle_bytes(&mut self, connection: ConnectionId, bytes: &[u8], now: Time) {
-        if self.links.get(connection).is_some_and(|link| link.phase == Phase::Connecting) {
-            self.links.handle_accepted(connection, now);
-        }
         self.received_bytes += bytes.len() as u64;
         for (connection, frame) in self.links.receive(connection, bytes, now) {
             self.handle_frame(connection, frame, now);

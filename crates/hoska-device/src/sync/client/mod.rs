@@ -154,7 +154,6 @@ impl Client {
             self.unreported_time += elapsed;
         }
         self.store_retry_time = self.store_retry_time.filter(|time| *time > now);
-        self.links.update_cut_homes(self.subscriptions.iter_subscribed(), now);
         self.links.advance(now);
         self.confirmations.set_suspended(replica, self.links.is_silent(now));
         let is_receiving = !self.arrivals.is_empty();
@@ -169,6 +168,8 @@ impl Client {
         if let Err(error) = self.publisher.commit_reports(replica, is_receiving, now) {
             self.record_store_error(&error);
         }
+        let is_work_waiting = self.reconciler.is_saturated() || self.publisher.is_saturated();
+        self.links.update_demand(self.subscriptions.iter_subscribed(), is_work_waiting, now);
         self.advance_waits(now);
     }
 

@@ -68,8 +68,9 @@ impl Client {
     pub(super) fn follow_roles(&mut self, replica: &mut impl Replica, now: Time) {
         let edge = self.links.edge();
         if edge != std::mem::replace(&mut self.edge, edge) {
-            // An auditor has been subscribed all along, so its promotion leaves the device synced.
-            if !edge.is_some_and(|edge| self.sessions.contains_key(&edge)) {
+            // The promotion of an auditor that has been subscribed all along leaves the device synced.
+            if !edge.and_then(|id| self.links.get(id)).is_some_and(|link| link.has_overlapped_edge)
+            {
                 self.mark_unsynced(replica);
             }
             (self.is_caught_up, self.reconciler.downloaded_count) = (false, 0);

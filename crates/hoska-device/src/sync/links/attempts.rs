@@ -3,29 +3,27 @@
 use hoska_wire::{RelayEntry, RelayId};
 
 use super::{ABANDON_TIMEOUT, Links};
-use crate::sync::dialer::{Need, URGENT_QUEUED_COUNT};
-use crate::sync::link::{Link, Phase};
+use crate::sync::dialer::{MAX_ATTEMPT_COUNT, Need};
+use crate::sync::link::{Link, Phase, Purpose};
 use crate::sync::{ConnectionId, Time};
-
-/// When a link returns, all unanswered attempts of all its devices reach the relays together.
-const MAX_UNANSWERED_ATTEMPTS: usize = 4;
 
 impl Links {
     /// Returns a connection to `relay` for one request, unless it is the edge or the standby.
     pub fn connect_directly(&mut self, relay: RelayId, now: Time) -> Option<ConnectionId> {
-        let is_usable = |connection: &&ConnectionId| self.links[connection].relay == relay;
-        if self.edge.iter().chain(&self.standby).any(|connection| is_usable(&connection)) {
-            return None;
+        if let Some(connection) = self.find_subscribed(relay) {
+            return self.iter_listeners().find(|listener| *listener == connection);
         }
-        if let Some(listener) = self.listener_expiries.keys().find(is_usable) {
-            return Some(*listener);
+        let mut links = self.links.iter_mut().filter(|(_, link)| link.relay == relay);
+        match links.find(|(_, it)| it.purpose == Purpose::Direct || it.phase == Phase::Accepted) {
+            Some((connection, link)) => {
+                link.last_use_time = now;
+                Some(*connection)
+            }
+            None => {
+                let entry = self.directory.find_relay(&relay)?.clone();
+                Some(self.open_link(entry, Purpose::Direct, now))
+            }
         }
-        let connection = match self.direct_expiries.keys().find(is_usable) {
-            Some(connection) => *connection,
-            None => self.open_link(self.directory.find_relay(&relay)?.clone(), now),
-        };
-        self.direct_expiries.insert(connection, now + 2 * ABANDON_TIMEOUT);
-        Some(connection)
     }
 
     /// Replaces a lost standby without the usual delay, because drafts wait for its confirmation.
@@ -33,46 +31,55 @@ impl Links {
         self.dialer.cancel_replacement_delay();
     }
 
-    /// Keeps only the first accepted one of the attempts that an outage has accumulated.
-    pub fn handle_accepted(&mut self, connection: ConnectionId, now: Time) {
-        let mut others = self.list_unanswered_attempts();
-        others.retain(|other| *other != connection);
-        if others.len() >= 2 {
-            others.into_iter().for_each(|other| self.abandon_attempt(other, now));
+    /// Abandons the other attempts to the same relay. Once enough are accepted, that includes all
+    /// that an outage has accumulated.
+    pub(super) fn handle_accepted(&mut self, connection: ConnectionId, now: Time) {
+        let mut abandoned = self.list_attempts(Phase::Connecting);
+        if self.is_silent(now)
+            && abandoned.len() >= 2
+            && self.list_attempts(Phase::Accepted).len() >= self.dialer.count_parallel_handshakes()
+        {
             self.dialer.record_attempt(now);
+        } else {
+            let get_target = |id| (self.links[&id].relay, self.links[&id].purpose);
+            abandoned.retain(|other| get_target(*other) == get_target(connection));
         }
+        abandoned.into_iter().for_each(|other| self.abandon_attempt(other));
     }
 
+    /// Puts the new connection before the first one that does not work. A silent edge needs no
+    /// probe then, because the handshake has crossed the device's link.
     pub fn handle_connected(&mut self, connection: ConnectionId, now: Time) {
         let Some(link) = self.links.get_mut(&connection) else { return };
         link.handle_connected(now);
-        if self.direct_expiries.contains_key(&connection) {
-            return self.request_heartbeats(connection, now);
-        }
-        self.dialer.record_handshake(link.round_trip, now);
-        let (relay, stale_time) =
-            (link.relay, link.started_at.saturating_sub(ABANDON_TIMEOUT.max(4 * link.round_trip)));
-        // An attempt that a much later one has overtaken has probably reached no relay.
-        let stale = self
-            .links
-            .iter()
-            .filter(|(_, other)| other.phase == Phase::Accepted && other.started_at < stale_time);
-        Vec::from_iter(stale.map(|(id, _)| *id)).into_iter().for_each(|id| self.remove_link(id));
-        let previous = self.iter_subscribed().find(|(_, link)| link.relay == relay);
-        match previous.map(|(id, link)| (id, link.is_responsive(now))) {
-            Some((_, true)) => return self.remove_link(connection),
-            Some((previous, false)) => self.remove_link(previous),
-            None => {}
-        }
-        self.edge.get_or_insert(connection);
-        self.request_heartbeats(connection, now);
-        if self.edge == Some(connection) {
+        let &mut Link { relay, started_at, round_trip, purpose, .. } = link;
+        if purpose == Purpose::Direct {
             return;
         }
-        if self.has_working_standby(now) {
-            self.add_listener(connection, now);
+        link.purpose = Purpose::Subscription;
+        self.dialer.record_handshake(round_trip, now);
+        // An attempt that a much later one has overtaken has probably reached no relay.
+        for other in self.list_attempts(Phase::Accepted) {
+            if self.links[&other].started_at + ABANDON_TIMEOUT.max(4 * round_trip) < started_at {
+                self.remove_link(other);
+            }
+        }
+        if let Some(previous) = self.find_subscribed(relay) {
+            if self.links[&previous].is_responsive(now) {
+                return self.remove_link(connection);
+            }
+            self.remove_link(previous);
+        }
+        self.demand.restart_wait(now);
+        if !self.has_working_standby(now) {
+            self.close_standby(now);
+            let index = usize::from(self.is_healthy(self.edge(), now));
+            self.failover_count += u64::from(index < self.subscribed.len().min(1));
+            self.subscribed.insert(index, connection);
+        } else if purpose == Purpose::Trial || self.needs_listener(&relay, now) {
+            self.subscribed.push(connection);
         } else {
-            self.replace_standby(connection, now);
+            self.remove_link(connection);
         }
     }
 
@@ -80,104 +87,102 @@ impl Links {
     /// connection and answers none, even after it has ended. The older attempts keep their positions
     /// at relays that are only busy, and an abandoned one costs those nothing.
     pub(super) fn find_recycled_attempt(&self, now: Time) -> Option<(ConnectionId, Time)> {
-        let max_count = (URGENT_QUEUED_COUNT + 1).min(self.directory.relays.len());
-        let mut attempts = self.links.iter().filter(|(_, link)| link.phase == Phase::Accepted);
-        let (connection, link) = attempts.next_back()?;
-        (self.count_queued_handshakes() >= max_count && self.is_silent(now))
-            .then_some((*connection, link.started_at + ABANDON_TIMEOUT / 2))
-    }
-
-    fn count_queued_handshakes(&self) -> usize {
-        self.links.values().filter(|link| link.phase == Phase::Accepted).count()
+        let attempts = self.list_attempts(Phase::Accepted);
+        let newest = *attempts.last()?;
+        let max_count = (MAX_ATTEMPT_COUNT + 1).min(self.directory.relays.len());
+        (attempts.len() >= max_count && self.is_silent(now))
+            .then(|| (newest, self.links[&newest].started_at + ABANDON_TIMEOUT / 2))
     }
 
     /// Starts an attempt that is due, or abandons all if none is needed.
     pub(super) fn supervise_attempts(&mut self, now: Time) {
-        if let Some((connection, _)) =
-            self.find_recycled_attempt(now).filter(|attempt| now >= attempt.1)
+        if let Some((connection, time)) = self.find_recycled_attempt(now)
+            && now >= time
         {
-            self.abandon_attempt(connection, now);
+            self.abandon_attempt(connection);
         }
         if self.find_need(now).is_none() {
-            while let Some(connection) = self.find_attempt() {
-                self.remove_link(connection);
-            }
+            let attempts = [Phase::Connecting, Phase::Accepted].map(|it| self.list_attempts(it));
+            attempts.into_iter().flatten().for_each(|connection| self.remove_link(connection));
         } else if let Some((entry, time)) = self.select_attempt(now)
             && time <= now
         {
-            self.open_link(entry.clone(), now);
+            self.open_link(entry.clone(), Purpose::Subscription, now);
             self.dialer.record_attempt(now);
-            let attempts = self.list_unanswered_attempts();
-            if attempts.len() > MAX_UNANSWERED_ATTEMPTS {
+            let unanswered = self.list_attempts(Phase::Connecting);
+            if unanswered.len() > MAX_ATTEMPT_COUNT {
                 // The oldest is kept, because a slow link may need all of its time.
-                self.abandon_attempt(attempts[1], now);
+                self.abandon_attempt(unanswered[1]);
             }
         }
-    }
-
-    /// Lists the attempts for an edge that no relay has accepted, oldest first.
-    fn list_unanswered_attempts(&self) -> Vec<ConnectionId> {
-        let links = self.links.iter().filter(|(_, link)| link.phase == Phase::Connecting);
-        let is_for_edge = |id: &_| self.edge.is_none() && !self.direct_expiries.contains_key(id);
-        links.map(|(id, _)| *id).filter(is_for_edge).collect()
-    }
-
-    fn abandon_attempt(&mut self, connection: ConnectionId, now: Time) {
-        self.dialer.postpone_relay(self.links[&connection].relay, now + ABANDON_TIMEOUT);
-        self.remove_link(connection);
     }
 
     pub(super) fn select_attempt(&self, now: Time) -> Option<(&RelayEntry, Time)> {
         let need = self.find_need(now)?;
-        let has_edge = self.edge.is_some_and(|edge| self.links[&edge].is_responsive(now));
+        let has_edge = self.edge().is_some_and(|edge| self.links[&edge].is_responsive(now));
+        let iter_links = |relay: RelayId| {
+            self.links
+                .values()
+                .filter(move |link| link.relay == relay && link.purpose != Purpose::Direct)
+        };
         // After a change of address, a new connection reaches a relay where the old one is silent.
-        // That is the last resort, because it discards what a stalled connection has in flight.
-        let has_spare_relay = self.directory.relays.len() > self.iter_subscribed().count();
-        let may_redial = !has_edge && (!has_spare_relay || self.is_stalled(now));
-        let is_replaceable =
-            |link: &Link| may_redial && link.is_established() && !link.is_responsive(now);
+        // When a link returns, a new attempt is answered before the kernel repeats an old one.
+        let is_replaceable = |link: &Link| match link.phase {
+            Phase::Connecting => !has_edge,
+            Phase::Accepted => false,
+            _ => !link.is_responsive(now),
+        };
         let is_usable = |entry: &RelayEntry| {
-            let mut links = self.links.iter().filter(|(_, link)| link.relay == entry.id);
-            links.all(|(id, link)| self.direct_expiries.contains_key(id) || is_replaceable(link))
+            iter_links(entry.id).all(is_replaceable)
                 && (!entry.is_draining || !has_edge)
                 && (need != Need::Listener || self.needs_listener(&entry.id, now))
         };
-        let queued_count = self.count_queued_handshakes();
-        self.dialer.select_relay(need, queued_count, is_usable, now)
+        // Other relays go first, because a stalled connection loses what it has in flight.
+        let is_last_resort =
+            |entry: &RelayEntry| entry.is_draining || iter_links(entry.id).next().is_some();
+        let queued_count = self.list_attempts(Phase::Accepted).len();
+        self.dialer.select_relay(need, queued_count, is_usable, is_last_resort, now)
     }
 
-    pub(super) fn replace_standby(&mut self, connection: ConnectionId, now: Time) {
-        self.probe = None;
-        if let Some(replaced) = self.standby.replace(connection) {
-            self.dialer.exclude_relay(self.links[&replaced].relay, None, now);
-            self.remove_link(replaced);
-        }
-    }
-
-    /// A new connection becomes the standby unless there is no edge, so a silent edge without a
-    /// standby is replaced in two steps.
     fn find_need(&self, now: Time) -> Option<Need> {
-        if self.has_working_standby(now) {
-            let has_reports = self.iter_reported_relays().next().is_some();
-            let mut relays = self.directory.relays.iter();
-            (has_reports && relays.any(|entry| self.needs_listener(&entry.id, now)))
-                .then_some(Need::Listener)
-        } else if self.is_healthy(self.edge, now) && !self.is_partitioned(self.edge) {
-            Some(Need::Relaxed)
-        } else {
-            Some(Need::Urgent)
+        if !self.has_working_standby(now) {
+            let has_edge = self.is_healthy(self.edge(), now) && !self.is_partitioned(self.edge());
+            return Some(if has_edge { Need::Relaxed } else { Need::Urgent });
         }
+        let has_reports = self.iter_reported_relays().next().is_some();
+        let mut relays = self.directory.relays.iter();
+        (has_reports && relays.any(|entry| self.needs_listener(&entry.id, now)))
+            .then_some(Need::Listener)
     }
 
-    fn find_attempt(&self) -> Option<ConnectionId> {
-        let mut links = self.links.iter().filter(|(id, _)| !self.direct_expiries.contains_key(id));
-        links.find(|(_, link)| !link.is_established()).map(|(id, _)| *id)
+    fn find_subscribed(&self, relay: RelayId) -> Option<ConnectionId> {
+        self.iter_subscribed().find(|(_, link)| link.relay == relay).map(|(id, _)| id)
     }
 
-    fn open_link(&mut self, entry: RelayEntry, now: Time) -> ConnectionId {
+    /// Lists the attempts in `phase` that are for a subscribed connection, oldest first.
+    fn list_attempts(&self, phase: Phase) -> Vec<ConnectionId> {
+        let links = self
+            .links
+            .iter()
+            .filter(|(_, link)| link.phase == phase && link.purpose == Purpose::Subscription);
+        links.map(|(id, _)| *id).collect()
+    }
+
+    pub(super) fn abandon_attempt(&mut self, connection: ConnectionId) {
+        let link = &self.links[&connection];
+        self.dialer.postpone_relay(link.relay, link.started_at);
+        self.remove_link(connection);
+    }
+
+    pub(super) fn open_link(
+        &mut self,
+        entry: RelayEntry,
+        purpose: Purpose,
+        now: Time,
+    ) -> ConnectionId {
         let connection = ConnectionId(self.next_id);
         self.next_id += 1;
-        self.links.insert(connection, Link::new(&entry, now));
+        self.links.insert(connection, Link::new(&entry, purpose, now));
         self.opened.push((connection, entry));
         connection
     }

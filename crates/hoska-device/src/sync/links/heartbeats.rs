@@ -31,20 +31,19 @@ impl Links {
         self.is_silent(now.saturating_sub(ABANDON_TIMEOUT))
     }
 
-    /// Leaving low-power mode also checks at once whether the connections have survived it.
-    pub(super) fn follow_power_mode(&mut self, now: Time) {
-        let links = self.links.iter().filter(|(_, link)| link.is_established());
-        let outdated = links.filter(|(id, link)| link.intervals != self.select_intervals(**id));
-        for connection in Vec::from_iter(outdated.map(|(id, _)| *id)) {
-            self.request_heartbeats(connection, now);
-        }
-    }
-
-    /// Asks for a heartbeat now, and at the intervals of the connection's role.
-    pub(super) fn request_heartbeats(&mut self, connection: ConnectionId, now: Time) {
-        let intervals = self.select_intervals(connection);
-        if let Some(link) = self.links.get_mut(&connection) {
-            link.request_heartbeats(intervals, now);
+    /// Follows the roles and the power mode. Each change also checks that connection at once.
+    pub(super) fn update_intervals(&mut self, now: Time) {
+        let idle_interval = match (self.is_low_power, self.directory.relays.len()) {
+            (true, _) => 2 * LOW_POWER_INTERVAL,
+            (false, 1) => IDLE_INTERVAL / 2,
+            (false, _) => IDLE_INTERVAL,
+        };
+        let edge = self.edge();
+        for (connection, link) in self.links.iter_mut().filter(|(_, link)| link.is_established()) {
+            let interval = if edge == Some(*connection) { ACTIVE_INTERVAL } else { idle_interval };
+            if link.intervals != [interval, idle_interval] {
+                link.request_heartbeats([interval, idle_interval], now);
+            }
         }
     }
 
@@ -84,15 +83,5 @@ impl Links {
         // The response shifts that connection's heartbeats to the middle of the other's.
         (next_time > last_progress + MAX_IDLE_SILENCE)
             .then_some((connection, last_progress + IDLE_INTERVAL / 2))
-    }
-
-    /// Returns the intervals of an active and of an idle connection.
-    fn select_intervals(&self, connection: ConnectionId) -> [Duration; 2] {
-        let idle_interval = match (self.is_low_power, self.directory.relays.len()) {
-            (true, _) => 2 * LOW_POWER_INTERVAL,
-            (false, 1) => IDLE_INTERVAL / 2,
-            (false, _) => IDLE_INTERVAL,
-        };
-        [if self.edge == Some(connection) { ACTIVE_INTERVAL } else { idle_interval }, idle_interval]
     }
 }

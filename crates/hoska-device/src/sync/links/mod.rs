@@ -1,7 +1,6 @@
 //! Keeps an edge and a standby connected.
 
 mod attempts;
-mod cut_homes;
 mod failover;
 mod heartbeats;
 mod listeners;
@@ -15,21 +14,20 @@ use hoska_wire::signature::Signature;
 use hoska_wire::{Directory, Network, RelayEntry, RelayId, Topic, codec};
 use rand::rngs::StdRng;
 
-use self::cut_homes::CutHomes;
-use self::failover::{FAILOVER_MEMORY, Probe};
+use self::failover::Probe;
+use self::listeners::Demand;
 use super::backoff::RecentCount;
-use super::dialer::Dialer;
+use super::dialer::{ABANDON_TIMEOUT, Dialer};
 use super::fragments::{Downloads, Uploads};
-use super::link::{Link, Phase};
+use super::link::{FAULT_MEMORY, Link, Phase, Purpose};
 use super::{ConnectionId, Time, Transport};
 
-/// Ends an attempt that nothing has accepted, and a silent connection while another one answers.
-const ABANDON_TIMEOUT: Duration = Duration::from_secs(6);
+/// The edge and the standby.
+const MAIN_CONNECTION_COUNT: usize = 2;
 /// Ends a silent connection while no other answers. TCP stalls this long on a lossy link.
 const STALL_TIMEOUT: Duration = Duration::from_secs(20);
-/// Ends a handshake that a relay has accepted. Abandoning it sooner would waste a busy relay's work,
-/// and the retries would keep it busy.
-const QUEUED_HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(40);
+/// A listener outlasts its use by this much, so that a fault which recurs costs one handshake.
+const LINGER_TIMEOUT: Duration = Duration::from_secs(30);
 
 pub(super) struct Links {
     pub is_offline: bool,
@@ -40,16 +38,12 @@ pub(super) struct Links {
     pub sent_bytes: u64,
     pub last_error: Option<String>,
     links: BTreeMap<ConnectionId, Link>,
-    edge: Option<ConnectionId>,
-    standby: Option<ConnectionId>,
-    /// Further audit connections during a partition, each with the time at which it is closed.
-    listener_expiries: BTreeMap<ConnectionId, Time>,
-    /// Connections to a topic's homes for publishing, each with the time at which it is closed.
-    direct_expiries: BTreeMap<ConnectionId, Time>,
+    /// The edge, the standby, and then the listeners.
+    subscribed: Vec<ConnectionId>,
     uploads: Uploads,
     downloads: Downloads,
     probe: Option<Probe>,
-    cut_homes: CutHomes,
+    demand: Demand,
     directory: Directory,
     dialer: Dialer,
     credential_signature: Signature,
@@ -70,18 +64,15 @@ impl Links {
             sent_bytes: 0,
             last_error: None,
             links: BTreeMap::new(),
-            edge: None,
-            standby: None,
-            listener_expiries: BTreeMap::new(),
-            direct_expiries: BTreeMap::new(),
+            subscribed: Vec::new(),
             uploads: Uploads::default(),
             downloads: Downloads::default(),
             probe: None,
-            cut_homes: CutHomes::default(),
+            demand: Demand::new(),
             directory: Directory::default(),
             dialer: Dialer::new(inbox, rng),
             credential_signature: network.credential.signature,
-            suspicions: RecentCount::new(FAILOVER_MEMORY),
+            suspicions: RecentCount::new(FAULT_MEMORY),
             next_id: 0,
             opened: Vec::new(),
             closed: Vec::new(),
@@ -91,11 +82,11 @@ impl Links {
     }
 
     pub fn edge(&self) -> Option<ConnectionId> {
-        self.edge
+        self.subscribed.first().copied()
     }
 
     pub fn standby(&self) -> Option<ConnectionId> {
-        self.standby
+        self.subscribed.get(1).copied()
     }
 
     pub fn get(&self, connection: ConnectionId) -> Option<&Link> {
@@ -136,7 +127,18 @@ impl Links {
         bytes: &[u8],
         now: Time,
     ) -> Vec<(ConnectionId, RelayFrame)> {
+        if self.edge() == Some(connection) {
+            let auditors =
+                self.links.iter_mut().filter(|(id, _)| self.subscribed[1..].contains(id));
+            auditors
+                .for_each(|(_, link)| link.has_overlapped_edge |= link.phase != Phase::Connected);
+        }
         let Some(link) = self.links.get_mut(&connection) else { return Vec::new() };
+        if link.phase == Phase::Connecting {
+            (link.phase, link.last_progress) = (Phase::Accepted, now);
+            self.handle_accepted(connection, now);
+            return Vec::new();
+        }
         let frames = match link.receive(bytes, now) {
             Ok(frames) => frames,
             Err(error) => {
@@ -176,7 +178,7 @@ impl Links {
     pub fn handle_welcome(&mut self, connection: ConnectionId, now: Time) {
         if let Some(link) = self.links.get_mut(&connection) {
             link.handle_welcome(now);
-            self.dialer.record_welcome(link.relay);
+            self.dialer.record_welcome(link.relay, link.get_bounded_round_trip());
         }
     }
 
@@ -207,19 +209,21 @@ impl Links {
         if self.is_offline {
             return self.close_all();
         }
-        self.supervise_listeners(now);
-        self.supervise_edge(now);
-        self.follow_power_mode(now);
-        self.send_pings(now);
         let expired: Vec<_> = self.iter_expiries().filter(|(_, time)| now >= *time).collect();
         for (connection, _) in expired {
-            if self.direct_expiries.contains_key(&connection) {
-                self.remove_link(connection);
-            } else {
-                self.fail_link(connection, "timed out", now);
+            match self.links[&connection].purpose {
+                Purpose::Subscription => self.fail_link(connection, "timed out", now),
+                Purpose::Trial => self.abandon_attempt(connection),
+                Purpose::Direct => self.remove_link(connection),
             }
         }
+        self.supervise_standby(now);
+        self.supervise_edge(now);
+        self.supervise_listeners(now);
+        self.update_intervals(now);
+        self.send_pings(now);
         self.supervise_attempts(now);
+        self.start_trial(now);
     }
 
     /// Returns the next time at which [`Self::advance`] has work, given that it last ran at `now`.
@@ -233,8 +237,8 @@ impl Links {
             self.find_recycled_attempt(now).map(|(_, time)| time),
             self.get_probe_time(),
             self.get_failover_time(),
-            self.get_welcome_deadline(),
-            self.cut_homes.update_time,
+            self.select_trial(now).map(|(_, time)| time),
+            self.demand.cut_homes_update_time,
         ];
         let attempt = self.select_attempt(now);
         (silences.chain(supervision).flatten().filter(|time| *time > now))
@@ -276,7 +280,8 @@ impl Links {
         self.links.iter().map(move |(connection, link)| {
             let timeout = match link.phase {
                 Phase::Connecting => link.started_at + ABANDON_TIMEOUT,
-                Phase::Accepted => link.started_at + QUEUED_HANDSHAKE_TIMEOUT,
+                // Abandoning it sooner would waste a busy relay's work, and retries would keep it busy.
+                Phase::Accepted => link.started_at + 2 * STALL_TIMEOUT,
                 _ => {
                     let silence_time = link.get_silence_time();
                     let is_own_fault =
@@ -284,10 +289,12 @@ impl Links {
                     silence_time + if is_own_fault { ABANDON_TIMEOUT } else { STALL_TIMEOUT }
                 }
             };
-            (
-                *connection,
-                self.direct_expiries.get(connection).map_or(timeout, |expiry| timeout.min(*expiry)),
-            )
+            let limit = match link.purpose {
+                Purpose::Subscription => Time::MAX,
+                Purpose::Trial => link.last_progress + self.get_trial_timeout(),
+                Purpose::Direct => link.last_use_time + 2 * ABANDON_TIMEOUT,
+            };
+            (*connection, timeout.min(limit))
         })
     }
 
@@ -304,43 +311,30 @@ impl Links {
         now: Time,
     ) {
         let Some(link) = self.links.get(&connection) else { return };
-        let (&Link { relay, phase, started_at, .. }, is_pinged) = (link, link.is_pinged());
+        let &Link { relay, phase, started_at, purpose, .. } = link;
         tracing::debug!(%relay, reason, "closing a relay connection");
         self.last_error = Some(format!("relay {relay}: {reason}"));
-        self.dialer.exclude_relay(relay, retry_after_ms, now);
-        match phase {
-            _ if self.direct_expiries.contains_key(&connection) => {}
-            Phase::Welcomed if self.listener_expiries.contains_key(&connection) => {}
-            Phase::Welcomed => {
-                self.dialer.record_loss(now);
-                // The phases of their heartbeats have already spread the devices that had to ask.
-                if !is_pinged {
-                    self.dialer.delay_replacement(now);
-                }
+        // An attempt that has timed out has already waited.
+        let backoff_start = if link.is_established() { now } else { started_at };
+        self.dialer.exclude_relay(relay, retry_after_ms, backoff_start, now);
+        let index = self.subscribed.iter().position(|id| *id == connection);
+        if phase != Phase::Welcomed && purpose == Purpose::Subscription {
+            self.dialer.record_failure(relay, started_at, phase != Phase::Connecting, now);
+        } else if index.is_some_and(|index| index < MAIN_CONNECTION_COUNT) {
+            self.dialer.record_loss(now);
+            // The phases of their heartbeats have already spread the devices that had to ask.
+            if !link.is_pinged() {
+                self.dialer.delay_replacement(now);
             }
-            _ => self.dialer.record_failure(relay, started_at, phase != Phase::Connecting, now),
         }
         self.remove_link(connection);
-        if self.edge.is_none()
-            && let Some(standby) = self.standby.take()
-        {
-            if self.links[&standby].is_responsive(now) {
-                self.promote_link(standby, now);
-            } else {
-                self.remove_link(standby);
-            }
-        }
+        self.failover_count += u64::from(index == Some(0) && !self.is_silent(now));
     }
 
+    /// The later subscribed connections move up, so each takes the role of its predecessor.
     fn remove_link(&mut self, connection: ConnectionId) {
         self.links.remove(&connection);
-        self.direct_expiries.remove(&connection);
-        self.listener_expiries.remove(&connection);
+        self.subscribed.retain(|other| *other != connection);
         self.closed.push(connection);
-        for role in [&mut self.edge, &mut self.standby] {
-            if role.take_if(|holder| *holder == connection).is_some() {
-                self.probe = None;
-            }
-        }
     }
 }

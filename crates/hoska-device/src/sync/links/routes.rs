@@ -59,8 +59,8 @@ impl Links {
         now: Time,
     ) {
         // The reporter can replace these without a handshake, so their old lateness is no excuse.
-        for id in self.edge.into_iter().chain(self.standby).take_while(|id| *id != connection) {
-            let link = self.links.get_mut(&id).filter(|link| relays.contains(&link.relay));
+        for id in self.subscribed.iter().take_while(|id| **id != connection) {
+            let link = self.links.get_mut(id).filter(|link| relays.contains(&link.relay));
             link.into_iter().for_each(Link::forget_lateness);
         }
         // They would otherwise count as routes until a heartbeat is overdue.
@@ -96,20 +96,14 @@ impl Links {
         connection.is_some_and(|id| self.links[&id].unreachable_relays.len() >= SAVED_RECEIPT_COUNT)
     }
 
-    /// Returns whether fewer than two responsive connections other than `excluded` reach `relay`.
-    pub(super) fn lacks_two_routes(
-        &self,
-        relay: &RelayId,
-        excluded: Option<ConnectionId>,
-        now: Time,
-    ) -> bool {
-        let links = self.iter_subscribed().filter(|(id, _)| Some(*id) != excluded);
-        links.filter(|(_, link)| link.is_responsive(now) && link.reaches_relay(relay)).count() < 2
+    /// Iterates over the standby and then the listeners.
+    pub fn iter_auditors(&self) -> impl Iterator<Item = ConnectionId> {
+        self.subscribed.iter().skip(1).copied()
     }
 
     /// Iterates over the edge and the auditors.
     pub(super) fn iter_subscribed(&self) -> impl Iterator<Item = (ConnectionId, &Link)> {
-        self.edge.into_iter().chain(self.iter_auditors()).map(|id| (id, &self.links[&id]))
+        self.subscribed.iter().map(|id| (*id, &self.links[id]))
     }
 
     pub(super) fn iter_reported_relays(&self) -> impl Iterator<Item = &RelayId> {

@@ -111,6 +111,13 @@ impl Publisher {
         self.table.is_active() && (has_backlog || self.table.has_active_batch(topic))
     }
 
+    /// Returns whether a publish is overdue or refused, or has found no path with room.
+    pub fn is_saturated(&self) -> bool {
+        self.cursors.iter().any(|cursor| cursor.has_more)
+            || Lane::ALL.iter().any(|lane| self.table.iter_ready(*lane).next().is_some())
+            || self.work.is_delayed()
+    }
+
     pub fn get_deadline(&self) -> Option<Time> {
         self.store_retry_time.or_else(|| {
             let batch_deadline = self.table.get_first_deadline().map(|(time, _)| time);

@@ -309,6 +309,11 @@ impl Reconciler {
         classes.all(|class| !class.plan.is_automatic || class.plan.is_uploaded())
     }
 
+    /// Returns whether a query is overdue or refused, or has found no path with room.
+    pub fn is_saturated(&self) -> bool {
+        !self.queue.is_empty() || self.table.is_delayed()
+    }
+
     pub fn is_caught_up(&self) -> bool {
         self.unsettled.is_empty()
     }

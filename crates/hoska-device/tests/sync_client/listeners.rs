@@ -1,0 +1,36 @@
+//! When a device connects to relays beyond its edge and its standby.
+
+use std::time::Duration;
+
+use crate::history::History;
+use crate::world::{LinkProfile, PROMISE, World};
+
+#[test]
+fn steady_traffic_opens_no_further_connection() {
+    for profile in [LinkProfile::REFERENCE, LinkProfile::SLOW] {
+        let (mut world, mut history) = (World::new(6), History::new(1, 10));
+        world.add_sender(&history);
+        let members = [(); 2].map(|()| world.add_member(profile, &history));
+        world.traffic.clear();
+        for _ in 0..200 {
+            world.get_replica(members[0]).queue_uploads(&history.add_messages(1));
+            world.run_for(Duration::from_millis(150));
+        }
+        world.wait_for_history(members[1], &history, PROMISE);
+        assert_eq!(world.traffic.get("Connect"), None);
+    }
+}
+
+#[test]
+fn backlog_that_fills_the_own_link_keeps_no_further_connection() {
+    for (profile, message_count) in [(LinkProfile::SLOW, 1000), (LinkProfile::REFERENCE, 20_000)] {
+        let (mut world, mut history) = (World::new(8), History::new(1, 10));
+        world.add_sender(&history);
+        let device = world.add_member(profile, &history);
+        world.traffic.clear();
+        world.get_replica(device).queue_uploads(&history.add_messages(message_count));
+        world.wait_until_saved(device, 10 * PROMISE);
+        world.run_for(Duration::from_secs(1));
+        assert_eq!(world.traffic["Connect"].0, world.traffic["Disconnect"].0);
+    }
+}
