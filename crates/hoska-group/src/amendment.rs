@@ -55,6 +55,11 @@ pub(crate) enum Amendment {
     Succeed {
         name: String,
     },
+    /// For marks only, the `Ratify` of `user` in this event also accepts admin grants that are senior
+    /// to its author. Their users may have left, and then no new grant can keep their messages.
+    RatifyMessages {
+        user: UserId,
+    },
 }
 
 impl Amendment {

@@ -57,7 +57,10 @@ impl ControlEvent {
             Operation::Leave { .. } => vec![Action::Leave(author)],
             Operation::Amend { .. } => {
                 let amendments = self.list_amendments().into_iter();
-                amendments.map(|amendment| describe_amendment(amendment, author)).collect()
+                let mut actions =
+                    Vec::from_iter(amendments.map(|item| describe_amendment(item, author)));
+                actions.dedup();
+                actions
             }
         }
     }
@@ -72,7 +75,7 @@ fn describe_amendment(amendment: Amendment, author: UserId) -> Action {
         Amendment::Remove { user } => Action::Remove(user),
         Amendment::Leave { .. } => Action::Leave(author),
         Amendment::Demote { user } => Action::Demote(user),
-        Amendment::Ratify { user, .. } => Action::Ratify(user),
+        Amendment::Ratify { user, .. } | Amendment::RatifyMessages { user } => Action::Ratify(user),
         Amendment::Cutoff { user, .. } => Action::Cutoff(user),
         Amendment::Restore { user, .. } => Action::Restore(user),
         Amendment::Rename { name } => Action::Rename(name),

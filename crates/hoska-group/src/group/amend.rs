@@ -245,10 +245,11 @@ impl Group {
     ) -> Vec<Amendment> {
         let key_past = self.dag.merge_changes(self.dag.find_key(key_id).as_slice());
         let mut items = plan.restorations.clone();
-        for (Decision { user, ratified, cut_off, .. }, last_seen) in decisions {
+        for (Decision { user, ratified, cut_off, has_senior_grant, .. }, last_seen) in decisions {
             if !ratified.is_empty() {
                 let rejected = plan.list_rejected(&self.ledger, user, &key_past);
                 items.push(Amendment::Ratify { user, exclusions: ratified, rejected });
+                items.extend(has_senior_grant.then_some(Amendment::RatifyMessages { user }));
             }
             if !cut_off.is_empty() {
                 let is_final = progress == SyncProgress::Messages;

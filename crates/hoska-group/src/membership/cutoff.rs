@@ -30,9 +30,15 @@ impl Evaluation<'_> {
         author: Author,
         undecided: &BTreeSet<ExclusionId>,
     ) -> Vec<Cutoff> {
-        let mut lenient = self
-            .to_lenient(Leniency { exclusions: undecided.clone(), exceptions: BTreeSet::new() });
-        let is_member = !lenient.list_live_grants(author.user).is_empty();
+        let [mut decided, mut lenient] = [false, true].map(|is_for_marks| {
+            let exclusions = undecided.clone();
+            self.to_lenient(Leniency { exclusions, is_for_marks, ..Leniency::default() })
+        });
+        let is_member = !decided.list_live_grants(author.user).is_empty();
+        // An honest ratifier grants such a user again. Otherwise no removal would ever mark it.
+        if !is_member && !lenient.list_live_grants(author.user).is_empty() {
+            return vec![Cutoff::default()];
+        }
         let mut causes = lenient.list_device_cutoffs(author);
         if !is_member {
             causes.extend(lenient.list_removal_cutoffs(author));

@@ -32,6 +32,8 @@ pub struct Decision {
     pub is_own: bool,
     pub(crate) ratified: Vec<ExclusionId>,
     pub(crate) cut_off: Vec<ExclusionId>,
+    /// Whether the ratification accepts an admin grant that it is too junior to revive.
+    pub(crate) has_senior_grant: bool,
 }
 
 /// The changes that a ratification must follow, and the users whom it readmits.
@@ -59,8 +61,13 @@ impl<'a> Evaluation<'a> {
         for &user in
             self.ledger.users.keys().filter(|&&user| authority.is_some() || user == decider)
         {
-            let mut decision =
-                Decision { user, is_own: false, ratified: Vec::new(), cut_off: Vec::new() };
+            let mut decision = Decision {
+                user,
+                is_own: false,
+                ratified: Vec::new(),
+                cut_off: Vec::new(),
+                has_senior_grant: false,
+            };
             let mut exclusions = self.list_open_exclusions(user);
             exclusions
                 .retain(|open| open.carriers.iter().any(|&carrier| frontier.contains(carrier)));
@@ -74,10 +81,14 @@ impl<'a> Evaluation<'a> {
                 decision.is_own |=
                     (needs_ratification || needs_cutoff) && exclusion.get_author() == decider;
             }
-            if let Some(authority) = authority.filter(|_| !decision.ratified.is_empty())
-                && self.is_left_to_senior(&decision, authority, distrusted)
-            {
-                decision.ratified.clear();
+            if let Some(authority) = authority.filter(|_| !decision.ratified.is_empty()) {
+                let senior_grants = self.list_senior_grants(&decision, authority, distrusted);
+                // A ratification closes its exclusions, so an admin who can ratify more gets to do it.
+                if senior_grants.iter().any(|&grant| self.has_ratifier(grant)) {
+                    decision.ratified.clear();
+                } else {
+                    decision.has_senior_grant = !senior_grants.is_empty();
+                }
             }
             if !decision.ratified.is_empty() || !decision.cut_off.is_empty() {
                 decisions.push(decision);
@@ -106,7 +117,15 @@ impl<'a> Evaluation<'a> {
         if plan.required.is_empty() {
             return plan;
         }
+        let has_senior_grant = decisions.iter().any(|decision| decision.has_senior_grant);
         for &user in ledger.users.keys() {
+            // Only a removal in the frontier gets a cutoff, and a grant that stays void brings in none.
+            for grant in self.iter_grants(user).filter(|_| has_senior_grant) {
+                if self.is_void(grant.change) && !lenient.is_void(grant.change) {
+                    let removals = self.iter_ending_removals(user, grant.change);
+                    plan.required.extend(removals.map(|removal| ledger.changes[removal.change].id));
+                }
+            }
             if let Some(dropped) = self.find_dropped_user(user)
                 && let Some(grant) = lenient.list_live_grants(user).first()
             {
@@ -175,7 +194,7 @@ impl<'a> Evaluation<'a> {
                 return exclusions;
             }
             let exclusions = exclusions.clone();
-            lenient = self.to_lenient(Leniency { exclusions, exceptions: BTreeSet::new() });
+            lenient = self.to_lenient(Leniency { exclusions, ..Leniency::default() });
         }
     }
 
@@ -233,22 +252,23 @@ impl<'a> Evaluation<'a> {
         self.iter_cutoffs(exclusion).any(|cutoff| cutoff.is_final && !self.is_void(cutoff.change))
     }
 
-    /// A ratification closes its exclusions, so an admin who can ratify more gets to do it. Where
-    /// there is none, the users whom it cannot readmit stay dropped.
-    fn is_left_to_senior(
+    /// Lists the changes that `decision` accepts and that `authority` is too junior to ratify.
+    fn list_senior_grants(
         &mut self,
         decision: &Decision,
         authority: ChangeIndex,
         distrusted: &[EventId],
-    ) -> bool {
-        let (ledger, mut lenient) =
-            (self.ledger, self.relax(std::slice::from_ref(decision), distrusted));
-        let mut remaining = self.list_suspended(decision.user, &mut lenient);
-        remaining.retain(|&change| !ledger.can_ratify(authority, change));
-        !remaining.is_empty()
-            && ledger.users.keys().filter_map(|&user| self.find_admin_grant(user)).any(|grant| {
-                remaining.iter().any(|&change| ledger.can_ratify(grant.change, change))
-            })
+    ) -> Vec<ChangeIndex> {
+        let mut lenient = self.relax(std::slice::from_ref(decision), distrusted);
+        let mut changes = self.list_suspended(decision.user, &mut lenient);
+        changes.retain(|&change| !self.ledger.can_ratify(authority, change));
+        changes
+    }
+
+    fn has_ratifier(&mut self, change: ChangeIndex) -> bool {
+        let ledger = self.ledger;
+        let mut grants = ledger.users.keys().filter_map(|&user| self.find_admin_grant(user));
+        grants.any(|grant| ledger.can_ratify(grant.change, change))
     }
 
     fn list_open_exclusions(&mut self, user: UserId) -> Vec<Exclusion> {
@@ -297,6 +317,7 @@ impl<'a> Evaluation<'a> {
         self.to_lenient(Leniency {
             exclusions: decisions.iter().flat_map(|decision| &decision.ratified).copied().collect(),
             exceptions: indices.copied().collect(),
+            is_for_marks: false,
         })
     }
 

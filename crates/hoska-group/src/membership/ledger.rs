@@ -61,6 +61,8 @@ pub(super) struct UserRecord {
     pub(super) grants: Vec<Grant>,
     pub(super) removals: Vec<RemovalRecord>,
     pub(super) ratifications: Vec<Ratification>,
+    /// The changes with a `RatifyMessages`.
+    pub(super) message_ratifications: Vec<ChangeIndex>,
     pub(super) cutoffs: Vec<CutoffRecord>,
     /// Each with the changes whose successors it entitles the user to.
     pub(super) restorations: Vec<(ChangeIndex, Vec<ChangeIndex>)>,
@@ -98,6 +100,7 @@ static EMPTY_RECORD: UserRecord = UserRecord {
     grants: Vec::new(),
     removals: Vec::new(),
     ratifications: Vec::new(),
+    message_ratifications: Vec::new(),
     cutoffs: Vec::new(),
     restorations: Vec::new(),
 };

@@ -38,6 +38,8 @@ pub(super) struct Leniency {
     pub(super) exclusions: BTreeSet<ExclusionId>,
     /// The changes to which they still object.
     pub(super) exceptions: BTreeSet<ChangeIndex>,
+    /// Whether a `RatifyMessages` counts.
+    pub(super) is_for_marks: bool,
 }
 
 impl Exclusion {
@@ -123,7 +125,7 @@ impl Evaluation<'_> {
     }
 
     fn is_overruled(&mut self, change: ChangeIndex, objection: &Exclusion) -> bool {
-        let Leniency { exclusions, exceptions } = &self.leniency;
+        let Leniency { exclusions, exceptions, .. } = &self.leniency;
         if exclusions.contains(&objection.id) && !exceptions.contains(&change) {
             return true;
         }
@@ -155,10 +157,13 @@ impl Evaluation<'_> {
                     .iter_ending_removals(user, authority)
                     .any(|removal| ledger.changes[removal.change].author.user != user)
         };
+        let ignores_seniority = self.leniency.is_for_marks
+            && ledger.get_record(user).message_ratifications.contains(&ratification.change);
         change != ratification.change
             && known.past.contains(change)
             && !ratification.rejected.contains(&change)
-            && known.authority.is_some_and(|authority| ledger.can_ratify(authority, change))
+            && (ignores_seniority
+                || known.authority.is_some_and(|authority| ledger.can_ratify(authority, change)))
             && (objection.carriers.iter().any(|&carrier| known.past.contains(carrier))
                 || is_superseded()
                 || is_by_removed_user())

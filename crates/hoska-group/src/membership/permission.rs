@@ -119,6 +119,7 @@ impl<'a> Evaluation<'a> {
             }
             Amendment::Cutoff { user, .. } if user == author => Ok(None),
             Amendment::Ratify { user, .. }
+            | Amendment::RatifyMessages { user }
             | Amendment::Cutoff { user, .. }
             | Amendment::Restore { user, .. } => {
                 self.find_admin_rank(author, authority)?;

@@ -112,6 +112,9 @@ impl Ledger {
                     self.ratifying_changes.push(change);
                 }
             }
+            Amendment::RatifyMessages { user } => {
+                self.edit_record(user).message_ratifications.push(change);
+            }
             Amendment::Cutoff { user, exclusions, last_seen, is_final, unread_keys } => {
                 let cutoff = CutoffRecord { change, exclusions, last_seen, is_final, unread_keys };
                 self.edit_record(user).cutoffs.push(cutoff);

@@ -61,6 +61,9 @@ pub enum Amendment {
     Succeed {
         _name: String,
     },
+    RatifyMessages {
+        user: Id,
+    },
 }
 
 #[derive(Clone, Debug, Deserialize)]

@@ -45,7 +45,14 @@ impl History {
         if view.roster.contains(&author) {
             return Vec::new();
         }
-        let void_events = self.list_decided_void_events(events, &view);
+        let [decided_void_events, void_events] = self.list_decided_void_events(events, &view);
+        let is_member = |void_events: &EventSet| {
+            view.iter_grants(user)
+                .any(|(id, grant)| grant.removals.is_empty() && !void_events.contains(&id))
+        };
+        if is_member(&void_events) && !is_member(&decided_void_events) {
+            return vec![None];
+        }
         let list_open_cutoffs = |exclusion, carriers: &[Id]| {
             let mut items = self.list_items(user, exclusion, carriers, events);
             if items.iter().any(|item| item.is_final && !void_events.contains(&item.event)) {
@@ -93,16 +100,19 @@ impl History {
     }
 
     /// Lists the events that stay void if the objections of undecided exclusions are ignored. That
-    /// can revive an admin, whose own exclusion is then undecided too.
-    fn list_decided_void_events(&self, events: &EventSet, view: &View) -> EventSet {
+    /// can revive an admin, whose own exclusion is then undecided too. The second list also counts
+    /// each `RatifyMessages`.
+    fn list_decided_void_events(&self, events: &EventSet, view: &View) -> [EventSet; 2] {
         let mut void_events = view.void_events.clone();
         loop {
             let is_undecided = |user, objection: &_| {
                 self.is_undecided(user, objection, events, (view, &void_events))
             };
-            let remaining = self.list_sustained_objections(events, view, is_undecided);
+            let remaining = self.list_sustained_objections(events, view, false, is_undecided);
             if remaining.len() == void_events.len() {
-                return void_events;
+                let remaining = self.list_sustained_objections(events, view, true, is_undecided);
+                let for_marks = remaining.into_keys().collect();
+                return [void_events, for_marks];
             }
             void_events = remaining.into_keys().collect();
         }

@@ -72,7 +72,7 @@ impl History {
             let merge_logs = || Log::from_union(user, self.iter_logs(user, events));
             view.logs.entry(user).or_insert_with(merge_logs);
         }
-        let objections = self.list_sustained_objections(events, &view, |_, _| false);
+        let objections = self.list_sustained_objections(events, &view, false, |_, _| false);
         view.void_events = objections.keys().copied().collect();
         for (&(user, id), grant) in &view.grants {
             if view.is_grant_live(user, id) {

@@ -20,11 +20,12 @@ pub(super) struct Objection {
 impl History {
     /// Returns the void events, each with its objections that no ratification overrules. The list
     /// is empty if only its authority is void. `view` needs only its grants. `is_ignored` takes
-    /// the target of an objection.
+    /// the target of an objection. With `is_for_marks`, a `RatifyMessages` counts.
     pub(super) fn list_sustained_objections(
         &self,
         events: &EventSet,
         view: &View,
+        is_for_marks: bool,
         is_ignored: impl Fn(Id, &Objection) -> bool,
     ) -> BTreeMap<Id, Vec<Objection>> {
         let mut void_events = BTreeMap::new();
@@ -41,7 +42,8 @@ impl History {
             let previous = EventSet::from_iter(void_events.keys().copied());
             let standing = events - &previous;
             void_events.retain(|&id, objections| {
-                objections.retain(|objection| !self.is_overruled(id, objection, &standing));
+                objections
+                    .retain(|objection| !self.is_overruled(id, objection, &standing, is_for_marks));
                 let authority = self.get_control(id).get_authority();
                 !objections.is_empty() || authority.is_some_and(|id| previous.contains(&id))
             });
@@ -106,7 +108,13 @@ impl History {
     }
 
     /// Returns whether a ratification among `standing` overrules `objection` to the event `id`.
-    fn is_overruled(&self, id: Id, objection: &Objection, standing: &EventSet) -> bool {
+    fn is_overruled(
+        &self,
+        id: Id,
+        objection: &Objection,
+        standing: &EventSet,
+        is_for_marks: bool,
+    ) -> bool {
         let control = self.get_control(id);
         let user = control.author.user;
         let grants_admin = control.list_grants().iter().any(|(_, role)| *role == Role::Admin);
@@ -123,10 +131,17 @@ impl History {
                 let mut removals = grants[&(user, authority)].removals.iter();
                 removals.any(|&removal| self.get_control(removal).author.user != user)
             };
+            let mut items = ratification.operation.list_amendments().iter();
+            let ignores_seniority = is_for_marks
+                && items.any(
+                    |item| matches!(item, Amendment::RatifyMessages { user: it } if *it == user),
+                );
             *target == user
                 && ratification.past.contains(&id)
                 && !rejected.contains(&id)
-                && (!grants_admin || ratification.get_authority().is_some_and(is_senior))
+                && (!grants_admin
+                    || ignores_seniority
+                    || ratification.get_authority().is_some_and(is_senior))
                 && (objection.carriers.iter().any(|carrier| ratification.past.contains(carrier))
                     || objection.generation.is_some_and(has_later_generation)
                     || (objection.is_own && control.get_authority().is_some_and(is_ended_by_other)))

@@ -47,6 +47,7 @@ impl History {
             }
             Amendment::Cutoff { user, .. } if user == author => true,
             Amendment::Ratify { user, .. }
+            | Amendment::RatifyMessages { user }
             | Amendment::Restore { user, .. }
             | Amendment::Cutoff { user, .. } => is_admin && view.logs.contains_key(&user),
             // Another rename is valid and ignored, but no honest device authors one.

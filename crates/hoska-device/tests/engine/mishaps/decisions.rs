@@ -119,3 +119,32 @@ fn addition_restores_no_absence_after_a_removal_that_awaits_its_ratification() {
     mallory.deliver(relay.envelopes.clone());
     assert_eq!(mallory.get_texts(group), ["later"]);
 }
+
+#[test]
+fn junior_ratifier_marks_only_the_late_message_of_a_senior_admin_that_has_left() {
+    let relay = &mut Relay::default();
+    let [mut phone, mut bob, mut carol, mut dave] =
+        ["alice", "bob", "carol", "dave"].map(Peer::create_user);
+    let group = create_group(relay, &mut phone, &mut [&mut bob]);
+    let mut laptop = link_device(relay, &mut phone, "laptop");
+    add_member(relay, group, &mut phone, &mut carol, Role::Admin);
+    add_member(relay, group, &mut carol, &mut dave, Role::Member);
+    let mut stale_carol = carol.restore_backup("stale carol");
+    for (peer, text) in [(&mut dave, "by dave"), (&mut carol, "by carol")] {
+        save_text(relay, group, peer, text);
+        leave_group(peer, group);
+        relay.connect(&mut [peer, &mut phone]);
+    }
+    for name in ["Food", "Fuel", "Tents"] {
+        laptop.rename_group(group, name).unwrap();
+    }
+    laptop.set_role(group, bob.get_user_id(), Role::Admin).unwrap();
+    leave_group(&mut laptop, group);
+    laptop.export();
+    relay.connect(&mut [&mut laptop, &mut bob]);
+    assert_eq!(bob.get_texts(group), ["by dave", "by carol"]);
+    assert_eq!(bob.get_late_texts(group), NO_TEXTS);
+    stale_carol.send_text(group, "late");
+    bob.pull(&mut stale_carol);
+    assert_eq!(bob.get_late_texts(group), ["late"]);
+}

@@ -61,7 +61,11 @@ impl Coalition {
                 if self.choose_amendment(&mut history.rng) {
                     let items = [(); 2].map(|()| generate_amendment(history, entry));
                     let item_count = history.rng.random_range(1..=items.len());
-                    _ = history.try_append_amendment(entry, key_id, &items[..item_count]);
+                    let mut items = items[..item_count].to_vec();
+                    if let Amendment::Ratify { user, .. } = items[0] {
+                        items.push(Amendment::RatifyMessages { user });
+                    }
+                    _ = history.try_append_amendment(entry, key_id, &items);
                     return;
                 }
                 if let Some(operation) = self.generate_operation(history, entry, key_id) {
