@@ -41,7 +41,8 @@ pub use description::Action;
 pub use error::{AuthorError, Rejection};
 pub use extension::{EXTENSION_LEVEL, Extension};
 pub use group::{
-    Authored, Group, KeyOptions, KeySelection, KeyUsage, MAX_MESSAGES_PER_KEY, create_group,
+    Authored, DecisionOptions, Group, KeyOptions, KeySelection, KeyUsage, MAX_MESSAGES_PER_KEY,
+    create_group,
 };
 pub use identity::{
     AgreementKey, Author, Contact, DeviceId, DeviceKeys, DeviceSecrets, Generation, GroupCutoff,

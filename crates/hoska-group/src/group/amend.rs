@@ -8,8 +8,19 @@ use super::{Authored, Group};
 use crate::amendment::Amendment;
 use crate::control::{CREATOR_LEAVE_CONTEXT, MAX_NAME_LENGTH, Operation, Role};
 use crate::error::{AuthorError, Rejection};
-use crate::identity::{Contact, LastSeen, LocalDevice, RecoveryKey, UserId};
+use crate::identity::{Contact, LastSeen, LocalDevice, RecoveryKey, UserId, UserLog};
 use crate::membership::{Decision, DroppedUser, Evaluation, RatificationPlan, SyncProgress};
+
+/// What a deciding device knows beyond the group's applied events.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct DecisionOptions<'a> {
+    /// As in [`Group::list_decisions`].
+    pub distrusted: &'a [EventId],
+    /// The key events, applied or not, under which it may have messages that it cannot read.
+    pub unreadable_keys: &'a [Envelope],
+    /// Other users' logs. The devices that they exclude get no key when their user is readmitted.
+    pub logs: &'a [UserLog],
+}
 
 impl Group {
     /// Removes another user, member or dropped, and rotates. [`Self::decide`] must follow.
@@ -176,18 +187,15 @@ impl Group {
 
     /// Authors the results of [`Self::list_decisions`], each with its user's last messages. If that
     /// readmits users, it entitles them to the keys that they have missed, and rotates.
-    ///
-    /// `unreadable_keys` are the key events, applied or not, under which the device may have messages
-    /// that it cannot read.
     pub fn decide(
         &self,
         local: LocalDevice,
         mut decisions: Vec<(Decision, Vec<LastSeen>)>,
         progress: SyncProgress,
-        distrusted: &[EventId],
-        unreadable_keys: &[Envelope],
+        options: DecisionOptions,
         rng: &mut (impl CryptoRng + ?Sized),
     ) -> Result<Authored, AuthorError> {
+        let DecisionOptions { distrusted, unreadable_keys, logs } = options;
         let plan = self.plan_ratification(&decisions, distrusted);
         for (decision, last_seen) in &mut decisions {
             if decision.user != local.to_author().user {
@@ -207,6 +215,7 @@ impl Group {
         if plan.restorations.is_empty() {
             return Ok(transaction.authored);
         }
+        transaction.known_logs = logs;
         let grants = transaction.group.list_regrants(&plan);
         if !grants.is_empty() {
             transaction.append_membership(|_, authority| Operation::Grant { authority, grants })?;

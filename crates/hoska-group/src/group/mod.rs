@@ -17,6 +17,7 @@ mod unread;
 use std::collections::{BTreeSet, VecDeque};
 use std::sync::{Arc, Mutex, OnceLock, PoisonError};
 
+pub use amend::DecisionOptions;
 #[cfg(test)]
 pub(crate) use amend::build_amendment;
 pub use author::{Authored, create_group};

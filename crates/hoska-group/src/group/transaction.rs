@@ -32,6 +32,8 @@ pub struct KeyOptions<'a> {
 pub(super) struct Transaction<'a, R: ?Sized> {
     pub(super) group: Group,
     local: LocalDevice<'a>,
+    /// The logs for the keys that the transaction makes by itself.
+    pub(super) known_logs: &'a [UserLog],
     rng: &'a mut R,
     pub(super) authored: Authored,
 }
@@ -43,6 +45,7 @@ impl<'a, R: CryptoRng + ?Sized> Transaction<'a, R> {
             authored: Authored { group: group.id, events, secrets, invitations },
             group,
             local,
+            known_logs: &[],
             rng,
         }
     }
@@ -118,7 +121,11 @@ impl<'a, R: CryptoRng + ?Sized> Transaction<'a, R> {
             |&key_id: &EventId| required.iter().all(|&id| self.group.follows(key_id, id));
         match self.group.find_membership_key(self.local).map(|key| key.id).filter(follows_all) {
             Some(key_id) => Ok(key_id),
-            None => self.append_key(KeyOptions { required, ..KeyOptions::default() }),
+            None => self.append_key(KeyOptions {
+                required,
+                logs: self.known_logs,
+                ..KeyOptions::default()
+            }),
         }
     }
 
@@ -170,7 +177,8 @@ impl<'a, R: CryptoRng + ?Sized> Transaction<'a, R> {
         mut self,
         previous_roster: &[RosterEntry],
     ) -> Result<Authored, AuthorError> {
-        let key_id = self.append_key(KeyOptions::default())?;
+        let key_id =
+            self.append_key(KeyOptions { logs: self.known_logs, ..KeyOptions::default() })?;
         self.finish(key_id, previous_roster)
     }
 

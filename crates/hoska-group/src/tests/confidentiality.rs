@@ -292,3 +292,27 @@ fn target_of_a_repeated_removal_decrypts_nothing_that_follows_it() {
     let sealed = seal_every_kind(&mut laptop);
     assert_boundary(&[&mallory, &phone], &laptop, &[earlier], &sealed);
 }
+
+#[test]
+fn revoked_device_of_a_suspended_user_decrypts_nothing_of_the_ratification() {
+    let [mut alice, mut bob] = create_members(["alice", "bob"]);
+    let mut laptop = Device::new("carol");
+    let phone = laptop.link_sibling();
+    promote(&mut alice, &mut bob);
+    bob.grant(&laptop, Role::Member).unwrap();
+    let earlier = bob.send("earlier");
+    alice.remove_unsynced(&bob);
+    alice.pull(&bob);
+    laptop.log.revoke_device(LogSigner::Device(&laptop.secrets), phone.secrets.id()).unwrap();
+    let (start, logs) = (alice.applied.len(), [laptop.log.clone()]);
+    let decisions = alice.group().list_decisions(alice.user(), SyncProgress::Control, &[]);
+    let decisions = decisions.into_iter().map(|decision| (decision, Vec::new())).collect();
+    let options = DecisionOptions { logs: &logs, ..DecisionOptions::default() };
+    alice
+        .commit(|group, local, rng| {
+            group.decide(local, decisions, SyncProgress::Control, options, rng)
+        })
+        .unwrap();
+    assert!(alice.group().is_live(laptop.author()));
+    assert_boundary(&[&phone], &alice, &[earlier], &alice.applied[start..]);
+}

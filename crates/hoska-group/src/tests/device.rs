@@ -186,7 +186,7 @@ impl Device {
         let decision_count = decisions.len();
         if decision_count > 0 {
             self.commit(|group, local, rng| {
-                group.decide(local, decisions, progress, &[], &[], rng)
+                group.decide(local, decisions, progress, DecisionOptions::default(), rng)
             })
             .unwrap();
         }

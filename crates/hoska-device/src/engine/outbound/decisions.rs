@@ -1,6 +1,6 @@
 //! The events that a review authors: a succession, ratifications, cutoffs and repeated exclusions.
 
-use hoska_group::{Group, LastSeen, SyncProgress, UserId};
+use hoska_group::{DecisionOptions, Group, LastSeen, SyncProgress, UserId};
 use hoska_wire::{Envelope, Topic};
 
 use crate::Error;
@@ -55,8 +55,15 @@ impl Transaction<'_> {
             decisions.push((decision, last_seen));
         }
         let unreadable_keys = self.list_unreadable_keys(topic)?;
+        let users = Vec::from_iter(self.get_joined_group(topic)?.iter_granted_users());
+        let logs = self.list_revoking_logs(users.into_iter())?;
+        let options = DecisionOptions {
+            distrusted: &distrusted,
+            unreadable_keys: &unreadable_keys,
+            logs: &logs,
+        };
         self.author_events(topic, |group, local, rng| {
-            group.decide(local, decisions, progress, &distrusted, &unreadable_keys, rng)
+            group.decide(local, decisions, progress, options, rng)
         })
     }
 

@@ -215,7 +215,7 @@ impl Transaction<'_> {
     }
 
     /// Lists the logs of `users` that revoke a device, except the own user's.
-    fn list_revoking_logs(
+    pub(super) fn list_revoking_logs(
         &self,
         users: impl Iterator<Item = UserId>,
     ) -> Result<Vec<UserLog>, Error> {
