@@ -7,13 +7,13 @@ authors of the rules fixed its findings meanwhile, and it checked their fixes wi
 
 | Step | Size |
 |---|---|
-| Histories written from the protocol and the engine, on the relay in memory | 53 |
-| Random histories of 40 steps, which also link, lose, recover and restore devices (`mishaps/random_devices.rs`) | About 4,600, on six commits |
+| Histories written from the protocol and the engine, on the relay in memory | 48 |
+| Random histories of 40 steps, which also link, lose, recover and restore devices (`mishaps/random_devices.rs`) | Up to 4,600, on five commits; a timeout ended some batches |
 | Real processes | The existing cases, and two of the findings |
 
 The older random test checks only that members get the last message. The new one asks an observer, who is in every roster and uploads
 nothing, who was a member when each message was saved. It then checks every message on every device, and gives each excluded device all
-ciphertext. Its first 600 seeds had 14 failures, and led to the faults of recovered devices. `HOSKA_SEED_COUNT` runs more than the default 8,
+ciphertext. Its first 600 seeds had 15 failures, and led to the faults of recovered devices. `HOSKA_SEED_COUNT` runs more than the default 8,
 and about 1 seed in 300 then shows a fault that is not fixed. Two of its first reports were wrong: a device whose link never left its linker
 is not cut off, and neither is an old device when the contact of a recovered one is added.
 
