@@ -72,13 +72,14 @@ fn saved_removal_binds_a_recovered_admin_that_adds_someone() {
 
 #[test]
 #[ignore = "this fails; see journal/membership-mishaps.md"]
-fn saved_leave_of_a_stale_device_binds_a_member_that_it_had_missed() {
+fn exported_leave_of_a_stale_device_binds_a_member_that_it_had_missed() {
     let relay = &mut Relay::default();
     let [mut alice, mut bob, mut carol] = ["alice", "bob", "carol"].map(Peer::create_user);
     let group = create_group(relay, &mut alice, &mut [&mut bob]);
     add_member(relay, group, &mut alice, &mut carol, Role::Member);
     bob.link_sibling("laptop");
     leave_group(&mut bob, group);
+    bob.export();
     relay.connect(&mut [&mut bob]);
     save_text(relay, group, &mut carol, "secret");
     bob.deliver(relay.envelopes.clone());
