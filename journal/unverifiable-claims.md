@@ -49,8 +49,14 @@ A reset with a slow clock lost against an earlier recovery. The device now keeps
 Always doing so was wrong: a laptop that is stolen between an offline reset and its next connection would undo its owner's reset by merely connecting. So it yields to a
 reset that is not ahead of its clock. It then shows that it is revoked.
 
-A reset also discarded a revocation that it had not known. A reset has no parents, so nothing shows what it knew, and the revoking device now always
-repeats its own. To bring back a device that was revoked by mistake, reset on the device that revoked it.
+A reset also discarded a revocation that it had not known. A reset has no parents, so nothing shows what it knew. The revoking device at first always
+repeated its revocation, which cut off a found phone that its owner had deliberately kept. It now looks up its user after a revocation, and repeats it once
+if the reset was already published or is the earlier one by the clocks. That lookup also finds the devices whose links the revocation voids, so they are told without a common group.
+
+## A dropped device that stopped listening
+
+In seed 3010000391 a ratification readmitted a user whom its author had never seen as dropped, so nobody invited its device. Inviting everyone whom the ratified party
+had added would cost a notice per member. A dropped device now stays subscribed instead, and holds what it cannot open within the quota.
 
 ## A recovered device with an old view
 

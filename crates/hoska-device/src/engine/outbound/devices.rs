@@ -1,6 +1,8 @@
 //! Linking and revoking the user's devices.
 
-use hoska_group::{LinkRequest, LogError, LogSigner, Notice, RevocationInbox, UserLog};
+use hoska_group::{
+    LinkRequest, LinkedDevice, LogError, LogSigner, Notice, RevocationInbox, UserLog,
+};
 
 use crate::Error;
 use crate::engine::Engine;
@@ -50,8 +52,7 @@ impl Engine {
             }
             log.revoke_device(LogSigner::Device(&signer.secrets), device_id)
                 .map_err(convert_log_error)?;
-            let insert = "INSERT OR IGNORE INTO own_revocations VALUES (?)";
-            transaction.gate.execute(insert, [device_id.0])?;
+            transaction.track_revocation(device_id)?;
             transaction.publish_exclusion(log)
         })
     }
@@ -61,6 +62,22 @@ impl Transaction<'_> {
     /// Sends the user's log to its revocation inbox, where admins with an older contact find it.
     pub fn publish_revocations(&mut self, log: &UserLog) -> Result<(), Error> {
         self.send_notice(&RevocationInbox::new(log).public_keys(), &Notice::UserLog(log.clone()))
+    }
+
+    /// Sends `log` once to each of `devices` that it excludes. The excluding device may not have known
+    /// one that a lost phone has linked, which would otherwise go on sending.
+    pub fn notify_excluded_siblings(
+        &mut self,
+        log: &UserLog,
+        devices: &[LinkedDevice],
+    ) -> Result<(), Error> {
+        for device in devices {
+            let insert = "INSERT OR IGNORE INTO notified_siblings VALUES (?)";
+            if !log.is_live(device.id) && self.gate.execute(insert, [device.id.0])? > 0 {
+                self.send_notice(&device.keys, &Notice::UserLog(log.clone()))?;
+            }
+        }
+        Ok(())
     }
 
     pub(super) fn publish_exclusion(&mut self, log: UserLog) -> Result<(), Error> {

@@ -50,27 +50,59 @@ impl Transaction<'_> {
         self.forget_reset()
     }
 
-    /// Revokes again each device that this one has revoked and that is live after a reset. That
-    /// reset may not have known the revocation, and nothing in it shows whether it did.
+    /// Records a revocation by this device, and starts a lookup of the user's logs.
+    pub(super) fn track_revocation(&mut self, device: DeviceId) -> Result<(), Error> {
+        let row = (device.0, self.memory.environment.get_unix_seconds());
+        self.gate.execute("REPLACE INTO own_revocations VALUES (?, ?, 0)", row)?;
+        self.memory.changes.has_unchecked_grants = true;
+        Ok(())
+    }
+
+    /// Revokes again, once, each device that a reset keeps although this device has revoked it since.
+    /// A reset is the earlier one if it was already published, or if the clocks say so.
     pub fn repeat_revocations(&mut self) -> Result<(), Error> {
         let signer = self.get_signer()?;
         let (mut log, mut has_changed) = (signer.contact.log.clone(), false);
-        let query = "SELECT device FROM own_revocations";
-        for device in self.gate.query_all(query, [], |row| row.get(0).map(DeviceId))? {
-            // It fails if this device is not live either, or if the log is full.
-            has_changed |= log.is_live(device)
-                && log.revoke_device(LogSigner::Device(&signer.secrets), device).is_ok();
+        let query = "SELECT device, unix_seconds, is_checked FROM own_revocations";
+        let rows: Vec<([u8; 32], u64, bool)> =
+            self.gate.query_all(query, [], |row| row.try_into())?;
+        for (device, unix_seconds, is_checked) in rows {
+            if log.is_live(DeviceId(device)) {
+                self.gate.execute("DELETE FROM own_revocations WHERE device = ?", [device])?;
+                let signer = LogSigner::Device(&signer.secrets);
+                // It fails if this device is not live either, or if the log is full.
+                has_changed |= (!is_checked || unix_seconds > log.generation())
+                    && log.revoke_device(signer, DeviceId(device)).is_ok();
+            }
         }
         if has_changed { self.publish_exclusion(log) } else { Ok(()) }
     }
 
-    /// Returns the user's own inbox if a reset awaits its lookup.
-    pub(super) fn find_unchecked_reset(&self) -> Result<Option<RevocationInbox>, Error> {
-        Ok(self.find_reset_log()?.as_ref().map(RevocationInbox::new))
+    /// Returns the user's own inbox if a revocation or reset awaits its lookup.
+    pub(super) fn find_unchecked_inbox(&self) -> Result<Option<RevocationInbox>, Error> {
+        let query = "SELECT 1 FROM unchecked_reset
+                     UNION ALL SELECT 1 FROM own_revocations WHERE NOT is_checked";
+        let contact = self.memory.contact.as_ref();
+        let is_unchecked = self.gate.has_row(query, [])?;
+        Ok(contact.filter(|_| is_unchecked).map(|contact| RevocationInbox::new(&contact.log)))
+    }
+
+    /// Acts on what a lookup of the user's own logs has found.
+    pub(super) fn finish_own_lookup(&mut self, outcome: LookupOutcome) -> Result<(), Error> {
+        self.check_reset(outcome)?;
+        if let Some(known) = self.find_revoking_log(self.get_user_id()?)? {
+            self.merge_own_log(&known)?;
+            self.update_changed_groups()?;
+        }
+        if outcome == LookupOutcome::Complete {
+            self.gate
+                .execute("UPDATE own_revocations SET is_checked = 1 WHERE NOT is_checked", [])?;
+        }
+        Ok(())
     }
 
     /// Repeats the unchecked reset if the lookup of the user's logs has found a higher generation.
-    pub(super) fn check_reset(&mut self, outcome: LookupOutcome) -> Result<(), Error> {
+    fn check_reset(&mut self, outcome: LookupOutcome) -> Result<(), Error> {
         let Some(reset_log) = self.find_reset_log()? else { return Ok(()) };
         let own = self.get_signer()?.contact.log.clone();
         let logs = Vec::from_iter(self.find_revoking_log(own.user_id())?.into_iter().chain([own]));

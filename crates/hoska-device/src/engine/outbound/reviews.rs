@@ -3,7 +3,7 @@
 
 use std::time::Duration;
 
-use hoska_group::{Author, ControlEvent, Group, Notice, SyncProgress};
+use hoska_group::{Author, ControlEvent, Group, SyncProgress};
 use hoska_wire::{EventId, Topic};
 use rand::RngExt;
 
@@ -105,7 +105,8 @@ impl Transaction<'_> {
         // On relays, other members tell a dropped user only when it asks for a key.
         let is_sender = progress == SyncProgress::FilesOnly || group.is_admin(self.get_user_id()?);
         self.notify_dropped_users(&group, is_sender)?;
-        self.notify_excluded_siblings(&group)?;
+        let log = self.get_signer()?.contact.log.clone();
+        self.notify_excluded_siblings(&log, &group.list_linked_devices(log.user_id()))?;
         if group.list_decisions(self.get_user_id()?, SyncProgress::Messages, &[]).is_empty() {
             return self.end_review(topic);
         }
@@ -159,19 +160,6 @@ impl Transaction<'_> {
     ) -> Result<Vec<EventId>, Error> {
         let query = "SELECT id FROM distrusted_changes WHERE topic = ? AND is_imported >= ?";
         Ok(self.gate.query_all(query, (topic.0, only_imported), |row| row.get(0).map(EventId))?)
-    }
-
-    /// Sends the user's log to each device that it excludes and that the excluding device did not
-    /// know, such as one that a lost phone has linked. That device would otherwise go on sending.
-    fn notify_excluded_siblings(&mut self, group: &Group) -> Result<(), Error> {
-        let log = self.get_signer()?.contact.log.clone();
-        for device in group.list_linked_devices(log.user_id()) {
-            let insert = "INSERT OR IGNORE INTO notified_siblings VALUES (?)";
-            if !log.is_live(device.id) && self.gate.execute(insert, [device.id.0])? > 0 {
-                self.send_notice(&device.keys, &Notice::UserLog(log.clone()))?;
-            }
-        }
-        Ok(())
     }
 
     /// Only keys that live devices have built on count, so an excluded one cannot add any.

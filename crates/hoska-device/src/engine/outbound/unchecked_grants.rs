@@ -18,7 +18,7 @@ impl Transaction<'_> {
         let inboxes: Vec<Vec<u8>> = self.gate.query_all(query, [], |row| row.get(0))?;
         let mut inboxes: Vec<RevocationInbox> =
             inboxes.iter().map(|inbox| decode(inbox)).collect::<Result<_, _>>()?;
-        if let Some(own) = self.find_unchecked_reset()?
+        if let Some(own) = self.find_unchecked_inbox()?
             && inboxes.iter().all(|inbox| inbox.user_id() != own.user_id())
         {
             inboxes.push(own);
@@ -30,7 +30,7 @@ impl Transaction<'_> {
     pub fn finish_lookups(&mut self, outcomes: &LookupOutcomes) -> Result<(), Error> {
         for (&user, outcome) in outcomes {
             if user == self.get_user_id()? {
-                self.check_reset(*outcome)?;
+                self.finish_own_lookup(*outcome)?;
             }
             let query = "SELECT topic FROM unchecked_grants WHERE user = ?";
             for topic in self.gate.query_all(query, [user.0], |row| row.get(0).map(Topic))? {

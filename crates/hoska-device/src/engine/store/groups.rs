@@ -89,10 +89,12 @@ impl Transaction<'_> {
              WHERE topic = ?1 AND (name, is_closed, dropped_count) != (?2, ?3, ?4)",
             (group.id().0, group.get_name(), is_closed, dropped_count),
         )?;
-        let (topic, is_pending) =
-            (group.id(), self.get_membership(group.id())? == Membership::DevicePending);
-        let update = "UPDATE groups SET is_pending = ?2 WHERE topic = ?1 AND is_pending != ?2";
-        if self.gate.execute(update, (topic.0, is_pending))? > 0 {
+        let (topic, membership) = (group.id(), self.get_membership(group.id())?);
+        let update = "UPDATE groups SET is_pending = ?2, is_dropped = ?3
+                      WHERE topic = ?1 AND (is_pending, is_dropped) != (?2, ?3)";
+        let row =
+            (topic.0, membership == Membership::DevicePending, membership == Membership::Dropped);
+        if self.gate.execute(update, row)? > 0 {
             self.memory.changes.has_new_interests = true;
             self.gate.resume_requests(topic)?;
         }

@@ -64,6 +64,13 @@ impl Transaction<'_> {
     /// Stores `log`, whose signatures must be verified, so that this device takes it to every group.
     pub fn record_log(&mut self, log: &UserLog) -> Result<(), Error> {
         let user = log.user_id();
+        if let Some(own) = self.memory.contact.as_ref().filter(|own| own.log.user_id() == user) {
+            // The stored union would not keep the devices of a generation that a reset discards.
+            let (mut merged, devices) = (own.log.clone(), log.iter_live_devices().copied());
+            if merged.merge(log).is_ok() && merged.is_live(self.memory.secrets.id()) {
+                self.notify_excluded_siblings(&merged, &Vec::from_iter(devices))?;
+            }
+        }
         let known = self.find_revoking_log(user)?;
         if known.as_ref().is_some_and(|known| known.generation() < log.generation()) {
             // A reset can keep a device that a stolen one has revoked.

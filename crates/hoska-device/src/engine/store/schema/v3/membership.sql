@@ -10,7 +10,11 @@ CREATE TABLE unverified_imports (
 CREATE INDEX unverified_imports_by_topic ON unverified_imports (topic);
 
 -- The devices that this one has revoked. A reset discards those revocations from the log.
-CREATE TABLE own_revocations (device BLOB PRIMARY KEY) STRICT, WITHOUT ROWID;
+CREATE TABLE own_revocations (
+    device       BLOB PRIMARY KEY,
+    unix_seconds INTEGER NOT NULL,
+    is_checked   INTEGER NOT NULL  -- a later lookup of the user's logs is complete
+) STRICT, WITHOUT ROWID;
 
 -- These have a row from a reset until a lookup of the user's logs is complete.
 CREATE TABLE unchecked_reset (log BLOB NOT NULL) STRICT;
@@ -25,3 +29,6 @@ CREATE TABLE queued_keyrings (
     device BLOB NOT NULL,
     PRIMARY KEY (topic, device)
 ) STRICT, WITHOUT ROWID;
+
+-- The device reads the control events, because one can readmit the user without an invitation.
+ALTER TABLE groups ADD COLUMN is_dropped INTEGER NOT NULL DEFAULT 0;
