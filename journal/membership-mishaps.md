@@ -14,7 +14,7 @@ authors of the rules fixed its findings meanwhile, and it checked their fixes wi
 The older random test checks only that members get the last message. The new one asks an observer, who is in every roster and uploads
 nothing, who was a member when each message was saved. It then checks every message on every device, and gives each excluded device all
 ciphertext. Its first 600 seeds had 15 failures, and led to the faults of recovered devices. `HOSKA_SEED_COUNT` runs more than the default 8,
-and about 1 seed in 300 then shows a fault that is not fixed. Two of its first reports were wrong: a device whose link never left its linker
+and about 1 seed in 300 failed before the last fixes. Two of its first reports were wrong: a device whose link never left its linker
 is not cut off, and neither is an old device when the contact of a recovered one is added.
 
 ## Fixed
@@ -35,6 +35,8 @@ is not cut off, and neither is an old device when the contact of a recovered one
 | A new phone never gets a group | The group adds the contact of the old phone, which was erased and not revoked. |
 | Saved messages are marked | A device that was linked after relays deleted a member's messages removes that member. |
 | A removed user's device shows as a member | It cannot open the key of the removal. |
+| A found phone is revoked again after each reset | The fix for missed resets repeats a revocation that the reset was meant to undo. |
+| A device is cut off and not told | A stale revocation voids its link, and it is in no group. |
 
 ## Not fixed
 
@@ -46,8 +48,6 @@ Each with a test has it ignored.
 | The same | A courier uploads the stale grant, and no member connects before the joiner sends. | Only if a device waits for each key that it cannot open, and anyone with the topic can publish one. |
 | A user who has left reads on | Its stale device leaves under a new key that a concurrent joiner cannot open, and exports before it connects. | Yes: send that device the control key after the sync. |
 | The lost phone reads on | It links a laptop by file without having seen a grant, and the laptop revokes it. | Yes, if members read each other's revocation inboxes, which shows relays more. |
-| A found phone is revoked again after each reset | The fix for missed resets repeats a revocation that the reset was meant to undo. | Yes: compare their times. |
-| A device is cut off and not told | A stale revocation voids its link, and it is in no group. | Yes: its link is in the revocation inbox. |
 | A removed user's device shows as a member | A sibling that has missed its user's leave links it. One random history; no test. | Not diagnosed |
 | A new phone is cut off, and told | A stale tablet revokes the phone that linked it. Its messages and grants stand. | Not without admitting a thief's link. No test. |
 | A group has no admin | Its admins leave concurrently, and its most senior member never connects. | Not without a trusted timeout. No test. |

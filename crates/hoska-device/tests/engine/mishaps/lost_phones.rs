@@ -121,7 +121,6 @@ fn recovered_device_that_a_reset_has_discarded_is_told() {
 }
 
 #[test]
-#[ignore = "this fails; see journal/membership-mishaps.md"]
 fn reset_that_revives_a_found_phone_is_not_undone_by_the_tablet_that_had_revoked_it() {
     let relay = &mut Relay::default();
     let ((mut phone, recovery_key), mut bob) =
@@ -136,7 +135,6 @@ fn reset_that_revives_a_found_phone_is_not_undone_by_the_tablet_that_had_revoked
 }
 
 #[test]
-#[ignore = "this fails; see journal/membership-mishaps.md"]
 fn device_that_the_lost_phone_has_linked_is_told_without_a_common_group() {
     let relay = &mut Relay::default();
     let mut phone = Peer::create_user("alice");
