@@ -24,7 +24,7 @@ is not cut off, and neither is an old device when the contact of a recovered one
 | A removed user reads on, and saved messages are marked | A recovered device that no member has admitted adds or removes someone. That admitted it to the view of its user's grant. |
 | A removed user reads on, or a member misses a message | A stale admin adds someone who cannot open the key of a saved removal or grant. A race remains; see below. |
 | A removed user reads on | A stale laptop revokes the phone that removed the user, and promotes or adds that user. |
-| A user who has left reads on | Its stale device leaves under a new key that a concurrent joiner cannot open. That leave waits for a sync now. |
+| A user who has left reads on | Its stale device leaves under a new key that a concurrent joiner cannot open. That leave waits for a sync now. If an export seals it, the device shares the control key after its next sync. |
 | A cancelled joiner reads | A restored backup sealed an addition that was cancelled after the backup. |
 | A user reads its absence | It is added again while its leave or removal is void only for lack of a decision (two histories). |
 | The lost phone reads on | Its backup is restored, and reset: both have the same keys. That reset is refused now. |
@@ -46,7 +46,6 @@ Each with a test has it ignored.
 |---|---|---|
 | A removed user reads a joiner's messages | The stale admin publishes the invitation, and reports everything as saved, before it authors the key that opens the removal. Stopped then, it leaked in 6 of 8 runs on real processes; stopped 1 s later, in none. | Yes: hold the invitation until the sync. |
 | The same | A courier uploads the stale grant, and no member connects before the joiner sends. | Only if a device waits for each key that it cannot open, and anyone with the topic can publish one. |
-| A user who has left reads on | Its stale device leaves under a new key that a concurrent joiner cannot open, and exports before it connects. | Yes: send that device the control key after the sync. |
 | The lost phone reads on | It links a laptop by file without having seen a grant, and the laptop revokes it. | Yes, if members read each other's revocation inboxes, which shows relays more. |
 | A removed user's device shows as a member | A sibling that has missed its user's leave links it. One random history; no test. | Not diagnosed |
 | A new phone is cut off, and told | A stale tablet revokes the phone that linked it. Its messages and grants stand. | Not without admitting a thief's link. No test. |

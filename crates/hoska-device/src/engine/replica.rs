@@ -290,7 +290,9 @@ impl Transaction<'_> {
             );
         }
         open_topics.extend(read_topics("SELECT topic FROM groups WHERE is_pending")?);
-        let dropped_topics = read_topics("SELECT topic FROM groups WHERE is_dropped")?;
+        let watched_topics = read_topics(
+            "SELECT topic FROM groups WHERE is_dropped UNION SELECT topic FROM unsynced_leaves",
+        )?;
         for (topic, Standing { first_epoch, last_epoch }) in self.list_standings()? {
             let (mode, last_epoch) = match last_epoch {
                 Some(epoch) if !open_topics.contains(&topic) => (TopicMode::Archived, epoch),
@@ -299,7 +301,7 @@ impl Transaction<'_> {
             let is_deleted = mode == TopicMode::Archived && self.is_deleted_group(topic)?;
             let message_epochs =
                 (first_epoch <= last_epoch && !is_deleted).then_some(first_epoch..=last_epoch);
-            let (mode, last_epoch) = match dropped_topics.contains(&topic) {
+            let (mode, last_epoch) = match watched_topics.contains(&topic) {
                 true => (TopicMode::Subscribed, Epoch::MAX),
                 false => (mode, last_epoch),
             };

@@ -48,6 +48,7 @@ impl Transaction<'_> {
         self.rotate_if_due(topic)?;
         self.run_review(topic)?;
         self.send_keyrings(topic)?;
+        self.share_leave_key(topic)?;
         self.record_migrated_group(topic)?;
         // A readmission can release events, which may include a removal.
         if self.gate.get_counts().pending > 0 {
@@ -68,7 +69,7 @@ impl Transaction<'_> {
             "SELECT topic FROM groups WHERE needs_rotation OR needs_recovery_entry OR EXISTS
              (SELECT 1 FROM operations WHERE topic = groups.topic AND {IS_QUEUED})
              OR topic IN (SELECT topic FROM queued_changes WHERE error IS NULL)
-             OR topic IN (SELECT topic FROM queued_keyrings)"
+             OR topic IN (SELECT topic FROM queued_keyrings UNION SELECT topic FROM unsynced_leaves)"
         );
         self.memory
             .groups_with_work

@@ -16,6 +16,7 @@ mod reviews;
 mod rotation;
 mod sealing;
 mod unchecked_grants;
+mod unsynced_leaves;
 mod uploads;
 
 pub use admission::Admission;

@@ -71,7 +71,6 @@ fn saved_removal_binds_a_recovered_admin_that_adds_someone() {
 }
 
 #[test]
-#[ignore = "this fails; see journal/membership-mishaps.md"]
 fn exported_leave_of_a_stale_device_binds_a_member_that_it_had_missed() {
     let relay = &mut Relay::default();
     let [mut alice, mut bob, mut carol] = ["alice", "bob", "carol"].map(Peer::create_user);

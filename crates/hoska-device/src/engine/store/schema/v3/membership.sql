@@ -32,3 +32,6 @@ CREATE TABLE queued_keyrings (
 
 -- The device reads the control events, because one can readmit the user without an invitation.
 ALTER TABLE groups ADD COLUMN is_dropped INTEGER NOT NULL DEFAULT 0;
+
+-- The groups that this device has left on a stale view. It reads their control events until a sync.
+CREATE TABLE unsynced_leaves (topic BLOB PRIMARY KEY, key_id BLOB NOT NULL) STRICT, WITHOUT ROWID;
