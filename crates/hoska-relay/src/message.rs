@@ -95,7 +95,11 @@ pub(crate) enum RouterInput {
     },
     /// The digests after all earlier commits.
     Digests(Vec<(Topic, Digest)>),
-    Complete(PartitionSet),
+    /// The partitions that the holder has caught up on, and whether it is out of space.
+    Progress {
+        complete: PartitionSet,
+        is_full: bool,
+    },
     /// A publish has left the holder's queue.
     Ingested {
         topic: Topic,

@@ -14,7 +14,7 @@ use crate::store::{Bucket, ExpiryFilter, Listing};
 use crate::topology::PartitionSet;
 
 /// The ALPN name of these frames. It changes when they change incompatibly.
-pub(crate) const PEER_PROTOCOL: &[u8] = b"hoska-relay/2";
+pub(crate) const PEER_PROTOCOL: &[u8] = b"hoska-relay/3";
 pub(crate) const PEER_PROTOCOL_PREFIX: &[u8] = b"hoska-relay/";
 
 /// Leaves room for the fields that an edge adds when it forwards a response to a device.
@@ -102,6 +102,8 @@ pub(crate) enum PeerFrame {
 pub(crate) struct HolderState {
     /// False while the disk does not complete writes.
     pub is_available: bool,
+    /// True while it has no space for new events.
+    pub is_full: bool,
     /// The partitions that the relay is home to and has caught up on.
     pub complete: PartitionSet,
     /// The partitions that the relay is home to and of which it does not hear every other home.

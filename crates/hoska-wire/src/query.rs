@@ -80,8 +80,8 @@ pub enum Difference {
         last_epoch: Epoch,
         /// The number of the holder's events in `last_epoch`.
         last_count: u64,
-        /// The number of events that the requester lacks.
-        missing_count: u64,
+        /// The holder's events in the whole range.
+        fingerprint: Fingerprint,
     },
     /// The holder's fingerprints of ascending subranges. It has no event outside them. The
     /// requester compares a subrange that differs again, or lists it if it is a single epoch.

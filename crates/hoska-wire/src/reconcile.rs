@@ -52,13 +52,12 @@ pub fn compare_range<E>(
             prefix += sum_prefix(epoch, skip)?;
         }
         if prefix.to_fingerprint() == requester {
-            let missing_count = total.count - requester.count;
             return Ok(Difference::Behind {
                 epoch,
                 skip,
                 last_epoch,
                 last_count: last.count,
-                missing_count,
+                fingerprint: total.to_fingerprint(),
             });
         }
     }
@@ -118,7 +117,7 @@ mod tests {
                 skip: count % EVENTS_PER_EPOCH,
                 last_epoch: 3,
                 last_count: EVENTS_PER_EPOCH,
-                missing_count: 15 - count,
+                fingerprint: sum_events(0..15).to_fingerprint(),
             };
             assert_eq!(compare(ALL, sum_events(0..count), 3), expected);
         }

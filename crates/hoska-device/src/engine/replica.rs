@@ -12,7 +12,7 @@ use hoska_wire::{
 use super::Engine;
 use super::repair::MIN_POLL_INTERVAL;
 use super::store::groups::Standing;
-use super::transaction::Transaction;
+use super::transaction::{Facet, Transaction};
 use crate::Error;
 use crate::replica::{
     Changes, LookupOutcomes, PeerReplica, Presence, Replica, Request, TopicInterest, TopicMode,
@@ -139,6 +139,12 @@ impl Replica for Engine {
                 }
             }
             Ok(unknown_ids)
+        })
+    }
+
+    fn list_unopened_keys(&mut self, topic: Topic) -> Result<Vec<EventId>, Error> {
+        self.transact(|transaction| {
+            Ok(transaction.gate.list_facet_roots(topic, Facet::CONTROL_KEY)?)
         })
     }
 

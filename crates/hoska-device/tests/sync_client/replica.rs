@@ -206,6 +206,10 @@ impl Replica for MemoryReplica {
         Ok(ids)
     }
 
+    fn list_unopened_keys(&mut self, _: Topic) -> Result<Vec<EventId>, Error> {
+        Ok(Vec::new())
+    }
+
     fn list_presences(&mut self, ids: &[EventId]) -> Result<Vec<Presence>, Error> {
         let is_held = |envelope: &Envelope| {
             self.topics.get(&envelope.topic()) == Some(&TopicMode::Carried)

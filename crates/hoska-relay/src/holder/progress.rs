@@ -27,6 +27,8 @@ const PEER_TIMEOUT: Duration = Duration::from_secs(10);
 pub(super) struct Progress {
     nonempty: PartitionSet,
     complete: PartitionSet,
+    /// As last reported to the router.
+    is_full: bool,
     scans: BTreeMap<RelayId, Scan>,
     links_expected_until: Time,
     is_stale: bool,
@@ -50,6 +52,7 @@ impl Progress {
         Ok(Self {
             nonempty,
             complete: PartitionSet::default(),
+            is_full: false,
             scans: BTreeMap::new(),
             links_expected_until: now + LINK_TIMEOUT,
             is_stale: true,
@@ -128,9 +131,10 @@ impl Holder {
         let is_home = |&partition: &Partition| self.topology.is_home(&self.context.id, partition);
         let (complete, incomplete): (Vec<_>, Vec<_>) =
             iter_partitions().filter(is_home).partition(is_complete);
-        let complete = PartitionSet::from_iter(complete);
-        if std::mem::replace(&mut self.progress.complete, complete) != complete {
-            self.send_to_router(RouterInput::Complete(complete));
+        let (complete, is_full) = (PartitionSet::from_iter(complete), self.is_full());
+        if (self.progress.complete, self.progress.is_full) != (complete, is_full) {
+            (self.progress.complete, self.progress.is_full) = (complete, is_full);
+            self.send_to_router(RouterInput::Progress { complete, is_full });
         }
         let metrics = &self.context.metrics;
         metrics.catching_up_partitions.set(incomplete.len() as i64);

@@ -255,8 +255,8 @@ impl Endpoint for Router {
             RouterInput::Digests(digests) => {
                 digests.into_iter().for_each(|(topic, digest)| self.push_digest(topic, digest));
             }
-            RouterInput::Complete(complete) => {
-                self.set_state(HolderState { complete, ..self.state });
+            RouterInput::Progress { complete, is_full } => {
+                self.set_state(HolderState { complete, is_full, ..self.state });
             }
             RouterInput::Ingested { topic, cost } => self.serving.release_publish(&topic, cost),
             RouterInput::HolderProbed => self.probes.finish_holder_probe(),

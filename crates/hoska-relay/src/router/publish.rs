@@ -178,11 +178,10 @@ impl Router {
         let DevicePublish { topic, class, .. } = publish.request;
         let holders = self.get_route(&topic).holders().iter().map(|holder| holder.peer);
         let mut peers: Vec<Peer> = holders.filter(|peer| !publish.has_tried(*peer)).collect();
-        // A refusal counts as an answer: stand-ins must not spread an overload or absorb the
-        // events that full homes refuse.
-        let is_responsive = |attempt: &&Attempt| {
-            attempt.result.is_some()
-                || (self.is_responsive(attempt.peer) && now < attempt.started_at + STAND_IN_TIMEOUT)
+        // Stand-ins replace a full holder, but must not spread an overload.
+        let is_responsive = |attempt: &&Attempt| match &attempt.result {
+            Some(result) => !matches!(result, Err(Refusal::Full { .. })),
+            None => self.is_responsive(attempt.peer) && now < attempt.started_at + STAND_IN_TIMEOUT,
         };
         let responsive_count = peers.iter().filter(|peer| self.is_responsive(**peer)).count()
             + publish.attempts.iter().filter(is_responsive).count();

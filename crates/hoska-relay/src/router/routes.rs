@@ -11,7 +11,7 @@ use crate::topology::iter_partitions;
 
 #[derive(Debug, Default)]
 pub(super) struct Route {
-    /// The available homes, even silent ones, and as many stand-ins as it takes to save an event.
+    /// The available homes, even silent or full ones, and as many stand-ins as it takes to save an event.
     holders: Vec<RouteHolder>,
 }
 
@@ -22,6 +22,7 @@ pub(super) struct RouteHolder {
     /// Whether it is one of two homes that this edge hears and that do not hear each other.
     pub lacks_link: bool,
     is_responsive: bool,
+    is_full: bool,
 }
 
 /// In the order in which queries prefer them.
@@ -69,12 +70,14 @@ impl Router {
         &self.routes[usize::from(get_partition(topic))]
     }
 
-    /// Iterates over the available stand-ins of `partition`, in the order that every edge uses.
+    /// Iterates over the stand-ins of `partition` that can store events, in the order that every edge uses.
     pub(super) fn iter_stand_ins(&self, partition: Partition) -> impl Iterator<Item = Peer> {
         let stand_ins = if self.is_starting { &[] } else { self.topology.get_stand_ins(partition) };
         let peers = stand_ins.iter().filter_map(|id| self.find_peer(id));
         peers
-            .filter(|(peer, state)| state.is_available && self.is_responsive(*peer))
+            .filter(|(peer, state)| {
+                state.is_available && !state.is_full && self.is_responsive(*peer)
+            })
             .map(|(peer, _)| peer)
     }
 
@@ -96,6 +99,7 @@ impl Router {
             role,
             lacks_link: false,
             is_responsive: self.is_responsive(peer),
+            is_full: false,
         };
         let homes = self.topology.get_homes(partition).iter().filter_map(|id| self.find_peer(id));
         let homes = homes.filter(|(_, state)| state.is_available).map(|(peer, state)| {
@@ -103,6 +107,7 @@ impl Router {
             let role = if is_complete { Role::CompleteHome } else { Role::IncompleteHome };
             RouteHolder {
                 lacks_link: state.degraded.contains(partition),
+                is_full: state.is_full,
                 ..build_holder(peer, role)
             }
         });
@@ -113,7 +118,9 @@ impl Router {
         if responsive_count < HOME_COUNT || degraded_count < 2 {
             route.holders.iter_mut().for_each(|home| home.lacks_link = false);
         }
-        let stand_in_count = SAVED_RECEIPT_COUNT.saturating_sub(responsive_count);
+        let writable_homes =
+            route.holders.iter().filter(|home| home.is_responsive && !home.is_full);
+        let stand_in_count = SAVED_RECEIPT_COUNT.saturating_sub(writable_homes.count());
         let stand_ins = self.iter_stand_ins(partition).take(stand_in_count);
         route.holders.extend(stand_ins.map(|peer| build_holder(peer, Role::StandIn)));
         route

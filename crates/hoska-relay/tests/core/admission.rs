@@ -165,8 +165,9 @@ fn edge_answers_repeated_reads_of_a_large_create_event_without_its_holder() {
 fn full_relays_refuse_keep_serving_and_recover() {
     let mut cluster = Cluster::start(4);
     let group = cluster.create_group(1);
-    let homes = cluster.rank_relays(group.topic)[..3].to_vec();
-    homes[1..].iter().for_each(|home| cluster.nodes[*home].storage.set_capacity(Some(0)));
+    let holders = cluster.rank_relays(group.topic);
+    let homes = &holders[..3];
+    holders[1..].iter().for_each(|relay| cluster.nodes[*relay].storage.set_capacity(Some(0)));
     // The first publish meets the full disk in its append, and the second before it.
     for _ in 0..2 {
         let outcome = cluster.publish_events(homes[1], &[group.create_message()]);
@@ -182,6 +183,24 @@ fn full_relays_refuse_keep_serving_and_recover() {
         3,
         "stored events need no space"
     );
+    homes.iter().for_each(|home| cluster.nodes[*home].storage.set_capacity(None));
+    cluster.wait_until("every home has every event", |cluster| {
+        homes.iter().all(|home| cluster.get_status(*home).event_count == 4)
+    });
+}
+
+#[test]
+fn stand_ins_save_what_full_homes_refuse() {
+    let mut cluster = Cluster::start(5);
+    let group = cluster.create_group(1);
+    let homes = cluster.rank_relays(group.topic)[..3].to_vec();
+    homes.iter().for_each(|home| cluster.nodes[*home].storage.set_capacity(Some(0)));
+    // The edge learns of the full disks from the first refusals, and then from the homes' states.
+    for _ in 0..2 {
+        let outcome = cluster.publish_events(homes[0], &[group.create_message()]);
+        assert_eq!(outcome.receipts.len(), 2, "{:?}", outcome.refusal);
+        cluster.run_seconds(2);
+    }
     homes.iter().for_each(|home| cluster.nodes[*home].storage.set_capacity(None));
     cluster.wait_until("every home has every event", |cluster| {
         homes.iter().all(|home| cluster.get_status(*home).event_count == 4)

@@ -175,9 +175,10 @@ fn compare_list_and_fetch_describe_the_same_events() {
         |query| cluster.run_query(0, group.topic, Holder::Any, query).answer.clone().unwrap();
 
     let fingerprint = list_ids(&messages[..4]).into_iter().sum::<Digest>().to_fingerprint();
-    let behind =
-        Difference::Behind { epoch: 1, skip: 4, last_epoch: 1, last_count: 10, missing_count: 6 };
     let ranges = vec![(build_full_range(Class::Message), fingerprint)];
+    let fingerprint = list_ids(&messages).into_iter().sum::<Digest>().to_fingerprint();
+    let behind =
+        Difference::Behind { epoch: 1, skip: 4, last_epoch: 1, last_count: 10, fingerprint };
     assert_eq!(run_query(Query::Compare(ranges)), Answer::Compare(vec![behind]));
 
     let range = Range { class: Class::Message, first: 1, last: 1 };

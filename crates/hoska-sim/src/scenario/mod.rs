@@ -83,6 +83,8 @@ pub enum Misbehavior {
     Replay,
     /// It inverts a bit in half of the events that it sends to devices.
     Corrupt,
+    /// It removes the wraps from the key events that it sends to devices.
+    StripWraps,
 }
 
 /// A link with limited bandwidth, which all connections of a node share.

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use bytes::{Bytes, BytesMut};
 use hoska_wire::frame::{DeviceFrame, EnvelopeBatch, FrontCoded, Handle, RelayFrame};
 use hoska_wire::query::{Answer, Difference};
-use hoska_wire::{Envelope, EventId, codec};
+use hoska_wire::{Envelope, EventId, WrapHint, codec};
 use rand::RngExt;
 use rand::rngs::StdRng;
 use rand::seq::{IndexedRandom, SliceRandom};
@@ -120,6 +120,15 @@ impl Tamperer<'_> {
                 for bytes in &mut envelopes {
                     if self.rng.random() {
                         *bytes = corrupt_envelope(bytes, self.rng, self.forged_ids);
+                    }
+                }
+            }
+            Some(Misbehavior::StripWraps) => {
+                for bytes in &mut envelopes {
+                    let envelope =
+                        Envelope::parse(bytes.clone()).expect("the relay's events parse");
+                    if envelope.key_seal().is_some() {
+                        *bytes = envelope.trim_wraps(WrapHint([0; 4]));
                     }
                 }
             }

@@ -50,3 +50,15 @@ fn relay_that_hides_the_removal_causes_no_leak() {
         check_drafts_use_the_new_key(&mut start_run(0, relay), step);
     }
 }
+
+#[test]
+fn relay_that_strips_the_wrap_of_the_key_above_a_removal_causes_no_leak() {
+    for (seed, relay) in (0..6).zip((0..RELAY_COUNT).cycle()) {
+        let mut run = start_run(seed, relay);
+        run.set_offline(&SENDERS, true);
+        // The removal is sealed under this key, which the senders lack.
+        run.rotate(0);
+        let step = Step::SetMisbehavior(Some(Misbehavior::StripWraps));
+        check_drafts_use_the_new_key(&mut run, step);
+    }
+}

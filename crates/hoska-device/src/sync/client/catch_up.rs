@@ -16,17 +16,15 @@ impl Client {
         replica: &mut impl Replica,
         now: Time,
     ) -> Result<(), Error> {
-        let is_repairing = self.publisher.is_repairing();
-        self.history.advance(replica, &mut self.links, &mut self.reconciler, is_repairing, now)?;
+        self.history.advance(replica, &mut self.links, now)?;
         let is_publishing = |topic| self.publisher.is_publishing(topic);
         for report in self.reconciler.advance(replica, &mut self.links, is_publishing, now)? {
             self.handle_report(replica, report, now)?;
         }
-        self.history.finish_offers(replica, &self.reconciler, &mut self.publisher, now)?;
         if !replica.get_groups_with_drafts().is_empty() {
             self.links.expedite_standby();
         }
-        let is_downloading = |topic| self.reconciler.is_downloading(topic, Class::Control);
+        let is_downloading = |topic| self.reconciler.has_differences(topic, Class::Control);
         self.confirmations.advance(replica, is_downloading, now);
         let is_caught_up = self.links.edge().is_some() && self.reconciler.is_caught_up();
         if is_caught_up && !self.is_caught_up {
@@ -60,16 +58,11 @@ impl Client {
                     replica.finish_carrying(topic)?;
                 }
             }
-            Report::Surplus { topic, class, epoch, ids, path, needs_upload: true } => {
+            Report::Surplus { topic, class, epoch, ids, path } => {
                 let relay = Some(path.relay);
                 let repair =
                     Repair { ids, includes_orphans: !self.history.has_outage(topic), relay };
                 self.publisher.queue_repair(topic, class, epoch, repair);
-            }
-            Report::Surplus { topic, class, epoch, ids, path, needs_upload: false } => {
-                if Some(path.connection) == self.links.edge() {
-                    self.history.record_gap(topic, class, epoch, ids);
-                }
             }
             Report::Recovered(connection) => self.links.prefer_auditor(connection, now),
         }

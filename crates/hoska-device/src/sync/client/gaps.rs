@@ -9,6 +9,7 @@ use hoska_wire::{Class, Envelope, RelayId, Topic};
 use super::Client;
 use crate::Error;
 use crate::replica::Replica;
+use crate::sync::path::Path;
 use crate::sync::streams::Announcement;
 use crate::sync::{ConnectionId, Time};
 
@@ -43,11 +44,9 @@ impl Client {
             holders.sort_by_key(|id| (*id != routes[index].relay, is_connected(id)));
             let count = if routes.len() > 1 || holders[0] == routes[index].relay { 1 } else { 2 };
             for &holder in holders.iter().take(count) {
-                self.reconciler.compare_topic(topic, connection, Some(holder));
+                let path = Path { connection, relay: routes[index].relay, holder };
+                self.reconciler.compare_holder(topic, path);
             }
-            // Holders that were complete in earlier rounds may no longer be, and then need uploads.
-            self.reconciler.compare_topic(topic, connection, None);
-            self.streams.cancel_checks(|other, id| (other, id) == (topic, connection));
         }
     }
 
@@ -55,7 +54,7 @@ impl Client {
     pub(super) fn restart_stream(&mut self, connection: ConnectionId, topic: Topic) {
         if let Some(session) = self.sessions.get_mut(&connection) {
             session.forget_versions(topic);
-            self.reconciler.compare_topic(topic, connection, None);
+            self.reconciler.compare_topic(topic, connection);
         }
     }
 
@@ -83,7 +82,7 @@ impl Client {
     ) -> Result<(), Error> {
         for (topic, connection) in self.streams.take_incomplete_streams(now) {
             if self.sessions.contains_key(&connection) {
-                self.reconciler.compare_topic(topic, connection, None);
+                self.reconciler.compare_topic(topic, connection);
             }
         }
         if let Some(edge) = self.links.edge().filter(|_| self.streams.has_new_announcements()) {

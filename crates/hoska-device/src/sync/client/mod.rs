@@ -22,7 +22,7 @@ use super::history::History;
 use super::links::Links;
 use super::lookups::Lookups;
 use super::publisher::Publisher;
-use super::reconciler::Reconciler;
+use super::reconciler::{Reconciler, SYNCED_CLASSES};
 use super::session::Session;
 use super::streams::Streams;
 use super::subscriptions::Subscriptions;
@@ -229,7 +229,7 @@ impl Client {
         if !self.arrivals.is_empty() {
             let arrivals = std::mem::take(&mut self.arrivals);
             self.reconciler.check_pages(replica, now)?;
-            self.reconciler.record_arrivals(&arrivals, now);
+            self.reconciler.record_arrivals(&arrivals);
             self.commit_arrivals(replica, arrivals, now)?;
         }
         if self.store_retry_time.is_some() {
@@ -245,7 +245,14 @@ impl Client {
         }
         for (connection, topic, payload) in std::mem::take(&mut self.broadcasts) {
             let is_from_edge = Some(connection) == self.links.edge();
-            if !self.history.handle_broadcast(replica, topic, &payload, is_from_edge, now)? {
+            if !self.history.handle_broadcast(
+                replica,
+                &mut self.reconciler,
+                topic,
+                &payload,
+                is_from_edge,
+                now,
+            )? {
                 replica.handle_broadcast(topic, &payload)?;
             }
         }
@@ -316,7 +323,7 @@ impl Client {
         self.record_store_error(error);
         self.mark_unsynced(replica);
         self.store_retry_time.get_or_insert(now + STORE_RETRY_DELAY);
-        self.reconciler.restart_rounds();
+        self.reconciler.restart_rounds(|_| true, &SYNCED_CLASSES);
     }
 
     fn record_store_error(&mut self, error: &Error) {

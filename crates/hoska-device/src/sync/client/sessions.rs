@@ -7,6 +7,7 @@ use super::Client;
 use crate::Error;
 use crate::replica::Replica;
 use crate::sync::Time;
+use crate::sync::reconciler::SYNCED_CLASSES;
 use crate::sync::session::Session;
 
 impl Client {
@@ -20,7 +21,7 @@ impl Client {
             self.publisher.notice_new_uploads();
         }
         for topic in changes.stale_topics {
-            self.reconciler.restart_topic(topic);
+            self.reconciler.restart_rounds(|other| other == topic, &SYNCED_CLASSES);
             self.confirmations.reset_topic(replica, topic);
             self.is_caught_up = false;
         }

@@ -10,10 +10,9 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use hoska_wire::frame::DeviceFrame;
-use hoska_wire::{Class, Epoch, EventId, RelayId, Topic};
+use hoska_wire::{Class, Epoch, RelayId, Topic};
 use rand::RngExt;
 use rand::rngs::StdRng;
-use rand::seq::SliceRandom;
 
 use self::request::{
     CONTROL_ONLY, Digests, REQUEST_TAG, build_request, find_first_missing_epoch, sum_classes,
@@ -21,7 +20,6 @@ use self::request::{
 use super::Time;
 use super::link::Phase;
 use super::links::Links;
-use super::publisher::{Publisher, Repair};
 use super::reconciler::Reconciler;
 use super::subscriptions::Subscriptions;
 use crate::Error;
@@ -38,15 +36,9 @@ const REQUEST_DEFERRAL: Duration = Duration::from_millis(100);
 /// Keeps a device within a relay's default quota of broadcasts.
 const MIN_REQUEST_GAP: Duration = Duration::from_millis(60);
 const MAX_OFFER_DELAY: Duration = Duration::from_millis(1500);
-/// Under live traffic most requests differ by a message in flight. A member that has just found no
-/// gap at the stand-in waits this long before it compares the same epochs again.
-const EMPTY_OFFER_INTERVAL: Duration = Duration::from_secs(4);
 /// The number of members whose random delay has ended doubles this often within its maximum. The first
 /// one has usually made the work of most others unnecessary.
 const DELAY_DOUBLING_COUNT: f64 = 10.0;
-/// An offer uploads random epochs with about this many messages and then compares again, so members
-/// that answer together share a long backlog.
-const MAX_OFFERED_COUNT: u64 = 2000;
 
 pub(super) struct History {
     outages: BTreeMap<Topic, Outage>,
@@ -66,9 +58,8 @@ struct Outage {
     recent_epoch: Epoch,
     start_time: Time,
     request_time: Time,
-    offer: Option<Offer>,
-    /// The first epoch and the end time of the last offer that found no gap.
-    last_empty_offer: Option<(Epoch, Time)>,
+    /// The time and the first epoch of the latest upload for other members.
+    last_offer: Option<(Time, Epoch)>,
 }
 
 impl Outage {
@@ -83,17 +74,6 @@ impl Outage {
     fn build_request(&self, digests: &Digests) -> Bytes {
         build_request(digests, self.first_requested_epoch, self.recent_epoch)
     }
-}
-
-/// The answer to the requests of other members.
-struct Offer {
-    first_epoch: Epoch,
-    /// `None` once the rounds have been scheduled.
-    start_time: Option<Time>,
-    /// The relay through which the gaps were found.
-    relay: Option<RelayId>,
-    /// What the stand-in lacks: these events of an epoch, or all of them.
-    gaps: BTreeMap<(Class, Epoch), Option<Vec<EventId>>>,
 }
 
 impl History {
@@ -158,8 +138,7 @@ impl History {
                     recent_epoch,
                     start_time: now,
                     request_time,
-                    offer: None,
-                    last_empty_offer: None,
+                    last_offer: None,
                 },
             );
         }
@@ -172,6 +151,7 @@ impl History {
     pub fn handle_broadcast(
         &mut self,
         replica: &mut impl Replica,
+        reconciler: &mut Reconciler,
         topic: Topic,
         payload: &[u8],
         is_from_edge: bool,
@@ -189,18 +169,25 @@ impl History {
             outage.request_time += REQUEST_DEFERRAL;
         }
         if let Some(epoch) = find_first_missing_epoch(encoding, &digests) {
-            self.schedule_offer(topic, epoch, now);
+            let time = now + draw_late_delay(MAX_OFFER_DELAY, &mut self.rng);
+            // Under live traffic most requests differ by a message in flight, so the same epochs are
+            // compared once per interval.
+            let offer = match outage.last_offer.filter(|(_, last_epoch)| *last_epoch <= epoch) {
+                Some(pending @ (last_time, _)) if now < last_time => pending,
+                Some((last_time, _)) => (time.max(last_time + REQUEST_INTERVAL), epoch),
+                None => (time, epoch),
+            };
+            outage.last_offer = Some(offer);
+            reconciler.offer_history(topic, epoch, offer.0);
         }
         Ok(true)
     }
 
-    /// Sends a request and starts the offers that are due.
+    /// Sends the next request if it is due.
     pub fn advance(
         &mut self,
         replica: &mut impl Replica,
         links: &mut Links,
-        reconciler: &mut Reconciler,
-        is_repairing: bool,
         now: Time,
     ) -> Result<(), Error> {
         let Some(edge) = links.edge() else { return Ok(()) };
@@ -213,103 +200,11 @@ impl History {
                 (now + outage.get_request_interval(now), now + MIN_REQUEST_GAP);
             links.send(edge, &DeviceFrame::Broadcast { topic, payload });
         }
-        for (&topic, outage) in &mut self.outages {
-            let Some(offer) = &mut outage.offer else { continue };
-            if offer.start_time.take_if(|time| *time <= now).is_none() {
-                continue;
-            }
-            if is_repairing {
-                offer.start_time = Some(now + MAX_OFFER_DELAY / 4);
-            } else {
-                offer.relay = links.get(edge).map(|link| link.relay);
-                reconciler.compare_topic(topic, edge, None);
-            }
-        }
         Ok(())
     }
 
     pub fn get_deadline(&self) -> Option<Time> {
-        let deadlines = self.outages.values().flat_map(|outage| {
-            let offer_time = outage.offer.as_ref().and_then(|offer| offer.start_time);
-            offer_time.into_iter().chain([outage.request_time.max(self.next_request_time)])
-        });
-        deadlines.min()
-    }
-
-    /// Records that the edge's holder lacks `ids` of an epoch, or all of it.
-    pub fn record_gap(
-        &mut self,
-        topic: Topic,
-        class: Class,
-        epoch: Epoch,
-        ids: Option<Vec<EventId>>,
-    ) {
-        let offer = self.outages.get_mut(&topic).and_then(|outage| outage.offer.as_mut());
-        if let Some(offer) = offer.filter(|offer| offer.start_time.is_none())
-            && (class == Class::Control || epoch >= offer.first_epoch)
-        {
-            offer.gaps.insert((class, epoch), ids);
-        }
-    }
-
-    /// Queues the uploads of the offers whose rounds have ended.
-    pub fn finish_offers(
-        &mut self,
-        replica: &mut impl Replica,
-        reconciler: &Reconciler,
-        publisher: &mut Publisher,
-        now: Time,
-    ) -> Result<(), Error> {
-        let topics = self.outages.keys().copied().filter(|topic| !reconciler.is_comparing(*topic));
-        Vec::from_iter(topics)
-            .into_iter()
-            .try_for_each(|topic| self.finish_offer(replica, publisher, topic, now))
-    }
-
-    fn finish_offer(
-        &mut self,
-        replica: &mut impl Replica,
-        publisher: &mut Publisher,
-        topic: Topic,
-        now: Time,
-    ) -> Result<(), Error> {
-        let Some(outage) = self.outages.get_mut(&topic) else { return Ok(()) };
-        let offer = outage.offer.take_if(|offer| offer.start_time.is_none());
-        let Some(Offer { first_epoch, gaps, relay, .. }) = offer else { return Ok(()) };
-        outage.last_empty_offer = gaps.is_empty().then_some((first_epoch, now));
-        let (digests, mut gaps) = (sum_classes(replica, topic)?, Vec::from_iter(gaps));
-        gaps.shuffle(&mut self.rng);
-        let mut offered_count = 0;
-        for ((class, epoch), ids) in gaps {
-            if offered_count >= MAX_OFFERED_COUNT {
-                self.schedule_offer(topic, first_epoch, now);
-                break;
-            }
-            let epoch_count = digests.get(&epoch).map_or(0, |digest| digest.count);
-            offered_count += match &ids {
-                _ if class == Class::Control => 0,
-                Some(ids) => ids.len() as u64,
-                None => epoch_count,
-            };
-            let repair = Repair { ids, includes_orphans: false, relay };
-            publisher.queue_repair(topic, class, epoch, repair);
-        }
-        Ok(())
-    }
-
-    fn schedule_offer(&mut self, topic: Topic, first_epoch: Epoch, now: Time) {
-        let Some(outage) = self.outages.get_mut(&topic) else { return };
-        if outage.last_empty_offer.take_if(|(epoch, _)| first_epoch < *epoch).is_some() {
-            outage.offer.take_if(|offer| offer.start_time.is_some());
-        }
-        let offer = outage.offer.get_or_insert_with(|| {
-            let min_time = outage
-                .last_empty_offer
-                .map_or(now, |(_, time)| now.max(time + EMPTY_OFFER_INTERVAL));
-            let start_time = Some(min_time + draw_late_delay(MAX_OFFER_DELAY, &mut self.rng));
-            Offer { first_epoch, start_time, relay: None, gaps: BTreeMap::new() }
-        });
-        offer.first_epoch = offer.first_epoch.min(first_epoch);
+        self.outages.values().map(|outage| outage.request_time.max(self.next_request_time)).min()
     }
 }
 

@@ -21,7 +21,7 @@ use super::{ConnectionId, Time, Transport};
 use crate::replica::{PeerReplica, Replica, TopicInterest, TopicMode};
 
 /// The ALPN name of the protocol between devices.
-pub const LAN_PROTOCOL: &[u8] = b"hoska-lan/1";
+pub const LAN_PROTOCOL: &[u8] = b"hoska-lan/2";
 
 /// The most connections, handshakes included, above which no more are accepted.
 const MAX_CONNECTIONS: usize = 64;

@@ -223,7 +223,7 @@ impl Peer {
             }
             PeerFrame::Changed => {
                 for TopicInterest { topic, .. } in &self.downloaded {
-                    self.reconciler.compare_topic(*topic, CONNECTION, None);
+                    self.reconciler.compare_topic(*topic, CONNECTION);
                 }
             }
             PeerFrame::Heartbeat => {}

@@ -3,6 +3,7 @@
 use hoska_wire::query::{Answer, Difference, MAX_LISTED_IDS, Range};
 use hoska_wire::reconcile::{MAX_SUBRANGES, select_digests, sum_digests};
 use hoska_wire::{Class, Epoch, EventId, Fingerprint, Topic};
+use rand::seq::SliceRandom;
 
 use super::plan::RoundRequest;
 use super::task::{Read, Task, Work};
@@ -14,9 +15,65 @@ use crate::sync::path::Path;
 
 /// The number of events whose presence is looked up at once.
 const PRESENCE_BATCH_COUNT: usize = 64;
+/// A history request is answered with random epochs of about this many messages, so the members that
+/// answer together share a long backlog.
+const MAX_OFFERED_COUNT: u64 = 2000;
 
 impl Reconciler {
-    pub(super) fn process_difference(
+    /// Keeps an answer that needs the replica. The classes of a comparison proceed separately.
+    pub(super) fn defer_answer(&mut self, task: Task, path: Path, response: Response, now: Time) {
+        let (Work::Compare(ranges), Answer::Compare(differences)) = (&task.work, &response.answer)
+        else {
+            return self.deferred.push((task, path, response));
+        };
+        let pairs = Vec::from_iter(ranges.iter().copied().zip(differences.iter().cloned()));
+        if ranges.len() != differences.len() || !pairs.iter().all(is_valid_difference) {
+            return self.handle_failure(task, path, now);
+        }
+        for pairs in pairs.chunk_by(|(left, _), (right, _)| left.0.class == right.0.class) {
+            let (ranges, differences): (Vec<_>, _) = pairs.iter().cloned().unzip();
+            let round = Some((ranges[0].0.class, path));
+            let response = Response { answer: Answer::Compare(differences), ..response };
+            self.deferred.push((
+                Task { round, work: Work::Compare(ranges), ..task },
+                path,
+                response,
+            ));
+        }
+    }
+
+    /// Ends the idle rounds, and processes the deferred answers that need not wait.
+    pub(super) fn process_deferred(
+        &mut self,
+        replica: &mut impl Replica,
+        now: Time,
+    ) -> Result<(), Error> {
+        loop {
+            if let Some((topic, key)) = self.idle_rounds.pop() {
+                self.finish_round(replica, topic, key, now)?;
+            } else if let Some(index) =
+                self.deferred.iter().position(|(task, ..)| !self.must_wait(task))
+            {
+                let (task, path, response) = self.deferred.remove(index);
+                self.process_difference(replica, task, path, response, now)?;
+            } else {
+                return Ok(());
+            }
+        }
+    }
+
+    /// Returns whether another round is at work on the difference that the answer to `task` describes.
+    fn must_wait(&self, task: &Task) -> bool {
+        let own = task.round.zip(self.find_round(task.topic, task.round));
+        own.is_some_and(|((class, path), own)| {
+            self.iter_pending(task.topic, class).any(|other| {
+                let is_ahead = other.has_differences() && !own.has_differences();
+                other.path != path && (is_ahead || other.is_downloading())
+            })
+        })
+    }
+
+    fn process_difference(
         &mut self,
         replica: &mut impl Replica,
         mut task: Task,
@@ -24,7 +81,7 @@ impl Reconciler {
         Response { is_complete, horizon, answer }: Response,
         now: Time,
     ) -> Result<(), Error> {
-        if !self.open_tasks.contains(&task.id) {
+        if !self.is_open(&task) {
             return Ok(());
         }
         if task.is_bound() {
@@ -33,17 +90,11 @@ impl Reconciler {
         let parent = task.derive(Work::Compare(Vec::new()));
         let is_valid = match (&mut task.work, answer) {
             (Work::Compare(ranges), Answer::Compare(differences)) => {
-                let pairs = || ranges.iter().map(|(range, _)| *range).zip(&differences);
-                let is_valid =
-                    ranges.len() == differences.len() && pairs().all(is_valid_difference);
-                if is_valid {
-                    self.list_expired(&parent, horizon);
-                    for (range, difference) in pairs() {
-                        let parent = Task { classes: vec![range.class], ..parent.clone() };
-                        self.follow_difference(replica, &parent, range, difference)?;
-                    }
+                self.list_expired(&parent, horizon);
+                for (&comparison, difference) in ranges.iter().zip(differences) {
+                    self.follow_difference(replica, &parent, comparison, difference)?;
                 }
-                is_valid
+                true
             }
             (_, Answer::List { ids, .. }) if ids.len() > MAX_LISTED_IDS => false,
             (Work::List(listing), Answer::List { skipped, ids }) => {
@@ -63,7 +114,7 @@ impl Reconciler {
             _ => false,
         };
         if is_valid {
-            self.close_task(&task, now);
+            self.close_task(&task);
         } else {
             self.handle_failure(task, path, now);
         }
@@ -74,20 +125,27 @@ impl Reconciler {
         &mut self,
         replica: &mut impl Replica,
         parent: &Task,
-        range: Range,
-        difference: &Difference,
+        (range, sent): (Range, Fingerprint),
+        difference: Difference,
     ) -> Result<(), Error> {
-        match *difference {
-            Difference::Equal => {}
-            Difference::Behind { epoch, skip, last_epoch, last_count, missing_count } => {
+        let round = self.find_round(parent.topic, parent.round);
+        // If another round has added events, only the holder's fingerprint still applies.
+        let is_current = round.is_some_and(|round| parent.id >= round.first_current_id);
+        let subranges = match difference {
+            Difference::Equal if is_current => return Ok(()),
+            Difference::Behind { epoch, skip, last_epoch, last_count, fingerprint }
+                if is_current =>
+            {
                 let range = Range { first: epoch, last: last_epoch, ..range };
+                let missing_count = fingerprint.count.saturating_sub(sent.count);
                 self.read_range(parent, range, skip, Some(last_count), missing_count);
+                return Ok(());
             }
-            Difference::Diverged(ref subranges) => {
-                self.follow_subranges(replica, parent, range, subranges)?;
-            }
-        }
-        Ok(())
+            Difference::Equal => vec![(range, sent)],
+            Difference::Behind { fingerprint, .. } => vec![(range, fingerprint)],
+            Difference::Diverged(subranges) => subranges,
+        };
+        self.follow_subranges(replica, parent, range, &subranges, is_current)
     }
 
     fn follow_subranges(
@@ -96,13 +154,17 @@ impl Reconciler {
         parent: &Task,
         range: Range,
         subranges: &[(Range, Fingerprint)],
+        is_current: bool,
     ) -> Result<(), Error> {
         let (topic, class) = (parent.topic, range.class);
         let digests = replica.list_digests(topic, class)?;
-        for &(epoch, _) in select_digests(&digests, range) {
-            if !subranges.iter().any(|(part, _)| (part.first..=part.last).contains(&epoch)) {
-                self.record_surplus(replica, (topic, class, epoch), None)?;
-            }
+        let mut absent_epochs = select_digests(&digests, range).to_vec();
+        absent_epochs.retain(|(epoch, _)| {
+            !subranges.iter().any(|(part, _)| (part.first..=part.last).contains(epoch))
+        });
+        absent_epochs.shuffle(&mut self.rng);
+        for (epoch, digest) in absent_epochs {
+            self.record_surplus(replica, parent, (epoch, digest.count), None)?;
         }
         let mut comparisons = Vec::new();
         let newest_first = class != Class::Control;
@@ -116,7 +178,7 @@ impl Reconciler {
             if ours.count == 0 {
                 let end = (part.first == part.last).then_some(theirs.count);
                 self.read_range(parent, part, 0, end, theirs.count);
-            } else if part.first < part.last {
+            } else if part.first < part.last || !is_current {
                 comparisons.push((part, ours));
             } else {
                 self.start_list(replica, parent, part, ours.count, theirs.count)?;
@@ -140,10 +202,8 @@ impl Reconciler {
             return;
         }
         // What a further round finds is usually being delivered by the edge, so its IDs suffice.
-        let state =
-            self.topics.get(&parent.topic).map(|topic| &topic.classes[range.class as usize]);
         let is_listed = !self.is_catching_up(parent.topic, range.class)
-            || state.is_some_and(|state| state.was_inexact);
+            || self.topics.get(&parent.topic).is_some_and(|state| state[range.class].was_inexact);
         let read = Read { range, skip, end, expected_count, is_listed };
         self.enqueue_task(parent.derive(Work::Read(read)));
     }
@@ -153,17 +213,20 @@ impl Reconciler {
         range.is_some_and(|range| (range.first..=range.last).contains(&epoch))
     }
 
-    /// Reports that the holder lacks `ids` of an epoch, or all of it.
+    /// Records that the holder lacks `count` events of an epoch: `ids`, or all of them.
     pub(super) fn record_surplus(
         &mut self,
         replica: &mut impl Replica,
-        bucket @ (topic, class, epoch): (Topic, Class, Epoch),
+        &Task { topic, round, .. }: &Task,
+        (epoch, count): (Epoch, u64),
         ids: Option<Vec<EventId>>,
     ) -> Result<(), Error> {
-        let Some(state) = self.topics.get_mut(&topic) else { return Ok(()) };
-        let has_imports = state.interest.has_imports;
-        let class_state = state.get_class(class);
-        let Some(round) = &mut class_state.round else { return Ok(()) };
+        let (Some((class, path)), Some(state)) = (round, self.topics.get_mut(&topic)) else {
+            return Ok(());
+        };
+        let (has_imports, bucket) = (state.interest.has_imports, (topic, class, epoch));
+        let class_state = &mut state[class];
+        let Some(round) = class_state.rounds.get_mut(&path) else { return Ok(()) };
         // An import is offered until relays have it, which must not include what cannot be uploaded.
         if !self.finds_surplus
             || epoch < round.first_uploaded_epoch
@@ -172,14 +235,18 @@ impl Reconciler {
             return Ok(());
         }
         round.has_surplus = true;
-        let needs_upload =
-            round.may_upload && round.accepts_uploads(&class_state.plan, has_imports);
-        let path = round.path;
-        self.reports.push(Report::Surplus { topic, class, epoch, ids, path, needs_upload });
-        if needs_upload && class == Class::Message && !has_imports {
+        let is_limited = round.request.requested_epoch.is_some() && class != Class::Control;
+        if !round.may_upload
+            || !round.accepts_uploads(&class_state.plan, has_imports)
+            || (is_limited && round.uploaded_count >= MAX_OFFERED_COUNT)
+        {
+            return Ok(());
+        }
+        round.uploaded_count += count;
+        self.reports.push(Report::Surplus { topic, class, epoch, ids, path });
+        if class == Class::Message && !has_imports && !is_limited {
             // Attachments are compared only when there is evidence of a loss.
-            let request = RoundRequest { is_due: false, upload_time: Some(Time::ZERO) };
-            self.request_rounds(topic, &[Class::Bulk], path, request);
+            self.request_rounds(topic, &[Class::Bulk], path, RoundRequest::upload_at(Time::ZERO));
         }
         Ok(())
     }
@@ -204,7 +271,7 @@ fn has_uploadable_event(
 }
 
 /// Every follow-up must lie within `range` and be smaller, so that a round terminates.
-fn is_valid_difference((range, difference): (Range, &Difference)) -> bool {
+fn is_valid_difference(((range, _), difference): &((Range, Fingerprint), Difference)) -> bool {
     let is_inside = |first, last| range.first <= first && first <= last && last <= range.last;
     match difference {
         Difference::Equal => true,
@@ -215,7 +282,7 @@ fn is_valid_difference((range, difference): (Range, &Difference)) -> bool {
                 && parts.iter().all(|(part, _)| {
                     part.class == range.class
                         && is_inside(part.first, part.last)
-                        && (*part != range || part.first == part.last)
+                        && (part != range || part.first == part.last)
                 })
         }
     }

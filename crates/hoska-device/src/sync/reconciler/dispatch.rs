@@ -7,23 +7,21 @@ use hoska_wire::query::MAX_PAGE_BYTES;
 use hoska_wire::{Class, Topic};
 
 use super::task::{Fetch, PACKET_LENGTH, PageSize, Task, Work};
-use super::{QuerySink, Reconciler, SYNCED_CLASSES};
+use super::{QuerySink, Reconciler};
 use crate::Error;
 use crate::replica::Replica;
-use crate::sync::path::{HolderRole, Path};
+use crate::sync::path::{HolderRole, Path, Topology};
 use crate::sync::work_table::{Priority, RequestKey, Transmission};
 use crate::sync::{ConnectionId, Time};
 
 /// A request is hedged after this long even if its connection is busy, which a relay can fake.
-const MAX_HEDGE_DELAY: Duration = Duration::from_secs(3);
+pub(super) const MAX_HEDGE_DELAY: Duration = Duration::from_secs(3);
 
 enum Assignment {
     Send(Path),
     Wait,
     /// No path is left to ask.
     Exhausted,
-    /// The path of its round is blocked, and another needs a round.
-    Preempted,
 }
 
 impl Reconciler {
@@ -51,12 +49,13 @@ impl Reconciler {
             } else if !self.has_any_room(priority) {
                 break;
             }
-            let Some(task) = self.queue.remove(&key) else { break };
-            match self.assign_task(&task, now) {
-                Assignment::Send(path) => self.send_task(sink, task, path, None, now),
+            let Some(task) = self.queue.remove(&key).filter(|task| self.is_open(task)) else {
+                continue;
+            };
+            match self.assign_task(&task) {
+                Assignment::Send(path) => self.send_task(sink, task, (path, priority), None, now),
                 Assignment::Wait => drop(self.queue.insert(key, task)),
-                Assignment::Exhausted => self.abandon_fetch(&task, now),
-                Assignment::Preempted => self.fail_rounds(&task, now),
+                Assignment::Exhausted => self.abandon_task(&task, now),
             }
         }
     }
@@ -71,42 +70,35 @@ impl Reconciler {
             .any(|route| route.is_responsive && self.table.has_room_on(route.connection, priority))
     }
 
-    /// The first comparison of a topic precedes those that only confirm it.
-    pub(super) fn get_comparison_priority(&self, topic: Topic) -> Priority {
-        let is_first = SYNCED_CLASSES.iter().any(|class| self.is_catching_up(topic, *class));
-        if self.preferred_topics.contains(&topic) { 0 } else { 2 - Priority::from(is_first) }
-    }
-
     fn get_priority(&self, task: &Task) -> Priority {
-        match (&task.work, task.get_class()) {
-            (Work::Compare(_), _) => self.get_comparison_priority(task.topic),
-            (_, Class::Control) if self.preferred_topics.contains(&task.topic) => 0,
-            (_, class) => 1 + class as Priority,
+        match task.get_class() {
+            Class::Control if self.preferred_topics.contains(&task.topic) => 0,
+            class => 1 + class as Priority,
         }
     }
 
-    fn assign_task(&mut self, task: &Task, now: Time) -> Assignment {
+    fn assign_task(&mut self, task: &Task) -> Assignment {
         let (topic, priority) = (task.topic, self.get_priority(task));
-        // Messages that arrive before their keys would take the gate's slow path. Nor may they fill
-        // the link ahead of the queries that drafts wait for.
+        // Messages that arrive before their keys would take the gate's slow path.
         let lacks_keys = self.is_downloading(topic, Class::Control)
             && self.is_catching_up(topic, Class::Control);
-        if task.get_class() == Class::Message && (lacks_keys || self.table.is_throttled) {
+        if task.get_class() == Class::Message && lacks_keys {
             return Assignment::Wait;
         }
         let mut paths = self.list_task_paths(task);
-        if paths.is_empty() && matches!(task.work, Work::Fetch(_)) {
+        if paths.is_empty() {
             return Assignment::Exhausted;
         }
         paths.retain(|path| self.table.is_usable(*path, priority));
-        if paths.is_empty() && self.find_other_round(task, |_| true, now).is_some() {
-            return Assignment::Preempted;
+        if paths.is_empty() && task.is_bound() {
+            // Its round cannot make progress, so the topic may need one on another path.
+            self.wakeups.insert(topic, Time::ZERO);
         }
         if !paths.iter().all(|path| self.is_backed_up(*path)) {
             paths.retain(|path| !self.is_backed_up(*path));
         }
         // Only a round's backlog overflows to further paths. A single fetch waits for its best one.
-        paths.truncate(if task.classes.is_empty() { 1 } else { usize::MAX });
+        paths.truncate(if task.round.is_none() { 1 } else { usize::MAX });
         let path = paths.into_iter().find(|path| self.table.has_room(*path, priority));
         path.filter(|path| self.admits_duplicates(task, *path))
             .map_or(Assignment::Wait, Assignment::Send)
@@ -114,19 +106,16 @@ impl Reconciler {
 
     /// Lists the paths that can perform `task`, best first.
     fn list_task_paths(&mut self, task: &Task) -> Vec<Path> {
-        let mut paths = self.topology.list_paths(task.topic).to_vec();
         let no_fetch = Fetch::default();
         let fetch = if let Work::Fetch(fetch) = &task.work { fetch } else { &no_fetch };
-        for route in self.topology.routes() {
-            let path = fetch.extra_holder.and_then(|holder| route.find_path(holder));
-            paths.extend(path.map(|path| (path, HolderRole::IdleStandIn)));
-        }
+        let routes = self.topology.routes().iter();
+        let extra_paths = routes.filter_map(|route| route.find_path(fetch.extra_holder?));
+        let extra_paths = Vec::from_iter(extra_paths.chain(task.round.map(|(_, path)| path)));
+        let mut paths = list_paths(&mut self.topology, task.topic, extra_paths);
         paths.retain(|(path, _)| fetch.accepts_path(*path));
-        let state = task.classes.first().zip(self.topics.get(&task.topic));
-        let state = state.map(|(class, topic)| &topic.classes[*class as usize]);
-        if let Some((plan, round)) =
-            state.and_then(|state| Some((&state.plan, state.round.as_ref()?)))
-        {
+        let plan =
+            task.round.and_then(|(class, _)| Some(&self.topics.get(&task.topic)?[class].plan));
+        if let Some((plan, round)) = plan.zip(self.find_round(task.topic, task.round)) {
             paths.retain(|&(path, role)| {
                 let is_promising = (role == HolderRole::Home || path.holder == round.path.holder)
                     && !plan.is_deficient(path)
@@ -141,7 +130,13 @@ impl Reconciler {
             paths.sort_by_cached_key(|&(path, _)| {
                 let capacity = is_backlog.then(|| self.table.get_capacity(path));
                 let penalty = self.table.get_penalty(path);
-                (Reverse(capacity), path != round.path, penalty, path.count_shared(round.path))
+                (
+                    penalty.0,
+                    Reverse(capacity),
+                    path != round.path,
+                    penalty,
+                    path.count_shared(round.path),
+                )
             });
         } else {
             // The edge has not delivered what was announced, so it counts as tried.
@@ -158,40 +153,8 @@ impl Reconciler {
         paths.into_iter().map(|(path, _)| path).collect()
     }
 
-    /// Returns another usable path on which the class of `task` needs a round, if the running one
-    /// should yield to it. That discards work, so each further round gets twice as long.
-    fn find_other_round(
-        &mut self,
-        task: &Task,
-        is_accepted: impl Fn((&Self, Path)) -> bool,
-        now: Time,
-    ) -> Option<Path> {
-        let class = *task.classes.first().filter(|_| task.is_bound())?;
-        let state = &self.topics.get(&task.topic)?.classes[class as usize];
-        let (round, failure_count) = (state.round.as_ref()?, state.plan.failure_count);
-        let timeout = self.table.latency.get_timeout(Duration::ZERO);
-        // Relays queue lists like pages, so a comparison that is answered sooner proves nothing.
-        let timeout = match (&task.work, failure_count) {
-            (Work::Compare(_), 0) => Duration::ZERO,
-            (Work::Compare(_), _) => timeout * 2,
-            _ => MAX_HEDGE_DELAY,
-        };
-        if now < round.progress_time + timeout * (1 << failure_count.min(8)) {
-            return None;
-        }
-        let (own_path, priority) = (round.path, self.get_priority(task));
-        let mut rounds = self.list_needed_rounds(task.topic, class);
-        rounds.retain(|&(path, time)| {
-            time <= now
-                && path != own_path
-                && self.table.is_usable(path, priority)
-                && is_accepted((self, path))
-        });
-        rounds.into_iter().map(|(path, _)| path).min_by_key(|path| path.count_shared(own_path))
-    }
-
     /// Repeats the most urgent overdue request on the path that has least in common with its own.
-    /// A comparison cannot move, so its round yields to one that is due on another path.
+    /// A comparison or a list cannot move, so its hedge is a round that is due on another path.
     pub(super) fn send_hedge(
         &mut self,
         replica: &mut impl Replica,
@@ -200,38 +163,41 @@ impl Reconciler {
         now: Time,
     ) -> Result<(), Error> {
         for key in self.table.list_overdue() {
-            let Some(request) = self.table.get(key) else { continue };
-            if !self.open_tasks.contains(&request.item.id) {
+            let Some(request) = self.table.get(key).filter(|request| self.is_open(&request.item))
+            else {
                 continue;
-            }
+            };
             let (task, slow_path, priority) =
                 (request.item.clone(), request.path, request.priority);
             let route = self.topology.find_route(slow_path.connection);
             let progress_time =
                 request.sent_at.max(route.map_or(Time::ZERO, |route| route.fragment_time));
             let is_urgent = now >= progress_time + MAX_HEDGE_DELAY;
-            let is_accepted = |(reconciler, path): (&Self, Path)| {
-                reconciler.table.accepts_hedge(path, priority)
-                    && reconciler.select_budget(&task, path).is_none()
-                    && (is_urgent || reconciler.is_much_faster(path, slow_path.connection))
+            let mut paths = if task.is_bound() {
+                let rounds = task.list_rounds().into_iter();
+                let rounds =
+                    rounds.flat_map(|(class, _)| self.list_needed_rounds(task.topic, class));
+                rounds.filter(|(_, time)| *time <= now).map(|(path, _)| path).collect()
+            } else {
+                self.list_task_paths(&task)
             };
-            let paths = if task.is_bound() { Vec::new() } else { self.list_task_paths(&task) };
-            let paths = paths.into_iter().filter(|path| is_accepted((self, *path)));
-            if let Some(path) = paths.min_by_key(|path| path.count_shared(slow_path)) {
-                self.send_task(sink, task, path, Some(key), now);
-                break;
-            } else if let Some(path) = self.find_other_round(&task, is_accepted, now) {
-                self.fail_rounds(&task, now);
-                let is_publishing = is_publishing(task.topic);
-                return self.start_round(
-                    replica,
-                    sink,
-                    (task.topic, path),
-                    is_publishing,
-                    Some(key),
-                    now,
-                );
+            paths.retain(|&path| {
+                self.table.accepts_hedge(path, priority)
+                    && self.select_budget(&task, path).is_none()
+                    && (is_urgent || self.is_much_faster(path, slow_path.connection))
+            });
+            let Some(path) = paths
+                .into_iter()
+                .min_by_key(|path| (!path.is_disjoint(slow_path), path.relay == slow_path.relay))
+            else {
+                continue;
+            };
+            if task.is_bound() {
+                let (round, is_publishing) = ((task.topic, path), is_publishing(task.topic));
+                return self.start_round(replica, sink, round, is_publishing, Some(key), now);
             }
+            self.send_task(sink, task, (path, priority), Some(key), now);
+            break;
         }
         Ok(())
     }
@@ -248,7 +214,7 @@ impl Reconciler {
         &mut self,
         sink: &mut impl QuerySink,
         mut task: Task,
-        path: Path,
+        (path, priority): (Path, Priority),
         original: Option<RequestKey>,
         now: Time,
     ) {
@@ -272,11 +238,30 @@ impl Reconciler {
         let transmission = Transmission {
             path,
             round_trip: route.map_or(Duration::ZERO, |route| route.round_trip),
-            priority: self.get_priority(&task),
+            priority,
             length: task.estimate_length(page),
             original,
         };
         let request_id = sink.send_query(path, task.topic, task.wrap_hint, task.build_query(page));
         self.table.insert(request_id, task, transmission, now);
     }
+}
+
+/// Lists the usual paths of `topic`, and then those of `extra_paths` that are reachable. A checkpoint
+/// can name any relay as a holder.
+pub(super) fn list_paths(
+    topology: &mut Topology,
+    topic: Topic,
+    extra_paths: impl IntoIterator<Item = Path>,
+) -> Vec<(Path, HolderRole)> {
+    let mut paths = topology.list_paths(topic).to_vec();
+    for Path { connection, holder, .. } in extra_paths {
+        let path = topology.find_route(connection).and_then(|route| route.find_path(holder));
+        let path = path.filter(|path| {
+            topology.directory().find_relay(&holder).is_some()
+                && paths.iter().all(|(other, _)| other != path)
+        });
+        paths.extend(path.map(|path| (path, HolderRole::IdleStandIn)));
+    }
+    paths
 }

@@ -10,7 +10,7 @@ use crate::Error;
 use crate::replica::Replica;
 
 impl Reconciler {
-    /// Records what an answer to `task` states about its holder. The rounds do not upload below
+    /// Records what an answer to `task` states about its holder. Its round does not upload below
     /// `horizon`, except for imported messages.
     pub(super) fn record_holder_state(
         &mut self,
@@ -23,10 +23,13 @@ impl Reconciler {
         if horizon > 0 && state.interest.has_imports {
             horizon = horizon.min(replica.get_first_imported_epoch(task.topic)?);
         }
-        for &class in &task.classes {
-            if let Some(round) = &mut state.get_class(class).round {
-                round.is_holder_complete &= is_complete;
-                round.first_uploaded_epoch = if class == Class::Control { 0 } else { horizon };
+        if let Some((class, path)) = task.round
+            && let Some(round) = state[class].rounds.get_mut(&path)
+        {
+            round.is_holder_complete &= is_complete;
+            if class != Class::Control {
+                round.first_uploaded_epoch =
+                    horizon.max(round.request.requested_epoch.unwrap_or(0));
             }
         }
         Ok(())
@@ -36,14 +39,14 @@ impl Reconciler {
     pub(super) fn list_expired(&mut self, task: &Task, horizon: Epoch) {
         if let Some(state) = self.topics.get_mut(&task.topic)
             && let Some(range) = state.get_download_range(Class::Message)
-            && task.classes.contains(&Class::Message)
+            && matches!(task.round, Some((Class::Message, _)))
             && let first = range.first.max(state.listed_horizon)
             && first < horizon
             && first <= range.last
         {
             let work =
                 Work::ListExpired(Range { first, last: range.last.min(horizon - 1), ..range });
-            self.enqueue_task(Task { classes: vec![Class::Message], ..task.derive(work) });
+            self.enqueue_task(task.derive(work));
         }
     }
 

@@ -49,7 +49,7 @@ impl Reconciler {
         let Some(state) = self.topics.get(&topic) else { return };
         let fetch = Fetch { ids, announcer: Some(announcer), ..Fetch::default() };
         if !self.start_fetch(topic, state.interest.wrap_hint, fetch) {
-            self.compare_topic(topic, announcer, None);
+            self.compare_topic(topic, announcer);
         }
     }
 
@@ -62,28 +62,30 @@ impl Reconciler {
         for task in self.iter_open_tasks().filter(|task| task.topic == topic) {
             if let Work::Fetch(pending) = &task.work
                 && (fetch.is_repeated || !pending.is_repeated)
-                && (fetch.announcer.is_some() || task.classes.is_empty())
+                && (fetch.announcer.is_some() || task.round.is_none())
             {
                 pending_ids.extend(&pending.ids);
             }
         }
         fetch.ids.retain(|id| !pending_ids.contains(id));
-        let (classes, work) = (Vec::new(), Work::Fetch(fetch));
-        self.enqueue_task(Task { id: 0, topic, wrap_hint, classes, rank: 0, work });
+        let work = Work::Fetch(fetch);
+        self.enqueue_task(Task { id: 0, topic, wrap_hint, round: None, rank: 0, work });
         true
     }
 
-    /// Ends a fetch that no path has answered with the events.
-    pub(super) fn abandon_fetch(&mut self, task: &Task, now: Time) {
-        if let Work::Fetch(Fetch { announcer: Some(announcer), .. }) = task.work {
-            self.compare_topic(task.topic, announcer, None);
+    /// Ends a task for which no path is left. Only a fetch lets its round finish.
+    pub(super) fn abandon_task(&mut self, task: &Task, now: Time) {
+        match (&task.work, task.round) {
+            (&Work::Fetch(Fetch { announcer: Some(announcer), .. }), _) => {
+                self.compare_topic(task.topic, announcer);
+            }
+            (Work::Fetch(_), _) | (_, None) => {}
+            (_, Some((_, path))) => return self.fail_rounds(task, path, now),
         }
-        if let Some(round) =
-            task.classes.first().and_then(|class| self.find_round_mut(task.topic, *class))
-        {
+        if let Some(round) = self.find_round_mut(task.topic, task.round) {
             round.is_holder_complete = false;
         }
-        self.close_task(task, now);
+        self.close_task(task);
     }
 
     /// Returns whether `task` may be sent on `path` although the edge may deliver the same events.
@@ -115,13 +117,13 @@ impl Reconciler {
     }
 
     /// Removes events from the fetches that wait for them. Call it before committing them.
-    pub fn record_arrivals(&mut self, arrivals: &[Envelope], now: Time) {
+    pub fn record_arrivals(&mut self, arrivals: &[Envelope]) {
         let length: usize = arrivals.iter().map(|envelope| envelope.bytes().len()).sum();
         for budget in &mut self.duplicate_budgets {
             budget.spent_length = budget.spent_length.saturating_sub(length / BYTES_PER_DUPLICATE);
             budget.is_exhausted &= budget.spent_length > 0;
         }
-        if self.open_tasks.is_empty() || arrivals.len() > MAX_LIVE_ARRIVALS {
+        if self.iter_open_tasks().next().is_none() || arrivals.len() > MAX_LIVE_ARRIVALS {
             return;
         }
         let ids = BTreeSet::from_iter(arrivals.iter().map(|envelope| envelope.id().to_short()));
@@ -130,7 +132,7 @@ impl Reconciler {
                 fetch.committed_ids.extend(fetch.ids.iter().filter(|id| ids.contains(id)));
             }
         }
-        self.cancel_queued_ids(&ids, |_| true, now);
+        self.cancel_queued_ids(&ids, |_| true);
     }
 
     /// Removes `ids` from the selected fetches that are queued.
@@ -138,7 +140,6 @@ impl Reconciler {
         &mut self,
         ids: &BTreeSet<ShortId>,
         is_selected: impl Fn(&Fetch) -> bool,
-        now: Time,
     ) {
         let finished = self.queue.extract_if(.., |_, task| {
             let Work::Fetch(fetch) = &mut task.work else { return false };
@@ -148,7 +149,7 @@ impl Reconciler {
             fetch.ids.is_empty()
         });
         for (_, task) in Vec::from_iter(finished) {
-            self.close_task(&task, now);
+            self.close_task(&task);
         }
     }
 }

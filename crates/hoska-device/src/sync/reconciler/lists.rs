@@ -70,8 +70,8 @@ impl Reconciler {
         if has_more {
             self.enqueue_task(parent.derive(Work::List(Listing { skip, unlisted, ..*listing })));
         } else if !unlisted.is_empty() {
-            let ids = Some(unlisted.into_values().collect());
-            self.record_surplus(replica, (parent.topic, class, epoch), ids)?;
+            let (count, ids) = (unlisted.len() as u64, Some(unlisted.into_values().collect()));
+            self.record_surplus(replica, parent, (epoch, count), ids)?;
         }
         Ok(())
     }
@@ -88,7 +88,7 @@ impl Reconciler {
             let (skip, expected_count) =
                 (read.skip.saturating_add(count), read.expected_count - count);
             self.enqueue_task(parent.derive(Work::Read(Read { skip, expected_count, ..read })));
-        } else if let Some(round) = self.find_round_mut(parent.topic, read.range.class) {
+        } else if let Some(round) = self.find_round_mut(parent.topic, parent.round) {
             round.is_exact &= ids.len() < MAX_LISTED_IDS;
         }
         self.fetch_unknown(replica, parent, ids)
@@ -102,11 +102,7 @@ impl Reconciler {
     ) -> Result<(), Error> {
         let ids = replica.filter_unknown(ids)?;
         let is_announced = |fetch: &Fetch| fetch.announcer.is_some();
-        self.cancel_queued_ids(
-            &ids.iter().copied().collect(),
-            is_announced,
-            self.last_advance_time,
-        );
+        self.cancel_queued_ids(&ids.iter().copied().collect(), is_announced);
         self.enqueue_task(parent.derive(Work::Fetch(Fetch { ids, ..Fetch::default() })));
         Ok(())
     }

@@ -1,5 +1,8 @@
 //! Downloads: compares topics with holders, and fetches the difference on whichever paths have room.
 //!
+//! Rounds on different paths run concurrently, but only one round of a class downloads at a time.
+//! The answers of the others wait, and are then checked against what that download has added.
+//!
 //! Pages are processed as they arrive, so that the next query leaves before the commit. Everything
 //! that reads the replica or reports progress waits for [`Reconciler::advance`], which the caller
 //! invokes only after it has committed those pages.
@@ -20,23 +23,28 @@ use std::time::Duration;
 
 use hoska_wire::frame::RequestId;
 use hoska_wire::query::{Answer, Query};
-use hoska_wire::{Class, Directory, Epoch, EventId, RelayId, Topic, WrapHint};
+use hoska_wire::{Class, Directory, Epoch, EventId, Topic, WrapHint};
 use rand::RngExt;
 use rand::rngs::StdRng;
 
 use self::fetches::DuplicateBudget;
 use self::plan::RoundRequest;
 use self::responses::PageSample;
-use self::task::{Task, TaskId};
-use self::topic::{ClassState, INITIAL_EVENT_LENGTH, Round, TopicState};
-use super::path::{Path, Route, Topology};
-use super::work_table::{Limits, Priority, WorkTable};
+use self::rounds::CONFIRMATION_PRIORITY;
+use self::task::{RoundKey, Task, TaskId};
+use self::topic::{INITIAL_EVENT_LENGTH, Round, TopicState};
+use super::path::{HolderRole, Path, Route, Topology};
+use super::work_table::{Limits, WorkTable};
 use super::{ConnectionId, Time};
 use crate::Error;
 use crate::replica::{Replica, TopicInterest};
 
 /// A correct relay answers or refuses much sooner, unless the answer waits for a full link.
 const EXPIRY_DELAY: Duration = Duration::from_secs(15);
+
+/// Every topic is compared after half to all of this time without any cause. That bounds the effect
+/// of a gap which both the checkpoints and the check of the live streams have missed.
+const BACKSTOP_INTERVAL: Duration = Duration::from_hours(6);
 
 /// The classes that a device downloads without being asked.
 pub(super) const SYNCED_CLASSES: [Class; 3] = [Class::Control, Class::Urgent, Class::Message];
@@ -51,16 +59,8 @@ pub(super) enum Report {
         /// Whether two disjoint paths with complete holders agree with the device.
         is_confirmed: bool,
     },
-    /// The holder lacks these events of an epoch, or all of them.
-    Surplus {
-        topic: Topic,
-        class: Class,
-        epoch: Epoch,
-        ids: Option<Vec<EventId>>,
-        path: Path,
-        /// Whether an earlier round has found a gap too, and no other relay will fill it.
-        needs_upload: bool,
-    },
+    /// The holder of `path` lacks these events of an epoch, or all of them, and no relay will supply them.
+    Surplus { topic: Topic, class: Class, epoch: Epoch, ids: Option<Vec<EventId>>, path: Path },
     /// This connection has supplied announced events, and is much faster than the edge.
     Recovered(ConnectionId),
 }
@@ -97,18 +97,21 @@ pub(super) struct Reconciler {
     preferred_topics: BTreeSet<Topic>,
     /// Ordered by class, rank and age.
     queue: BTreeMap<(Class, u32, TaskId), Task>,
-    /// A task may have several requests. The first valid answer closes it.
-    open_tasks: BTreeSet<TaskId>,
+    /// The unfinished tasks that belong to no round.
+    open_fetches: BTreeSet<TaskId>,
     next_task_id: TaskId,
     table: WorkTable<Task>,
     duplicate_budgets: [DuplicateBudget; 2],
     page_samples: Vec<PageSample>,
-    /// Comparisons and lists, which need the replica.
+    /// Comparisons and lists of one class each, which need the replica.
     deferred: Vec<(Task, Path, Response)>,
+    /// The rounds whose last task has finished.
+    idle_rounds: Vec<(Topic, RoundKey)>,
     reports: Vec<Report>,
     /// Whether a topic has been woken since the last [`Self::advance`].
     needs_advance: bool,
     message_resume_time: Time,
+    backstop_time: Option<Time>,
     last_advance_time: Time,
     rng: StdRng,
 }
@@ -125,7 +128,7 @@ impl Reconciler {
             wakeups: BTreeMap::new(),
             preferred_topics: BTreeSet::new(),
             queue: BTreeMap::new(),
-            open_tasks: BTreeSet::new(),
+            open_fetches: BTreeSet::new(),
             next_task_id: 0,
             table: WorkTable::new(Limits {
                 min_window: 8 << 10,
@@ -140,9 +143,11 @@ impl Reconciler {
             duplicate_budgets: Default::default(),
             page_samples: Vec::new(),
             deferred: Vec::new(),
+            idle_rounds: Vec::new(),
             reports: Vec::new(),
             needs_advance: false,
             message_resume_time: Time::ZERO,
+            backstop_time: None,
             last_advance_time: Time::ZERO,
             rng,
         }
@@ -163,12 +168,8 @@ impl Reconciler {
         if !self.topology.routes().iter().all(|route| is_open(route.connection)) {
             self.table.retain_connections(is_open);
             for topic in self.topics.values_mut() {
-                topic.listed_horizon = 0;
-                for class in &mut topic.classes {
-                    class.plan.retain_connections(is_open, &mut self.rng, now);
-                }
+                topic.retain_connections(is_open, &mut self.rng, now);
             }
-            self.abort_rounds(|_, round| !is_open(round.path.connection));
         }
         self.table.latency.local_delay = local_delay;
         routes.iter().for_each(|route| self.table.latency.record_round_trip(route.round_trip));
@@ -185,7 +186,7 @@ impl Reconciler {
         let old = self.topics.get(&new.topic).map(|state| get_control(&state.interest));
         let state = self.topics.entry(new.topic).or_insert_with(|| TopicState::new(new.clone()));
         state.interest = new.clone();
-        state.get_class(Class::Bulk).plan.is_automatic = false;
+        state[Class::Bulk].plan.is_automatic = false;
         let classes = match (new.has_imports, old == Some(get_control(new))) {
             (true, _) => &Class::ALL[..],
             (false, true) => &SYNCED_CLASSES[1..],
@@ -195,29 +196,38 @@ impl Reconciler {
     }
 
     pub fn remove_topic(&mut self, topic: Topic) {
-        self.abort_rounds(|other, _| other == topic);
         self.topics.remove(&topic);
         self.unsettled.retain(|(other, _)| *other != topic);
     }
 
-    /// Starts a round through `connection` after this call, at `holder` if that is given.
-    pub fn compare_topic(
-        &mut self,
-        topic: Topic,
-        connection: ConnectionId,
-        holder: Option<RelayId>,
-    ) {
-        let Some(holder) = holder else {
-            return self.invalidate(topic, &SYNCED_CLASSES, Some(connection));
-        };
-        let Some(route) = self.topology.find_route(connection) else { return };
-        let path = Path { connection, relay: route.relay, holder };
-        self.request_rounds(
-            topic,
-            &SYNCED_CLASSES,
-            path,
-            RoundRequest { is_due: true, upload_time: None },
-        );
+    /// Discards the rounds through `connection`, so that it compares the topic again.
+    pub fn compare_topic(&mut self, topic: Topic, connection: ConnectionId) {
+        self.invalidate(topic, &SYNCED_CLASSES, Some(connection));
+    }
+
+    /// Starts a round on a path whose holder has changed according to a checkpoint.
+    pub fn compare_holder(&mut self, topic: Topic, path: Path) {
+        let is_edge = self.routes().first().is_some_and(|edge| edge.connection == path.connection);
+        let Some(state) = self.topics.get_mut(&topic) else { return };
+        for class in SYNCED_CLASSES {
+            state[class].plan.forget_complete(path.connection);
+            self.unsettled.extend(is_edge.then_some((topic, class)));
+        }
+        let request = RoundRequest { is_due: true, ..RoundRequest::default() };
+        self.request_rounds(topic, &SYNCED_CLASSES, path, request);
+    }
+
+    /// Uploads at `time` what the edge's fallback holders lack: control events, and messages from
+    /// `first_epoch` on.
+    pub fn offer_history(&mut self, topic: Topic, first_epoch: Epoch, time: Time) {
+        let edge = self.routes().first().map(|route| route.connection);
+        let request =
+            RoundRequest { requested_epoch: Some(first_epoch), ..RoundRequest::upload_at(time) };
+        for &(path, role) in self.topology.list_paths(topic).iter() {
+            if Some(path.connection) == edge && role == HolderRole::ActiveStandIn {
+                self.request_rounds(topic, &SYNCED_CLASSES, path, request);
+            }
+        }
     }
 
     /// Discards the rounds of `classes` through `connection`, or through all.
@@ -230,10 +240,9 @@ impl Reconciler {
         let Some(state) = self.topics.get_mut(&topic) else { return };
         let is_selected = |other| connection.is_none_or(|connection| connection == other);
         for &class in classes {
-            let class_state = state.get_class(class);
-            class_state.plan.is_automatic = true;
-            class_state.plan.invalidate(is_selected);
-            if let Some(round) = &mut class_state.round {
+            state[class].plan.is_automatic = true;
+            state[class].plan.invalidate(is_selected);
+            for round in state[class].rounds.values_mut() {
                 round.is_outdated |= is_selected(round.path.connection);
             }
             if self.topology.routes().first().is_none_or(|edge| is_selected(edge.connection)) {
@@ -243,39 +252,27 @@ impl Reconciler {
         self.wake_topic(topic);
     }
 
-    /// Discards the running and finished rounds, because their downloads were not committed.
-    pub fn restart_rounds(&mut self) {
-        self.abort_rounds(|_, _| true);
-        self.reports.clear();
-        for topic in Vec::from_iter(self.topics.keys().copied()) {
-            self.invalidate(topic, &SYNCED_CLASSES, None);
+    /// Discards the running and finished rounds of `classes`, so that only later ones confirm them.
+    pub fn restart_rounds(&mut self, is_selected: impl Fn(Topic) -> bool, classes: &[Class]) {
+        self.reports.retain(|report| match report {
+            Report::Finished { topic, class, .. } => {
+                !is_selected(*topic) || !classes.contains(class)
+            }
+            _ => true,
+        });
+        for topic in Vec::from_iter(self.topics.keys().copied().filter(|topic| is_selected(*topic)))
+        {
+            if let Some(state) = self.topics.get_mut(&topic) {
+                classes.iter().for_each(|class| _ = state[*class].abort_rounds(|_| true));
+            }
+            self.invalidate(topic, classes, None);
         }
     }
 
-    /// Like [`Self::restart_rounds`] for messages alone, whose rounds then wait until `resume_time`.
+    /// Restarts the rounds of messages at `resume_time`.
     pub fn suspend_messages(&mut self, resume_time: Time) {
         self.message_resume_time = resume_time;
-        self.reports
-            .retain(|report| !matches!(report, Report::Finished { class: Class::Message, .. }));
-        for topic in Vec::from_iter(self.topics.keys().copied()) {
-            self.abort_round(topic, Class::Message);
-            self.invalidate(topic, &[Class::Message], None);
-        }
-    }
-
-    /// Discards the running and finished rounds of `topic`, so that only later ones confirm it.
-    pub fn restart_topic(&mut self, topic: Topic) {
-        self.abort_rounds(|other, _| other == topic);
-        self.reports.retain(
-            |report| !matches!(report, Report::Finished { topic: other, .. } if *other == topic),
-        );
-        self.invalidate(topic, &SYNCED_CLASSES, None);
-    }
-
-    /// Returns whether a round is running, or may be due.
-    pub fn is_comparing(&self, topic: Topic) -> bool {
-        self.wakeups.get(&topic).is_some_and(|time| *time <= self.last_advance_time)
-            || SYNCED_CLASSES.iter().any(|class| self.find_round(topic, *class).is_some())
+        self.restart_rounds(|_| true, &[Class::Message]);
     }
 
     /// Returns whether a round through `connection` covers an event of `class` that has just arrived.
@@ -286,16 +283,20 @@ impl Reconciler {
         connection: ConnectionId,
         is_live: bool,
     ) -> bool {
-        let Some(state) = self.topics.get(&topic) else { return true };
-        match &state.classes[class as usize] {
-            ClassState { round: Some(it), .. } if it.path.connection == connection => !is_live,
-            ClassState { plan, .. } => plan.needs_round(connection),
-        }
+        let is_running =
+            self.iter_rounds(topic, class).any(|round| round.path.connection == connection);
+        let needs_round = |state: &TopicState| state[class].plan.needs_round(connection);
+        if is_running { !is_live } else { self.topics.get(&topic).is_none_or(needs_round) }
     }
 
-    /// Returns whether a running round is past its first comparison.
+    /// Returns whether a running round has found a difference, even if its path is blocked.
+    pub fn has_differences(&self, topic: Topic, class: Class) -> bool {
+        self.iter_rounds(topic, class).any(Round::has_differences)
+    }
+
+    /// Returns whether a round has found a difference and can make progress.
     pub fn is_downloading(&self, topic: Topic, class: Class) -> bool {
-        self.find_round(topic, class).is_some_and(|round| round.has_differences)
+        self.iter_pending(topic, class).any(Round::has_differences)
     }
 
     /// Returns whether the topic has had no successful round since the edge may have skipped events.
@@ -325,7 +326,7 @@ impl Reconciler {
     }
 
     pub fn count_remaining_events(&self) -> u64 {
-        let tasks = self.iter_open_tasks().filter(|task| !task.classes.is_empty());
+        let tasks = self.iter_open_tasks().filter(|task| task.round.is_some());
         tasks.map(Task::count_events).fold(0, u64::saturating_add)
     }
 
@@ -352,22 +353,36 @@ impl Reconciler {
         let groups = replica.get_groups_with_drafts();
         let inbox = (!groups.is_empty()).then(|| replica.get_inbox());
         self.preferred_topics = groups.iter().copied().chain(inbox).collect();
-        for (task, path, response) in std::mem::take(&mut self.deferred) {
-            self.process_difference(replica, task, path, response, now)?;
-        }
+        self.run_backstop(now);
+        self.process_deferred(replica, now)?;
+        self.needs_advance = false;
         let is_responsive =
             |id| self.topology.find_route(id).is_some_and(|route| route.is_responsive);
         self.table.advance(is_responsive, now).into_iter().for_each(|task| self.requeue_task(task));
         self.send_hedge(replica, sink, &is_publishing, now)?;
         self.start_rounds(replica, sink, &is_publishing, 0, now)?;
         self.dispatch_tasks(sink, true, now);
-        let has_round = |topic: &Topic| self.find_round(*topic, Class::Control).is_some();
+        let has_round = |topic: &Topic| self.iter_rounds(*topic, Class::Control).next().is_some();
         self.table.is_throttled =
             self.preferred_topics.iter().any(has_round) && self.table.has_active_request(0);
         self.dispatch_queries(sink, now);
-        self.start_rounds(replica, sink, &is_publishing, Priority::MAX, now)?;
-        self.needs_advance = false;
+        for priority in 1..=CONFIRMATION_PRIORITY {
+            self.start_rounds(replica, sink, &is_publishing, priority, now)?;
+        }
         Ok(std::mem::take(&mut self.reports))
+    }
+
+    /// Compares all topics through the last connection, so that the device stays caught up meanwhile.
+    fn run_backstop(&mut self, now: Time) {
+        if self.backstop_time.take_if(|time| *time <= now).is_some()
+            && let Some(&Route { connection, .. }) = self.routes().last()
+        {
+            for topic in Vec::from_iter(self.topics.keys().copied()) {
+                self.compare_topic(topic, connection);
+            }
+        }
+        let delays = BACKSTOP_INTERVAL / 2..=BACKSTOP_INTERVAL;
+        self.backstop_time.get_or_insert_with(|| now + self.rng.random_range(delays));
     }
 
     fn get_event_length(&self, task: &Task) -> usize {
@@ -387,16 +402,20 @@ impl Reconciler {
         self.needs_advance = true;
     }
 
-    fn find_round(&self, topic: Topic, class: Class) -> Option<&Round> {
-        self.topics.get(&topic)?.classes[class as usize].round.as_ref()
+    fn iter_rounds(&self, topic: Topic, class: Class) -> impl Iterator<Item = &Round> {
+        self.topics.get(&topic).into_iter().flat_map(move |state| state[class].rounds.values())
     }
 
-    fn find_round_mut(&mut self, topic: Topic, class: Class) -> Option<&mut Round> {
-        self.topics.get_mut(&topic)?.get_class(class).round.as_mut()
+    fn find_round(&self, topic: Topic, key: Option<RoundKey>) -> Option<&Round> {
+        key.and_then(|(class, path)| self.topics.get(&topic)?[class].rounds.get(&path))
+    }
+
+    fn find_round_mut(&mut self, topic: Topic, key: Option<RoundKey>) -> Option<&mut Round> {
+        key.and_then(|(class, path)| self.topics.get_mut(&topic)?[class].rounds.get_mut(&path))
     }
 
     fn iter_open_tasks(&self) -> impl Iterator<Item = &Task> {
         let tasks = self.queue.values().chain(self.table.iter_items());
-        tasks.filter(|task| self.open_tasks.contains(&task.id))
+        tasks.filter(|task| self.is_open(task))
     }
 }

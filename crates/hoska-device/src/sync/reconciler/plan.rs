@@ -1,4 +1,4 @@
-//! Decides on which path one class of one topic is compared next.
+//! Decides on which paths one class of one topic is compared next.
 //!
 //! Every connection needs one round after its subscription, and two disjoint paths with complete
 //! holders must agree with the device. Where that is impossible, every path gets a round.
@@ -6,6 +6,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use hoska_wire::Epoch;
 use rand::rngs::StdRng;
 
 use crate::sync::backoff::Backoff;
@@ -14,9 +15,6 @@ use crate::sync::{ConnectionId, Time};
 
 const FAILURE_BACKOFF: Backoff =
     Backoff { initial: Duration::from_millis(100), max: Duration::from_secs(4) };
-/// Separates further rounds while a confirmation is impossible, such as without a standby.
-const REPETITION_BACKOFF: Backoff =
-    Backoff { initial: Duration::from_secs(6), max: Duration::from_secs(30) };
 /// A holder may lack an event only because it is in flight, and every member sees the same gap.
 /// After this delay, most find that it has been filled.
 const UPLOAD_BACKOFF: Backoff =
@@ -33,11 +31,17 @@ enum Outcome {
 #[derive(Clone, Copy, Default)]
 pub(super) struct RoundRequest {
     pub is_due: bool,
-    /// When a round uploads what the holder still lacks, after an earlier one has found a gap.
+    /// When a round uploads what the holder still lacks.
     pub upload_time: Option<Time>,
+    /// The lowest epoch of messages that a member has asked to have uploaded to a fallback holder.
+    pub requested_epoch: Option<Epoch>,
 }
 
 impl RoundRequest {
+    pub fn upload_at(time: Time) -> Self {
+        Self { upload_time: Some(time), ..Self::default() }
+    }
+
     fn get_time(&self) -> Option<Time> {
         if self.is_due { Some(Time::ZERO) } else { self.upload_time }
     }
@@ -49,12 +53,6 @@ pub(super) struct Plan {
     pub is_automatic: bool,
     pub requests: BTreeMap<Path, RoundRequest>,
     outcomes: BTreeMap<Path, Outcome>,
-    /// The rounds that have failed or yielded since the last successful one.
-    pub failure_count: u32,
-    /// Connections take turns, so one that keeps asking for rounds cannot starve the others.
-    last_connection: Option<ConnectionId>,
-    repetition_time: Time,
-    repetition_count: u32,
     upload_count: u32,
 }
 
@@ -64,17 +62,12 @@ impl Plan {
         self.outcomes.retain(|path, _| !is_selected(path.connection));
     }
 
-    /// Forgets the closed connections. Their replacements normally precede the next repetition.
-    pub fn retain_connections(
-        &mut self,
-        is_open: impl Fn(ConnectionId) -> bool,
-        rng: &mut StdRng,
-        now: Time,
-    ) {
-        self.invalidate(|connection| !is_open(connection));
-        self.requests.retain(|path, _| is_open(path.connection));
-        self.repetition_count = 0;
-        self.repetition_time = now + REPETITION_BACKOFF.draw_delay(0, rng);
+    /// Forgets the rounds through `connection` whose holders were complete, and may no longer be.
+    pub fn forget_complete(&mut self, connection: ConnectionId) {
+        self.outcomes.retain(|path, outcome| {
+            path.connection != connection
+                || !matches!(outcome, Outcome::Finished { is_complete: true, .. })
+        });
     }
 
     pub fn request_round(&mut self, path: Path, new: RoundRequest) {
@@ -82,6 +75,8 @@ impl Plan {
             let request = self.requests.entry(path).or_default();
             request.is_due |= new.is_due;
             request.upload_time = request.upload_time.into_iter().chain(new.upload_time).min();
+            request.requested_epoch =
+                request.requested_epoch.into_iter().chain(new.requested_epoch).min();
         }
     }
 
@@ -89,39 +84,46 @@ impl Plan {
     pub fn request_upload(&mut self, path: Path, is_repeated: bool, rng: &mut StdRng, now: Time) {
         self.upload_count = if is_repeated { self.upload_count.saturating_add(1) } else { 0 };
         let time = now + UPLOAD_BACKOFF.draw_delay(self.upload_count, rng);
-        self.request_round(path, RoundRequest { is_due: false, upload_time: Some(time) });
+        self.request_round(path, RoundRequest::upload_at(time));
     }
 
-    /// Lists the needed rounds among `paths`, each with its earliest time, best first.
+    /// Lists the needed rounds among `paths`, each with its earliest time, best first. The rounds on
+    /// `pending_paths` are expected to reach complete holders. Without a confirmation, one path is
+    /// compared again at `repetition_time`.
     pub fn list_rounds(
         &self,
         paths: &[(Path, HolderRole)],
+        pending_paths: &[Path],
         relay_count: usize,
+        repetition_time: Time,
     ) -> Vec<(Path, Time)> {
-        let is_finished = |path| matches!(self.outcomes.get(&path), Some(Outcome::Finished { .. }));
-        let would_confirm = |path: Path| self.iter_complete().any(|other| other.is_disjoint(path));
-        let is_confirmed = self.is_confirmed(relay_count);
+        let expected_paths = self.iter_complete().chain(pending_paths.iter().copied());
+        let is_new = |path| !matches!(self.outcomes.get(&path), Some(Outcome::Finished { .. }));
+        let would_confirm = |path| expected_paths.clone().any(|other| other.is_disjoint(path));
+        let is_confirmed = has_confirmation(expected_paths.clone(), relay_count);
         let has_two_routes = paths.iter().any(|(path, _)| path.connection != paths[0].0.connection);
-        let has_confirming_path = paths.iter().any(|&(path, role)| {
-            role == HolderRole::Home && would_confirm(path) && !is_finished(path)
-        });
+        let has_confirming_path = (paths.iter())
+            .any(|&(path, role)| role == HolderRole::Home && would_confirm(path) && is_new(path));
         let get_automatic_time = |path: Path| {
-            let is_new = !is_finished(path);
-            if is_new && !self.has_complete_path(path.connection) {
+            let is_on_connection = |other: Path| other.connection == path.connection;
+            if is_new(path) && !expected_paths.clone().any(is_on_connection) {
                 Some(Time::ZERO)
-            } else if is_confirmed {
+            } else if is_confirmed || pending_paths.iter().copied().any(is_on_connection) {
                 None
-            } else if is_new && has_two_routes && (would_confirm(path) || !has_confirming_path) {
+            } else if is_new(path)
+                && has_two_routes
+                && (would_confirm(path) || !has_confirming_path)
+            {
                 Some(Time::ZERO)
             } else {
-                Some(self.repetition_time)
+                Some(repetition_time)
             }
         };
         let mut rounds = Vec::new();
         for &(path, role) in paths {
-            let requested_time = self.requests.get(&path).and_then(RoundRequest::get_time);
+            let request = self.requests.get(&path).copied().unwrap_or_default();
             let automatic_time = get_automatic_time(path).filter(|_| self.is_automatic);
-            let Some(time) = requested_time.into_iter().chain(automatic_time).min() else {
+            let Some(time) = request.get_time().into_iter().chain(automatic_time).min() else {
                 continue;
             };
             let (retry_time, last_time) = match self.outcomes.get(&path) {
@@ -129,40 +131,32 @@ impl Plan {
                 Some(Outcome::Finished { time, .. }) => (Time::ZERO, *time),
                 None => (Time::ZERO, Time::ZERO),
             };
-            let shared_count: usize =
-                self.outcomes.keys().map(|other| path.count_shared(*other)).sum();
-            let is_repeated = Some(path.connection) == self.last_connection;
+            let used_paths = self.outcomes.keys().chain(pending_paths);
+            let shared_count: usize = used_paths.map(|other| path.count_shared(*other)).sum();
             let rank =
-                (is_repeated, last_time, role, retry_time, !would_confirm(path), shared_count);
+                (!request.is_due, last_time, role, retry_time, !would_confirm(path), shared_count);
             rounds.push((rank, path, time.max(retry_time)));
         }
         rounds.sort_by_key(|(rank, ..)| *rank);
         rounds.into_iter().map(|(_, path, time)| (path, time)).collect()
     }
 
-    /// Returns the request that a round on `path` serves. One that is not due yet stays.
-    pub fn start_round(&mut self, path: Path, now: Time) -> RoundRequest {
-        self.last_connection = Some(path.connection);
-        let Some(request) = self.requests.get_mut(&path) else { return RoundRequest::default() };
-        let upload_time = request.upload_time.take_if(|time| *time <= now);
-        let served = RoundRequest { is_due: std::mem::take(&mut request.is_due), upload_time };
-        self.requests.retain(|_, request| request.get_time().is_some());
-        served
+    /// Returns the request that a round on `path` serves. An upload that is not due yet stays.
+    pub fn take_request(&mut self, path: Path, now: Time) -> RoundRequest {
+        let request = self.requests.remove(&path).unwrap_or_default();
+        if request.upload_time.is_none_or(|time| time <= now) {
+            return request;
+        }
+        self.request_round(path, RoundRequest { is_due: false, ..request });
+        RoundRequest { is_due: request.is_due, ..RoundRequest::default() }
     }
 
-    pub fn record_success(
-        &mut self,
-        path: Path,
-        (is_complete, has_surplus): (bool, bool),
-        rng: &mut StdRng,
-        now: Time,
-    ) {
-        self.outcomes.insert(path, Outcome::Finished { is_complete, has_surplus, time: now });
-        self.failure_count = 0;
-        if now >= self.repetition_time {
-            self.repetition_time = now + REPETITION_BACKOFF.draw_delay(self.repetition_count, rng);
-            self.repetition_count = self.repetition_count.saturating_add(1);
+    pub fn record_success(&mut self, path: Path, is_complete: bool, has_surplus: bool, now: Time) {
+        // What has made one home incomplete, such as a cut link, usually affects the others too.
+        if !is_complete && self.iter_complete().any(|other| other == path) {
+            self.forget_complete(path.connection);
         }
+        self.outcomes.insert(path, Outcome::Finished { is_complete, has_surplus, time: now });
     }
 
     pub fn record_failure(&mut self, path: Path, rng: &mut StdRng, now: Time) {
@@ -170,7 +164,6 @@ impl Plan {
             Some(Outcome::Failed { count, .. }) => count.saturating_add(1),
             _ => 0,
         };
-        self.failure_count = self.failure_count.saturating_add(1);
         let retry_time = now + FAILURE_BACKOFF.draw_delay(count, rng);
         self.outcomes.insert(path, Outcome::Failed { count, retry_time });
     }
@@ -191,30 +184,42 @@ impl Plan {
 
     /// Returns whether rounds have finished through two connections.
     pub fn is_cross_checked(&self) -> bool {
-        let finished =
-            self.outcomes.iter().filter(|entry| matches!(entry.1, Outcome::Finished { .. }));
-        let mut connections = finished.map(|(path, _)| path.connection);
+        let mut connections = self.iter_finished(|_, _| true).map(|path| path.connection);
         connections.next().is_some_and(|first| connections.any(|other| other != first))
     }
 
-    /// A network with one relay has only one path.
     pub fn is_confirmed(&self, relay_count: usize) -> bool {
-        let has_partner = |path: Path| self.iter_complete().any(|other| other.is_disjoint(path));
-        self.iter_complete().any(|path| relay_count == 1 || has_partner(path))
+        has_confirmation(self.iter_complete(), relay_count)
     }
 
     /// Returns whether two disjoint paths have found all of the device's events at their holders.
     pub fn is_uploaded(&self) -> bool {
-        let paths = self.outcomes.iter().filter_map(|(path, outcome)| match outcome {
-            Outcome::Finished { has_surplus: false, .. } => Some(*path),
-            _ => None,
-        });
-        paths.clone().any(|path| paths.clone().any(|other| other.is_disjoint(path)))
+        has_disjoint_pair(self.iter_finished(|_, has_surplus| !has_surplus))
     }
 
-    fn iter_complete(&self) -> impl Iterator<Item = Path> {
-        let is_complete =
-            |outcome: &Outcome| matches!(outcome, Outcome::Finished { is_complete: true, .. });
-        self.outcomes.iter().filter(move |(_, outcome)| is_complete(outcome)).map(|(path, _)| *path)
+    fn iter_complete(&self) -> impl Iterator<Item = Path> + Clone {
+        self.iter_finished(|is_complete, _| is_complete)
     }
+
+    /// `is_selected` takes `is_complete` and `has_surplus`.
+    fn iter_finished(
+        &self,
+        is_selected: fn(bool, bool) -> bool,
+    ) -> impl Iterator<Item = Path> + Clone {
+        self.outcomes.iter().filter_map(move |(path, outcome)| match *outcome {
+            Outcome::Finished { is_complete, has_surplus, .. } => {
+                is_selected(is_complete, has_surplus).then_some(*path)
+            }
+            Outcome::Failed { .. } => None,
+        })
+    }
+}
+
+/// A network with one relay has only one path.
+fn has_confirmation(mut paths: impl Iterator<Item = Path> + Clone, relay_count: usize) -> bool {
+    if relay_count == 1 { paths.next().is_some() } else { has_disjoint_pair(paths) }
+}
+
+fn has_disjoint_pair(paths: impl Iterator<Item = Path> + Clone) -> bool {
+    paths.clone().any(|path| paths.clone().any(|other| other.is_disjoint(path)))
 }

@@ -20,13 +20,8 @@ use crate::thread_pool::map_in_parallel;
 /// A read may overlap the live deliveries by this many pages.
 const MAX_KNOWN_PAGES: u32 = 2;
 
-/// A page of a read that continues.
-pub(super) struct PageSample {
-    topic: Topic,
-    class: Class,
-    path: Path,
-    last_id: ShortId,
-}
+/// A page of a read that continues, with its path and its last event.
+pub(super) type PageSample = (Task, Path, ShortId);
 
 /// The valid part of an answer to `Read` or `Fetch`.
 struct Page {
@@ -54,10 +49,8 @@ impl Reconciler {
                 Answer::List { ids, .. } => QUERY_OVERHEAD + size_of_val(&ids[..]),
                 _ => request.item.estimate_length(PageSize { length: 0, event_length: 1 }),
             };
-            let request = self.table.complete(key, length, now);
-            return self
-                .deferred
-                .extend(request.map(|request| (request.item, request.path, response)));
+            let Some(request) = self.table.complete(key, length, now) else { return };
+            return self.defer_answer(request.item, request.path, response, now);
         }
         let Some(Page { envelopes, remainder }) = parse_page(&request.item, response.answer) else {
             return self.handle_refusal(key, &Refusal::Invalid(String::new()), now);
@@ -74,17 +67,15 @@ impl Reconciler {
         }
         self.downloaded_count += envelopes.len() as u64;
         match (&task.work, remainder) {
-            _ if !self.open_tasks.contains(&task.id) => {}
+            _ if !self.is_open(&task) => {}
             (&Work::Read(read), Remainder::Read(next))
                 if self.accept_read(&task, path, envelopes.len(), response.is_complete) =>
             {
                 if let Some(last) = envelopes.last().filter(|_| next.is_some()) {
-                    let (topic, class, last_id) =
-                        (task.topic, read.range.class, last.id().to_short());
-                    self.page_samples.push(PageSample { topic, class, path, last_id });
+                    self.page_samples.push((task.clone(), path, last.id().to_short()));
                 }
                 self.continue_read(&task, read, next, envelopes.len() as u64);
-                self.close_task(&task, now);
+                self.close_task(&task);
             }
             (Work::Fetch(fetch), Remainder::Fetch { missing_ids, unsearched_ids }) => {
                 let is_new =
@@ -103,7 +94,11 @@ impl Reconciler {
                 }
                 self.enqueue_task(task.derive(Work::Fetch(missing)));
                 self.enqueue_task(task.derive(Work::Fetch(fetch.select_ids(unsearched_ids))));
-                self.close_task(&task, now);
+                self.close_task(&task);
+            }
+            (Work::FetchWraps(_), Remainder::Fetch { unsearched_ids, .. }) => {
+                self.enqueue_task(task.derive(Work::FetchWraps(unsearched_ids)));
+                self.close_task(&task);
             }
             _ => {}
         }
@@ -126,14 +121,14 @@ impl Reconciler {
 
     /// Moves `task` to another path, or ends its round if only `path` could perform it.
     pub(super) fn handle_failure(&mut self, mut task: Task, path: Path, now: Time) {
-        if !self.open_tasks.contains(&task.id) {
+        if !self.is_open(&task) {
             return;
         }
         let is_foreign = self.exclude_path(&task, path);
         match &mut task.work {
             Work::Fetch(fetch) => fetch.tried_paths.push(path),
             _ if is_foreign => {}
-            _ => return self.fail_rounds(&task, now),
+            _ => return self.fail_rounds(&task, path, now),
         }
         self.retry_task(task);
     }
@@ -147,8 +142,7 @@ impl Reconciler {
 
     /// Gives `path` no further pages of the round of `task`, and returns false if it is the round's own.
     fn exclude_path(&mut self, task: &Task, path: Path) -> bool {
-        let round = task.classes.first().and_then(|class| self.find_round_mut(task.topic, *class));
-        round
+        self.find_round_mut(task.topic, task.round)
             .filter(|round| round.path != path)
             .map(|round| round.excluded_paths.push(path))
             .is_some()
@@ -163,7 +157,7 @@ impl Reconciler {
         event_count: usize,
         is_complete: bool,
     ) -> bool {
-        let Some(round) = self.find_round_mut(task.topic, task.classes[0]) else { return false };
+        let Some(round) = self.find_round_mut(task.topic, task.round) else { return false };
         if round.path == path {
             round.is_holder_complete &= is_complete;
             return true;
@@ -198,13 +192,13 @@ impl Reconciler {
     /// Ends the rounds whose reads keep supplying known events, which a relay could do forever.
     /// Call it before committing the pages.
     pub fn check_pages(&mut self, replica: &mut impl Replica, now: Time) -> Result<(), Error> {
-        for PageSample { topic, class, path, last_id } in std::mem::take(&mut self.page_samples) {
+        for (task, path, last_id) in std::mem::take(&mut self.page_samples) {
             if replica.filter_unknown(vec![last_id])?.is_empty()
-                && let Some(round) = self.find_round_mut(topic, class)
+                && let Some(round) = self.find_round_mut(task.topic, task.round)
             {
                 round.known_page_count += 1;
                 if round.known_page_count > MAX_KNOWN_PAGES {
-                    self.fail_round(topic, class, path, now);
+                    self.fail_rounds(&task, path, now);
                 }
             }
         }
@@ -228,7 +222,10 @@ fn parse_page(task: &Task, answer: Answer) -> Option<Page> {
             let is_valid = envelopes.iter().all(is_in_range) && !next.is_some_and(is_stalled);
             is_valid.then_some(Page { envelopes, remainder: Remainder::Read(next) })
         }
-        (Work::Fetch(Fetch { ids, .. }), Answer::Fetch { envelopes, searched_count }) => {
+        (
+            Work::Fetch(Fetch { ids, .. }) | Work::FetchWraps(ids),
+            Answer::Fetch { envelopes, searched_count },
+        ) => {
             let mut envelopes = parse_envelopes(&envelopes, task.topic)?;
             let (searched, unsearched) = (ids.split_at_checked(searched_count as usize))
                 .filter(|(searched, _)| !searched.is_empty())?;

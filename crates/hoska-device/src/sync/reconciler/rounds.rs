@@ -1,19 +1,23 @@
 //! Starts rounds, and ends each when its last task has finished.
 
-use std::collections::BTreeSet;
 use std::time::Duration;
 
-use hoska_wire::{Class, Topic};
+use hoska_wire::query::MAX_LISTED_IDS;
+use hoska_wire::{Class, EventId, Topic};
 
+use super::dispatch::{MAX_HEDGE_DELAY, list_paths};
 use super::plan::RoundRequest;
-use super::task::{Task, Work};
+use super::task::{Fetch, RoundKey, Task, Work};
 use super::topic::Round;
-use super::{QuerySink, Reconciler, Report};
+use super::{QuerySink, Reconciler, Report, SYNCED_CLASSES};
 use crate::Error;
 use crate::replica::Replica;
 use crate::sync::Time;
-use crate::sync::path::{HolderRole, Path};
+use crate::sync::path::Path;
 use crate::sync::work_table::{Priority, RequestKey};
+
+/// The priority of a comparison whose topic has been compared on another path.
+pub(super) const CONFIRMATION_PRIORITY: Priority = 2;
 
 /// How long a round that would upload waits for the device's own uploads, which it would repeat.
 const UPLOAD_POSTPONEMENT: Duration = Duration::from_millis(500);
@@ -27,38 +31,46 @@ impl Reconciler {
         request: RoundRequest,
     ) {
         let Some(state) = self.topics.get_mut(&topic) else { return };
-        classes.iter().for_each(|class| state.get_class(*class).plan.request_round(path, request));
+        classes.iter().for_each(|class| state[*class].plan.request_round(path, request));
         self.wake_topic(topic);
     }
 
-    /// Starts the due rounds for which there is room: those that drafts wait for, then first ones.
+    /// Starts the due rounds up to `priority` for which there is room.
     pub(super) fn start_rounds(
         &mut self,
         replica: &mut impl Replica,
         sink: &mut impl QuerySink,
         is_publishing: &impl Fn(Topic) -> bool,
-        max_priority: Priority,
+        priority: Priority,
         now: Time,
     ) -> Result<(), Error> {
         let topics = self.wakeups.iter().filter(|(_, time)| **time <= now).map(|(topic, _)| *topic);
-        let mut topics = Vec::from_iter(topics);
-        topics.sort_by_cached_key(|topic| self.get_comparison_priority(*topic));
-        for topic in topics {
-            let priority = self.get_comparison_priority(topic);
-            if priority > max_priority || !self.has_any_room(priority) {
-                break;
-            }
-            let is_publishing = is_publishing(topic);
-            while let Some(path) = self.select_round_path(topic, is_publishing, now)
-                && self.table.has_room(path, priority)
-            {
+        for topic in Vec::from_iter(topics) {
+            while self.get_comparison_priority(topic) <= priority {
+                if !self.has_any_room(priority) {
+                    return Ok(());
+                }
+                let is_publishing = is_publishing(topic);
+                let path = self.select_round_path(topic, is_publishing, now);
+                let Some(path) = path.filter(|path| self.table.has_room(*path, priority)) else {
+                    break;
+                };
                 self.start_round(replica, sink, (topic, path), is_publishing, None, now)?;
             }
         }
         Ok(())
     }
 
-    /// Returns the best usable path for a due round of an idle class, and updates the topic's wakeup.
+    /// Topics with drafts come first. The first comparison of a topic precedes those that confirm it.
+    fn get_comparison_priority(&self, topic: Topic) -> Priority {
+        let is_first = SYNCED_CLASSES.iter().any(|&class| {
+            self.is_catching_up(topic, class) && self.iter_pending(topic, class).next().is_none()
+        });
+        let priority = CONFIRMATION_PRIORITY - Priority::from(is_first);
+        if self.preferred_topics.contains(&topic) { 0 } else { priority }
+    }
+
+    /// Returns the best usable path for a due round, and updates the topic's wakeup.
     fn select_round_path(&mut self, topic: Topic, is_publishing: bool, now: Time) -> Option<Path> {
         self.wakeups.remove(&topic);
         for class in &mut self.topics.get_mut(&topic)?.classes {
@@ -68,39 +80,49 @@ impl Reconciler {
                 }
             }
         }
-        let mut rounds = Vec::new();
-        for class in Class::ALL {
-            if self.find_round(topic, class).is_none() {
-                rounds.extend(self.list_needed_rounds(topic, class));
-            }
-        }
+        let rounds = Class::ALL.map(|class| self.list_needed_rounds(topic, class)).concat();
+        self.wakeups.extend(rounds.iter().map(|(_, time)| (topic, *time)).min());
         let priority = self.get_comparison_priority(topic);
-        let (due, later): (Vec<_>, Vec<_>) = rounds.into_iter().partition(|(_, time)| *time <= now);
-        let paths = due.iter().map(|(path, _)| *path);
-        let usable_paths = paths.filter(|path| self.table.is_usable(*path, priority));
-        let path = usable_paths
-            .min_by_key(|path| (self.table.get_penalty(*path).0, self.is_backed_up(*path)));
-        let wakeup = due.iter().chain(&later).map(|(_, time)| *time).min();
-        self.wakeups.extend(wakeup.map(|time| (topic, time)));
-        path
+        (rounds.into_iter())
+            .filter(|&(path, time)| time <= now && self.table.is_usable(path, priority))
+            .map(|(path, _)| path)
+            .min_by_key(|path| (self.table.get_penalty(*path).0, self.is_backed_up(*path)))
     }
 
-    /// Lists the rounds that a class needs, each with its earliest time, best first.
+    /// Lists the further rounds that a class needs, each with its earliest time, best first.
     pub(super) fn list_needed_rounds(&mut self, topic: Topic, class: Class) -> Vec<(Path, Time)> {
         let Some(state) = self.topics.get(&topic) else { return Vec::new() };
-        let plan = &state.classes[class as usize].plan;
+        let (plan, running) = (&state[class].plan, &state[class].rounds);
         if !plan.is_automatic && plan.requests.is_empty() {
             return Vec::new();
         }
-        let paths = self.topology.list_paths(topic);
-        let mut rounds = plan.list_rounds(&paths, self.topology.directory().relays.len());
+        let pending_paths = Vec::from_iter(self.iter_pending(topic, class).map(|round| round.path));
+        let mut paths = list_paths(&mut self.topology, topic, plan.requests.keys().copied());
+        paths.retain(|(path, _)| !running.contains_key(path));
+        let relay_count = self.topology.directory().relays.len();
+        let mut rounds =
+            plan.list_rounds(&paths, &pending_paths, relay_count, state.repetition_time);
         if class == Class::Message {
             rounds.iter_mut().for_each(|(_, time)| *time = self.message_resume_time.max(*time));
         }
         rounds
     }
 
-    /// Starts the rounds of all idle classes that are due on `path`. They share one query.
+    /// Iterates over the running rounds that can make progress. One whose path is blocked continues,
+    /// but nothing relies on it. Downloads need no particular path.
+    pub(super) fn iter_pending(&self, topic: Topic, class: Class) -> impl Iterator<Item = &Round> {
+        self.iter_rounds(topic, class).filter(move |round| match round.difference_time {
+            None => self.table.is_usable(round.path, CONFIRMATION_PRIORITY),
+            // Busy relays queue lists like pages, so the list of another round would be as late.
+            Some(time) => {
+                round.is_downloading()
+                    || self.last_advance_time < time + MAX_HEDGE_DELAY
+                    || self.table.is_usable(round.path, 1 + class as Priority)
+            }
+        })
+    }
+
+    /// Starts the rounds of all classes that are due on `path`. They share their first comparison.
     pub(super) fn start_round(
         &mut self,
         replica: &mut impl Replica,
@@ -110,51 +132,36 @@ impl Reconciler {
         original: Option<RequestKey>,
         now: Time,
     ) -> Result<(), Error> {
-        let paths = self.topology.list_paths(topic);
-        let role = paths
-            .iter()
-            .find(|entry| entry.0 == path)
-            .map_or(HolderRole::IdleStandIn, |entry| entry.1);
-        let (mut classes, mut ranges) = (Vec::new(), Vec::new());
-        for class in Class::ALL {
+        let (priority, mut ranges) = (self.get_comparison_priority(topic), Vec::new());
+        let mut classes = Class::ALL.to_vec();
+        classes.retain(|&class| {
             let rounds = self.list_needed_rounds(topic, class);
-            let is_due = rounds.iter().any(|&(other, time)| other == path && time <= now);
-            let Some(state) = self.topics.get_mut(&topic) else { return Ok(()) };
-            if !is_due || state.get_class(class).round.is_some() {
-                continue;
-            }
+            rounds.iter().any(|&(other, time)| other == path && time <= now)
+        });
+        let paths = list_paths(&mut self.topology, topic, [path]);
+        let role = paths.iter().find(|(other, _)| *other == path).map(|(_, role)| *role);
+        let (Some(state), Some(role)) = (self.topics.get_mut(&topic), role) else { return Ok(()) };
+        if now >= state.repetition_time {
+            state.schedule_repetition(&mut self.rng, now);
+        }
+        for class in classes {
             let comparisons = state.list_comparisons(replica, class)?;
-            let has_imports = state.interest.has_imports;
-            let class_state = state.get_class(class);
             if comparisons.is_empty() {
-                class_state.plan = Default::default();
+                state[class].plan = Default::default();
                 self.unsettled.remove(&(topic, class));
                 continue;
             }
-            let request = class_state.plan.start_round(path, now);
-            class_state.round = Some(Round {
-                path,
-                role,
-                request,
-                may_upload: !is_publishing && (has_imports || request.upload_time.is_some()),
-                open_tasks: BTreeSet::new(),
-                excluded_paths: Vec::new(),
-                progress_time: now,
-                known_page_count: 0,
-                is_exact: true,
-                is_outdated: false,
-                is_holder_complete: true,
-                has_differences: false,
-                has_surplus: false,
-                first_uploaded_epoch: 0,
-            });
-            classes.push(class);
+            let request = state[class].plan.take_request(path, now);
+            let may_upload =
+                !is_publishing && (state.interest.has_imports || request.upload_time.is_some());
+            state[class].rounds.insert(path, Round::new(path, role, request, may_upload));
             ranges.extend(comparisons);
         }
-        if let Some(state) = self.topics.get(&topic).filter(|_| !classes.is_empty()) {
-            let (wrap_hint, work) = (state.interest.wrap_hint, Work::Compare(ranges));
-            let task = self.open_task(Task { id: 0, topic, wrap_hint, classes, rank: 0, work });
-            self.send_task(sink, task, path, original, now);
+        if let Some((range, _)) = ranges.first() {
+            let (wrap_hint, round) = (state.interest.wrap_hint, Some((range.class, path)));
+            let work = Work::Compare(ranges);
+            let task = self.open_task(Task { id: 0, topic, wrap_hint, round, rank: 0, work });
+            self.send_task(sink, task, (path, priority), original, now);
         }
         Ok(())
     }
@@ -163,19 +170,30 @@ impl Reconciler {
     fn open_task(&mut self, mut task: Task) -> Task {
         task.id = self.next_task_id;
         self.next_task_id += 1;
-        self.open_tasks.insert(task.id);
-        for &class in &task.classes {
-            if let Some(round) = self.find_round_mut(task.topic, class) {
-                round.has_differences |= !round.open_tasks.is_empty();
-                round.open_tasks.insert(task.id);
+        self.open_fetches.extend(task.round.is_none().then_some(task.id));
+        let now = self.last_advance_time;
+        for key in task.list_rounds() {
+            if let Some(round) = self.find_round_mut(task.topic, Some(key)) {
+                round.difference_time = (!round.open_tasks.is_empty()).then_some(now);
+                round.open_tasks.insert(task.id, !task.is_bound());
             }
         }
         task
     }
 
+    /// A task may have several requests. The first valid answer closes it.
+    pub(super) fn is_open(&self, task: &Task) -> bool {
+        self.open_fetches.contains(&task.id)
+            || task.list_rounds().into_iter().any(|key| {
+                let round = self.find_round(task.topic, Some(key));
+                round.is_some_and(|round| round.open_tasks.contains_key(&task.id))
+            })
+    }
+
     /// Queues a new task, unless it has nothing to fetch. Call it before closing its parent.
     pub(super) fn enqueue_task(&mut self, task: Task) {
-        if !matches!(&task.work, Work::Fetch(fetch) if fetch.ids.is_empty()) {
+        if !matches!(&task.work, Work::Fetch(Fetch { ids, .. }) | Work::FetchWraps(ids) if ids.is_empty())
+        {
             let task = self.open_task(task);
             self.requeue_task(task);
         }
@@ -187,39 +205,76 @@ impl Reconciler {
             let ids = std::mem::take(&mut fetch.ids);
             *fetch = fetch.select_ids(ids);
         }
-        if self.open_tasks.contains(&task.id) {
-            self.queue.insert((task.get_class(), task.rank, task.id), task);
+        if self.is_open(&task) {
+            self.queue.insert(task.get_queue_key(), task);
         }
     }
 
-    pub(super) fn close_task(&mut self, task: &Task, now: Time) {
-        self.open_tasks.remove(&task.id);
-        self.queue.remove(&(task.get_class(), task.rank, task.id));
-        for &class in &task.classes {
-            if let Some(round) = self.find_round_mut(task.topic, class)
-                && round.open_tasks.remove(&task.id)
-            {
-                round.progress_time = now;
-                if round.open_tasks.is_empty() {
-                    self.finish_round(task.topic, class, now);
-                }
+    /// Closes a task of one class.
+    pub(super) fn close_task(&mut self, task: &Task) {
+        self.open_fetches.remove(&task.id);
+        self.queue.remove(&task.get_queue_key());
+        let (Some((class, path)), Some(state)) = (task.round, self.topics.get_mut(&task.topic))
+        else {
+            return;
+        };
+        for round in state[class].rounds.values_mut() {
+            if round.path != path && !task.is_bound() {
+                round.first_current_id = self.next_task_id;
+            }
+            if round.open_tasks.remove(&task.id).is_some() && round.open_tasks.is_empty() {
+                self.idle_rounds.push((task.topic, (class, path)));
+            }
+            self.needs_advance = true;
+        }
+    }
+
+    /// Ends a round whose tasks have finished and whose pages are committed.
+    ///
+    /// A key event without the device's wrap has the same ID as an intact copy, and hides the removals
+    /// under it. So a round of control events first fetches those from its own holder.
+    pub(super) fn finish_round(
+        &mut self,
+        replica: &mut impl Replica,
+        topic: Topic,
+        key @ (class, path): RoundKey,
+        now: Time,
+    ) -> Result<(), Error> {
+        self.wake_topic(topic);
+        let Some(state) = self.topics.get_mut(&topic) else { return Ok(()) };
+        let (wrap_hint, is_downloaded) =
+            (state.interest.wrap_hint, state.get_download_range(class).is_some());
+        let round = state[class].rounds.get_mut(&path).filter(|round| round.open_tasks.is_empty());
+        let Some(Round { requested_keys, .. }) = round else { return Ok(()) };
+        if class == Class::Control && is_downloaded {
+            let mut ids = replica.list_unopened_keys(topic)?;
+            ids.retain(|id| requested_keys.len() < MAX_LISTED_IDS && requested_keys.insert(*id));
+            if !ids.is_empty() {
+                let work = Work::FetchWraps(ids.iter().map(EventId::to_short).collect());
+                self.enqueue_task(Task {
+                    id: 0,
+                    topic,
+                    wrap_hint,
+                    round: Some(key),
+                    rank: 0,
+                    work,
+                });
+                return Ok(());
             }
         }
-    }
-
-    fn finish_round(&mut self, topic: Topic, class: Class, now: Time) {
-        self.wake_topic(topic);
-        let Some(state) = self.topics.get_mut(&topic) else { return };
-        let has_imports = state.interest.has_imports;
-        let class_state = state.get_class(class);
-        let (Some(round), plan) = (class_state.round.take(), &mut class_state.plan) else { return };
+        let Some(round) = state[class].rounds.remove(&path) else { return Ok(()) };
+        state[class].was_inexact = !round.is_exact;
+        let (has_imports, plan) = (state.interest.has_imports, &mut state[class].plan);
         let Round { path, is_holder_complete, has_surplus, may_upload, .. } = round;
-        class_state.was_inexact = !round.is_exact;
         if !round.is_exact {
-            return plan.request_round(path, round.request);
+            plan.request_round(path, round.request);
+            return Ok(());
         }
-        plan.record_success(path, (is_holder_complete, has_surplus), &mut self.rng, now);
-        if has_surplus && (has_imports || !may_upload) && round.accepts_uploads(plan, has_imports) {
+        plan.record_success(path, is_holder_complete, has_surplus, now);
+        if has_surplus
+            && (has_imports || round.uploaded_count == 0)
+            && round.accepts_uploads(plan, has_imports)
+        {
             plan.request_upload(path, may_upload, &mut self.rng, now);
         }
         let is_confirmed = plan.is_confirmed(self.topology.directory().relays.len());
@@ -229,51 +284,17 @@ impl Reconciler {
             self.unsettled.remove(&(topic, class));
         }
         self.reports.push(Report::Finished { topic, class, path, is_confirmed });
+        Ok(())
     }
 
-    /// Ends the rounds of `task`, whose path has failed or stalled. The next ones prefer other paths.
-    pub(super) fn fail_rounds(&mut self, task: &Task, now: Time) {
-        if let Some(round) =
-            task.classes.first().and_then(|class| self.find_round(task.topic, *class))
-        {
-            let path = round.path;
-            task.classes.iter().for_each(|class| self.fail_round(task.topic, *class, path, now));
-        }
-    }
-
-    pub(super) fn fail_round(&mut self, topic: Topic, class: Class, faulty_path: Path, now: Time) {
-        self.abort_round(topic, class);
-        if let Some(state) = self.topics.get_mut(&topic) {
-            state.get_class(class).plan.record_failure(faulty_path, &mut self.rng, now);
-        }
-    }
-
-    pub(super) fn abort_rounds(&mut self, is_selected: impl Fn(Topic, &Round) -> bool) {
-        for topic in Vec::from_iter(self.topics.keys().copied()) {
-            for class in Class::ALL {
-                if self.find_round(topic, class).is_some_and(|round| is_selected(topic, round)) {
-                    self.abort_round(topic, class);
-                }
+    /// Ends the rounds of `task` because of `faulty_path`. The next ones prefer other paths.
+    pub(super) fn fail_rounds(&mut self, task: &Task, faulty_path: Path, now: Time) {
+        let Some(state) = self.topics.get_mut(&task.topic) else { return };
+        for (class, path) in task.list_rounds() {
+            if state[class].abort_rounds(|round| round.path == path) {
+                state[class].plan.record_failure(faulty_path, &mut self.rng, now);
             }
         }
-    }
-
-    /// Closes the tasks of a round. Their pages are still accepted.
-    pub(super) fn abort_round(&mut self, topic: Topic, class: Class) {
-        let Some(state) = self.topics.get_mut(&topic) else { return };
-        let Some(round) = state.get_class(class).round.take() else { return };
-        state.get_class(class).plan.request_round(round.path, round.request);
-        self.open_tasks.retain(|id| !round.open_tasks.contains(id));
-        self.queue.retain(|_, task| !round.open_tasks.contains(&task.id));
-        self.wake_topic(topic);
-        // The first comparison is shared with other classes.
-        for other in Class::ALL {
-            if self
-                .find_round(topic, other)
-                .is_some_and(|sibling| !sibling.open_tasks.is_disjoint(&round.open_tasks))
-            {
-                self.abort_round(topic, other);
-            }
-        }
+        self.wake_topic(task.topic);
     }
 }

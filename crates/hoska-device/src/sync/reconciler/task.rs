@@ -20,6 +20,9 @@ pub(super) const PACKET_LENGTH: usize = 1400;
 /// Tasks are numbered in the order of their creation.
 pub(super) type TaskId = u64;
 
+/// Identifies a round within its topic.
+pub(super) type RoundKey = (Class, Path);
+
 /// The size of a page.
 #[derive(Clone, Copy)]
 pub(super) struct PageSize {
@@ -39,8 +42,8 @@ pub(super) struct Task {
     pub id: TaskId,
     pub topic: Topic,
     pub wrap_hint: WrapHint,
-    /// The classes whose rounds are unfinished until this task is. Empty for a single fetch.
-    pub classes: Vec<Class>,
+    /// The round that is unfinished until this task is, or `None` for a single fetch.
+    pub round: Option<RoundKey>,
     /// The number of newer parts of the same backlog. Topics take turns by rank.
     pub rank: u32,
     pub work: Work,
@@ -53,6 +56,8 @@ pub(super) enum Work {
     ListExpired(Range),
     Read(Read),
     Fetch(Fetch),
+    /// Asks the round's own holder for key events whose stored copies lack the device's wrap.
+    FetchWraps(Vec<ShortId>),
 }
 
 /// A download of all events in a range.
@@ -117,9 +122,24 @@ impl Fetch {
 }
 
 impl Task {
-    /// Returns a task for the same rounds. It gets its own ID when it is queued.
+    /// Returns a task for the same round. It gets its own ID when it is queued.
     pub fn derive(&self, work: Work) -> Self {
-        Self { classes: self.classes.clone(), work, ..*self }
+        Self { work, ..*self }
+    }
+
+    /// Lists its round, or all that share this first comparison.
+    pub fn list_rounds(&self) -> Vec<RoundKey> {
+        let (Work::Compare(ranges), Some((_, path))) = (&self.work, self.round) else {
+            return Vec::from_iter(self.round);
+        };
+        ranges
+            .chunk_by(|left, right| left.0.class == right.0.class)
+            .map(|chunk| (chunk[0].0.class, path))
+            .collect()
+    }
+
+    pub fn get_queue_key(&self) -> (Class, u32, TaskId) {
+        (self.get_class(), self.rank, self.id)
     }
 
     /// Returns whether only the path of its round can perform it.
@@ -133,7 +153,7 @@ impl Task {
         match self.work {
             Work::Fetch(Fetch { is_repeated: true, .. }) => Class::Bulk,
             Work::Compare(_) => Class::Control,
-            _ => self.classes.first().copied().unwrap_or(Class::Urgent),
+            _ => self.round.map_or(Class::Urgent, |(class, _)| class),
         }
     }
 
@@ -141,6 +161,7 @@ impl Task {
         match &self.work {
             Work::Read(read) => read.expected_count,
             Work::Fetch(fetch) => fetch.ids.len() as u64,
+            Work::FetchWraps(ids) => ids.len() as u64,
             Work::Compare(_) | Work::List(_) | Work::ListExpired(_) => 0,
         }
     }
@@ -155,7 +176,7 @@ impl Task {
                 Work::ListExpired(range) => get_list_length((range.last - range.first).into()),
                 Work::List(list) => get_list_length(list.expected_count.saturating_sub(list.skip)),
                 Work::Read(read) if read.is_listed => get_list_length(read.expected_count),
-                Work::Read(_) | Work::Fetch(_) => {
+                Work::Read(_) | Work::Fetch(_) | Work::FetchWraps(_) => {
                     let length = self.count_events().saturating_mul(page.event_length as u64);
                     length.min(page.length.max(page.event_length) as u64) as usize
                 }
@@ -191,7 +212,7 @@ impl Task {
                 })
             }
             Work::Fetch(fetch) if fetch.ids.len() > page_count => {
-                let ids = if self.classes == [Class::Control] {
+                let ids = if matches!(self.round, Some((Class::Control, _))) {
                     fetch.ids.split_off(page_count)
                 } else {
                     let newest = fetch.ids.split_off(fetch.ids.len() - page_count);
@@ -227,7 +248,9 @@ impl Task {
             }
             &Work::List(Listing { class, epoch, skip, .. }) => Query::List { class, epoch, skip },
             Work::ListExpired(range) => Query::ListExpired { first: range.first },
-            Work::Fetch(fetch) => Query::Fetch { ids: fetch.ids.clone(), max_bytes },
+            Work::Fetch(Fetch { ids, .. }) | Work::FetchWraps(ids) => {
+                Query::Fetch { ids: ids.clone(), max_bytes }
+            }
         }
     }
 }

@@ -1,20 +1,26 @@
 //! The rounds of one topic. A round brings one class into agreement with one path's holder.
 
-use std::collections::BTreeSet;
-use std::ops::RangeInclusive;
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::{Index, IndexMut, RangeInclusive};
+use std::time::Duration;
 
 use hoska_wire::query::Range;
 use hoska_wire::reconcile::{select_digests, sum_digests};
-use hoska_wire::{Class, Epoch, Fingerprint};
+use hoska_wire::{Class, Epoch, EventId, Fingerprint};
+use rand::rngs::StdRng;
 
 use super::plan::{Plan, RoundRequest};
 use super::task::TaskId;
 use crate::Error;
 use crate::replica::{Replica, TopicInterest, TopicMode};
-use crate::sync::Time;
+use crate::sync::backoff::Backoff;
 use crate::sync::path::{HolderRole, Path};
+use crate::sync::{ConnectionId, Time};
 
 pub(super) const INITIAL_EVENT_LENGTH: usize = 400;
+/// Separates further rounds while a confirmation is impossible, such as without a standby.
+const REPETITION_BACKOFF: Backoff =
+    Backoff { initial: Duration::from_secs(6), max: Duration::from_secs(30) };
 
 pub(super) struct Round {
     /// The path that compares. Any path may download what that finds.
@@ -23,11 +29,14 @@ pub(super) struct Round {
     /// The request that it serves, which is restored unless it succeeds.
     pub request: RoundRequest,
     pub may_upload: bool,
-    pub open_tasks: BTreeSet<TaskId>,
+    /// The value is true for a download.
+    pub open_tasks: BTreeMap<TaskId, bool>,
+    /// Another round has downloaded events since the tasks below this ID were created.
+    pub first_current_id: TaskId,
     /// Other paths that have failed to supply a page.
     pub excluded_paths: Vec<Path>,
-    /// When it started, or a task last finished.
-    pub progress_time: Time,
+    /// The key events whose wraps it has requested.
+    pub requested_keys: BTreeSet<EventId>,
     /// The pages of reads that have brought nothing new.
     pub known_page_count: u32,
     /// False once the device may lack events of the holder although all tasks have succeeded.
@@ -35,17 +44,48 @@ pub(super) struct Round {
     /// Whether the connection has asked for a new round since this one started.
     pub is_outdated: bool,
     pub is_holder_complete: bool,
-    /// Whether the first comparison has led to further tasks.
-    pub has_differences: bool,
+    /// When an answer last led to a further task.
+    pub difference_time: Option<Time>,
     /// Whether the holder lacks events that the device has.
     pub has_surplus: bool,
-    /// The holder has deleted the lower epochs on purpose.
+    /// The holder has deleted the lower epochs on purpose, or no member has asked for them.
     pub first_uploaded_epoch: Epoch,
+    /// The events that it has reported for upload.
+    pub uploaded_count: u64,
 }
 
 impl Round {
+    pub fn new(path: Path, role: HolderRole, request: RoundRequest, may_upload: bool) -> Self {
+        Self {
+            path,
+            role,
+            request,
+            may_upload,
+            open_tasks: BTreeMap::new(),
+            first_current_id: 0,
+            excluded_paths: Vec::new(),
+            requested_keys: BTreeSet::new(),
+            known_page_count: 0,
+            is_exact: true,
+            is_outdated: false,
+            is_holder_complete: true,
+            difference_time: None,
+            has_surplus: false,
+            first_uploaded_epoch: 0,
+            uploaded_count: 0,
+        }
+    }
+
+    pub fn has_differences(&self) -> bool {
+        self.difference_time.is_some()
+    }
+
+    pub fn is_downloading(&self) -> bool {
+        self.open_tasks.values().any(|is_download| *is_download)
+    }
+
     /// Returns whether the holder should get the events that it lacks. An incomplete home copies
-    /// them from a complete one if it can. Every member would upload its history to a stand-in.
+    /// them from a complete one if it can. A fallback holder starts empty, and gets history on request.
     pub fn accepts_uploads(&self, plan: &Plan, has_imports: bool) -> bool {
         match self.role {
             HolderRole::Home => {
@@ -53,19 +93,27 @@ impl Round {
                     || self.is_holder_complete
                     || !plan.has_complete_path(self.path.connection)
             }
-            HolderRole::ActiveStandIn => has_imports,
+            HolderRole::ActiveStandIn => has_imports || self.request.requested_epoch.is_some(),
             HolderRole::IdleStandIn => false,
         }
     }
 }
 
-/// One class runs one round at a time, so that two paths never download the same backlog.
 #[derive(Default)]
 pub(super) struct ClassState {
     pub plan: Plan,
-    pub round: Option<Round>,
+    /// At most one of them downloads at a time, so two paths never supply the same backlog.
+    pub rounds: BTreeMap<Path, Round>,
     /// Whether the last round has downloaded a backlog and must be repeated.
     pub was_inexact: bool,
+}
+
+impl ClassState {
+    /// Ends the selected rounds and returns whether there were any. Their pages are still accepted.
+    pub fn abort_rounds(&mut self, is_selected: impl Fn(&Round) -> bool) -> bool {
+        let aborted = self.rounds.extract_if(.., |_, round| is_selected(round));
+        aborted.map(|(path, round)| self.plan.request_round(path, round.request)).count() > 0
+    }
 }
 
 pub(super) struct TopicState {
@@ -77,6 +125,23 @@ pub(super) struct TopicState {
     pub event_lengths: [usize; 2],
     /// The expired epochs below this one have been listed.
     pub listed_horizon: Epoch,
+    /// When the classes without a confirmation are compared again.
+    pub repetition_time: Time,
+    repetition_count: u32,
+}
+
+impl Index<Class> for TopicState {
+    type Output = ClassState;
+
+    fn index(&self, class: Class) -> &ClassState {
+        &self.classes[class as usize]
+    }
+}
+
+impl IndexMut<Class> for TopicState {
+    fn index_mut(&mut self, class: Class) -> &mut ClassState {
+        &mut self.classes[class as usize]
+    }
 }
 
 impl TopicState {
@@ -86,11 +151,30 @@ impl TopicState {
             classes: Default::default(),
             event_lengths: [INITIAL_EVENT_LENGTH; 2],
             listed_horizon: 0,
+            repetition_time: Time::ZERO,
+            repetition_count: 0,
         }
     }
 
-    pub fn get_class(&mut self, class: Class) -> &mut ClassState {
-        &mut self.classes[class as usize]
+    pub fn schedule_repetition(&mut self, rng: &mut StdRng, now: Time) {
+        self.repetition_time = now + REPETITION_BACKOFF.draw_delay(self.repetition_count, rng);
+        self.repetition_count = self.repetition_count.saturating_add(1);
+    }
+
+    /// Forgets the closed connections. Their replacements normally precede the next repetition.
+    pub fn retain_connections(
+        &mut self,
+        is_open: impl Fn(ConnectionId) -> bool,
+        rng: &mut StdRng,
+        now: Time,
+    ) {
+        for ClassState { plan, rounds, .. } in &mut self.classes {
+            rounds.retain(|path, _| is_open(path.connection));
+            plan.requests.retain(|path, _| is_open(path.connection));
+            plan.invalidate(|connection| !is_open(connection));
+        }
+        (self.listed_horizon, self.repetition_count) = (0, 0);
+        self.schedule_repetition(rng, now);
     }
 
     /// Returns the epochs that the device downloads.
