@@ -44,7 +44,7 @@ pub(super) enum Phase {
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Purpose {
     Subscription,
-    /// A listener for waiting work, if no stage of its handshake is slow.
+    /// A listener for waiting work, unless its handshake is slow.
     Trial,
     /// Single requests, without subscriptions.
     Direct,
@@ -188,7 +188,9 @@ impl Link {
 
     /// Starts a new write, and so a new TLS record. The relay can read a record only as a whole.
     pub fn finish_write(&mut self) {
-        self.writes.extend(Some(std::mem::take(&mut self.output)).filter(|it| !it.is_empty()));
+        if !self.output.is_empty() {
+            self.writes.push(std::mem::take(&mut self.output));
+        }
     }
 
     /// Returns the writes to pass to the transport.

@@ -68,6 +68,20 @@ fn device_recovers_when_its_edge_and_standby_fail_together() {
 }
 
 #[test]
+fn both_connections_of_a_distant_device_are_replaced_together_among_three_relays() {
+    let profile = LinkProfile { round_trip: Duration::from_secs(1), ..LinkProfile::SLOW };
+    let (mut world, history) = (World::new(3), History::new(1, 1));
+    world.add_sender(&history);
+    let device = world.add_member(profile, &history);
+    let count_handshakes =
+        |world: &World| world.relays.iter().map(|relay| relay.handshake_count).sum::<usize>();
+    let handshake_count = count_handshakes(&world);
+    world.cut_connections(device);
+    world.run_until(PROMISE, |world| count_handshakes(world) > handshake_count);
+    world.run_until(profile.round_trip, |world| count_handshakes(world) > handshake_count + 1);
+}
+
+#[test]
 fn relays_that_complete_the_handshake_and_then_hang_are_passed_over() {
     for working_index in 0..4 {
         let (mut world, history) = (World::new(4), History::new(1, 1));

@@ -14,7 +14,9 @@ impl Links {
             return self.iter_listeners().find(|listener| *listener == connection);
         }
         let mut links = self.links.iter_mut().filter(|(_, link)| link.relay == relay);
-        match links.find(|(_, it)| it.purpose == Purpose::Direct || it.phase == Phase::Accepted) {
+        match links
+            .find(|(_, link)| link.purpose == Purpose::Direct || link.phase == Phase::Accepted)
+        {
             Some((connection, link)) => {
                 link.last_use_time = now;
                 Some(*connection)
@@ -31,9 +33,13 @@ impl Links {
         self.dialer.cancel_replacement_delay();
     }
 
-    /// Abandons the other attempts to the same relay. Once enough are accepted, that includes all
-    /// that an outage has accumulated.
+    /// Abandons a trial that is late, or else the other attempts to the same relay. Once enough are
+    /// accepted, that includes all that an outage has accumulated.
     pub(super) fn handle_accepted(&mut self, connection: ConnectionId, now: Time) {
+        let Link { purpose, started_at, .. } = self.links[&connection];
+        if purpose == Purpose::Trial && now > started_at + self.get_trial_timeout(1) {
+            return self.abandon_attempt(connection);
+        }
         let mut abandoned = self.list_attempts(Phase::Connecting);
         if self.is_silent(now)
             && abandoned.len() >= 2
@@ -102,7 +108,8 @@ impl Links {
             self.abandon_attempt(connection);
         }
         if self.find_need(now).is_none() {
-            let attempts = [Phase::Connecting, Phase::Accepted].map(|it| self.list_attempts(it));
+            let attempts =
+                [Phase::Connecting, Phase::Accepted].map(|phase| self.list_attempts(phase));
             attempts.into_iter().flatten().for_each(|connection| self.remove_link(connection));
         } else if let Some((entry, time)) = self.select_attempt(now)
             && time <= now

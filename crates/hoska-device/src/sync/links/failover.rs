@@ -64,7 +64,8 @@ impl Links {
         if !self.links[&edge].is_serving && self.is_healthy(Some(standby), now) {
             return self.replace_edge(1, "relay is draining", now);
         }
-        self.probe = self.get_probe().filter(|it| self.links[&edge].last_progress < it.sent_at);
+        self.probe =
+            self.get_probe().filter(|probe| self.links[&edge].last_progress < probe.sent_at);
         let is_probe_due = self.get_probe_time().is_some_and(|time| now >= time);
         let Some(standby) = self.links.get_mut(&standby) else { return };
         match &mut self.probe {

@@ -22,7 +22,7 @@ const MAX_LISTENER_COUNT: usize = 6;
 const MAX_TRIAL_LISTENER_COUNT: usize = 2;
 /// Work must first wait for this many times the latest handshake, which is long on a slow link and at
 /// busy relays. A trial that does not help therefore costs a small share of the backlog's time.
-const HANDSHAKE_WAIT_RATIO: u32 = 8;
+const HANDSHAKE_WAIT_RATIO: u32 = 4;
 
 /// The reasons for listeners that do not follow from the connections alone.
 pub(super) struct Demand {
@@ -87,7 +87,9 @@ impl Links {
             (self.demand.cut_homes, self.demand.cut_homes_update_time) = (relays, None);
         } else if now >= *self.demand.cut_homes_update_time.get_or_insert(next_time) {
             let is_connected = |home: &RelayId| {
-                self.iter_subscribed().take(MAIN_CONNECTION_COUNT).any(|(_, it)| it.relay == *home)
+                self.iter_subscribed()
+                    .take(MAIN_CONNECTION_COUNT)
+                    .any(|(_, link)| link.relay == *home)
             };
             let homes = topics.map(|topic| self.list_homes(topic));
             let homes = homes.filter(|homes| homes.iter().any(is_connected)).flatten();
@@ -129,11 +131,11 @@ impl Links {
         }
     }
 
-    /// Returns how long each of TCP's and TLS's handshakes may take. The windows keep a queue of
-    /// more than [`MIN_SLACK`] at the bottleneck.
-    pub(super) fn get_trial_timeout(&self) -> Duration {
+    /// Returns how long `round_trip_count` round trips of a trial may take. The windows keep a queue
+    /// of more than [`MIN_SLACK`] at the bottleneck.
+    pub(super) fn get_trial_timeout(&self, round_trip_count: u32) -> Duration {
         let round_trips = self.iter_subscribed().map(|(_, link)| link.get_bounded_round_trip());
-        round_trips.max().unwrap_or_default() + MIN_SLACK
+        round_trips.max().unwrap_or_default() * round_trip_count + MIN_SLACK
     }
 
     /// Returns whether `relay` may have events that fewer than two connections would hear of.

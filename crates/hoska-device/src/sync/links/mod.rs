@@ -291,7 +291,7 @@ impl Links {
             };
             let limit = match link.purpose {
                 Purpose::Subscription => Time::MAX,
-                Purpose::Trial => link.last_progress + self.get_trial_timeout(),
+                Purpose::Trial => link.started_at + self.get_trial_timeout(2),
                 Purpose::Direct => link.last_use_time + 2 * ABANDON_TIMEOUT,
             };
             (*connection, timeout.min(limit))

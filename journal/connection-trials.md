@@ -1,0 +1,66 @@
+# A third relay, and faster reconnection
+
+## Problem
+
+A device kept its edge and its standby however slow, throttled or dishonest both were. Four stored failures had only that cause, with up to
+11 s of lateness. At a round trip of 1 s, a NAT drop took 11.3 s, and a link that is up for 5 s per minute lost 13 of 39 messages.
+
+## A third relay
+
+The rule is: when work has waited for 1 s plus four handshakes, dial another relay. Work waits while a request is overdue or
+refused, while one finds no window, or while the edge is inside a frame. The new connection is a listener, so the work tables
+need no change: it is one more path.
+
+Late runs of 13 stored failures and 6 shrunk seeds, on the virtual clock:
+
+| Step | Late runs | What it showed |
+|---|---|---|
+| Before | 38 of 95 | |
+| Dial whenever work has waited | 22 of 95 | Both uploads through slow relays pass. Two cases with a 2G device got up to 7 s later, and a seed with two faults failed. |
+| Keep the connection only if its handshake is not delayed | | The 2G cases returned to their old figures. |
+| A frame that is incomplete counts as waiting work | | `both-fetches-of-an-omission-fail` went from 2 late runs of 4 to none. |
+
+**Telling the device's link from two slow relays.** Both give full windows at the target latency on both connections, so nothing that
+the device measures there separates them. A third connection does: the windows keep at least 150 ms of queue at the bottleneck, and
+its handshake crosses that queue only if the bottleneck is the device's link. A trial is therefore dropped if TCP takes 100 ms more than the
+longest round trip of the other connections, or TCP and TLS together take 100 ms more than two. On a full link it costs one TCP handshake.
+The same test drops it at a relay whose handshakes queue, as in a storm. Its cost is that a relay which is 100 ms farther away is passed over.
+
+Rejected without a trial:
+
+- A threshold on the goodput. A 2G downlink (31 KB/s) and a slow relay (25 to 130 KB/s) overlap.
+- Comparing the goodput before and after. The device has then paid for the subscriptions and a round of every topic.
+- Replacing the listeners of a partition by this rule. Nothing waits when events are saved on a side that the device does not hear.
+- Dropping the topic filter of cut homes. Relays notice a returning peer at different times, so the whole fleet would dial.
+
+The first deadline allowed one round trip from the last progress. The simulator reports TCP and TLS as one event, so every trial
+failed above 100 ms. The stored cases have short round trips and did not show it; seed 2007302678 did.
+
+## Reconnection
+
+A trace at a 1 s round trip and three relays showed where the time went:
+
+| Stage | Before | Change |
+|---|---|---|
+| From the link's return to a SYN | Up to 2 s. Each relay had one attempt, which the kernel repeats, and a backoff followed its timeout. | A new attempt every 0.5 s, also to a relay that has one; backoffs count from an attempt's start |
+| The second connection | Abandoned when the first was accepted, then dialed after up to 2 s more | Kept if the last round trip exceeds the interval between attempts |
+| The standby after a NAT drop | The two silent relays were not redialed for 6 s | They are the last resort, at once |
+| The new edge | Became the standby, was probed, and took over two round trips later | Replaces a silent edge at once, because its handshake is the probe |
+
+Both connections are now established 2.1 to 3.1 s after the link returns. The limit of TCP and TLS 1.3 is 2.07 s.
+
+**TLS resumption was not built.** Without early data it saves no round trip, and the handshake's bytes take 0.07 s on 2G. Early data would save one, but
+can be replayed, and needs tickets that survive on every relay. TCP Fast Open needs a sysctl on the relay, and its cookie ends with the address.
+
+**A safety fault on the way.** A connection that was dialed after both had died became the standby. Its promotion then left the topics synced,
+as for a standby that has listened all along, so drafts could be sealed before any comparison. A promotion now keeps that state only if the old edge sent
+bytes after the new one had subscribed.
+
+## Idle traffic
+
+A packet capture shows 130 bytes every 4.24 s, which is 110.4 KB per hour. The earlier 120.1 KB included about 2.5 KB in the first seconds of a 900 s run: the
+heartbeats of an active edge, and a direct connection of the revocation lookups. An interval of 9 s would give 104 KB, but leaves 0.2 s of the ten for a silent standby beside
+an omitting edge. TCP keepalives cost 104 bytes, but a paused relay's kernel answers them.
+
+A cut of only the device's packets is still noticed after up to 13 s, because each connection passes one more frame. That delays no message by as much: while the standby
+can pass a frame, it announces the message, and the device pings. After the second frame, the next is due within 4.3 s.
