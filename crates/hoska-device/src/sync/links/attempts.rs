@@ -114,7 +114,14 @@ impl Links {
         } else if let Some((entry, time)) = self.select_attempt(now)
             && time <= now
         {
-            self.open_link(entry.clone(), Purpose::Subscription, now);
+            let entry = entry.clone();
+            let is_shared = |link: &&mut Link| {
+                (link.relay, link.purpose) == (entry.id, Purpose::Direct) && !link.is_established()
+            };
+            match self.links.values_mut().find(is_shared) {
+                Some(direct) => direct.purpose = Purpose::Subscription,
+                None => _ = self.open_link(entry, Purpose::Subscription, now),
+            }
             self.dialer.record_attempt(now);
             let unanswered = self.list_attempts(Phase::Connecting);
             if unanswered.len() > MAX_ATTEMPT_COUNT {
