@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use hoska_wire::EventId;
 
 use super::Evaluation;
-use super::ledger::{ChangeIndex, CutoffRecord, Grant};
+use super::ledger::{Change, ChangeIndex, CutoffRecord, Grant};
 use super::objection::{Exclusion, Leniency, Origin};
 use crate::amendment::{Amendment, ExclusionId};
 use crate::control::Role;
@@ -34,6 +34,8 @@ pub struct Decision {
     pub(crate) cut_off: Vec<ExclusionId>,
     /// Whether the ratification accepts an admin grant that it is too junior to revive.
     pub(crate) has_senior_grant: bool,
+    /// The provisional cutoffs outside the frontier that it replaces, and must therefore follow.
+    replaced_cutoffs: Vec<EventId>,
 }
 
 /// The changes that a ratification must follow, and the users whom it readmits.
@@ -48,7 +50,7 @@ pub(crate) struct RatificationPlan {
 impl<'a> Evaluation<'a> {
     /// Lists what `decider` should decide at `progress`. It ratifies none of `distrusted`.
     ///
-    /// An exclusion outside `frontier` changes nothing, so a removed user cannot force a decision.
+    /// An exclusion outside `frontier` changes nothing, so a removed user cannot force decisions at will.
     pub(crate) fn list_decisions(
         &mut self,
         decider: UserId,
@@ -67,11 +69,18 @@ impl<'a> Evaluation<'a> {
                 ratified: Vec::new(),
                 cut_off: Vec::new(),
                 has_senior_grant: false,
+                replaced_cutoffs: Vec::new(),
             };
-            let mut exclusions = self.list_open_exclusions(user);
-            exclusions
-                .retain(|open| open.carriers.iter().any(|&carrier| frontier.contains(carrier)));
-            for exclusion in exclusions {
+            for exclusion in self.list_open_exclusions(user) {
+                if !exclusion.carriers.iter().any(|&carrier| frontier.contains(carrier)) {
+                    if progress == SyncProgress::Messages
+                        && let Some(cutoff) = self.find_abandoned_cutoff(&exclusion, frontier)
+                    {
+                        decision.cut_off.push(exclusion.id);
+                        decision.replaced_cutoffs.push(self.ledger.changes[cutoff].id);
+                    }
+                    continue;
+                }
                 let needs_ratification = progress > SyncProgress::FilesOnly
                     && authority.is_some()
                     && self.awaits_ratification(&exclusion);
@@ -114,7 +123,9 @@ impl<'a> Evaluation<'a> {
                 changes.filter(|&change| !lenient.list_sustained_objections(change).is_empty()),
             );
         }
-        if plan.required.is_empty() {
+        let revives_nothing = plan.required.is_empty();
+        plan.required.extend(decisions.iter().flat_map(|decision| &decision.replaced_cutoffs));
+        if revives_nothing {
             return plan;
         }
         let has_senior_grant = decisions.iter().any(|decision| decision.has_senior_grant);
@@ -263,6 +274,29 @@ impl<'a> Evaluation<'a> {
         let mut changes = self.list_suspended(decision.user, &mut lenient);
         changes.retain(|&change| !self.ledger.can_ratify(authority, change));
         changes
+    }
+
+    /// Returns a provisional cutoff of an `exclusion` outside `frontier`. Its author was excluded
+    /// before it synced, so it would mark saved messages for good. Replacing it costs a key, so each
+    /// genuine member gets that once: until the frontier has a void provisional cutoff by it.
+    fn find_abandoned_cutoff(
+        &mut self,
+        exclusion: &Exclusion,
+        frontier: &IndexSet,
+    ) -> Option<ChangeIndex> {
+        let ledger = self.ledger;
+        let provisional = self.iter_cutoffs(exclusion).filter(|cutoff| !cutoff.is_final);
+        let cutoff =
+            provisional.map(|cutoff| cutoff.change).min_by_key(|&it| ledger.changes[it].id)?;
+        let Change { author, authority, .. } = ledger.changes[cutoff];
+        let is_replaced = ledger.users.values().flat_map(|record| &record.cutoffs).any(|other| {
+            !other.is_final
+                && ledger.changes[other.change].author.user == author.user
+                && frontier.contains(other.change)
+                && self.is_void(other.change)
+        });
+        (!is_replaced && !self.is_void(authority?) && !self.has_final_cutoff(exclusion))
+            .then_some(cutoff)
     }
 
     fn has_ratifier(&mut self, change: ChangeIndex) -> bool {

@@ -107,3 +107,18 @@ fn removals_that_end_each_others_regrants_still_cover_the_history() {
     };
     assert_eq!(alice.group().find_cutoffs(carol.author()), [expected.clone(), expected]);
 }
+
+#[test]
+fn removed_user_gets_only_one_provisional_cutoff_replaced() {
+    let [mut alice, mut bob] = create_members(["alice", "bob"]);
+    alice.remove(&bob).unwrap();
+    let decision_counts = [(); 2].map(|()| {
+        let sibling = bob.link_sibling();
+        bob.log.revoke_device(LogSigner::Device(&bob.secrets), sibling.secrets.id()).unwrap();
+        bob.rotate_key();
+        assert_eq!(bob.decide(SyncProgress::FilesOnly, &[]), 1);
+        alice.pull(&bob);
+        alice.decide(SyncProgress::Messages, &[])
+    });
+    assert_eq!(decision_counts, [1, 0]);
+}

@@ -148,3 +148,20 @@ fn junior_ratifier_marks_only_the_late_message_of_a_senior_admin_that_has_left()
     bob.pull(&mut stale_carol);
     assert_eq!(bob.get_late_texts(group), ["late"]);
 }
+
+#[test]
+fn exported_revocation_by_the_stale_laptop_of_a_removed_user_marks_no_saved_message() {
+    let relay = &mut Relay::default();
+    let [mut alice, mut phone] = ["alice", "bob"].map(Peer::create_user);
+    let group = create_group(relay, &mut alice, &mut [&mut phone]);
+    let mut laptop = link_device(relay, &mut phone, "laptop");
+    save_text(relay, group, &mut phone, "saved");
+    alice.remove(group, &mut phone);
+    relay.connect(&mut [&mut alice]);
+    phone.send_text(group, "late");
+    alice.pull(&mut phone);
+    laptop.revoke_device(phone.get_device_id()).unwrap();
+    laptop.export();
+    relay.connect(&mut [&mut laptop, &mut alice]);
+    assert_eq!(alice.get_late_texts(group), ["late"]);
+}
