@@ -36,6 +36,9 @@ pub struct Decision {
     pub(crate) has_senior_grant: bool,
     /// The provisional cutoffs outside the frontier that it replaces, and must therefore follow.
     replaced_cutoffs: Vec<EventId>,
+    /// The user's exclusions outside the frontier that await a ratification too. This one is final for
+    /// its own exclusions, so it must not omit a change because of those.
+    deferred: Vec<ExclusionId>,
 }
 
 /// The changes that a ratification must follow, and the users whom it readmits.
@@ -70,9 +73,13 @@ impl<'a> Evaluation<'a> {
                 cut_off: Vec::new(),
                 has_senior_grant: false,
                 replaced_cutoffs: Vec::new(),
+                deferred: Vec::new(),
             };
             for exclusion in self.list_open_exclusions(user) {
                 if !exclusion.carriers.iter().any(|&carrier| frontier.contains(carrier)) {
+                    decision
+                        .deferred
+                        .extend(self.awaits_ratification(&exclusion).then_some(exclusion.id));
                     if progress == SyncProgress::Messages
                         && let Some(cutoff) = self.find_abandoned_cutoff(&exclusion, frontier)
                     {
@@ -348,8 +355,11 @@ impl<'a> Evaluation<'a> {
 
     fn relax(&self, decisions: &[Decision], distrusted: &[EventId]) -> Self {
         let indices = distrusted.iter().filter_map(|id| self.ledger.change_indices.get(id));
+        let ratifying = decisions.iter().filter(|decision| !decision.ratified.is_empty());
+        let exclusions =
+            ratifying.flat_map(|decision| decision.ratified.iter().chain(&decision.deferred));
         self.to_lenient(Leniency {
-            exclusions: decisions.iter().flat_map(|decision| &decision.ratified).copied().collect(),
+            exclusions: exclusions.copied().collect(),
             exceptions: indices.copied().collect(),
             is_for_marks: false,
         })

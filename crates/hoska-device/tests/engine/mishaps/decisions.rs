@@ -165,3 +165,19 @@ fn exported_revocation_by_the_stale_laptop_of_a_removed_user_marks_no_saved_mess
     relay.connect(&mut [&mut laptop, &mut alice]);
     assert_eq!(alice.get_late_texts(group), ["late"]);
 }
+
+#[test]
+fn saved_grant_stands_after_a_stale_removal_and_a_stale_leave_of_its_author() {
+    let relay = &mut Relay::default();
+    let [mut alice, mut phone, mut carol] = ["alice", "bob", "carol"].map(Peer::create_user);
+    let group = create_group(relay, &mut alice, &mut []);
+    add_member(relay, group, &mut alice, &mut phone, Role::Admin);
+    let mut laptop = link_device(relay, &mut phone, "laptop");
+    relay.connect(&mut [&mut alice]);
+    add_member(relay, group, &mut phone, &mut carol, Role::Member);
+    leave_group(&mut laptop, group);
+    laptop.export().into_iter().for_each(|envelope| relay.store(envelope));
+    alice.remove(group, &mut phone);
+    relay.connect(&mut [&mut alice, &mut carol]);
+    assert_eq!(alice.get_member_names(group), ["alice", "carol"]);
+}
