@@ -58,6 +58,12 @@ if the reset was already published or is the earlier one by the clocks. That loo
 In seed 3010000391 a ratification readmitted a user whom its author had never seen as dropped, so nobody invited its device. Inviting everyone whom the ratified party
 had added would cost a notice per member. A dropped device now stays subscribed instead, and holds what it cannot open within the quota.
 
+## A cutoff beside a held reply
+
+In seed 3011000523 an admin had downloaded the target's last message and still marked it. It was a reply to a message from before that admin's
+grant, so it was held while its parent was fetched. A final cutoff now waits for held events as a review does for missing keys, and as briefly,
+because anyone can publish an event that never applies.
+
 ## A recovered device with an old view
 
 It knows a group only as of its user's grant. It now looks up those members' logs, and former members pass its log on. It had also been able to rotate itself

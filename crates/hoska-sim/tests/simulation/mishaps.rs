@@ -70,3 +70,20 @@ fn saved_grant_stands_if_the_remover_first_gets_it_in_a_file() {
     run.finish();
     assert_eq!(run.filter_members(REMOVER, 0..3), [REMOVER, JOINER]);
 }
+
+#[test]
+fn removal_by_a_later_admin_marks_no_reply_whose_parent_it_has_yet_to_fetch() {
+    let (member, admin) = (1, 2);
+    let mut run = Run::start(3, 2);
+    let parent = run.send(0);
+    run.wait(2000);
+    run.promote(admin);
+    run.wait(2000);
+    run.set_offline(&[admin], true);
+    run.reply(member, parent);
+    run.wait(2000);
+    run.remove(admin, member);
+    let summary = run.finish();
+    assert!(summary.get_count("marks checked on messages saved before an exclusion") > 0);
+    assert_eq!(summary.get_count("feed entries: flagged"), 0);
+}

@@ -16,7 +16,7 @@ use crate::engine::transaction::{Facet, Transaction};
 const REVIEW_DELAY: Duration = Duration::from_secs(3);
 /// Other devices wait longer, by a random part of this much per admin, so that few decide at once.
 const REVIEW_JITTER_PER_ADMIN: Duration = Duration::from_millis(500);
-/// A review waits for missing keys, but anyone can publish a key event that nobody can open.
+/// A review waits for missing keys and parents, but anyone can publish an event that never applies.
 const KEY_WAIT_INTERVAL: Duration = Duration::from_secs(1);
 const MAX_KEY_WAIT_COUNT: u32 = 8;
 /// Like key requests, the wait for secrets lasts until a holder returns or another device decides.
@@ -84,11 +84,16 @@ impl Transaction<'_> {
             && attempt_count < MAX_KEY_WAIT_COUNT
             && self.gate.has_roots(topic, Facet::CONTROL_KEY..=Facet::SECRET)?
         {
-            let update = "UPDATE reviews SET attempt_count = attempt_count + 1 WHERE topic = ?";
-            self.gate.execute(update, [topic.0])?;
-            self.limit_work_delay(KEY_WAIT_INTERVAL);
-            return Ok(());
+            return self.postpone_review(topic);
         }
+        // A held reply is no last seen message until its parent is fetched, so a cutoff would mark it.
+        let has_held_events = progress == SyncProgress::Messages
+            && attempt_count < MAX_KEY_WAIT_COUNT
+            && self.gate.list_held_counts()?.get(&topic).is_some_and(|&count| count > 0);
+        if has_held_events {
+            self.postpone_review(topic)?;
+        }
+        let progress = if has_held_events { SyncProgress::Control } else { progress };
         // A final cutoff would mark the messages that this device cannot read yet.
         let is_unreadable =
             progress == SyncProgress::Messages && self.lacks_frontier_secret(topic)?;
@@ -175,6 +180,13 @@ impl Transaction<'_> {
             Some(log) => !group.is_live_with_log(author, &log),
             None => !group.is_live(author),
         })
+    }
+
+    fn postpone_review(&mut self, topic: Topic) -> Result<(), Error> {
+        let update = "UPDATE reviews SET attempt_count = attempt_count + 1 WHERE topic = ?";
+        self.gate.execute(update, [topic.0])?;
+        self.limit_work_delay(KEY_WAIT_INTERVAL);
+        Ok(())
     }
 
     fn has_review(&self, topic: Topic) -> Result<bool, Error> {

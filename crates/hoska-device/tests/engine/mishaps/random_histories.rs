@@ -229,7 +229,8 @@ fn random_histories_eject_nobody_mark_nothing_and_converge() {
 
 #[test]
 fn random_histories_with_resignations_keep_an_admin() {
-    for seed in 0..SEED_COUNT {
+    // The last one exports a leave under a key that no remaining member has.
+    for seed in (0..SEED_COUNT).chain([549]) {
         let (violations, trace) = run_history(seed, true);
         assert!(violations.is_empty(), "seed {seed}: {violations:?} after {trace:#?}");
     }
