@@ -150,7 +150,7 @@ fn poll_socket(
     if let Socket::Dialing(dial, connector) = socket
         && let Poll::Ready(stream) = dial.as_mut().poll(context)?
     {
-        let stream = ProgressStream::new(stream);
+        let stream = ProgressStream::new_corked(stream);
         let handshake = connector.connect(tls::get_server_name(), stream);
         *socket = Socket::Connecting(Box::pin(async { Ok(handshake.await?.into()) }));
         handle_event(SocketEvent::Bytes(&[]));
@@ -160,11 +160,15 @@ fn poll_socket(
     {
         handle_event(SocketEvent::Connected(&stream));
         *socket = Socket::Open(Box::new(OpenSocket { stream, output: BytesMut::new() }));
+        // The client's next step writes its first frames, and the poll after it sends them.
+        context.waker().wake_by_ref();
+        return Ok(false);
     }
     match socket {
         Socket::Dialing(..) | Socket::Connecting(_) => Ok(false),
         Socket::Failed(error) => Err(error.kind().into()),
         Socket::Open(open) => {
+            open.stream.get_mut().0.uncork();
             let has_more_input =
                 open.read_input(context, |bytes| handle_event(SocketEvent::Bytes(bytes)))?;
             open.flush_output(context)?;
