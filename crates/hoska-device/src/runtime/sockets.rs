@@ -59,7 +59,7 @@ impl OpenSocket {
         let mut total_length = 0;
         while total_length < READ_BUDGET {
             let Poll::Ready(bytes) = Pin::new(&mut self.stream).poll_fill_buf(context)? else {
-                if self.stream.get_mut().0.take_progress() {
+                if self.stream.get_mut().0.take_progress() && total_length == 0 {
                     consume(&[]);
                 }
                 return Ok(false);
