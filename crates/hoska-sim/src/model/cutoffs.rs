@@ -131,7 +131,12 @@ impl History {
         let grants = || view.iter_grants(user).filter(|(id, _)| !void_events.contains(id));
         let is_open = match generation {
             Some(_) => self.is_entry_open(user, carriers, grants().map(|(id, _)| id)),
-            None => self.get_control(*exclusion).find_last_seen(user).is_none(),
+            // The change that objects to a succession is no exclusion of its author.
+            None => {
+                let control = self.get_control(*exclusion);
+                control.demotes(user)
+                    || control.removes(user) && control.find_last_seen(user).is_none()
+            }
         };
         let is_ratified = self.iter_amendments(events).any(|(_, item)| {
             matches!(item, Amendment::Ratify { user: target, exclusions, .. }
