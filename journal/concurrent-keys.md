@@ -114,5 +114,8 @@ check was clean. The first row's two runs were two minutes apart.
 
 The last row is now `t8-delayed-keys-churn.toml`. The rule for strangers has no effect in these runs, which have no revocation.
 
+Repeated at `fddd9df`, at a load of 140 to 250: seed 21 on four cores had 11 keys, and the last row 27, which is 1.58 x and a miss. I did not
+attribute those. In a 60 s partition with churn on both sides, three runs had 86, 85 and 92 keys for 64.8 required, which misses too.
+
 A waiting send takes one more round of control events: about two round trips, and at most the 3 s after which any draft is sealed
 without a confirmation. If the keys' author is offline, one send in 500 waits for nothing.

@@ -22,7 +22,7 @@ is not cut off, and neither is an old device when the contact of a recovered one
 | Harm | History |
 |---|---|
 | A removed user reads on, and saved messages are marked | A recovered device that no member has admitted adds or removes someone. That admitted it to the view of its user's grant. |
-| A removed user reads on, or a member misses a message | A stale admin adds someone who cannot open the key of a saved removal or grant. A race remains; see below. |
+| A removed user reads on, or a member misses a message | A stale admin adds someone who cannot open the key of a saved removal or grant. It also published the invitation before the key that opens the removal, which leaked in 6 of 8 runs; see [merging keys](merging-keys.md). |
 | A removed user reads on | A stale laptop revokes the phone that removed the user, and promotes or adds that user. |
 | A user who has left reads on | Its stale device leaves under a new key that a concurrent joiner cannot open. That leave waits for a sync now. If an export seals it, the device shares the control key after its next sync. |
 | A cancelled joiner reads | A restored backup sealed an addition that was cancelled after the backup. |
@@ -44,8 +44,7 @@ Each with a test has it ignored.
 
 | Harm | History | Avoidable |
 |---|---|---|
-| A removed user reads a joiner's messages | The stale admin publishes the invitation, and reports everything as saved, before it authors the key that opens the removal. Stopped then, it leaked in 6 of 8 runs on real processes; stopped 1 s later, in none. | Yes: hold the invitation until the sync. |
-| The same | A courier uploads the stale grant, and no member connects before the joiner sends. | Only if a device waits for each key that it cannot open, and anyone with the topic can publish one. |
+| A removed user reads a joiner's messages | A courier uploads the stale grant, and no member connects before the joiner sends. | Only if a device waits for each key that it cannot open, and anyone with the topic can publish one. |
 | The lost phone reads on | It links a laptop by file without having seen a grant, and the laptop revokes it. | Yes, if members read each other's revocation inboxes, which shows relays more. |
 | A removed user's device shows as a member | A sibling that has missed its user's leave links it. One random history; no test. | Not diagnosed |
 | A new phone is cut off, and told | A stale tablet revokes the phone that linked it. Its messages and grants stand. | Not without admitting a thief's link. No test. |

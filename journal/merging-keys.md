@@ -24,8 +24,18 @@ missed devices fails too: a device that has left stops reading the group, so it 
 a sync or an export, like an admin's, and is then under a key that reaches every saved member. Nobody else could have seen it earlier. A leave
 under another user's key stays immediate, because that key's author merges.
 
+## Invitations wait for the merge
+
+I first accepted that the joiner is unaware between the upload of its invitation and the merging key. On real processes that leaked in six of
+eight runs: the admin reported everything as saved before it had made the key, and was stopped. An invitation that is sealed without a sync now
+enters the upload queue after the group's next step of work, behind that key, and counts as unsaved until then. Eight of eight runs then passed.
+My first version also held the invitations of a new group until its sync, which made two stored simulations late by up to 1 s. A new group has no other branch.
+Holding those of a promotion, which admits no device, shifted two others by milliseconds and made them late by up to 3.1 s. Over 30 seeds each, those
+scenarios failed 2 and 1 times with that version and 3 and 0 times without it. They are no longer held, so a member whom a stale promotion revives
+after a void removal still has the original race.
+
 ## What remains
 
-The joiner is unaware between the upload of its admission and that key, which takes the admin one sync. If the admin disconnects in between,
-or another device has made the branch's last key and is offline, the joiner depends on its key request as before. The same holds for a
-leave that is exported or has the recovery key, which cannot wait.
+The key and the invitation are published concurrently, so the admin can still fail after only the invitation has arrived. A joiner that gets its
+admission in a file, or whose branch ends in the key of another device that is offline, depends on its key request as before. So do the members
+that a leave has missed if it is exported or has the recovery key, which cannot wait.

@@ -36,5 +36,7 @@ that are not saved yet. The order of keys and revocations is in memory, so a res
 | 2 | 152 | 281 (1.85 x) | 188 (1.24 x) | 768, 680 |
 | 3 | 126.9 | 203 (1.60 x) | 148 (1.17 x) | 673, 620 |
 
+Seed 1 had 122 and 127 keys in two later runs, with [merging keys](merging-keys.md).
+
 The first membership event of an admin device in a group after each new revocation still costs a key. Where strangers' revocations
 are more frequent than an admin's changes, a grant or removal costs two keys, and T8 is missed. Only the fourth option removes that.

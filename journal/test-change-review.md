@@ -90,6 +90,7 @@ changes of members and devices on both sides. The checker attributes every pair 
 |---|---|---|---|---|
 | Before this review | 37,774 | 218 | 426 | 0 |
 | After it | 37,769 | 218 | 41 | 0 |
+| The same at `fddd9df`, at a load of 250 | 37,725 | 225 | 100 | 0 |
 
 The 385 that are no longer listed were sealed after their sender had applied a revocation, and are now checked as forbidden. No product fault showed.
 The old run cannot be attributed afterwards, but its listed cases were removed members, and the same kind here is `AccessEnded`.

@@ -202,7 +202,6 @@ fn revoked_phone_that_a_fork_of_an_admin_adds_reads_no_grant_of_the_original() {
 }
 
 #[test]
-#[ignore = "this fails in most runs; see journal/membership-mishaps.md"]
 fn saved_removal_binds_a_member_that_a_stale_admin_adds() {
     let fixture = Fixture::start(3);
     let [mut alice, mut bob, mut carol, mut dave, mallory] =

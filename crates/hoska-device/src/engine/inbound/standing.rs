@@ -123,6 +123,7 @@ impl Transaction<'_> {
             self.schedule_review(group)?;
         } else {
             self.end_review(topic)?;
+            self.release_invitations(topic)?;
             // With an invitation, the events that admit this device are still to come.
             if !self.has_invitation(topic)? {
                 self.delegate_log_delivery(topic)?;

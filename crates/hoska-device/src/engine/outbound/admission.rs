@@ -89,6 +89,7 @@ impl Transaction<'_> {
         mut authored: Authored,
         admission: &Admission,
     ) -> Result<(), Error> {
+        let needs_sync = self.needs_sync_to_invite(&authored)?;
         let (topic, invitations) = (authored.group, std::mem::take(&mut authored.invitations));
         self.submit(authored)?;
         let group = self.get_joined_group(topic)?;
@@ -105,9 +106,12 @@ impl Transaction<'_> {
             .filter(|author| !admission.lookups.contains_key(&author.user))
             .map(|author| (author.device.derive_inbox_topic(), author))
             .collect();
-        invitations.iter().try_for_each(|invitation| match unchecked.get(&invitation.topic()) {
-            Some(&recipient) => self.withhold_invitation(topic, recipient, invitation),
-            None => self.submit_notice(invitation),
-        })
+        for invitation in &invitations {
+            if let Some(&recipient) = unchecked.get(&invitation.topic()) {
+                self.withhold_invitation(topic, recipient, invitation)?;
+            }
+            self.submit_invitation(topic, invitation, needs_sync)?;
+        }
+        Ok(())
     }
 }

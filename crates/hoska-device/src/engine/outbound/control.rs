@@ -29,6 +29,7 @@ impl Transaction<'_> {
     /// Applies and queues the events of one operation. A sibling that they admit gets the keyring,
     /// and a restored user the keys that it has missed.
     pub fn submit(&mut self, authored: Authored) -> Result<(), Error> {
+        let needs_sync = self.needs_sync_to_invite(&authored)?;
         let Authored { group: topic, events, secrets, invitations } = authored;
         let previous_view = self.find_group(topic)?.map(|group| group.get_current_view().clone());
         // With all keys known first, a create event applies without waiting for its successor.
@@ -44,7 +45,9 @@ impl Transaction<'_> {
             self.queue_own_upload(&envelope, None)?;
             self.admit(envelope, Source::Local)?;
         }
-        invitations.iter().try_for_each(|envelope| self.submit_notice(envelope))?;
+        for invitation in &invitations {
+            self.submit_invitation(topic, invitation, needs_sync)?;
+        }
         self.update_changed_groups()?;
 
         let (Some(previous_view), Some(own)) = (previous_view, self.get_author()) else {

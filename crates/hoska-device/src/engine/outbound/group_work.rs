@@ -54,6 +54,7 @@ impl Transaction<'_> {
         if self.gate.get_counts().pending > 0 {
             return Ok(());
         }
+        self.release_invitations(topic)?;
         if self.find_blocker(topic)?.is_none() {
             self.seal_outbox(topic)?;
         }
@@ -69,6 +70,7 @@ impl Transaction<'_> {
             "SELECT topic FROM groups WHERE needs_rotation OR needs_recovery_entry OR EXISTS
              (SELECT 1 FROM operations WHERE topic = groups.topic AND {IS_QUEUED})
              OR topic IN (SELECT topic FROM queued_changes WHERE error IS NULL)
+             OR topic IN (SELECT topic FROM queued_invitations)
              OR topic IN (SELECT topic FROM queued_keyrings UNION SELECT topic FROM unsynced_leaves)"
         );
         self.memory

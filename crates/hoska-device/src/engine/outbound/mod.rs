@@ -8,6 +8,7 @@ mod devices;
 mod drafts;
 mod drop_notices;
 mod group_work;
+mod invitations;
 mod membership;
 mod queued_changes;
 mod resets;

@@ -86,7 +86,7 @@ impl Transaction<'_> {
             "INSERT INTO withheld_invitations VALUES (?, ?, ?, ?)",
             (recipient.user.0, topic.0, invitation.id().0, recipient.device.0),
         )?;
-        self.store_own_notice(invitation)
+        Ok(())
     }
 
     /// A revoked device gets no invitation, so it does not learn the ID of a group that is new to it.
@@ -109,7 +109,9 @@ impl Transaction<'_> {
                 && !self.is_revoked(log, device)?
                 && let Some(invitation) = self.find_envelope(id)?
             {
-                self.queue_own_upload(&invitation, None)?;
+                self.upload_invitation_if_ready(topic, &invitation)?;
+            } else {
+                self.gate.execute("DELETE FROM queued_invitations WHERE id = ?", [id.0])?;
             }
         }
         Ok(())

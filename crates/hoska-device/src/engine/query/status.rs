@@ -28,7 +28,7 @@ impl Engine {
     pub fn get_status(&mut self) -> Result<Status, Error> {
         let query = formatcp!(
             "SELECT (SELECT count(*) FROM uploads WHERE is_own)
-             + (SELECT count(*) FROM withheld_invitations)
+             + (SELECT count(*) FROM (SELECT id FROM withheld_invitations UNION SELECT id FROM queued_invitations))
              + (SELECT count(*) FROM queued_changes WHERE error IS NULL)
              + (SELECT count(*) FROM groups JOIN reviews USING (topic) WHERE is_local AND needs_rotation)
              + (SELECT count(*) FROM operations WHERE {IS_QUEUED})"

@@ -1,5 +1,8 @@
 //! Devices that enter a group through a stale device, and cannot open the keys that it has missed.
 
+use hoska_device::replica::{LookupOutcome, Replica};
+use hoska_wire::Class;
+
 use super::*;
 
 /// Removes `target` under a key that no earlier view of the group has.
@@ -146,4 +149,32 @@ fn saved_leave_of_a_stale_device_binds_a_member_that_it_had_missed() {
     save_text(relay, group, &mut carol, "secret");
     bob.deliver(relay.envelopes.clone());
     assert_eq!(bob.get_texts(group), NO_TEXTS);
+}
+
+#[test]
+fn invitation_of_a_stale_admin_is_uploaded_after_the_key_that_merges_its_branch() {
+    let relay = &mut Relay::default();
+    let [mut alice, mut bob, mut carol, mut mallory] =
+        ["alice", "bob", "carol", "mallory"].map(Peer::create_user);
+    let group = create_group(relay, &mut alice, &mut [&mut mallory]);
+    add_member(relay, group, &mut alice, &mut bob, Role::Admin);
+    remove_under_new_key(relay, group, &mut alice, &mut mallory);
+    bob.add_members(group, &[carol.get_contact()], Role::Member).unwrap();
+    let outcomes = [(carol.get_user_id(), LookupOutcome::Complete)];
+    bob.finish_lookups(&outcomes.into()).unwrap();
+    let mut bob = bob.restart("restarted");
+    bob.deliver(relay.envelopes.iter().filter(|event| event.topic() == group).cloned().collect());
+    let list_uploads = |bob: &mut Peer| {
+        let uploads = bob.list_uploads(Class::Control, 0, usize::MAX, usize::MAX).unwrap();
+        Vec::from_iter(uploads.into_iter().map(|upload| upload.envelope))
+    };
+    let uploads = list_uploads(&mut bob);
+    assert!(uploads.iter().all(|event| event.topic() != carol.get_inbox()));
+    assert_eq!(bob.get_status().unwrap().unsaved, uploads.len() as u64 + 1);
+
+    bob.mark_synced(group);
+    bob.finish_work();
+    let new_uploads = list_uploads(&mut bob).split_off(uploads.len());
+    assert!(new_uploads[0].key_seal().is_some());
+    assert!(new_uploads.iter().any(|event| event.topic() == carol.get_inbox()));
 }

@@ -35,3 +35,6 @@ ALTER TABLE groups ADD COLUMN is_dropped INTEGER NOT NULL DEFAULT 0;
 
 -- The groups that this device has left on a stale view. It reads their control events until a sync.
 CREATE TABLE unsynced_leaves (topic BLOB PRIMARY KEY, key_id BLOB NOT NULL) STRICT, WITHOUT ROWID;
+
+-- The invitations that are stored, and are uploaded once their group is synced.
+CREATE TABLE queued_invitations (id BLOB PRIMARY KEY, topic BLOB NOT NULL) STRICT, WITHOUT ROWID;

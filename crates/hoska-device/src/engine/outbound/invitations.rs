@@ -1,0 +1,69 @@
+//! Keeps a stale device's invitations from relays until it has synced their group.
+//!
+//! The invited device cannot open a saved removal that is concurrent with its admission, until this
+//! device has merged the two branches. See `journal/merging-keys.md`.
+
+use std::collections::BTreeSet;
+
+use hoska_group::Authored;
+use hoska_wire::{Envelope, EventId, Topic};
+
+use crate::Error;
+use crate::engine::transaction::Transaction;
+
+impl Transaction<'_> {
+    /// Returns true if the invitations of `authored`, which is not submitted yet, wait for a sync:
+    /// the group exists and is not synced, and they or earlier ones admit a device.
+    pub(super) fn needs_sync_to_invite(&mut self, authored: &Authored) -> Result<bool, Error> {
+        let topic = authored.group;
+        if authored.invitations.is_empty() || self.memory.is_synced(topic) {
+            return Ok(false);
+        }
+        let Some(group) = self.find_group(topic)? else { return Ok(false) };
+        let roster = group.get_current_view().iter_roster();
+        let inboxes = BTreeSet::from_iter(roster.map(|it| it.author.device.derive_inbox_topic()));
+        Ok(authored.invitations.iter().any(|invitation| !inboxes.contains(&invitation.topic()))
+            || self.gate.has_row("SELECT 1 FROM queued_invitations WHERE topic = ?", [topic.0])?)
+    }
+
+    /// Stores an invitation to `topic`, and uploads it unless it waits for a sync or a lookup.
+    /// `needs_sync` is the result of [`Self::needs_sync_to_invite`].
+    pub(super) fn submit_invitation(
+        &mut self,
+        topic: Topic,
+        invitation: &Envelope,
+        needs_sync: bool,
+    ) -> Result<(), Error> {
+        if needs_sync && self.is_live_in(topic)? {
+            let insert = "INSERT OR IGNORE INTO queued_invitations VALUES (?, ?)";
+            self.gate.execute(insert, (invitation.id().0, topic.0))?;
+            self.memory.groups_with_work.insert(topic);
+        }
+        self.upload_invitation_if_ready(topic, invitation)?;
+        self.store_own_notice(invitation)
+    }
+
+    /// Call it after any merge that is due, or when this device can no longer make one.
+    pub fn release_invitations(&mut self, topic: Topic) -> Result<(), Error> {
+        let delete = "DELETE FROM queued_invitations WHERE topic = ? RETURNING id";
+        for id in self.gate.query_all(delete, [topic.0], |row| row.get(0).map(EventId))? {
+            if let Some(invitation) = self.find_envelope(id)? {
+                self.upload_invitation_if_ready(topic, &invitation)?;
+            }
+        }
+        Ok(())
+    }
+
+    pub(super) fn upload_invitation_if_ready(
+        &mut self,
+        topic: Topic,
+        invitation: &Envelope,
+    ) -> Result<(), Error> {
+        let query = "SELECT 1 FROM queued_invitations WHERE id = ?1
+                     UNION ALL SELECT 1 FROM withheld_invitations WHERE topic = ?2 AND id = ?1";
+        if self.gate.has_row(query, (invitation.id().0, topic.0))? {
+            return Ok(());
+        }
+        self.queue_own_upload(invitation, None)
+    }
+}
