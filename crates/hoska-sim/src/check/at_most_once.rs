@@ -21,10 +21,11 @@ pub fn check_entry(
         entry.sequence
     );
     let outcome = record.outcomes.get(&id).filter(|_| entry.change != Change::Flagged);
-    // Only the key reveals a forgery. `dependencies` checks the entitlement of an applied event.
+    // Only the key reveals a forgery.
     let is_genuine = simulation.history.find_event(id).is_some();
     let decrypted_outcome = if is_genuine { Change::Applied } else { Change::Rejected };
-    let is_restored = (outcome, entry.change) == (Some(&Change::Opaque), decrypted_outcome);
+    let is_restored = (outcome, entry.change) == (Some(&Change::Opaque), decrypted_outcome)
+        && record.was_restored(&simulation.history, id);
     ensure!(
         outcome.is_none() || is_restored,
         AtMostOnce,

@@ -48,7 +48,7 @@ pub fn check_entry(
             );
             // A device keeps a key that it got under a restoration that has become void.
             ensure!(
-                is_entitled || record.was_restored(&simulation.history, event),
+                is_entitled || record.was_restored(&simulation.history, id),
                 Removal,
                 "device {device} is not entitled to {}",
                 event.describe()

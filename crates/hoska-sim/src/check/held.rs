@@ -55,7 +55,8 @@ pub fn check_states(simulation: &mut Simulation, device: usize) -> Result<(), Vi
         );
         // A restoration holds an opaque message again. It stays held if the restoration is voided.
         let was_reopened = outcome.is_none()
-            && opaque_event.is_some_and(|event| record.was_restored(history, event));
+            && reported == Some(Change::Opaque)
+            && record.was_restored(history, id);
         ensure!(
             outcome == reported || was_reopened,
             Held,

@@ -162,8 +162,12 @@ impl Record {
         }
     }
 
-    /// Returns whether an applied restoration, void or not, covers the key of `event`.
-    pub fn was_restored(&self, history: &History, event: &Event) -> bool {
+    /// Returns whether an applied restoration, void or not, covers the key of the message `id`.
+    pub fn was_restored(&self, history: &History, id: Id) -> bool {
+        // The history lacks a forged message, whose ID also starts like those under its key.
+        let has_same_key = |event: &&Event| event.key.is_some() && event.id.0[..4] == id.0[..4];
+        let event = history.find_event(id).or_else(|| history.iter_events().find(has_same_key));
+        let Some(event) = event else { return false };
         event.key.zip(self.control_events.get(&event.topic)).is_some_and(|(key, events)| {
             history.iter_restorations(self.author.user, key, events).count() > 0
         })
