@@ -24,7 +24,7 @@ is not cut off, and neither is an old device when the contact of a recovered one
 | A removed user reads on, and saved messages are marked | A recovered device that no member has admitted adds or removes someone. That admitted it to the view of its user's grant. |
 | A removed user reads on, or a member misses a message | A stale admin adds someone who cannot open the key of a saved removal or grant. It also published the invitation before the key that opens the removal, which leaked in 6 of 8 runs; see [merging keys](merging-keys.md). |
 | A removed user reads on | A stale laptop revokes the phone that removed the user, and promotes or adds that user. |
-| A user who has left reads on | Its stale device leaves under a new key that a concurrent joiner cannot open. That leave waits for a sync now. If an export seals it, the device shares the control key after its next sync. |
+| A user who has left reads on | Its stale device leaves under a new key that a concurrent joiner cannot open. That leave waits for a sync now. A leaver also shares the keys of all heads after its next sync, which covers an exported leave. |
 | A cancelled joiner reads | A restored backup sealed an addition that was cancelled after the backup. |
 | A user reads its absence | It is added again while its leave or removal is void only for lack of a decision (two histories). |
 | The lost phone reads on | Its backup is restored, and reset: both have the same keys. That reset is refused now. |

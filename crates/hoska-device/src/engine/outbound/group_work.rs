@@ -48,7 +48,7 @@ impl Transaction<'_> {
         self.rotate_if_due(topic)?;
         self.run_review(topic)?;
         self.send_keyrings(topic)?;
-        self.share_leave_key(topic)?;
+        self.share_head_keys(topic)?;
         self.record_migrated_group(topic)?;
         // A readmission can release events, which may include a removal.
         if self.gate.get_counts().pending > 0 {

@@ -263,11 +263,10 @@ impl Transaction<'_> {
         drop(group);
         self.rotate_before_membership_event(topic)?;
         let last_seen = self.list_covered_messages(topic, user)?;
-        let heads = self.get_joined_group(topic)?.list_heads();
         self.author_events(topic, |group, local, rng| match is_final {
             true => group.leave(local, last_seen, recovery_key, rng),
             false => group.leave_unsynced(local, recovery_key, rng),
         })?;
-        self.track_leave(topic, &heads)
+        self.track_leave(topic)
     }
 }

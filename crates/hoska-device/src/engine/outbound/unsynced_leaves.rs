@@ -1,62 +1,48 @@
-//! An export can seal a leave under a key that those who have joined since cannot open. They would go
-//! on sealing for the leaver, who can no longer rotate. So it syncs once more, and shares that key.
+//! A leaver can be the last device that opens two concurrent branches, such as that of its own leave
+//! and that of a joiner. It can no longer rotate, so it syncs once more and shares their control keys.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
-use hoska_group::{Notice, SharedKey, SyncProgress};
-use hoska_wire::{EventId, Topic};
+use hoska_group::SyncProgress;
+use hoska_wire::Topic;
 
 use crate::Error;
 use crate::engine::transaction::Transaction;
 
 impl Transaction<'_> {
-    /// Records the leave that this device has authored after `previous_heads`, unless it is synced.
-    pub(super) fn track_leave(
-        &mut self,
-        topic: Topic,
-        previous_heads: &[EventId],
-    ) -> Result<(), Error> {
-        if self.memory.get_sync_progress(topic) > SyncProgress::FilesOnly {
-            return Ok(());
-        }
-        let heads = self.get_joined_group(topic)?.list_heads();
-        for id in heads.into_iter().filter(|id| !previous_heads.contains(id)) {
-            if let Some(key_id) = self.find_envelope(id)?.and_then(|leave| leave.header().key_id())
-            {
-                self.gate
-                    .execute("REPLACE INTO unsynced_leaves VALUES (?, ?)", (topic.0, key_id.0))?;
-                self.memory.changes.has_new_interests = true;
-                self.limit_work_delay(Duration::ZERO);
-            }
-        }
-        Ok(())
+    /// Records that this device has authored a leave.
+    pub(super) fn track_leave(&mut self, topic: Topic) -> Result<(), Error> {
+        self.gate.execute("INSERT OR IGNORE INTO unsynced_leaves VALUES (?)", [topic.0])?;
+        self.memory.changes.has_new_interests = true;
+        self.share_head_keys(topic)
     }
 
-    /// Once the group is synced, sends the leave's control key to each live device that no key gives it.
-    pub(super) fn share_leave_key(&mut self, topic: Topic) -> Result<(), Error> {
-        let query = "SELECT key_id FROM unsynced_leaves WHERE topic = ?";
-        let key_id = self.gate.query_optional(query, [topic.0], |row| row.get(0).map(EventId))?;
-        let Some(key_id) = key_id else { return Ok(()) };
+    /// Once a group that this device has left is synced, sends each live device the keys of the
+    /// heads that have no wrap for it.
+    pub(super) fn share_head_keys(&mut self, topic: Topic) -> Result<(), Error> {
+        if !self.gate.has_row("SELECT 1 FROM unsynced_leaves WHERE topic = ?", [topic.0])? {
+            return Ok(());
+        }
         if self.memory.get_sync_progress(topic) == SyncProgress::FilesOnly {
-            // An export or a LAN peer has started this work, so the next connection must repeat it.
+            // This makes the group work again at the next connection.
             self.limit_work_delay(Duration::ZERO);
             return Ok(());
         }
         self.gate.execute("DELETE FROM unsynced_leaves WHERE topic = ?", [topic.0])?;
         self.memory.changes.has_new_interests = true;
         let group = self.get_joined_group(topic)?;
-        let mut recipients = Vec::from_iter(group.get_current_view().iter_roster());
-        let later_ids = group.list_keys().into_iter().filter(|&id| group.follows(id, key_id));
-        for key in later_ids.chain([key_id]).filter_map(|id| group.get_key_view(id)) {
-            recipients.retain(|entry| key.view.find_index(entry.author).is_none());
+        let mut key_ids = BTreeSet::new();
+        for id in group.list_heads() {
+            let head = self.find_envelope(id)?;
+            key_ids.insert(head.and_then(|head| head.header().key_id()).unwrap_or(id));
         }
-        let key = group.get_control_key(key_id).cloned().map(SharedKey::Control);
-        let keys = Vec::from_iter(key.map(|key| (key_id, key)));
-        let notice = Notice::KeyShare { group: topic, keys };
-        for entry in recipients {
-            let log = self.find_known_log(entry.author.user)?;
-            if log.is_none_or(|log| group.is_live_with_log(entry.author, &log)) {
-                self.send_notice(&entry.keys, &notice)?;
+        let views = Vec::from_iter(key_ids.into_iter().filter_map(|id| group.get_key_view(id)));
+        for entry in group.get_current_view().iter_roster() {
+            let missing = views.iter().filter(|key| key.view.find_index(entry.author).is_none());
+            let key_ids = Vec::from_iter(missing.map(|key| key.id));
+            if !key_ids.is_empty() {
+                self.share_keys(&group, entry.author, &key_ids)?;
             }
         }
         Ok(())

@@ -229,8 +229,8 @@ fn random_histories_eject_nobody_mark_nothing_and_converge() {
 
 #[test]
 fn random_histories_with_resignations_keep_an_admin() {
-    // The last one exports a leave under a key that no remaining member has.
-    for seed in (0..SEED_COUNT).chain([549]) {
+    // The last two have a leave under a key that no remaining member has.
+    for seed in (0..SEED_COUNT).chain([549, 757]) {
         let (violations, trace) = run_history(seed, true);
         assert!(violations.is_empty(), "seed {seed}: {violations:?} after {trace:#?}");
     }

@@ -34,7 +34,7 @@ CREATE TABLE queued_keyrings (
 ALTER TABLE groups ADD COLUMN is_dropped INTEGER NOT NULL DEFAULT 0;
 
 -- The groups that this device has left on a stale view. It reads their control events until a sync.
-CREATE TABLE unsynced_leaves (topic BLOB PRIMARY KEY, key_id BLOB NOT NULL) STRICT, WITHOUT ROWID;
+CREATE TABLE unsynced_leaves (topic BLOB PRIMARY KEY) STRICT, WITHOUT ROWID;
 
 -- The invitations that are stored, and are uploaded once their group is synced.
 CREATE TABLE queued_invitations (id BLOB PRIMARY KEY, topic BLOB NOT NULL) STRICT, WITHOUT ROWID;
