@@ -49,9 +49,9 @@ impl Links {
     /// Lets a working listener replace a standby that does not work.
     pub(super) fn supervise_standby(&mut self, now: Time) {
         while !self.has_working_standby(now)
-            && self.iter_listeners().any(|id| {
-                self.links[&id].phase == Phase::Welcomed && self.is_healthy(Some(id), now)
-            })
+            && self
+                .iter_listeners()
+                .any(|id| self.links[&id].phase == Phase::Welcomed && self.is_working(id, now))
         {
             self.close_standby(now);
         }
@@ -67,14 +67,15 @@ impl Links {
         self.probe =
             self.get_probe().filter(|probe| self.links[&edge].last_progress < probe.sent_at);
         let is_probe_due = self.get_probe_time().is_some_and(|time| now >= time);
-        let Some(standby) = self.links.get_mut(&standby) else { return };
         match &mut self.probe {
             None if is_probe_due => {
-                standby.request_heartbeats(standby.intervals, now);
+                let auditors =
+                    self.links.iter_mut().filter(|(id, _)| self.subscribed[1..].contains(id));
+                auditors.for_each(|(_, link)| link.request_heartbeats(link.intervals, now));
                 self.probe = Some(Probe { connections, sent_at: now, answered_at: None });
             }
-            Some(probe) if standby.has_answered_after(probe.sent_at) => {
-                probe.answered_at.get_or_insert(standby.last_progress);
+            Some(probe) if self.links[&standby].has_answered_after(probe.sent_at) => {
+                probe.answered_at.get_or_insert(self.links[&standby].last_progress);
             }
             _ => {}
         }
@@ -83,11 +84,16 @@ impl Links {
         }
     }
 
-    /// Once the edge is silent, a standby that has not answered its probe gets no further time.
     pub(super) fn has_working_standby(&self, now: Time) -> bool {
-        let is_unanswered = self.get_probe().is_some_and(|probe| probe.answered_at.is_none());
-        self.is_healthy(self.standby(), now)
-            && (!is_unanswered || self.is_healthy(self.edge(), now))
+        self.standby().is_some_and(|standby| self.is_working(standby, now))
+    }
+
+    /// Once the edge is silent, an auditor that has not answered its probe gets no further time.
+    fn is_working(&self, auditor: ConnectionId, now: Time) -> bool {
+        let is_unanswered = self
+            .get_probe()
+            .is_some_and(|probe| !self.links[&auditor].has_answered_after(probe.sent_at));
+        self.is_healthy(Some(auditor), now) && (!is_unanswered || self.is_healthy(self.edge(), now))
     }
 
     pub(super) fn close_standby(&mut self, now: Time) {
