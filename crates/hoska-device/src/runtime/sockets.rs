@@ -229,3 +229,54 @@ impl<T: Target + ?Sized> Transport<T> for Sockets {
         self.sockets.remove(&connection);
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Mutex;
+
+    use tokio::io::DuplexStream;
+
+    use super::*;
+
+    struct DuplexConnector(Mutex<Option<DuplexStream>>);
+
+    impl Connector for DuplexConnector {
+        fn connect(&self, _: &str) -> ConnectFuture {
+            let stream: Box<dyn Stream> = Box::new(self.0.lock().unwrap().take().unwrap());
+            Box::pin(async { Ok(stream) })
+        }
+    }
+
+    fn poll_events(sockets: &mut Sockets) -> Vec<String> {
+        let mut events = Vec::new();
+        sockets.poll_sockets(&mut Context::from_waker(Waker::noop()), |_, event| {
+            events.push(match event {
+                SocketEvent::Connected(_) => "connected".to_owned(),
+                SocketEvent::Bytes(bytes) => String::from_utf8_lossy(bytes).into_owned(),
+                SocketEvent::Closed(error) => error.to_string(),
+            });
+        });
+        events
+    }
+
+    #[test]
+    fn handshake_ends_with_the_first_frames_and_a_whole_record_reports_no_partial_one() {
+        let (client_stream, server_stream) = tokio::io::duplex(1 << 16);
+        let (key, connection) = (SigningKey::from_seed(&[1; 32]), ConnectionId(0));
+        let connector = Arc::new(DuplexConnector(Mutex::new(Some(client_stream))));
+        let [mut client, mut server] =
+            [(); 2].map(|()| Sockets::new(connector.clone(), key.clone()));
+        let acceptor = TlsAcceptor::from(tls::build_server_config(&key, &[LAN_PROTOCOL]));
+        server.accept(connection, &acceptor, Box::new(server_stream));
+        client.connect(connection, "peer");
+        assert_eq!(poll_events(&mut client), [""]);
+        assert!(poll_events(&mut server).is_empty());
+        assert_eq!(poll_events(&mut client), ["connected"]);
+
+        Transport::<str>::send(&mut client, connection, b"hello");
+        assert!(poll_events(&mut server).is_empty());
+        poll_events(&mut client);
+        assert_eq!(poll_events(&mut server), ["connected"]);
+        assert_eq!(poll_events(&mut server), ["hello"]);
+    }
+}
