@@ -44,7 +44,7 @@ pub(super) enum Phase {
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Purpose {
     Subscription,
-    /// A listener for waiting work, unless its handshake is slow.
+    /// A listener for waiting work, unless its handshake or its first answer is slow.
     Trial,
     /// Single requests, without subscriptions.
     Direct,
@@ -57,7 +57,7 @@ pub(super) struct Link {
     pub purpose: Purpose,
     pub phase: Phase,
     pub started_at: Time,
-    /// When a listener or a direct connection was last needed.
+    /// When a listener or a direct connection was last needed, or a trial sent its query.
     pub last_use_time: Time,
     pub round_trip: Duration,
     /// When the last byte arrived, whether or not it completed a frame.

@@ -53,23 +53,30 @@ impl Links {
         abandoned.into_iter().for_each(|other| self.abandon_attempt(other));
     }
 
-    /// Puts the new connection before the first one that does not work. A silent edge needs no
-    /// probe then, because the handshake has crossed the device's link.
     pub fn handle_connected(&mut self, connection: ConnectionId, now: Time) {
         let Some(link) = self.links.get_mut(&connection) else { return };
         link.handle_connected(now);
-        let &mut Link { relay, started_at, round_trip, purpose, .. } = link;
-        if purpose == Purpose::Direct {
-            return;
+        let &mut Link { started_at, round_trip, purpose, .. } = link;
+        match purpose {
+            Purpose::Direct => return,
+            Purpose::Trial => return self.send_trial_query(connection, now),
+            Purpose::Subscription => self.dialer.record_handshake(round_trip, now),
         }
-        link.purpose = Purpose::Subscription;
-        self.dialer.record_handshake(round_trip, now);
         // An attempt that a much later one has overtaken has probably reached no relay.
         for other in self.list_attempts(Phase::Accepted) {
             if self.links[&other].started_at + ABANDON_TIMEOUT.max(4 * round_trip) < started_at {
                 self.remove_link(other);
             }
         }
+        self.assign_role(connection, now);
+    }
+
+    /// Puts a new connection before the first one that does not work. A silent edge needs no probe
+    /// then, because the handshake has crossed the device's link.
+    pub(super) fn assign_role(&mut self, connection: ConnectionId, now: Time) {
+        let Some(link) = self.links.get_mut(&connection) else { return };
+        let (relay, purpose) =
+            (link.relay, std::mem::replace(&mut link.purpose, Purpose::Subscription));
         if let Some(previous) = self.find_subscribed(relay) {
             if self.links[&previous].is_responsive(now) {
                 return self.remove_link(connection);

@@ -2,18 +2,21 @@
 //!
 //! They are not enough for a relay that fewer than two connections reach, because it may save events
 //! and one relay may be dishonest. Nor are they while work waits on every path, because both may be
-//! slow, throttled or dishonest. A trial then tests another relay. If its handshake is delayed, the
-//! queue is on the device's own link or at all relays, and a further connection would only add to it.
+//! slow, throttled or dishonest. A trial then tests another relay. If its handshake or its answer
+//! is delayed, the queue is on the device's own link or at all relays, and a further connection would only add to it.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use hoska_wire::{RelayEntry, RelayId, Topic};
+use hoska_wire::query::Query;
+use hoska_wire::{RelayEntry, RelayId, Topic, WrapHint};
 
 use super::{LINGER_TIMEOUT, Links, MAIN_CONNECTION_COUNT};
 use crate::sync::backoff::RecentCount;
 use crate::sync::dialer::Need;
 use crate::sync::link::{MIN_SLACK, MIN_TIMEOUT, Phase, Purpose};
+use crate::sync::path::Path;
+use crate::sync::reconciler::QuerySink;
 use crate::sync::{ConnectionId, Time};
 
 /// With the edge and the standby, two connections for each of four sides of a partition.
@@ -29,7 +32,7 @@ pub(super) struct Demand {
     /// Since when work has been waiting without a new listener, and when it last did.
     wait_period: Option<(Time, Time)>,
     is_work_waiting: bool,
-    /// Each lengthens the wait for the next.
+    /// Each doubles the wait for the next.
     trials: RecentCount,
     /// The running homes that only one connection reaches. If the edge or the standby is a dishonest
     /// home of the same topic, it withholds their events from the device and from the third home.
@@ -113,7 +116,7 @@ impl Links {
             return None;
         }
         let delay = 2 * MIN_TIMEOUT + self.dialer.get_handshake_duration() * HANDSHAKE_WAIT_RATIO;
-        let time = start + delay * (1 + self.demand.trials.get(now));
+        let time = start + delay * (1 << self.demand.trials.get(now).min(5));
         let is_usable = |entry: &RelayEntry| {
             let mut links = self.links.values().filter(|link| link.purpose != Purpose::Direct);
             !entry.is_draining && links.all(|link| link.relay != entry.id)
@@ -129,6 +132,14 @@ impl Links {
             self.demand.trials.increment(now);
             self.demand.restart_wait(now);
         }
+    }
+
+    /// A relay whose uplink is full delays answers, but not handshakes.
+    pub(super) fn send_trial_query(&mut self, connection: ConnectionId, now: Time) {
+        let Some(link) = self.links.get_mut(&connection) else { return };
+        link.last_use_time = now;
+        let path = Path { connection, relay: link.relay, holder: link.relay };
+        self.send_query(path, Topic([0; 32]), WrapHint([0; 4]), Query::Compare(Vec::new()));
     }
 
     /// Returns how long `round_trip_count` round trips of a trial may take. The windows keep a queue

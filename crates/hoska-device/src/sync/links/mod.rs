@@ -146,6 +146,8 @@ impl Links {
                 return Vec::new();
             }
         };
+        let has_passed_trial = link.purpose == Purpose::Trial
+            && frames.iter().any(|frame| matches!(frame, RelayFrame::Answer { .. }));
         let downloads = &mut self.downloads;
         for frame in frames {
             match frame {
@@ -172,7 +174,10 @@ impl Links {
                 frame => downloads.frames.push((connection, frame)),
             }
         }
-        std::mem::take(&mut downloads.frames)
+        if has_passed_trial {
+            self.assign_role(connection, now);
+        }
+        std::mem::take(&mut self.downloads.frames)
     }
 
     pub fn handle_welcome(&mut self, connection: ConnectionId, now: Time) {
@@ -291,6 +296,9 @@ impl Links {
             };
             let limit = match link.purpose {
                 Purpose::Subscription => Time::MAX,
+                Purpose::Trial if link.is_established() => {
+                    link.last_use_time + self.get_trial_timeout(1)
+                }
                 Purpose::Trial => link.started_at + self.get_trial_timeout(2),
                 Purpose::Direct => link.last_use_time + 2 * ABANDON_TIMEOUT,
             };
