@@ -24,7 +24,7 @@ Late runs of 13 stored failures and 6 shrunk seeds, on the virtual clock:
 the device measures there separates them. A third connection does: the windows keep at least 150 ms of queue at the bottleneck, and
 its handshake crosses that queue only if the bottleneck is the device's link. A trial is therefore dropped if TCP takes 100 ms more than the
 longest round trip of the other connections, or TCP and TLS together take 100 ms more than two. On a full link it costs one TCP handshake.
-The same test drops it at a relay whose handshakes queue, as in a storm. Its cost is that a relay which is 100 ms farther away is passed over.
+It must then answer an empty query within the same limit. The cost of this test is that a relay which is 100 ms farther away is passed over.
 
 Rejected without a trial:
 
@@ -36,6 +36,16 @@ Rejected without a trial:
 The first deadline allowed one round trip from the last progress. The simulator reports TCP and TLS as one event, so every trial
 failed above 100 ms. The stored cases have short round trips and did not show it; seed 2007302678 did.
 
+Two more mistakes reached the main branch:
+
+- **The runtime reported a partial TLS record after every read.** The edge therefore always seemed to be inside a frame, every device opened two
+  listeners, and `failover-storm` collapsed in three runs of three. Neither virtual transport has TLS. A unit test of the sockets now covers the report.
+- **Handshakes alone did not detect a storm.** Relays pace answers and not handshakes, so `failover-storm` had 606 handshakes for about 330 lost connections.
+  The empty query was added for that. It also removed the one trial in five that had passed on a full 2G uplink, where the queue varies.
+
+Not built: dialing a home that both connections report as unreachable. It would fix `member-carries-an-event-from-a-cut-home`, but the whole fleet would
+then handshake with every relay at the moment of its return.
+
 ## Reconnection
 
 A trace at a 1 s round trip and three relays showed where the time went:
@@ -46,8 +56,23 @@ A trace at a 1 s round trip and three relays showed where the time went:
 | The second connection | Abandoned when the first was accepted, then dialed after up to 2 s more | Kept if the last round trip exceeds the interval between attempts |
 | The standby after a NAT drop | The two silent relays were not redialed for 6 s | They are the last resort, at once |
 | The new edge | Became the standby, was probed, and took over two round trips later | Replaces a silent edge at once, because its handshake is the probe |
+| The first requests | After two lost SYNs, Linux starts with one segment. TLS's last flight took it, and `Welcome` came after 2.25 s. | They share that packet, and `Welcome` comes after 1.19 s |
 
 Both connections are now established 2.1 to 3.1 s after the link returns. The limit of TCP and TLS 1.3 is 2.07 s.
+
+The slowest message at a round trip of 1 s, in single runs of optimized builds at a load of 50 to 200. Short uptime had a drain of 70 s.
+
+| Step | `t11-nat-drop` | `t11-short-uptime`, to the device | From it |
+|---|---|---|---|
+| Before | 11.2 s | 21 of 32 late or missing | 27 of 30 |
+| Redial at once, replace a silent edge, keep the second attempt | 11.3 s | 21 of 32 | 27 of 30 |
+| An attempt every 0.5 s | 11.0 s | 28 of 32 | 3 of 30 |
+| Concurrent rounds, by another change | 9.8 s | 20 of 32 | 9.7 s |
+| The shared packet | | 5.0 s | 4.7 s |
+| No false listeners, and listeners are probed with the standby | 8.9 s | 5.2 s | 4.8 s |
+
+No single step shows much, because a period of uptime either completes the whole chain or achieves nothing. Of the 8.9 s, 2.6 s are the detection, 2.1 s
+the handshake, and the rest a comparison, a list and a fetch.
 
 **TLS resumption was not built.** Without early data it saves no round trip, and the handshake's bytes take 0.07 s on 2G. Early data would save one, but
 can be replayed, and needs tickets that survive on every relay. TCP Fast Open needs a sysctl on the relay, and its cookie ends with the address.

@@ -5,6 +5,11 @@ use std::time::Duration;
 use crate::history::History;
 use crate::world::{LinkProfile, PROMISE, World};
 
+fn count_open_connections(world: &World) -> usize {
+    let get_count = |kind| world.traffic.get(kind).map_or(0, |(count, _)| *count);
+    get_count("Connect") - get_count("Disconnect")
+}
+
 #[test]
 fn steady_traffic_opens_no_further_connection() {
     for profile in [LinkProfile::REFERENCE, LinkProfile::SLOW] {
@@ -31,9 +36,7 @@ fn trials_are_dropped_while_a_backlog_fills_the_own_link() {
         world.get_replica(device).queue_uploads(&history.add_messages(message_count));
         world.wait_until_saved(device, 10 * PROMISE);
         world.run_for(Duration::from_secs(1));
-        // The queue varies, so a trial can pass by chance. Without the test of its handshake, two do.
-        let [opened_count, closed_count] =
-            ["Connect", "Disconnect"].map(|kind| world.traffic[kind].0);
-        assert!(opened_count <= closed_count + 1, "{opened_count} opened, {closed_count} closed");
+        assert!(world.traffic.contains_key("Connect"));
+        assert_eq!(count_open_connections(&world), 0);
     }
 }
