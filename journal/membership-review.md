@@ -31,18 +31,19 @@ tests, 17 failed. All use only the product's own calls.
 For restored drafts, failing them all at the restore would have been simpler, but a backup would then no longer deliver what it holds.
 Waiting after every restore would have blocked urgent messages in a partition without need, so they wait only after a change.
 
-## Not fixed
+## Fixed afterwards
 
-Each of these was reproduced.
+The review reproduced these and had no time for them. [succession.md](succession.md) has the options.
 
-| Result | How |
-|---|---|
-| No admin remains | Both admins step down offline, or leave by files. The revoked phone of the only admin backdates a leave. The stale laptop of a creator who has left removes the successor. A former admin's stale laptop revokes the phone that promoted the successor, and exports. |
-| An admin whose grant was saved is dropped. It can be readmitted. | Its granter hands over and leaves from a stale sibling, and exports. The successor is too junior to ratify that grant. |
-| A saved message is marked for good | An admin's grant is concurrent with the key of the target's last message, and that admin later removes the target. A cutoff without tips covers only epochs below the admission, not every key that its author could not read. |
+| Result | How | Fix |
+|---|---|---|
+| No admin remains | Both admins step down offline, or leave by files. The revoked phone of the only admin backdates a leave. The stale laptop of a creator who has left removes the successor. A former admin's stale laptop revokes the phone that promoted the successor, and exports. | The most senior member takes the role. Until it connects, there is none. |
+| An admin whose grant was saved is dropped | Its granter hands over and leaves from a stale sibling, and exports. The successor is too junior to ratify that grant. | The successor grants it again, and ratifies its messages if it has left. |
+| A saved message is marked for good | An admin's grant is concurrent with the key of the target's last message, and that admin later removes the target. | A cutoff covers the keys that its author could not read or open. |
 
 The review proposed one rule for the first row: without an admin, the most senior member is one. It was rejected, because a member and
-any backdated leave would then gain the role in a branch, and that member's events would stand in the merged view.
+any backdated leave would then gain the role in a branch, and that member's events would stand in the merged view. That holds only for a
+leave that the creator disowns, which now voids the succession.
 
 ## Not broken
 
