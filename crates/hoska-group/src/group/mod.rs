@@ -119,7 +119,7 @@ impl Group {
 
     /// Lists the devices that two concurrent events make live without inviting them, each with the
     /// event that it must apply. `id` is whichever of the two was applied last. They are a grant and a
-    /// link, or the creator's leave and a change that disowns it.
+    /// link, or the creator's resignation and a change that disowns it.
     pub fn list_uninvited_devices(&self, id: EventId) -> Vec<(RosterEntry, EventId)> {
         let find_entry =
             |(author, grant)| Some((self.get_current_view().find_entry(author)?, grant));

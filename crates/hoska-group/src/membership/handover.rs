@@ -22,18 +22,20 @@ impl Ledger {
         removals.map(|removal| removal.change).collect()
     }
 
-    /// Returns a change that disowns a leave of the creator, if the event `id` is the later applied
-    /// of the two and no earlier change has disowned that leave.
+    /// Returns a change that disowns a resignation, if the event `id` is the later applied
+    /// of the two and no earlier change has disowned it.
     pub(crate) fn find_new_disowner(&self, id: EventId) -> Option<EventId> {
         let (&index, creator) = (self.change_indices.get(&id)?, self.get_creator());
         let is_by_creator = |change: ChangeIndex| self.changes[change].author.user == creator;
         let past = is_by_creator(index).then(|| IndexSet::from_prefix(index + 1))?;
-        let mut leaves = self.get_record(creator).removals.iter().filter(|removal| {
-            !removal.is_demotion && !removal.is_irrevocable && is_by_creator(removal.change)
-        });
-        leaves.find_map(|leave| {
-            let disowner = self.iter_disowners(leave.change, &past).next()?;
-            (disowner.max(leave.change) == index).then_some(self.changes[disowner].id)
+        let mut resignations = self
+            .get_record(creator)
+            .removals
+            .iter()
+            .filter(|removal| !removal.is_irrevocable && is_by_creator(removal.change));
+        resignations.find_map(|resignation| {
+            let disowner = self.iter_disowners(resignation.change, &past).next()?;
+            (disowner.max(resignation.change) == index).then_some(self.changes[disowner].id)
         })
     }
 
