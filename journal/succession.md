@@ -57,6 +57,9 @@ A successor is junior to every earlier admin, and often reads less than they did
 A succession that a later disowning voids drops the users granted under it. They are told, and an admin readmits them. The simulator's
 model first took that objection for an open exclusion (seed 3007603675).
 
+Seed 3007701327 is not fixed. A device that has reset itself back in cannot open its user's leave, and carries the departed creator's revocations
+on its old branch. That voids a saved grant, its void ratification closes them, and the granted user's message is marked. No member is left to readmit it.
+
 ## Evaluation time
 
 Each former author's cutoffs evaluated every user's open exclusions. That set is now computed once per change. With 250 revoked devices,
