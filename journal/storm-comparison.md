@@ -1,0 +1,85 @@
+# Storms against `9a82dee`
+
+## Problem
+
+No storm may be worse than at `9a82dee`. The only comparison ([path-scheduling.md](path-scheduling.md#storms)) ran at a load average of 90 to 190.
+It suggested that `backlog-storm` and `join-storm` had twice the p99, and blamed the download window.
+
+## Method
+
+`run-storms.sh` runs seven scenarios side by side on disjoint cores of an idle 32-core machine, with stores on tmpfs. Release builds alternate three times.
+Both builds derive the same schedule: the numbers of measured deliveries are equal, except for one or two of 9,547 and 20,307 on shaped links.
+Both get today's `overload.toml`. The count of slow catch-ups is not comparable, because its bound has changed; durations are.
+
+Causes come from a temporary log of every frame, in runs on a busy machine. The shaped uplinks are the bottleneck, so those runs took within 20%
+of the idle machine's times.
+
+## First comparison
+
+| Scenario | Measure | `9a82dee` | `6391715` |
+|---|---|---|---|
+| `join-storm` | All devices joined, s | 25.2, 26.8, 25.4 | **29.2, 30.0, 29.4** |
+| | Uplinks, MB | 123, 125, 124 | **149, 151, 148** |
+| | Live p99, ms | 24, 21, 22 | 26, 23, 26 |
+| `backlog-storm` | Slowest catch-up, s | 4.8, 6.5, 9.7 | 7.6, 6.7, 6.8 |
+| | Live p99, s | 1.5, 1.4, 1.7 | 1.4, 1.4, 1.3 |
+| | Joining before the run, s | 7.9, 8.1, 8.1 | **17.5, 16.7, 16.1** |
+| `reconnect-storm` | Median catch-up, s | 40.9, 40.9, 41.4 | **48.2, 47.7, 47.7** |
+| | Slowest catch-up, s | 58.3, 55.8, 55.9 | **59.4, 58.6, 58.7** |
+| | Live p99, s | 1.3, 1.0, 1.5 | 2.6, 1.0, 1.2 |
+| | Uplinks, MB | 278, 277, 278 | **320, 314, 315** |
+| `failover-storm` | Live p99, s | 18.6, 6.2, 9.7 | 10.2, 5.4, 11.0 |
+| | Deliveries after 10 s | 14,549 and 67 missing; 61; 1,376 | 1,825; 113; 2,559 |
+| `reconnect-with-hung-relays` | Slowest catch-up, s | 5.2, 5.1, 5.1 | **10.7, 7.9, 7.9** |
+| | Live p99, s | 2.2, 1.8, 1.6 | **4.3, 4.7, 4.5** |
+| `t4-reconnect` | Slowest on 2G, s | 23.0, 23.8, 24.7 | 23.9, 24.8, 23.7 |
+| | Above T4's bound, of 22 | 0, 0, 0 | **1, 1**, 0 |
+| | Joining before the run, s | 8.5, 9.1, 9.9 | **11.9, 12.9, 12.7** |
+| `overload` | Live p99, s | 6.4, 5.8, 5.8 | 2.1, 2.2, 1.8 |
+
+The doubled p99 was noise, and the window was the wrong guess. The regressions were elsewhere:
+
+| Regression | Cause in the frame log |
+|---|---|
+| Joins | A busy relay's queue shrank the fragment window to requests of 1 KB: 35,843 requests for 1,100 create events, each a packet and an acknowledgment |
+| | Edges fetched create events 533 times from homes, 15 MB |
+| `reconnect-storm` | A backlog tried every path, so pages came from a remote holder although the connection's own relay was a home, and crossed two uplinks |
+| Hung relays, catch-up | Message pages waited 2 s on an idle link, behind the drafts' comparisons at relays that had never answered |
+| Hung relays, live | Two complete disjoint paths do not exist, so each returning sender waits for the fallback before it seals |
+
+## Changes
+
+### One fetch of a create event per home
+
+The edge's cache missed in three ways. In a storm nearly all reads overlap the first, whose answer waits for a congested link. Each home needed
+its own entry, although a create event is the first at every holder. Events below 16 KiB were not cached, although devices ask for 2 KB.
+
+A first read now waits for one that is already on its way to the same holder. Waiting for any holder would save up to two more copies, but
+one stalled home would then delay every path. A read waits once, so readers of a short event do not queue behind each other.
+
+| `join-storm`, one run each on a busy machine | Before | After |
+|---|---|---|
+| Long pages between relays | 533, 15.0 MB | 148, 4.2 MB |
+| All devices joined | 24.2 s | 23.0 s |
+
+### Long epochs
+
+An epoch can have 16,000 messages. The best of 20 or 30 calls, with a warm cache:
+
+| Operation | Epoch of 490 | Epoch of 16,000 |
+|---|---|---|
+| A relay reads a page of 16 KiB, at any position | | 69 µs |
+| A relay compares with a device that lacks the last 10, before | 0.24 ms | 6.5 ms |
+| The same, subtracting the later events from the epoch's digest | | 8 µs |
+| The same in the worst case, a device that has half | | 3.9 ms |
+| A device lists its newest 50 messages | 0.46 ms | 23 ms |
+| The same for 1,000 messages | 3.3 ms | 31 ms |
+
+The relay's page never sorted anything; the device's page does. At 23 ms in the largest epoch it does not justify a display index, which every
+applied message would have to write. The relay's comparison was the real cost: 690 returning members would have taken 4.5 s of its readers.
+
+### T4's bound
+
+The benchmark counted only each device's link. It now also queues all deliveries on the sum of the relays' uplinks, if the scenario states
+their rate. The ten-second check does not use that, because promise 6 names only the device's link. No rate is stated for the two
+scenarios that are limited by packets: their spare capacity is not a number of bytes.
