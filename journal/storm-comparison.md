@@ -83,3 +83,43 @@ applied message would have to write. The relay's comparison was the real cost: 6
 The benchmark counted only each device's link. It now also queues all deliveries on the sum of the relays' uplinks, if the scenario states
 their rate. The ten-second check does not use that, because promise 6 names only the device's link. No rate is stated for the two
 scenarios that are limited by packets: their spare capacity is not a number of bytes.
+
+### Pages from local holders
+
+A connection whose relay is a home no longer reads a backlog from another holder. Both variants ran side by side on the idle machine, in one build
+with concurrent rounds.
+
+| `reconnect-storm`, three runs | Every path | Local holders |
+|---|---|---|
+| Median catch-up, s | 49.8, 49.8, 49.3 | 41.9, 41.9, 41.9 |
+| Slowest catch-up, s | 60.1, 59.8, 60.0 | 52.9, 53.3, 53.1 |
+| Above T4's bound, of 355 | 114, 105, 108 | 0, 0, 0 |
+| Uplinks, MB | 324 | 299 to 301 |
+
+Letting the edge answer any fetch from its own store would need no change in devices. It was not built: a device that asks for another holder
+may be avoiding the edge's slow disk.
+
+## Regressions that the storms caught
+
+The simulator and the tests showed none of these. Three runs each on the idle machine:
+
+| Build | `join-storm`, s | `failover-storm`: p99, s | Its runs with missing deliveries |
+|---|---|---|---|
+| A defect made every device open two listeners; fixed in `0055ac9` | 40, 49, 39 | Infinite | 3 |
+| `6a0a8d0`: trials of a third relay, judged by their handshake | 22, one run on a busy machine | 11.0, 4.1, 7.5 | 0 |
+| The same with fragments clocked by the work table, first version | 32, 44, 57 | 7.3, 12.6, infinite | 2 |
+| The same without trials | 28, 31, 41 | 6.3, 10.9, 11.5 | 0 |
+
+A relay does not pace handshakes and keeps its router's queue short, so every trial looked fast while paced frames waited for seconds. Each
+listener then added announcements and rounds. Since `58b4711` a trial must answer a query promptly.
+
+## Not built
+
+- **Reporting a fragment's wait at the relay**, so that the device's window ignores it. The fragment window was being replaced meanwhile.
+- **Omitting repeated checkpoints.** In `failover-storm` two thirds of them repeat what the connection has been told. But a device forgets
+  versions when it restarts a stream, and ignores them on a silent connection, without telling the relay. The repetition is what repairs that.
+
+## What remains
+
+`failover-storm` fails the ten-second check in every run of every build. Half of its groups keep at most one home. Their stand-ins never equal that
+home, so the members compare about once a second for at least 30 s, which takes as many packets as live traffic. More than half of the answers are `Equal`.
