@@ -44,6 +44,8 @@ impl Engine {
     pub fn start_export(&mut self, after: Sequence) -> Result<ExportCursor, Error> {
         self.transact(|transaction| transaction.load_group_work())?;
         while self.prepare_export()? {}
+        // What the export has sealed can leave work for the next sync.
+        self.transact(|transaction| transaction.load_group_work())?;
         Ok(ExportCursor { held: Some(None), after, last_sequence: 0 })
     }
 
