@@ -3,6 +3,7 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+use crate::digest::Fingerprint;
 use crate::directory::{RelayId, SignedDirectory};
 use crate::envelope::Epoch;
 use crate::fragment::{Fragment, Manifest};
@@ -10,7 +11,7 @@ pub use crate::front_coding::{
     EnvelopeBatch, FrontCoded, FrontCodingError, MAX_BATCH_LENGTH, MAX_SHARED_LENGTH,
 };
 use crate::id::{EventId, ShortId, Topic, WrapHint};
-use crate::query::{Answer, Query};
+use crate::query::{Answer, Query, Range};
 pub use crate::receipt::Receipt;
 use crate::signature::Signature;
 
@@ -24,6 +25,8 @@ pub const MAX_BROADCAST_LENGTH: usize = 8 << 10;
 pub type RequestId = u32;
 /// Abbreviates a subscribed topic on one connection. The device chooses it.
 pub type Handle = u32;
+/// The first bytes of a [`RelayId`], which identify it within a directory.
+pub type RelayPrefix = [u8; 8];
 
 /// A frame from a device to its relay.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -108,6 +111,18 @@ pub enum DeviceFrame {
         offset: u32,
         /// The number of bytes.
         length: u32,
+    },
+    /// A [`Query::Compare`] of a subscribed topic in half the bytes of [`Self::Query`]. A device sends
+    /// one per topic and connection, so their length decides the time of a reconnection.
+    Compare {
+        /// Identifies the response.
+        request_id: RequestId,
+        /// The subscription.
+        handle: Handle,
+        /// The relay that answers.
+        holder: RelayPrefix,
+        /// The fingerprint is `None` if the device has no event in the range.
+        ranges: Vec<(Range, Option<Fingerprint>)>,
     },
 }
 

@@ -2,9 +2,13 @@
 
 use std::collections::BTreeMap;
 
-use hoska_wire::frame::{DeviceFrame, Handle, Subscription, SubscriptionMode};
+use hoska_wire::frame::{DeviceFrame, Handle, RequestId, Subscription, SubscriptionMode};
+use hoska_wire::query::Query;
 use hoska_wire::{Epoch, Topic, WrapHint};
 
+use super::links::Links;
+use super::path::Path;
+use super::reconciler::QuerySink;
 use crate::replica::{TopicInterest, TopicMode};
 
 /// A change of the topics, as a pair of the old and the new interest.
@@ -105,5 +109,29 @@ impl Subscriptions {
         let subscribe =
             (!subscriptions.is_empty()).then_some(DeviceFrame::Subscribe { mode, subscriptions });
         unsubscribe.into_iter().chain(subscribe).collect()
+    }
+}
+
+/// Abbreviates the comparisons of subscribed topics.
+impl QuerySink for (&mut Links, &Subscriptions) {
+    fn send_query(
+        &mut self,
+        path: Path,
+        topic: Topic,
+        wrap_hint: WrapHint,
+        query: Query,
+    ) -> RequestId {
+        let (links, subscriptions) = self;
+        let handle =
+            subscriptions.handles.get(&topic).filter(|_| subscriptions.is_subscribed(topic));
+        let (Query::Compare(ranges), Some(&handle), Some(link)) =
+            (&query, handle, links.get_mut(path.connection))
+        else {
+            return links.send_query(path, topic, wrap_hint, query);
+        };
+        let holder = std::array::from_fn(|index| path.holder.0[index]);
+        let ranges =
+            ranges.iter().map(|&(range, own)| (range, (own.count > 0).then_some(own))).collect();
+        link.send_request(|request_id| DeviceFrame::Compare { request_id, handle, holder, ranges })
     }
 }

@@ -110,7 +110,7 @@ fn hundred_quiet_topics_are_confirmed_soon_after_the_handshakes() {
     let sender = world.add_device(LinkProfile::FAST, &[]);
     world.get_replica(sender).queue_uploads(&events);
     world.wait_until_saved(sender, PROMISE);
-    for (profile, limit_ms) in [(LinkProfile::REFERENCE, 350), (LinkProfile::SLOW, 7_500)] {
+    for (profile, limit_ms) in [(LinkProfile::REFERENCE, 350), (LinkProfile::SLOW, 5_000)] {
         let device = world.add_device(profile, &topics);
         world.get_replica(device).store_events(&events);
         let elapsed = world.run_until(PROMISE, |world| {

@@ -251,7 +251,8 @@ fn sends_continue_while_the_new_edge_is_slow_and_the_old_one_is_paused() {
     }
     // The failovers of a whole fleet make queries and handshakes slow everywhere.
     world.relays.iter_mut().for_each(|relay| relay.handshake_cost = PROMISE);
-    world.relays[standby].ignore = |frame| matches!(frame, DeviceFrame::Query { .. });
+    world.relays[standby].ignore =
+        |frame| matches!(frame, DeviceFrame::Query { .. } | DeviceFrame::Compare { .. });
     world.relays[edge].is_silent = true;
     let latency = world.measure_stream(sender, &[receiver], &mut history);
     println!("{latency:?}");

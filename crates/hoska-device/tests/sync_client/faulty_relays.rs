@@ -131,8 +131,14 @@ fn relay_corrupts_deliveries_and_pages() {
 #[test]
 fn relay_answers_heartbeats_and_ignores_requests() {
     check_fault(|relay| {
-        relay.ignore =
-            |frame| matches!(frame, DeviceFrame::Publish { .. } | DeviceFrame::Query { .. });
+        relay.ignore = |frame| {
+            matches!(
+                frame,
+                DeviceFrame::Publish { .. }
+                    | DeviceFrame::Query { .. }
+                    | DeviceFrame::Compare { .. }
+            )
+        };
     });
 }
 

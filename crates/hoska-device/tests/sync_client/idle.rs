@@ -89,7 +89,8 @@ fn topic_is_compared_before_it_is_synced_again_after_the_loss_of_both_connection
     let is_synced =
         |world: &World| world.devices[member].replica.synced_topics.contains(&history.topic);
     for relay in &mut world.relays {
-        relay.ignore = |frame| matches!(frame, DeviceFrame::Query { .. });
+        relay.ignore =
+            |frame| matches!(frame, DeviceFrame::Query { .. } | DeviceFrame::Compare { .. });
     }
     world.cut_connections(member);
     world.run_until(PROMISE, |world| !is_synced(world));

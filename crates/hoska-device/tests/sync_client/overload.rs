@@ -109,7 +109,8 @@ fn unanswered_fetch_is_sent_once_on_each_connection() {
     let member = world.add_member(LinkProfile::REFERENCE, &history);
     world.run_for(PROMISE);
     for relay in &mut world.relays {
-        relay.ignore = |frame| matches!(frame, DeviceFrame::Query { .. });
+        relay.ignore =
+            |frame| matches!(frame, DeviceFrame::Query { .. } | DeviceFrame::Compare { .. });
     }
     world.traffic.clear();
     request_event(&mut world, member, history.topic, history.add_messages(1)[0].id());
@@ -137,7 +138,8 @@ fn control_event_is_not_fetched_while_a_round_reads_it() {
 fn roles_are_not_swapped_while_every_relay_stalls() {
     let (mut world, history) = (World::new(3), History::new(1, 10));
     for relay in &mut world.relays {
-        relay.ignore = |frame| matches!(frame, DeviceFrame::Query { .. });
+        relay.ignore =
+            |frame| matches!(frame, DeviceFrame::Query { .. } | DeviceFrame::Compare { .. });
     }
     let joiner = world.add_device(LinkProfile::REFERENCE, &[history.topic]);
     world.run_for(4 * PROMISE);

@@ -446,7 +446,7 @@ impl World {
             while let Some(payload) = codec::split_frame(&mut input).unwrap() {
                 let frame = codec::decode(&payload).unwrap();
                 let kind = match frame {
-                    DeviceFrame::Query { .. } => "Query",
+                    DeviceFrame::Query { .. } | DeviceFrame::Compare { .. } => "Query",
                     DeviceFrame::Publish { .. } => "Publish",
                     DeviceFrame::Broadcast { .. } => "Request",
                     _ => "Other",

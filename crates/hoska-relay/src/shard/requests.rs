@@ -4,11 +4,12 @@ use std::time::Duration;
 
 use bytes::BytesMut;
 use hoska_wire::frame::{
-    DeviceFrame, EnvelopeBatch, MAX_BROADCAST_LENGTH, PROTOCOL_VERSION, Refusal, RelayFrame,
-    RequestId,
+    DeviceFrame, EnvelopeBatch, Holder, MAX_BROADCAST_LENGTH, PROTOCOL_VERSION, Refusal,
+    RelayFrame, RequestId,
 };
+use hoska_wire::query::Query;
 use hoska_wire::signature::Signature;
-use hoska_wire::{Class, Envelope, codec};
+use hoska_wire::{Class, Digest, Envelope, WrapHint, codec};
 
 use super::session::{MAX_HEARTBEAT_INTERVAL, Phase};
 use super::{Shard, TOO_MANY_CONNECTIONS};
@@ -99,6 +100,27 @@ impl Shard {
                     Ok(()) => self.dispatch_queries(connection, now),
                     Err(refusal) => self.refuse_request(connection, request_id, refusal, now),
                 }
+            }
+            (_, DeviceFrame::Compare { request_id, handle, holder, ranges }) => {
+                let Some(&topic) = session.requests.subscriptions.get(&handle) else {
+                    return Err(Refusal::Invalid(format!("handle {handle} is not subscribed")));
+                };
+                let mut relays = self.topology.directory().relays.iter();
+                let Some(relay) = relays.find(|relay| relay.id.0.starts_with(&holder)) else {
+                    self.refuse_request(connection, request_id, UNAVAILABLE, now);
+                    return Ok(());
+                };
+                let empty = Digest::default().to_fingerprint();
+                let ranges = ranges.into_iter().map(|(range, own)| (range, own.unwrap_or(empty)));
+                let frame = DeviceFrame::Query {
+                    request_id,
+                    topic,
+                    // The answer has no key events.
+                    wrap_hint: WrapHint([0; 4]),
+                    holder: Holder::Exactly(relay.id),
+                    query: Query::Compare(ranges.collect()),
+                };
+                self.handle_frame(connection, frame, length, now)?;
             }
             (_, DeviceFrame::Broadcast { topic, payload }) => {
                 if payload.len() > MAX_BROADCAST_LENGTH {

@@ -18,7 +18,8 @@ impl Client {
     ) -> Result<(), Error> {
         self.history.advance(replica, &mut self.links, now)?;
         let is_publishing = |topic| self.publisher.is_publishing(topic);
-        for report in self.reconciler.advance(replica, &mut self.links, is_publishing, now)? {
+        let sink = &mut (&mut self.links, &self.subscriptions);
+        for report in self.reconciler.advance(replica, sink, is_publishing, now)? {
             self.handle_report(replica, report, now)?;
         }
         if !replica.get_groups_with_drafts().is_empty() {

@@ -303,7 +303,7 @@ impl Client {
         if let Err(error) = self.publisher.dispatch(replica, &mut self.links, routes, now) {
             self.record_store_error(&error);
         }
-        self.reconciler.dispatch_queries(&mut self.links, now);
+        self.reconciler.dispatch_queries(&mut (&mut self.links, &self.subscriptions), now);
         for connection in self.directory_requests.drain(..) {
             if let Some(link) = self.links.get_mut(connection) {
                 link.send(&DeviceFrame::Directory(replica.get_network().directory.clone()));

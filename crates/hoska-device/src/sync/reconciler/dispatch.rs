@@ -127,6 +127,13 @@ impl Reconciler {
             // Both connections may lead through one slow relay, so a backlog tries every path.
             let length = task.count_events().saturating_mul(self.get_event_length(task) as u64);
             let is_backlog = length > 2 * self.table.get_window(round.path) as u64;
+            // A page from a remote holder crosses the uplinks of two relays.
+            let mut local_paths = Vec::from_iter(paths.iter().map(|(path, _)| *path));
+            local_paths.retain(|path| is_backlog && path.holder == path.relay);
+            paths.retain(|&(path, _)| {
+                let is_detour = |local: &Path| local.relay == path.relay && *local != path;
+                path == round.path || !local_paths.iter().any(is_detour)
+            });
             paths.sort_by_cached_key(|&(path, _)| {
                 let capacity = is_backlog.then(|| self.table.get_capacity(path));
                 let penalty = self.table.get_penalty(path);

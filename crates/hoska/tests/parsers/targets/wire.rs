@@ -78,6 +78,12 @@ pub(super) fn list_frames() -> Vec<Vec<u8>> {
             holder: Holder::Except(relay),
             query: Query::Compare(vec![(range, Digest::default().to_fingerprint())]),
         },
+        DeviceFrame::Compare {
+            request_id: 3,
+            handle: 0,
+            holder: [3; 8],
+            ranges: vec![(range, None)],
+        },
     ];
     let answer = Answer::Read { envelopes, next: Some((1, 2)) };
     let relay_frames = [
