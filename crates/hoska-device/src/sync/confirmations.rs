@@ -27,9 +27,10 @@ pub(super) struct Confirmations {
 }
 
 struct Fallback {
+    /// When the topic counts as synced, unless control events are being downloaded.
     time: Time,
-    /// Granted once, if control events are being downloaded at `time`.
-    extension: Option<Duration>,
+    /// When it does in any case.
+    max_time: Time,
 }
 
 impl Confirmations {
@@ -47,7 +48,7 @@ impl Confirmations {
             replica.set_control_synced(topic, !self.is_suspended);
         } else if class == Class::Control {
             let timeout = FALLBACK_TIMEOUT + round_trip * FALLBACK_ROUND_TRIP_COUNT;
-            let fallback = Fallback { time: now + timeout, extension: Some(timeout) };
+            let fallback = Fallback { time: now + timeout, max_time: now + 2 * timeout };
             self.fallbacks.entry(topic).or_insert(Some(fallback));
         }
         if is_confirmed
@@ -66,13 +67,10 @@ impl Confirmations {
         now: Time,
     ) {
         for (&topic, entry) in &mut self.fallbacks {
-            let Some(fallback) = entry.as_mut().filter(|fallback| now >= fallback.time) else {
-                continue;
+            let is_due = |fallback: &mut Fallback| {
+                now >= if is_downloading(topic) { fallback.max_time } else { fallback.time }
             };
-            if let Some(extension) = fallback.extension.take().filter(|_| is_downloading(topic)) {
-                fallback.time = now + extension;
-            } else {
-                *entry = None;
+            if entry.take_if(is_due).is_some() {
                 replica.set_control_synced(topic, !self.is_suspended);
             }
         }
@@ -87,8 +85,11 @@ impl Confirmations {
         }
     }
 
-    pub fn get_deadline(&self) -> Option<Time> {
-        self.fallbacks.values().flatten().map(|fallback| fallback.time).min()
+    pub fn get_deadline(&self, now: Time) -> Option<Time> {
+        let fallbacks = self.fallbacks.values().flatten();
+        fallbacks
+            .map(|fallback| if now < fallback.time { fallback.time } else { fallback.max_time })
+            .min()
     }
 
     /// Forgets the rounds of messages, because the device may lack some of the epochs it can read.

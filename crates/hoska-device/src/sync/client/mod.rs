@@ -180,7 +180,7 @@ impl Client {
         let store_deadlines = [
             self.reconciler.get_deadline(),
             self.streams.get_deadline(),
-            self.confirmations.get_deadline(),
+            self.confirmations.get_deadline(now),
             self.request_time,
             self.lookups.get_deadline(),
             self.links.edge().and(self.history.get_deadline()),

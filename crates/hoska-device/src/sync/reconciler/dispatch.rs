@@ -90,8 +90,8 @@ impl Reconciler {
             return Assignment::Exhausted;
         }
         paths.retain(|path| self.table.is_usable(*path, priority));
-        if paths.is_empty() && task.is_bound() {
-            // Its round cannot make progress, so the topic may need one on another path.
+        if paths.is_empty() && task.is_bound() && self.may_stall(task, self.last_advance_time) {
+            self.set_stalled(task, true);
             self.wakeups.insert(topic, Time::ZERO);
         }
         if !paths.iter().all(|path| self.is_backed_up(*path)) {
@@ -180,13 +180,12 @@ impl Reconciler {
             let progress_time =
                 request.sent_at.max(route.map_or(Time::ZERO, |route| route.fragment_time));
             let is_urgent = now >= progress_time + MAX_HEDGE_DELAY;
-            let mut paths = if task.is_bound() {
-                let rounds = task.list_rounds().into_iter();
-                let rounds =
-                    rounds.flat_map(|(class, _)| self.list_needed_rounds(task.topic, class));
-                rounds.filter(|(_, time)| *time <= now).map(|(path, _)| path).collect()
-            } else {
+            let mut paths = if !task.is_bound() {
                 self.list_task_paths(&task)
+            } else if self.may_stall(&task, now) {
+                self.list_replacement_paths(&task, now)
+            } else {
+                continue;
             };
             paths.retain(|&path| {
                 self.table.accepts_hedge(path, priority)
@@ -200,6 +199,7 @@ impl Reconciler {
                 continue;
             };
             if task.is_bound() {
+                self.set_stalled(&task, true);
                 let (round, is_publishing) = ((task.topic, path), is_publishing(task.topic));
                 return self.start_round(replica, sink, round, is_publishing, Some(key), now);
             }
@@ -207,6 +207,14 @@ impl Reconciler {
             break;
         }
         Ok(())
+    }
+
+    /// Lists the paths on which rounds would be due without those of `task`.
+    fn list_replacement_paths(&mut self, task: &Task, now: Time) -> Vec<Path> {
+        let rounds = task.list_rounds().into_iter();
+        let rounds =
+            rounds.flat_map(|(class, path)| self.list_needed_rounds(task.topic, class, Some(path)));
+        rounds.filter(|(_, time)| *time <= now).map(|(path, _)| path).collect()
     }
 
     /// Returns whether `path` has twice the rate at which `connection` receives. Otherwise the

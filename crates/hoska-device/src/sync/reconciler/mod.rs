@@ -289,9 +289,10 @@ impl Reconciler {
         if is_running { !is_live } else { self.topics.get(&topic).is_none_or(needs_round) }
     }
 
-    /// Returns whether a running round has found a difference, even if its path is blocked.
+    /// Returns whether a running round has found a difference, even if it is stalled, or must be repeated.
     pub fn has_differences(&self, topic: Topic, class: Class) -> bool {
         self.iter_rounds(topic, class).any(Round::has_differences)
+            || self.topics.get(&topic).is_some_and(|state| state[class].was_inexact)
     }
 
     /// Returns whether a round has found a difference and can make progress.

@@ -80,7 +80,7 @@ impl Reconciler {
                 }
             }
         }
-        let rounds = Class::ALL.map(|class| self.list_needed_rounds(topic, class)).concat();
+        let rounds = Class::ALL.map(|class| self.list_needed_rounds(topic, class, None)).concat();
         self.wakeups.extend(rounds.iter().map(|(_, time)| (topic, *time)).min());
         let priority = self.get_comparison_priority(topic);
         (rounds.into_iter())
@@ -90,13 +90,20 @@ impl Reconciler {
     }
 
     /// Lists the further rounds that a class needs, each with its earliest time, best first.
-    pub(super) fn list_needed_rounds(&mut self, topic: Topic, class: Class) -> Vec<(Path, Time)> {
+    pub(super) fn list_needed_rounds(
+        &mut self,
+        topic: Topic,
+        class: Class,
+        late_path: Option<Path>,
+    ) -> Vec<(Path, Time)> {
         let Some(state) = self.topics.get(&topic) else { return Vec::new() };
         let (plan, running) = (&state[class].plan, &state[class].rounds);
         if !plan.is_automatic && plan.requests.is_empty() {
             return Vec::new();
         }
-        let pending_paths = Vec::from_iter(self.iter_pending(topic, class).map(|round| round.path));
+        let mut pending_paths =
+            Vec::from_iter(self.iter_pending(topic, class).map(|round| round.path));
+        pending_paths.retain(|path| Some(*path) != late_path);
         let mut paths = list_paths(&mut self.topology, topic, plan.requests.keys().copied());
         paths.retain(|(path, _)| !running.contains_key(path));
         let relay_count = self.topology.directory().relays.len();
@@ -108,18 +115,28 @@ impl Reconciler {
         rounds
     }
 
-    /// Iterates over the running rounds that can make progress. One whose path is blocked continues,
-    /// but nothing relies on it. Downloads need no particular path.
+    /// Iterates over the running rounds that can make progress. Downloads need no particular path.
     pub(super) fn iter_pending(&self, topic: Topic, class: Class) -> impl Iterator<Item = &Round> {
-        self.iter_rounds(topic, class).filter(move |round| match round.difference_time {
-            None => self.table.is_usable(round.path, CONFIRMATION_PRIORITY),
-            // Busy relays queue lists like pages, so the list of another round would be as late.
-            Some(time) => {
-                round.is_downloading()
-                    || self.last_advance_time < time + MAX_HEDGE_DELAY
-                    || self.table.is_usable(round.path, 1 + class as Priority)
-            }
+        self.iter_rounds(topic, class).filter(|round| {
+            let route = self.topology.find_route(round.path.connection);
+            round.is_downloading()
+                || (!round.is_stalled && route.is_some_and(|route| route.is_responsive))
         })
+    }
+
+    /// Returns whether other rounds may replace those of `task`, whose path is late. Busy relays queue
+    /// lists like pages, so the list of another round would usually be as late.
+    pub(super) fn may_stall(&self, task: &Task, now: Time) -> bool {
+        let time = self.find_round(task.topic, task.round).and_then(|round| round.difference_time);
+        time.is_none_or(|time| now >= time + MAX_HEDGE_DELAY)
+    }
+
+    pub(super) fn set_stalled(&mut self, task: &Task, is_stalled: bool) {
+        for key in task.list_rounds() {
+            self.find_round_mut(task.topic, Some(key))
+                .into_iter()
+                .for_each(|round| round.is_stalled = is_stalled);
+        }
     }
 
     /// Starts the rounds of all classes that are due on `path`. They share their first comparison.
@@ -135,7 +152,7 @@ impl Reconciler {
         let (priority, mut ranges) = (self.get_comparison_priority(topic), Vec::new());
         let mut classes = Class::ALL.to_vec();
         classes.retain(|&class| {
-            let rounds = self.list_needed_rounds(topic, class);
+            let rounds = self.list_needed_rounds(topic, class, None);
             rounds.iter().any(|&(other, time)| other == path && time <= now)
         });
         let paths = list_paths(&mut self.topology, topic, [path]);
@@ -175,6 +192,7 @@ impl Reconciler {
         for key in task.list_rounds() {
             if let Some(round) = self.find_round_mut(task.topic, Some(key)) {
                 round.difference_time = (!round.open_tasks.is_empty()).then_some(now);
+                round.is_stalled = false;
                 round.open_tasks.insert(task.id, !task.is_bound());
             }
         }

@@ -46,6 +46,8 @@ pub(super) struct Round {
     pub is_holder_complete: bool,
     /// When an answer last led to a further task.
     pub difference_time: Option<Time>,
+    /// Whether its path has left a query unanswered. It continues, but nothing relies on it.
+    pub is_stalled: bool,
     /// Whether the holder lacks events that the device has.
     pub has_surplus: bool,
     /// The holder has deleted the lower epochs on purpose, or no member has asked for them.
@@ -70,6 +72,7 @@ impl Round {
             is_outdated: false,
             is_holder_complete: true,
             difference_time: None,
+            is_stalled: false,
             has_surplus: false,
             first_uploaded_epoch: 0,
             uploaded_count: 0,
