@@ -136,6 +136,12 @@ impl Reconciler {
             Difference::Behind { epoch, skip, last_epoch, last_count, fingerprint }
                 if is_current =>
             {
+                if let Some(state) = self.topics.get_mut(&parent.topic)
+                    && state.get_download_range(range.class) == Some(range)
+                    && let Some(round) = self.find_round_mut(parent.topic, parent.round)
+                {
+                    round.holder_fingerprint = Some(fingerprint);
+                }
                 let range = Range { first: epoch, last: last_epoch, ..range };
                 let missing_count = fingerprint.count.saturating_sub(sent.count);
                 self.read_range(parent, range, skip, Some(last_count), missing_count);

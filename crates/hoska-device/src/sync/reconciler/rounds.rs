@@ -280,7 +280,13 @@ impl Reconciler {
                 return Ok(());
             }
         }
-        let Some(round) = state[class].rounds.remove(&path) else { return Ok(()) };
+        let Some(mut round) = state[class].rounds.remove(&path) else { return Ok(()) };
+        if !round.is_exact
+            && let Some(expected) = round.holder_fingerprint
+        {
+            let comparisons = state.list_comparisons(replica, class)?;
+            round.is_exact = comparisons.first().is_some_and(|(_, own)| *own == expected);
+        }
         state[class].was_inexact = !round.is_exact;
         let (has_imports, plan) = (state.interest.has_imports, &mut state[class].plan);
         let Round { path, is_holder_complete, has_surplus, may_upload, .. } = round;

@@ -41,6 +41,8 @@ pub(super) struct Round {
     pub known_page_count: u32,
     /// False once the device may lack events of the holder although all tasks have succeeded.
     pub is_exact: bool,
+    /// The holder's events of the downloaded epochs, if the device had a prefix of them.
+    pub holder_fingerprint: Option<Fingerprint>,
     /// Whether the connection has asked for a new round since this one started.
     pub is_outdated: bool,
     pub is_holder_complete: bool,
@@ -69,6 +71,7 @@ impl Round {
             requested_keys: BTreeSet::new(),
             known_page_count: 0,
             is_exact: true,
+            holder_fingerprint: None,
             is_outdated: false,
             is_holder_complete: true,
             difference_time: None,
