@@ -43,6 +43,7 @@ impl Transaction<'_> {
         for key_id in group.list_restored_keys(self.get_user_id()?) {
             self.memory.key_accesses.pop(&(group.id(), key_id));
             for id in self.gate.list_opaque(&key_id.key_prefix().0)? {
+                self.record_reopened_key(key_id)?;
                 self.reopen(id, |envelope_key| envelope_key == (group.id(), Some(key_id)))?;
             }
         }

@@ -13,6 +13,7 @@ use super::drafts::Draft;
 use crate::Error;
 use crate::engine::inbound::Source;
 use crate::engine::store::buckets::MESSAGE_CLASSES;
+use crate::engine::store::chains::Link;
 use crate::engine::store::keyring::{KeyAccess, ReadKey};
 use crate::engine::store::operations::SEALED;
 use crate::engine::transaction::Transaction;
@@ -75,12 +76,13 @@ impl Transaction<'_> {
         };
         let author = self.get_signer()?.as_local().to_author();
         let previous = self.edit_chain(sealer.topic, author)?.tips.last().copied();
+        let link = self.select_previous_link(sealer.topic, &current.key, previous)?;
         let message = MessageDraft {
             class,
             parent: parent.map(|(id, _)| id),
             counter: current.next_counter,
             sequence: previous.map_or(0, |(sequence, _)| sequence.saturating_add(1)),
-            previous: previous.map(|(_, id)| id),
+            previous: link,
             sent_at_seconds,
             operation_id,
             content: &content,
@@ -91,6 +93,20 @@ impl Transaction<'_> {
         current.next_counter = current.next_counter.saturating_add(1);
         sealer.current = Some(current);
         Ok(())
+    }
+
+    /// Starts a new branch if the frontier has lost the higher key of the `previous` message. A reader
+    /// that lacks part of a chain relies on its epochs never decreasing.
+    fn select_previous_link(
+        &mut self,
+        topic: Topic,
+        key: &ReadKey,
+        previous: Option<Link>,
+    ) -> Result<Option<EventId>, Error> {
+        let Some((_, id)) = previous else { return Ok(None) };
+        let is_ordered = id.key_prefix() == key.view.id.key_prefix()
+            || self.get_joined_group(topic)?.find_message_epoch(id) <= Some(key.view.epoch);
+        Ok(is_ordered.then_some(id))
     }
 
     pub(super) fn record_sealed_operation(

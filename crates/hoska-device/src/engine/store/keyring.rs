@@ -50,7 +50,7 @@ impl Transaction<'_> {
         let Some(view) = group.get_key_view(key_id) else { return Ok(KeyAccess::Invalid) };
         let access = match self.get_author().map(|author| group.is_entitled(author.user, &view)) {
             None => return Ok(KeyAccess::Missing),
-            Some(false) if !self.has_read_under(key_id)? => KeyAccess::Unentitled(view.epoch),
+            Some(false) if !self.was_restored(key_id)? => KeyAccess::Unentitled(view.epoch),
             Some(_) => {
                 let Some(secret) = self.find_secret(key_id)? else { return Ok(KeyAccess::Missing) };
                 let content_key = secret.derive_content_key();
@@ -61,8 +61,18 @@ impl Transaction<'_> {
         Ok(access)
     }
 
-    /// A restoration can become void, but the messages that it has made readable stay so.
-    fn has_read_under(&self, key_id: EventId) -> Result<bool, Error> {
+    /// Records that a restoration has reopened opaque messages under `key_id`.
+    pub fn record_reopened_key(&self, key_id: EventId) -> Result<(), Error> {
+        self.gate.execute("INSERT OR IGNORE INTO reopened_keys VALUES (?)", [key_id.0])?;
+        Ok(())
+    }
+
+    /// A restoration can become void, but the messages that it has reopened or made readable do not
+    /// become opaque again.
+    fn was_restored(&self, key_id: EventId) -> Result<bool, Error> {
+        if self.gate.has_row("SELECT 1 FROM reopened_keys WHERE key_id = ?", [key_id.0])? {
+            return Ok(true);
+        }
         let mut has_message = false;
         if self.find_verified_secret(key_id)?.is_some() {
             self.gate.visit_applied(&key_id.key_prefix().0, |_, annotation| {

@@ -38,3 +38,6 @@ CREATE TABLE unsynced_leaves (topic BLOB PRIMARY KEY) STRICT, WITHOUT ROWID;
 
 -- The invitations that are stored, and are uploaded once their group is synced.
 CREATE TABLE queued_invitations (id BLOB PRIMARY KEY, topic BLOB NOT NULL) STRICT, WITHOUT ROWID;
+
+-- The keys under which a restoration has reopened opaque messages.
+CREATE TABLE reopened_keys (key_id BLOB PRIMARY KEY) STRICT, WITHOUT ROWID;
