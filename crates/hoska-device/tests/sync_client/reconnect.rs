@@ -61,3 +61,21 @@ fn catch_up_under_live_traffic_costs_little_more_than_the_missed_messages() {
         assert!(lengths.iter().sum::<usize>() < missed_length + 3000);
     }
 }
+
+#[test]
+fn gap_is_filled_although_no_period_of_uptime_allows_a_comparison_a_list_and_a_fetch() {
+    let profile = LinkProfile { round_trip: Duration::from_secs(1), ..LinkProfile::SLOW };
+    let (mut world, history) = (World::new(3), History::new(1, 20));
+    world.add_sender(&history);
+    let device = world.add_device(profile, &[history.topic]);
+    let mut stored = history.events.clone();
+    stored.remove(stored.len() - 5);
+    world.get_replica(device).store_events(&stored);
+    for is_expected in [false, true] {
+        world.set_offline(device, false);
+        world.run_for(Duration::from_millis(4900));
+        world.set_offline(device, true);
+        world.run_for(PROMISE);
+        assert_eq!(world.devices[device].replica.has_events(&history.events), is_expected);
+    }
+}

@@ -14,6 +14,7 @@ mod fetches;
 mod lists;
 mod plan;
 mod responses;
+mod resumption;
 mod rounds;
 mod task;
 mod topic;
@@ -100,6 +101,8 @@ pub(super) struct Reconciler {
     /// The unfinished tasks that belong to no round.
     open_fetches: BTreeSet<TaskId>,
     next_task_id: TaskId,
+    /// Those of rounds that were open when the last connection became silent.
+    interrupted_fetches: Vec<Task>,
     table: WorkTable<Task>,
     duplicate_budgets: [DuplicateBudget; 2],
     page_samples: Vec<PageSample>,
@@ -130,6 +133,7 @@ impl Reconciler {
             queue: BTreeMap::new(),
             open_fetches: BTreeSet::new(),
             next_task_id: 0,
+            interrupted_fetches: Vec::new(),
             table: WorkTable::new(Limits {
                 min_window: 8 << 10,
                 initial_window: 16 << 10,
@@ -164,6 +168,7 @@ impl Reconciler {
 
     /// Updates the subscribed connections, edge first. A new one compares every topic.
     pub fn set_routes(&mut self, routes: &[Route], local_delay: Duration, now: Time) {
+        self.resume_fetches(routes);
         let is_open = |connection| routes.iter().any(|route| route.connection == connection);
         if !self.topology.routes().iter().all(|route| is_open(route.connection)) {
             self.table.retain_connections(is_open);
