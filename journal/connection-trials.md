@@ -74,6 +74,12 @@ The slowest message at a round trip of 1 s, in single runs of optimized builds a
 No single step shows much, because a period of uptime either completes the whole chain or achieves nothing. Of the 8.9 s, 2.6 s are the detection, 2.1 s
 the handshake, and the rest a comparison, a list and a fetch.
 
+Other seeds then showed a livelock. If the device has events that the holder lacks, a gap needs a list before its fetch, which ends after 5.3 s. Seed 3
+repeated the comparison and the list in every period, and 25 of 38 messages were late or missing. The listed IDs now outlast the outage, and are fetched
+right after the next handshake. Seeds 3, 4 and 5 then took at most 9.2, 8.9 and 8.7 s of uptime, with a drain of 130 s. Seeds 1 and 2 had taken 5.1 and 4.9 s.
+
+Not fixed, by calculation: an idle device at that round trip can take about 12 s after a NAT drop, because its next heartbeat may be 4.6 s away.
+
 **TLS resumption was not built.** Without early data it saves no round trip, and the handshake's bytes take 0.07 s on 2G. Early data would save one, but
 can be replayed, and needs tickets that survive on every relay. TCP Fast Open needs a sysctl on the relay, and its cookie ends with the address.
 
@@ -84,8 +90,14 @@ bytes after the new one had subscribed.
 ## Idle traffic
 
 A packet capture shows 130 bytes every 4.24 s, which is 110.4 KB per hour. The earlier 120.1 KB included about 2.5 KB in the first seconds of a 900 s run: the
-heartbeats of an active edge, and a direct connection of the revocation lookups. An interval of 9 s would give 104 KB, but leaves 0.2 s of the ten for a silent standby beside
+heartbeats of an active edge, and a direct connection of the revocation lookups. Runs now give 119 KB per hour over 900 s, and 113 KB over 3,600 s; the heartbeats have not changed. An interval of 9 s would give 104 KB, but leaves 0.2 s of the ten for a silent standby beside
 an omitting edge. TCP keepalives cost 104 bytes, but a paused relay's kernel answers them.
 
-A cut of only the device's packets is still noticed after up to 13 s, because each connection passes one more frame. That delays no message by as much: while the standby
-can pass a frame, it announces the message, and the device pings. After the second frame, the next is due within 4.3 s.
+A cut of only the device's packets is still noticed after up to 13 s, because each connection passes one more frame. If the standby has the message, that frame
+announces it, and the device pings. If neither relay has it, the delivery is up to 1.4 s late (`only-relay-damages-an-unsaved-event`). Replacing every fourth
+heartbeat by a ping would already cost 127 KB per hour.
+
+## Size
+
+These files had about 1,750 lines and 30 time constants, and have about 1,800 and 22. One ordered list replaced the separate edge, standby and listeners, and one failure time
+replaced two of each relay. The trials took the lines that this saved. The dialer's four backoffs remain, because storms tuned each of them.
