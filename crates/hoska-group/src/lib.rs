@@ -30,6 +30,7 @@ mod notice;
 mod recovery_inbox;
 mod request;
 mod revocation_inbox;
+mod sibling_inbox;
 #[cfg(test)]
 mod tests;
 
@@ -41,8 +42,8 @@ pub use description::Action;
 pub use error::{AuthorError, Rejection};
 pub use extension::{EXTENSION_LEVEL, Extension};
 pub use group::{
-    Authored, DecisionOptions, Group, KeyOptions, KeySelection, KeyUsage, MAX_MESSAGES_PER_KEY,
-    create_group,
+    Authored, DecisionOptions, Group, GroupInbox, KeyOptions, KeySelection, KeyUsage,
+    MAX_MESSAGES_PER_KEY, create_group,
 };
 pub use identity::{
     AgreementKey, Author, Contact, DeviceId, DeviceKeys, DeviceSecrets, Generation, GroupCutoff,
@@ -59,8 +60,10 @@ pub use message::{
     seal_message, verify_messages,
 };
 pub use notice::{
-    DeviceLabel, MAX_SHARED_KEYS, Notice, ReceivedNotice, SharedKey, open_notice, seal_notice,
+    DeviceLabel, MAX_SHARED_KEYS, Notice, NoticeItem, ReceivedNotice, SharedKey, open_notice,
+    seal_notice,
 };
 pub use recovery_inbox::RecoveryInbox;
 pub use request::{MAX_REQUESTED_IDS, Request, RequestKind};
 pub use revocation_inbox::RevocationInbox;
+pub use sibling_inbox::{SiblingInbox, SiblingSecret};

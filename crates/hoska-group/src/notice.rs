@@ -9,7 +9,11 @@ use crate::crypto::agreement::AgreementPair;
 use crate::crypto::{ControlKey, Secret, cipher, generate_bytes};
 use crate::error::{AuthorError, Rejection};
 use crate::extension::Extension;
-use crate::identity::{Contact, DeviceId, DeviceKeys, DeviceSecrets, LinkToken, UserLog};
+use crate::group::GroupInbox;
+use crate::identity::{
+    AgreementKey, Contact, DeviceId, DeviceKeys, DeviceSecrets, LinkToken, UserLog,
+};
+use crate::sibling_inbox::SiblingSecret;
 
 /// The most keys that [`crate::Group::share_keys`] puts in one notice.
 pub const MAX_SHARED_KEYS: usize = 2048;
@@ -64,7 +68,7 @@ pub enum Notice {
         /// That event. The notice ends when the recipient has applied it.
         cause: EventId,
     },
-    /// A notice of a later release. Nothing depends on a notice, so it is held until an upgrade.
+    /// A [`NoticeItem`]. Nothing depends on a notice, so an unknown one is held until an upgrade.
     Extension(Extension),
     /// The urgent messages that the user has dismissed, for a sibling that the sender has linked.
     Dismissals {
@@ -73,6 +77,37 @@ pub enum Notice {
         /// The messages.
         ids: Vec<EventId>,
     },
+}
+
+/// The payload of a [`Notice::Extension`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum NoticeItem {
+    /// Private keys of the user's sibling inbox, for a sibling.
+    SiblingSecrets {
+        /// The user's log, which proves that the sender is a sibling.
+        log: UserLog,
+        /// The newest first.
+        secrets: Vec<SiblingSecret>,
+    },
+    /// An entry of a sibling inbox: a group has granted the user.
+    Grant {
+        /// Where a device that the group lacks sends its log.
+        group: GroupInbox,
+        /// The user's devices that got an invitation.
+        invited: Vec<DeviceId>,
+    },
+}
+
+impl NoticeItem {
+    /// Returns the item in `extension`, unless a later release wrote it.
+    pub fn decode(extension: &Extension) -> Option<Self> {
+        extension.decode()
+    }
+
+    /// Encodes the item.
+    pub fn to_notice(&self) -> Notice {
+        Notice::Extension(Extension::encode(self, false))
+    }
 }
 
 /// What helps a user to recognize a device. It is never part of a contact or a group.
@@ -121,11 +156,22 @@ pub fn seal_notice(
     rng: &mut (impl CryptoRng + ?Sized),
 ) -> Result<Envelope, AuthorError> {
     let topic = recipient.derive_id().derive_inbox_topic();
+    seal_notice_to(sender, topic, recipient.agreement_key, notice, rng)
+}
+
+/// Seals `notice` on `topic` for whoever has the private key of `agreement_key`.
+pub(crate) fn seal_notice_to(
+    sender: &DeviceSecrets,
+    topic: Topic,
+    agreement_key: AgreementKey,
+    notice: &Notice,
+    rng: &mut (impl CryptoRng + ?Sized),
+) -> Result<Envelope, AuthorError> {
     let body = Zeroizing::new(codec::encode(&(sender.public_keys(), notice)));
     let seed = Zeroizing::new(sender.generate_hedged(&topic.0, &body, rng));
     let ephemeral_pair = AgreementPair::from_seed(&seed);
     let key = ephemeral_pair
-        .derive_as_sender(INBOX_CONTEXT, &recipient.agreement_key.0)
+        .derive_as_sender(INBOX_CONTEXT, &agreement_key.0)
         .ok_or(AuthorError::InvalidRecipient)?;
     let header = Header {
         topic,
@@ -156,11 +202,15 @@ pub fn open_notice(
         Notice::UserLog(log)
         | Notice::DeviceLabels { log, .. }
         | Notice::Dismissals { log, .. } => check_log(log)?,
+        Notice::Extension(extension) => {
+            if let Some(NoticeItem::SiblingSecrets { log, .. }) = extension.decode() {
+                check_log(&log)?;
+            }
+        }
         Notice::Invitation { .. }
         | Notice::KeyShare { .. }
         | Notice::Acknowledgment { .. }
-        | Notice::Dropped { .. }
-        | Notice::Extension(_) => {}
+        | Notice::Dropped { .. } => {}
     }
     Ok(received)
 }

@@ -5,7 +5,9 @@ use std::num::NonZeroUsize;
 use std::sync::Arc;
 use std::time::Duration;
 
-use hoska_group::{Contact, DeviceId, DeviceSecrets, Group, RecoveryInbox, SyncProgress};
+use hoska_group::{
+    Contact, DeviceId, DeviceSecrets, Group, RecoveryInbox, SiblingInbox, SyncProgress,
+};
 use hoska_wire::frame::Refusal;
 use hoska_wire::{EventId, Topic};
 use lru::LruCache;
@@ -103,6 +105,10 @@ impl Memory {
 
     pub fn is_recovery_inbox(&self, topic: Topic) -> bool {
         self.recovery_inbox.as_ref().is_some_and(|inbox| inbox.topic() == topic)
+    }
+
+    pub fn is_sibling_inbox(&self, topic: Topic) -> bool {
+        self.contact.as_ref().is_some_and(|own| SiblingInbox::new(&own.log).topic() == topic)
     }
 
     pub fn get_inbox(&self) -> Topic {

@@ -13,6 +13,7 @@
 //! | `device_labels` | Names and link dates of the user's devices |
 //! | `direct` | One direct conversation per contact |
 //! | `recovery` | How a recovered device finds its groups |
+//! | `sibling_inbox` | How a device reaches the groups that added its user without it |
 //! | `repair` | Requests for missing events and keys, and answers to them |
 //! | `replica` | What the sync protocol calls |
 //! | `backup` | Encrypted copies of the store |
@@ -35,6 +36,7 @@ mod recovery;
 mod repair;
 mod replica;
 mod revocation_order;
+mod sibling_inbox;
 mod staging;
 mod storage;
 mod store;
@@ -154,9 +156,10 @@ impl Engine {
                 environment.get_unix_seconds(),
             ),
             Some(text) => {
-                let Contact { mut log, .. } = text
+                let Contact { log, .. } = text
                     .parse()
                     .map_err(|error| Error::from_argument("previous_contact", error))?;
+                let mut log = log.without_sibling_keys();
                 log.link_device(LogSigner::Recovery(&recovery_key), secrets.public_keys())
                     .map_err(|error| Error::from_argument("previous_contact", error))?;
                 log
@@ -166,6 +169,7 @@ impl Engine {
             Self::create(directory, &network, &secrets, Some((name, log)), environment)?;
         engine.transact(|transaction| {
             transaction.start_recovery(&recovery_key)?;
+            transaction.share_log_change(None)?;
             // Admins with an older contact find this device in their lookups.
             transaction.publish_revocations(&transaction.get_signer()?.contact.log)
         })?;

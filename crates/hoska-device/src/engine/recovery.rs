@@ -4,7 +4,7 @@
 //! secret that opens it is as strong as the recovery key, so a device erases it after one sync.
 
 use hoska_group::{Group, Notice, RecoveryInbox, RecoveryKey, SharedKey, UserLog};
-use hoska_wire::{Class, Envelope, Topic};
+use hoska_wire::{Envelope, Topic};
 use zeroize::Zeroizing;
 
 use super::transaction::Transaction;
@@ -46,12 +46,7 @@ impl Transaction<'_> {
         let Some(topic) = self.memory.recovery_inbox.as_ref().map(RecoveryInbox::topic) else {
             return Ok(());
         };
-        for id in self.list_ids(topic, Class::Control, 0)? {
-            if let Some(envelope) = self.find_envelope(id)? {
-                self.read_recovery_notice(&envelope)?;
-            }
-        }
-        Ok(())
+        self.list_notices(topic)?.iter().try_for_each(|notice| self.read_recovery_notice(notice))
     }
 
     pub fn load_recovery_inbox(&mut self) -> Result<(), Error> {

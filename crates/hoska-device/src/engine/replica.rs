@@ -79,6 +79,7 @@ impl Replica for Engine {
             self.memory.confirmed_topics.insert(topic);
             if self.memory.groups_awaiting_history.remove(&topic)
                 || self.memory.is_recovery_inbox(topic)
+                || self.memory.is_sibling_inbox(topic)
             {
                 self.memory.groups_with_work.insert(topic);
             }
@@ -288,8 +289,9 @@ impl Transaction<'_> {
         for &topic in &open_topics {
             interests.insert(topic, build_interest(topic, TopicMode::Subscribed, Epoch::MAX, None));
         }
-        // It has no messages, but only a topic with epochs of them is ever confirmed.
-        if let Some(topic) = self.memory.recovery_inbox.as_ref().map(RecoveryInbox::topic) {
+        // They have no messages, but only a topic with epochs of them is ever confirmed.
+        let recovery_topic = self.memory.recovery_inbox.as_ref().map(RecoveryInbox::topic);
+        for topic in recovery_topic.into_iter().chain(self.find_subscribed_sibling_inbox()?) {
             interests.insert(
                 topic,
                 build_interest(topic, TopicMode::Subscribed, Epoch::MAX, Some(0..=0)),

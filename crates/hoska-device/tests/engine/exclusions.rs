@@ -258,6 +258,8 @@ fn reset_excludes_a_thief_that_fills_the_log_links_a_device_and_revokes_back() {
     let mut laptop = phone.link_sibling("laptop");
     laptop.pull(&mut phone);
     let mut accomplice = phone.link_sibling("accomplice");
+    let inbox = accomplice.get_inbox();
+    let link = Vec::from_iter(phone.export().into_iter().filter(|event| event.topic() == inbox));
     for index in 0.. {
         let link_request =
             Peer::create_unlinked(&format!("{index}")).get_identity().unwrap().link_request;
@@ -272,11 +274,14 @@ fn reset_excludes_a_thief_that_fills_the_log_links_a_device_and_revokes_back() {
 
     laptop.reset_devices(&recovery_key, &[]).unwrap();
     laptop.finish_sync(group);
-    assert!(laptop.get_contact().len() < 400);
-    let inbox = backup.get_inbox();
-    let link = phone.export().into_iter().find(|event| event.topic() == inbox).unwrap();
-    backup.deliver(vec![link]);
-    _ = backup.revoke_device(laptop.get_device_id());
+    let mut contact: hoska_group::Contact = laptop.get_contact().parse().unwrap();
+    assert_eq!(contact.log.list_sibling_keys().len(), 1);
+    contact.log = contact.log.without_sibling_keys();
+    assert!(contact.to_string().len() < 400);
+    // One entry of 166 bytes.
+    assert!(laptop.get_contact().len() <= contact.to_string().len() + 222);
+    backup.deliver(link);
+    backup.revoke_device(laptop.get_device_id()).unwrap();
     bob.pull(&mut laptop);
     bob.pull(&mut backup);
     bob.send_text(group, "secret");

@@ -5,6 +5,7 @@ mod apply;
 mod author;
 mod dag;
 mod frontier;
+mod inbox;
 #[cfg(test)]
 mod inspection;
 mod introduction;
@@ -22,6 +23,7 @@ pub use amend::DecisionOptions;
 pub(crate) use amend::build_amendment;
 pub use author::{Authored, create_group};
 use hoska_wire::{Class, Envelope, Epoch, EventId, Topic};
+pub use inbox::GroupInbox;
 pub use send::{KeySelection, KeyUsage, MAX_MESSAGES_PER_KEY};
 pub use transaction::KeyOptions;
 

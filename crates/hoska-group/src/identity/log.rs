@@ -1,5 +1,7 @@
 //! A user: a signed, mergeable DAG of device links and revocations.
 
+mod sibling_keys;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
@@ -269,7 +271,7 @@ impl UserLog {
         if !self.lacks_entries_of(other) {
             return Ok(false);
         }
-        let union = self.to_union(other);
+        let union = self.to_union(other).prune_sibling_keys();
         union.check_limits()?;
         *self = union;
         Ok(true)
@@ -293,16 +295,21 @@ impl UserLog {
         let links_device = |(_, entry): &&(EntryId, Entry)| {
             entry.statement.action.list_linked_keys().iter().any(|keys| keys.derive_id() == device)
         };
-        let mut past = BTreeSet::from([self.0.entries.iter().find(links_device)?.0]);
-        let mut entries = Vec::new();
+        let past = self.collect_past(self.0.entries.iter().find(links_device)?.0);
+        let entries = self.0.entries.iter().filter(|(id, _)| past.contains(id));
+        Self::from_entries(self.0.recovery_key, entries.map(|(_, entry)| entry.clone()).collect())
+            .ok()
+    }
+
+    /// Returns `entry_id` and the entries that it follows.
+    fn collect_past(&self, entry_id: EntryId) -> BTreeSet<EntryId> {
+        let mut past = BTreeSet::from([entry_id]);
         for (id, entry) in self.0.entries.iter().rev() {
             if past.contains(id) {
                 past.extend(&entry.statement.parents);
-                entries.push(entry.clone());
             }
         }
-        entries.reverse();
-        Self::from_entries(self.0.recovery_key, entries).ok()
+        past
     }
 
     pub(super) fn fits_first_format(&self) -> bool {

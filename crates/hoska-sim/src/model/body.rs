@@ -95,6 +95,15 @@ pub enum Notice {
     Acknowledgment { _group: Id, _ids: Vec<Id> },
     DeviceLabels { log: Log, _labels: Vec<(Id, String, u32, Option<u64>)> },
     Dropped { group: Id, cause: Id },
+    Extension(NoticeItem),
+}
+
+/// The payload of [`Notice::Extension`].
+#[derive(Clone, Debug, Deserialize)]
+#[serde(remote = "Self")]
+pub enum NoticeItem {
+    SiblingSecrets { log: Log, secrets: Vec<Key> },
+    Grant { _group: Id, _agreement_key: Key, _invited: Vec<Id> },
 }
 
 #[derive(Clone, Debug, Deserialize)]
@@ -141,6 +150,14 @@ impl<'de> Deserialize<'de> for Amendment {
             .ok()
             .filter(|item| is_critical != matches!(item, Self::Rename { .. }))
             .ok_or_else(|| D::Error::custom("an amendment has an invalid payload or is_critical"))
+    }
+}
+
+impl<'de> Deserialize<'de> for NoticeItem {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        let (_is_critical, payload) = <(bool, &[u8])>::deserialize(deserializer)?;
+        Self::deserialize(&mut postcard::Deserializer::from_bytes(payload))
+            .map_err(D::Error::custom)
     }
 }
 

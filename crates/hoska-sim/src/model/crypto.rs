@@ -17,6 +17,8 @@ pub type Key = [u8; 32];
 pub struct DeviceKey {
     pub id: Id,
     pub inbox: Id,
+    /// The device's secret of its user's sibling inbox, until the first exclusion.
+    pub first_sibling_secret: Key,
     signing_key: Key,
     private_key: PrivateKey,
     public_key: [u8; 32],
@@ -25,10 +27,15 @@ pub struct DeviceKey {
 impl DeviceKey {
     pub fn from_seed(seed: &[u8; 32]) -> Option<Self> {
         let signing_seed = derive_hash("hoska v1 device signing key", &[seed]);
-        Self::from_private_keys(
-            &signing_seed,
-            &derive_hash("hoska v1 device agreement key", &[seed]),
-        )
+        let agreement_seed = derive_hash("hoska v1 device agreement key", &[seed]);
+        let first_sibling_secret = derive_hash("hoska v1 sibling secret", &[seed]);
+        let key = Self::from_private_keys(&signing_seed, &agreement_seed)?;
+        Some(Self { first_sibling_secret, ..key })
+    }
+
+    /// Returns a key that only decrypts the notices of a sibling inbox or a group inbox.
+    pub fn from_agreement_secret(secret: &Key) -> Option<Self> {
+        Self::from_private_keys(secret, secret)
     }
 
     /// Derives the keys of a recovery inbox from the text of a recovery key.
@@ -53,7 +60,14 @@ impl DeviceKey {
         let signing_key: Key = signing_key.public_key().as_ref().try_into().ok()?;
         let id = derive_device_id(&signing_key, &public_key);
         let inbox = Id(derive_hash("hoska v1 inbox topic", &[&id.0]));
-        Some(Self { id, inbox, signing_key, private_key, public_key })
+        Some(Self {
+            id,
+            inbox,
+            first_sibling_secret: Key::default(),
+            signing_key,
+            private_key,
+            public_key,
+        })
     }
 
     /// Tries every wrap of a key event, whatever its hint, and returns the secret that opens it.

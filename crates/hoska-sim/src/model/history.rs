@@ -4,8 +4,10 @@ use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 
-use super::body::{ControlBody, Message, Notice, Operation};
-use super::crypto::{DeviceKey, Key, decrypt, derive_content_key, derive_control_key, reencrypt};
+use super::body::{ControlBody, Message, Notice, NoticeItem, Operation};
+use super::crypto::{
+    DeviceKey, Key, decrypt, derive_content_key, derive_control_key, derive_hash, reencrypt,
+};
 use super::envelope::{Envelope, Seal};
 use super::{Author, Id, Log, View};
 
@@ -19,6 +21,8 @@ pub struct History {
     revocation_inboxes: BTreeMap<Id, DeviceKey>,
     /// By user.
     recovery_inboxes: BTreeMap<Id, DeviceKey>,
+    /// The private keys of all sibling inboxes, by their secrets.
+    sibling_keys: BTreeMap<Key, DeviceKey>,
     events: BTreeMap<Id, Event>,
     control_keys: BTreeMap<Id, Key>,
     content_keys: BTreeMap<Id, Key>,
@@ -54,6 +58,7 @@ pub struct Control {
 
 impl History {
     pub fn add_device(&mut self, key: DeviceKey) {
+        self.add_sibling_secret(key.first_sibling_secret);
         self.devices.insert(key.id, key);
     }
 
@@ -87,6 +92,13 @@ impl History {
             let body = self.decrypt_body(&envelope, key, &dependencies).ok_or_else(|| {
                 format!("event {id:?} with dependencies {dependencies:?} cannot be decoded")
             })?;
+            if let Body::Notice {
+                notice: Notice::Extension(NoticeItem::SiblingSecrets { secrets, .. }),
+                ..
+            } = &body
+            {
+                secrets.iter().for_each(|secret| self.add_sibling_secret(*secret));
+            }
             let event = Event { envelope, id, topic, epoch, key, dependencies, device, body };
             self.events.insert(id, event);
         }
@@ -147,6 +159,22 @@ impl History {
         if let Body::Control(control) = &self.events.get(&id)?.body { Some(control) } else { None }
     }
 
+    fn add_sibling_secret(&mut self, secret: Key) {
+        if !self.sibling_keys.contains_key(&secret) {
+            self.sibling_keys
+                .extend(DeviceKey::from_agreement_secret(&secret).map(|key| (secret, key)));
+        }
+    }
+
+    /// Decrypts a notice in a group's inbox or a sibling inbox.
+    fn decrypt_shared_notice(&self, envelope: &Envelope) -> Option<Vec<u8>> {
+        let Some(control_key) = self.control_keys.get(&envelope.topic) else {
+            return self.sibling_keys.values().find_map(|key| key.decrypt_notice(envelope));
+        };
+        DeviceKey::from_agreement_secret(&derive_hash("hoska v1 group inbox key", &[control_key]))?
+            .decrypt_notice(envelope)
+    }
+
     fn learn_keys(&mut self, device: Id, envelope: &Envelope) -> Option<()> {
         let secret = self.devices[&device].unwrap_secret(envelope)?;
         let control_key = derive_control_key(&secret);
@@ -169,9 +197,11 @@ impl History {
             let inboxes = self.revocation_inboxes.values();
             let mut keys =
                 self.devices.values().chain(inboxes).chain(self.recovery_inboxes.values());
-            let recipient = keys.find(|device| device.inbox == envelope.topic)?;
-            let notice = Notice::parse(&recipient.decrypt_notice(envelope)?)?;
-            return Some(Body::Notice { recipient: recipient.id, notice });
+            let (recipient, body) = match keys.find(|device| device.inbox == envelope.topic) {
+                Some(recipient) => (recipient.id, recipient.decrypt_notice(envelope)?),
+                None => (envelope.topic, self.decrypt_shared_notice(envelope)?),
+            };
+            return Some(Body::Notice { recipient, notice: Notice::parse(&body)? });
         }
         if !envelope.is_control {
             let message = Message::parse(&decrypt(envelope, self.content_keys.get(&key?)?)?)?;
@@ -214,7 +244,10 @@ impl Event {
             Body::Control(control) => control.operation.list_logs(),
             Body::Notice { notice: Notice::Link { contact, .. }, .. } => vec![&contact.log],
             Body::Notice {
-                notice: Notice::UserLog(log) | Notice::DeviceLabels { log, .. },
+                notice:
+                    Notice::UserLog(log)
+                    | Notice::DeviceLabels { log, .. }
+                    | Notice::Extension(NoticeItem::SiblingSecrets { log, .. }),
                 ..
             } => vec![log],
             Body::Notice { .. } | Body::Message { .. } => Vec::new(),

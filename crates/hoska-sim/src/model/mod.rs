@@ -19,7 +19,7 @@ mod user_log;
 use std::fmt;
 
 pub use adversary::Adversary;
-pub use body::{Message, Notice, SharedKey};
+pub use body::{Message, Notice, NoticeItem, SharedKey};
 pub use crypto::DeviceKey;
 pub use history::{Body, Control, Event, EventSet, History};
 pub use membership::View;

@@ -34,8 +34,19 @@ enum Action {
     Link(DeviceKeys),
     RevokeWithCutoffs(Unsupported),
     Revoke(Id),
-    Recover { generation: u64, keys: DeviceKeys },
-    Reset { generation: u64, kept: Vec<DeviceKeys> },
+    Recover {
+        generation: u64,
+        keys: DeviceKeys,
+    },
+    Reset {
+        generation: u64,
+        kept: Vec<DeviceKeys>,
+    },
+    /// A sibling key, which no rule of membership reads.
+    Extension {
+        is_critical: bool,
+        payload: Vec<u8>,
+    },
 }
 
 /// The signing key and the agreement key.

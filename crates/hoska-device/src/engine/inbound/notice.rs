@@ -4,9 +4,9 @@ use std::collections::BTreeMap;
 
 use hoska_gate::{Candidate, Condition};
 use hoska_group::{
-    DeviceId, DeviceKeys, Notice, ReceivedNotice, Rejection, RosterEntry, open_notice,
+    DeviceId, DeviceKeys, Notice, NoticeItem, ReceivedNotice, Rejection, RosterEntry, open_notice,
 };
-use hoska_wire::{Envelope, EventId, Topic, codec};
+use hoska_wire::{Class, Envelope, EventId, Topic, codec};
 
 use crate::Error;
 use crate::engine::store::keyring::KeyAccess;
@@ -29,8 +29,10 @@ impl Transaction<'_> {
         let Some(ready) = self.gate.check(candidate, [])? else { return Ok(()) };
         let inbox = self.memory.get_inbox();
         if envelope.topic() != inbox {
+            self.gate.settle_opaque(ready)?;
             self.read_recovery_notice(envelope)?;
-            return Ok(self.gate.settle_opaque(ready)?);
+            self.read_sibling_notice(envelope)?;
+            return self.read_group_notice(envelope);
         }
         let ReceivedNotice { sender, notice } = match open_notice(envelope, &self.memory.secrets) {
             Ok(received) => received,
@@ -38,6 +40,7 @@ impl Transaction<'_> {
             Err(rejection) => return Ok(self.gate.reject(ready, &rejection.to_string())?),
         };
         let is_linked = self.memory.contact.is_some();
+        let link = Condition { id: EventId(inbox.0), facet: Facet::LINK };
         match notice {
             Notice::Invitation { group, key_id } => self.open_invitation(group, key_id)?,
             Notice::Link { contact, .. } if is_linked => self.merge_own_log(&contact.log)?,
@@ -50,11 +53,19 @@ impl Transaction<'_> {
                 self.receive_dismissals(sender, &log, &ids)?;
             }
             Notice::UserLog(_) | Notice::DeviceLabels { .. } | Notice::Dismissals { .. } => {
-                let condition = Condition { id: EventId(inbox.0), facet: Facet::LINK };
-                return Ok(self.gate.hold(ready, condition)?);
+                return Ok(self.gate.hold(ready, link)?);
             }
             Notice::Dropped { group, cause } => self.record_drop(group, cause, sender)?,
-            Notice::Extension(_) => return self.hold_for_upgrade(ready.into()),
+            Notice::Extension(extension) => match NoticeItem::decode(&extension) {
+                Some(NoticeItem::SiblingSecrets { log, secrets }) if is_linked => {
+                    self.receive_sibling_secrets(sender, &log, &secrets)?;
+                }
+                Some(NoticeItem::SiblingSecrets { .. }) => {
+                    return Ok(self.gate.hold(ready, link)?);
+                }
+                Some(NoticeItem::Grant { .. }) => {}
+                None => return self.hold_for_upgrade(ready.into()),
+            },
             Notice::KeyShare { keys, .. } => {
                 keys.iter().try_for_each(|(key_id, key)| self.add_candidate(*key_id, key))?;
             }
@@ -63,6 +74,12 @@ impl Transaction<'_> {
             }
         }
         Ok(self.gate.settle(ready, &codec::encode(&Annotation::Notice))?)
+    }
+
+    /// Lists the stored notices of `topic`, which may have arrived before the key that opens them.
+    pub fn list_notices(&mut self, topic: Topic) -> Result<Vec<Envelope>, Error> {
+        let ids = self.list_ids(topic, Class::Control, 0)?;
+        ids.into_iter().filter_map(|id| self.find_envelope(id).transpose()).collect()
     }
 
     pub fn has_invitation(&self, topic: Topic) -> Result<bool, Error> {

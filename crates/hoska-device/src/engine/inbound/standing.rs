@@ -26,8 +26,14 @@ impl Transaction<'_> {
         while let Some(topic) = self.changed_groups.pop_first() {
             let Some(group) = self.find_group(topic)? else { continue };
             group.list_revoking_logs().iter().try_for_each(|log| self.record_revocations(log))?;
+            let is_new = self.find_standing(topic)?.is_none();
             self.update_standing(&group)?;
             self.track_late_authors(&group)?;
+            if is_new && self.find_standing(topic)?.is_some() {
+                self.list_notices(topic)?
+                    .iter()
+                    .try_for_each(|notice| self.read_group_notice(notice))?;
+            }
         }
         Ok(())
     }
@@ -36,6 +42,7 @@ impl Transaction<'_> {
     pub(super) fn adopt_user(&mut self, contact: Contact) -> Result<(), Error> {
         self.store_contact(contact)?;
         self.share_labels(|_| true)?;
+        self.start_sibling_inbox_read()?;
         let inbox = EventId(self.memory.get_inbox().0);
         self.gate.satisfy(Condition { id: inbox, facet: Facet::LINK })?;
         let query = "SELECT DISTINCT topic FROM control_events";
@@ -49,7 +56,7 @@ impl Transaction<'_> {
     }
 
     /// Handles the verified `log` of a notice, which can arrive before any group of its user.
-    pub(super) fn receive_log(&mut self, log: &UserLog) -> Result<(), Error> {
+    pub fn receive_log(&mut self, log: &UserLog) -> Result<(), Error> {
         if log.user_id() == self.get_user_id()? {
             return self.merge_own_log(log);
         }

@@ -3,7 +3,6 @@
 use std::collections::BTreeMap;
 
 use hoska_group::{Authored, Contact, MAX_MEMBERS, RevocationInbox, UserLog};
-use hoska_wire::Class;
 
 use crate::Error;
 use crate::engine::transaction::Transaction;
@@ -62,7 +61,8 @@ impl Engine {
     pub fn prepare_group(&self, group: &NewGroup) -> Result<Admission, Error> {
         let own = self.memory.contact.as_deref().ok_or(Error::NotLinked)?;
         let mut admission = Admission::parse(&group.contacts)?;
-        admission.add_contact(own.clone());
+        let log = own.log.with_sibling_key(&self.memory.secrets);
+        admission.add_contact(Contact { name: own.name.clone(), log });
         Ok(admission)
     }
 }
@@ -72,12 +72,17 @@ impl Transaction<'_> {
     pub(super) fn update_contacts(&mut self, admission: &Admission) -> Result<Vec<Contact>, Error> {
         let mut contacts = Vec::new();
         for (mut contact, inbox) in admission.contacts.iter().cloned() {
-            for id in self.list_ids(inbox.topic(), Class::Control, 0)? {
-                if let Some(log) = self.find_envelope(id)?.and_then(|it| inbox.open_log(&it)) {
+            for envelope in self.list_notices(inbox.topic())? {
+                if let Some(log) = inbox.open_log(&envelope) {
                     self.record_log(&log)?;
                 }
             }
             self.merge_revocations(&mut contact.log)?;
+            // Whoever copies the contact from this group needs a sibling key, unless a lookup has one.
+            let known = self.find_revoking_log(inbox.user_id())?;
+            if known.is_some_and(|known| !known.list_sibling_keys().is_empty()) {
+                contact.log = contact.log.without_sibling_keys();
+            }
             contacts.push(contact);
         }
         Ok(contacts)
@@ -111,6 +116,13 @@ impl Transaction<'_> {
                 self.withhold_invitation(topic, recipient, invitation)?;
             }
             self.submit_invitation(topic, invitation, needs_sync)?;
+        }
+        // These follow the invitations in the upload queue, because no join waits for them.
+        for (contact, inbox) in &admission.contacts {
+            match admission.lookups.contains_key(&inbox.user_id()) {
+                true => self.record_in_sibling_inbox(&group, &contact.log)?,
+                false => self.withhold_sibling_entry(topic, &contact.log)?,
+            }
         }
         Ok(())
     }

@@ -112,7 +112,7 @@ impl Transaction<'_> {
         }
     }
 
-    pub(super) fn submit_notice(&mut self, envelope: &Envelope) -> Result<(), Error> {
+    pub fn submit_notice(&mut self, envelope: &Envelope) -> Result<(), Error> {
         self.queue_own_upload(envelope, None)?;
         self.store_own_notice(envelope)
     }

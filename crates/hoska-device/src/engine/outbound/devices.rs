@@ -61,7 +61,8 @@ impl Engine {
 impl Transaction<'_> {
     /// Sends the user's log to its revocation inbox, where admins with an older contact find it.
     pub fn publish_revocations(&mut self, log: &UserLog) -> Result<(), Error> {
-        self.send_notice(&RevocationInbox::new(log).public_keys(), &Notice::UserLog(log.clone()))
+        let notice = Notice::UserLog(log.with_sibling_key(&self.memory.secrets));
+        self.send_notice(&RevocationInbox::new(log).public_keys(), &notice)
     }
 
     /// Sends `log` once to each of `devices` that it excludes. The excluding device may not have known

@@ -44,6 +44,10 @@ impl Transaction<'_> {
             self.memory.groups_with_work.remove(&topic);
             return self.finish_recovery();
         }
+        if self.memory.is_sibling_inbox(topic) {
+            self.memory.groups_with_work.remove(&topic);
+            return self.run_sibling_inbox_work(topic);
+        }
         self.update_changed_groups()?;
         self.rotate_if_due(topic)?;
         self.run_review(topic)?;

@@ -100,6 +100,10 @@ impl Transaction<'_> {
         let Some(delegates) = group.list_log_delegates(&log).or_else(introducers) else {
             return Ok(false);
         };
+        if let Some(inbox) = group.derive_inbox().filter(|_| is_pending) {
+            self.track_unjoined_group(inbox)?;
+            self.send_log_to_unjoined_groups()?;
+        }
         let notice = Notice::UserLog(log);
         for RosterEntry { author, keys, .. } in delegates {
             if self.memory.log_delegates.insert((topic, author.device)) {

@@ -92,6 +92,7 @@ impl Transaction<'_> {
     /// A revoked device gets no invitation, so it does not learn the ID of a group that is new to it.
     fn finish_grant(&mut self, topic: Topic, user: UserId) -> Result<(), Error> {
         let group = self.get_joined_group(topic)?;
+        self.release_sibling_entry(&group, user)?;
         let mut log = group.get_user_log(user);
         if let (Some(log), Some(known)) = (&mut log, self.find_revoking_log(user)?)
             && log.merge(&known) != Ok(false)

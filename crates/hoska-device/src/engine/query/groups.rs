@@ -24,7 +24,10 @@ impl Engine {
             user_id: contact.map(|contact| contact.log.user_id()),
             device_id: secrets.id(),
             name: contact.map(|contact| contact.name.clone()),
-            contact: contact.map(Contact::to_string),
+            contact: contact.map(|contact| {
+                let log = contact.log.with_sibling_key(secrets);
+                Contact { name: contact.name.clone(), log }.to_string()
+            }),
             link_request: contact.is_none().then(|| secrets.to_link_request().to_string()),
             is_revoked: self.memory.is_revoked(),
         })

@@ -36,11 +36,12 @@ impl Transaction<'_> {
         Ok(Signer { secrets: self.memory.secrets.clone(), contact })
     }
 
-    pub fn store_contact(&mut self, contact: Contact) -> Result<(), Error> {
+    pub fn store_contact(&mut self, mut contact: Contact) -> Result<(), Error> {
+        contact.log = contact.log.without_sibling_keys();
         self.gate.execute("UPDATE profile SET contact = ?", [codec::encode(&Some(&contact))])?;
-        self.memory.contact = Some(Arc::new(contact));
+        let previous = self.memory.contact.replace(Arc::new(contact));
         self.memory.log_delegates.clear();
-        Ok(())
+        self.share_log_change(previous.as_ref().map(|previous| &previous.log))
     }
 
     pub fn store_own_log(&mut self, log: UserLog) -> Result<(), Error> {

@@ -76,7 +76,7 @@ impl Transaction<'_> {
             // A reset can keep a device that a stolen one has revoked.
             self.gate.execute("DELETE FROM revoked_devices WHERE user = ?", [user.0])?;
         }
-        let (has_changed, merged) = match known {
+        let (has_changed, mut merged) = match known {
             None => (Ok(true), log.clone()),
             Some(mut known) => (known.merge(log), known),
         };
@@ -90,7 +90,7 @@ impl Transaction<'_> {
         if has_changed != Ok(false) {
             self.memory.revocation_order.record_log_change(user);
         }
-        if has_changed == Ok(true) {
+        if merged.adopt_sibling_keys(log) || has_changed == Ok(true) {
             let replace = "REPLACE INTO revoking_users VALUES (?, ?)";
             self.gate.execute(replace, (user.0, codec::encode(&merged)))?;
             self.memory.groups_with_current_logs.clear();

@@ -13,7 +13,7 @@ const MIGRATIONS: [&[&str]; 3] = [
         include_str!("schema/v2/sync.sql"),
         include_str!("schema/v2/transfer.sql"),
     ],
-    &[include_str!("schema/v3/membership.sql")],
+    &[include_str!("schema/v3/membership.sql"), include_str!("schema/v3/sibling_inbox.sql")],
 ];
 
 /// The value of `PRAGMA user_version` in a current store.

@@ -14,7 +14,12 @@ fn restore_copy(peer: &mut Peer) -> Peer {
 }
 
 #[track_caller]
-fn check_is_excluded(relay: &mut Relay, group: GroupId, sender: &mut Peer, excluded: &mut Peer) {
+pub fn check_is_excluded(
+    relay: &mut Relay,
+    group: GroupId,
+    sender: &mut Peer,
+    excluded: &mut Peer,
+) {
     save_text(relay, group, sender, "secret");
     assert!(has_text(sender, group, "secret"));
     excluded.deliver(relay.envelopes.clone());
@@ -146,7 +151,6 @@ fn device_that_the_lost_phone_has_linked_is_told_without_a_common_group() {
 }
 
 #[test]
-#[ignore = "this fails; see journal/membership-mishaps.md"]
 fn revocation_reaches_a_group_that_has_added_the_phone_before_the_laptops_link() {
     let relay = &mut Relay::default();
     let [mut phone, mut bob] = ["alice", "bob"].map(Peer::create_user);

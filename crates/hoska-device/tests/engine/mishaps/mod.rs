@@ -13,6 +13,7 @@ mod relay;
 mod replaced_devices;
 mod stale_decisions;
 mod successions;
+mod unknown_groups;
 mod unopened_keys;
 
 use hoska_device::model::*;

@@ -14,7 +14,7 @@ use super::paths::Path;
 use super::{Deadline, Item};
 use crate::Simulation;
 use crate::check::dependencies::is_entitled;
-use crate::model::{Body, Event, Id, Notice};
+use crate::model::{Body, Event, Id, Notice, NoticeItem};
 use crate::scenario::Node;
 use crate::simulation::Record;
 
@@ -63,11 +63,16 @@ pub fn is_promised(simulation: &Simulation, device: usize, item: Item) -> bool {
             if !record.is_dropped(&simulation.history, simulation.sends[index].group));
     };
     simulation.history.find_event(id).is_some_and(|event| match &event.body {
-        // Logs and labels depend on the link notice.
+        // Logs, labels and sibling secrets depend on the link notice.
         Body::Notice { recipient, notice } => {
             *recipient == record.author.device
                 && (record.has_user
-                    || !matches!(notice, Notice::UserLog(_) | Notice::DeviceLabels { .. }))
+                    || !matches!(
+                        notice,
+                        Notice::UserLog(_)
+                            | Notice::DeviceLabels { .. }
+                            | Notice::Extension(NoticeItem::SiblingSecrets { .. })
+                    ))
         }
         _ => is_entitled(simulation, device, event),
     })
