@@ -82,7 +82,10 @@ fn direct_conversation_is_reused_by_both_users_until_one_leaves() {
     alices_copy.link_sibling("alice's phone");
     assert_eq!(reuse(&mut bob, alices_copy), Some(group));
     let members = bob.get_group(group).unwrap().members;
-    assert!(members.iter().any(|member| member.contact == alices_copy.get_contact()));
+    let parse_log =
+        |text: &str| text.parse::<hoska_group::Contact>().unwrap().log.without_sibling_keys();
+    let expected = parse_log(&alices_copy.get_contact());
+    assert!(members.iter().any(|member| parse_log(&member.contact) == expected));
     alice.send_text(group, "to the new device");
     bobs_phone.deliver([bob.export(), alice.export()].concat());
     assert_eq!(bobs_phone.get_texts(group), ["to the new device"]);

@@ -169,7 +169,10 @@ async fn lookup_finds_a_revocation_behind_many_pages_of_other_notices() {
     let group = NewGroup { contacts: vec![old_contact], ..NewGroup::default() };
     let group = admin.create_group(group).await.unwrap();
     let members = admin.call(move |engine| engine.get_group(group)).await.unwrap().members;
-    assert!(members.iter().any(|member| member.contact == new_contact));
+    let expected = new_contact.parse::<Contact>().unwrap().log.without_sibling_keys();
+    assert!(
+        members.iter().any(|member| member.contact.parse::<Contact>().unwrap().log == expected)
+    );
 }
 
 struct PendingConnector;
