@@ -159,11 +159,12 @@ impl Transaction<'_> {
     }
 
     /// After a grant of an outdated contact, members that lack the revocation seal for its device.
-    /// A device that has it therefore rotates without waiting for a message of its own.
+    /// A device that has it therefore rotates without waiting for a message of its own, and so does one
+    /// that has an exclusion which a concurrent joiner cannot open.
     fn schedule_log_delivery(&mut self, group: &Group) -> Result<(), Error> {
         let delay = if group.lacks_log_entries(&self.get_signer()?.contact.log) {
             ROTATION_DELAY
-        } else if self.lacks_member_revocation(group)? {
+        } else if self.lacks_member_revocation(group)? || group.has_unopened_exclusion() {
             let device_count = group.get_current_view().iter_roster().len() as u32;
             let rank = self.memory.environment.rng.random_range(0..=device_count);
             ROTATION_DELAY + ROTATION_JITTER_PER_DEVICE * rank

@@ -58,7 +58,10 @@ impl Transaction<'_> {
         if self.gate.get_counts().pending > 0 {
             return Ok(());
         }
-        self.release_invitations(topic)?;
+        // An export merges only the branches that this device has, so it releases none.
+        if self.memory.is_synced(topic) || !self.is_live_in(topic)? {
+            self.release_invitations(topic)?;
+        }
         if self.find_blocker(topic)?.is_none() {
             self.seal_outbox(topic)?;
         }

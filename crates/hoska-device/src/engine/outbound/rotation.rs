@@ -180,8 +180,10 @@ impl Transaction<'_> {
         if !self.is_live_in(topic)? || self.delegate_log_delivery(topic)? {
             return Ok(());
         }
-        let is_merge_due =
-            self.get_joined_group(topic)?.is_merge_due(self.get_signer()?.as_local());
+        let group = self.get_joined_group(topic)?;
+        let is_merge_due = group.is_merge_due(self.get_signer()?.as_local())
+            || (self.memory.is_synced(topic) && group.has_unopened_exclusion());
+        drop(group);
         let result = match is_merge_due || self.is_rotation_due(topic)? {
             true => self.rotate_key(topic, None),
             false => self.rotate_if_logs_are_missing(topic),

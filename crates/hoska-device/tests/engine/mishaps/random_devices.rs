@@ -364,8 +364,10 @@ fn shrink_steps(mut steps: Vec<u64>, kind: &str) -> Vec<u64> {
 
 #[test]
 fn random_histories_with_new_and_lost_devices_leak_and_lose_nothing() {
-    let seed_count = std::env::var("HOSKA_SEED_COUNT");
-    for seed in 0..seed_count.map_or(DEFAULT_SEED_COUNT, |count| count.parse().unwrap()) {
+    let read_variable = |name| std::env::var(name).ok().map(|value| value.parse().unwrap());
+    let first_seed: u64 = read_variable("HOSKA_FIRST_SEED").unwrap_or(0);
+    let seed_count = read_variable("HOSKA_SEED_COUNT").unwrap_or(DEFAULT_SEED_COUNT);
+    for seed in first_seed..first_seed + seed_count {
         let steps = Vec::from_iter(seed * STEP_COUNT..(seed + 1) * STEP_COUNT);
         if let Some((kind, _)) = run_history(&steps).0.first() {
             panic!("seed {seed}: {:#?}", run_history(&shrink_steps(steps, kind)));

@@ -3,6 +3,7 @@
 use hoska::client::Client;
 use hoska::poll::wait_until;
 use hoska_device::model::*;
+use hoska_group::Contact;
 use serde_json::{Value, json};
 
 use crate::support::{DeviceExt, TIMEOUT};
@@ -17,9 +18,15 @@ pub fn read_store(device: &Client, operation_ids: &[OperationId]) -> Value {
                 "unsaved": device.list_unsaved_operations(group_id).unwrap(),
             })
         });
+    // The stored log has no sibling key, which a device appends when it shows its contact.
+    let mut identity = device.get_identity().unwrap();
+    identity.contact = identity.contact.map(|text| {
+        let Contact { name, log } = text.parse().unwrap();
+        Contact { name, log: log.without_sibling_keys() }.to_string()
+    });
     let operations = operation_ids.iter().map(|&id| device.get_operation(id).unwrap());
     json!({
-        "identity": device.get_identity().unwrap(),
+        "identity": identity,
         "devices": device.list_devices().unwrap(),
         "status": device.get_status().unwrap(),
         "groups": Vec::from_iter(groups),
