@@ -78,6 +78,20 @@ fn relay_keeps_the_device_comparing_and_claims_that_nothing_is_missing() {
 }
 
 #[test]
+fn relay_claims_messages_in_every_epoch() {
+    check_fault(|relay| {
+        tamper_with_answers(relay, |answer| {
+            if let Answer::Compare(differences) = answer
+                && let [_, _, Difference::Behind { last_epoch, fingerprint, .. }] =
+                    &mut differences[..]
+            {
+                (*last_epoch, fingerprint.count) = (u32::MAX, u32::MAX.into());
+            }
+        });
+    });
+}
+
+#[test]
 fn relay_ends_every_read_after_one_page() {
     check_fault(|relay| {
         tamper_with_answers(relay, |answer| {

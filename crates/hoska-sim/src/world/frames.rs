@@ -4,7 +4,7 @@ use std::fmt::Debug;
 
 use bytes::BytesMut;
 use hoska_wire::codec;
-use hoska_wire::frame::{DeviceFrame, RelayFrame};
+use hoska_wire::frame::{DeviceFrame, RelayFrame, RelayPrefix};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
@@ -40,7 +40,10 @@ impl World {
         };
         for mut line in lines.into_iter().filter(|line| !line.contains(" B Heartbeat")) {
             for (index, relay) in self.relays.iter().enumerate() {
-                line = line.replace(&format!("{:?}", relay.id), &format!("Relay({index})"));
+                let prefix = &relay.id.0[..size_of::<RelayPrefix>()];
+                for id in [format!("{:?}", relay.id), format!("{prefix:?}")] {
+                    line = line.replace(&id, &format!("Relay({index})"));
+                }
             }
             self.trace.print(now, || format!("    {sender:?} -> {receiver:?}: {line:.1000}"));
         }

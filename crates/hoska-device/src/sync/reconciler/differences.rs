@@ -181,7 +181,7 @@ impl Reconciler {
             if ours == theirs {
                 continue;
             }
-            if ours.count == 0 {
+            if ours.count == 0 && is_current {
                 let end = (part.first == part.last).then_some(theirs.count);
                 self.read_range(parent, part, 0, end, theirs.count);
             } else if part.first < part.last || !is_current {

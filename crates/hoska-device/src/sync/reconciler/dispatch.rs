@@ -16,6 +16,9 @@ use crate::sync::{ConnectionId, Time};
 
 /// A request is hedged after this long even if its connection is busy, which a relay can fake.
 pub(super) const MAX_HEDGE_DELAY: Duration = Duration::from_secs(3);
+/// After this many empty pages, a round no longer splits its ranges. A holder can claim events in
+/// billions of epochs.
+const MAX_EMPTY_PAGE_COUNT: u32 = 64;
 
 enum Assignment {
     Send(Path),
@@ -240,9 +243,12 @@ impl Reconciler {
         if self.select_budget(&task, path).is_some() {
             page.length = window.length / 2;
         }
+        let round =
+            self.find_round(task.topic, task.round).filter(|_| matches!(task.work, Work::Read(_)));
+        let is_sparse = round.is_some_and(|round| round.empty_page_count >= MAX_EMPTY_PAGE_COUNT);
         if original.is_some() {
             page.length = PACKET_LENGTH / 2;
-        } else if let Some(rest) = task.split_off_rest(page) {
+        } else if !is_sparse && let Some(rest) = task.split_off_rest(page) {
             self.enqueue_task(rest);
         } else if self.queue.is_empty() {
             // The pages of one range are sequential, so the last range gets longer ones.

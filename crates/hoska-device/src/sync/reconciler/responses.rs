@@ -160,6 +160,7 @@ impl Reconciler {
         let Some(round) = self.find_round_mut(task.topic, task.round) else { return false };
         if round.path == path {
             round.is_holder_complete &= is_complete;
+            round.empty_page_count += u32::from(event_count == 0);
             return true;
         }
         round.is_exact &= event_count == 0;

@@ -1,5 +1,6 @@
 //! Starts rounds, and ends each when its last task has finished.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use hoska_wire::query::MAX_LISTED_IDS;
@@ -8,7 +9,7 @@ use hoska_wire::{Class, EventId, Topic};
 use super::dispatch::{MAX_HEDGE_DELAY, list_paths};
 use super::plan::RoundRequest;
 use super::task::{Fetch, RoundKey, Task, Work};
-use super::topic::Round;
+use super::topic::{ClassState, Round};
 use super::{QuerySink, Reconciler, Report, SYNCED_CLASSES};
 use crate::Error;
 use crate::replica::Replica;
@@ -262,13 +263,17 @@ impl Reconciler {
         let Some(state) = self.topics.get_mut(&topic) else { return Ok(()) };
         let (wrap_hint, is_downloaded) =
             (state.interest.wrap_hint, state.get_download_range(class).is_some());
-        let round = state[class].rounds.get_mut(&path).filter(|round| round.open_tasks.is_empty());
+        let ClassState { rounds, fetched_keys, .. } = &mut state[class];
+        let round = rounds.get_mut(&path).filter(|round| round.open_tasks.is_empty());
         let Some(Round { requested_keys, .. }) = round else { return Ok(()) };
         if class == Class::Control && is_downloaded {
-            let mut ids = replica.list_unopened_keys(topic)?;
-            ids.retain(|id| requested_keys.len() < MAX_LISTED_IDS && requested_keys.insert(*id));
+            let unopened_keys = BTreeSet::from_iter(replica.list_unopened_keys(topic)?);
+            let new_keys = unopened_keys.difference(fetched_keys.entry(path).or_default());
+            let ids = new_keys
+                .filter(|id| requested_keys.len() < MAX_LISTED_IDS && requested_keys.insert(**id));
+            let ids = Vec::from_iter(ids.map(EventId::to_short));
             if !ids.is_empty() {
-                let work = Work::FetchWraps(ids.iter().map(EventId::to_short).collect());
+                let work = Work::FetchWraps(ids);
                 self.enqueue_task(Task {
                     id: 0,
                     topic,
@@ -279,6 +284,7 @@ impl Reconciler {
                 });
                 return Ok(());
             }
+            fetched_keys.insert(path, unopened_keys);
         }
         let Some(mut round) = state[class].rounds.remove(&path) else { return Ok(()) };
         if !round.is_exact

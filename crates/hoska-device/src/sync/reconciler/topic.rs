@@ -39,6 +39,7 @@ pub(super) struct Round {
     pub requested_keys: BTreeSet<EventId>,
     /// The pages of reads that have brought nothing new.
     pub known_page_count: u32,
+    pub empty_page_count: u32,
     /// False once the device may lack events of the holder although all tasks have succeeded.
     pub is_exact: bool,
     /// The holder's events of the downloaded epochs, if the device had a prefix of them.
@@ -70,6 +71,7 @@ impl Round {
             excluded_paths: Vec::new(),
             requested_keys: BTreeSet::new(),
             known_page_count: 0,
+            empty_page_count: 0,
             is_exact: true,
             holder_fingerprint: None,
             is_outdated: false,
@@ -110,6 +112,8 @@ pub(super) struct ClassState {
     pub plan: Plan,
     /// At most one of them downloads at a time, so two paths never supply the same backlog.
     pub rounds: BTreeMap<Path, Round>,
+    /// The key events that the last round on each path has left unopened, although it had its holder's copy.
+    pub fetched_keys: BTreeMap<Path, BTreeSet<EventId>>,
     /// Whether the last round has downloaded a backlog and must be repeated.
     pub was_inexact: bool,
 }
@@ -174,13 +178,21 @@ impl TopicState {
         rng: &mut StdRng,
         now: Time,
     ) {
-        for ClassState { plan, rounds, .. } in &mut self.classes {
-            rounds.retain(|path, _| is_open(path.connection));
+        for ClassState { plan, rounds, fetched_keys, .. } in &mut self.classes {
+            // What an interrupted round has found is probably at the other holders too.
+            let interrupted = rounds.extract_if(.., |path, _| !is_open(path.connection));
+            let has_differences =
+                interrupted.filter(|(_, round)| round.has_differences()).count() > 0;
+            plan.invalidate(|connection| has_differences || !is_open(connection));
             plan.requests.retain(|path, _| is_open(path.connection));
-            plan.invalidate(|connection| !is_open(connection));
+            fetched_keys.retain(|path, _| is_open(path.connection));
         }
+        let scheduled_time =
+            if self.repetition_time > now { self.repetition_time } else { Time::MAX };
         (self.listed_horizon, self.repetition_count) = (0, 0);
         self.schedule_repetition(rng, now);
+        // Connections that keep closing must not postpone it forever.
+        self.repetition_time = self.repetition_time.min(scheduled_time);
     }
 
     /// Returns the epochs that the device downloads.
