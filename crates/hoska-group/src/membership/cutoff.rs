@@ -30,9 +30,13 @@ impl Evaluation<'_> {
         author: Author,
         undecided: &BTreeSet<ExclusionId>,
     ) -> Vec<Cutoff> {
-        let [mut decided, mut lenient] = [false, true].map(|is_for_marks| {
-            let exclusions = undecided.clone();
-            self.to_lenient(Leniency { exclusions, is_for_marks, ..Leniency::default() })
+        let [mut decided, mut lenient] = [false, true].map(|counts_message_ratifications| {
+            self.to_lenient(Leniency {
+                exclusions: undecided.clone(),
+                counts_void_ratifications: true,
+                counts_message_ratifications,
+                ..Leniency::default()
+            })
         });
         let is_member = !decided.list_live_grants(author.user).is_empty();
         // An honest ratifier grants such a user again. Otherwise no removal would ever mark it.

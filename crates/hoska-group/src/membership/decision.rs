@@ -361,7 +361,7 @@ impl<'a> Evaluation<'a> {
         self.to_lenient(Leniency {
             exclusions: exclusions.copied().collect(),
             exceptions: indices.copied().collect(),
-            is_for_marks: false,
+            ..Leniency::default()
         })
     }
 

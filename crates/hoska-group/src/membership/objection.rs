@@ -38,8 +38,10 @@ pub(super) struct Leniency {
     pub(super) exclusions: BTreeSet<ExclusionId>,
     /// The changes to which they still object.
     pub(super) exceptions: BTreeSet<ChangeIndex>,
+    /// Whether void ratifications overrule an objection if all that name its exclusion would.
+    pub(super) counts_void_ratifications: bool,
     /// Whether a `RatifyMessages` counts.
-    pub(super) is_for_marks: bool,
+    pub(super) counts_message_ratifications: bool,
 }
 
 impl Exclusion {
@@ -129,9 +131,19 @@ impl Evaluation<'_> {
         if exclusions.contains(&objection.id) && !exceptions.contains(&change) {
             return true;
         }
-        self.ledger.get_record(objection.user).ratifications.iter().any(|ratification| {
-            self.past.contains(ratification.change)
-                && self.can_overrule(ratification, change, objection)
+        let (ratifications, past) =
+            (&self.ledger.get_record(objection.user).ratifications, self.past);
+        let mut ratifications = ratifications.iter().filter(|next| past.contains(next.change));
+        let naming = ratifications.clone().filter(|next| next.exclusions.contains(&objection.id));
+        let mut verdicts = naming.map(|next| self.can_overrule(next, change, objection)).peekable();
+        if self.leniency.counts_void_ratifications
+            && verdicts.peek().is_some()
+            && verdicts.all(|overrules| overrules)
+        {
+            return true;
+        }
+        ratifications.any(|ratification| {
+            self.can_overrule(ratification, change, objection)
                 && self.is_ratification_valid(ratification.change)
         })
     }
@@ -157,7 +169,7 @@ impl Evaluation<'_> {
                     .iter_ending_removals(user, authority)
                     .any(|removal| ledger.changes[removal.change].author.user != user)
         };
-        let ignores_seniority = self.leniency.is_for_marks
+        let ignores_seniority = self.leniency.counts_message_ratifications
             && ledger.get_record(user).message_ratifications.contains(&ratification.change);
         change != ratification.change
             && known.past.contains(change)

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use super::body::{Amendment, LastSeen, Role};
-use super::objections::Objection;
+use super::objections::{Counted, Objection};
 use super::{Author, EventSet, History, Id, Log, View};
 
 /// The `last_seen` and `unread_keys` of a cutoff, or `None` for one that covers nothing.
@@ -100,19 +100,22 @@ impl History {
     }
 
     /// Lists the events that stay void if the objections of undecided exclusions are ignored. That
-    /// can revive an admin, whose own exclusion is then undecided too. The second list also counts
-    /// each `RatifyMessages`.
+    /// can revive an admin, whose own exclusion is then undecided too. Both lists count unanimous
+    /// ratifications, and the second also each `RatifyMessages`.
     fn list_decided_void_events(&self, events: &EventSet, view: &View) -> [EventSet; 2] {
         let mut void_events = view.void_events.clone();
         loop {
             let is_undecided = |user, objection: &_| {
                 self.is_undecided(user, objection, events, (view, &void_events))
             };
-            let remaining = self.list_sustained_objections(events, view, false, is_undecided);
+            let remaining =
+                self.list_sustained_objections(events, view, Counted::Standing, is_undecided);
             if remaining.len() == void_events.len() {
-                let remaining = self.list_sustained_objections(events, view, true, is_undecided);
-                let for_marks = remaining.into_keys().collect();
-                return [void_events, for_marks];
+                return [Counted::Unanimous, Counted::Junior].map(|counted| {
+                    let remaining =
+                        self.list_sustained_objections(events, view, counted, is_undecided);
+                    remaining.into_keys().collect()
+                });
             }
             void_events = remaining.into_keys().collect();
         }

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 
 use super::body::{Amendment, Operation, Role};
+use super::objections::Counted;
 use super::{Author, EventSet, History, Id, Log};
 
 /// The state that a set of control events gives.
@@ -72,7 +73,8 @@ impl History {
             let merge_logs = || Log::from_union(user, self.iter_logs(user, events));
             view.logs.entry(user).or_insert_with(merge_logs);
         }
-        let objections = self.list_sustained_objections(events, &view, false, |_, _| false);
+        let objections =
+            self.list_sustained_objections(events, &view, Counted::Standing, |_, _| false);
         view.void_events = objections.keys().copied().collect();
         for (&(user, id), grant) in &view.grants {
             if view.is_grant_live(user, id) {

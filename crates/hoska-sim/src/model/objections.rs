@@ -17,15 +17,25 @@ pub(super) struct Objection {
     is_own: bool,
 }
 
+/// Which ratifications count beyond those that decide membership. Only marks use the others.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Counted {
+    Standing,
+    /// Also void ones, if all that name an exclusion agree.
+    Unanimous,
+    /// Also those with a `RatifyMessages`, whatever their seniority.
+    Junior,
+}
+
 impl History {
     /// Returns the void events, each with its objections that no ratification overrules. The list
     /// is empty if only its authority is void. `view` needs only its grants. `is_ignored` takes
-    /// the target of an objection. With `is_for_marks`, a `RatifyMessages` counts.
+    /// the target of an objection.
     pub(super) fn list_sustained_objections(
         &self,
         events: &EventSet,
         view: &View,
-        is_for_marks: bool,
+        counted: Counted,
         is_ignored: impl Fn(Id, &Objection) -> bool,
     ) -> BTreeMap<Id, Vec<Objection>> {
         let mut void_events = BTreeMap::new();
@@ -42,8 +52,9 @@ impl History {
             let previous = EventSet::from_iter(void_events.keys().copied());
             let standing = events - &previous;
             void_events.retain(|&id, objections| {
-                objections
-                    .retain(|objection| !self.is_overruled(id, objection, &standing, is_for_marks));
+                objections.retain(|objection| {
+                    !self.is_overruled(id, objection, (events, &standing), counted)
+                });
                 let authority = self.get_control(id).get_authority();
                 !objections.is_empty() || authority.is_some_and(|id| previous.contains(&id))
             });
@@ -112,13 +123,13 @@ impl History {
         &self,
         id: Id,
         objection: &Objection,
-        standing: &EventSet,
-        is_for_marks: bool,
+        (events, standing): (&EventSet, &EventSet),
+        counted: Counted,
     ) -> bool {
         let control = self.get_control(id);
         let user = control.author.user;
         let grants_admin = control.list_grants().iter().any(|(_, role)| *role == Role::Admin);
-        self.iter_amendments(standing).any(|(ratification_id, item)| {
+        let overrules = |(ratification_id, item): (Id, &Amendment)| {
             let Amendment::Ratify { user: target, rejected, .. } = item else { return false };
             let ratification = self.get_control(ratification_id);
             let is_senior = |authority| self.get_rank(authority) < self.get_rank(id);
@@ -132,7 +143,7 @@ impl History {
                 removals.any(|&removal| self.get_control(removal).author.user != user)
             };
             let mut items = ratification.operation.list_amendments().iter();
-            let ignores_seniority = is_for_marks
+            let ignores_seniority = counted == Counted::Junior
                 && items.any(
                     |item| matches!(item, Amendment::RatifyMessages { user: it } if *it == user),
                 );
@@ -145,6 +156,14 @@ impl History {
                 && (objection.carriers.iter().any(|carrier| ratification.past.contains(carrier))
                     || objection.generation.is_some_and(has_later_generation)
                     || (objection.is_own && control.get_authority().is_some_and(is_ended_by_other)))
-        })
+        };
+        let naming = Vec::from_iter(self.iter_amendments(events).filter(|(_, item)| {
+            matches!(item, Amendment::Ratify { user: target, exclusions, .. }
+                if *target == user && exclusions.contains(&objection.exclusion))
+        }));
+        self.iter_amendments(standing).any(overrules)
+            || counted >= Counted::Unanimous
+                && !naming.is_empty()
+                && naming.into_iter().all(overrules)
     }
 }
