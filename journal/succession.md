@@ -57,8 +57,23 @@ A successor is junior to every earlier admin, and often reads less than they did
 A succession that a later disowning voids drops the users granted under it. They are told, and an admin readmits them. The simulator's
 model first took that objection for an open exclusion (seed 3007603675).
 
-Seed 3007701327 is not fixed. A device that has reset itself back in cannot open its user's leave, and carries the departed creator's revocations
-on its old branch. That voids a saved grant, its void ratification closes them, and the granted user's message is marked. No member is left to readmit it.
+## A ratification that becomes void
+
+Any ratification closes its exclusion. In seeds 3007701327 and 3008001780 the only one was void, because its author was excluded concurrently.
+The joiner that it had accepted stayed dropped, and all its saved messages were marked.
+
+| Option | Result |
+|---|---|
+| No ratification while a key cannot be opened | It covers only the first seed, and a target could stall the decision. |
+| The exclusion stays undecided while its ratifications are void | Voiding the honest one would unmark every backdated joiner. |
+| For marks, a void ratification counts if its author is only dropped | It covers only the second seed. |
+| **For marks, void ratifications count if all that name the exclusion agree** | Chosen. An honest one that lacks or rejects a grant keeps it marked, void or not. |
+
+The goals tests pass 30,000 histories with it. It can remove marks from a stored history, and never adds a member.
+
+Two other seeds showed faults beside it. In 3007900467 a sender's frontier lost a suspended branch, so its next message had a lower epoch than
+the one that it linked to, and a reader that lacked the rest of the chain marked the earlier one. The sender now starts a new branch. In
+3007905034 a restoration was void before its reopened messages were evaluated, which gave them a second `opaque` entry.
 
 ## Evaluation time
 
