@@ -27,6 +27,7 @@ mod protocol;
 pub mod provision;
 mod rate_limit;
 mod reader;
+mod recent_map;
 mod refusal;
 mod relay;
 mod router;

@@ -124,6 +124,9 @@ pub enum DeviceFrame {
         /// The fingerprint is `None` if the device has no event in the range.
         ranges: Vec<(Range, Option<Fingerprint>)>,
     },
+    /// Names events that the device is publishing on another connection. For a few seconds, the relay
+    /// announces them instead of delivering them, as it does with those of this connection.
+    SkipEvents(Vec<ShortId>),
 }
 
 /// A frame from a relay to a device.
@@ -222,6 +225,9 @@ pub enum RelayFrame {
     },
     /// A part of an offered envelope. It is empty if the relay has withdrawn the offer.
     Fragment(Fragment),
+    /// The relay's clock in wrapping milliseconds since any origin. It follows [`Self::Welcome`] and
+    /// precedes the responses to uploads, so the device can tell which direction has delayed them.
+    Clock(u32),
 }
 
 /// Holders that store the same events of a topic.

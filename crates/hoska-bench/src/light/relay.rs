@@ -7,7 +7,7 @@ use anyhow::{Result, bail};
 use bytes::Bytes;
 use hoska_wire::frame::{DeviceFrame, RelayFrame, Subscription, SubscriptionMode};
 use hoska_wire::placement::SAVED_RECEIPT_COUNT;
-use hoska_wire::{Network, WrapHint};
+use hoska_wire::{Envelope, Network, ShortId, WrapHint};
 use tokio::task::JoinSet;
 
 use super::workload::Workload;
@@ -23,6 +23,8 @@ pub struct RelayConnection {
     frames: FrameStream,
     /// For the sends that have some of their receipts. A request's ID is its send's index.
     receipt_counts: HashMap<SendIndex, usize>,
+    /// The relay announces a connection's own messages instead of delivering them.
+    own_messages: HashMap<ShortId, Bytes>,
 }
 
 /// Publishes the control events of the groups that this node's users create, because a relay
@@ -69,7 +71,9 @@ impl RelayConnection {
         let (mode, subscriptions) = (SubscriptionMode::Deliver, subscriptions.collect());
         frames.write_frame(&DeviceFrame::Subscribe { mode, subscriptions }).await?;
         match frames.read_frame().await? {
-            RelayFrame::Welcome => Ok(Self { frames, receipt_counts: HashMap::new() }),
+            RelayFrame::Welcome => {
+                Ok(Self { frames, receipt_counts: HashMap::new(), own_messages: HashMap::new() })
+            }
             frame => bail!("expected Welcome, received {frame:?}"),
         }
     }
@@ -83,6 +87,8 @@ impl Connection for RelayConnection {
         envelope: Bytes,
     ) -> Result<()> {
         self.receipt_counts.insert(send, 0);
+        self.own_messages
+            .insert(Envelope::parse(envelope.clone())?.id().to_short(), envelope.clone());
         let envelopes = [envelope].into_iter().collect();
         self.frames.write_frame(&DeviceFrame::Publish { request_id: send, envelopes }).await
     }
@@ -92,6 +98,12 @@ impl Connection for RelayConnection {
             match self.frames.read_frame().await? {
                 RelayFrame::Deliver { envelope, .. } => {
                     return Ok(Notification::Delivered(envelope.suffix));
+                }
+                RelayFrame::Announce(announcements) => {
+                    let mut ids = announcements.iter().flat_map(|(_, ids)| ids);
+                    if let Some(envelope) = ids.find_map(|id| self.own_messages.remove(id)) {
+                        return Ok(Notification::Delivered(envelope));
+                    }
                 }
                 RelayFrame::Receipt { request_id, .. } => {
                     let Some(count) = self.receipt_counts.get_mut(&request_id) else { continue };

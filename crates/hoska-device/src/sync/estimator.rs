@@ -29,7 +29,9 @@ pub(super) struct LatencyEstimator {
     stall: Duration,
     smoothed: Duration,
     deviation: Duration,
-    /// How long input has recently waited for this device to read it.
+    /// How long responses have recently waited in the link's other direction.
+    reverse_delay: Duration,
+    /// What the caller knows to delay every request, such as the time until it reads its input.
     pub local_delay: Duration,
 }
 
@@ -38,20 +40,29 @@ impl LatencyEstimator {
         self.round_trip = Some(self.round_trip.map_or(round_trip, |old| old.min(round_trip)));
     }
 
+    pub fn get_round_trip(&self) -> Duration {
+        self.round_trip.unwrap_or_default()
+    }
+
     /// Only a sample that `is_unloaded` raises the service time, so the device's own queue cannot.
     /// A queue also hides that a busy relay has recovered, so the service time decays under one.
-    pub fn record_sample(&mut self, latency: Duration, is_unloaded: bool) {
+    /// Fast samples lower it by their `window_share`, because a relay that queues pages still
+    /// answers short requests at once.
+    pub fn record_sample(&mut self, latency: Duration, is_unloaded: bool, window_share: f64) {
         self.record_round_trip(latency);
-        let service_time = latency - self.round_trip.unwrap_or_default();
+        let known_delay = self.get_round_trip() + self.reverse_delay + self.local_delay;
+        let service_time = latency.saturating_sub(known_delay);
         self.recent = [self.recent[1], self.recent[2], service_time];
         let mut sorted = self.recent;
         sorted.sort();
         if is_unloaded {
-            self.service_time = sorted[1].min(MAX_SERVICE_TIME);
+            self.service_time =
+                service_time.min(sorted[1]).clamp(self.service_time, MAX_SERVICE_TIME);
         } else if latency > self.get_base() * 5 / 4 {
             self.service_time -= self.service_time / 8;
         }
-        self.service_time = self.service_time.min(sorted[2]);
+        let excess = self.service_time.saturating_sub(sorted[2]);
+        self.service_time -= excess.mul_f64(window_share).min(excess);
         let smoothed = self.smoothed.max(self.get_base());
         self.deviation = (self.deviation * 7 + smoothed.abs_diff(latency)) / 8;
         self.smoothed = (smoothed * 7 + latency) / 8;
@@ -60,14 +71,26 @@ impl LatencyEstimator {
     /// Records that a path has delivered nothing for `duration`, beyond the time for its bytes.
     /// Earlier stalls fade with the `window_share` that has been delivered.
     pub fn record_stall(&mut self, duration: Duration, window_share: f64) {
-        let faded = self.stall.mul_f64(1.0 - window_share.min(1.0) / STALL_MEMORY);
+        let faded = self.stall.mul_f64(1.0 - window_share / STALL_MEMORY);
         self.stall = faded.max(duration);
+    }
+
+    pub fn record_reverse_delay(&mut self, delay: Duration) {
+        self.reverse_delay = delay.max(self.reverse_delay * 3 / 4);
+    }
+
+    /// Returns how long requests have recently waited in their own direction.
+    pub fn get_queue_delay(&self) -> Duration {
+        let delay = self.smoothed.min(self.get_target());
+        delay.saturating_sub(self.get_base() + self.reverse_delay)
     }
 
     /// Returns the latency at which a window is large enough. It must cover the stalls of
     /// retransmissions to keep a lossy connection busy. A full link has none.
     pub fn get_target(&self) -> Duration {
-        self.get_base() * 5 / 4 + TARGET_QUEUE_DELAY.max(self.stall) + self.local_delay
+        let slack = TARGET_QUEUE_DELAY.max(self.stall.saturating_sub(self.reverse_delay));
+        let reverse_delay = self.reverse_delay.min(2 * MAX_TIMEOUT);
+        (self.get_base() + reverse_delay + self.local_delay) * 5 / 4 + slack
     }
 
     /// Returns the time after which a short request is overdue on a connection with `round_trip`.
@@ -77,7 +100,35 @@ impl LatencyEstimator {
     }
 
     fn get_base(&self) -> Duration {
-        self.round_trip.unwrap_or_default() + self.service_time
+        self.get_round_trip() + self.service_time
+    }
+}
+
+/// Measures the queue from a relay to the device by the relay's clock, as in RFC 6817.
+pub(super) struct RelayClock {
+    /// The wrapping difference of the clocks in milliseconds, for the latest frame.
+    offset: u32,
+    /// The same for a frame that has not waited.
+    base_offset: u32,
+}
+
+impl RelayClock {
+    pub fn new(time_ms: u32, now: Time) -> Self {
+        let offset = (now.as_millis() as u32).wrapping_sub(time_ms);
+        Self { offset, base_offset: offset }
+    }
+
+    pub fn record_time(&mut self, time_ms: u32, now: Time) {
+        self.offset = Self::new(time_ms, now).offset;
+    }
+
+    /// Returns how long the latest frame has waited. A result outside `0..=max_delay` is impossible,
+    /// so it corrects the base, which thereby follows the drift of the clocks.
+    pub fn measure_delay(&mut self, max_delay: Duration) -> Duration {
+        let delay_ms = self.offset.wrapping_sub(self.base_offset).cast_signed().max(0);
+        let delay = Duration::from_millis(delay_ms.cast_unsigned().into()).min(max_delay);
+        self.base_offset = self.offset.wrapping_sub(delay.as_millis() as u32);
+        delay
     }
 }
 
@@ -133,17 +184,22 @@ impl Window {
         target.mul_f64(length as f64 / self.estimate as f64)
     }
 
-    /// Adapts to a request that has delivered `length` bytes, and has taken `latency_ratio` times
-    /// the target latency.
-    pub fn record_delivery(&mut self, sent: SendSnapshot, length: usize, latency_ratio: f64) {
+    /// Adapts to a request that has delivered `length` bytes after `latency`.
+    pub fn record_delivery(
+        &mut self,
+        sent: SendSnapshot,
+        length: usize,
+        latency: Duration,
+        target: Duration,
+    ) {
         self.delivered_length = self.delivered_length.wrapping_add(length);
         let delivered_length = self.delivered_length.wrapping_sub(sent.delivered_length);
-        let estimate = (delivered_length as f64 / latency_ratio) as usize;
+        let estimate = (delivered_length as f64 * target.div_duration_f64(latency)) as usize;
         let max_estimate = (sent.size * MAX_GROWTH).min(*self.bounds.end());
-        self.is_saturated |= latency_ratio > 1.0;
+        self.is_saturated |= latency > target;
         // A fast sample may come from a window that was not full, so it is only a lower bound. A slow
         // one is a measurement of goodput only if much was delivered meanwhile.
-        self.estimate = if latency_ratio <= 1.0 {
+        self.estimate = if latency <= target {
             estimate.min(max_estimate).max(self.size())
         } else if delivered_length > 2 * sent.size {
             estimate.clamp(1, max_estimate)

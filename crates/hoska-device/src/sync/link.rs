@@ -4,12 +4,10 @@ use std::time::Duration;
 
 use bytes::BytesMut;
 use hoska_wire::codec::{self, DecodeError};
-use hoska_wire::fragment::MAX_INLINE_LENGTH;
-use hoska_wire::frame::{DeviceFrame, EnvelopeBatch, RelayFrame, RequestId};
+use hoska_wire::frame::{DeviceFrame, RelayFrame, RequestId};
 use hoska_wire::{RelayEntry, RelayId};
 
 use super::Time;
-use super::fragments::FragmentWindow;
 use super::rate::RateMeter;
 
 /// What scheduling and jitter may add to a round trip.
@@ -26,6 +24,9 @@ const LONG_FRAME_TIME: Duration = Duration::from_secs(2);
 const MAX_ROUND_TRIP: Duration = Duration::from_secs(1);
 /// A link with a shorter round trip is not 2G.
 const SLOW_ROUND_TRIP: Duration = Duration::from_millis(150);
+/// A write, and so a TLS record, ends with the frame that reaches this length. A relay reads a record
+/// only as a whole, so a window in one record would be answered at once, and the link would idle.
+const RECORD_LENGTH: usize = 1000;
 /// A drained input buffer above this capacity is freed, so that an idle device stays small.
 const MAX_IDLE_CAPACITY: usize = 16 << 10;
 
@@ -62,7 +63,7 @@ pub(super) struct Link {
     pub round_trip: Duration,
     /// When the last byte arrived, whether or not it completed a frame.
     pub last_progress: Time,
-    /// When a fragment last arrived or was acknowledged, or a byte of a frame that takes longer than
+    /// When a fragment last arrived, or a byte of a frame that takes longer than
     /// [`LONG_FRAME_TIME`].
     pub last_fragment_progress: Time,
     pub receive_rate: RateMeter,
@@ -76,11 +77,6 @@ pub(super) struct Link {
     output: Vec<u8>,
     /// The writes that precede `output`.
     writes: Vec<Vec<u8>>,
-    /// The publishes of long envelopes, and all that follow while `has_uploads`.
-    pub deferred_publishes: Vec<(RequestId, EnvelopeBatch)>,
-    pub has_uploads: bool,
-    pub upload_window: FragmentWindow,
-    pub download_window: FragmentWindow,
     /// The requested heartbeat intervals of an active and of an idle connection, or zero.
     pub intervals: [Duration; 2],
     /// Whether the last bytes ended inside a frame or a TLS record, so more are queued.
@@ -119,10 +115,6 @@ impl Link {
             has_requested_directory: false,
             output: Vec::new(),
             writes: Vec::new(),
-            deferred_publishes: Vec::new(),
-            has_uploads: false,
-            upload_window: FragmentWindow::default(),
-            download_window: FragmentWindow::default(),
             intervals: Default::default(),
             is_receiving: false,
             is_relay_idle: false,
@@ -151,6 +143,9 @@ impl Link {
     }
 
     pub fn send(&mut self, frame: &DeviceFrame) {
+        if self.output.len() >= RECORD_LENGTH {
+            self.finish_write();
+        }
         codec::write_frame(frame, &mut self.output);
     }
 
@@ -162,32 +157,13 @@ impl Link {
         &mut self,
         build_frame: impl FnOnce(RequestId) -> DeviceFrame,
     ) -> RequestId {
-        let request_id = self.allocate_request_id();
+        let request_id = self.next_request_id;
+        (self.next_request_id, self.has_unsent_request) = (request_id.wrapping_add(1), true);
         self.send(&build_frame(request_id));
         request_id
     }
 
-    /// Sends a single envelope in fragments if it `is_long` for this link, or too long for any.
-    pub fn send_publish(&mut self, envelopes: EnvelopeBatch, is_long: bool) -> RequestId {
-        let length = envelopes.as_single().map_or(0, |encoding| encoding.len());
-        if !self.has_uploads && length <= if is_long { 0 } else { MAX_INLINE_LENGTH } {
-            return self.send_request(|request_id| DeviceFrame::Publish { request_id, envelopes });
-        }
-        let request_id = self.allocate_request_id();
-        self.has_uploads = true;
-        self.deferred_publishes.push((request_id, envelopes));
-        request_id
-    }
-
-    fn allocate_request_id(&mut self) -> RequestId {
-        let request_id = self.next_request_id;
-        self.next_request_id = request_id.wrapping_add(1);
-        self.has_unsent_request = true;
-        request_id
-    }
-
-    /// Starts a new write, and so a new TLS record. The relay can read a record only as a whole.
-    pub fn finish_write(&mut self) {
+    fn finish_write(&mut self) {
         if !self.output.is_empty() {
             self.writes.push(std::mem::take(&mut self.output));
         }

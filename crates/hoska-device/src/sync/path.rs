@@ -21,6 +21,11 @@ pub(super) struct Path {
 }
 
 impl Path {
+    /// Returns the path on which `relay` answers itself, or chooses the holders.
+    pub fn to_relay(connection: ConnectionId, relay: RelayId) -> Self {
+        Self { connection, relay, holder: relay }
+    }
+
     pub fn contains(self, relay: RelayId) -> bool {
         self.relay == relay || self.holder == relay
     }

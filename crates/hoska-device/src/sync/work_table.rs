@@ -5,8 +5,10 @@
 //! its path and is repeated on another. If that hedge wins, the first path loses its other items.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::iter::successors;
 use std::time::Duration;
 
+use hoska_wire::fragment::Manifest;
 use hoska_wire::frame::RequestId;
 
 use super::estimator::{LatencyEstimator, SendSnapshot, Window};
@@ -23,7 +25,7 @@ pub(super) type Priority = u8;
 const REQUESTS_PER_WINDOW: usize = 4;
 /// An idle connection gets one of this many requests even if the window is full.
 const MEASUREMENT_PERIOD: usize = 8;
-/// After this many target latencies without a request, the link may be another one.
+/// After this many target latencies in which a window has not been used, the link may be another one.
 const IDLE_TARGET_COUNT: u32 = 8;
 
 /// The constants in which the two directions differ.
@@ -36,6 +38,40 @@ pub(super) struct Limits {
     pub stall_round_trip_count: u32,
     /// How long after becoming overdue a request is forgotten, which unblocks its path.
     pub expiry_delay: Duration,
+}
+
+impl Limits {
+    pub const UPLINK: Self = Self {
+        // A third of a second of a 2G uplink.
+        min_window: 2 << 10,
+        initial_window: 4 << 10,
+        max_window: 1 << 20,
+        max_request_count: 256,
+        // TCP recovers from most losses in this time.
+        stall_round_trip_count: 3,
+        // Only for a relay that ignores the probe too.
+        expiry_delay: Duration::from_secs(30),
+    };
+
+    pub const DOWNLINK: Self = Self {
+        min_window: 8 << 10,
+        initial_window: 16 << 10,
+        // Bounds the memory of a catch-up, and the size of its commits.
+        max_window: 4 << 20,
+        max_request_count: 256,
+        // Live events between two pages look like a stall, and would wait behind more pages.
+        stall_round_trip_count: 1,
+        // A correct relay answers or refuses much sooner, unless the answer waits for a full link.
+        expiry_delay: Duration::from_secs(15),
+    };
+}
+
+/// What identifies the request for a fragment, whose frames have no request ID.
+#[derive(Clone, Copy)]
+pub(super) struct FragmentRange {
+    pub manifest: Manifest,
+    /// The offset after its last byte.
+    pub end: u32,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -80,10 +116,19 @@ pub(super) struct Request<T> {
 }
 
 impl<T> Request<T> {
+    pub fn is_delivered(&self) -> bool {
+        self.state == RequestState::Delivered
+    }
+
     /// It follows the estimates, so requests are not overdue while all answers are equally late.
-    fn get_overdue_time(&self, latency: &LatencyEstimator, window: &Window) -> Time {
+    fn get_overdue_time(
+        &self,
+        latency: &LatencyEstimator,
+        window: &Window,
+        drain_time: Time,
+    ) -> Time {
         let transfer_time = window.get_transfer_time(self.queued_length, latency.get_target());
-        self.sent_at + latency.get_timeout(self.round_trip) + transfer_time
+        (self.sent_at + transfer_time).min(drain_time) + latency.get_timeout(self.round_trip)
     }
 
     fn is_late(&self) -> bool {
@@ -105,9 +150,12 @@ pub(super) struct WorkTable<T> {
     recent_connections: VecDeque<ConnectionId>,
     /// Items whose requests are unlikely to be answered soon.
     released_items: Vec<T>,
-    /// A hedge that loses delays the next one.
-    next_hedge_time: Time,
-    last_completion_time: Option<Time>,
+    /// When a hedge has last lost, which delays the next one by a timeout.
+    lost_hedge_time: Option<Time>,
+    /// When a request was last completed that had found half of the window in use.
+    last_busy_time: Option<Time>,
+    /// When the link has carried all that is in flight, by the estimate at the latest request or delivery.
+    drain_time: Time,
     last_advance_time: Time,
 }
 
@@ -123,14 +171,21 @@ impl<T: Clone> WorkTable<T> {
             pauses: BTreeMap::new(),
             recent_connections: VecDeque::new(),
             released_items: Vec::new(),
-            next_hedge_time: Time::ZERO,
-            last_completion_time: None,
+            lost_hedge_time: None,
+            last_busy_time: None,
+            drain_time: Time::ZERO,
             last_advance_time: Time::ZERO,
         }
     }
 
     pub fn get(&self, key: RequestKey) -> Option<&Request<T>> {
         self.requests.get(&key)
+    }
+
+    /// Iterates over the requests of `connection`, oldest first.
+    pub fn iter_on(&self, connection: ConnectionId) -> impl Iterator<Item = &Request<T>> {
+        let keys = (connection, RequestId::MIN)..=(connection, RequestId::MAX);
+        self.requests.range(keys).map(|(_, request)| request)
     }
 
     pub fn iter_items(&self) -> impl Iterator<Item = &T> {
@@ -146,6 +201,10 @@ impl<T: Clone> WorkTable<T> {
 
     pub fn iter_items_mut(&mut self) -> impl Iterator<Item = &mut T> {
         self.requests.values_mut().map(|request| &mut request.item)
+    }
+
+    pub fn get_device_window(&self) -> usize {
+        self.window.size()
     }
 
     pub fn get_window(&self, path: Path) -> usize {
@@ -168,6 +227,17 @@ impl<T: Clone> WorkTable<T> {
     pub fn get_capacity(&self, path: Path) -> usize {
         let window = self.path_windows.get(&path).filter(|window| window.is_saturated);
         window.map_or(usize::MAX, Window::get_estimate)
+    }
+
+    /// Returns the queue that these requests put ahead of other frames in their direction.
+    pub fn get_queue_delay(&self) -> Duration {
+        let share = self.count_active_bytes() as f64 / self.window.size() as f64;
+        self.latency.get_queue_delay().mul_f64(share.min(1.0))
+    }
+
+    pub fn is_overdue(&self, request: &Request<T>) -> bool {
+        request.get_overdue_time(&self.latency, &self.window, self.drain_time)
+            <= self.last_advance_time
     }
 
     pub fn has_active_request(&self, priority: Priority) -> bool {
@@ -240,11 +310,11 @@ impl<T: Clone> WorkTable<T> {
             && self.fits_window(self.get_window(path), priority, |request| request.path == path)
     }
 
-    /// Lists the paths of the requests from before `time` that their relays may not have received.
+    /// Lists the paths of the late requests from before `time` that their relays may not have received.
     pub fn list_unacknowledged(&self, time: Time) -> Vec<Path> {
         (self.requests.values())
-            .filter(|request| request.sent_at <= time && request.expiry_time.is_none())
-            .map(|request| request.path)
+            .filter(|request| request.is_late() && request.sent_at <= time)
+            .filter_map(|request| request.expiry_time.is_none().then_some(request.path))
             .collect()
     }
 
@@ -261,33 +331,35 @@ impl<T: Clone> WorkTable<T> {
     /// a time, so hedges cannot multiply the load on relays that are all slow.
     pub fn list_overdue(&self) -> Vec<RequestKey> {
         let mut requests = self.requests.values();
-        if self.last_advance_time < self.next_hedge_time
+        let timeout = self.latency.get_timeout(Duration::ZERO);
+        if self.lost_hedge_time.is_some_and(|time| self.last_advance_time < time + timeout)
             || requests
                 .any(|request| request.state == RequestState::Active && self.is_hedge(request))
         {
             return Vec::new();
         }
-        let requests = self.requests.iter();
-        let mut overdue = Vec::from_iter(requests.filter(|(_, request)| {
-            request.state == RequestState::Overdue && !self.is_hedge(request)
-        }));
+        let mut overdue = Vec::from_iter(&self.requests);
+        overdue.retain(|(_, request)| request.state == RequestState::Overdue);
         overdue.sort_by_key(|(_, request)| (request.priority, request.sent_at));
         overdue.into_iter().map(|(key, _)| *key).collect()
     }
 
-    /// Returns whether a hedge may use `path`. It needs no room in the windows.
-    pub fn accepts_hedge(&self, path: Path, priority: Priority) -> bool {
-        self.is_usable(path, priority)
+    /// Returns whether a hedge of `original` may use `path`. It needs no room in the windows. A hedge is
+    /// itself repeated only on a connection that has not been asked for the item.
+    pub fn accepts_hedge(&self, path: Path, original: RequestKey) -> bool {
+        let Some(original) = self.get(original) else { return false };
+        let mut earlier_keys = successors(original.original, |key| self.get(*key)?.original);
+        self.is_usable(path, original.priority)
             && !self.is_backed_up(path.connection, 0)
             && !self.iter_on(path.connection).any(|request| self.is_hedge(request))
+            && earlier_keys.all(|(connection, _)| connection != path.connection)
     }
 
     pub fn insert(&mut self, request_id: RequestId, item: T, sent: Transmission, now: Time) {
         let Transmission { path, round_trip, priority, length, original } = sent;
         self.latency.record_round_trip(round_trip);
-        let active = self.requests.values().filter(|request| request.state == RequestState::Active);
         // A request on another connection may take half of the link.
-        let queued_length = active.map(|request| request.length).sum::<usize>() + 2 * length;
+        let queued_length = self.count_active_bytes() + 2 * length;
         self.recent_connections.truncate(MEASUREMENT_PERIOD - 1);
         self.recent_connections.push_front(path.connection);
         let Limits { min_window, initial_window, max_window, .. } = self.limits;
@@ -307,6 +379,7 @@ impl<T: Clone> WorkTable<T> {
             snapshots: [self.window.take_snapshot(), path_window.take_snapshot()],
         };
         self.requests.insert((path.connection, request_id), request);
+        self.update_drain_time(now);
         if let Some(original) = original.and_then(|key| self.requests.get_mut(&key)) {
             original.state = original.state.max(RequestState::Hedged);
         }
@@ -326,8 +399,7 @@ impl<T: Clone> WorkTable<T> {
         expiry_time: Time,
         now: Time,
     ) {
-        let is_delivered = |request: &Request<T>| request.state == RequestState::Delivered;
-        let Some(request) = self.requests.get_mut(&key).filter(|request| !is_delivered(request))
+        let Some(request) = self.requests.get_mut(&key).filter(|request| !request.is_delivered())
         else {
             return;
         };
@@ -335,32 +407,35 @@ impl<T: Clone> WorkTable<T> {
         let expected_length = std::mem::take(&mut request.length);
         request.expiry_time = Some(expiry_time);
         let latency = now.saturating_sub(request.sent_at).max(Duration::from_micros(1));
-        self.last_completion_time = Some(now);
+        if 2 * request.queued_length >= request.snapshots[0].size {
+            self.last_busy_time = Some(now);
+        }
         let Some(path_window) = self.path_windows.get_mut(&request.path) else { return };
         let pause = path_window.take_interval(now).min(latency.saturating_sub(request.round_trip));
         let transfer_time = self.window.get_transfer_time(2 * length, self.latency.get_target());
+        let window_share = (length as f64 / self.window.size() as f64).min(1.0);
         if state != RequestState::Released {
             self.latency.record_stall(
                 pause
                     .saturating_sub(transfer_time)
                     .min(request.round_trip * self.limits.stall_round_trip_count),
-                length as f64 / self.window.size() as f64,
+                window_share,
             );
         }
-        let latency_ratio = latency.div_duration_f64(self.latency.get_target());
-        path_window.record_delivery(request.snapshots[1], length, latency_ratio);
+        let target = self.latency.get_target();
+        path_window.record_delivery(request.snapshots[1], length, latency, target);
         // A request that has lost to a hedge describes its path and not the device's link.
         if state != RequestState::Released {
-            self.window.record_delivery(request.snapshots[0], length, latency_ratio);
+            self.window.record_delivery(request.snapshots[0], length, latency, target);
         }
         // The device's own queue has not caused the latency of a short request that was alone, or
         // one that persists at the smallest window.
         let is_alone =
             request.queued_length == 2 * expected_length && length <= self.limits.min_window;
         let is_unloaded = is_alone || request.snapshots[0].size <= self.limits.min_window;
-        self.latency.record_sample(latency, is_unloaded);
+        self.latency.record_sample(latency, is_unloaded, window_share);
         if state == RequestState::Hedged {
-            self.next_hedge_time = now + self.latency.get_timeout(request.round_trip);
+            self.lost_hedge_time = Some(now);
         }
         let original = request.original.take().and_then(|key| self.get(key));
         if let Some(loser) =
@@ -371,6 +446,7 @@ impl<T: Clone> WorkTable<T> {
                 _ => other.is_late() && !other.path.is_disjoint(loser),
             });
         }
+        self.update_drain_time(now);
     }
 
     /// Ends a request that was refused or answered incorrectly.
@@ -395,10 +471,6 @@ impl<T: Clone> WorkTable<T> {
         }
     }
 
-    pub fn resume(&mut self, connection: ConnectionId, priority: Priority) {
-        self.pauses.remove(&(connection, priority));
-    }
-
     /// Forgets the connections for which `is_open` is false, and releases their items. The estimates
     /// end with the last connection, because the next one may use another link.
     pub fn retain_connections(&mut self, is_open: impl Fn(ConnectionId) -> bool) {
@@ -419,19 +491,17 @@ impl<T: Clone> WorkTable<T> {
     /// Applies the timeouts, and returns the items that need another request.
     pub fn advance(&mut self, is_responsive: impl Fn(ConnectionId) -> bool, now: Time) -> Vec<T> {
         self.last_advance_time = now;
-        if self.requests.is_empty()
-            && self
-                .last_completion_time
-                .take_if(|time| now > *time + self.latency.get_target() * IDLE_TARGET_COUNT)
-                .is_some()
-        {
+        let is_idle = self.count_active_bytes() < self.limits.initial_window;
+        let idle_time = self.latency.get_target() * IDLE_TARGET_COUNT;
+        if self.last_busy_time.take_if(|time| is_idle && now > *time + idle_time).is_some() {
             let windows = self.path_windows.values_mut().chain([&mut self.window]);
             windows.for_each(|window| window.limit_size(self.limits.initial_window));
         }
         self.pauses.retain(|_, end_time| *end_time > now);
         let mut expired_keys = Vec::new();
         for (key, request) in &mut self.requests {
-            let overdue_time = request.get_overdue_time(&self.latency, &self.window);
+            let overdue_time =
+                request.get_overdue_time(&self.latency, &self.window, self.drain_time);
             if request.state <= RequestState::Overdue {
                 request.state = if now < overdue_time && is_responsive(key.0) {
                     RequestState::Active
@@ -455,7 +525,9 @@ impl<T: Clone> WorkTable<T> {
     pub fn get_deadline(&self) -> Option<Time> {
         let poll_time = self.last_advance_time + self.latency.get_timeout(Duration::ZERO);
         let times = self.requests.values().map(|request| match request.state {
-            RequestState::Active => request.get_overdue_time(&self.latency, &self.window),
+            RequestState::Active => {
+                request.get_overdue_time(&self.latency, &self.window, self.drain_time)
+            }
             RequestState::Delivered => request.expiry_time.unwrap_or(poll_time),
             _ => poll_time,
         });
@@ -476,9 +548,14 @@ impl<T: Clone> WorkTable<T> {
         request.original.and_then(|key| self.get(key)).is_some_and(Request::is_late)
     }
 
-    fn iter_on(&self, connection: ConnectionId) -> impl Iterator<Item = &Request<T>> {
-        let keys = (connection, RequestId::MIN)..=(connection, RequestId::MAX);
-        self.requests.range(keys).map(|(_, request)| request)
+    fn update_drain_time(&mut self, now: Time) {
+        let length = 2 * self.count_active_bytes();
+        self.drain_time = now + self.window.get_transfer_time(length, self.latency.get_target());
+    }
+
+    fn count_active_bytes(&self) -> usize {
+        let active = self.requests.values().filter(|request| request.state == RequestState::Active);
+        active.map(|request| request.length).sum()
     }
 
     /// A request that exceeds the window leaves room for one more, or the link would idle after it.

@@ -18,6 +18,10 @@ fn wait_until_relays_have(world: &mut World, history: &History) {
     world.wait_for_history(device, history, PROMISE);
 }
 
+fn count_bytes(history: &History) -> u64 {
+    history.events.iter().map(|event| event.bytes().len() as u64).sum()
+}
+
 fn erase_relays(world: &mut World) {
     (0..world.relays.len()).for_each(|index| world.restart_relay(index, Arc::default()));
 }
@@ -45,6 +49,97 @@ fn backlog_fills_the_uplink_and_urgent_messages_pass_it() {
         assert!(elapsed <= link_time * 5 / 4 + Duration::from_secs(2));
         assert!(sent_bytes < 400 * message_count as u64, "events were sent twice");
     }
+}
+
+#[test]
+fn own_events_are_not_delivered_back_whichever_connection_publishes_them() {
+    for is_edge_dropping in [false, true] {
+        let (mut world, mut history) = (World::new(3), History::new(1, 1));
+        world.add_sender(&history);
+        let sender = world.add_member(LinkProfile::REFERENCE, &history);
+        if is_edge_dropping {
+            let edge = world.find_edge(sender);
+            world.relays[edge].tamper = Box::new(|frame| match frame {
+                RelayFrame::Receipt { .. } => Vec::new(),
+                frame => vec![frame],
+            });
+        }
+        let received_bytes = world.get_connectivity(sender).received_bytes;
+        world.get_replica(sender).queue_uploads(&history.add_messages(2000));
+        world.wait_until_saved(sender, PROMISE);
+        world.run_for(PROMISE);
+        let received_bytes = world.get_connectivity(sender).received_bytes - received_bytes;
+        assert!(received_bytes < 80 * 2000, "received {received_bytes} bytes");
+    }
+}
+
+#[test]
+fn upload_and_download_of_two_backlogs_do_not_slow_each_other() {
+    for (profile, counts) in [
+        (LinkProfile::new(450, 56, 24), [100, 300]),
+        (LinkProfile::SLOW, [400, 2000]),
+        (LinkProfile::REFERENCE, [5000, 20_000]),
+    ] {
+        let (mut world, mut drafts) = (World::new(3), History::new(1, 0));
+        let backlog = History::new(2, counts[1]);
+        world.add_sender(&backlog);
+        drafts.add_messages(counts[0]);
+        let (device, start) =
+            (world.add_device(profile, &[backlog.topic, drafts.topic]), world.now);
+        world.get_replica(device).queue_uploads(&drafts.events);
+        world.wait_until_saved(device, 10 * PROMISE);
+        // The queries of the download need the uplink too.
+        let (upload_time, sent_bytes) =
+            (world.now - start, world.get_connectivity(device).sent_bytes);
+        assert!(
+            sent_bytes < count_bytes(&drafts) + 25 * counts[1] as u64,
+            "sent {sent_bytes} bytes"
+        );
+        world.wait_for_history(device, &backlog, 10 * PROMISE);
+        let replica = &world.devices[device].replica;
+        let end = backlog.events.iter().map(|event| replica.get_arrival_time(event)).max().unwrap();
+        for (elapsed, length, rate) in [
+            (upload_time, sent_bytes, profile.up_bytes_per_second),
+            (end - start, count_bytes(&backlog), profile.down_bytes_per_second),
+        ] {
+            let link_time = Duration::from_secs(length) / rate;
+            println!("{profile:?}: {elapsed:?}, link time {link_time:?}");
+            // The handshakes, a comparison, the control events and a list precede the first page.
+            assert!(elapsed <= link_time * 5 / 4 + Duration::from_secs(2) + 5 * profile.round_trip);
+        }
+    }
+}
+
+#[test]
+fn full_holders_of_one_topic_do_not_delay_another_topic() {
+    let (mut world, mut refused, mut other) =
+        (World::new(3), History::new(1, 1), History::new(2, 1));
+    let sender = world.add_sender(&refused);
+    world.get_replica(sender).queue_uploads(&other.events);
+    world.wait_until_saved(sender, PROMISE);
+    let accepted = other.add_messages(1);
+    let accepted_id = accepted[0].id();
+    for relay in &mut world.relays {
+        relay.tamper = Box::new(move |frame| match frame {
+            RelayFrame::Receipt { request_id, receipt }
+                if receipt.verify(&[accepted_id]).is_err() =>
+            {
+                let refusal = Refusal::Full { retry_after_ms: 2000 };
+                vec![RelayFrame::Refused { request_id, relay: receipt.relay, refusal }]
+            }
+            frame => vec![frame],
+        });
+    }
+    world.get_replica(sender).queue_uploads(&refused.add_messages(100));
+    world.run_for(PROMISE);
+    assert_eq!(world.devices[sender].replica.refused_positions.len(), 100);
+
+    world.get_replica(sender).queue_uploads(&accepted);
+    world.run_until(Duration::from_secs(1), |world| {
+        world.devices[sender].replica.unsaved.len() == 100
+    });
+    world.relays.iter_mut().for_each(|relay| relay.tamper = Box::new(|frame| vec![frame]));
+    world.wait_until_saved(sender, PROMISE);
 }
 
 #[test]

@@ -37,7 +37,7 @@ impl LinkProfile {
     pub const REFERENCE: Self = Self::new(40, 20_000, 5_000);
     pub const SLOW: Self = Self::new(300, 250, 50);
 
-    const fn new(round_trip_ms: u64, down_kbit: u32, up_kbit: u32) -> Self {
+    pub const fn new(round_trip_ms: u64, down_kbit: u32, up_kbit: u32) -> Self {
         Self {
             round_trip: Duration::from_millis(round_trip_ms),
             down_bytes_per_second: down_kbit * 125,

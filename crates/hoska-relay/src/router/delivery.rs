@@ -10,10 +10,10 @@ use hoska_wire::placement::Partition;
 use hoska_wire::{Envelope, EventId, Topic};
 
 use super::Router;
-use super::recent_map::RecentMap;
 use crate::endpoint::Time;
 use crate::message::{Peer, ShardInput};
 use crate::rate_limit::RateLimit;
+use crate::recent_map::RecentMap;
 use crate::store::{FIRST_TOPIC, LAST_TOPIC, TopicCursor, to_topic_cursor};
 
 /// A later copy of an event is delivered again, and the device discards it. Longer than a link

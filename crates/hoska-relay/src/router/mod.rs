@@ -14,7 +14,6 @@ mod outages;
 mod probe;
 mod publish;
 mod query;
-mod recent_map;
 mod reports;
 mod root_cache;
 mod routes;

@@ -182,8 +182,17 @@ impl Shard {
         let is_long = envelope.core_bytes().len() > MAX_INLINE_LENGTH;
         // Indexed by whether the recipient has the previous envelope.
         let mut frames: [Option<SharedFrame>; 2] = [None, None];
+        let short_id = envelope.id().to_short();
+        let publisher = self.publishers.get(&short_id).copied();
         for subscriber in &mut state.recipients {
             let Some(session) = self.sessions.get_mut(subscriber.connection) else { continue };
+            if publisher == Some(subscriber.connection) {
+                subscriber.generation = None;
+                let frame = SharedFrame::encode_announcement(vec![short_id]);
+                session.outbox.push_live(subscriber.handle, &frame, now);
+                self.scheduler.write_soon(subscriber.connection, &mut session.write_state, now);
+                continue;
+            }
             let generation = session.outbox.generation();
             let has_previous =
                 !is_long && subscriber.generation.replace(generation) == Some(generation);

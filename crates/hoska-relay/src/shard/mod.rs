@@ -17,7 +17,7 @@ use std::time::Duration;
 
 use hoska_wire::frame::{Refusal, RelayFrame};
 use hoska_wire::signature::PublicKey;
-use hoska_wire::{RelayId, Topic};
+use hoska_wire::{RelayId, ShortId, Topic};
 
 use self::fan_out::TopicState;
 use self::page_queue::PageQueue;
@@ -30,6 +30,7 @@ use crate::endpoint::{
     UplinkDelays,
 };
 use crate::message::{Message, RouterInput, ShardInput};
+use crate::recent_map::RecentMap;
 use crate::topology::Topology;
 
 /// A topic is announced at most once in this many ticks, and each connection is written twice as
@@ -38,6 +39,8 @@ const ANNOUNCE_TICKS: u64 = 20;
 /// This much waiting for the uplink does not count as lag. Where packets are the bottleneck, it is
 /// what makes deliveries share one, and refusals would only add the packets of their retries.
 const TOLERATED_LIVE_DELAY: Duration = Duration::from_secs(1);
+/// Covers the queue of a slow uplink, which an event passes after its `SkipEvents`.
+const PUBLISHER_RETENTION: Duration = Duration::from_secs(10);
 const QUOTA_EXPIRY_TICKS: u64 = 200;
 const TOO_MANY_CONNECTIONS: Refusal = Refusal::Overloaded { retry_after_ms: 5000 };
 
@@ -48,6 +51,8 @@ pub(crate) struct Shard {
     unreachable_relays: Vec<RelayId>,
     sessions: ConnectionTable<Session>,
     topics: HashMap<Topic, TopicState>,
+    /// The connection whose device has published each recent event. A delivery would delay its receipts.
+    publishers: RecentMap<ShortId, ConnectionKey>,
     /// The topics with events that their auditors have not been told of.
     unannounced_topics: Vec<Topic>,
     scheduler: Scheduler,
@@ -76,6 +81,7 @@ impl Shard {
             unreachable_relays: Vec::new(),
             sessions: ConnectionTable::default(),
             topics: HashMap::new(),
+            publishers: RecentMap::default(),
             unannounced_topics: Vec::new(),
             scheduler: Scheduler::new(max_delay),
             query_memory: 0,
@@ -209,6 +215,7 @@ impl Endpoint for Shard {
         (self.last_tick, self.last_delivery_count) = (now, delivery_count);
         self.tick_count += 1;
         self.queue_announcements(now);
+        self.publishers.remove_expired(PUBLISHER_RETENTION, now);
         if self.index == 0 && self.tick_count.is_multiple_of(QUOTA_EXPIRY_TICKS) {
             self.context.quotas.remove_idle(now);
         }

@@ -150,6 +150,16 @@ impl Outbox {
         codec::write_frame(frame, &mut self.responses);
     }
 
+    /// Like [`Self::push_response`], and starts a write of responses to uploads with the clock.
+    pub fn push_timed_response(&mut self, frame: &RelayFrame, now: Time) {
+        if self.responses.is_empty()
+            && matches!(frame, RelayFrame::Receipt { .. } | RelayFrame::Uploaded { .. })
+        {
+            self.push_response(&RelayFrame::Clock(now.as_millis() as u32));
+        }
+        self.push_response(frame);
+    }
+
     /// Queues an answer, an offer of one or a fragment, and returns the length that it occupies.
     pub fn push_answer(&mut self, frame: &RelayFrame) -> usize {
         let mut bytes = Vec::new();

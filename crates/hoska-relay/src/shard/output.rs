@@ -39,7 +39,7 @@ impl Shard {
                 session.requests.next_read = now + OVERLOAD_READ_DELAY;
             }
         }
-        session.outbox.push_response(frame);
+        session.outbox.push_timed_response(frame, now);
         self.scheduler.write_now(connection, &mut session.write_state, now);
     }
 

@@ -64,6 +64,7 @@ impl Shard {
             ) => {
                 self.authorize(connection, protocol_version, &credential_signature)?;
                 self.send_response(connection, &RelayFrame::Welcome, now);
+                self.send_response(connection, &RelayFrame::Clock(now.as_millis() as u32), now);
                 if directory_version < self.topology.directory().version {
                     let frame = RelayFrame::Directory(self.topology.signed().clone());
                     self.send_response(connection, &frame, now);
@@ -160,6 +161,9 @@ impl Shard {
             (_, DeviceFrame::RequestFragment { manifest, offset, length }) => {
                 self.send_fragment(connection, manifest, offset, length, now);
             }
+            (_, DeviceFrame::SkipEvents(ids)) => {
+                self.publishers.fill(ids.into_iter().map(|id| (id, connection)));
+            }
         }
         Ok(())
     }
@@ -212,7 +216,7 @@ impl Shard {
             && session.outbox.responses_length() < OUTPUT_CHUNK_LENGTH
         {
             // Only the second receipt makes an event saved, so the others can share a write.
-            session.outbox.push_response(frame);
+            session.outbox.push_timed_response(frame, now);
             return self.scheduler.write_soon(connection, &mut session.write_state, now);
         }
         self.send_response(connection, frame, now);
@@ -239,6 +243,10 @@ impl Shard {
         quota.events.consume(encodings.len(), limits.publish_events_per_second, now);
         drop(quota);
         let (topic, events) = parse_publish(&encodings)?;
+        // The holders may have the wraps that an incomplete key event lacks.
+        let complete_events = events.iter().filter(|event| event.is_complete());
+        self.publishers
+            .fill(complete_events.map(|event| (event.id().to_short(), client.connection)));
         let get_class = |envelope: &Envelope| envelope.header().class;
         let class = events.iter().map(get_class).max().unwrap_or(Class::Bulk);
         let cost = get_publish_cost(&encodings);

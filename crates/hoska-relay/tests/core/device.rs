@@ -49,6 +49,8 @@ pub struct Device {
     pub uploaded_length: Option<u32>,
     /// The frame that each offer replaces, and as much of its envelope as has arrived.
     offers: BTreeMap<Manifest, (RelayFrame, Vec<u8>)>,
+    /// The published events, whose announcements count as their deliveries.
+    own_events: BTreeMap<ShortId, Envelope>,
     input: BytesMut,
     /// The topic of each handle, and its previous envelope.
     subscriptions: Vec<(Topic, Bytes)>,
@@ -104,6 +106,8 @@ impl Device {
         let index =
             self.send_raw_publish(envelopes.iter().map(|envelope| envelope.bytes().clone()));
         self.outcomes[index].published_ids = list_ids(envelopes);
+        self.own_events
+            .extend(envelopes.iter().map(|event| (event.id().to_short(), event.clone())));
         index
     }
 
@@ -163,7 +167,7 @@ impl Device {
 
     fn handle_frame(&mut self, frame: RelayFrame) {
         match frame {
-            RelayFrame::Welcome | RelayFrame::DirectoryRequest => {}
+            RelayFrame::Welcome | RelayFrame::DirectoryRequest | RelayFrame::Clock(_) => {}
             RelayFrame::Unreachable(relays) => self.unreachable_relays = relays,
             RelayFrame::Directory(_) => self.directory_count += 1,
             RelayFrame::Deliver { handle, envelope } => {
@@ -174,7 +178,11 @@ impl Device {
                 self.record_delivery(envelope);
             }
             RelayFrame::Announce(lists) => {
-                self.announced.extend(lists.into_iter().flat_map(|(_, ids)| ids))
+                for id in lists.into_iter().flat_map(|(_, ids)| ids) {
+                    self.announced.push(id);
+                    let own_event = self.own_events.get(&id).cloned();
+                    own_event.into_iter().for_each(|event| self.record_delivery(event));
+                }
             }
             RelayFrame::Skipped(handles) => {
                 self.resync_count += 1;

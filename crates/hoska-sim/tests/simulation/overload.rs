@@ -191,7 +191,7 @@ fn live_and_control_events_pass_a_backlog_that_a_device_downloads() {
 fn urgent_and_control_events_pass_a_backlog_that_a_device_uploads() {
     let mut run = start_groups(3);
     run.restart_on_2g(0);
-    let backlog = run.flood(0, 200, 500);
+    let backlog = run.flood(0, 240, 500);
     for _ in 0..4 {
         run.wait(3000);
         assert!(measure_delivery(&mut run, 0, 1, 0, true) < 2 * SECOND);

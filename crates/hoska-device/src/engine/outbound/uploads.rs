@@ -85,9 +85,7 @@ impl Transaction<'_> {
         report: &UploadReport,
     ) -> Result<(), Error> {
         match &report.refusal {
-            Some(refusal @ (Refusal::Full { .. } | Refusal::Overloaded { .. }))
-                if report.relays.is_empty() =>
-            {
+            Some(refusal @ Refusal::Overloaded { .. }) if report.relays.is_empty() => {
                 self.memory.blocking_uploads.insert(position, refusal.clone());
             }
             _ => drop(self.memory.blocking_uploads.remove(&position)),

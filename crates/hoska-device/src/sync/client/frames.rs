@@ -17,8 +17,9 @@ impl Client {
     /// Events accumulate until [`Client::step`], so the caller bounds what it reads between steps.
     pub fn handle_bytes(&mut self, connection: ConnectionId, bytes: &[u8], now: Time) {
         self.received_bytes += bytes.len() as u64;
-        for (connection, frame) in self.links.receive(connection, bytes, now) {
-            self.handle_frame(connection, frame, now);
+        for frame in self.links.receive(connection, bytes, now) {
+            let frames = self.downloads.filter_frame(&mut self.links, (connection, frame), now);
+            frames.into_iter().for_each(|(source, frame)| self.handle_frame(source, frame, now));
         }
     }
 
@@ -45,7 +46,16 @@ impl Client {
                 self.directories.push(directory);
             }
             (RelayFrame::Receipt { request_id, receipt }, _) => {
-                self.publisher.handle_receipt((connection, request_id), receipt, &self.links, now);
+                let key = (connection, request_id);
+                // The other connections must name the device's own events too.
+                let delivered = self.publisher.handle_receipt(key, receipt, &self.links, now);
+                self.record_arrivals(connection, &delivered, true, now);
+            }
+            (RelayFrame::Uploaded { manifest, length }, _) => {
+                self.publisher.handle_upload_progress(connection, manifest, length, now);
+            }
+            (RelayFrame::Clock(time_ms), _) => {
+                self.publisher.handle_clock(connection, time_ms, now)
             }
             (RelayFrame::Refused { request_id, refusal, .. }, _) => {
                 self.publisher.handle_query_response((connection, request_id), now);
@@ -55,10 +65,11 @@ impl Client {
             (RelayFrame::Answer { request_id, is_complete, horizon, answer, .. }, _) => {
                 let (key, response) =
                     ((connection, request_id), Response { is_complete, horizon, answer });
-                let start = self.arrivals.len();
+                let mut page = Vec::new();
                 self.publisher.handle_query_response(key, now);
-                self.reconciler.handle_answer(key, response, &mut self.arrivals, now);
-                self.record_arrivals(connection, start, false, now);
+                self.reconciler.handle_answer(key, response, &mut page, now);
+                self.record_arrivals(connection, &page, false, now);
+                self.arrivals.append(&mut page);
             }
             (RelayFrame::Deliver { handle, envelope }, Some(session)) => {
                 let Some(topic) = self.subscriptions.find_topic(handle) else { return };
@@ -68,8 +79,13 @@ impl Client {
                 {
                     Some(envelope) if envelope.header().class == Class::Bulk => {}
                     Some(envelope) => {
+                        self.record_arrivals(
+                            connection,
+                            std::slice::from_ref(&envelope),
+                            true,
+                            now,
+                        );
                         self.arrivals.push(envelope);
-                        self.record_arrivals(connection, self.arrivals.len() - 1, true, now);
                     }
                     None => self.restart_stream(connection, topic),
                 }

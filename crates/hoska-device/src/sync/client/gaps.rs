@@ -58,11 +58,11 @@ impl Client {
         }
     }
 
-    /// Passes the arrivals from index `start` on to the check of the streams.
+    /// Passes `envelopes` to the check of the streams.
     pub(super) fn record_arrivals(
         &mut self,
         supplier: ConnectionId,
-        start: usize,
+        envelopes: &[Envelope],
         is_live: bool,
         now: Time,
     ) {
@@ -72,7 +72,7 @@ impl Client {
             let is_covered = |id| self.reconciler.is_covered_by_round((topic, class), id, is_live);
             self.sessions.keys().copied().filter(|id| is_named && !is_covered(*id)).collect()
         };
-        self.streams.record_arrivals(supplier, &self.arrivals[start..], list_streams, now);
+        self.streams.record_arrivals(supplier, envelopes, list_streams, now);
     }
 
     pub(super) fn check_streams(

@@ -18,6 +18,7 @@ use rand::{RngExt, SeedableRng};
 
 use super::backoff::{Backoff, RecentCount};
 use super::confirmations::Confirmations;
+use super::downloads::Downloads;
 use super::history::History;
 use super::links::Links;
 use super::lookups::Lookups;
@@ -51,6 +52,7 @@ pub struct Client {
     reconciler: Reconciler,
     confirmations: Confirmations,
     publisher: Publisher,
+    downloads: Downloads,
     streams: Streams,
     history: History,
     lookups: Lookups,
@@ -88,6 +90,7 @@ impl Client {
             reconciler: Reconciler::new(directory, MAX_QUERY_COUNT, StdRng::from_rng(&mut rng)),
             confirmations: Confirmations::default(),
             publisher: Publisher::new(StdRng::from_rng(&mut rng)),
+            downloads: Downloads::new(),
             streams: Streams::default(),
             history: History::new(StdRng::seed_from_u64(!seed)),
             lookups: Lookups::new(StdRng::seed_from_u64(seed.reverse_bits())),
@@ -189,6 +192,7 @@ impl Client {
         [
             self.links.get_deadline(now),
             self.publisher.get_deadline(),
+            self.downloads.get_deadline(),
             self.waits.get_deadline(),
             store_deadline,
         ]
@@ -304,12 +308,19 @@ impl Client {
             self.record_store_error(&error);
         }
         self.reconciler.dispatch_queries(&mut (&mut self.links, &self.subscriptions), now);
+        let request_delay = self.get_request_delay();
+        self.downloads.advance(&mut self.links, request_delay, now);
         for connection in self.directory_requests.drain(..) {
             if let Some(link) = self.links.get_mut(connection) {
                 link.send(&DeviceFrame::Directory(replica.get_network().directory.clone()));
             }
         }
         self.links.flush(transport, now);
+    }
+
+    /// Returns what this device adds to the latency of a download, which is no queue on the downlink.
+    fn get_request_delay(&self) -> Duration {
+        self.links.local_delay + self.publisher.get_queue_delay()
     }
 
     fn mark_unsynced(&mut self, replica: &mut impl Replica) {

@@ -78,7 +78,7 @@ impl Client {
         }
         let routes = self.links.list_routes(|id| self.publisher.is_backed_up(id), now);
         self.sessions.retain(|id, _| routes.iter().any(|route| route.connection == *id));
-        self.reconciler.set_routes(&routes, self.links.local_delay, now);
+        self.reconciler.set_routes(&routes, self.get_request_delay(), now);
         for connection in routes.iter().map(|route| route.connection) {
             let is_edge = Some(connection) == edge;
             let mode = if is_edge { SubscriptionMode::Deliver } else { SubscriptionMode::Audit };

@@ -101,12 +101,6 @@ impl Links {
         }
     }
 
-    /// Returns whether another connection reaches a home of `topic` that `connection` does not.
-    pub fn misses_running_home(&self, connection: ConnectionId, topic: Topic, now: Time) -> bool {
-        let mut relays = self.get(connection).into_iter().flat_map(|link| &link.unreachable_relays);
-        relays.any(|relay| self.is_reached(relay, now) && self.list_homes(topic).contains(relay))
-    }
-
     /// Returns the relay for the next trial, and its time.
     pub(super) fn select_trial(&self, now: Time) -> Option<(&RelayEntry, Time)> {
         let (start, _) = self.demand.wait_period.filter(|_| self.demand.is_work_waiting)?;

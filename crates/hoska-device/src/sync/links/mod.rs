@@ -9,7 +9,7 @@ mod routes;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use hoska_wire::frame::{DeviceFrame, FrontCoded, PROTOCOL_VERSION, Refusal, RelayFrame};
+use hoska_wire::frame::{DeviceFrame, PROTOCOL_VERSION, Refusal, RelayFrame};
 use hoska_wire::signature::Signature;
 use hoska_wire::{Directory, Network, RelayEntry, RelayId, Topic, codec};
 use rand::rngs::StdRng;
@@ -18,7 +18,6 @@ use self::failover::Probe;
 use self::listeners::Demand;
 use super::backoff::RecentCount;
 use super::dialer::{ABANDON_TIMEOUT, Dialer};
-use super::fragments::{Downloads, Uploads};
 use super::link::{FAULT_MEMORY, Link, Phase, Purpose};
 use super::{ConnectionId, Time, Transport};
 
@@ -40,8 +39,6 @@ pub(super) struct Links {
     links: BTreeMap<ConnectionId, Link>,
     /// The edge, the standby, and then the listeners.
     subscribed: Vec<ConnectionId>,
-    uploads: Uploads,
-    downloads: Downloads,
     probe: Option<Probe>,
     demand: Demand,
     directory: Directory,
@@ -65,8 +62,6 @@ impl Links {
             last_error: None,
             links: BTreeMap::new(),
             subscribed: Vec::new(),
-            uploads: Uploads::default(),
-            downloads: Downloads::default(),
             probe: None,
             demand: Demand::new(),
             directory: Directory::default(),
@@ -126,7 +121,7 @@ impl Links {
         connection: ConnectionId,
         bytes: &[u8],
         now: Time,
-    ) -> Vec<(ConnectionId, RelayFrame)> {
+    ) -> Vec<RelayFrame> {
         if self.edge() == Some(connection) {
             let auditors =
                 self.links.iter_mut().filter(|(id, _)| self.subscribed[1..].contains(id));
@@ -148,36 +143,10 @@ impl Links {
         };
         let has_passed_trial = link.purpose == Purpose::Trial
             && frames.iter().any(|frame| matches!(frame, RelayFrame::Answer { .. }));
-        let downloads = &mut self.downloads;
-        for frame in frames {
-            match frame {
-                RelayFrame::Uploaded { manifest, length } => {
-                    self.uploads.handle_progress((connection, link), manifest, length, now);
-                }
-                RelayFrame::OfferEvent { manifest, .. } if self.uploads.has_sent(manifest) => {}
-                RelayFrame::OfferEvent { handle, manifest } => {
-                    let envelope = FrontCoded::compress(&[], &Default::default());
-                    downloads.add_offer(
-                        connection,
-                        manifest,
-                        RelayFrame::Deliver { handle, envelope },
-                    );
-                }
-                RelayFrame::OfferAnswer { manifest, frame } => {
-                    if let Ok(frame @ RelayFrame::Answer { request_id, .. }) = codec::decode(&frame)
-                        && link.has_sent_request(request_id)
-                    {
-                        downloads.add_offer(connection, manifest, frame);
-                    }
-                }
-                RelayFrame::Fragment(it) => downloads.handle_fragment((connection, link), &it, now),
-                frame => downloads.frames.push((connection, frame)),
-            }
-        }
         if has_passed_trial {
             self.assign_role(connection, now);
         }
-        std::mem::take(&mut self.downloads.frames)
+        frames
     }
 
     pub fn handle_welcome(&mut self, connection: ConnectionId, now: Time) {
@@ -256,8 +225,6 @@ impl Links {
     pub fn flush(&mut self, transport: &mut impl Transport, now: Time) {
         self.opened.drain(..).for_each(|(connection, entry)| transport.connect(connection, &entry));
         self.closed.drain(..).for_each(|connection| transport.close(connection));
-        self.uploads.advance(&mut self.links, now);
-        self.downloads.advance(&mut self.links, now);
         for (&connection, link) in &mut self.links {
             if link.phase == Phase::Connected {
                 // A separate write, so that the round trip is not measured behind other frames.

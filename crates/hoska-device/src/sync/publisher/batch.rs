@@ -1,16 +1,15 @@
 //! A batch: events of one topic that are published together and receipted together.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::mem::Discriminant;
 
-use hoska_wire::fragment::MAX_INLINE_LENGTH;
-use hoska_wire::frame::Refusal;
+use hoska_wire::fragment::{MAX_INLINE_LENGTH, Manifest};
+use hoska_wire::frame::{Refusal, RequestId};
 use hoska_wire::{Envelope, EventId, RelayId, Topic};
 
 use crate::replica::{UploadPosition, UploadReport};
 use crate::sync::Time;
 use crate::sync::path::Path;
-use crate::sync::work_table::{Priority, RequestKey};
+use crate::sync::work_table::{FragmentRange, Priority, RequestKey};
 
 /// A priority among batches, highest first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -41,18 +40,39 @@ pub(super) struct BatchKey {
     pub sequence: u64,
 }
 
-/// One transmission of a batch.
+/// One request of an attempt.
 #[derive(Clone, Copy)]
-pub(super) struct Attempt {
+pub(super) struct Part {
     pub key: BatchKey,
     pub request: RequestKey,
+    /// The bytes of events that it carries.
+    pub length: usize,
+    /// `None` for the publish itself. A `ResumeUpload` ends at offset 0.
+    pub fragment: Option<FragmentRange>,
+}
+
+/// One transmission of a batch: its fragments, if it needs any, and then the publish.
+#[derive(Clone, Copy)]
+pub(super) struct Attempt {
+    pub path: Path,
+    pub first_request_id: RequestId,
+    pub phase: Phase,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Phase {
+    /// The relay has yet to state how much of the envelope it has.
+    Resuming,
+    /// With the offset of the next fragment.
+    Uploading(u32),
+    Published,
 }
 
 #[derive(Clone, Copy)]
 pub(super) enum BatchState {
     Ready,
-    /// With the path of its latest request.
-    InFlight(Path),
+    /// With its latest attempt.
+    InFlight(Attempt),
     /// Until this time, or until another batch of the topic gets a receipt.
     Waiting(Option<Time>),
 }
@@ -60,6 +80,10 @@ pub(super) enum BatchState {
 impl BatchState {
     pub fn get_deadline(self) -> Option<Time> {
         if let Self::Waiting(time) = self { time } else { None }
+    }
+
+    pub fn get_attempt(self) -> Option<Attempt> {
+        if let Self::InFlight(attempt) = self { Some(attempt) } else { None }
     }
 }
 
@@ -78,11 +102,14 @@ pub(super) struct Batch {
     /// Recent requests, oldest first. Their late receipts still count.
     pub requests: Vec<RequestKey>,
     pub receipts: BTreeSet<RelayId>,
-    pub has_paused_for_full_home: bool,
-    pub has_met_overload: bool,
+    /// Set once its only envelope travels in fragments.
+    pub manifest: Option<Manifest>,
+    /// The relay that has last acknowledged a fragment, and the length that it has.
+    pub upload_source: Option<(RelayId, u32)>,
+    pub last_refusal: Option<Refusal>,
     pub missing_dependency_refusal_count: u32,
-    /// What the replica was last told, because each report costs a commit.
-    pub reported: (usize, Option<Discriminant<Refusal>>),
+    /// The number of receipts that the replica was last told of.
+    pub reported_count: usize,
 }
 
 impl Batch {
@@ -98,10 +125,11 @@ impl Batch {
             preferred_relay: None,
             requests: Vec::new(),
             receipts: BTreeSet::new(),
-            has_paused_for_full_home: false,
-            has_met_overload: false,
+            manifest: None,
+            upload_source: None,
+            last_refusal: None,
             missing_dependency_refusal_count: 0,
-            reported: (0, None),
+            reported_count: 0,
         }
     }
 
@@ -131,12 +159,19 @@ impl Batch {
         self.pass_count > 0 && !self.receipts.is_empty()
     }
 
-    /// Returns what the replica should learn, if anything is new.
+    /// Returns whether no holder has stored it, and the last one was full.
+    pub fn is_refused_as_full(&self) -> bool {
+        self.receipts.is_empty() && matches!(self.last_refusal, Some(Refusal::Full { .. }))
+    }
+
+    /// Records `refusal`, and returns a report only if anything is new, because each costs a commit.
     pub fn take_report(&mut self, refusal: Option<Refusal>) -> Option<UploadReport> {
-        let (old_receipt_count, old_kind) = self.reported;
-        let kind = refusal.as_ref().map(std::mem::discriminant).or(old_kind);
-        self.reported = (self.receipts.len(), kind);
-        (!self.is_repair() && self.reported != (old_receipt_count, old_kind)).then(|| {
+        let get_kind = |refusal: &Option<Refusal>| refusal.as_ref().map(std::mem::discriminant);
+        let is_new = self.reported_count != self.receipts.len()
+            || (refusal.is_some() && get_kind(&refusal) != get_kind(&self.last_refusal));
+        self.reported_count = self.receipts.len();
+        self.last_refusal = refusal.clone().or(self.last_refusal.take());
+        (is_new && !self.is_repair()).then(|| {
             let relays = self.receipts.iter().copied().collect();
             UploadReport { positions: self.positions.clone(), relays, refusal }
         })

@@ -5,24 +5,22 @@ use std::time::Duration;
 use hoska_wire::query::Query;
 use hoska_wire::{RelayId, Topic, WrapHint};
 
-use super::batch::{Batch, BatchKey, BatchState, Lane};
+use super::batch::{Attempt, Batch, BatchKey, Lane, Phase};
 use super::{MAX_RETAINED_LENGTH, Publisher};
 use crate::Error;
 use crate::replica::Replica;
-use crate::sync::fragments::MIN_FRAGMENTED_LENGTH;
 use crate::sync::links::Links;
 use crate::sync::path::{Path, Route};
 use crate::sync::reconciler::QuerySink;
-use crate::sync::work_table::{RequestKey, Transmission};
+use crate::sync::work_table::RequestKey;
 use crate::sync::{ConnectionId, Time};
 
-/// A relay saves or refuses a publish within twice this time. An empty query follows one that is
-/// this old: its answer shows that the publish has arrived, so it is not repeated into a stalled link.
+/// A relay saves or refuses a publish within twice this time. An empty query follows a late one of
+/// this age: its answer shows that the publish has arrived, so it is not repeated into a stalled link.
 pub(super) const PROBE_DELAY: Duration = Duration::from_millis(1500);
 
 enum Assignment {
     Send(Path),
-    Wait,
     /// Every relay has been tried.
     Exhausted,
 }
@@ -49,34 +47,77 @@ impl Publisher {
             {
                 continue;
             }
-            let Some(key) = next.or(next_redundant) else { break };
-            match self.assign_batch(key, links, paths, now) {
-                Assignment::Send(path) => self.send_batch(links, key, path, None, now),
-                Assignment::Wait => break,
-                Assignment::Exhausted => self.finish_pass(key, now),
+            let is_new = |key| self.table.get(key).is_some_and(|batch| batch.receipts.is_empty());
+            if next.filter(|key| is_new(*key)).is_some_and(|key| self.defer_batch(key)) {
+                continue;
+            }
+            let mut keys = Vec::from_iter(self.table.iter_uploading(lane));
+            match next.or(next_redundant).and_then(|key| Some((key, self.table.get(key)?))) {
+                Some((key, batch)) if keys.is_empty() || self.needs_fragments(batch, path) => {
+                    keys.push(key)
+                }
+                // Short batches pass an upload one at a time. Control events keep their order, because
+                // devices that are invited before their group's first event is stored all search for it.
+                Some((key, _)) if lane != Lane::Control && !self.has_unreceipted_publish(lane) => {
+                    keys.insert(0, key)
+                }
+                _ => {}
+            }
+            let assignment = keys
+                .into_iter()
+                .find_map(|key| Some((key, self.assign_batch(key, links, paths, now)?)));
+            match assignment {
+                Some((key, Assignment::Send(path))) => self.send_batch(links, key, path, None, now),
+                Some((key, Assignment::Exhausted)) => self.finish_pass(key, now),
+                None => break,
             }
         }
         Ok(())
     }
 
-    /// Tries the subscribed connections, and after a failure also direct ones to the homes.
+    fn has_unreceipted_publish(&self, lane: Lane) -> bool {
+        let mut parts = self.work.iter_pending_items();
+        parts.any(|part| {
+            (part.key.lane == lane && part.fragment.is_none())
+                && self.table.get(part.key).is_some_and(|batch| batch.receipts.is_empty())
+        })
+    }
+
+    fn has_pending_part(&self, key: BatchKey) -> bool {
+        self.work.iter_pending_items().any(|part| part.key == key)
+    }
+
+    /// Tries the subscribed connections, and after a failure also direct ones to the homes. Returns
+    /// `None` if the batch has to wait.
     fn assign_batch(
         &self,
         key: BatchKey,
         links: &mut Links,
         paths: &[Path],
         now: Time,
-    ) -> Assignment {
-        let (Some(batch), priority) = (self.table.get(key), key.lane.priority()) else {
-            return Assignment::Wait;
-        };
+    ) -> Option<Assignment> {
+        let (batch, priority) = (self.table.get(key)?, key.lane.priority());
         let is_usable = |path: &Path| {
             !batch.tried_relays.contains(&path.relay) && self.work.is_usable(*path, priority)
         };
-        // A publish must not overtake its dependencies.
-        let required = self
-            .find_dependency_path(batch)
-            .filter(|path| !batch.tried_relays.contains(&path.relay));
+        let required = match (batch.state.get_attempt(), self.find_dependency_attempt(batch)) {
+            // The timeouts adapt to a slow path that is used alone, so no hedge would move its upload.
+            (Some(Attempt { path, .. }), _) => {
+                let is_better = |other: &Path| {
+                    self.work.get_goodput(*other) > 2.0 * self.work.get_goodput(path)
+                        && !self.work.is_busy(other.connection)
+                        && !self.withholds_events(*other)
+                };
+                let is_kept = self.work.is_usable(path, priority) || self.has_pending_part(key);
+                paths.iter().copied().filter(is_usable).find(is_better).or(is_kept.then_some(path))
+            }
+            // A publish must not overtake its dependencies.
+            (None, Some(Attempt { path, phase: Phase::Published, .. })) => {
+                (!batch.tried_relays.contains(&path.relay)).then_some(path)
+            }
+            (None, Some(_)) => return None,
+            (None, None) => None,
+        };
         let preferred = batch.preferred_relay.filter(|relay| !batch.tried_relays.contains(relay));
         let preferred = preferred.and_then(|relay| find_path(links, paths, relay, now));
         let mut candidates = match required.or(preferred.filter(is_usable)) {
@@ -84,45 +125,53 @@ impl Publisher {
             None => Vec::from_iter(paths.iter().copied().filter(is_usable)),
         };
         if candidates.is_empty() && !batch.tried_relays.is_empty() {
-            let homes = links.list_homes(batch.topic).into_iter();
-            let homes = homes.filter(|home| !batch.tried_relays.contains(home));
-            candidates.extend(
-                homes.filter_map(|home| find_path(links, paths, home, now)).find(is_usable),
-            );
-            if candidates.is_empty() {
-                return Assignment::Exhausted;
-            }
+            // A home that is full has been reached.
+            let mut homes = links.list_homes(batch.topic);
+            homes.retain(|home| !batch.tried_relays.contains(home) && !batch.is_refused_as_full());
+            let mut paths = homes.into_iter().filter_map(|home| find_path(links, paths, home, now));
+            let Some(path) = paths.find(is_usable) else { return Some(Assignment::Exhausted) };
+            candidates.push(path);
+        }
+        if !candidates.iter().all(|path| self.withholds_events(*path)) {
+            candidates.retain(|path| !self.withholds_events(*path));
         }
         candidates.sort_by_key(|path| self.work.is_backed_up(path.connection, priority + 1));
-        let path = candidates.into_iter().find(|path| self.work.has_room(*path, priority));
-        path.map_or(Assignment::Wait, Assignment::Send)
+        candidates
+            .into_iter()
+            .find(|path| self.work.has_room(*path, priority))
+            .map(Assignment::Send)
     }
 
-    /// Returns the path of a dependency of `batch` that is in flight and has no receipt.
-    fn find_dependency_path(&self, batch: &Batch) -> Option<Path> {
+    /// Returns whether the relay of `path` takes events and does not pass them on, because it drops them
+    /// or has a narrow uplink. Its window misses that: it acknowledges fragments, and signs one receipt.
+    fn withholds_events(&self, path: Path) -> bool {
+        self.failed_connections.contains(&path.connection)
+            || self.work.iter_on(path.connection).any(|request| {
+                let batch = self.table.get(request.item.key);
+                batch.is_some_and(|batch| batch.receipts.contains(&path.relay))
+                    && self.work.is_overdue(request)
+            })
+    }
+
+    /// Returns the attempt of a dependency of `batch` that has no receipt, an unfinished one first.
+    fn find_dependency_attempt(&self, batch: &Batch) -> Option<Attempt> {
         let ids = batch.envelopes.iter().flat_map(|envelope| envelope.header().iter_dependencies());
-        let mut others = ids.filter_map(|id| self.table.find_batch(&id));
-        others.find_map(|other| match other.state {
-            BatchState::InFlight(path) if other.receipts.is_empty() => Some(path),
-            _ => None,
-        })
+        let others = ids.filter_map(|id| self.table.find_batch(&id));
+        (others.filter(|other| other.receipts.is_empty()))
+            .filter_map(|other| other.state.get_attempt())
+            .min_by_key(|attempt| attempt.phase == Phase::Published)
     }
 
-    /// Repeats the most urgent overdue publish on another connection.
+    /// Repeats the most urgent overdue attempt on another connection.
     pub(super) fn send_hedge(&mut self, links: &mut Links, paths: &[Path], now: Time) {
         let hedge = self.work.list_overdue().into_iter().find_map(|original| {
-            let request = self.work.get(original)?;
-            let batch = self.table.get_in_flight(request.item)?;
+            let part = self.work.get(original)?.item;
+            let (attempt, batch) = (self.table.find_attempt(part)?, self.table.get(part.key)?);
             let is_accepted = |path: &&Path| {
-                path.relay != request.path.relay
-                    && self.work.accepts_hedge(**path, request.priority)
+                path.relay != attempt.path.relay && self.work.accepts_hedge(**path, original)
             };
             let is_tried = |path: &&Path| batch.tried_relays.contains(&path.relay);
-            Some((
-                request.item.key,
-                *paths.iter().filter(is_accepted).min_by_key(is_tried)?,
-                original,
-            ))
+            Some((part.key, *paths.iter().filter(is_accepted).min_by_key(is_tried)?, original))
         });
         if let Some((key, path, original)) = hedge {
             self.send_batch(links, key, path, Some(original), now);
@@ -132,13 +181,6 @@ impl Publisher {
     pub(super) fn send_probes(&mut self, links: &mut Links, now: Time) {
         self.probes.retain(|connection, _| links.get(*connection).is_some());
         for path in self.work.list_unacknowledged(now.saturating_sub(PROBE_DELAY)) {
-            // A probe would overtake the fragments.
-            if links
-                .get(path.connection)
-                .is_some_and(|link| now < link.last_fragment_progress + PROBE_DELAY)
-            {
-                continue;
-            }
             self.probes.entry(path.connection).or_insert_with(|| {
                 let query = Query::Compare(Vec::new());
                 (links.send_query(path, Topic([0; 32]), WrapHint([0; 4]), query), now)
@@ -174,29 +216,6 @@ impl Publisher {
         });
         paths
     }
-
-    fn send_batch(
-        &mut self,
-        links: &mut Links,
-        key: BatchKey,
-        path: Path,
-        original: Option<RequestKey>,
-        now: Time,
-    ) {
-        let (Some(batch), Some(link)) = (self.table.get(key), links.get_mut(path.connection))
-        else {
-            return self.table.set_state(key, BatchState::Waiting(Some(now)));
-        };
-        let envelopes = batch.envelopes.iter().map(|envelope| envelope.bytes().clone()).collect();
-        // Whole, it would keep the connection's other frames waiting.
-        let is_long = batch.length > 2 * self.work.get_window(path).max(MIN_FRAGMENTED_LENGTH / 2);
-        let request_id = link.send_publish(envelopes, is_long);
-        let (round_trip, priority) = (link.round_trip, key.lane.priority());
-        let transmission =
-            Transmission { path, round_trip, priority, length: batch.length, original };
-        let attempt = self.table.start_attempt(key, path, request_id);
-        self.work.insert(request_id, attempt, transmission, now);
-    }
 }
 
 /// Returns the path through `relay`, and dials it if needed. A batch never waits for a handshake.
@@ -204,6 +223,6 @@ fn find_path(links: &mut Links, paths: &[Path], relay: RelayId, now: Time) -> Op
     paths.iter().copied().find(|path| path.relay == relay).or_else(|| {
         let connection = links.connect_directly(relay, now)?;
         let is_responsive = links.get(connection)?.is_responsive(now);
-        is_responsive.then_some(Path { connection, relay, holder: relay })
+        is_responsive.then_some(Path::to_relay(connection, relay))
     })
 }

@@ -8,19 +8,21 @@ mod repair;
 mod responses;
 mod retries;
 mod table;
+mod transfers;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use hoska_wire::frame::RequestId;
 use hoska_wire::{Class, EventId, Topic};
 use rand::rngs::StdRng;
 
-use self::batch::{Attempt, Batch, BatchKey, Lane, split_envelopes};
+use self::batch::{Batch, BatchKey, Lane, Part, split_envelopes};
 use self::held_imports::HeldImports;
 use self::repair::Bucket;
 pub(super) use self::repair::Repair;
 use self::table::BatchTable;
+use super::estimator::RelayClock;
 use super::links::Links;
 use super::path::Route;
 use super::work_table::{Limits, WorkTable};
@@ -28,17 +30,6 @@ use super::{ConnectionId, STORE_RETRY_DELAY, Time};
 use crate::Error;
 use crate::replica::{Replica, UploadPosition, UploadReport};
 
-const LIMITS: Limits = Limits {
-    // A third of a second of a 2G uplink.
-    min_window: 2 << 10,
-    initial_window: 4 << 10,
-    max_window: 1 << 20,
-    max_request_count: 256,
-    // TCP recovers from most losses in this time.
-    stall_round_trip_count: 3,
-    // Only for a relay that ignores the probe too.
-    expiry_delay: Duration::from_secs(30),
-};
 const MAX_BATCH_COUNT: usize = 1024;
 /// The most unsaved bytes of one lane in memory. It is reached only while batches cannot be saved,
 /// such as with a single relay; the rest then waits in the store.
@@ -66,13 +57,16 @@ pub(super) struct Publisher {
     resume_time: Option<Time>,
     reports: Vec<UploadReport>,
     first_report_time: Option<Time>,
-    work: WorkTable<Attempt>,
+    work: WorkTable<Part>,
+    clocks: BTreeMap<ConnectionId, RelayClock>,
     /// The size of the batches that are loaded.
     batch_length: usize,
-    /// The batch of each topic that looks for a second receipt.
-    retrying_keys: BTreeMap<Topic, BatchKey>,
+    /// The batch that is retried for all those of its topic and lane that the holders do not save.
+    retrying_keys: BTreeMap<(Topic, Lane), BatchKey>,
     /// The unanswered probe of each connection, and when it was sent.
     probes: BTreeMap<ConnectionId, (RequestId, Time)>,
+    /// Those that have left a publish unanswered, and have forwarded no receipt since.
+    failed_connections: BTreeSet<ConnectionId>,
     /// The newest subscribed connection so far.
     last_connection: Option<ConnectionId>,
     store_retry_time: Option<Time>,
@@ -91,10 +85,12 @@ impl Publisher {
             resume_time: None,
             reports: Vec::new(),
             first_report_time: None,
-            work: WorkTable::new(LIMITS),
+            work: WorkTable::new(Limits::UPLINK),
+            clocks: BTreeMap::new(),
             batch_length: 0,
             retrying_keys: BTreeMap::new(),
             probes: BTreeMap::new(),
+            failed_connections: BTreeSet::new(),
             last_connection: None,
             store_retry_time: None,
             rng,
@@ -115,7 +111,13 @@ impl Publisher {
     pub fn is_saturated(&self) -> bool {
         self.cursors.iter().any(|cursor| cursor.has_more)
             || Lane::ALL.iter().any(|lane| self.table.iter_ready(*lane).next().is_some())
+            || self.table.has_upload()
             || self.work.is_delayed()
+    }
+
+    /// Returns how long a query waits behind the publishes in flight.
+    pub fn get_queue_delay(&self) -> Duration {
+        self.work.get_queue_delay()
     }
 
     pub fn get_deadline(&self) -> Option<Time> {
@@ -139,6 +141,8 @@ impl Publisher {
         now: Time,
     ) -> Result<(), Error> {
         self.work.retain_connections(|connection| links.get(connection).is_some());
+        self.clocks.retain(|connection, _| links.get(*connection).is_some());
+        self.failed_connections.retain(|connection| links.get(*connection).is_some());
         self.work.latency.local_delay = links.local_delay;
         let newest = routes.iter().map(|route| route.connection).max();
         if newest > self.last_connection {
@@ -231,7 +235,8 @@ impl Publisher {
             envelopes.push(upload.envelope);
         }
         for (topic, (envelopes, mut positions)) in topics {
-            for envelopes in split_envelopes(envelopes, max_length) {
+            // The last upload exceeds `max_length`, and would otherwise be a batch of its own.
+            for envelopes in split_envelopes(envelopes, 2 * max_length) {
                 let positions = positions.drain(..envelopes.len()).collect();
                 self.table.insert(lane, 0, Batch::new(topic, envelopes, positions));
             }

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use hoska_wire::Envelope;
 use hoska_wire::frame::{Receipt, Refusal};
 use hoska_wire::placement::SAVED_RECEIPT_COUNT;
 
@@ -9,50 +10,58 @@ use super::Publisher;
 use super::batch::BatchState;
 use super::dispatch::PROBE_DELAY;
 use super::retries::RETRY_BACKOFF;
-use crate::sync::Time;
 use crate::sync::backoff::draw_retry_delay;
+use crate::sync::estimator::RelayClock;
 use crate::sync::links::Links;
-use crate::sync::work_table::{Request, RequestKey};
+use crate::sync::work_table::RequestKey;
+use crate::sync::{ConnectionId, Time};
 
 impl Publisher {
+    pub fn handle_clock(&mut self, connection: ConnectionId, time_ms: u32, now: Time) {
+        let clock = self.clocks.entry(connection).or_insert(RelayClock::new(time_ms, now));
+        clock.record_time(time_ms, now);
+    }
+
+    /// Returns the device's new events for which `receipt` is the first, so that relays now deliver them.
     pub fn handle_receipt(
         &mut self,
         request: RequestKey,
         receipt: Receipt,
         links: &Links,
         now: Time,
-    ) {
-        let Some(relay) = links.get(request.0).map(|link| link.relay) else { return };
+    ) -> Vec<Envelope> {
+        let Some(relay) = links.get(request.0).map(|link| link.relay) else { return Vec::new() };
+        self.failed_connections.remove(&request.0);
         let Some((key, batch)) = self.table.find_request(request) else {
             // Another request has saved the batch.
-            return self.complete_request(request, now);
+            self.complete_request(request, now);
+            return Vec::new();
         };
         if !links.is_listed(&receipt.relay)
             || receipt.verify(&Receipt::list_covered_ids(&batch.envelopes)).is_err()
         {
-            return;
+            return Vec::new();
         }
-        batch.receipts.insert(receipt.relay);
-        // One receipt frees the window, so that a slow second holder does not delay the deliveries.
-        if let Some(&Request { length, .. }) = self.work.get(request) {
-            let timeout = PROBE_DELAY + self.work.latency.get_timeout(Duration::ZERO);
-            self.work.record_delivery(request, length, now + timeout, now);
-        }
+        let is_first = batch.receipts.is_empty() && !batch.is_repair();
+        let delivered = if is_first { batch.envelopes.clone() } else { Vec::new() };
+        let is_new = batch.receipts.insert(receipt.relay);
         let (topic, is_saved) = (batch.topic, batch.receipts.len() >= SAVED_RECEIPT_COUNT);
-        if is_saved || !matches!(batch.state, BatchState::InFlight(_)) {
+        if is_saved || batch.state.get_attempt().is_none() {
             self.reports.extend(batch.take_report(None));
         }
         if is_saved {
             self.table.remove(key);
             self.complete_request(request, now);
-        } else if std::mem::take(&mut batch.has_paused_for_full_home) {
-            // A full home refuses sooner than another commits, so the pause was needless.
-            self.work.resume(request.0, key.lane.priority());
+        } else {
+            // One receipt frees the window, so that a slow second holder does not delay the deliveries.
+            let timeout = PROBE_DELAY + self.work.latency.get_timeout(Duration::ZERO);
+            self.record_delivery(request, now + timeout, now);
         }
         // This may be the only reachable relay, and it may now have the others' dependencies.
         self.wake_topic(topic, Some(relay), |other| {
-            is_saved || !other.receipts.contains(&receipt.relay)
+            is_saved || (is_new && !other.receipts.contains(&receipt.relay))
         });
+        delivered
     }
 
     pub fn handle_refusal(
@@ -64,49 +73,35 @@ impl Publisher {
     ) {
         let batch = self.table.find_request(request).map(|(_, batch)| batch);
         let is_delivered = batch.is_some_and(|batch| !batch.receipts.is_empty());
-        let is_overload = matches!(refusal, Refusal::Overloaded { .. });
         // A publish with a receipt has crossed the link, whatever the other holders say.
-        let ended = match self.work.get(request).map(|pending| pending.length) {
-            Some(length) if is_delivered && !is_overload => {
+        let ended = match self.work.get(request).map(|pending| pending.item.length) {
+            Some(length) if is_delivered && !matches!(refusal, Refusal::Overloaded { .. }) => {
                 self.work.complete(request, length, now)
             }
             _ => self.work.fail(request),
         };
         let Some(ended) = ended else { return };
         let (key, relay) = (ended.item.key, ended.path.relay);
-        // Every connection leads to the same homes, so it waits instead of trying each batch. Other
-        // lanes go on, so that their operations show a refusal too.
-        if let Refusal::Overloaded { retry_after_ms } | Refusal::Full { retry_after_ms } = refusal
-            && (is_overload || !is_delivered)
-        {
-            self.work.pause(
-                &ended,
-                ended.priority,
-                now + draw_retry_delay(retry_after_ms, &mut self.rng),
-            );
+        // Other lanes go on, so that their operations show a refusal too.
+        if let Refusal::Overloaded { retry_after_ms } = refusal {
+            let end_time = now + draw_retry_delay(retry_after_ms, &mut self.rng);
+            self.work.pause(&ended, ended.priority, end_time);
         }
-        let is_latest = self.table.get_in_flight(ended.item).is_some();
+        let is_latest = self.table.find_attempt(ended.item).is_some();
         let Some(batch) = self.table.get_mut(key).filter(|_| is_latest) else { return };
         let topic = batch.topic;
         let count_homes = || links.list_reachable_homes(request.0, topic).len();
+        let is_repeated = matches!(batch.last_refusal, Some(Refusal::Overloaded { .. }));
         self.reports.extend(batch.take_report(Some(refusal.clone())));
         match refusal {
             Refusal::Overloaded { .. } => {
                 // Many members upload the same history to a stand-in. The next history request or
                 // missing dependency shows whether this copy is still needed.
-                let is_repeated = std::mem::replace(&mut batch.has_met_overload, true);
                 if is_repeated && batch.is_repair() && count_homes() == 0 {
                     self.table.remove(key);
                 } else {
                     self.table.set_state(key, BatchState::Ready);
                 }
-            }
-            Refusal::Full { .. } if !is_delivered => {
-                batch.has_paused_for_full_home = true;
-                if links.misses_running_home(request.0, topic, now) {
-                    batch.tried_relays.push(relay);
-                }
-                self.table.set_state(key, BatchState::Ready);
             }
             Refusal::MissingDependencies(ids) => {
                 // The first retry goes where the dependencies are supplied.
@@ -117,15 +112,31 @@ impl Publisher {
                 let delay = RETRY_BACKOFF.draw_delay(refusal_count + 2, &mut self.rng);
                 self.delay_batch(key, Some(now + delay));
                 self.wake_events(topic, Some(relay), &ids);
+                self.release_deferred_batches(topic, key);
                 self.missing_dependencies.push((key, ids));
             }
             _ => self.retry_elsewhere(key, relay),
         }
     }
 
-    fn complete_request(&mut self, request: RequestKey, now: Time) {
-        if let Some(length) = self.work.get(request).map(|pending| pending.length) {
-            self.work.complete(request, length, now);
+    pub(super) fn complete_request(&mut self, request: RequestKey, now: Time) {
+        self.record_delivery(request, Time::MAX, now);
+        self.work.complete(request, 0, now);
+    }
+
+    /// Frees the windows from `request`. The time that its response has waited behind downloads is no
+    /// queue on the uplink, and must not shrink them.
+    fn record_delivery(&mut self, key: RequestKey, expiry_time: Time, now: Time) {
+        let Some(request) = self.work.get(key).filter(|request| !request.is_delivered()) else {
+            return;
+        };
+        let (length, max_delay) = (
+            request.item.length,
+            now.saturating_sub(request.sent_at + self.work.latency.get_round_trip()),
+        );
+        if let Some(clock) = self.clocks.get_mut(&key.0) {
+            self.work.latency.record_reverse_delay(clock.measure_delay(max_delay));
         }
+        self.work.record_delivery(key, length, expiry_time, now);
     }
 }

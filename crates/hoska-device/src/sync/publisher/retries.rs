@@ -23,22 +23,19 @@ const MAX_PROMPT_REFUSAL_COUNT: u32 = 20;
 impl Publisher {
     /// Retries the waiting batches at once, because a new connection may reach other holders.
     pub(super) fn restart_batches(&mut self) {
-        for key in self.table.list_keys(|batch| !matches!(batch.state, BatchState::InFlight(_))) {
-            // One that waits for another batch of its topic follows that one.
-            if self.table.get(key).is_some_and(|batch| batch.state.get_deadline().is_some()) {
-                self.table.set_state(key, BatchState::Ready);
-            }
+        // One that waits for another batch of its topic follows that one.
+        for key in self.table.list_keys(|batch| batch.state.get_deadline().is_some()) {
+            self.table.set_state(key, BatchState::Ready);
         }
     }
 
     /// Readies the batches whose requests have been released, or whose delays have ended.
     pub(super) fn expire_batches(&mut self, links: &Links, now: Time) {
         let is_responsive = |id| links.get(id).is_some_and(|link| link.is_responsive(now));
-        for attempt in self.work.advance(is_responsive, now) {
-            if let Some(&Batch { state: BatchState::InFlight(path), .. }) =
-                self.table.get_in_flight(attempt)
-            {
-                self.retry_elsewhere(attempt.key, path.relay);
+        for part in self.work.advance(is_responsive, now) {
+            self.failed_connections.extend(part.fragment.is_none().then_some(part.request.0));
+            if let Some(attempt) = self.table.find_attempt(part) {
+                self.retry_elsewhere(part.key, attempt.path.relay);
             }
         }
         while let Some((_, key)) = self.table.get_first_deadline().filter(|(time, _)| *time <= now)
@@ -47,23 +44,15 @@ impl Publisher {
         }
     }
 
-    /// A batch with one receipt is being delivered. One such batch per topic looks for a second
-    /// relay, so that the retries do not grow with the length of an outage.
     pub(super) fn retry_elsewhere(&mut self, key: BatchKey, failed_relay: RelayId) {
         let Some(batch) = self.table.get_mut(key) else { return };
         batch.tried_relays.push(failed_relay);
         self.reports.extend(batch.take_report(None));
-        let (topic, is_repair) = (batch.topic, batch.is_repair());
-        if batch.receipts.is_empty() {
-            return self.table.set_state(key, BatchState::Ready);
-        }
-        let retrying_key =
-            self.retrying_keys.get(&topic).filter(|other| self.table.get(**other).is_some());
-        if retrying_key.is_some_and(|other| *other != key) {
-            return self.delay_batch(key, None);
-        }
-        self.retrying_keys.extend((!is_repair).then_some((topic, key)));
+        let is_delivered = !batch.receipts.is_empty();
         self.table.set_state(key, BatchState::Ready);
+        if is_delivered {
+            self.share_retries(key);
+        }
     }
 
     /// Backs off after every relay has been tried.
@@ -72,7 +61,46 @@ impl Publisher {
         let delay = RETRY_BACKOFF.draw_delay(batch.pass_count, &mut self.rng);
         batch.pass_count += 1;
         (batch.tried_relays, batch.preferred_relay) = (Vec::new(), None);
+        let is_full = batch.is_refused_as_full();
         self.delay_batch(key, Some(now + delay));
+        if is_full {
+            self.share_retries(key);
+        }
+    }
+
+    /// Makes `key` wait, and show the refusal, if another batch of its topic and lane is retried for a
+    /// failure of the holders that applies to it too. Returns whether it does.
+    pub(super) fn defer_batch(&mut self, key: BatchKey) -> bool {
+        let Some(batch) = self.table.get(key) else { return false };
+        let other_key = self.retrying_keys.get(&(batch.topic, key.lane));
+        let other = other_key.filter(|other| **other != key).and_then(|key| self.table.get(*key));
+        let refusal = match other {
+            Some(_) if !batch.receipts.is_empty() => None,
+            Some(other) if other.is_refused_as_full() => other.last_refusal.clone(),
+            _ => return false,
+        };
+        self.reports.extend(self.table.get_mut(key).and_then(|batch| batch.take_report(refusal)));
+        self.delay_batch(key, None);
+        true
+    }
+
+    /// A single receipt, or `Full` from every relay, is a failure of the holders and not of a path. One
+    /// such batch per topic and lane is retried, so that retries do not grow with the length of an outage.
+    fn share_retries(&mut self, key: BatchKey) {
+        if !self.defer_batch(key)
+            && let Some(batch) = self.table.get(key).filter(|batch| !batch.is_repair())
+        {
+            self.retrying_keys.insert((batch.topic, key.lane), key);
+        }
+    }
+
+    /// Ends the retries of `key` for other batches, because its failure no longer describes theirs.
+    pub(super) fn release_deferred_batches(&mut self, topic: Topic, key: BatchKey) {
+        let is_delivered = self.table.get(key).is_some_and(|batch| !batch.receipts.is_empty());
+        if !is_delivered && self.retrying_keys.get(&(topic, key.lane)) == Some(&key) {
+            self.retrying_keys.remove(&(topic, key.lane));
+            self.wake_topic(topic, None, |batch| batch.state.get_deadline().is_none());
+        }
     }
 
     pub(super) fn delay_batch(&mut self, key: BatchKey, until: Option<Time>) {

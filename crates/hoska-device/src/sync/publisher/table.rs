@@ -2,12 +2,10 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use hoska_wire::frame::RequestId;
 use hoska_wire::{EventId, Topic};
 
-use super::batch::{Attempt, Batch, BatchKey, BatchState, Lane};
+use super::batch::{Attempt, Batch, BatchKey, BatchState, Lane, Part, Phase};
 use crate::sync::Time;
-use crate::sync::path::Path;
 use crate::sync::work_table::RequestKey;
 
 /// The number of requests of one batch whose responses are accepted.
@@ -19,6 +17,8 @@ const FIRST_KEY: BatchKey = BatchKey { lane: Lane::Control, depth: i32::MIN, seq
 pub(super) struct BatchTable {
     batches: BTreeMap<BatchKey, Batch>,
     ready: BTreeSet<BatchKey>,
+    /// Those with a fragment to send.
+    uploading: BTreeSet<BatchKey>,
     waiting: BTreeSet<(Topic, BatchKey)>,
     deadlines: BTreeSet<(Time, BatchKey)>,
     requests: BTreeMap<RequestKey, BatchKey>,
@@ -67,7 +67,8 @@ impl BatchTable {
         let rest = batch.select_events(|id| !is_selected(id));
         if !rest.envelopes.is_empty() {
             self.insert_at(key, rest);
-            self.set_state(key, state);
+            // The requests of an attempt cover all the events.
+            self.set_state(key, state.get_attempt().map_or(state, |_| BatchState::Ready));
         }
         Some(batch.select_events(is_selected))
     }
@@ -86,11 +87,14 @@ impl BatchTable {
         let old_state = std::mem::replace(&mut batch.state, state);
         match old_state {
             BatchState::Ready => drop(self.ready.remove(&key)),
-            BatchState::InFlight(_) => {}
+            BatchState::InFlight(_) => drop(self.uploading.remove(&key)),
             BatchState::Waiting(_) => drop(self.waiting.remove(&(batch.topic, key))),
         }
         match state {
             BatchState::Ready => drop(self.ready.insert(key)),
+            BatchState::InFlight(Attempt { phase: Phase::Uploading(_), .. }) => {
+                self.uploading.insert(key);
+            }
             BatchState::InFlight(_) => {}
             BatchState::Waiting(_) => drop(self.waiting.insert((batch.topic, key))),
         }
@@ -100,24 +104,21 @@ impl BatchTable {
         self.deadlines.extend(state.get_deadline().map(|time| (time, key)));
     }
 
-    pub fn start_attempt(&mut self, key: BatchKey, path: Path, request_id: RequestId) -> Attempt {
-        let request = (path.connection, request_id);
-        self.set_state(key, BatchState::InFlight(path));
-        if let Some(batch) = self.batches.get_mut(&key) {
-            if batch.requests.len() == MAX_REMEMBERED_REQUESTS {
-                self.requests.remove(&batch.requests.remove(0));
-            }
-            batch.requests.push(request);
-            self.requests.insert(request, key);
+    /// Accepts the receipts of `request` for the batch.
+    pub fn add_request(&mut self, key: BatchKey, request: RequestKey) {
+        let Some(batch) = self.batches.get_mut(&key) else { return };
+        if batch.requests.len() == MAX_REMEMBERED_REQUESTS {
+            self.requests.remove(&batch.requests.remove(0));
         }
-        Attempt { key, request }
+        batch.requests.push(request);
+        self.requests.insert(request, key);
     }
 
-    /// Returns the batch of `attempt`, unless that has been superseded.
-    pub fn get_in_flight(&self, attempt: Attempt) -> Option<&Batch> {
-        self.get(attempt.key).filter(|batch| {
-            matches!(batch.state, BatchState::InFlight(_))
-                && batch.requests.last() == Some(&attempt.request)
+    /// Returns the attempt of `part`, unless that has ended or been superseded.
+    pub fn find_attempt(&self, part: Part) -> Option<Attempt> {
+        let (connection, request_id) = part.request;
+        self.get(part.key)?.state.get_attempt().filter(|attempt| {
+            attempt.path.connection == connection && attempt.first_request_id <= request_id
         })
     }
 
@@ -129,6 +130,14 @@ impl BatchTable {
     pub fn iter_ready(&self, lane: Lane) -> impl Iterator<Item = (BatchKey, &Batch)> {
         let keys = self.ready.range(BatchKey { lane, ..FIRST_KEY }..);
         keys.take_while(move |key| key.lane == lane).map(|key| (*key, &self.batches[key]))
+    }
+
+    pub fn iter_uploading(&self, lane: Lane) -> impl Iterator<Item = BatchKey> {
+        self.uploading.iter().copied().filter(move |key| key.lane == lane)
+    }
+
+    pub fn has_upload(&self) -> bool {
+        !self.uploading.is_empty()
     }
 
     pub fn list_keys(&self, is_selected: impl Fn(&Batch) -> bool) -> Vec<BatchKey> {

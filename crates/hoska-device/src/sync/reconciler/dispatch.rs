@@ -191,7 +191,7 @@ impl Reconciler {
                 continue;
             };
             paths.retain(|&path| {
-                self.table.accepts_hedge(path, priority)
+                self.table.accepts_hedge(path, key)
                     && self.select_budget(&task, path).is_none()
                     && (is_urgent || self.is_much_faster(path, slow_path.connection))
             });

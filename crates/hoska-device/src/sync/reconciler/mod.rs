@@ -40,9 +40,6 @@ use super::{ConnectionId, Time};
 use crate::Error;
 use crate::replica::{Replica, TopicInterest};
 
-/// A correct relay answers or refuses much sooner, unless the answer waits for a full link.
-const EXPIRY_DELAY: Duration = Duration::from_secs(15);
-
 /// Every topic is compared after half to all of this time without any cause. That bounds the effect
 /// of a gap which both the checkpoints and the check of the live streams have missed.
 const BACKSTOP_INTERVAL: Duration = Duration::from_hours(6);
@@ -134,16 +131,7 @@ impl Reconciler {
             open_fetches: BTreeSet::new(),
             next_task_id: 0,
             interrupted_fetches: Vec::new(),
-            table: WorkTable::new(Limits {
-                min_window: 8 << 10,
-                initial_window: 16 << 10,
-                // Bounds the memory of a catch-up, and the size of its commits.
-                max_window: 4 << 20,
-                max_request_count,
-                // Live events between two pages look like a stall, and would wait behind more pages.
-                stall_round_trip_count: 1,
-                expiry_delay: EXPIRY_DELAY,
-            }),
+            table: WorkTable::new(Limits { max_request_count, ..Limits::DOWNLINK }),
             duplicate_budgets: Default::default(),
             page_samples: Vec::new(),
             deferred: Vec::new(),

@@ -11,7 +11,7 @@ const MAX_GENERATION_LENGTH: usize = 200_000;
 
 /// Keeps each entry for one to two periods.
 #[derive(Debug)]
-pub(super) struct RecentMap<K, V> {
+pub(crate) struct RecentMap<K, V> {
     current: HashMap<K, V>,
     previous: HashMap<K, V>,
     rotated_at: Time,
@@ -30,6 +30,11 @@ impl<K: Eq + Hash, V> RecentMap<K, V> {
 
     pub fn insert(&mut self, key: K, value: V) {
         self.current.insert(key, value);
+    }
+
+    /// Inserts `entries` until the current generation is full.
+    pub fn fill(&mut self, entries: impl Iterator<Item = (K, V)>) {
+        self.current.extend(entries.take(MAX_GENERATION_LENGTH.saturating_sub(self.current.len())));
     }
 
     pub fn remove_expired(&mut self, period: Duration, now: Time) {
