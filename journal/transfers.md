@@ -38,6 +38,8 @@ The rows for records, `SkipEvents` and `Clock` compare one build with only that 
 
 The other rows compare successive builds, some with other changes between them.
 
+In the final build, 2G reaches 89, 88 and 84%, and the 800 ms link 121, 164 and 129%. `slow-link-drafts` was clean in two of three runs, and had 212 late deliveries in the third.
+
 ## What failed
 
 - **BBR's send interval** in the goodput sample was meant to stop the overestimate after a stall. On 2G it gave 83 and 75% of plain TCP, and 79
@@ -69,4 +71,4 @@ The other rows compare successive builds, some with other changes between them.
 
 - An urgent message during an upload on 2G takes about 0.6 s in the simulator, against 0.45 s before.
 - On 56 kbit/s, new messages wait up to 25 s behind other members' drafts, which the edge delivers in order.
-- The retry rules remain in the publisher, and the size of these files is unchanged.
+- The retry rules remain in the publisher, and these files have grown from about 2,600 to 2,840 lines.
