@@ -123,3 +123,10 @@ listener then added announcements and rounds. Since `58b4711` a trial must answe
 
 `failover-storm` fails the ten-second check in every run of every build. Half of its groups keep at most one home. Their stand-ins never equal that
 home, so the members compare about once a second for at least 30 s, which takes as many packets as live traffic. More than half of the answers are `Equal`.
+
+## Last comparison
+
+[performance.md](../docs/performance.md#storms) has `85bcf72` against `9a82dee`. The criterion is not met there: joins, the median of `reconnect-storm` and
+the live p99 with hung relays are worse. `join-storm` took 46.8, 30.8 and 37.5 s, so the one run of 22 s at `0055ac9` was not representative, or something
+regressed after it. An unfinished version of the new transfers took 28.8 and 37.9 s, and did not finish within 62 s in the third run. Those runs
+shared the machine with the second build's, which may have slowed it.
