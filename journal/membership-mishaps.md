@@ -31,6 +31,7 @@ is not cut off, and neither is an old device when the contact of a recovered one
 | The same | A tablet that has missed a reset revokes it. |
 | The same | Two devices revoke each other, or the revoking user is dropped at the time. |
 | The same | A group adds a contact from before the revoking laptop's link. |
+| The same | It links a laptop by file without having seen a grant, and the laptop revokes it. See [sibling-inbox.md](sibling-inbox.md). |
 | A stranger reads the history | A mistaken link is revoked before any connection. |
 | A new phone never gets a group | The group adds the contact of the old phone, which was erased and not revoked. |
 | Saved messages are marked | A device that was linked after relays deleted a member's messages removes that member. |
@@ -40,12 +41,9 @@ is not cut off, and neither is an old device when the contact of a recovered one
 
 ## Not fixed
 
-Each with a test has it ignored.
-
 | Harm | History | Avoidable |
 |---|---|---|
-| A removed user reads a joiner's messages | A courier uploads the stale grant, and no member connects before the joiner sends. | Only if a device waits for each key that it cannot open, and anyone with the topic can publish one. |
-| The lost phone reads on | It links a laptop by file without having seen a grant, and the laptop revokes it. | Yes, if members read each other's revocation inboxes, which shows relays more. |
+| A removed user reads a joiner's messages | A courier uploads the stale grant, and no member connects before the joiner sends. | Only by withholding messages between joiners; see [merging-keys.md](merging-keys.md). A test asserts what holds. |
 | A removed user's device shows as a member | A sibling that has missed its user's leave links it. One random history; no test. | Not diagnosed |
 | A new phone is cut off, and told | A stale tablet revokes the phone that linked it. Its messages and grants stand. | Not without admitting a thief's link. No test. |
 | A group has no admin | Its admins leave concurrently, and its most senior member never connects. | Not without a trusted timeout. No test. |

@@ -34,6 +34,25 @@ Holding those of a promotion, which admits no device, shifted two others by mill
 scenarios failed 2 and 1 times with that version and 3 and 0 times without it. They are no longer held, so a member whom a stale promotion revives
 after a void removal still has the original race.
 
+## A stale grant that a courier uploads
+
+The stale admin then never merges, and its joiner seals for the removed user until a member connects. I compared these by reasoning:
+
+| Option | Result |
+|---|---|
+| A joiner that no member has confirmed waits while it holds an unopenable key outside its admission's future | Two joiners cannot exchange an urgent message while no earlier member is connected, which breaks promise 6. A concurrent addition, a rotation or a forged key has the same header. |
+| The same, only if a membership event is under that key | An honest concurrent addition still blocks them. |
+| The remover leaves a signed hint in the group's inbox | It blocks only after real removals, but still both joiners, and tells former members of every later removal. |
+| The key of a removal is also encrypted under the first key since the previous one | The joiner opens one removal and not a second. A concurrent grant of an outdated contact passes that first key on. |
+| **Keep delivering** | Chosen, and listed as a trade-off in the threat model. |
+
+The test of what does hold, that the joiner is bound once any member has connected, failed at first. The joiner had opened the other branch's first
+addition and rotated for its own message. Its key then had every live device, so the other branch's author saw no reason to merge, and the
+stale admin's key was no longer a last one. Now every synced member merges if a branch has both an excluded device and a live one that another branch lacks. It waits as for a
+missing revocation, so few do it concurrently.
+
+An export used to release queued invitations too, although it merges only the branches that the device has.
+
 ## What remains
 
 The key and the invitation are published concurrently, so the admin can still fail after only the invitation has arrived. A joiner that gets its
