@@ -10,6 +10,7 @@ mod inbox;
 mod inspection;
 mod introduction;
 mod logs;
+mod merging;
 mod send;
 mod sharing;
 mod transaction;

@@ -113,51 +113,6 @@ impl Group {
             && nodes.map(|node| u64::from(count_messages(node.id))).sum::<u64>() >= due_count
     }
 
-    /// Returns true if a key of this device ends a branch that has admitted a device, and another
-    /// branch has changes under keys that the admitted device cannot open. That device would seal
-    /// for users whom those changes remove, until a key that follows both branches opens them.
-    pub fn is_merge_due(&self, local: LocalDevice) -> bool {
-        let heads = &self.get_frontier().heads;
-        let keys = self.dag.list_maximal_keys(heads);
-        let own_key = keys.iter().find(|&&key| *self.dag[key].author == local.to_author());
-        let Some(&own_key) = own_key.filter(|_| keys.len() > 1) else { return false };
-        let changes = self.dag.merge_changes(heads);
-        if self.ledger.has_all_but_cutoffs(&self.dag[own_key].changes, &changes) {
-            return false;
-        }
-        let own_view = self.build_key_view(own_key).view;
-        keys.iter().filter(|&&key| key != own_key).any(|&key| {
-            let view = self.build_key_view(key).view;
-            let mut authors = own_view.iter_roster().map(|entry| entry.author);
-            authors.any(|author| view.find_index(author).is_none() && self.is_live(author))
-        })
-    }
-
-    /// Returns true if a branch still has an excluded device, and a live one that another branch
-    /// lacks. The latter may be unable to open the exclusion, and the authors of the branches' last
-    /// keys may be gone or unaware too, so every member merges them.
-    pub fn has_unopened_exclusion(&self) -> bool {
-        let heads = &self.get_frontier().heads;
-        let keys = self.dag.list_maximal_keys(heads);
-        if keys.len() < 2 {
-            return false;
-        }
-        let changes = self.dag.merge_changes(heads);
-        let is_stale =
-            |key: &&usize| !self.ledger.has_all_but_cutoffs(&self.dag[**key].changes, &changes);
-        keys.iter().filter(is_stale).any(|&stale_key| {
-            let stale_view = self.build_key_view(stale_key).view;
-            let authors = stale_view.iter_roster().map(|entry| entry.author);
-            let (live, excluded): (Vec<_>, Vec<_>) =
-                authors.partition(|&author| self.is_live(author));
-            !excluded.is_empty()
-                && keys.iter().filter(|&&key| key != stale_key).any(|&key| {
-                    let view = self.build_key_view(key).view;
-                    live.iter().any(|&author| view.find_index(author).is_none())
-                })
-        })
-    }
-
     /// Returns true if this device has no key to seal under, and another device should have made
     /// one: the author of the exhausted keys, or that of the last grant or removal.
     pub fn is_rotation_expected(

@@ -127,6 +127,7 @@ impl Transaction<'_> {
         if is_live {
             self.schedule_log_delivery(group)?;
             self.schedule_merge(group)?;
+            self.notify_unaware_devices(group)?;
             self.schedule_review(group)?;
         } else {
             self.end_review(topic)?;

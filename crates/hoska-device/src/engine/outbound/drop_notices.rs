@@ -43,6 +43,18 @@ impl Transaction<'_> {
         Ok(unnotified)
     }
 
+    /// Tells each device once that has missed its user's exclusion and cannot open it. It would
+    /// otherwise seal for everyone who is excluded later, until a member answers its key request.
+    pub fn notify_unaware_devices(&mut self, group: &Group) -> Result<(), Error> {
+        for (keys, cause) in group.list_unaware_devices() {
+            let insert = "INSERT OR IGNORE INTO notified_devices VALUES (?, ?)";
+            if self.gate.execute(insert, (keys.derive_id().0, cause.0))? > 0 {
+                self.send_notice(&keys, &Notice::Dropped { group: group.id(), cause })?;
+            }
+        }
+        Ok(())
+    }
+
     /// Tells the requester, whose user is dropped or removed, that it has missed a key. It may have
     /// every cause of a drop, and lack only the event that voids their ratification.
     pub fn answer_former_member(&mut self, group: &Group, request: &Request) -> Result<(), Error> {

@@ -68,6 +68,22 @@ impl Relay {
                 self.store(upload.envelope);
             }
         }
+        self.upload_imports(peer);
+    }
+
+    /// Stores what `peer` has from files, which its own events may depend on.
+    fn upload_imports(&mut self, peer: &mut Peer) {
+        for interest in peer.list_topics().unwrap().iter().filter(|interest| interest.has_imports) {
+            for class in Class::ALL {
+                for (epoch, _) in peer.list_digests(interest.topic, class).unwrap() {
+                    let mut ids = peer.list_ids(interest.topic, class, epoch).unwrap();
+                    ids.retain(|id| !self.ids.contains(id));
+                    let envelopes = peer.load_envelopes(&ids).unwrap();
+                    envelopes.into_iter().for_each(|envelope| self.store(envelope));
+                }
+            }
+            peer.finish_carrying(interest.topic).unwrap();
+        }
     }
 
     /// Stores `envelope` as if some device had uploaded it.

@@ -126,3 +126,21 @@ fn joiners_of_a_stale_grant_exchange_messages_and_are_bound_once_any_member_has_
     relay.connect(&mut [&mut alice]);
     assert_eq!(alice.get_texts(group), ["help", "secret"]);
 }
+
+#[test]
+fn device_that_is_linked_concurrently_with_its_users_removal_seals_nothing() {
+    let relay = &mut Relay::default();
+    let [mut alice, mut phone, mut mallory] = ["alice", "bob", "mallory"].map(Peer::create_user);
+    let group = create_group(relay, &mut alice, &mut [&mut phone, &mut mallory]);
+    let mut laptop = link_device(relay, &mut phone, "laptop");
+    alice.add_members(group, &[Peer::create_user("erin").get_contact()], Role::Member).unwrap();
+    alice.remove(group, &mut phone);
+    relay.connect(&mut [&mut alice]);
+    alice.remove(group, &mut mallory);
+    relay.connect(&mut [&mut alice]);
+    _ = laptop.send_messages(group, vec![build_message("secret")]);
+    relay.connect(&mut [&mut laptop]);
+    assert_ne!(get_membership(&mut laptop, group), Membership::Member);
+    mallory.deliver(relay.envelopes.clone());
+    assert_eq!(mallory.get_texts(group), NO_TEXTS);
+}

@@ -41,3 +41,10 @@ CREATE TABLE queued_invitations (id BLOB PRIMARY KEY, topic BLOB NOT NULL) STRIC
 
 -- The keys under which a restoration has reopened opaque messages.
 CREATE TABLE reopened_keys (key_id BLOB PRIMARY KEY) STRICT, WITHOUT ROWID;
+
+-- The devices of former members that this one has told of an event that they cannot open.
+CREATE TABLE notified_devices (
+    device BLOB NOT NULL,
+    cause  BLOB NOT NULL,
+    PRIMARY KEY (device, cause)
+) STRICT, WITHOUT ROWID;
