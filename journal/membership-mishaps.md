@@ -36,6 +36,7 @@ is not cut off, and neither is an old device when the contact of a recovered one
 | A new phone never gets a group | The group adds the contact of the old phone, which was erased and not revoked. |
 | Saved messages are marked | A device that was linked after relays deleted a member's messages removes that member. |
 | A removed user's device shows as a member | It cannot open the key of the removal. |
+| The same, and it seals for devices that are revoked later | It is linked or recovered concurrently with its user's removal or leave. See [merging-keys.md](merging-keys.md). |
 | A found phone is revoked again after each reset | The fix for missed resets repeats a revocation that the reset was meant to undo. |
 | A device is cut off and not told | A stale revocation voids its link, and it is in no group. |
 
@@ -44,7 +45,6 @@ is not cut off, and neither is an old device when the contact of a recovered one
 | Harm | History | Avoidable |
 |---|---|---|
 | A removed user reads a joiner's messages | A courier uploads the stale grant, and no member connects before the joiner sends. | Only by withholding messages between joiners; see [merging-keys.md](merging-keys.md). A test asserts what holds. |
-| A removed user's device shows as a member | A sibling that has missed its user's leave links it. One random history; no test. | Not diagnosed |
 | A new phone is cut off, and told | A stale tablet revokes the phone that linked it. Its messages and grants stand. | Not without admitting a thief's link. No test. |
 | A group has no admin | Its admins leave concurrently, and its most senior member never connects. | Not without a trusted timeout. No test. |
 

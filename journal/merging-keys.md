@@ -53,6 +53,13 @@ missing revocation, so few do it concurrently.
 
 An export used to release queued invitations too, although it merges only the branches that the device has.
 
+## A device of a removed user
+
+Seed 407 of `random_devices.rs` admitted a recovered device concurrently with its user's removal. No later key has a wrap for it, so it showed as a member, and a
+device that was revoked afterwards read its message. Members told it only in answer to a key request, which needs both to be connected at once. My first fix sent the
+notice with the merging key. That missed a link by the removed user's own device, whose branch is outside the frontier and is never merged. Each member
+now sends it once, when it has both branches. That is one notice per member, like the invitations after a concurrent link, because no particular member need ever connect.
+
 ## What remains
 
 The key and the invitation are published concurrently, so the admin can still fail after only the invitation has arrived. A joiner that gets its
