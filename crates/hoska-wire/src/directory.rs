@@ -3,6 +3,7 @@
 use serde::{Deserialize, Deserializer, Serialize, de};
 
 use crate::codec;
+use crate::frame::RelayPrefix;
 use crate::signature::{InvalidSignature, PublicKey, Signature, SigningKey};
 
 const FORMAT_VERSION: u32 = 1;
@@ -56,6 +57,11 @@ impl Directory {
     /// Returns the entry of a relay.
     pub fn find_relay(&self, id: &RelayId) -> Option<&RelayEntry> {
         self.relays.iter().find(|relay| relay.id == *id)
+    }
+
+    /// Returns the ID of the relay that `prefix` abbreviates.
+    pub fn resolve_prefix(&self, prefix: &RelayPrefix) -> Option<RelayId> {
+        self.relays.iter().map(|relay| relay.id).find(|id| id.0.starts_with(prefix))
     }
 }
 

@@ -28,6 +28,11 @@ pub type Handle = u32;
 /// The first bytes of a [`RelayId`], which identify it within a directory.
 pub type RelayPrefix = [u8; 8];
 
+/// Abbreviates `id`. [`crate::Directory::resolve_prefix`] is the inverse.
+pub fn to_relay_prefix(id: &RelayId) -> RelayPrefix {
+    std::array::from_fn(|index| id.0[index])
+}
+
 /// A frame from a device to its relay.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum DeviceFrame {
@@ -158,8 +163,8 @@ pub enum RelayFrame {
     Answer {
         /// The query.
         request_id: RequestId,
-        /// The relay that answered.
-        holder: RelayId,
+        /// The relay that answered, or `None` if the query has named it.
+        holder: Option<RelayId>,
         /// False if the holder is a stand-in or is catching up, so that it may lack saved events.
         is_complete: bool,
         /// Messages and chunks of lower epochs have expired, so the holder does not need them again.
@@ -171,8 +176,6 @@ pub enum RelayFrame {
     Refused {
         /// The request.
         request_id: RequestId,
-        /// The relay that refused.
-        relay: RelayId,
         /// The cause.
         refusal: Refusal,
     },
@@ -236,7 +239,7 @@ pub struct HolderVersion {
     /// Constant for as long as they store exactly the events that the subscription names.
     pub version: u32,
     /// The holders.
-    pub holders: Vec<RelayId>,
+    pub holders: Vec<RelayPrefix>,
 }
 
 /// What a subscription receives.

@@ -227,9 +227,7 @@ fn withdraw_offer((connection, frame): Offer) -> Option<Offer> {
     let refusal = Refusal::Unavailable { retry_after_ms: 0 };
     let frame = match frame {
         RelayFrame::Deliver { handle, .. } => RelayFrame::Skipped(vec![handle]),
-        RelayFrame::Answer { request_id, holder, .. } => {
-            RelayFrame::Refused { request_id, relay: holder, refusal }
-        }
+        RelayFrame::Answer { request_id, .. } => RelayFrame::Refused { request_id, refusal },
         _ => return None,
     };
     Some((connection, frame))

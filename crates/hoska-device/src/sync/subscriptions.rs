@@ -2,7 +2,9 @@
 
 use std::collections::BTreeMap;
 
-use hoska_wire::frame::{DeviceFrame, Handle, RequestId, Subscription, SubscriptionMode};
+use hoska_wire::frame::{
+    DeviceFrame, Handle, RequestId, Subscription, SubscriptionMode, to_relay_prefix,
+};
 use hoska_wire::query::Query;
 use hoska_wire::{Epoch, Topic, WrapHint};
 
@@ -129,7 +131,7 @@ impl QuerySink for (&mut Links, &Subscriptions) {
         else {
             return links.send_query(path, topic, wrap_hint, query);
         };
-        let holder = std::array::from_fn(|index| path.holder.0[index]);
+        let holder = to_relay_prefix(&path.holder);
         let ranges =
             ranges.iter().map(|&(range, own)| (range, (own.count > 0).then_some(own))).collect();
         link.send_request(|request_id| DeviceFrame::Compare { request_id, handle, holder, ranges })

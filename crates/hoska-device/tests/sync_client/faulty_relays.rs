@@ -160,13 +160,13 @@ fn relay_answers_heartbeats_and_ignores_requests() {
 fn relay_refuses_every_request_as_overloaded() {
     check_fault(|relay| {
         relay.tamper = Box::new(|frame| {
-            let (request_id, relay) = match frame {
-                RelayFrame::Answer { request_id, holder, .. } => (request_id, holder),
-                RelayFrame::Receipt { request_id, receipt } => (request_id, receipt.relay),
-                _ => return vec![frame],
+            let (RelayFrame::Answer { request_id, .. } | RelayFrame::Receipt { request_id, .. }) =
+                frame
+            else {
+                return vec![frame];
             };
             let refusal = Refusal::Overloaded { retry_after_ms: u32::MAX };
-            vec![RelayFrame::Refused { request_id, relay, refusal }]
+            vec![RelayFrame::Refused { request_id, refusal }]
         });
     });
 }

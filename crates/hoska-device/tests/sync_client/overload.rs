@@ -62,9 +62,9 @@ fn history_that_an_overloaded_stand_in_refuses_is_not_retried() {
     holders[..3].iter().for_each(|home| world.relays[*home].is_silent = true);
     for relay in &mut world.relays {
         relay.tamper = Box::new(|frame| match frame {
-            RelayFrame::Receipt { request_id, receipt } => {
+            RelayFrame::Receipt { request_id, .. } => {
                 let refusal = Refusal::Overloaded { retry_after_ms: 250 };
-                vec![RelayFrame::Refused { request_id, relay: receipt.relay, refusal }]
+                vec![RelayFrame::Refused { request_id, refusal }]
             }
             _ => vec![frame],
         });

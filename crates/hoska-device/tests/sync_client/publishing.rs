@@ -125,7 +125,7 @@ fn full_holders_of_one_topic_do_not_delay_another_topic() {
                 if receipt.verify(&[accepted_id]).is_err() =>
             {
                 let refusal = Refusal::Full { retry_after_ms: 2000 };
-                vec![RelayFrame::Refused { request_id, relay: receipt.relay, refusal }]
+                vec![RelayFrame::Refused { request_id, refusal }]
             }
             frame => vec![frame],
         });

@@ -65,14 +65,12 @@ impl PendingPublish {
     }
 
     /// A full holder must not hide that another could deliver the events if it had their dependencies.
-    fn select_refusal(&self) -> Option<(Peer, &Refusal)> {
-        self.iter_refusals().min_by_key(|(_, refusal)| matches!(refusal, Refusal::Full { .. }))
+    fn select_refusal(&self) -> Option<&Refusal> {
+        self.iter_refusals().min_by_key(|refusal| matches!(refusal, Refusal::Full { .. }))
     }
 
-    fn iter_refusals(&self) -> impl Iterator<Item = (Peer, &Refusal)> {
-        let attempts = self.attempts.iter();
-        attempts
-            .filter_map(|attempt| Some((attempt.peer, attempt.result.as_ref()?.as_ref().err()?)))
+    fn iter_refusals(&self) -> impl Iterator<Item = &Refusal> {
+        self.attempts.iter().filter_map(|attempt| attempt.result.as_ref()?.as_ref().err())
     }
 }
 
@@ -83,8 +81,7 @@ impl Router {
         if is_shed
             || !self.publishes.admission.try_admit(request.topic, request.class, request.cost)
         {
-            let (request_id, relay) = (request.request_id, self.context.id);
-            let frame = RelayFrame::Refused { request_id, relay, refusal: OVERLOADED };
+            let frame = RelayFrame::Refused { request_id: request.request_id, refusal: OVERLOADED };
             return self.respond_to_publish(&request, frame, request.cost);
         }
         let request_id = self.allocate_request_id();
@@ -151,13 +148,9 @@ impl Router {
                 self.forward_publish(request_id, &mut publish, now);
             }
             if is_expired || self.cannot_be_saved(&publish, now) {
-                let (relay, refusal) = match publish.select_refusal() {
-                    Some((peer, refusal)) => (peer.id, refusal.clone()),
-                    None => (self.context.id, UNAVAILABLE),
-                };
+                let refusal = publish.select_refusal().cloned().unwrap_or(UNAVAILABLE);
                 let released_cost = self.record_outcome(&mut publish);
-                let frame =
-                    RelayFrame::Refused { request_id: publish.request.request_id, relay, refusal };
+                let frame = RelayFrame::Refused { request_id: publish.request.request_id, refusal };
                 self.respond_to_publish(&publish.request, frame, released_cost);
             }
         }
@@ -216,15 +209,14 @@ impl Router {
             return waiting_count == 0 && !self.is_starting;
         }
         let may_wait = now < publish.started_at + STAND_IN_TIMEOUT;
-        if may_wait && matches!(publish.select_refusal(), Some((_, Refusal::Full { .. }))) {
+        if may_wait && matches!(publish.select_refusal(), Some(Refusal::Full { .. })) {
             return waiting_count == 0;
         }
         // A holder that lacks a dependency fetches it from one that has not refused. A single
         // silent holder must not delay the refusal, which the device can act on.
         let can_fetch = (receipt_count > 0 || refusal_count <= waiting_count) && may_wait;
-        let is_fetching = |(_, refusal): &(Peer, &Refusal)| {
-            can_fetch && matches!(refusal, Refusal::MissingDependencies(_))
-        };
+        let is_fetching =
+            |refusal: &&Refusal| can_fetch && matches!(refusal, Refusal::MissingDependencies(_));
         let fetching_count = publish.iter_refusals().filter(is_fetching).count();
         receipt_count + waiting_count + fetching_count < SAVED_RECEIPT_COUNT
     }

@@ -2,7 +2,6 @@
 
 use std::time::Duration;
 
-use hoska_wire::RelayId;
 use hoska_wire::frame::{Holder, Refusal, RelayFrame};
 use hoska_wire::query::Query;
 
@@ -24,7 +23,7 @@ pub(super) struct PendingQuery {
     tried_holders: Vec<Peer>,
     /// Those of them that may still answer.
     pending_holders: Vec<Peer>,
-    last_refusal: Option<(RelayId, Refusal)>,
+    last_refusal: Option<Refusal>,
 }
 
 impl Router {
@@ -55,12 +54,12 @@ impl Router {
                 self.ledgers.record_answer(query.request.topic, peer);
                 self.root_cache.record_response(&query.request, peer, Some(&answer.answer), now);
                 answer.is_complete &= !self.get_route(&query.request.topic).depends_on_one_home();
-                return self.respond_to_query(&query.request, peer.id, Ok(answer));
+                return self.respond_to_query(&query.request, Ok((peer, answer)));
             }
             Err(refusal) => {
                 self.root_cache.record_response(&query.request, peer, None, now);
                 query.pending_holders.retain(|holder| *holder != peer);
-                query.last_refusal = Some((peer.id, refusal));
+                query.last_refusal = Some(refusal);
             }
         }
         self.advance_query(request_id, query, now);
@@ -88,7 +87,7 @@ impl Router {
             if let Some(answer) = self.root_cache.find_answer(&query.request, now) {
                 // The next page comes from the holder, and tells whether that is complete.
                 let answer = HolderAnswer { is_complete: true, horizon: 0, answer };
-                return self.respond_to_query(&query.request, peer.id, Ok(answer));
+                return self.respond_to_query(&query.request, Ok((peer, answer)));
             }
             if self.root_cache.is_loading(&query.request, peer, query.started_at) {
                 // The next tick looks again.
@@ -98,8 +97,7 @@ impl Router {
             self.forward_query(request_id, &mut query, peer, now);
         }
         if is_expired || (query.pending_holders.is_empty() && !self.is_starting) {
-            let (relay, refusal) = query.last_refusal.unwrap_or((self.context.id, UNAVAILABLE));
-            self.respond_to_query(&query.request, relay, Err(refusal));
+            self.respond_to_query(&query.request, Err(query.last_refusal.unwrap_or(UNAVAILABLE)));
         } else {
             self.queries.insert(request_id, query);
         }
@@ -155,15 +153,15 @@ impl Router {
     fn respond_to_query(
         &mut self,
         request: &DeviceQuery,
-        relay: RelayId,
-        result: Result<HolderAnswer, Refusal>,
+        result: Result<(Peer, HolderAnswer), Refusal>,
     ) {
         let request_id = request.request_id;
         let frame = match result {
-            Ok(HolderAnswer { is_complete, horizon, answer }) => {
-                RelayFrame::Answer { request_id, holder: relay, is_complete, horizon, answer }
+            Ok((peer, HolderAnswer { is_complete, horizon, answer })) => {
+                let holder = Some(peer.id).filter(|id| request.holder != Holder::Exactly(*id));
+                RelayFrame::Answer { request_id, holder, is_complete, horizon, answer }
             }
-            Err(refusal) => RelayFrame::Refused { request_id, relay, refusal },
+            Err(refusal) => RelayFrame::Refused { request_id, refusal },
         };
         let (connection, released_cost) = (request.client.connection, request.cost);
         let input = ShardInput::QueryResponse { connection, frame, released_cost };

@@ -106,8 +106,7 @@ impl Shard {
                 let Some(&topic) = session.requests.subscriptions.get(&handle) else {
                     return Err(Refusal::Invalid(format!("handle {handle} is not subscribed")));
                 };
-                let mut relays = self.topology.directory().relays.iter();
-                let Some(relay) = relays.find(|relay| relay.id.0.starts_with(&holder)) else {
+                let Some(holder) = self.topology.directory().resolve_prefix(&holder) else {
                     self.refuse_request(connection, request_id, UNAVAILABLE, now);
                     return Ok(());
                 };
@@ -118,7 +117,7 @@ impl Shard {
                     topic,
                     // The answer has no key events.
                     wrap_hint: WrapHint([0; 4]),
-                    holder: Holder::Exactly(relay.id),
+                    holder: Holder::Exactly(holder),
                     query: Query::Compare(ranges.collect()),
                 };
                 self.handle_frame(connection, frame, length, now)?;
@@ -197,8 +196,7 @@ impl Shard {
         refusal: Refusal,
         now: Time,
     ) {
-        let frame = RelayFrame::Refused { request_id, relay: self.context.id, refusal };
-        self.send_response(connection, &frame, now);
+        self.send_response(connection, &RelayFrame::Refused { request_id, refusal }, now);
     }
 
     pub(super) fn forward_publish_response(

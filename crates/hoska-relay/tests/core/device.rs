@@ -10,8 +10,11 @@ use hoska_wire::frame::{
     Subscription, SubscriptionMode,
 };
 use hoska_wire::query::{Answer, Query, Range};
-use hoska_wire::{Class, Digest, Envelope, Epoch, EventId, RelayId, ShortId, Topic, codec};
+use hoska_wire::{
+    Class, Digest, Directory, Envelope, Epoch, EventId, RelayId, ShortId, Topic, codec,
+};
 
+use crate::cluster::{OPERATOR_SEED, derive_key};
 use crate::support::{WRAP_HINT, list_ids};
 
 /// Everything that came back for one request.
@@ -41,6 +44,7 @@ pub struct Device {
     /// The frames that have asked for a comparison.
     pub resync_count: usize,
     pub heartbeat_count: usize,
+    pub directory: Directory,
     pub directory_count: usize,
     pub received_length: usize,
     pub close_reason: Option<Refusal>,
@@ -126,6 +130,9 @@ impl Device {
 
     pub fn send_query(&mut self, topic: Topic, holder: Holder, query: Query) -> usize {
         let request_id = self.add_outcome();
+        if let Holder::Exactly(id) = holder {
+            self.outcomes[request_id as usize].holder = Some(id);
+        }
         self.send_frame(&DeviceFrame::Query {
             request_id,
             topic,
@@ -169,7 +176,11 @@ impl Device {
         match frame {
             RelayFrame::Welcome | RelayFrame::DirectoryRequest | RelayFrame::Clock(_) => {}
             RelayFrame::Unreachable(relays) => self.unreachable_relays = relays,
-            RelayFrame::Directory(_) => self.directory_count += 1,
+            RelayFrame::Directory(signed) => {
+                self.directory =
+                    signed.verify(&derive_key(OPERATOR_SEED).public_key()).unwrap().clone();
+                self.directory_count += 1;
+            }
             RelayFrame::Deliver { handle, envelope } => {
                 let (topic, previous) = &mut self.subscriptions[handle as usize];
                 *previous = envelope.expand(previous).unwrap();
@@ -196,6 +207,7 @@ impl Device {
                 outcome.receipts.insert(receipt.relay);
             }
             RelayFrame::Answer { request_id, holder, is_complete, horizon, answer } => {
+                let holder = holder.xor(self.outcomes[request_id as usize].holder).unwrap();
                 if let Some(topic) = self.follow_requests.remove(&request_id) {
                     self.continue_following(topic, holder, &answer);
                 }
@@ -219,6 +231,9 @@ impl Device {
             RelayFrame::Checkpoint { handle, versions } => {
                 let topic = self.subscriptions[handle as usize].0;
                 for HolderVersion { version, holders } in versions {
+                    let ids =
+                        holders.iter().map(|prefix| self.directory.resolve_prefix(prefix).unwrap());
+                    let holders = Vec::from_iter(ids);
                     let holder = holders.first().map(|holder| Holder::Exactly(*holder));
                     if self.versions.insert((topic, version), holders).is_none() {
                         self.resync_count += 1;

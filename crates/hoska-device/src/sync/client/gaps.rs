@@ -33,7 +33,13 @@ impl Client {
             return;
         };
         let max_count = HOME_COUNT + SAVED_RECEIPT_COUNT;
-        for HolderVersion { version, mut holders } in versions.into_iter().take(max_count) {
+        let directory = self.links.directory();
+        for HolderVersion { version, holders } in versions.into_iter().take(max_count) {
+            let ids = holders.iter().take(max_count).map(|prefix| directory.resolve_prefix(prefix));
+            // The relay's directory may be newer. The answer to a comparison names the versions again.
+            let Some(mut holders) = Option::<Vec<RelayId>>::from_iter(ids) else {
+                return self.restart_stream(connection, topic);
+            };
             if holders.is_empty() || !session.record_version(topic, version) {
                 continue;
             }

@@ -10,7 +10,7 @@ mod tests;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use hoska_wire::frame::HolderVersion;
+use hoska_wire::frame::{HolderVersion, to_relay_prefix};
 use hoska_wire::{Digest, EventId, ShortId};
 
 use crate::endpoint::Time;
@@ -254,7 +254,8 @@ impl Ledger {
                 account.get_residual(self.stream) == Some(residual)
                     && get_status(account.holder) != HolderStatus::Unreachable
             });
-            HolderVersion { version, holders: accounts.map(|account| account.holder.id).collect() }
+            let holders = accounts.map(|account| to_relay_prefix(&account.holder.id)).collect();
+            HolderVersion { version, holders }
         }))
     }
 }

@@ -83,7 +83,7 @@ impl Model {
             if let Some(holder) = holders.get(subscriber % holders.len().max(1))
                 && self.subscribers[subscriber].versions.insert(*version)
             {
-                self.compare(subscriber, holder.0[0].into());
+                self.compare(subscriber, holder[0].into());
             }
         }
     }

@@ -58,6 +58,8 @@ pub struct Cluster {
     operator_key: SigningKey,
 }
 
+pub const OPERATOR_SEED: u8 = 255;
+
 pub fn derive_key(seed: u8) -> SigningKey {
     SigningKey::from_seed(&[seed; 32])
 }
@@ -77,7 +79,7 @@ impl Cluster {
             cuts: BTreeSet::new(),
             blocked_links: BTreeSet::new(),
             link_bytes: 0,
-            operator_key: derive_key(255),
+            operator_key: derive_key(OPERATOR_SEED),
         };
         cluster.add_relays(relay_count, Limits { min_free_bytes: 0, ..limits });
         cluster.run_seconds(6);
@@ -199,6 +201,7 @@ impl Cluster {
         credential: &Credential,
     ) -> DeviceIndex {
         let (mut device, node) = (Device::default(), &mut self.nodes[edge]);
+        device.directory = self.directory.clone();
         device.send_frame(&DeviceFrame::Hello {
             protocol_version: PROTOCOL_VERSION,
             credential_signature: credential.signature,

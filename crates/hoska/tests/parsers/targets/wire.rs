@@ -89,7 +89,7 @@ pub(super) fn list_frames() -> Vec<Vec<u8>> {
     let relay_frames = [
         RelayFrame::Directory(network.directory),
         RelayFrame::Deliver { handle: 1, envelope: FrontCoded::compress(b"ab", &"abc".into()) },
-        RelayFrame::Answer { request_id: 1, holder: relay, is_complete: true, horizon: 1, answer },
+        RelayFrame::Answer { request_id: 1, holder: None, is_complete: true, horizon: 1, answer },
         RelayFrame::Close(Refusal::Invalid("reason".into())),
     ];
     device_frames.iter().map(encode_frame).chain(relay_frames.iter().map(encode_frame)).collect()
