@@ -6,6 +6,7 @@ use std::collections::{BTreeMap, BTreeSet, HashSet, VecDeque};
 use std::time::Duration;
 
 use hoska_wire::frame::{EnvelopeBatch, Refusal};
+use hoska_wire::placement::get_partition;
 use hoska_wire::{Envelope, EventId, RelayId, Topic};
 
 use super::Holder;
@@ -155,7 +156,10 @@ impl Holder {
         work: PullWork,
         now: Time,
     ) -> Result<()> {
+        let is_home = self.topology.is_home(&self.context.id, get_partition(&topic));
         let push_quota = match purpose {
+            // A stand-in starts empty, so the dependencies that it lacks are history to subscribers.
+            Purpose::Events if !is_home => 0,
             Purpose::Offer { lane: Lane::Recent, .. } | Purpose::Events => MAX_PUSHED_EVENTS,
             Purpose::Offer { .. } | Purpose::ControlHistory => 0,
         };

@@ -1,5 +1,6 @@
 //! Relays that cannot reach each other.
 
+use hoska_wire::Class;
 use hoska_wire::frame::{Holder, Refusal};
 
 use crate::cluster::Cluster;
@@ -49,6 +50,27 @@ fn stand_in_copies_the_control_history_from_the_last_home() {
         cluster.get_status(stand_in).event_count >= 1002
     });
     assert_eq!(cluster.save_events(edge, &message), [third, stand_in].into());
+}
+
+#[test]
+fn stand_in_does_not_deliver_the_history_that_it_copies() {
+    let mut cluster = Cluster::start(4);
+    let mut group = cluster.create_group(1);
+    cluster.save_events(0, &Vec::from_iter((0..3).map(|_| group.rotate_key())));
+    let parent = [group.create_message()];
+    cluster.save_events(0, &parent);
+    // Edges forget the IDs that they have delivered.
+    cluster.run_seconds(30);
+    let [first, second, third, stand_in] = cluster.rank_relays(group.topic)[..] else {
+        unreachable!()
+    };
+    [first, second].into_iter().for_each(|home| cluster.kill_relay(home));
+    let subscriber = cluster.connect_subscriber(third, group.topic);
+    cluster.run_seconds(3);
+    let reply = [group.create_reply(Class::Message, &parent[0])];
+    assert_eq!(cluster.save_events(third, &reply), [third, stand_in].into());
+    cluster.run_seconds(3);
+    assert_eq!(cluster.devices[subscriber].get_delivered_ids(), list_ids(&reply));
 }
 
 #[test]
