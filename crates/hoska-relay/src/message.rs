@@ -128,6 +128,8 @@ pub(crate) struct DeviceQuery {
     pub wrap_hint: WrapHint,
     pub holder: Holder,
     pub query: Query,
+    /// The highest version that the device has from a checkpoint, or 0.
+    pub known_version: u32,
     /// What the shard has reserved for the answer.
     pub cost: usize,
 }

@@ -126,6 +126,9 @@ pub enum DeviceFrame {
         handle: Handle,
         /// The relay that answers.
         holder: RelayPrefix,
+        /// The highest version of the subscription's checkpoints since its last gap, or 0. If that is
+        /// current, the relay does not repeat the checkpoint.
+        known_version: u32,
         /// The fingerprint is `None` if the device has no event in the range.
         ranges: Vec<(Range, Option<Fingerprint>)>,
     },
@@ -202,7 +205,7 @@ pub enum RelayFrame {
     Checkpoint {
         /// The subscription.
         handle: Handle,
-        /// The sets of holders that agree.
+        /// All sets of holders that agree, by ascending version.
         versions: Vec<HolderVersion>,
     },
     /// How much of an upload the relay has.

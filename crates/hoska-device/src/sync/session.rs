@@ -34,6 +34,11 @@ impl Session {
         is_new
     }
 
+    /// Returns the highest recorded version, or 0.
+    pub fn get_known_version(&self, topic: Topic) -> u32 {
+        self.versions.get(&topic).into_iter().flatten().copied().max().unwrap_or(0)
+    }
+
     pub fn forget_versions(&mut self, topic: Topic) {
         self.versions.remove(&topic);
     }

@@ -8,9 +8,11 @@ use hoska_wire::frame::{
 use hoska_wire::query::Query;
 use hoska_wire::{Epoch, Topic, WrapHint};
 
+use super::ConnectionId;
 use super::links::Links;
 use super::path::Path;
 use super::reconciler::QuerySink;
+use super::session::Session;
 use crate::replica::{TopicInterest, TopicMode};
 
 /// A change of the topics, as a pair of the old and the new interest.
@@ -115,7 +117,7 @@ impl Subscriptions {
 }
 
 /// Abbreviates the comparisons of subscribed topics.
-impl QuerySink for (&mut Links, &Subscriptions) {
+impl QuerySink for (&mut Links, &Subscriptions, &BTreeMap<ConnectionId, Session>) {
     fn send_query(
         &mut self,
         path: Path,
@@ -123,7 +125,7 @@ impl QuerySink for (&mut Links, &Subscriptions) {
         wrap_hint: WrapHint,
         query: Query,
     ) -> RequestId {
-        let (links, subscriptions) = self;
+        let (links, subscriptions, sessions) = self;
         let handle =
             subscriptions.handles.get(&topic).filter(|_| subscriptions.is_subscribed(topic));
         let (Query::Compare(ranges), Some(&handle), Some(link)) =
@@ -134,6 +136,14 @@ impl QuerySink for (&mut Links, &Subscriptions) {
         let holder = to_relay_prefix(&path.holder);
         let ranges =
             ranges.iter().map(|&(range, own)| (range, (own.count > 0).then_some(own))).collect();
-        link.send_request(|request_id| DeviceFrame::Compare { request_id, handle, holder, ranges })
+        let known_version =
+            sessions.get(&path.connection).map_or(0, |session| session.get_known_version(topic));
+        link.send_request(|request_id| DeviceFrame::Compare {
+            request_id,
+            handle,
+            holder,
+            known_version,
+            ranges,
+        })
     }
 }

@@ -10,7 +10,7 @@ use super::Router;
 use super::ledger::{HolderStatus, Ledger};
 use super::routes::Role;
 use crate::endpoint::Time;
-use crate::message::{Client, Peer, ShardInput};
+use crate::message::{DeviceQuery, Peer, ShardInput};
 
 /// A home that is full or catching up keeps thousands of ledgers active, so they skip most ticks.
 const ADVANCE_INTERVAL: Duration = Duration::from_millis(200);
@@ -65,12 +65,14 @@ impl Router {
     }
 
     /// Tells a device that compares with `holder` what else it needs to be level with the live stream.
-    pub(super) fn complete_comparison(&mut self, topic: Topic, client: Client, holder: Peer) {
+    pub(super) fn complete_comparison(&mut self, query: &DeviceQuery, holder: Peer) {
+        let DeviceQuery { client, topic, known_version, .. } = *query;
         let mut ledgers = std::mem::take(&mut self.ledgers);
         let ledger = ledgers.by_topic.get_mut(&topic);
         let get_status = |peer| self.get_holder_status(topic, peer);
-        let (ids, versions) =
-            ledger.map(|ledger| ledger.record_comparison(holder, get_status)).unwrap_or_default();
+        let (ids, versions) = ledger
+            .map(|ledger| ledger.record_comparison(holder, known_version, get_status))
+            .unwrap_or_default();
         self.ledgers = ledgers;
         if !ids.is_empty() || !versions.is_empty() {
             let connection = Some(client.connection);

@@ -110,9 +110,9 @@ impl Router {
         holder: Peer,
         now: Time,
     ) {
-        let DeviceQuery { client, topic, wrap_hint, .. } = query.request;
+        let DeviceQuery { topic, wrap_hint, .. } = query.request;
         if let Query::Compare(_) = query.request.query {
-            self.complete_comparison(topic, client, holder);
+            self.complete_comparison(&query.request, holder);
         }
         self.root_cache.record_query(&query.request, holder, now);
         query.tried_holders.push(holder);

@@ -22,6 +22,16 @@ pub(super) const MAX_QUERY_MEMORY: usize = 64 << 20;
 const REDUCED_PAGE_BYTES: u32 = 16 << 10;
 
 impl Shard {
+    /// Queues or refuses a query whose frame had `length` bytes.
+    pub(super) fn accept_query(&mut self, query: DeviceQuery, length: usize, now: Time) {
+        let (connection, request_id) = (query.client.connection, query.request_id);
+        let Some(session) = self.sessions.get_mut(connection) else { return };
+        match session.requests.queue_query(query, length) {
+            Ok(()) => self.dispatch_queries(connection, now),
+            Err(refusal) => self.refuse_request(connection, request_id, refusal, now),
+        }
+    }
+
     /// Passes on the queued queries that fit into the connection's window.
     pub(super) fn dispatch_queries(&mut self, connection: ConnectionKey, now: Time) {
         while let Some(session) = self.sessions.get_mut(connection)
@@ -108,7 +118,7 @@ impl Shard {
 }
 
 impl RequestState {
-    pub(super) fn queue_query(&mut self, query: DeviceQuery, length: usize) -> Result<(), Refusal> {
+    fn queue_query(&mut self, query: DeviceQuery, length: usize) -> Result<(), Refusal> {
         match &query.query {
             Query::Compare(ranges) if ranges.len() > MAX_COMPARE_RANGES => {
                 return Err(to_limit_error("Compare", ranges.len(), MAX_COMPARE_RANGES));

@@ -95,14 +95,19 @@ impl Shard {
                 }
             }
             (_, DeviceFrame::Query { request_id, topic, wrap_hint, holder, query }) => {
-                let query =
-                    DeviceQuery { client, request_id, topic, wrap_hint, holder, query, cost: 0 };
-                match session.requests.queue_query(query, length) {
-                    Ok(()) => self.dispatch_queries(connection, now),
-                    Err(refusal) => self.refuse_request(connection, request_id, refusal, now),
-                }
+                let query = DeviceQuery {
+                    client,
+                    request_id,
+                    topic,
+                    wrap_hint,
+                    holder,
+                    query,
+                    known_version: 0,
+                    cost: 0,
+                };
+                self.accept_query(query, length, now);
             }
-            (_, DeviceFrame::Compare { request_id, handle, holder, ranges }) => {
+            (_, DeviceFrame::Compare { request_id, handle, holder, known_version, ranges }) => {
                 let Some(&topic) = session.requests.subscriptions.get(&handle) else {
                     return Err(Refusal::Invalid(format!("handle {handle} is not subscribed")));
                 };
@@ -112,15 +117,18 @@ impl Shard {
                 };
                 let empty = Digest::default().to_fingerprint();
                 let ranges = ranges.into_iter().map(|(range, own)| (range, own.unwrap_or(empty)));
-                let frame = DeviceFrame::Query {
+                let query = DeviceQuery {
+                    client,
                     request_id,
                     topic,
                     // The answer has no key events.
                     wrap_hint: WrapHint([0; 4]),
                     holder: Holder::Exactly(holder),
                     query: Query::Compare(ranges.collect()),
+                    known_version,
+                    cost: 0,
                 };
-                self.handle_frame(connection, frame, length, now)?;
+                self.accept_query(query, length, now);
             }
             (_, DeviceFrame::Broadcast { topic, payload }) => {
                 if payload.len() > MAX_BROADCAST_LENGTH {

@@ -18,7 +18,7 @@ impl Client {
     ) -> Result<(), Error> {
         self.history.advance(replica, &mut self.links, now)?;
         let is_publishing = |topic| self.publisher.is_publishing(topic);
-        let sink = &mut (&mut self.links, &self.subscriptions);
+        let sink = &mut (&mut self.links, &self.subscriptions, &self.sessions);
         for report in self.reconciler.advance(replica, sink, is_publishing, now)? {
             self.handle_report(replica, report, now)?;
         }

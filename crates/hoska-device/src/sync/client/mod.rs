@@ -307,7 +307,8 @@ impl Client {
         if let Err(error) = self.publisher.dispatch(replica, &mut self.links, routes, now) {
             self.record_store_error(&error);
         }
-        self.reconciler.dispatch_queries(&mut (&mut self.links, &self.subscriptions), now);
+        self.reconciler
+            .dispatch_queries(&mut (&mut self.links, &self.subscriptions, &self.sessions), now);
         let request_delay = self.get_request_delay();
         self.downloads.advance(&mut self.links, request_delay, now);
         for connection in self.directory_requests.drain(..) {

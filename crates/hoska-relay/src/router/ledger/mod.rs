@@ -134,9 +134,11 @@ impl Ledger {
 
     /// Returns what a device misses if it subscribes and then compares only with `holder`: events
     /// that were passed on earlier and have not reached it, and holders that differ from it.
+    /// Every list has all versions, so a device whose `known_version` is the newest needs none.
     pub fn record_comparison(
         &mut self,
         holder: Peer,
+        known_version: u32,
         get_status: impl Fn(Peer) -> HolderStatus,
     ) -> (Vec<ShortId>, Vec<HolderVersion>) {
         let (mut ids, mut residual) = (Vec::new(), None);
@@ -152,9 +154,12 @@ impl Ledger {
             return (ids, Vec::new());
         }
         // The device cannot compare with a version that has no holder at the moment.
-        let mut versions = self.list_versions(0, get_status);
+        let mut versions = self.list_versions(get_status);
         for stale in versions.extract_if(.., |version| version.holders.is_empty()) {
             self.reported.retain(|(_, version)| *version != stale.version);
+        }
+        if versions.last().is_some_and(|newest| newest.version == known_version) {
+            versions.clear();
         }
         (ids, versions)
     }
@@ -163,7 +168,7 @@ impl Ledger {
         self.accounts.iter_mut().for_each(|it| it.has_answered |= it.holder == holder);
     }
 
-    /// Returns the versions that the subscribers must now compare with.
+    /// Returns all versions if the subscribers must now compare with a new one.
     pub fn advance(
         &mut self,
         get_status: impl Fn(Peer) -> HolderStatus,
@@ -208,14 +213,13 @@ impl Ledger {
         {
             return Vec::new();
         }
-        let previous_version = self.last_version;
         for residual in unreported {
             if self.reported.iter().all(|(other, _)| *other != residual) {
                 self.last_version += 1;
                 self.reported.push((residual, self.last_version));
             }
         }
-        self.list_versions(previous_version, get_status)
+        self.list_versions(get_status)
     }
 
     /// Returns true if [`Self::advance`] has no work until the next change.
@@ -242,14 +246,9 @@ impl Ledger {
         self.last_version += 1;
     }
 
-    /// Lists the reported versions above `previous_version`, each with its reachable holders.
-    fn list_versions(
-        &self,
-        previous_version: u32,
-        get_status: impl Fn(Peer) -> HolderStatus,
-    ) -> Vec<HolderVersion> {
-        let reported = self.reported.iter().filter(|(_, version)| *version > previous_version);
-        Vec::from_iter(reported.map(|&(residual, version)| {
+    /// Lists the reported versions in ascending order, each with its reachable holders.
+    fn list_versions(&self, get_status: impl Fn(Peer) -> HolderStatus) -> Vec<HolderVersion> {
+        Vec::from_iter(self.reported.iter().map(|&(residual, version)| {
             let accounts = self.accounts.iter().filter(|account| {
                 account.get_residual(self.stream) == Some(residual)
                     && get_status(account.holder) != HolderStatus::Unreachable

@@ -72,7 +72,10 @@ impl Model {
 
     fn compare(&mut self, subscriber: usize, holder: usize) {
         let status = self.get_status();
-        let (ids, versions) = self.ledger.record_comparison(to_peer(holder), |_| status);
+        let known_version = self.subscribers[subscriber].versions.last().copied().unwrap_or(0);
+        let (ids, versions) =
+            self.ledger.record_comparison(to_peer(holder), known_version, |_| status);
+        assert!(versions.last().is_none_or(|newest| newest.version != known_version));
         self.holders[holder].queries.push_back(subscriber);
         self.subscribers[subscriber].known_ids.extend(ids);
         self.follow_checkpoint(subscriber, &versions);

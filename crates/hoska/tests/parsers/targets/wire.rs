@@ -82,6 +82,7 @@ pub(super) fn list_frames() -> Vec<Vec<u8>> {
             request_id: 3,
             handle: 0,
             holder: [3; 8],
+            known_version: 0,
             ranges: vec![(range, None)],
         },
     ];
