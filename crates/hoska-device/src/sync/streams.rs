@@ -109,7 +109,10 @@ impl Streams {
 
     pub fn get_deadline(&self) -> Option<Time> {
         let naming_deadline = self.naming_deadlines.front().map(|(time, _)| *time);
-        naming_deadline.into_iter().chain(self.open_announcements.front().map(|it| it.0)).min()
+        naming_deadline
+            .into_iter()
+            .chain(self.open_announcements.front().map(|(time, _)| *time))
+            .min()
     }
 
     /// Returns the streams that have not named an event in time. Each is returned at most once per
@@ -143,14 +146,16 @@ impl Streams {
         now: Time,
     ) -> Result<Vec<Announcement>, Error> {
         let mut missing = Vec::new();
-        while let Some((_, it)) = self.open_announcements.pop_front_if(|(time, _)| *time <= now) {
-            missing.extend(self.remove_known(replica, it)?);
+        while let Some((_, overdue)) =
+            self.open_announcements.pop_front_if(|(time, _)| *time <= now)
+        {
+            missing.extend(self.remove_known(replica, overdue)?);
         }
         while let Some(announcement) = self.new_announcements.pop() {
-            if let Some(it) = self.remove_known(replica, announcement)? {
-                missing.extend((it.topic == replica.get_inbox()).then(|| it.clone()));
-                self.announced_count += it.ids.len();
-                let overdue = Announcement { is_overdue: true, ..it };
+            if let Some(unknown) = self.remove_known(replica, announcement)? {
+                missing.extend((unknown.topic == replica.get_inbox()).then(|| unknown.clone()));
+                self.announced_count += unknown.ids.len();
+                let overdue = Announcement { is_overdue: true, ..unknown };
                 self.open_announcements.push_back((now + grace_period, overdue));
             }
         }
