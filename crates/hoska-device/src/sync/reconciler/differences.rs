@@ -187,7 +187,7 @@ impl Reconciler {
             } else if part.first < part.last || !is_current {
                 comparisons.push((part, ours));
             } else {
-                self.start_list(replica, parent, part, ours.count, theirs.count)?;
+                self.start_list(replica, parent, part, ours.count, theirs)?;
             }
         }
         if !comparisons.is_empty() {

@@ -15,19 +15,31 @@ use crate::replica::Replica;
 const MIN_TAIL_COUNT: u64 = 32;
 /// Each attempt costs a round trip, so the second covers an ordinary epoch.
 const TAIL_GROWTH: u64 = 16;
+/// Covers the holders of a topic.
+const MAX_SUBSET_COUNT: usize = 8;
 
 impl Reconciler {
-    /// Lists the single epoch of `range`, of which the device has `our_count` events.
+    /// Lists the single epoch of `range`, of which the device has `our_count` events. A holder that
+    /// has a known subset of them is listed only for an upload.
     pub(super) fn start_list(
         &mut self,
         replica: &mut impl Replica,
         parent: &Task,
         range: Range,
         our_count: u64,
-        their_count: u64,
+        theirs: Fingerprint,
     ) -> Result<(), Error> {
-        let tail_count = our_count.abs_diff(their_count).saturating_add(MIN_TAIL_COUNT);
-        self.list_tail(replica, parent, (range.class, range.first), their_count, tail_count)
+        let may_upload =
+            self.find_round(parent.topic, parent.round).is_some_and(|round| round.may_upload);
+        if let Some(state) = self.topics.get(&parent.topic)
+            && state[range.class].known_subsets.contains(&theirs)
+            && !may_upload
+            && !state.interest.has_imports
+        {
+            return self.record_surplus(replica, parent, (range.first, 0), None);
+        }
+        let tail_count = our_count.abs_diff(theirs.count).saturating_add(MIN_TAIL_COUNT);
+        self.list_tail(replica, parent, (range.class, range.first), theirs.count, tail_count)
     }
 
     fn list_tail(
@@ -39,10 +51,12 @@ impl Reconciler {
         tail_count: u64,
     ) -> Result<(), Error> {
         let ids = replica.list_ids(parent.topic, class, epoch)?;
+        let digest = ids.iter().copied().sum();
         let unlisted = ids.into_iter().map(|id| (id.to_short(), id)).collect();
         // Skipping less than half is not worth the risk of a second attempt.
         let skip = if tail_count < expected_count / 2 { expected_count - tail_count } else { 0 };
-        let listing = Listing { class, epoch, skip, is_guess: skip > 0, expected_count, unlisted };
+        let listing =
+            Listing { class, epoch, skip, is_guess: skip > 0, expected_count, digest, unlisted };
         self.enqueue_task(parent.derive(Work::List(listing)));
         Ok(())
     }
@@ -70,6 +84,12 @@ impl Reconciler {
         if has_more {
             self.enqueue_task(parent.derive(Work::List(Listing { skip, unlisted, ..*listing })));
         } else if !unlisted.is_empty() {
+            // The device computes it, because a holder could claim the fingerprint of a larger set.
+            listing.digest -= unlisted.values().copied().sum::<Digest>();
+            if let Some(state) = self.topics.get_mut(&parent.topic) {
+                state[class].known_subsets.insert(0, listing.digest.to_fingerprint());
+                state[class].known_subsets.truncate(MAX_SUBSET_COUNT);
+            }
             let (count, ids) = (unlisted.len() as u64, Some(unlisted.into_values().collect()));
             self.record_surplus(replica, parent, (epoch, count), ids)?;
         }

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use hoska_wire::query::{MAX_LISTED_IDS, MAX_PAGE_BYTES, Query, Range};
-use hoska_wire::{Class, Epoch, EventId, Fingerprint, RelayId, ShortId, Topic, WrapHint};
+use hoska_wire::{Class, Digest, Epoch, EventId, Fingerprint, RelayId, ShortId, Topic, WrapHint};
 
 use crate::sync::ConnectionId;
 use crate::sync::path::Path;
@@ -83,6 +83,8 @@ pub(super) struct Listing {
     pub is_guess: bool,
     /// The holder's count of the epoch when it was compared.
     pub expected_count: u64,
+    /// The device's events when the list began.
+    pub digest: Digest,
     /// The device's events that the holder has not listed so far.
     pub unlisted: BTreeMap<ShortId, EventId>,
 }

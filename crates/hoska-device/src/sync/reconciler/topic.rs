@@ -114,6 +114,8 @@ pub(super) struct ClassState {
     pub rounds: BTreeMap<Path, Round>,
     /// The key events that the last round on each path has left unopened, although it had its holder's copy.
     pub fetched_keys: BTreeMap<Path, BTreeSet<EventId>>,
+    /// Recent subsets of the device's events that holders have listed, newest first.
+    pub known_subsets: Vec<Fingerprint>,
     /// Whether the last round has downloaded a backlog and must be repeated.
     pub was_inexact: bool,
 }
