@@ -220,11 +220,13 @@ impl Reconciler {
         rounds.filter(|(_, time)| *time <= now).map(|(path, _)| path).collect()
     }
 
-    /// Returns whether `path` has twice the rate at which `connection` receives. Otherwise the
-    /// device's link may be full, and what is late on `connection` is only queued.
+    /// Returns whether `path` has twice the rate at which `connection` and all others but its own
+    /// receive. Otherwise the device's link may be full, and what is late on `connection` is only queued.
     pub(super) fn is_much_faster(&self, path: Path, connection: ConnectionId) -> bool {
-        let rate = self.topology.find_route(connection).map_or(0.0, |route| route.receive_rate);
-        self.table.get_goodput(path) > 2.0 * rate
+        let routes = self.topology.routes().iter();
+        let routes = routes
+            .filter(|route| route.connection == connection || route.connection != path.connection);
+        self.table.get_goodput(path) > 2.0 * routes.map(|route| route.receive_rate).sum::<f64>()
     }
 
     /// Sends about one page of `task`. A hedge asks for a short one, because it may lose.
