@@ -345,14 +345,14 @@ impl<T: Clone> WorkTable<T> {
     }
 
     /// Returns whether a hedge of `original` may use `path`. It needs no room in the windows. A hedge is
-    /// itself repeated only on a connection that has not been asked for the item.
+    /// itself repeated only on a connection that has no request for the item.
     pub fn accepts_hedge(&self, path: Path, original: RequestKey) -> bool {
         let Some(original) = self.get(original) else { return false };
         let mut earlier_keys = successors(original.original, |key| self.get(*key)?.original);
         self.is_usable(path, original.priority)
             && !self.is_backed_up(path.connection, 0)
             && !self.iter_on(path.connection).any(|request| self.is_hedge(request))
-            && earlier_keys.all(|(connection, _)| connection != path.connection)
+            && earlier_keys.all(|key| key.0 != path.connection || self.get(key).is_none())
     }
 
     pub fn insert(&mut self, request_id: RequestId, item: T, sent: Transmission, now: Time) {

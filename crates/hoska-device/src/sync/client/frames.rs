@@ -79,6 +79,7 @@ impl Client {
                 {
                     Some(envelope) if envelope.header().class == Class::Bulk => {}
                     Some(envelope) => {
+                        self.reconciler.record_event_lengths(std::slice::from_ref(&envelope));
                         self.record_arrivals(
                             connection,
                             std::slice::from_ref(&envelope),

@@ -177,8 +177,12 @@ impl Reconciler {
             else {
                 continue;
             };
-            let (task, slow_path, priority) =
+            let (mut task, slow_path, priority) =
                 (request.item.clone(), request.path, request.priority);
+            if !task.remove_committed_ids() {
+                self.close_task(&task);
+                continue;
+            }
             let route = self.topology.find_route(slow_path.connection);
             let progress_time =
                 request.sent_at.max(route.map_or(Time::ZERO, |route| route.fragment_time));

@@ -59,12 +59,7 @@ impl Reconciler {
         let Some(request) = self.table.complete(key, QUERY_OVERHEAD + length, now) else { return };
         let Request { item: task, path, .. } = request;
         self.charge_duplicates(&task, path, length);
-        if let Some(mean_length) = length.checked_div(envelopes.len())
-            && let Some(state) = self.topics.get_mut(&task.topic)
-        {
-            let index = usize::from(envelopes[0].header().class != Class::Control);
-            state.event_lengths[index] = state.event_lengths[index].midpoint(mean_length);
-        }
+        self.record_event_lengths(&envelopes);
         self.downloaded_count += envelopes.len() as u64;
         match (&task.work, remainder) {
             _ if !self.is_open(&task) => {}
@@ -103,6 +98,18 @@ impl Reconciler {
             _ => {}
         }
         arrivals.extend(envelopes);
+    }
+
+    /// Updates the estimate that sizes the pages of a topic, from one page or one live event.
+    pub fn record_event_lengths(&mut self, envelopes: &[Envelope]) {
+        if let Some(first) = envelopes.first()
+            && let Some(state) = self.topics.get_mut(&first.topic())
+        {
+            let length: usize = envelopes.iter().map(|envelope| envelope.bytes().len()).sum();
+            let index = usize::from(first.header().class != Class::Control);
+            state.event_lengths[index] =
+                state.event_lengths[index].midpoint(length / envelopes.len());
+        }
     }
 
     pub fn handle_refusal(&mut self, key: RequestKey, refusal: &Refusal, now: Time) {

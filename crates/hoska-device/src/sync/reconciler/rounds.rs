@@ -220,11 +220,9 @@ impl Reconciler {
 
     /// Queues a task again, unless it has been closed.
     pub(super) fn requeue_task(&mut self, mut task: Task) {
-        if let Work::Fetch(fetch) = &mut task.work {
-            let ids = std::mem::take(&mut fetch.ids);
-            *fetch = fetch.select_ids(ids);
-        }
-        if self.is_open(&task) {
+        if !task.remove_committed_ids() {
+            self.close_task(&task);
+        } else if self.is_open(&task) {
             self.queue.insert(task.get_queue_key(), task);
         }
     }

@@ -140,6 +140,14 @@ impl Task {
             .collect()
     }
 
+    /// Removes the events that have arrived otherwise, and returns false if a fetch has none left.
+    pub fn remove_committed_ids(&mut self) -> bool {
+        let Work::Fetch(fetch) = &mut self.work else { return true };
+        let ids = std::mem::take(&mut fetch.ids);
+        *fetch = fetch.select_ids(ids);
+        !fetch.ids.is_empty()
+    }
+
     pub fn get_queue_key(&self) -> (Class, u32, TaskId) {
         (self.get_class(), self.rank, self.id)
     }
