@@ -75,9 +75,11 @@ impl Reconciler {
             (Work::Fetch(fetch), Remainder::Fetch { missing_ids, unsearched_ids }) => {
                 let is_new =
                     |envelope: &Envelope| !fetch.committed_ids.contains(&envelope.id().to_short());
+                // A path that only has the larger share of a full link would be no better as the edge.
+                let total_rate: f64 = self.routes().iter().map(|route| route.receive_rate).sum();
                 if fetch.announcer.is_some()
                     && envelopes.iter().any(is_new)
-                    && self.is_faster_than_edge(path)
+                    && self.table.get_goodput(path) > 2.0 * total_rate
                 {
                     self.reports.push(Report::Recovered(path.connection));
                 }
