@@ -77,3 +77,37 @@ late seed needed it.
 The guess was that pages of the backlog delay live messages. The trace of a returning 56 kbit/s device shows about 20 deliveries per second instead: the other
 returning devices upload their drafts at once, and the edge pushes them as live events. They need about 26 s of that link, and new messages wait behind them
 in the socket. Promise 6 allows that time. Passing them would need the device to close an edge that is far behind, which a steady overload would repeat forever.
+
+## Found by the seed batches
+
+| Seed | Fault | Change |
+|---|---|---|
+| 3008004472, 1008000514 | Never delivered, and caused by this design. A waiting `Behind` was treated as a difference in the whole compared range, and the device read 2^32 epochs, ten at a time. | A stale answer only leads to another comparison. A round also stops splitting after 64 empty pages, because a dishonest holder could always do the same. |
+| 1007900788 | The standby closed during its round, and the remaining connection waited for its repetition | An interrupted round with a difference restarts on the others. That seed passes; two of its three neighbours are still late, see below. |
+| 2008000971 | Every path listed the same epoch of a stand-in, which kept the doubled wait for sealing running | A holder whose fingerprint is a known subset is not listed. Lists in the test of a partition with 20 members: 228 KB after the first change, 158 KB now; other changes lie between. The effect on that seed is within the noise. |
+| `seed-81874` | A dropped publish was never repeated on the only working connection, because its expired request still counted as an earlier hedge | Only requests in the table exclude a connection. |
+
+`reader_on_2g_falls_behind_a_hot_group` has a limit of 74 s, and took 76.3 s, with about seven events of 20 KB downloaded twice. Comparing a hedge's path with all
+other connections gave 75.1 s, and omitting arrived events from a hedge 74.5 s. Sizing pages by the length of live events passed the limit but changed the edge,
+until a change required twice the rate of all connections together. Not hedging onto a late connection changed nothing, and was removed.
+
+## Remaining late scenarios
+
+The scenarios near the deadline pass or fail with any change of timing, so these are samples: four seeds each, as in the tests.
+
+| Scenario | Failing seeds | Lateness | Cause |
+|---|---|---|---|
+| `member-carries-an-event-from-a-cut-home` | 1 | 4.6 s, until the heal | The only copy is on a home that both connections report as unreachable; the other receipt was a discarding relay's. Dialing a single unreachable home would bring a handshake storm to every restarting relay. |
+| `only-relay-damages-an-unsaved-event` | 2 | 1.4 s, until the heal | The same relay is not dialed, while both connections lose only the device's packets, which an idle device notices after 13 s. |
+| `upload-through-a-slow-edge-1282015` | 1 | 1.1 s | A relay on a narrow link and one at its connection limit; not traced |
+| `seed-1002003447` | 1 | 0.8 s | Ten 16 KB uploads on 2G while a relay drops publishes; the sender's side was not traced |
+| `seed-2000040970` | 1 | 0.6 s | A returning device with expired orphans fetches their ancestors one generation at a time, first from an omitting edge; traced only in part |
+| Neighbours of seed 1007900788 | 2 | 2.0 s | An edge omits events and then turns honest, while the two other relays are down or refuse connections. Only the repetition, every 6 to 30 s, finds that. |
+
+## Misses
+
+- **Size.** Rounds, history, lookups, the client and LAN sync had 5,233 lines, and have 5,560. Preemption and the offers' state machine went; wraps,
+  short comparisons, waiting answers and the bounds above came. The whole client is about twice the 5,400 lines that were the goal.
+- **Cold start.** `9a82dee` synced 100 topics on one path in 0.15 s and 3.4 s. Two paths take 0.32 s and 4.6 s.
+- **A `Diverged` gap takes three round trips.** Subtracting the device's unsent events from its fingerprint would make most of them `Behind`, but would never
+  give `Equal` while events have one receipt. Not built.
