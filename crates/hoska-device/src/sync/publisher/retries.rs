@@ -6,7 +6,7 @@ use std::time::Duration;
 use hoska_wire::{EventId, RelayId, Topic};
 
 use super::Publisher;
-use super::batch::{Batch, BatchKey, BatchState};
+use super::batch::{Attempt, Batch, BatchKey, BatchState, Phase};
 use crate::sync::Time;
 use crate::sync::backoff::Backoff;
 use crate::sync::links::Links;
@@ -34,7 +34,8 @@ impl Publisher {
         let is_responsive = |id| links.get(id).is_some_and(|link| link.is_responsive(now));
         for part in self.work.advance(is_responsive, now) {
             self.failed_connections.extend(part.fragment.is_none().then_some(part.request.0));
-            if let Some(attempt) = self.table.find_attempt(part) {
+            let attempt = self.table.find_attempt(part);
+            if let Some(attempt) = attempt.or_else(|| self.find_overdue_hedge(part.key)) {
                 self.retry_elsewhere(part.key, attempt.path.relay);
             }
         }
@@ -42,6 +43,18 @@ impl Publisher {
         {
             self.table.set_state(key, BatchState::Ready);
         }
+    }
+
+    /// Returns the attempt of a batch without a receipt if its publish is overdue. Once the request
+    /// that it hedges has expired, only the loss of its connection would end it.
+    fn find_overdue_hedge(&self, key: BatchKey) -> Option<Attempt> {
+        let batch = self.table.get(key).filter(|batch| batch.receipts.is_empty())?;
+        let attempt =
+            batch.state.get_attempt().filter(|attempt| attempt.phase == Phase::Published)?;
+        let mut requests = self.work.iter_on(attempt.path.connection);
+        requests
+            .any(|request| request.item.key == key && self.work.is_overdue(request))
+            .then_some(attempt)
     }
 
     pub(super) fn retry_elsewhere(&mut self, key: BatchKey, failed_relay: RelayId) {
