@@ -47,6 +47,11 @@ is not cut off, and neither is an old device when the contact of a recovered one
 | A removed user reads a joiner's messages | A courier uploads the stale grant, and no member connects before the joiner sends. | Only by withholding messages between joiners; see [merging-keys.md](merging-keys.md). A test asserts what holds. |
 | A new phone is cut off, and told | A stale tablet revokes the phone that linked it. Its messages and grants stand. | Not without admitting a thief's link. No test. |
 | A group has no admin | Its admins leave concurrently, and its most senior member never connects. | Not without a trusted timeout. No test. |
+| A joiner reads a message from before its addition | An admin steps down and sends, and its stale sibling then adds someone. The ratification restores the interval (seed 3946). | Not without withholding that interval from honest suspended joiners. No test. |
+| A recovered device stays pending or lacks old keys | No other member connects again (seeds 393 and 1323, where only the observer remains). | No: nobody has the keys. No test. |
+
+After the [sibling inbox](sibling-inbox.md), about 4,000 random histories had six failures. Seed 407 is [fixed](merging-keys.md), seed 1924 is the row of the missing admin, and three are
+in the last two rows. In seed 1112 the relay in memory had stored an event without the imports that it depends on. Real devices upload those, and now it takes them too.
 
 ## Not broken
 

@@ -34,6 +34,12 @@ Holding those of a promotion, which admits no device, shifted two others by mill
 scenarios failed 2 and 1 times with that version and 3 and 0 times without it. They are no longer held, so a member whom a stale promotion revives
 after a void removal still has the original race.
 
+## The admission waits with its invitation
+
+A review found that holding only the invitation loses a member: the grant was saved, its admin was lost before a sync, and the listed user never learned
+of the group. The grant or link is now held too, and is uploaded just before the merging key. If members invited instead, each would send a notice for every
+join. A later removal by the same device still makes the publisher supply the held grant as its dependency.
+
 ## A stale grant that a courier uploads
 
 The stale admin then never merges, and its joiner seals for the removed user until a member connects. I compared these by reasoning:

@@ -71,3 +71,13 @@ into that view by any membership call, and then sealed for everyone removed sinc
 
 Having every member poll the revocation inboxes of all the others would reach each group. It was rejected: up to 1,000 queries on two paths per group and connection,
 and each relay would learn which connections share a member.
+
+## Offline resets, reviewed
+
+| Fault | Fix |
+|---|---|
+| A laptop that was lost after an offline reset took its owner's later recovery for an earlier one, and reset again. | It yields to a recovery that is not ahead of its clock, as to a reset. |
+| An offline reset lost against an earlier one with a fast clock that kept both devices, so the lost phone read on. | A reset is recorded as a revocation of each device that it excludes, and those are repeated. |
+| The erased recovery key stayed in the WAL. | The commit that erases it truncates the WAL, unless a backup is being read. |
+
+A backup with a passphrase that is made before the lookup still contains the key.

@@ -209,7 +209,7 @@ impl Engine {
         }
         self.sync_state.finish_commit(&self.connection)?;
         self.redo_log.reset();
-        let upkeep = match is_low {
+        let upkeep = match std::mem::take(&mut self.memory.has_erased_secret) || is_low {
             true => self.truncate_wal(),
             false if self.reserve.is_complete() => Ok(()),
             false => self.reserve.refill(&self.connection),

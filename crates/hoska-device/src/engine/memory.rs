@@ -60,6 +60,8 @@ pub struct Memory {
     pub answer_log: AnswerLog,
     /// Whether the caller is the LAN protocol, from which no import is withheld.
     pub is_serving_peers: bool,
+    /// Whether the WAL may still have a secret that the open transaction has overwritten.
+    pub has_erased_secret: bool,
     pub changes: Changes,
 }
 
@@ -90,6 +92,7 @@ impl Memory {
             blocking_uploads: BTreeMap::new(),
             answer_log: AnswerLog::default(),
             is_serving_peers: false,
+            has_erased_secret: false,
             changes: Changes::default(),
         }
     }

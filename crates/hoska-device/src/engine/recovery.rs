@@ -74,6 +74,7 @@ impl Transaction<'_> {
         self.gate.execute("UPDATE recovery_secret SET secret = zeroblob(32)", [])?;
         self.gate.execute("DELETE FROM recovery_secret", [])?;
         self.memory.recovery_inbox = None;
+        self.memory.has_erased_secret = true;
         self.memory.changes.has_new_interests = true;
         Ok(())
     }

@@ -96,7 +96,7 @@ impl Transaction<'_> {
     ) -> Result<(), Error> {
         let needs_sync = self.needs_sync_to_invite(&authored)?;
         let (topic, invitations) = (authored.group, std::mem::take(&mut authored.invitations));
-        self.submit(authored)?;
+        self.submit_events(authored, needs_sync)?;
         let group = self.get_joined_group(topic)?;
         let mut roster = Vec::from_iter(group.get_current_view().iter_roster());
         roster.retain(|entry| {

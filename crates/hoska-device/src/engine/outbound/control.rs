@@ -30,6 +30,15 @@ impl Transaction<'_> {
     /// and a restored user the keys that it has missed.
     pub fn submit(&mut self, authored: Authored) -> Result<(), Error> {
         let needs_sync = self.needs_sync_to_invite(&authored)?;
+        self.submit_events(authored, needs_sync)
+    }
+
+    /// Like [`Self::submit`]. `needs_sync` is the result of [`Self::needs_sync_to_invite`].
+    pub(super) fn submit_events(
+        &mut self,
+        authored: Authored,
+        needs_sync: bool,
+    ) -> Result<(), Error> {
         let Authored { group: topic, events, secrets, invitations } = authored;
         let previous_view = self.find_group(topic)?.map(|group| group.get_current_view().clone());
         // With all keys known first, a create event applies without waiting for its successor.
@@ -42,7 +51,7 @@ impl Transaction<'_> {
             }
         }
         for envelope in events {
-            self.queue_own_upload(&envelope, None)?;
+            self.queue_authored_event(&envelope, needs_sync)?;
             self.admit(envelope, Source::Local)?;
         }
         for invitation in &invitations {

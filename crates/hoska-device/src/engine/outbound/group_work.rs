@@ -49,6 +49,9 @@ impl Transaction<'_> {
             return self.run_sibling_inbox_work(topic);
         }
         self.update_changed_groups()?;
+        if self.memory.is_synced(topic) {
+            self.release_admissions(topic)?;
+        }
         self.rotate_if_due(topic)?;
         self.run_review(topic)?;
         self.send_keyrings(topic)?;

@@ -1,7 +1,8 @@
 //! Keeps a stale device's invitations from relays until it has synced their group.
 //!
 //! The invited device cannot open a saved removal that is concurrent with its admission, until this
-//! device has merged the two branches. See `journal/merging-keys.md`.
+//! device has merged the two branches. The admission waits too, so that it is not saved without its
+//! invitation. See `journal/merging-keys.md`.
 
 use std::collections::BTreeSet;
 
@@ -43,8 +44,39 @@ impl Transaction<'_> {
         self.store_own_notice(invitation)
     }
 
+    /// Uploads an event that this device has authored, or keeps it with the invitations that it causes.
+    pub(super) fn queue_authored_event(
+        &mut self,
+        envelope: &Envelope,
+        needs_sync: bool,
+    ) -> Result<(), Error> {
+        if !needs_sync || !self.is_live_in(envelope.topic())? {
+            return self.queue_own_upload(envelope, None);
+        }
+        let insert = "INSERT OR IGNORE INTO queued_invitations VALUES (?, ?)";
+        self.gate.execute(insert, (envelope.id().0, envelope.topic().0))?;
+        self.memory.groups_with_work.insert(envelope.topic());
+        Ok(())
+    }
+
+    /// Uploads the group's own events among the queued ones. Call it before a merge, which follows them.
+    pub(super) fn release_admissions(&mut self, topic: Topic) -> Result<(), Error> {
+        let query = "SELECT id FROM queued_invitations WHERE topic = ?";
+        let mut events = Vec::new();
+        for id in self.gate.query_all(query, [topic.0], |row| row.get(0).map(EventId))? {
+            events.extend(self.find_envelope(id)?.filter(|event| event.topic() == topic));
+        }
+        events.sort_by_key(|event| (event.header().epoch, event.header().key_id().is_some()));
+        for event in events {
+            self.gate.execute("DELETE FROM queued_invitations WHERE id = ?", [event.id().0])?;
+            self.queue_own_upload(&event, None)?;
+        }
+        Ok(())
+    }
+
     /// Call it after any merge that is due, or when this device can no longer make one.
     pub fn release_invitations(&mut self, topic: Topic) -> Result<(), Error> {
+        self.release_admissions(topic)?;
         let delete = "DELETE FROM queued_invitations WHERE topic = ? RETURNING id";
         for id in self.gate.query_all(delete, [topic.0], |row| row.get(0).map(EventId))? {
             if let Some(invitation) = self.find_envelope(id)? {

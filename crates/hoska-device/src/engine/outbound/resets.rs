@@ -35,6 +35,10 @@ impl Engine {
                 keys.extend((!keys.contains(&device.keys)).then_some(device.keys));
                 transaction.gate.execute("DELETE FROM own_revocations WHERE device = ?", [id.0])?;
             }
+            // Another reset may outrank this one and keep these devices.
+            for device in log.iter_live_devices().filter(|device| !keys.contains(&device.keys)) {
+                transaction.track_revocation(device.id)?;
+            }
             transaction.publish_reset(&recovery_key, keys)?;
             transaction.track_reset(&recovery_key)?;
             // Some groups may have only the excluded devices.
@@ -108,9 +112,10 @@ impl Transaction<'_> {
         let logs = Vec::from_iter(self.find_revoking_log(own.user_id())?.into_iter().chain([own]));
         let is_outranked =
             |log: &UserLog| log.compute_next_generation() > reset_log.compute_next_generation();
-        // A reset that is not from the future may be the owner's response to this device's theft.
+        // A reset or recovery that is not from the future may be the owner's response to this device's loss.
         let now = self.memory.environment.get_unix_seconds();
-        let generation = logs.iter().map(UserLog::generation).max().unwrap_or(0);
+        let generation =
+            logs.iter().map(|log| log.compute_next_generation() - 1).max().unwrap_or(0);
         let is_superseded = generation > reset_log.generation() && generation <= now;
         if logs.iter().any(is_outranked) && !is_superseded {
             let query = "SELECT recovery_key FROM reset_secret";
@@ -164,7 +169,8 @@ impl Transaction<'_> {
         // An update of the same length overwrites the row, which a deletion would leave in its page.
         let erase =
             "UPDATE reset_secret SET recovery_key = printf('%*s', length(recovery_key), '')";
-        for statement in [erase, "DELETE FROM reset_secret", "DELETE FROM unchecked_reset"] {
+        self.memory.has_erased_secret |= self.gate.execute(erase, [])? > 0;
+        for statement in ["DELETE FROM reset_secret", "DELETE FROM unchecked_reset"] {
             self.gate.execute(statement, [])?;
         }
         Ok(())

@@ -170,12 +170,19 @@ fn invitation_of_a_stale_admin_is_uploaded_after_the_key_that_merges_its_branch(
         Vec::from_iter(uploads.into_iter().map(|upload| upload.envelope))
     };
     let uploads = list_uploads(&mut bob);
-    assert!(uploads.iter().all(|event| event.topic() != carol.get_inbox()));
-    assert_eq!(bob.get_status().unwrap().unsaved, uploads.len() as u64 + 1);
+    assert!(uploads.iter().all(|event| ![carol.get_inbox(), group].contains(&event.topic())));
+    // The grant, its key and the invitation.
+    assert_eq!(bob.get_status().unwrap().unsaved, uploads.len() as u64 + 3);
 
     bob.mark_synced(group);
     bob.finish_work();
     let new_uploads = list_uploads(&mut bob).split_off(uploads.len());
-    assert!(new_uploads[0].key_seal().is_some());
+    let is_merge = |event: &&hoska_wire::Envelope| event.header().dependencies.len() > 1;
+    let mut remaining = new_uploads.iter();
+    assert!(remaining.find(is_merge).is_some());
+    assert_eq!(
+        remaining.filter(|event| event.topic() == carol.get_inbox()).count(),
+        new_uploads.iter().filter(|event| event.topic() == carol.get_inbox()).count()
+    );
     assert!(new_uploads.iter().any(|event| event.topic() == carol.get_inbox()));
 }

@@ -71,3 +71,6 @@ fn list_admin_names(peer: &mut Peer, group: GroupId) -> Vec<String> {
 fn has_text(peer: &mut Peer, group: GroupId, text: &str) -> bool {
     peer.get_texts(group).iter().any(|other| other == text)
 }
+mod reset_secrets;
+mod short_connections;
+mod wrong_clocks;

@@ -1,0 +1,130 @@
+//! Resets, recoveries and revocations whose order depends on the clocks of several devices.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::{Duration, UNIX_EPOCH};
+
+use hoska_device::Engine;
+
+use super::lost_phones::check_is_excluded;
+use super::*;
+use crate::support::{build_environment, build_network};
+
+const HOUR: u64 = 3600;
+
+/// The true time, in seconds since 1970.
+struct Clock(Arc<AtomicU64>);
+
+impl Clock {
+    fn new() -> Self {
+        Self(Arc::new(AtomicU64::new(1_800_000_000)))
+    }
+
+    fn advance(&self, seconds: u64) {
+        self.0.fetch_add(seconds, Ordering::Relaxed);
+    }
+
+    fn build_environment(&self, seed: &str, offset_seconds: u64) -> hoska_device::Environment {
+        let (mut environment, seconds) = (build_environment(seed), self.0.clone());
+        environment.clock = Box::new(move || {
+            UNIX_EPOCH + Duration::from_secs(seconds.load(Ordering::Relaxed) + offset_seconds)
+        });
+        environment
+    }
+
+    /// Restarts `peer` with a clock that is `offset_seconds` ahead.
+    fn restart(&self, mut peer: Peer, offset_seconds: u64) -> Peer {
+        let environment = self.build_environment(&peer.get_device_id().to_string(), offset_seconds);
+        let (directory, mut peer) = (peer.close(), Peer::create_unlinked("replaced"));
+        *peer = Engine::open(directory.path(), environment).unwrap();
+        peer.directory = directory;
+        peer
+    }
+
+    fn recover(&self, recovery_key: &str) -> Peer {
+        let (directory, mut peer) =
+            (tempfile::tempdir().unwrap(), Peer::create_unlinked("replaced"));
+        let (path, environment) = (directory.path(), self.build_environment("recovered", 0));
+        *peer =
+            Engine::recover_user(path, build_network(), "alice", recovery_key, None, environment)
+                .unwrap();
+        peer.directory = directory;
+        peer
+    }
+}
+
+/// Returns a group, the recovery key, and alice's phone, her laptop and bob.
+fn create_devices(
+    relay: &mut Relay,
+    clock: &Clock,
+    phone_offset_seconds: u64,
+) -> (GroupId, String, [Peer; 3]) {
+    let ((mut phone, recovery_key), mut bob) =
+        (Peer::create_recoverable_user("alice"), Peer::create_user("bob"));
+    let group = create_group(relay, &mut bob, &mut [&mut phone]);
+    let laptop = link_device(relay, &mut phone, "laptop");
+    (
+        group,
+        recovery_key,
+        [clock.restart(phone, phone_offset_seconds), clock.restart(laptop, 0), bob],
+    )
+}
+
+#[test]
+fn offline_reset_excludes_a_phone_whose_earlier_reset_had_a_fast_clock_and_kept_the_laptop() {
+    let (relay, clock) = (&mut Relay::default(), Clock::new());
+    let (group, recovery_key, [mut phone, mut laptop, mut bob]) =
+        create_devices(relay, &clock, HOUR);
+    phone.reset_devices(&recovery_key, &[laptop.get_device_id()]).unwrap();
+    relay.connect(&mut [&mut phone, &mut bob]);
+    clock.advance(HOUR / 2);
+    laptop.reset_devices(&recovery_key, &[]).unwrap();
+    clock.advance(HOUR);
+    relay.connect(&mut [&mut laptop, &mut bob]);
+    assert_eq!(get_membership(&mut laptop, group), Membership::Member);
+    check_is_excluded(relay, group, &mut bob, &mut phone);
+}
+
+#[test]
+fn device_that_is_recovered_after_an_offline_reset_stays_a_member() {
+    let (relay, clock) = (&mut Relay::default(), Clock::new());
+    let (group, recovery_key, [_, mut laptop, mut bob]) = create_devices(relay, &clock, 0);
+    laptop.reset_devices(&recovery_key, &[]).unwrap();
+    clock.advance(HOUR);
+    let mut recovered = clock.recover(&recovery_key);
+    relay.connect(&mut [&mut recovered, &mut bob]);
+    assert_eq!(get_membership(&mut recovered, group), Membership::Member);
+    clock.advance(HOUR);
+    relay.connect(&mut [&mut laptop, &mut recovered, &mut bob]);
+    assert_eq!(get_membership(&mut recovered, group), Membership::Member);
+}
+
+#[test]
+fn laptop_that_is_lost_after_an_offline_reset_does_not_undo_its_revocation() {
+    let (relay, clock) = (&mut Relay::default(), Clock::new());
+    let (group, recovery_key, [mut phone, mut laptop, mut bob]) = create_devices(relay, &clock, 0);
+    laptop.reset_devices(&recovery_key, &[]).unwrap();
+    clock.advance(HOUR);
+    let mut recovered = clock.recover(&recovery_key);
+    relay.connect(&mut [&mut recovered, &mut bob]);
+    for lost in [&mut phone, &mut laptop] {
+        recovered.revoke_device(lost.get_device_id()).unwrap();
+    }
+    relay.connect(&mut [&mut recovered, &mut bob]);
+    clock.advance(HOUR);
+    relay.connect(&mut [&mut laptop]);
+    relay.connect(&mut [&mut recovered, &mut bob]);
+    check_is_excluded(relay, group, &mut bob, &mut laptop);
+}
+
+#[test]
+fn revocation_stands_after_an_earlier_reset_whose_clock_was_years_ahead() {
+    let (relay, clock) = (&mut Relay::default(), Clock::new());
+    let (group, recovery_key, [mut phone, mut laptop, mut bob]) =
+        create_devices(relay, &clock, 100_000 * HOUR);
+    phone.reset_devices(&recovery_key, &[laptop.get_device_id()]).unwrap();
+    relay.connect(&mut [&mut phone, &mut bob]);
+    laptop.revoke_device(phone.get_device_id()).unwrap();
+    relay.connect(&mut [&mut laptop, &mut bob]);
+    check_is_excluded(relay, group, &mut bob, &mut phone);
+}
