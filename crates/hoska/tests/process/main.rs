@@ -24,5 +24,6 @@ mod request_limits;
 mod roster;
 mod state;
 mod storage;
+mod successions;
 mod support;
 mod typed_input;
