@@ -99,3 +99,32 @@ The old run cannot be attributed afterwards, but its listed cases were removed m
 
 `d4a1ea0` is accepted. T4 names "all backlogs / spare relay egress" with the same factor, and the change reaches only the count of slow catch-ups, not
 a promise. The rate is whatever the scenario states, so a value below the real uplink would hide slow catch-ups.
+
+## Changes from `6391715` to `b2dd1c4`
+
+A model that wrote none of them read every changed line of an existing test, checker, model and scenario. It replayed the moved scenarios, and
+ran no old version of a Rust test.
+
+### Weaker
+
+| Test | Change | Outcome |
+|---|---|---|
+| `seed-1000005161`, `seed-2001002533`, `upload-through-a-slow-edge-1282015` | Moved to `known-failures` by the commits that made them late; only the last move was in the journal | **Restored.** Each passes 20 of 20 seeds at `b2dd1c4`. At `6391715`, the second failed 1 of those 20. |
+| `random_histories.rs` | A history that ended without a member passed, also one without resignations | **Restored.** That is a violation unless every added user has asked to leave or was removed. This fix is the reviewer's own. |
+| `unanswered_fetch_is_sent_once_on_each_connection`, `control_event_is_not_fetched_while_a_round_reads_it` | Two relays instead of three | **Not restored.** The device now dials a third relay for overdue work, so the old counts are wrong. But nothing now bounds the repeated fetches on that third connection. |
+
+### Accepted
+
+| Change | Reason |
+|---|---|
+| A backlog of 240 messages instead of 200 | The upload had become faster than the test's precondition allows. The 2 s and 20 s bounds are the same, with more load. |
+| `64c3bed`, `6a0a8d0`: forged opaque messages | A genuine message may only become `applied` and a forgery only `rejected`, both only after a restoration of that key. The old check left the restoration to another one. |
+| The model counts void ratifications and `RatifyMessages` for marks | It mirrors a change of the protocol, and only removes marks. The checks of saved messages and of removals are unchanged. As the model shares the rule, it is no evidence that the rule marks every late message. |
+| The model's successions and sibling inbox | New operations. Sibling secrets have no deadline before the link notice, like labels, because they depend on it. |
+| The benchmark's `AccessEnded`, queued grants and revocation events | Each is narrower than at `6391715`. One weakness remains: any failed operation of a device excuses one of its changes without an event, because only counts are compared. |
+| The relay tests and the light benchmark take an announcement as a delivery | Only for the connection's own events, which the edge no longer echoes. |
+| `full_relays_refuse_…` fills the stand-in too | A stand-in now saves instead of the refusal. The assertions are the same, and a new test has the old workload's kind. |
+| Two bounds on a contact's length grew by 222 characters; three comparisons ignore the sibling key | The promise is no group ID and one QR code. Both are still asserted, and so is that there is exactly one such key. |
+| `joiner_that_a_file_drops_…` uses an unsaved grant | The old workload now keeps the joiner, which a test that was ignored asserts. |
+| `add_people` makes 42 grants instead of one | More events must survive the stale revocation. |
+| `hundred_quiet_topics_…` has 5,000 ms instead of 7,500; the thief's counter-revocation must succeed; 13 scenarios moved to `regressions` | Stricter. The test of `open-violations` went with its last scenario. |

@@ -11,10 +11,14 @@ mod random_histories;
 mod recoveries;
 mod relay;
 mod replaced_devices;
+mod reset_secrets;
+mod short_connections;
 mod stale_decisions;
+mod stale_successions;
 mod successions;
 mod unknown_groups;
 mod unopened_keys;
+mod wrong_clocks;
 
 use hoska_device::model::*;
 
@@ -71,6 +75,3 @@ fn list_admin_names(peer: &mut Peer, group: GroupId) -> Vec<String> {
 fn has_text(peer: &mut Peer, group: GroupId, text: &str) -> bool {
     peer.get_texts(group).iter().any(|other| other == text)
 }
-mod reset_secrets;
-mod short_connections;
-mod wrong_clocks;

@@ -155,7 +155,7 @@ impl History {
     }
 
     /// Connects every device that is not revoked. Returns the expectations that fail, and the trace.
-    fn list_violations(mut self) -> (Vec<String>, Vec<String>) {
+    fn list_violations(mut self, has_resignations: bool) -> (Vec<String>, Vec<String>) {
         let group = self.group;
         let mut peers = Vec::from_iter(self.peers.iter_mut().enumerate());
         peers.retain_mut(|(_, peer)| !self.revoked_devices.contains(&peer.get_device_id()));
@@ -166,6 +166,9 @@ impl History {
             peer.get_group_summary(group).is_ok_and(|it| it.membership == Membership::Member)
         };
         let Some(sender) = peers.iter_mut().position(is_member) else {
+            if !has_resignations || !self.added_users.is_subset(&self.removed_users) {
+                violations.push("every member is ejected".to_owned());
+            }
             return (violations, self.trace);
         };
         peers[sender].queue_draft(group, build_message("last"));
@@ -216,7 +219,7 @@ impl History {
 fn run_history(seed: u64, has_resignations: bool) -> (Vec<String>, Vec<String>) {
     let (mut rng, mut history) = (StdRng::seed_from_u64(seed), History::new());
     (0..STEP_COUNT).for_each(|step| history.run_step(&mut rng, step, has_resignations));
-    history.list_violations()
+    history.list_violations(has_resignations)
 }
 
 #[test]

@@ -60,7 +60,7 @@ fn laptop_revokes_a_linker_that_never_syncs() {
 }
 
 #[test]
-fn laptop_revokes_a_linker_that_never_syncs_a_group_that_added_both() {
+fn laptop_revokes_a_linker_that_never_syncs_its_own_group() {
     let relay = &mut Relay::default();
     let [mut phone, mut bob] = ["alice", "bob"].map(Peer::create_user);
     let group = create_group(relay, &mut phone, &mut [&mut bob]);
@@ -87,7 +87,7 @@ fn laptop_revokes_the_only_device_that_an_invitation_by_an_outdated_contact_has_
 }
 
 #[test]
-fn invitation_that_is_queued_before_a_leave_and_a_deletion_arrives() {
+fn invitation_that_is_queued_before_an_exported_leave_arrives() {
     let relay = &mut Relay::default();
     let [mut alice, mut bob, mut carol] = ["alice", "bob", "carol"].map(Peer::create_user);
     let group = create_group(relay, &mut alice, &mut [&mut bob]);
@@ -132,4 +132,20 @@ fn revocation_reaches_a_group_whose_queued_invitations_went_only_into_a_file() {
     laptop.revoke_device(phone.get_device_id()).unwrap();
     relay.connect(&mut [&mut laptop]);
     check_is_excluded(relay, group, &mut carol, &mut phone);
+}
+
+#[test]
+#[ignore = "it fails; see journal/second-membership-check.md"]
+fn uploaded_removal_that_follows_a_stale_grant_binds_the_members() {
+    let relay = &mut Relay::default();
+    let [mut alice, mut bob, mut carol, mut mallory] =
+        ["alice", "bob", "carol", "mallory"].map(Peer::create_user);
+    let group = create_group(relay, &mut alice, &mut [&mut bob, &mut mallory]);
+    alice.add_members(group, &[carol.get_contact()], Role::Member).unwrap();
+    alice.remove(group, &mut mallory);
+    let event_count = relay.envelopes.len();
+    upload_without_sync(relay, &mut alice);
+    if relay.envelopes[event_count..].iter().any(|event| event.topic() == group) {
+        check_is_excluded(relay, group, &mut bob, &mut mallory);
+    }
 }

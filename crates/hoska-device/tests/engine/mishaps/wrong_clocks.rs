@@ -128,3 +128,19 @@ fn revocation_stands_after_an_earlier_reset_whose_clock_was_years_ahead() {
     relay.connect(&mut [&mut laptop, &mut bob]);
     check_is_excluded(relay, group, &mut bob, &mut phone);
 }
+
+#[test]
+#[ignore = "it fails; see journal/second-membership-check.md"]
+fn offline_reset_excludes_a_phone_that_was_recovered_earlier_with_a_fast_clock() {
+    let (relay, clock) = (&mut Relay::default(), Clock::new());
+    let (group, recovery_key, [_, mut laptop, mut bob]) = create_devices(relay, &clock, 0);
+    let fast_clock = Clock::new();
+    fast_clock.advance(HOUR);
+    let mut recovered = fast_clock.recover(&recovery_key);
+    relay.connect(&mut [&mut recovered, &mut bob]);
+    clock.advance(HOUR / 2);
+    laptop.reset_devices(&recovery_key, &[]).unwrap();
+    clock.advance(HOUR);
+    relay.connect(&mut [&mut laptop, &mut bob]);
+    check_is_excluded(relay, group, &mut bob, &mut recovered);
+}
