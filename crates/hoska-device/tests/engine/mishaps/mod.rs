@@ -13,6 +13,7 @@ mod relay;
 mod replaced_devices;
 mod reset_secrets;
 mod short_connections;
+mod stale_admissions;
 mod stale_decisions;
 mod stale_successions;
 mod successions;
