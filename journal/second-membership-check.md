@@ -37,6 +37,8 @@ opens it. This is from reading the code; a restore erases the key from the new s
 | LAN peers, without relays | A queued link and grant, a removal and a reset. The laptop got the history, the joiner only later messages, and the excluded devices nothing and were told. |
 | Full disks, on a 16 MiB tmpfs | A revocation through the group inbox bound a full member. A full device made a reset, and another a succession. |
 | `6391715`, by files | It adds a contact with a sibling key (465 characters instead of 243), is linked by a new device, and sends while it holds that device's sibling secrets. At a succession it asks for an upgrade, and afterwards has every message and sends its draft. |
+| Merging keys | A stale admin adds a user, and then leaves, exports a leave, revokes a laptop or has its store copied. The joiner still seals nothing for a concurrently removed user. |
+| Void ratifications | The ratifying phone is revoked, with and without an export. Only a late joiner's message is marked. |
 | Clocks | A revocation after an unseen reset whose clock was 11 years ahead |
 
-Merging keys and void ratifications were only read, and exercised as far as these histories reach them. No random batch was run.
+All histories are directed; no random batch was run.
