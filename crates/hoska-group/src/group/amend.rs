@@ -202,24 +202,33 @@ impl Group {
                 self.omit_stale_chains(local.to_author().user, last_seen);
             }
         }
-        let mut transaction = Transaction::new(self.clone(), local, rng);
-        let key_id = transaction.prepare_membership_key(&plan.required)?;
-        let amendments = transaction.group.list_decision_items(
-            &self.list_unread_keys(local.to_author(), unreadable_keys),
-            &plan,
-            decisions,
-            progress,
-            key_id,
-        );
-        transaction.append_under(key_id, |authority| build_amendment(authority, &amendments))?;
+        let unread_keys = self.list_unread_keys(local.to_author(), unreadable_keys);
+        let append_decisions = |transaction: &mut Transaction<'_, _>| {
+            let key_id = transaction.prepare_membership_key(&plan.required)?;
+            let amendments = transaction.group.list_decision_items(
+                &unread_keys,
+                &plan,
+                decisions.clone(),
+                progress,
+                key_id,
+            );
+            transaction.append_under(key_id, |authority| build_amendment(authority, &amendments))
+        };
+        let mut transaction = Transaction::new(self.clone(), local, &mut *rng);
+        append_decisions(&mut transaction)?;
         if plan.restorations.is_empty() {
             return Ok(transaction.authored);
         }
-        transaction.known_logs = logs;
         let grants = transaction.group.list_regrants(&plan);
         if !grants.is_empty() {
-            transaction.append_membership(|_, authority| Operation::Grant { authority, grants })?;
+            // The grants go first, because the ratification alone marks their users' messages.
+            transaction = Transaction::new(self.clone(), local, rng);
+            transaction.known_logs = logs;
+            let key_id = transaction.prepare_membership_key(&plan.required)?;
+            transaction.append_under(key_id, |authority| Operation::Grant { authority, grants })?;
+            append_decisions(&mut transaction)?;
         }
+        transaction.known_logs = logs;
         transaction.rotate_and_finish(&Vec::from_iter(self.get_current_view().iter_roster()))
     }
 

@@ -1,10 +1,12 @@
 //! The append-only record of a group's changes, indexed by user.
 
+use std::cell::LazyCell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use hoska_wire::{Epoch, EventId, Topic};
 
+use super::Evaluation;
 use super::objection::{Exclusion, Origin};
 use crate::amendment::ExclusionId;
 use crate::control::Role;
@@ -139,7 +141,7 @@ impl Ledger {
         outside.map(|(_, change)| change.id)
     }
 
-    /// Lists the devices that a grant did not know because it is concurrent with their link, each
+    /// Lists the devices that a grant did not have as live because it is concurrent with their link, each
     /// with that grant, where the event `id` is the later applied of the two.
     pub(crate) fn list_uninvited_devices(&self, id: EventId) -> BTreeSet<(Author, EventId)> {
         let mut uninvited = BTreeSet::new();
@@ -151,11 +153,10 @@ impl Ledger {
             }
             for grant in grants.iter().filter(|it| it.change == index || is_concurrent(it.change)) {
                 let Change { id, past, .. } = &self.changes[grant.change];
-                let is_unknown = |device: &DeviceId| {
-                    !logs
-                        .iter()
-                        .any(|(at, log)| past.contains(*at) && log.find_device(*device).is_some())
-                };
+                // A concurrent reset can keep a device that the grant knew as revoked.
+                let known = LazyCell::new(|| Evaluation::new(self, past, &[]).merge_logs(user));
+                let is_unknown =
+                    |device: &DeviceId| !known.as_ref().is_some_and(|log| log.is_live(*device));
                 let links = logs.iter().filter(|(link, _)| {
                     if grant.change == index { is_concurrent(*link) } else { *link == index }
                 });
