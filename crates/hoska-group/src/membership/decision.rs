@@ -332,9 +332,22 @@ impl<'a> Evaluation<'a> {
     /// Even a void ratification closes an exclusion. Otherwise voiding it would make an honest
     /// admin accept whatever the target has backdated since.
     fn awaits_ratification(&mut self, exclusion: &Exclusion) -> bool {
-        self.iter_grants(exclusion.user)
-            .any(|grant| grant.role == Role::Admin && !self.is_void(grant.change))
-            && !self.is_ratified(exclusion)
+        let has_admin_grant = self
+            .iter_grants(exclusion.user)
+            .any(|grant| grant.role == Role::Admin && !self.is_void(grant.change));
+        (has_admin_grant || self.suspends_succession(exclusion)) && !self.is_ratified(exclusion)
+    }
+
+    /// Returns true if the target has promoted itself, which the exclusion can make void. Any final
+    /// cutoff ends that, or a removed member could backdate a succession to force a ratification.
+    fn suspends_succession(&mut self, exclusion: &Exclusion) -> bool {
+        self.iter_cutoffs(exclusion).all(|cutoff| !cutoff.is_final)
+            && self.iter_grants(exclusion.user).any(|grant| {
+                let Change { author, authority, .. } = self.ledger.changes[grant.change];
+                grant.role == Role::Admin
+                    && author.user == exclusion.user
+                    && authority.is_some_and(|authority| !self.is_void(authority))
+            })
     }
 
     fn is_ratified(&self, exclusion: &Exclusion) -> bool {

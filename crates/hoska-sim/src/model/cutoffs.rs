@@ -145,10 +145,17 @@ impl History {
             matches!(item, Amendment::Ratify { user: target, exclusions, .. }
                 if *target == user && exclusions.contains(exclusion))
         });
+        let items = self.list_items(user, *exclusion, carriers, events);
+        let has_succeeded = view.iter_grants(user).any(|(id, _)| {
+            let control = self.get_control(id);
+            control.is_succession()
+                && control.get_authority().is_some_and(|id| !void_events.contains(&id))
+        });
         is_open
             && !is_ratified
-            && grants().any(|(_, grant)| grant.role == Role::Admin)
-            && self.list_items(user, *exclusion, carriers, events).iter().all(|item| item.is_final)
+            && (grants().any(|(_, grant)| grant.role == Role::Admin)
+                || has_succeeded && items.is_empty())
+            && items.iter().all(|item| item.is_final)
     }
 
     /// A log entry is open if each of its carriers follows an earlier log of `user`, or if one of
