@@ -95,19 +95,22 @@ fn operation_is_saved_by_two_distinct_relays_across_a_restart() {
 }
 
 #[test]
-fn sends_behind_a_refused_upload_show_its_refusal_until_it_has_a_receipt() {
+fn overload_shows_on_every_send_of_its_class_until_a_receipt_and_full_holders_on_their_own() {
     for refusal in [Refusal::Full { retry_after_ms: 5 }, Refusal::Overloaded { retry_after_ms: 5 }]
     {
         let mut alice = Peer::create_user("alice");
         let groups = [(); 2].map(|()| alice.create_group_with(&mut []));
         groups.iter().for_each(|&group| alice.mark_synced(group));
-        alice.queue_draft(groups[0], build_message("refused"));
+        let refused_id = alice.queue_draft(groups[0], build_message("refused"));
         let positions = vec![alice.list_uploads(Class::Message, 0, 10, 1).unwrap()[0].position];
         let report = UploadReport { positions, relays: Vec::new(), refusal: Some(refusal.clone()) };
         alice.record_uploads(std::slice::from_ref(&report)).unwrap();
 
         let waiting_id = alice.queue_draft(groups[1], build_message("waiting"));
-        assert_eq!(alice.get_operation(waiting_id).unwrap().error, Some(refusal.to_string()));
+        assert_eq!(alice.get_operation(refused_id).unwrap().error, Some(refusal.to_string()));
+        // Another group has other holders, so only an overloaded connection delays it.
+        let expected = matches!(refusal, Refusal::Overloaded { .. }).then(|| refusal.to_string());
+        assert_eq!(alice.get_operation(waiting_id).unwrap().error, expected);
         let urgent = NewMessage { urgent: true, ..build_message("another class") };
         let urgent_id = alice.queue_draft(groups[1], urgent);
         let operation = alice.get_operation(urgent_id).unwrap();
