@@ -84,13 +84,11 @@ fn stale_laptop_of_the_successor_revokes_the_phone_that_has_succeeded() {
 }
 
 #[test]
-#[ignore = "it fails; see journal/second-membership-check.md"]
 fn stale_laptop_of_the_successor_leaves() {
     check_roles(2, |history| leave_group(&mut history.laptops[2], history.group));
 }
 
 #[test]
-#[ignore = "it fails; see journal/second-membership-check.md"]
 fn stale_laptop_of_a_former_admin_removes_the_successor() {
     for index in [0, 1] {
         check_roles(index, |history| {
