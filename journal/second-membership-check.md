@@ -21,7 +21,7 @@ opens it. This is from reading the code; a restore erases the key from the new s
 
 ## After the fixes
 
-`d3a2cec` addresses the first four, and their tests pass. A running device no longer has the key in any file. Two variants fail:
+`d3a2cec` addresses the first four and `e016c99` the fifth, and their tests pass. A running device no longer has the key in any file. Two variants fail:
 
 | Harm | History |
 |---|---|

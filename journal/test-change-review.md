@@ -128,3 +128,4 @@ ran no old version of a Rust test.
 | `joiner_that_a_file_drops_…` uses an unsaved grant | The old workload now keeps the joiner, which a test that was ignored asserts. |
 | `add_people` makes 42 grants instead of one | More events must survive the stale revocation. |
 | `hundred_quiet_topics_…` has 5,000 ms instead of 7,500; the thief's counter-revocation must succeed; 13 scenarios moved to `regressions` | Stricter. The test of `open-violations` went with its last scenario. |
+| `99357f0`, which landed later: a full holder's refusal no longer shows on another group's send | That send no longer waits for it. The refused send's own error is now asserted, which is what promise 7 asks for. |
