@@ -81,3 +81,6 @@ and each relay would learn which connections share a member.
 | The erased recovery key stayed in the WAL. | The commit that erases it truncates the WAL, unless a backup is being read. |
 
 A backup with a passphrase that is made before the lookup still contains the key.
+
+In seed 2008401642 a lookup of the own user showed a sibling's revocation, and the device sealed a grant for that sibling 11 ms later, before the
+lookup had ended. A found log that leaves the device live is now merged at once.

@@ -227,7 +227,9 @@ impl Replica for Engine {
     }
 
     fn record_revocations(&mut self, logs: &[UserLog]) -> Result<(), Error> {
-        self.transact(|transaction| logs.iter().try_for_each(|log| transaction.record_log(log)))
+        self.transact(|transaction| {
+            logs.iter().try_for_each(|log| transaction.record_found_log(log))
+        })
     }
 
     fn finish_lookups(&mut self, outcomes: &LookupOutcomes) -> Result<(), Error> {

@@ -91,6 +91,21 @@ impl Transaction<'_> {
         Ok(contact.filter(|_| is_unchecked).map(|contact| RevocationInbox::new(&contact.log)))
     }
 
+    /// Stores a `log` from a lookup. A sibling's exclusion binds this device at once. Its own waits
+    /// for the end of the lookup, which may repeat a reset.
+    pub fn record_found_log(&mut self, log: &UserLog) -> Result<(), Error> {
+        self.record_log(log)?;
+        let Some(own) = self.memory.contact.clone() else { return Ok(()) };
+        let mut merged = own.log.clone();
+        if merged.merge(log) == Ok(true)
+            && merged.is_live(self.memory.secrets.id())
+            && merged.has_revocation_outside(Some(&own.log))
+        {
+            self.merge_own_log(log)?;
+        }
+        Ok(())
+    }
+
     /// Acts on what a lookup of the user's own logs has found.
     pub(super) fn finish_own_lookup(&mut self, outcome: LookupOutcome) -> Result<(), Error> {
         self.check_reset(outcome)?;
