@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use hoska_wire::frame::{DeviceFrame, Refusal, RelayFrame};
+use hoska_wire::frame::{DeviceFrame, HolderVersion, Refusal, RelayFrame};
 use hoska_wire::query::{Answer, Difference};
 use hoska_wire::{Class, Envelope};
 
@@ -138,6 +138,19 @@ fn relay_corrupts_deliveries_and_pages() {
                 _ => {}
             }
             vec![frame]
+        });
+    });
+}
+
+#[test]
+fn relay_names_an_unknown_holder_before_every_frame() {
+    check_fault(|relay| {
+        relay.tamper = Box::new(|frame| {
+            let build_checkpoint = |handle| RelayFrame::Checkpoint {
+                handle,
+                versions: vec![HolderVersion { version: 1, holders: vec![[0; 8]] }],
+            };
+            vec![build_checkpoint(0), build_checkpoint(1), frame]
         });
     });
 }

@@ -81,6 +81,20 @@ fn heal_is_reported_only_for_the_topic_that_has_changed() {
 }
 
 #[test]
+fn closing_the_links_of_unreachable_homes_causes_no_further_checkpoint() {
+    let mut cluster = Cluster::start(4);
+    let group = cluster.create_group(1);
+    let [home, _, _, stand_in] = cluster.rank_relays(group.topic)[..] else { unreachable!() };
+    let device = cluster.connect_follower(home, group.topic);
+    cluster.isolate_relays(&[home, stand_in]);
+    cluster.run_seconds(7);
+    let versions = list_versions(&cluster, device);
+    assert!(versions.contains(&[cluster.get_id(stand_in)].into()));
+    cluster.run_seconds(10);
+    assert_eq!(list_versions(&cluster, device), versions);
+}
+
+#[test]
 fn new_subscriber_learns_of_holders_that_have_differed_for_a_while() {
     let mut cluster = Cluster::start(3);
     let group = cluster.create_group(1);

@@ -59,7 +59,7 @@ struct Account {
     /// A device has compared with it, and `digest` is not known yet.
     was_compared_early: bool,
     has_answered: bool,
-    /// As of the last [`Ledger::advance`].
+    /// As of the last [`Ledger::advance`] or answer.
     is_reachable: bool,
 }
 
@@ -90,7 +90,8 @@ impl Ledger {
         self.accounts.shrink_to_fit();
         if previous.iter().any(|it| it.was_compared_early && it.has_answered) {
             self.discard_reports();
-        } else if !previous.is_empty() {
+        } else if previous.iter().any(|account| account.is_reachable) {
+            // The loss of the others was recorded when they became unreachable.
             self.record_loss();
         }
         self.changed_at = now;
@@ -165,7 +166,9 @@ impl Ledger {
     }
 
     pub fn record_answer(&mut self, holder: Peer) {
-        self.accounts.iter_mut().for_each(|it| it.has_answered |= it.holder == holder);
+        if let Some(account) = self.accounts.iter_mut().find(|it| it.holder == holder) {
+            (account.has_answered, account.is_reachable) = (true, true);
+        }
     }
 
     /// Returns all versions if the subscribers must now compare with a new one.
