@@ -2,7 +2,7 @@
 
 ## Problem
 
-T8 allows 220 B per message beyond its text and parent. A hot group has 180 to 195 B, `t8-churn.toml` 383 B and `partition-heal.toml` 652 B.
+T8 allows 220 B per message beyond its text and parent. A hot group has 180 to 195 B, `t8-churn.toml` 383 B and `partition-heal.toml` had 652 B.
 
 ## Method
 
@@ -41,7 +41,7 @@ The one avoidable part was the [keys for strangers' revocations](stranger-revoca
 
 ## The waste in a partition
 
-The floor is 253 B for the events, and about 300 B with the transport of a hot group. The other 350 B are waste, and **none of it is removed here**.
+The floor is 253 B for the events, and about 300 B with the transport of a hot group. The other 350 B were waste. The remedies below are the first guesses; the next section has what was done.
 
 | Waste | Evidence | Remedy |
 |---|---|---|
@@ -53,3 +53,43 @@ The floor is 253 B for the events, and about 300 B with the transport of a hot g
 
 The rows overlap, since fewer rounds also mean fewer checkpoints and IDs. The missed messages themselves are fetched once, with 8% duplicates.
 A later run, at a load of 250, had 791 B and is void: 7,838 deliveries were late.
+
+## Removing the waste
+
+The same kind of patch logged each frame, each arrival and the cause of each round. Every figure is one run of `partition-heal.toml`
+with `--profile quick`, in bytes per applied message. Load changes them: the first run was saturated, had 4,130 late deliveries
+and is void. Its 908 B include 273 B of broadcasts by waiting devices, so only its other rows are used.
+
+| Frames | `d595d85`, void | Shorter IDs | Also steps 2 and 3 |
+|---|---|---|---|
+| Answers to `Compare` | 79 | 36 | 36 |
+| Answers to `List` | 40 | 33 | 34 |
+| `Checkpoint` with a new version | 30 | 11 | 11 |
+| `Checkpoint` without one | 33 | 11 | 1 |
+| Control events delivered twice | 39 | 38 | Under 2 |
+| Reported | 908 | 513 | 463 |
+
+| Step | Its own gain |
+|---|---|
+| 1. `Answer` omits the holder that the query has named, `Refused` names no relay, and `Checkpoint` has 8-byte prefixes | About 100 B: 31 B in each of 150,000 answers, and 41 B of checkpoints |
+| 2. A stand-in does not push the dependencies that it copies from a home | 37 B. It fetched the chain of keys by ID, and pushed each one. |
+| 3. `Compare` carries the newest known version, and the edge does not repeat that checkpoint | 10 B, and the TLS records of 32,000 frames. A comparison is 1 B longer. |
+| 4. The ledger does not report the loss of an unreachable holder again when its link closes | By estimate 15 B, from 8,300 rounds. It was not measured alone. |
+
+With all four steps, and with other changes to lists and fetches that landed meanwhile, two runs had **440 and 441 B** at a load of 50 to 70.
+The last clean run before the steps had 593 B. The slowest deliveries took 8.0 and 4.7 s, against 4.9 and 4.8 s before step 4; all were sent as
+the partition began, and the cause of the 8.0 s is unknown. `partition-heal-large-groups.toml` had 520 B and 3.7 s in one run, against
+[688 B](checkpoints.md#results) in an earlier version. **T8's 220 B is still missed, and about 140 B lie above the floor.**
+
+Options that we did not take:
+
+- **An index into the directory** in place of a prefix saves 5 B more, and names the wrong holder while the two sides have different directories.
+- **A flag for step 3**, that the device has had a checkpoint, has a race: an old checkpoint can cross a new `Subscribe`, which discards a newer one.
+  State at the edge misses the gaps that only the device sees. The version number has neither fault, but every checkpoint must list all versions.
+- **Not pushing uploaded control history** was the wrong guess for step 2. It was in the second run and gained nothing, because each side
+  of this scenario has a home. We dropped it. A side without a home still gets that history twice.
+- **Broadcasts to the edge alone** would let one relay keep its devices from answering requests. The copies cost 4 to 6 B in the clean runs, and 175 B in the saturated one.
+- **Fewer repetitions** would gain little by now: they are 5,200 of 77,000 rounds. With one connection, only they find an omission.
+
+The counts are from the third run. What remains is mostly per connection, of which a device has several in a partition: each gets every checkpoint and announcement
+(28 B), and runs its own rounds. Checkpoints cause 37,000 rounds, and about 7,300 follow from events that one connection has fetched and another has not named.
