@@ -38,7 +38,8 @@ after a void removal still has the original race.
 
 A review found that holding only the invitation loses a member: the grant was saved, its admin was lost before a sync, and the listed user never learned
 of the group. The grant or link is now held too, and is uploaded just before the merging key. If members invited instead, each would send a notice for every
-join. A later removal by the same device still makes the publisher supply the held grant as its dependency.
+join. A later removal by the same device made the publisher supply the held grant as its dependency, which lost the joiner in 3 of 3 runs on real processes, so
+it is held too. The grant and the invitation are still two uploads: killing the admin as soon as a member listed the joiner lost it in 1 of 3 runs.
 
 ## A stale grant that a courier uploads
 

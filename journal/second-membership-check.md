@@ -28,6 +28,8 @@ opens it. This is from reading the code; a restore erases the key from the new s
 | The member is still cut off, and nobody is told | The grant now waits with its invitation, but is published first. With one paused relay, killing the admin once a member lists the joiner lost it in 1 of 3 runs. A removal after the grant does not wait, and the grant reaches relays as its dependency: 3 of 3 runs. |
 | An excluded phone reads on, and nobody is told | It was recovered with a fast clock, before an offline reset by a laptop that does not know it and connects late. This is the price of the second fix, because the two histories differ only in the true time. |
 
+The removal now waits with the grant ([merging-keys.md](merging-keys.md)). The rest of both rows is in the threat model, and the test of the second asserts what does hold.
+
 ## Not broken
 
 | Area | Tried |

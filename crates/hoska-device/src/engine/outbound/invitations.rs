@@ -13,11 +13,11 @@ use crate::Error;
 use crate::engine::transaction::Transaction;
 
 impl Transaction<'_> {
-    /// Returns true if the invitations of `authored`, which is not submitted yet, wait for a sync:
-    /// the group exists and is not synced, and they or earlier ones admit a device.
+    /// Returns true if `authored`, which is not submitted yet, waits for a sync: the group exists
+    /// and is not synced, and `authored` admits a device or follows a queued admission.
     pub(super) fn needs_sync_to_invite(&mut self, authored: &Authored) -> Result<bool, Error> {
         let topic = authored.group;
-        if authored.invitations.is_empty() || self.memory.is_synced(topic) {
+        if self.memory.is_synced(topic) {
             return Ok(false);
         }
         let Some(group) = self.find_group(topic)? else { return Ok(false) };

@@ -135,7 +135,6 @@ fn revocation_reaches_a_group_whose_queued_invitations_went_only_into_a_file() {
 }
 
 #[test]
-#[ignore = "it fails; see journal/second-membership-check.md"]
 fn uploaded_removal_that_follows_a_stale_grant_binds_the_members() {
     let relay = &mut Relay::default();
     let [mut alice, mut bob, mut carol, mut mallory] =
@@ -148,4 +147,8 @@ fn uploaded_removal_that_follows_a_stale_grant_binds_the_members() {
     if relay.envelopes[event_count..].iter().any(|event| event.topic() == group) {
         check_is_excluded(relay, group, &mut bob, &mut mallory);
     }
+    relay.connect(&mut [&mut alice]);
+    check_is_excluded(relay, group, &mut bob, &mut mallory);
+    relay.connect(&mut [&mut carol]);
+    assert!(has_text(&mut carol, group, "secret"));
 }
