@@ -128,12 +128,13 @@ impl Links {
         }
     }
 
-    /// A relay whose uplink is full delays answers, but not handshakes.
+    /// A relay whose uplink is full delays pages, but neither handshakes nor comparisons.
     pub(super) fn send_trial_query(&mut self, connection: ConnectionId, now: Time) {
         let Some(link) = self.links.get_mut(&connection) else { return };
         link.last_use_time = now;
         let path = Path { connection, relay: link.relay, holder: link.relay };
-        self.send_query(path, Topic([0; 32]), WrapHint([0; 4]), Query::Compare(Vec::new()));
+        let query = Query::Fetch { ids: Vec::new(), max_bytes: 0 };
+        self.send_query(path, Topic([0; 32]), WrapHint([0; 4]), query);
     }
 
     /// Returns how long `round_trip_count` round trips of a trial may take. The windows keep a queue
