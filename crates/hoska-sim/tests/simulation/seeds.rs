@@ -80,7 +80,8 @@ fn scenarios_that_are_known_to_be_late_keep_every_other_promise() {
 #[test]
 #[ignore = "these fail; see docs/testing.md"]
 fn scenarios_that_are_known_to_fail_keep_every_promise() {
-    let failures = run_stored_scenarios("known-failures", |_| true);
+    let directory_names = ["known-failures", "open-violations"];
+    let failures = directory_names.map(|name| run_stored_scenarios(name, |_| true)).concat();
     assert!(failures.is_empty(), "{failures:#?}");
 }
 
