@@ -110,3 +110,21 @@ Three rounds, to look for a regression. T2, T4, T7 and T5 at reference rates wer
 Every range overlaps the earlier one and the machine differs, so this shows neither a regression nor a gain. It does change two
 verdicts. One T9 run is just under the goal, while another at 105% shows that one capacity run is uncertain by 5% or more. Catch-up of
 100,000 events has medians on both sides of its goal, depending on the machine.
+
+## The summary against the baseline
+
+`66b279a` is the first commit in which the whole system ran. It alternated with `9566640` for three rounds of
+`hoska-bench baseline`, `unblock` twice and `catch-up --cores 4,1`. No run is omitted. A cheaper load generator accounts for
+most of the gain in CPU per delivery, about a third of the baseline's figure, and for a small part of the gain in latency.
+
+| | Baseline | Now | Ratio of medians |
+|---|---|---|---|
+| Unblock, events/s | 46,200 (38,900–55,700) | 103,500 (81,800–134,300) | 2.2 |
+| Catch-up on 4 cores, events/s | 56,800 (45,900–61,500) | 91,700 (87,100–105,500) | 1.6 |
+| Catch-up on 1 core, events/s | 36,700 (35,400–38,000) | 49,300 (43,500–52,600) | 1.3 |
+| Send-to-apply p50 on loopback, ms | 7.4 (7.3–7.7) | 6.4 (6.1–6.6) | 0.86 |
+| Send-to-apply p99 on loopback, ms | 14.8 (13.6–15.1) | 11.1 (10.6–12.2) | 0.75 |
+| Device CPU per delivery, µs | 809 (794–811) | 514 (500–523) | 0.64 |
+| Peak RSS in unblock, MiB | 21.0 (20.7–21.5) | 22.8 (22.3–23.2) | 1.09, a regression |
+| Peak RSS in catch-up on 4 cores, MiB | 29.5 (28.6–30.2) | 32.7 (30.8–32.9) | 1.11, a regression |
+| Peak RSS in catch-up on 1 core, MiB | 25.1 (25.0–25.2) | 29.6 (29.4–29.8) | 1.18, a regression |
