@@ -103,18 +103,21 @@ fn request_event(world: &mut World, device: usize, topic: Topic, id: EventId) {
 }
 
 #[test]
-fn unanswered_fetch_is_sent_once_on_each_connection() {
-    let (mut world, mut history) = (World::new(2), History::new(1, 10));
-    world.add_sender(&history);
-    let member = world.add_member(LinkProfile::REFERENCE, &history);
-    world.run_for(PROMISE);
-    for relay in &mut world.relays {
-        relay.ignore =
-            |frame| matches!(frame, DeviceFrame::Query { .. } | DeviceFrame::Compare { .. });
+fn unanswered_fetch_is_sent_once_on_each_connection_and_starts_at_most_one_trial() {
+    for (relay_count, trial_count) in [(2, 0), (3, 1)] {
+        let (mut world, mut history) = (World::new(relay_count), History::new(1, 10));
+        world.add_sender(&history);
+        let member = world.add_member(LinkProfile::REFERENCE, &history);
+        world.run_for(PROMISE);
+        for relay in &mut world.relays {
+            relay.ignore =
+                |frame| matches!(frame, DeviceFrame::Query { .. } | DeviceFrame::Compare { .. });
+        }
+        world.traffic.clear();
+        request_event(&mut world, member, history.topic, history.add_messages(1)[0].id());
+        assert_eq!(world.traffic.get("Connect").map_or(0, |(count, _)| *count), trial_count);
+        assert_eq!(world.traffic["Query"].0, 2 + trial_count);
     }
-    world.traffic.clear();
-    request_event(&mut world, member, history.topic, history.add_messages(1)[0].id());
-    assert_eq!(world.traffic["Query"].0, 2);
 }
 
 #[test]
