@@ -111,7 +111,7 @@ ran no old version of a Rust test.
 |---|---|---|
 | `seed-1000005161`, `seed-2001002533`, `upload-through-a-slow-edge-1282015` | Moved to `known-failures` by the commits that made them late; only the last move was in the journal | **The first two are restored.** All three pass 20 of 20 seeds at `b2dd1c4`; at `6391715`, the second failed one. I restored the third too, but at `d3a2cec` its first seed is 1.7s late, so it is back in `known-failures`. That is a regression of the product. |
 | `random_histories.rs` | A history that ended without a member passed, also one without resignations | **Restored.** That is a violation unless every added user has asked to leave or was removed. This fix is the reviewer's own. |
-| `unanswered_fetch_is_sent_once_on_each_connection`, `control_event_is_not_fetched_while_a_round_reads_it` | Two relays instead of three | **Not restored.** The device now dials a third relay for overdue work, so the old counts are wrong. But nothing now bounds the repeated fetches on that third connection. |
+| `unanswered_fetch_is_sent_once_on_each_connection`, `control_event_is_not_fetched_while_a_round_reads_it` | Two relays instead of three | **The first runs with three relays again, and bounds the trial; the second is not restored.** The device now dials a third relay for overdue work, so the old counts are wrong. But nothing now bounds the repeated fetches on that third connection. |
 
 ### Accepted
 

@@ -127,6 +127,10 @@ impl Engine {
 
     /// A refused transaction may have spilled pages into the WAL, which keeps their space.
     fn recover_space(&mut self) -> Result<(), Error> {
+        if !self.reserve.measure_space(&self.connection)?.is_low() && !self.reserve.has_large_wal()
+        {
+            return Ok(());
+        }
         self.commit_deferred()?;
         self.truncate_wal()
     }

@@ -194,6 +194,12 @@ impl Reserve {
         release_space(file, size).map_err(|source| Error::from_io(&self.database_path, source))
     }
 
+    /// Returns whether the WAL takes more space than live commits leave in it.
+    pub fn has_large_wal(&self) -> bool {
+        let path = self.database_path.with_file_name(database::WAL_FILE_NAME);
+        path.metadata().is_ok_and(|wal| wal.len() > GRANULARITY)
+    }
+
     /// Returns whether the file had its target size at the last measurement.
     pub fn is_complete(&self) -> bool {
         self.file.is_none()
