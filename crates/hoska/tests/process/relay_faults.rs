@@ -69,7 +69,8 @@ fn devices_fail_over_from_a_paused_edge() {
         let index = fixture.find_relay_index(edge);
         fixture.cluster.relays[index].process.send_signal(Signal::STOP).unwrap();
         load.wait_for_progress();
-        assert_ne!(load.senders[sender_index].wait_for_edge(), edge);
+        // Hedges and fetches through the standby can deliver before the edge's timeout ends.
+        wait_until("the edge has changed", || load.senders[sender_index].wait_for_edge() != edge);
         fixture.cluster.relays[index].process.send_signal(Signal::CONT).unwrap();
         load.wait_for_progress();
     }
