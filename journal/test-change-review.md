@@ -129,3 +129,31 @@ ran no old version of a Rust test.
 | `add_people` makes 42 grants instead of one | More events must survive the stale revocation. |
 | `hundred_quiet_topics_…` has 5,000 ms instead of 7,500; the thief's counter-revocation must succeed; 13 scenarios moved to `regressions` | Stricter. The test of `open-violations` went with its last scenario. |
 | `99357f0`, which landed later: a full holder's refusal no longer shows on another group's send | That send no longer waits for it. The refused send's own error is now asserted, which is what promise 7 asks for. |
+
+## `c7a196f` and `37b14d8`
+
+A model that wrote neither commit read both and ran nothing. The run counts and times are those reported by the change's author.
+
+### `c7a196f`: `devices_fail_over_from_a_paused_edge`
+
+The old assertion required a new edge as soon as `wait_for_progress` returned. It failed once in four full test runs on a loaded machine.
+By the logs, that run ended about 2 s after the relay was paused, with all messages saved and shown. In 48 instrumented repetitions the edge
+had always changed before progress, which took 1.4 to 2.7 s. The failure was therefore not reproduced, and its cause is inferred.
+
+**The old assertion was wrong.** `docs/sync.md` allows 3.8 s to replace a silent edge after late heartbeats, and does not order that before
+delivery. Hedges and fetches through the standby can finish earlier, and `prefer_auditor` leaves an edge with a late heartbeat to its timeout.
+An unchanged edge after 2 s breaks no promise.
+
+**The new assertion is not as strict, and is not accepted as it is.** It still requires a new edge while the relay is paused, and the workload and
+the checks for loss are unchanged. But `wait_until` adds up to 90 s after progress. A failover that takes 60 s while the standby delivers failed
+the old test and passes the new one. The simulated tests in `sync_client/failover.rs` are unchanged, but they do not run real processes.
+
+A replacement is acceptable if its deadline counts from the pause and follows from the documented time: for example 10 s, which is the 3.8 s
+plus slack for load, and equals the delivery promise.
+
+### `37b14d8`: the unanswered fetch with three relays
+
+**Accepted, and stricter than its parent.** The case with two relays keeps its two queries, and now also requires no dial. The case with three
+requires exactly one dial and three queries for six fetch attempts, which follows from "Work waits on every path" in `docs/sync.md`.
+Both counts are totals, so they do not show which connection carried each query; that was the same before.
+`control_event_is_not_fetched_while_a_round_reads_it` is not changed by this commit.
