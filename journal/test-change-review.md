@@ -157,3 +157,5 @@ plus slack for load, and equals the delivery promise.
 requires exactly one dial and three queries for six fetch attempts, which follows from "Work waits on every path" in `docs/sync.md`.
 Both counts are totals, so they do not show which connection carried each query; that was the same before.
 `control_event_is_not_fetched_while_a_round_reads_it` is not changed by this commit.
+
+The test now has that deadline: the edge must have changed 10 s after the pause, or when the messages are delivered if that is later.
