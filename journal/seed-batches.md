@@ -1,0 +1,58 @@
+# New seeds on every commit
+
+## Problem
+
+The last batch of `6391715` had 2 violations in 12,000 seeds. A second one had 11 in 12,000, so a few thousand seeds say little about a rule.
+
+## Method
+
+Each batch used unused seeds of all four kinds on the newest commit, and each violation was shrunk. The share of mishaps varied from a quarter
+to 62%, so the rows are comparable only roughly.
+
+| Commit | Seeds | Late | Other violations |
+|---|---|---|---|
+| `2b9f6cc` | 11,000 | 27 | 5 |
+| `a4dcafc` | 11,000 | 15 | 6 |
+| `a64e50b` | 11,000 | 19 | 0 |
+| `bd34433` | 11,000 | 19 | 0 |
+| `f46b459` | 7,000 | 19 | 4 |
+| `09cb562` | 11,000 | 16 | 3 |
+| `a6bb19b` | 11,000 | 16 | 2 |
+| `0055ac9` | 9,000 | 15 | 1 |
+| `612e12a` | 13,000 | 27 | 0 |
+| `acfcad6` | 13,000 | 16 | 2 |
+| `e10e397` | 13,000 | 25 | 1 |
+| `85bcf72` | 13,000 | 11 | 0 |
+| `abe17e7` | 13,000 | 11 | 1 |
+| `b2dd1c4` | 26,000 | 13 | 3 |
+| `d3a2cec` | 13,000 | 8 | 1 |
+| `c3978c9` | 13,000 | 9 | 1 |
+| `1df2d76` | 8,000 | 8 | 1 |
+| `daeb686` | 40,000 | 27 | 0 |
+| `470b0b2` | 80,000 | 52 | 2 |
+| `eb0eb6d` | 20,000 | 21 | 2 |
+
+The simulator's profile is flat: creating stores takes 12% and rebuilding relays' routes 14%. A release build was 1.4 times as fast as one
+without LTO, and profile-guided optimization added 1.3 times. Another allocator and a temporary directory in memory gained nothing. Each is one run on a loaded machine.
+
+## What the batches showed
+
+- Two changes made messages or invitations never arrive, and each passed its author's tests. `run` counts those as late, so read the worst lateness too.
+  One was an export that emptied the set of groups with work. The other was a round that read 2^32 epochs.
+- The rate of violations fell from about 1 in 1,000 to 1 in 35,000, and almost every remaining one has a cause of its own.
+- The checker was wrong twice, about forged messages that a restoration reopens ([review](test-change-review.md)).
+
+## Not fixed
+
+`tests/simulation/open-violations` has the scenarios. Three of them fall under limits that the threat model states: the creator's return, the
+lookup that times out, and the control history of an outdated contact. They got no exemption, because users would not expect those outcomes.
+
+| Scenario | An option | Its cost |
+|---|---|---|
+| A grant is ratified without its removal | Reject a grant that an unopenable key follows | It drops honest joiners of a newly linked decider. |
+| A restoration is concurrent with a revocation | Rotate before a message when a dropped user has a new revocation | Not tried |
+| A cutoff omits a fork from before the decider | List a key for the epochs before the decider's admission, as for expired messages | The target could backdate unmarked messages there. |
+
+Seed 1010306219 does not end. The devices seal few events, but record tens of thousands as opaque. The probable cause, which is not confirmed: a
+corrupting relay gives each copy of a notice a new ID, a device that cannot open it records it as opaque and uploads it as a repair, and the
+relay corrupts those too. Notices on group topics and in sibling inboxes have made unopenable ones common. A device should probably not upload them.
