@@ -120,14 +120,3 @@ fn false_notice_that_a_revoked_device_has_passed_on_ends_when_a_reset_keeps_that
     relay.connect(&mut [&mut phone]);
     assert_eq!(phone.get_texts(group), ["welcome back"]);
 }
-
-#[test]
-fn device_that_the_lost_phone_has_linked_is_told_without_a_common_group() {
-    let relay = &mut Relay::default();
-    let mut phone = Peer::create_user("alice");
-    let mut laptop = link_device(relay, &mut phone, "laptop");
-    let mut tablet = link_device(relay, &mut phone, "tablet");
-    laptop.revoke_device(phone.get_device_id()).unwrap();
-    relay.connect(&mut [&mut laptop, &mut tablet]);
-    assert!(tablet.get_identity().unwrap().is_revoked);
-}

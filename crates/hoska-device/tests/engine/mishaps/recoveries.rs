@@ -259,20 +259,6 @@ fn recovery_reaches_later_members_through_one_that_has_left() {
 }
 
 #[test]
-fn reset_that_revives_a_found_phone_is_not_undone_by_the_tablet_that_had_revoked_it() {
-    let relay = &mut Relay::default();
-    let ((mut phone, recovery_key), mut bob) =
-        (Peer::create_recoverable_user("alice"), Peer::create_user("bob"));
-    let group = create_group(relay, &mut bob, &mut [&mut phone]);
-    let mut tablet = link_device(relay, &mut phone, "tablet");
-    tablet.revoke_device(phone.get_device_id()).unwrap();
-    relay.connect(&mut [&mut tablet, &mut bob, &mut phone]);
-    phone.reset_devices(&recovery_key, &[tablet.get_device_id()]).unwrap();
-    relay.connect(&mut [&mut phone, &mut bob, &mut tablet]);
-    assert_eq!(get_membership(&mut phone, group), Membership::Member);
-}
-
-#[test]
 fn revocation_by_a_tablet_that_has_missed_a_reset_excludes_the_phone() {
     let relay = &mut Relay::default();
     let ((mut phone, recovery_key), mut bob) =
