@@ -4,7 +4,7 @@ use rusqlite::Connection;
 
 /// The scripts at index `n` turn version `n` into version `n + 1`. A new store runs them all, so
 /// it has exactly the schema of a migrated one.
-const MIGRATIONS: [&[&str]; 3] = [
+const MIGRATIONS: [&[&str]; 4] = [
     &[hoska_gate::SCHEMA, include_str!("schema/v1.sql")],
     &[
         include_str!("schema/v2/membership.sql"),
@@ -14,6 +14,13 @@ const MIGRATIONS: [&[&str]; 3] = [
         include_str!("schema/v2/transfer.sql"),
     ],
     &[include_str!("schema/v3/membership.sql"), include_str!("schema/v3/sibling_inbox.sql")],
+    &[
+        include_str!("schema/v4/clients.sql"),
+        include_str!("schema/v4/membership.sql"),
+        include_str!("schema/v4/saving.sql"),
+        include_str!("schema/v4/storage.sql"),
+        include_str!("schema/v4/sync.sql"),
+    ],
 ];
 
 /// The value of `PRAGMA user_version` in a current store.
