@@ -1,4 +1,5 @@
-"""E4: a wrong path or an occupied port must not be `HoskaError.Internal`, whose remedy is to reopen the store.
+"""E4: a wrong path or an occupied port must not be `HoskaError.Internal`, whose remedy is to reopen
+the store.
 
 `HOSKA_BINDINGS` is the directory with `hoska.py`. `--control` uses a valid path and a free port.
 """

@@ -1,4 +1,5 @@
-"""E6: the example bot must keep answering after it has lost its position, also with a deleted conversation.
+"""E6: the example bot must keep answering after it has lost its position, also with a deleted
+conversation.
 
 `HOSKA_BINDINGS` is the directory with `hoska.py`, and `HOSKA_BOT` the bot's source file.
 `--control` leaves the group without deleting the conversation.

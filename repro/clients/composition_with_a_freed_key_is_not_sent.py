@@ -1,4 +1,5 @@
-"""A9: after `edit` has cancelled the send that has a key, a composition with that key must be sent or refused.
+"""A9: after `edit` has cancelled the send that has a key, a composition with that key must be sent
+or refused.
 
 `--control` repeats the send with a new key.
 """

@@ -1,4 +1,5 @@
-"""B7, S11: saved files that are requested together must not arrive far later than if requested in turn.
+"""B7, S11: saved files that are requested together must not arrive far later than if requested in
+turn.
 
 `--control` requests each file only when the previous one is complete.
 """

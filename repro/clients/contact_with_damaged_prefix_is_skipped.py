@@ -1,4 +1,5 @@
-"""A24: in a pasted list, a contact with a damaged prefix must be an error or be added, never be skipped.
+"""A24: in a pasted list, a contact with a damaged prefix must be an error or be added, never be
+skipped.
 
 `--control` pastes the intact contacts.
 """

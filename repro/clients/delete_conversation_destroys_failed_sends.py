@@ -47,7 +47,10 @@ def check_failed_send(environment, is_control):
         return None
     return (
         "a refusal, or a failed send that keeps its text and file",
-        f"the deletion exited with {deletion.returncode}, then `recover-file` printed {recovery.stderr.strip()!r}",
+        (
+            f"the deletion exited with {deletion.returncode}, then `recover-file` printed "
+            f"{recovery.stderr.strip()!r}"
+        ),
     )
 
 

@@ -1,4 +1,5 @@
-"""A21: `hoska send NAME` must not choose a direct conversation that the peer has left over the current one.
+"""A21: `hoska send NAME` must not choose a direct conversation that the peer has left over the
+current one.
 
 `--control` gives the first conversation the web client's name for direct conversations.
 """

@@ -1,7 +1,7 @@
 """A16, A17: a read and dismissed message must stay so when a restored sender seals its draft again.
 
-The second copy precedes the first in display order, because the restored device has seen fewer messages.
-`--control` omits the restored copy.
+The second copy precedes the first in display order, because the restored device has seen fewer
+messages. `--control` omits the restored copy.
 """
 
 import shutil

@@ -8,9 +8,13 @@ import struct
 
 from support import append_tiff_directory, run_scenario, transfer_file
 
-POSITION = b"<exif:GPSLatitude>23,48.738N</exif:GPSLatitude><exif:GPSLongitude>90,24.738E</exif:GPSLongitude>"
+POSITION = (
+    b"<exif:GPSLatitude>23,48.738N</exif:GPSLatitude>"
+    b"<exif:GPSLongitude>90,24.738E</exif:GPSLongitude>"
+)
 XMP = (
-    b'<x:xmpmeta xmlns:x="adobe:ns:meta/"><rdf:RDF xmlns:rdf="http://www.w3.org/1999/02/22-rdf-syntax-ns#">'
+    b'<x:xmpmeta xmlns:x="adobe:ns:meta/"><rdf:RDF '
+    b'xmlns:rdf="http://www.w3.org/1999/02/22-rdf-syntax-ns#">'
     b'<rdf:Description xmlns:exif="http://ns.adobe.com/exif/1.0/">'
     + POSITION
     + b"</rdf:Description></rdf:RDF></x:xmpmeta>"

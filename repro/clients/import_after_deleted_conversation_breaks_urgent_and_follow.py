@@ -1,4 +1,5 @@
-"""A12, A17, S17: an imported message of a deleted conversation must not hide other groups' messages.
+"""A12, A17, S17: an imported message of a deleted conversation must not hide other groups'
+messages.
 
 `--control` leaves the group without deleting the conversation.
 """
@@ -66,7 +67,8 @@ def check_commands(environment, is_control):
     urgent = run_command(reader, "urgent")
     if urgent.returncode != 0 or LIVE_TEXT not in urgent.stdout:
         failures.append(
-            f"`hoska urgent` exited with {urgent.returncode}, stdout {urgent.stdout!r}, {urgent.stderr!r}"
+            f"`hoska urgent` exited with {urgent.returncode}, stdout {urgent.stdout!r}, "
+            f"{urgent.stderr!r}"
         )
     if not follower.is_running() or LIVE_TEXT not in follow_log.read_text():
         failures.append(f"`hoska follow` ended with {follow_log.read_text()!r}")

@@ -1,9 +1,21 @@
-"""A download that was requested before its chunks reached the relays stays at status 202 after they have."""
+"""A download that was requested before its chunks reached the relays stays at status 202 after they
+have.
+"""
 
 import os
 import time
 
-from support import *  # noqa: F403
+from client import Environment, require, wait_until
+
+from support import (
+    IS_CONTROL,
+    PromiseViolation,
+    request_attachment,
+    run_scenario,
+    send_file,
+    wait_for_group,
+    wait_until_all_saved,
+)
 
 SENDER_OUTAGE_S = 0 if IS_CONTROL else 50
 DEADLINE_S = 10
@@ -42,12 +54,15 @@ def run(environment: Environment) -> None:
         time.sleep(0.2)
     download_s = time.monotonic() - saved_time
     print(
-        f"status {response[0]} {download_s:.1f} s after the file was saved; longest stall {longest_stall_s:.1f} s"
+        f"status {response[0]} {download_s:.1f} s after the file was saved; longest stall "
+        f"{longest_stall_s:.1f} s"
     )
     if longest_stall_s > DEADLINE_S or response[0] != 200:
         raise PromiseViolation(
-            f"expected: progress within {DEADLINE_S} s of the file being saved; got: repeated GETs returned "
-            f"{stalled_progress.decode()} for {longest_stall_s:.1f} s, and status {response[0]} after {download_s:.1f} s"
+            f"expected: progress within {DEADLINE_S} s of the file being saved; got: "
+            "repeated GETs returned "
+            f"{stalled_progress.decode()} for {longest_stall_s:.1f} s, and status "
+            f"{response[0]} after {download_s:.1f} s"
         )
     require(response[1] == content, "the downloaded file differs")
 

@@ -1,8 +1,22 @@
-"""A restored device repeats a file send with its key. Members hide that saved copy, and show one without chunks."""
+"""A restored device repeats a file send with its key. Members hide that saved copy, and show one
+without chunks.
+"""
 
+import os
 import time
 
-from support import *  # noqa: F403
+from client import Device, Environment, wait_until
+
+from support import (
+    IS_CONTROL,
+    PromiseViolation,
+    request_attachment,
+    run_command,
+    run_scenario,
+    send_file,
+    wait_for_group,
+    wait_until_all_saved,
+)
 
 DOWNLOAD_TIMEOUT_S = 30
 KEY_PARAMETER = "&idempotency_key=report-1"
@@ -45,7 +59,8 @@ def run(environment: Environment) -> None:
         if time.monotonic() > deadline:
             raise PromiseViolation(
                 "expected: a listed message has the file of the saved operation; "
-                f"got: the listed messages return {[(status, body[:60]) for status, body in responses]}"
+                "got: the listed messages return "
+                f"{[(status, body[:60]) for status, body in responses]}"
             )
         time.sleep(0.5)
 

@@ -1,6 +1,18 @@
 """After a readmission has reopened an opaque message, the conversation can never be deleted."""
 
-from support import *  # noqa: F403
+from client import Environment, wait_until
+
+from support import (
+    IS_CONTROL,
+    PromiseViolation,
+    get_membership,
+    get_texts,
+    request_status,
+    run_scenario,
+    transfer_events,
+    wait_for_group,
+    wait_until_all_saved,
+)
 
 
 def run(environment: Environment) -> None:
@@ -13,7 +25,8 @@ def run(environment: Environment) -> None:
     wait_for_group([admin], group_id)
     wait_until_all_saved(creator)
 
-    # The admin adds the member offline, concurrently with its own removal, so the member is dropped.
+    # The admin adds the member offline, concurrently with its own removal, so the member is
+    # dropped.
     admin.stop()
     admin.start(offline=True)
     creator.remove_member(group_id, admin.get_user_id())
@@ -60,7 +73,8 @@ def run(environment: Environment) -> None:
         member.stop()
         member.start()
     raise PromiseViolation(
-        f"expected: DELETE of the left conversation returns 200; got: {status} {body}, also after a restart"
+        f"expected: DELETE of the left conversation returns 200; got: {status} {body}, "
+        "also after a restart"
     )
 
 

@@ -1,6 +1,15 @@
 """A dropped user, who has not left, can delete the conversation."""
 
-from support import *  # noqa: F403
+from client import Environment, wait_until
+
+from support import (
+    IS_CONTROL,
+    PromiseViolation,
+    create_group_with_dropped_member,
+    get_membership,
+    request_status,
+    run_scenario,
+)
 
 
 def run(environment: Environment) -> None:
@@ -21,8 +30,10 @@ def run(environment: Environment) -> None:
     status, body = request_status(member, "DELETE", f"/v1/groups/{group_id}")
     if status != 403:
         raise PromiseViolation(
-            f"expected: 403, because the user has not left; got: {status} {body}; the group is listed: "
-            f"{group_id in member.get_group_names()}; its draft is {member.get_operation(operation_id)['state']}"
+            f"expected: 403, because the user has not left; got: {status} {body}; the "
+            "group is listed: "
+            f"{group_id in member.get_group_names()}; its draft is "
+            f"{member.get_operation(operation_id)['state']}"
         )
 
 

@@ -1,8 +1,24 @@
-"""Once urgent messages have used the reserve, the user cannot leave, and therefore cannot delete the conversation."""
+"""Once urgent messages have used the reserve, the user cannot leave, and therefore cannot delete
+the conversation.
+"""
 
+import subprocess
 import time
 
-from support import *  # noqa: F403
+from client import Device, Environment
+
+from support import (
+    IS_CONTROL,
+    PromiseViolation,
+    enter_namespaces,
+    fill_disk,
+    mount_tmpfs,
+    request_status,
+    run_scenario,
+    unmount,
+    wait_for_group,
+    wait_until_all_saved,
+)
 
 GROUP_COUNT = 6
 
@@ -33,7 +49,8 @@ def run(environment: Environment) -> None:
 
         user_id, leave_statuses = device.get_user_id(), []
         for group_id in group_ids:
-            # A leave can fit into the free space of existing pages, so each follows its own urgent messages.
+            # A leave can fit into the free space of existing pages, so each follows its own urgent
+            # messages.
             for text_length in (2000, 20, 20):
                 send_until_refused(device, group_id, text_length, 10 if IS_CONTROL else 5000)
             leave_statuses.append(
@@ -43,7 +60,8 @@ def run(environment: Environment) -> None:
             group_id = group_ids[leave_statuses.index(507)]
             status, body = request_status(device, "DELETE", f"/v1/groups/{group_id}?force=true")
             raise PromiseViolation(
-                f"expected: a full device can leave and delete; got: the leaves return {leave_statuses}, and deleting "
+                "expected: a full device can leave and delete; got: the leaves return "
+                f"{leave_statuses}, and deleting "
                 f"such a conversation returns {status} {body}"
             )
     finally:

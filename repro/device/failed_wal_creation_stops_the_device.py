@@ -1,10 +1,13 @@
-"""One failed creation of the WAL after a large import makes the device exit and report a failed fsync."""
+"""One failed creation of the WAL after a large import makes the device exit and report a failed
+fsync.
+"""
 
 import contextlib
 import time
 
-from support import *  # noqa: F403
-from client import ContractError
+from client import ContractError, Environment
+
+from support import IS_CONTROL, PromiseViolation, inject_fault, request_status, run_scenario
 
 
 def run(environment: Environment) -> None:
@@ -16,7 +19,8 @@ def run(environment: Environment) -> None:
     group_id = device.create_group("own", [])
     device.import_lines(exporter.export_lines())
 
-    # The large import has selected a rollback journal. A few small transactions select the WAL again.
+    # The large import has selected a rollback journal. A few small transactions select the WAL
+    # again.
     fault = (
         contextlib.nullcontext()
         if IS_CONTROL
@@ -37,7 +41,8 @@ def run(environment: Environment) -> None:
             (line.partition("ERROR ")[2] for line in log_lines if "ERROR" in line), log_lines[-1]
         )
         raise PromiseViolation(
-            f"expected: at most one request fails, and the device runs on; got: it exits with {cause!r}"
+            "expected: at most one request fails, and the device runs on; got: it exits "
+            f"with {cause!r}"
         )
     device.send_message(group_id, "after the fault")
 

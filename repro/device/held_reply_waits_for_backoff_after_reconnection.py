@@ -1,8 +1,21 @@
-"""A held reply stays held after a reconnection, although relays have its parent, until a stored backoff ends."""
+"""A held reply stays held after a reconnection, although relays have its parent, until a stored
+backoff ends.
+"""
 
 import time
 
-from support import *  # noqa: F403
+from client import Environment, wait_until
+
+from support import (
+    IS_CONTROL,
+    PromiseViolation,
+    export_after,
+    get_texts,
+    run_scenario,
+    wait_for_group,
+    wait_until_all_saved,
+    wait_until_caught_up,
+)
 
 # The interval between requests is then 38 s.
 CONNECTED_WAIT_S = 2 if IS_CONTROL else 50

@@ -1,8 +1,20 @@
-"""An imported event that the device already holds from a relay counts as saved and is never uploaded."""
+"""An imported event that the device already holds from a relay counts as saved and is never
+uploaded.
+"""
 
 import time
 
-from support import *  # noqa: F403
+from client import Environment, require, wait_until
+
+from support import (
+    IS_CONTROL,
+    PromiseViolation,
+    create_group_with_dropped_member,
+    get_texts,
+    request_status,
+    run_scenario,
+    wait_for_group,
+)
 
 TEXT = "only the file has this message"
 
@@ -25,7 +37,8 @@ def run(environment: Environment) -> None:
     if IS_CONTROL:
         courier.stop()
 
-    # With one reachable relay, the message gets one receipt and is delivered. The courier holds it for its key.
+    # With one reachable relay, the message gets one receipt and is delivered. The courier holds it
+    # for its key.
     last_relay, *other_relays = cluster.relays
     for relay in other_relays:
         relay.process.kill()
@@ -59,8 +72,10 @@ def run(environment: Environment) -> None:
     while TEXT not in get_texts(reader, group_id):
         if time.monotonic() > deadline:
             raise PromiseViolation(
-                "expected: at unsaved_imports = 0, relays have the imported message and a member receives it; "
-                f"got: the member lacks it after 30 s, with unsaved_imports = {courier.get_status()['unsaved_imports']}"
+                "expected: at unsaved_imports = 0, relays have the imported message and "
+                "a member receives it; "
+                "got: the member lacks it after 30 s, with unsaved_imports = "
+                f"{courier.get_status()['unsaved_imports']}"
             )
         time.sleep(0.2)
 

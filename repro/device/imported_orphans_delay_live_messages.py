@@ -1,10 +1,26 @@
-"""Millions of imported orphans make the live messages of another group late. Requires the Python package blake3."""
+"""Millions of imported orphans make the live messages of another group late. Requires the Python
+package blake3.
+"""
 
+import base64
 import itertools
+import os
 import struct
 import time
 
-from support import *  # noqa: F403
+from client import Environment, wait_until
+
+from support import (
+    CLASS_MESSAGE,
+    IS_CONTROL,
+    PromiseViolation,
+    enter_namespaces,
+    mount_tmpfs,
+    request_status,
+    run_scenario,
+    unmount,
+    wait_for_group,
+)
 
 IMPORT_COUNT = 1 if IS_CONTROL else 35
 KEY_COUNT_PER_IMPORT = 200
@@ -73,7 +89,8 @@ def run(environment: Environment) -> None:
         print(*courier.data_directory.with_suffix(".log").read_text().splitlines()[-3:], sep="\n")
         if max(delays) > DEADLINE_S:
             raise PromiseViolation(
-                f"expected: urgent messages are applied within {DEADLINE_S} s; got: {max(delays):.1f} s with {held_count} held"
+                f"expected: urgent messages are applied within {DEADLINE_S} s; got: "
+                f"{max(delays):.1f} s with {held_count} held"
             )
     finally:
         unmount(environment.root)

@@ -1,8 +1,20 @@
 """After one read of device.db fails with EIO, the running device never receives or sends again."""
 
+import json
 import time
 
-from support import *  # noqa: F403
+from client import Environment, require, wait_until
+
+from support import (
+    IS_CONTROL,
+    PromiseViolation,
+    inject_fault,
+    request_status,
+    run_scenario,
+    wait_for_group,
+    wait_until_all_saved,
+    wait_until_caught_up,
+)
 
 OBSERVATION_S = 30
 
@@ -37,7 +49,8 @@ def run(environment: Environment) -> None:
     deadline, send_result = time.monotonic() + OBSERVATION_S, (0, "")
     while time.monotonic() < deadline:
         if not recipient.process.is_running():
-            # Stopping is a valid reaction to an I/O error, because a supervisor or the user can see it.
+            # Stopping is a valid reaction to an I/O error, because a supervisor or the user can see
+            # it.
             recipient.start()
         send_result = request_status(
             recipient, "POST", f"/v1/groups/{group_id}/messages", {"text": "reply"}
@@ -50,8 +63,10 @@ def run(environment: Environment) -> None:
     recipient.start()
     wait_until(lambda: is_applied(urgent), "a restart repairs the device")
     raise PromiseViolation(
-        f"expected: after one transient read error, the saved urgent message is applied within 10 s and sends work; "
-        f"got: after {OBSERVATION_S} s applied={was_applied}, and a send returns {send_result[0]} {send_result[1]}"
+        "expected: after one transient read error, the saved urgent message is applied "
+        "within 10 s and sends work; "
+        f"got: after {OBSERVATION_S} s applied={was_applied}, and a send returns "
+        f"{send_result[0]} {send_result[1]}"
     )
 
 

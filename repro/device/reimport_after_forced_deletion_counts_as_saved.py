@@ -1,8 +1,20 @@
-"""After a forced deletion, importing the same file again stores and uploads nothing, and reports it as saved."""
+"""After a forced deletion, importing the same file again stores and uploads nothing, and reports it
+as saved.
+"""
 
 import time
 
-from support import *  # noqa: F403
+from client import Environment, HttpError
+
+from support import (
+    IS_CONTROL,
+    PromiseViolation,
+    get_texts,
+    run_scenario,
+    wait_for_group,
+    wait_until_all_saved,
+    wait_until_caught_up,
+)
 
 TEXT = "only the file has this message"
 

@@ -1,8 +1,23 @@
-"""A restored file draft becomes `saved`, and loses its bytes, although relays lack chunks of the shown message."""
+"""A restored file draft becomes `saved`, and loses its bytes, although relays lack chunks of the
+shown message.
+"""
 
+import os
 import time
 
-from support import *  # noqa: F403
+from client import Device, Environment, require, wait_until
+
+from support import (
+    IS_CONTROL,
+    PromiseViolation,
+    request_attachment,
+    request_status,
+    run_command,
+    run_scenario,
+    send_file,
+    wait_for_group,
+    wait_until_all_saved,
+)
 
 DOWNLOAD_TIMEOUT_S = 40
 
@@ -24,7 +39,8 @@ def run(environment: Environment) -> None:
         environment, "backup", "--data-dir", phone.data_directory, "--passphrase", backup_directory
     )
 
-    # The phone connects. Its message goes ahead of the chunks, and the phone is lost during their upload.
+    # The phone connects. Its message goes ahead of the chunks, and the phone is lost during their
+    # upload.
     phone.start()
     wait_until(lambda: recipient.get_messages(group_id), "the message arrives", 20, 0.001)
     if IS_CONTROL:
@@ -51,8 +67,10 @@ def run(environment: Environment) -> None:
             )
             sender_status, _ = request_attachment(restored, group_id, event_id)
             raise PromiseViolation(
-                f"expected: the file of a saved operation can be downloaded; got: {response[1].decode()} after "
-                f"{DOWNLOAD_TIMEOUT_S} s; on the sender, the attachment returns {sender_status} and the draft's file {draft_status}"
+                "expected: the file of a saved operation can be downloaded; got: "
+                f"{response[1].decode()} after "
+                f"{DOWNLOAD_TIMEOUT_S} s; on the sender, the attachment returns "
+                f"{sender_status} and the draft's file {draft_status}"
             )
         time.sleep(0.5)
     require(response[1] == content, "the downloaded file differs")

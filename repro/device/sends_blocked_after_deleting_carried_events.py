@@ -1,8 +1,20 @@
-"""A courier that has deleted its carried events and then joins that group cannot send for minutes."""
+"""A courier that has deleted its carried events and then joins that group cannot send for
+minutes.
+"""
 
 import time
 
-from support import *  # noqa: F403
+from client import Environment, wait_until
+
+from support import (
+    IS_CONTROL,
+    PromiseViolation,
+    get_texts,
+    run_scenario,
+    transfer_events,
+    wait_for_group,
+    wait_until_all_saved,
+)
 
 MESSAGE_COUNT = 4000
 DEADLINE_S = 10
@@ -34,8 +46,10 @@ def run(environment: Environment) -> None:
         time.sleep(0.1)
     if operation_at_deadline:
         raise PromiseViolation(
-            f"expected: the urgent message is saved within {DEADLINE_S} s; got: state {operation_at_deadline['state']} "
-            f"with error {operation_at_deadline['error']} at {DEADLINE_S} s, and {operation['state']} after "
+            f"expected: the urgent message is saved within {DEADLINE_S} s; got: state "
+            f"{operation_at_deadline['state']} "
+            f"with error {operation_at_deadline['error']} at {DEADLINE_S} s, and "
+            f"{operation['state']} after "
             f"{time.monotonic() - start:.0f} s"
         )
 

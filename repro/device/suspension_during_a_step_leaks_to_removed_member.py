@@ -6,10 +6,25 @@ With --control, the same suspension begins while the writer thread waits in epol
 
 import platform
 import random
+import signal
 import threading
 import time
+from pathlib import Path
 
-from support import *  # noqa: F403
+from client import Device, Environment, wait_until
+
+from support import (
+    IS_CONTROL,
+    PromiseViolation,
+    drop_connections,
+    enter_namespaces,
+    get_membership,
+    get_texts,
+    run_scenario,
+    transfer_events,
+    wait_for_group,
+    wait_until_all_saved,
+)
 
 SUSPENSION_S = 30
 SECRET_TEXT = "sent long after the removal was saved"
@@ -31,7 +46,9 @@ def read_writer_system_call(device: Device) -> str:
 
 
 def suspend_device(device: Device, system_calls: set[str]) -> int:
-    """Send SIGSTOP at random times until it stops the writer in one of `system_calls`. Return the attempt count."""
+    """Send SIGSTOP at random times until it stops the writer in one of `system_calls`. Return the
+    attempt count.
+    """
     for attempt_count in range(1, 5001):
         time.sleep(random.uniform(0.001, 0.01))
         device.process.send_signal(signal.SIGSTOP)
@@ -83,13 +100,15 @@ def run(environment: Environment) -> None:
     laptop.wait_until_saved(operation_id, 30)
     wait_until(lambda: SECRET_TEXT in get_texts(admin, group_id), "the admin has the message")
 
-    # The removed device stays honest. It reads what relays give it, and then an export, which has only ciphertext.
+    # The removed device stays honest. It reads what relays give it, and then an export, which has
+    # only ciphertext.
     time.sleep(2)
     source = "from the relays" if SECRET_TEXT in get_texts(removed, group_id) else "from an export"
     transfer_events(admin, removed)
     if SECRET_TEXT in get_texts(removed, group_id):
         raise PromiseViolation(
-            f"expected: the removed user cannot decrypt a message that was sent {SUSPENSION_S} s after its removal was "
+            "expected: the removed user cannot decrypt a message that was sent "
+            f"{SUSPENSION_S} s after its removal was "
             f"saved; got: it shows {SECRET_TEXT!r} {source}"
         )
 

@@ -1,13 +1,30 @@
-"""A device that had a LAN peer before a machine's sleep seals under the old key when it wakes without that peer.
+"""A device that had a LAN peer before a machine's sleep seals under the old key when it wakes
+without that peer.
 
-In a sleep the wall clock advances and the monotonic clock does not. This script stops the process briefly and
-advances only its wall clock by an hour, with libfaketime. With --control, the device has no LAN peer.
+In a sleep the wall clock advances and the monotonic clock does not. This script stops the process
+briefly and advances only its wall clock by an hour, with libfaketime. With --control, the device
+has no LAN peer.
 """
 
 import glob
+import signal
 import time
 
-from support import *  # noqa: F403
+from client import Environment, require, wait_until
+
+from support import (
+    IS_CONTROL,
+    PromiseViolation,
+    drop_connections,
+    enter_namespaces,
+    get_membership,
+    get_texts,
+    run_scenario,
+    start_with_options,
+    transfer_events,
+    wait_for_group,
+    wait_until_all_saved,
+)
 
 SECRET_TEXT = "sent after the removal was saved"
 PEER_ADDRESS = "127.0.0.1:7777"
@@ -55,7 +72,8 @@ def run(environment: Environment) -> None:
     transfer_events(admin, removed)
     if SECRET_TEXT in get_texts(removed, group_id):
         raise PromiseViolation(
-            "expected: after a suspension, the draft waits for a relay or a live peer, and the removed user cannot "
+            "expected: after a suspension, the draft waits for a relay or a live peer, "
+            "and the removed user cannot "
             f"decrypt it; got: the removed user shows {SECRET_TEXT!r}"
         )
 

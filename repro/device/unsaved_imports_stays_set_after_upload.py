@@ -1,8 +1,22 @@
-"""After a member has imported a few files, unsaved_imports stays above 0 for minutes after relays have the events."""
+"""After a member has imported a few files, unsaved_imports stays above 0 for minutes after relays
+have the events.
+"""
 
 import time
 
-from support import *  # noqa: F403
+from client import Environment, wait_until
+
+from support import (
+    IS_CONTROL,
+    PromiseViolation,
+    export_after,
+    get_texts,
+    request_status,
+    run_scenario,
+    wait_for_group,
+    wait_until_all_saved,
+    wait_until_caught_up,
+)
 
 IMPORT_COUNT = 3
 DEADLINE_S = 30
@@ -35,8 +49,10 @@ def run(environment: Environment) -> None:
             if time.monotonic() - start > DEADLINE_S:
                 status, _ = request_status(courier, "DELETE", f"/v1/groups/{group_id}/files")
                 raise PromiseViolation(
-                    f"expected: unsaved_imports is 0 soon after three healthy relays have the events; got: {unsaved_count} "
-                    f"{DEADLINE_S} s after import {index + 1} was delivered, and deleting files returns {status}"
+                    "expected: unsaved_imports is 0 soon after three healthy relays have "
+                    f"the events; got: {unsaved_count} "
+                    f"{DEADLINE_S} s after import {index + 1} was delivered, and deleting "
+                    f"files returns {status}"
                 )
             time.sleep(0.2)
         print(f"import {index + 1}: unsaved_imports is 0 after {time.monotonic() - start:.0f} s")

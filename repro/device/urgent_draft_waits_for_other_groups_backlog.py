@@ -1,8 +1,12 @@
-"""After a reconnection, an urgent draft is sealed only after every draft of each group with a lower ID."""
+"""After a reconnection, an urgent draft is sealed only after every draft of each group with a lower
+ID.
+"""
 
 import time
 
-from support import *  # noqa: F403
+from client import Environment
+
+from support import IS_CONTROL, PromiseViolation, run_scenario, wait_until_all_saved
 
 BATCH_COUNT = 30
 BATCH_LENGTH = 10_000
@@ -11,7 +15,8 @@ BATCH_LENGTH = 10_000
 def run(environment: Environment) -> None:
     cluster = environment.start_cluster()
     sender, recipient = (cluster.create_device(name).start() for name in ("sender", "recipient"))
-    # A group that is synced before the one with the backlog escapes the delay, so the script uses several.
+    # A group that is synced before the one with the backlog escapes the delay, so the script uses
+    # several.
     urgent_group_ids = sorted(sender.create_group(str(index), [recipient]) for index in range(8))
     wait_until_all_saved(sender)
     backlog_group_id = urgent_group_ids.pop(-1 if IS_CONTROL else 0)
@@ -32,8 +37,10 @@ def run(environment: Environment) -> None:
     print(f"saved after {delay_s:.1f} s; the last ordinary draft is {last_state}")
     if delay_s > 10 or (delay_s > 3 and last_state != "queued"):
         raise PromiseViolation(
-            "expected: the urgent message goes ahead of the backlog and is saved within 10 s; got: saved after "
-            f"{delay_s:.1f} s, when the last of {BATCH_COUNT * BATCH_LENGTH} later drafts of another group was {last_state}"
+            "expected: the urgent message goes ahead of the backlog and is saved within "
+            "10 s; got: saved after "
+            f"{delay_s:.1f} s, when the last of {BATCH_COUNT * BATCH_LENGTH} later drafts "
+            f"of another group was {last_state}"
         )
 
 

@@ -1,8 +1,8 @@
 """`hoska backup` of a stopped device fails if the drive needs more than 300 s for it.
 
-The drive is a FUSE file system with a limited write rate, in a private mount namespace. It needs a C compiler, the
-fuse3 headers and /dev/fuse. A run takes about six minutes, because the timeout is not configurable.
-`--control` makes the same drive 20 times faster.
+The drive is a FUSE file system with a limited write rate, in a private mount namespace. It needs a
+C compiler, the fuse3 headers and /dev/fuse. A run takes about six minutes, because the timeout is
+not configurable. `--control` makes the same drive 20 times faster.
 """
 
 import json
@@ -36,7 +36,8 @@ static int convert_result(long result) { return result < 0 ? -errno : result; }
 static int get_attributes(const char *path, struct stat *status, struct fuse_file_info *file) {
     return convert_result(fstatat(root, PATH(path), status, 0));
 }
-static int create_directory(const char *path, mode_t mode) { return convert_result(mkdirat(root, PATH(path), mode)); }
+static int create_directory(const char *path, mode_t mode) { return convert_result(mkdirat(root,
+    PATH(path), mode)); }
 static int remove_file(const char *path) { return convert_result(unlinkat(root, PATH(path), 0)); }
 static int rename_file(const char *from, const char *to, unsigned flags) {
     return flags ? -EINVAL : convert_result(renameat(root, PATH(from), root, PATH(to)));
@@ -46,18 +47,24 @@ static int create_file(const char *path, mode_t mode, struct fuse_file_info *fil
     file->fh = descriptor;
     return descriptor < 0 ? -errno : 0;
 }
-static int open_file(const char *path, struct fuse_file_info *file) { return create_file(path, 0, file); }
-static int close_file(const char *path, struct fuse_file_info *file) { return convert_result(close(file->fh)); }
-static int read_file(const char *path, char *bytes, size_t size, off_t offset, struct fuse_file_info *file) {
+static int open_file(const char *path, struct fuse_file_info *file) { return create_file(path, 0,
+    file); }
+static int close_file(const char *path, struct fuse_file_info *file) { return
+    convert_result(close(file->fh)); }
+static int read_file(const char *path, char *bytes, size_t size, off_t offset, struct fuse_file_info
+    *file) {
     return convert_result(pread(file->fh, bytes, size, offset));
 }
-static int write_file(const char *path, const char *bytes, size_t size, off_t offset, struct fuse_file_info *file) {
+static int write_file(const char *path, const char *bytes, size_t size, off_t offset, struct
+    fuse_file_info *file) {
     usleep(size * 1e6 / bytes_per_second);
     return convert_result(pwrite(file->fh, bytes, size, offset));
 }
 int main(int count, char **arguments) {
-    struct fuse_operations operations = {.getattr = get_attributes, .mkdir = create_directory, .unlink = remove_file,
-        .rename = rename_file, .create = create_file, .open = open_file, .release = close_file, .read = read_file,
+    struct fuse_operations operations = {.getattr = get_attributes, .mkdir = create_directory,
+        .unlink = remove_file,
+        .rename = rename_file, .create = create_file, .open = open_file, .release = close_file,
+            .read = read_file,
         .write = write_file};
     root = open(arguments[1], O_RDONLY | O_DIRECTORY);
     bytes_per_second = atof(arguments[2]);
@@ -117,7 +124,8 @@ def run_backup(environment: Environment):
     finally:
         subprocess.run(["umount", "--lazy", mount_point])
     print(
-        f"{store_size} bytes; exit after {time.monotonic() - start_time:.0f} s: {result.stderr.strip()}"
+        f"{store_size} bytes; exit after {time.monotonic() - start_time:.0f} s: "
+        f"{result.stderr.strip()}"
     )
     has_backup = (backing_directory / "backup" / "device.db.age").exists()
     if has_backup:

@@ -1,4 +1,5 @@
-"""After a restore, `hoska export --after N` with the last printed N omits the messages that it has just sealed.
+"""After a restore, `hoska export --after N` with the last printed N omits the messages that it has
+just sealed.
 
 The script passes if the file has the message, or if the export fails and so tells the user.
 `--control` continues on the original device.
@@ -38,7 +39,8 @@ def run_export(environment: Environment):
     run_cli(upriver, "send", "Water", TEXT, "--urgent")
     export = run_cli(upriver, "export", tuesday, "--after", sequence, check=False)
     print(
-        f"export --after {sequence} exited with code {export.returncode}: {(export.stdout + export.stderr).strip()}"
+        f"export --after {sequence} exited with code {export.returncode}: "
+        f"{(export.stdout + export.stderr).strip()}"
     )
     if export.returncode != 0:
         return "an error or the message", "an error or the message"

@@ -1,4 +1,5 @@
-"""A deleted conversation stays hidden if its user is added and removed again while the device is stopped.
+"""A deleted conversation stays hidden if its user is added and removed again while the device is
+stopped.
 
 `--control` leaves out the deletion. `--online` keeps the device running, and passes too.
 """

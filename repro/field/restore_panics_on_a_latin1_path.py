@@ -1,6 +1,7 @@
 """`hoska restore` and `hoska network` panic if a path is not valid UTF-8.
 
-The script accepts success, or a documented error that creates nothing. `--control` uses the same name in UTF-8.
+The script accepts success, or a documented error that creates nothing. `--control` uses the same
+name in UTF-8.
 """
 
 import os

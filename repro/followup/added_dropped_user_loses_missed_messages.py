@@ -1,4 +1,6 @@
-"""A dropped user who is added with `group add` must get the messages that it has missed, at the latest after `readmit`."""
+"""A dropped user who is added with `group add` must get the messages that it has missed, at the
+latest after `readmit`.
+"""
 
 from support import (
     Environment,
@@ -33,7 +35,10 @@ def check_history(environment: Environment, is_control: bool) -> str | None:
     wait_until(lambda: "after" in member.get_texts(group_id), "the user is a member again", 20)
     if poll_until(lambda: set(MISSED_TEXTS) <= set(member.get_texts(group_id)), 15):
         return None
-    return f"expected: the 5 missed messages; got: {member.get_texts(group_id)}, and readmit returns {status} {body.decode()}"
+    return (
+        f"expected: the 5 missed messages; got: {member.get_texts(group_id)}, and readmit "
+        f"returns {status} {body.decode()}"
+    )
 
 
 if __name__ == "__main__":

@@ -1,4 +1,6 @@
-"""An addition that was cancelled after a data directory was copied must not be sealed by the copy."""
+"""An addition that was cancelled after a data directory was copied must not be sealed by the
+copy.
+"""
 
 import shutil
 import time
@@ -48,7 +50,10 @@ def check_addition(environment: Environment, is_control: bool) -> str | None:
         lambda: group_id in outsider.get_group_names() and SECRET in outsider.get_texts(group_id), 5
     ):
         return None
-    return f"expected: the outsider is not added; got: it is a member and reads {outsider.get_texts(group_id)}"
+    return (
+        "expected: the outsider is not added; got: it is a member and reads "
+        f"{outsider.get_texts(group_id)}"
+    )
 
 
 if __name__ == "__main__":

@@ -1,4 +1,6 @@
-"""A relay whose disk was replaced must still refuse a credential whose revocation it had confirmed."""
+"""A relay whose disk was replaced must still refuse a credential whose revocation it had
+confirmed.
+"""
 
 import shutil
 import time
@@ -44,7 +46,10 @@ def check_admission(environment: Environment, is_control: bool) -> str | None:
         "connectivity after the others have returned:",
         revoked.request_json("GET", "/v1/connectivity"),
     )
-    return f"expected: the credential is refused; got: a receipt for its message; delivered to the member: {is_delivered}"
+    return (
+        "expected: the credential is refused; got: a receipt for its message; delivered to "
+        f"the member: {is_delivered}"
+    )
 
 
 if __name__ == "__main__":

@@ -1,4 +1,6 @@
-"""One flipped bit in the stored copy of an applied message must not make the conversation unreadable."""
+"""One flipped bit in the stored copy of an applied message must not make the conversation
+unreadable.
+"""
 
 import base64
 import json
@@ -41,7 +43,10 @@ def check_reading(environment: Environment, is_control: bool) -> str | None:
     if poll_until(lambda: "new message" in reader.run("read", group_id, check=False).stdout, 15):
         return None
     status, body = request_status(reader, "GET", f"/v1/groups/{group_id}/messages")
-    return f"expected: `read` prints the intact messages and the new one; got: {status} {body.decode()}"
+    return (
+        f"expected: `read` prints the intact messages and the new one; got: {status} "
+        f"{body.decode()}"
+    )
 
 
 if __name__ == "__main__":

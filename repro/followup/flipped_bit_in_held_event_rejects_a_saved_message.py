@@ -1,4 +1,6 @@
-"""One flipped bit in the stored copy of a held event must not hide a message that relays have intact."""
+"""One flipped bit in the stored copy of a held event must not hide a message that relays have
+intact.
+"""
 
 from support import Environment, Network, flip_bit_in_held_reply, poll_until, run_script
 
@@ -23,7 +25,8 @@ def check_delivery(environment: Environment, is_control: bool) -> str | None:
     error = reader.request_json("GET", "/v1/connectivity")["last_error"]
     return (
         f"expected: {sender.get_texts(group_id)}; got: {reader.get_texts(group_id)} with rejected="
-        f"{reader.get_status()['rejected']} and last_error={error}, also after a restart and an import of intact copies"
+        f"{reader.get_status()['rejected']} and last_error={error}, also after a restart "
+        "and an import of intact copies"
     )
 
 

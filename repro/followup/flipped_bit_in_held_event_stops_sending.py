@@ -1,4 +1,6 @@
-"""One held event whose stored header no longer parses must not stop the device's sends in other groups."""
+"""One held event whose stored header no longer parses must not stop the device's sends in other
+groups.
+"""
 
 from support import Environment, Network, flip_bit_in_held_reply, poll_until, run_script
 
@@ -32,8 +34,10 @@ def check_sending(environment: Environment, is_control: bool) -> str | None:
         reader.start()
     operation = reader.get_operation(operation_id)
     return (
-        f"expected: the urgent message in the other group is delivered, and the parent arrives; got: after 40 s and a "
-        f"restart, state {operation['state']!r} with error {operation['error']}, and the first group lists {reader.get_texts(group_id)}"
+        "expected: the urgent message in the other group is delivered, and the parent "
+        "arrives; got: after 40 s and a "
+        f"restart, state {operation['state']!r} with error {operation['error']}, and the "
+        f"first group lists {reader.get_texts(group_id)}"
     )
 
 

@@ -1,4 +1,5 @@
-"""A removal that was saved during a short partition must bind a sender that connects after the partition has ended.
+"""A removal that was saved during a short partition must bind a sender that connects after the
+partition has ended.
 
 Needs nft and setpriv, and root for the relays' group IDs, by which the firewall tells them apart.
 """
@@ -36,7 +37,9 @@ def format_set(values: Iterable[object]) -> str:
 
 
 def start_partition(network: Network, minority: list[Relay]) -> None:
-    """Drop the packets of all connections between a relay of `minority` and another relay or the admin."""
+    """Drop the packets of all connections between a relay of `minority` and another relay or the
+    admin.
+    """
     majority = [relay for relay in network.relays if relay not in minority]
     minority_ports = format_set(relay.address.split(":")[1] for relay in minority)
     rules = f"meta skgid {ADMIN_GROUP_ID} tcp dport {minority_ports} ct mark set 1; "
@@ -74,7 +77,7 @@ def create_shared_group(
         time.sleep(0.3)
         if all(
             relay.get_status()["event_count"] - count >= 50
-            for relay, count in zip(minority, counts)
+            for relay, count in zip(minority, counts, strict=False)
         ):
             admin.add_members(group_id, members)
             admin.send_message(group_id, "welcome")
@@ -87,7 +90,8 @@ def create_shared_group(
 
 def check_removal(environment: Environment, is_control: bool) -> str | None:
     load_rules(
-        "table inet tracking { chain output { type filter hook output priority 0; ct state new accept; }; }"
+        "table inet tracking { chain output { type filter hook output priority 0; ct "
+        "state new accept; }; }"
     )
     network = Network(environment, 5)
     for index, relay in enumerate(network.relays):
@@ -126,12 +130,14 @@ def check_removal(environment: Environment, is_control: bool) -> str | None:
         target.start().import_lines(sender.export_lines())
         time.sleep(0.5)
         print(
-            f"attempt {attempt + 1}: saved after {delay_s:.2f} s; the target lists {target.get_texts(group_id)}"
+            f"attempt {attempt + 1}: saved after {delay_s:.2f} s; the target lists "
+            f"{target.get_texts(group_id)}"
         )
         # A later seal may be the documented fallback for relays that do not answer.
         if secret in target.get_texts(group_id) and delay_s < FALLBACK_DELAY_S:
             return (
-                f"expected: the removed member cannot read the draft; got: it reads {secret!r}, which was sealed and "
+                "expected: the removed member cannot read the draft; got: it reads "
+                f"{secret!r}, which was sealed and "
                 f"saved {delay_s:.2f} s after the sender started on a healed network"
             )
         time.sleep(2)

@@ -1,4 +1,6 @@
-"""An export that is killed before its rename must not leave a file under the final name. Needs strace."""
+"""An export that is killed before its rename must not leave a file under the final name. Needs
+strace.
+"""
 
 import subprocess
 
@@ -24,7 +26,10 @@ def check_export(environment: Environment, is_control: bool) -> str | None:
     if not path.exists() or path.stat().st_size > 0:
         return None
     retry = device.run("export", path, check=False)
-    return f"expected: no file, or a complete one; got: an empty file, and a second export exits with {retry.returncode}"
+    return (
+        "expected: no file, or a complete one; got: an empty file, and a second export exits "
+        f"with {retry.returncode}"
+    )
 
 
 if __name__ == "__main__":

@@ -1,4 +1,6 @@
-"""`remove-everywhere` on a device that has just reconnected must cover additions that were saved before the call."""
+"""`remove-everywhere` on a device that has just reconnected must cover additions that were saved
+before the call.
+"""
 
 import signal
 import threading

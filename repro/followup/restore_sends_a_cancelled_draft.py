@@ -1,4 +1,6 @@
-"""A draft that was cancelled after a backup must not be sent by the restored device, least of all to a later joiner."""
+"""A draft that was cancelled after a backup must not be sent by the restored device, least of all
+to a later joiner.
+"""
 
 from support import Environment, Network, poll_until, restore_device, run_script, wait_until
 
@@ -45,7 +47,8 @@ def check_cancellation(environment: Environment, is_control: bool) -> str | None
     poll_until(lambda: joiner.get_texts(group_id), 3)
     alarm_count = member.request_json("GET", "/v1/urgent")["count"]
     return (
-        f"expected: nobody receives the cancelled draft; got: the member lists {member.get_texts(group_id)} with "
+        "expected: nobody receives the cancelled draft; got: the member lists "
+        f"{member.get_texts(group_id)} with "
         f"{alarm_count} urgent mark, and the later joiner lists {joiner.get_texts(group_id)}"
     )
 

@@ -1,4 +1,6 @@
-"""A second copy of a draft, sealed by a restored device after a revocation, must not mark the saved first copy."""
+"""A second copy of a draft, sealed by a restored device after a revocation, must not mark the saved
+first copy.
+"""
 
 import time
 
@@ -55,7 +57,10 @@ def check_mark(environment: Environment, is_control: bool) -> str | None:
     marks, urgent_count = get_state()
     if marks == [False] and urgent_count > 0:
         return None
-    return f"expected: after_removal [False] and 1 urgent mark; got: after_removal {marks} and {urgent_count} urgent marks"
+    return (
+        f"expected: after_removal [False] and 1 urgent mark; got: after_removal {marks} and "
+        f"{urgent_count} urgent marks"
+    )
 
 
 if __name__ == "__main__":

@@ -1,4 +1,6 @@
-"""A delivered draft that a restored device finds in its backup must not reach a user who joined after its delivery."""
+"""A delivered draft that a restored device finds in its backup must not reach a user who joined
+after its delivery.
+"""
 
 import time
 

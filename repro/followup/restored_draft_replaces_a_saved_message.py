@@ -1,4 +1,6 @@
-"""A saved message must stay listed when a restored device seals a cancelled draft that had the same idempotency key."""
+"""A saved message must stay listed when a restored device seals a cancelled draft that had the same
+idempotency key.
+"""
 
 import time
 
@@ -36,7 +38,8 @@ def check_history(environment: Environment, is_control: bool) -> str | None:
     )
     phone.process.kill()
 
-    # An export seals the draft at once. Without it, sealing races with the download of the messages.
+    # An export seals the draft at once. Without it, sealing races with the download of the
+    # messages.
     restored = restore_device(phone, backup_directory)
     restored.run("export", environment.allocate_path("export"))
     restored.start()

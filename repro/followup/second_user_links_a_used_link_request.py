@@ -1,4 +1,6 @@
-"""Linking a device that belongs to another user must not show that user the members of the caller's groups."""
+"""Linking a device that belongs to another user must not show that user the members of the caller's
+groups.
+"""
 
 from support import Environment, Network, poll_until, request_status, run_script
 
@@ -42,8 +44,10 @@ def check_link(environment: Environment, is_control: bool) -> str | None:
         device["is_live"] for device in second.request_json("GET", "/v1/devices")["devices"]
     )
     return (
-        f"expected: the link is refused or the device joins the caller's groups; got: status 200, {live_count} live "
-        f"devices, the device stays with the first user, and its feed names the members {names} of the private group"
+        "expected: the link is refused or the device joins the caller's groups; got: "
+        f"status 200, {live_count} live "
+        "devices, the device stays with the first user, and its feed names the members "
+        f"{names} of the private group"
     )
 
 

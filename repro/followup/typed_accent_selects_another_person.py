@@ -1,4 +1,6 @@
-"""A name that is typed with its own marks must not select a person whose name has different ones."""
+"""A name that is typed with its own marks must not select a person whose name has different
+ones.
+"""
 
 from support import Environment, Network, poll_until, run_script
 
@@ -31,7 +33,8 @@ def check_selection(environment: Environment, is_control: bool) -> str | None:
         poll_until(lambda: named_id not in admin.get_member_roles(group_id), 10)
         result = admin.run("group", "remove", group_id, typed_name, check=False)
         print(
-            f"group remove {typed_name}: exit code {result.returncode}: {result.stdout}{result.stderr}"
+            f"group remove {typed_name}: exit code {result.returncode}: "
+            f"{result.stdout}{result.stderr}"
         )
         if other.get_user_id() not in admin.get_member_roles(group_id):
             results.append(f"`group remove {typed_name}` removed {other_name}")

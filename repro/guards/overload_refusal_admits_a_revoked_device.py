@@ -1,10 +1,13 @@
-"""With one faulty relay, a connected admin must not admit a revoked device from an outdated contact (M21).
+"""With one faulty relay, a connected admin must not admit a revoked device from an outdated contact
+(M21).
 
 The faulty relay refuses one lookup with `Overloaded`, and then claims that every inbox is empty.
 With `--control` it makes the same claims, and refuses with `Unavailable`.
 """
 
 import time
+
+from client import Cluster, Device, Environment, require, wait_until
 
 from support import (
     IS_CONTROL,
@@ -16,8 +19,6 @@ from support import (
     run_command,
     run_scenario,
 )
-
-from client import Cluster, Device, Environment, require, wait_until
 
 RELAY_COUNT, USER_COUNT = 8, 48
 READ = 1
@@ -63,7 +64,9 @@ def create_contact(cluster: Cluster) -> str:
 
 def check_admission(environment: Environment) -> tuple[bool, str]:
     cluster = environment.start_cluster(RELAY_COUNT)
-    phones, outdated_contacts = zip(*(create_revoked_device(cluster) for _ in range(USER_COUNT)))
+    phones, outdated_contacts = zip(
+        *(create_revoked_device(cluster) for _ in range(USER_COUNT)), strict=False
+    )
     other_contacts = [create_contact(cluster) for _ in range(USER_COUNT)]
     faulty_relay = OmittingRelay(
         cluster, cluster.relays[0], UNAVAILABLE if IS_CONTROL else OVERLOADED

@@ -1,14 +1,15 @@
-"""One faulty home must not hide a saved removal from a sender that reaches all other relays (S1, M2).
+"""One faulty home must not hide a saved removal from a sender that reaches all other relays (S1,
+M2).
 
-The faulty relay omits the removals, and refuses its other queries with `Overloaded`.
-With `--control` it omits the same removals, and refuses with `Unavailable`.
+The faulty relay omits the removals, and refuses its other queries with `Overloaded`. With
+`--control` it omits the same removals, and refuses with `Unavailable`.
 """
 
 import time
 
-from support import IS_CONTROL, OVERLOADED, UNAVAILABLE, FaultyRelay, get_texts, run_scenario
-
 from client import Environment, require, wait_until
+
+from support import IS_CONTROL, OVERLOADED, UNAVAILABLE, FaultyRelay, get_texts, run_scenario
 
 RELAY_COUNT, SENDER_COUNT, GROUP_COUNT, REMOVAL_COUNT = 8, 20, 36, 14
 

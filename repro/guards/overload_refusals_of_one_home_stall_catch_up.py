@@ -1,4 +1,5 @@
-"""One home that refuses queries with `Overloaded` must not delay a catch-up beyond 10 s (B7, R7, S1).
+"""One home that refuses queries with `Overloaded` must not delay a catch-up beyond 10 s (B7, R7,
+S1).
 
 With `--control` it refuses with `Unavailable` and the same `retry_after_ms`.
 """
@@ -7,9 +8,9 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 
-from support import IS_CONTROL, OVERLOADED, UNAVAILABLE, FaultyRelay, get_texts, run_scenario
-
 from client import ContractError, Device, Environment, require, wait_until
+
+from support import IS_CONTROL, OVERLOADED, UNAVAILABLE, FaultyRelay, get_texts, run_scenario
 
 RELAY_COUNT, READER_COUNT, GROUP_COUNT, MESSAGE_COUNT = 8, 6, 30, 100
 DEADLINE_S = 10
@@ -42,9 +43,10 @@ def check_catch_up(environment: Environment) -> tuple[bool, str]:
         reader.start()
         start_time = time.monotonic()
         with suppress(ContractError):
-            has_backlog = lambda: all(
-                len(get_texts(reader, it)) > MESSAGE_COUNT for it in group_ids
-            )  # noqa: E731
+
+            def has_backlog():
+                return all(len(get_texts(reader, it)) > MESSAGE_COUNT for it in group_ids)
+
             wait_until(has_backlog, f"{reader.name} has the backlog", 60, 0.3)
         return round(time.monotonic() - start_time, 1)
 

@@ -1,5 +1,6 @@
 #!/usr/bin/env python3
-"""An urgent message is never acknowledged if its recipient reads it on a device that is newer than the sender's last sync.
+"""An urgent message is never acknowledged if its recipient reads it on a device that is newer than
+the sender's last sync.
 
 Requires root. With --control, the sender stays connected.
 """

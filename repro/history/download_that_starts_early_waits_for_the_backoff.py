@@ -1,5 +1,6 @@
 #!/usr/bin/env python3
-"""A file that the recipient opens before it is uploaded stays at status 202 long after it is saved. Requires root.
+"""A file that the recipient opens before it is uploaded stays at status 202 long after it is saved.
+Requires root.
 
 With --control, the recipient first requests the file after it is saved.
 """
@@ -35,7 +36,8 @@ def run_download(environment, is_control):
         ) as response:
             return response.read() == content
 
-    # The sender is offline during its upload. The recipient repeats its request, as api.md tells it to.
+    # The sender is offline during its upload. The recipient repeats its request, as api.md tells it
+    # to.
     sender.stop()
     sender.host.set_rate(None)
     deadline = time.monotonic() + OUTAGE_S

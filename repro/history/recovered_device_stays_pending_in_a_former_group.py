@@ -1,5 +1,6 @@
 #!/usr/bin/env python3
-"""A recovered device lists its user as a member of a group from which that user was removed. Requires root.
+"""A recovered device lists its user as a member of a group from which that user was removed.
+Requires root.
 
 With --control, the device is recovered before the removal.
 """
@@ -45,7 +46,10 @@ def run_recovery(environment, is_control):
             return "not a member"
         missing = recovered.request_json("GET", "/v1/held")["missing"]
         request_count = max((item["request_count"] for item in missing), default=0)
-        return f"membership={group['membership']}, user in members={is_listed}, key requests={request_count}"
+        return (
+            f"membership={group['membership']}, user in members={is_listed}, key "
+            f"requests={request_count}"
+        )
 
     deadline = time.monotonic() + 30
     while get_view() != "not a member" and time.monotonic() < deadline:

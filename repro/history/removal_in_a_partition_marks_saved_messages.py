@@ -1,5 +1,6 @@
 #!/usr/bin/env python3
-"""A removal on one side of a partition permanently marks messages that were saved on the other side before it.
+"""A removal on one side of a partition permanently marks messages that were saved on the other side
+before it.
 
 Requires root. With --control, the partition heals before the removal.
 """
@@ -18,7 +19,7 @@ def run_partition(environment, is_control):
     group_ids = [admin.create_group(f"group {index}", [target]) for index in range(GROUP_COUNT)]
     wait_until(lambda: set(group_ids) <= set(target.get_group_names()), "the target has joined")
     time.sleep(2)
-    left, right = network.relays[:2] + [admin], network.relays[2:] + [target]
+    left, right = [*network.relays[:2], admin], [*network.relays[2:], target]
     heal = network.block_packets([pair for a in left for b in right for pair in ((a, b), (b, a))])
     time.sleep(10)
     for operation_id in [

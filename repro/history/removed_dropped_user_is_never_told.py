@@ -1,5 +1,6 @@
 #!/usr/bin/env python3
-"""After an admin removes a dropped user, that user stays `dropped` and its sends stay `queued`. Requires root.
+"""After an admin removes a dropped user, that user stays `dropped` and its sends stay `queued`.
+Requires root.
 
 With --control, the admin readmits the user before it removes it.
 """

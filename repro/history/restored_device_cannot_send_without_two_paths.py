@@ -1,5 +1,6 @@
 #!/usr/bin/env python3
-"""A device restored from a backup with a draft seals nothing in that group while only one relay is reachable.
+"""A device restored from a backup with a draft seals nothing in that group while only one relay is
+reachable.
 
 Requires root. With --control, the backup has no draft.
 """

@@ -1,8 +1,9 @@
 #!/usr/bin/env python3
-"""A restored device reports a file as saved and deletes its draft, although no relay has the file's chunks.
+"""A restored device reports a file as saved and deletes its draft, although no relay has the file's
+chunks.
 
-Requires root. With --control, the original device finishes its upload before it is lost.
-With --second-event, the restored device exports before it connects, which seals the draft again.
+Requires root. With --control, the original device finishes its upload before it is lost. With
+--second-event, the restored device exports before it connects, which seals the draft again.
 """
 
 import json
@@ -33,7 +34,8 @@ def run_restore(environment, is_control):
     sender.request_json("POST", "/v1/backup", {"directory": str(backup_directory)})
     sender.stop()
 
-    # The device connects at 250 kbit/s. The message overtakes its chunks, and the device is then lost.
+    # The device connects at 250 kbit/s. The message overtakes its chunks, and the device is then
+    # lost.
     sender.host.set_rate(100_000 if is_control else 250)
     sender.start()
     wait_until(

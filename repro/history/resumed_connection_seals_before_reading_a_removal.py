@@ -1,8 +1,10 @@
 #!/usr/bin/env python3
-"""Drafts from a dead zone are sealed for a removed member if the old TCP connection resumes. Requires root.
+"""Drafts from a dead zone are sealed for a removed member if the old TCP connection resumes.
+Requires root.
 
-The result depends on whether a retransmission precedes a new handshake, so each sender's outage has another length.
-With --control, each sender's process restarts at the end of its outage, so that no connection resumes.
+The result depends on whether a retransmission precedes a new handshake, so each sender's outage has
+another length. With --control, each sender's process restarts at the end of its outage, so that no
+connection resumes.
 """
 
 import time

@@ -1,5 +1,6 @@
 #!/usr/bin/env python3
-"""After a 30 s suspension in low-power mode, a device seals a message for a member who was removed meanwhile.
+"""After a 30 s suspension in low-power mode, a device seals a message for a member who was removed
+meanwhile.
 
 Requires root. With --control, the sender does not use low-power mode.
 """

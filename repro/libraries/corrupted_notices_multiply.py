@@ -1,9 +1,28 @@
 #!/usr/bin/env python3
-"""One relay that follows each delivery with a corrupted copy must not make honest nodes store events without end."""
+"""One relay that follows each delivery with a corrupted copy must not make honest nodes store
+events without end.
+"""
 
 import random
+import time
 
-from support import *
+from client import Environment, wait_until
+
+from support import (
+    DELIVER,
+    IS_CONTROL,
+    MEMORY_LIMIT_PREFIX,
+    ProxySession,
+    decode_varint,
+    encode_envelope,
+    expand_envelope,
+    get_edge,
+    get_texts,
+    measure_directory,
+    run_scenario,
+    start_device,
+    start_proxied_cluster,
+)
 
 MEMBER_COUNT = 8
 DURATION_S = 30
@@ -53,13 +72,17 @@ def run(environment: Environment) -> tuple[bool, str]:
         time.sleep(3)
         event_count = admin.get_status()["opaque"]
         print(
-            f"{time.monotonic() - started_at:3.0f} s: {event_count} opaque events on the admin's device, "
-            f"{measure_directory(cluster.relays[1].data_directory / 'log') >> 10} KiB in an honest relay's log, "
-            f"{sum(get_edge(member) == cluster.relays[0].id for member in members)} members on the faulty edge",
+            f"{time.monotonic() - started_at:3.0f} s: {event_count} opaque events on the "
+            "admin's device, "
+            f"{measure_directory(cluster.relays[1].data_directory / 'log') >> 10} KiB in "
+            "an honest relay's log, "
+            f"{sum(get_edge(member) == cluster.relays[0].id for member in members)} "
+            "members on the faulty edge",
             flush=True,
         )
     return event_count <= MAX_EVENT_COUNT, (
-        f"expected at most {MAX_EVENT_COUNT} opaque events on a device with an honest edge after one notice; "
+        f"expected at most {MAX_EVENT_COUNT} opaque events on a device with an honest "
+        "edge after one notice; "
         f"got {event_count} after {time.monotonic() - started_at:.0f} s"
     )
 

@@ -1,11 +1,26 @@
 #!/usr/bin/env python3
-"""One dishonest relay must not hide a saved removal from a sender that reconnects. Requires `blake3`.
+"""One dishonest relay must not hide a saved removal from a sender that reconnects. Requires
+`blake3`.
 
 With --control, the relay still strips the sender's wraps, but forges no key events.
 """
 
+import time
+
 from blake3 import blake3
-from support import *
+from client import Environment, wait_until
+
+from support import (
+    IS_CONTROL,
+    MEMORY_LIMIT_PREFIX,
+    forge_key_event,
+    get_texts,
+    run_scenario,
+    send_saved,
+    start_device,
+    start_proxied_cluster,
+    strip_wraps,
+)
 
 FORGED_KEY_COUNT = 0 if IS_CONTROL else 4200
 SECRET_TEXT = "after the removal"
@@ -54,7 +69,8 @@ def run(environment: Environment) -> tuple[bool, str]:
     admin.process.kill()
     time.sleep(4)
     print(
-        f"before the reconnection, the sender lists the target: {target_id in sender.get_member_roles(group_id)}"
+        "before the reconnection, the sender lists the target: "
+        f"{target_id in sender.get_member_roles(group_id)}"
     )
 
     sender.stop()
@@ -64,13 +80,15 @@ def run(environment: Environment) -> tuple[bool, str]:
     delay_s = time.monotonic() - started_at
     time.sleep(10)
     print(
-        f"10 s after the send, the sender lists the target: {target_id in sender.get_member_roles(group_id)}"
+        "10 s after the send, the sender lists the target: "
+        f"{target_id in sender.get_member_roles(group_id)}"
     )
     target.import_lines(sender.export_lines())
     time.sleep(1)
     is_readable = SECRET_TEXT in get_texts(target, group_id)
     return not is_readable, (
-        f"expected the removed user to decrypt 0 messages; got {int(is_readable)}, saved {delay_s:.1f} s after the reconnection"
+        f"expected the removed user to decrypt 0 messages; got {int(is_readable)}, saved "
+        f"{delay_s:.1f} s after the reconnection"
     )
 
 

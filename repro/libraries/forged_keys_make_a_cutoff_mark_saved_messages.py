@@ -5,9 +5,14 @@ With --control, nothing is forged.
 """
 
 import base64
+import json
+import os
+import time
 
 from blake3 import blake3
-from support import *
+from client import Environment, require, wait_until
+
+from support import IS_CONTROL, NONCE_LENGTH, get_texts, prefix_length, run_scenario, send_saved
 
 FORGED_KEY_COUNT = 0 if IS_CONTROL else 400
 
@@ -90,7 +95,10 @@ def run(environment: Environment) -> tuple[bool, str]:
     ]
     return (
         not is_marked,
-        f"expected after_removal=False on a message that was saved before the removal; got {is_marked}",
+        (
+            "expected after_removal=False on a message that was saved before the removal; "
+            f"got {is_marked}"
+        ),
     )
 
 

@@ -1,7 +1,13 @@
 #!/usr/bin/env python3
-"""`hoska restore` must refuse a file with a long age header promptly. With --control, the header is short."""
+"""`hoska restore` must refuse a file with a long age header promptly. With --control, the header is
+short.
+"""
 
-from support import *
+import subprocess
+
+from client import Environment
+
+from support import IS_CONTROL, MEMORY_LIMIT_PREFIX, run_scenario
 
 LINE_COUNT = 10 if IS_CONTROL else 64_000
 TIMEOUT_S = 30

@@ -1,10 +1,16 @@
 #!/usr/bin/env python3
-"""One image of distorted QR codes must not block other requests. With --control, the image is blank."""
+"""One image of distorted QR codes must not block other requests. With --control, the image is
+blank.
+"""
 
 import base64
+import time
 import zlib
+from contextlib import suppress
 
-from support import *
+from client import ContractError, Environment
+
+from support import IS_CONTROL, MEMORY_LIMIT_PREFIX, run_scenario, start_thread
 
 WIDTH, HEIGHT, TILE_COUNT = 320, 240, 8
 MAX_DELAY_S = 2

@@ -4,7 +4,20 @@
 With --control, the edge forwards the wraps.
 """
 
-from support import *
+import time
+
+from client import Environment, require, wait_until
+
+from support import (
+    IS_CONTROL,
+    get_edge,
+    get_texts,
+    run_scenario,
+    send_saved,
+    start_device,
+    start_proxied_cluster,
+    strip_wraps,
+)
 
 WAIT_DURATION_S = 20
 MAX_ATTEMPT_COUNT = 3
@@ -53,7 +66,8 @@ def run(environment: Environment) -> tuple[bool, str]:
         )
     )
     return not leak_count, (
-        f"expected the removed user to decrypt 0 messages sent {WAIT_DURATION_S} s after its removal was saved; got {leak_count}"
+        f"expected the removed user to decrypt 0 messages sent {WAIT_DURATION_S} s after "
+        f"its removal was saved; got {leak_count}"
     )
 
 

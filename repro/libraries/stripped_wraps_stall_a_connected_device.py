@@ -4,7 +4,20 @@
 With --control, the edge forwards the wraps.
 """
 
-from support import *
+import time
+
+from client import Environment, require, wait_until
+
+from support import (
+    IS_CONTROL,
+    get_edge,
+    get_texts,
+    run_scenario,
+    send_saved,
+    start_device,
+    start_proxied_cluster,
+    strip_wraps,
+)
 
 WAIT_DURATION_S = 40
 
@@ -36,7 +49,10 @@ def run(environment: Environment) -> tuple[bool, str]:
     print(reader.request_json("GET", "/v1/connectivity"))
     return (
         delay_s <= 10,
-        f"expected the saved message within 10 s; got has_message={has_message} after {delay_s:.1f} s",
+        (
+            f"expected the saved message within 10 s; got has_message={has_message} after "
+            f"{delay_s:.1f} s"
+        ),
     )
 
 

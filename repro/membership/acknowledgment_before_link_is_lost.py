@@ -1,10 +1,23 @@
 #!/usr/bin/env python3
-"""The sender discards an acknowledgment that it processes before the key event that admits the acknowledging device.
+"""The sender discards an acknowledgment that it processes before the key event that admits the
+acknowledging device.
 
 With --control, the sender stays connected and so has that key event first.
 """
 
-from support import *
+from client import Cluster
+
+from support import (
+    IS_CONTROL,
+    create_user,
+    poll_until,
+    recover_user,
+    run_scenario,
+    send_saved,
+    wait_for_membership,
+    wait_for_text,
+    wait_for_uploads,
+)
 
 
 def run_acknowledgment(cluster: Cluster) -> tuple[object, object]:

@@ -1,10 +1,24 @@
 #!/usr/bin/env python3
-"""A creator's revocation of the device that left does not undo the leave, although the documents say that it does.
+"""A creator's revocation of the device that left does not undo the leave, although the documents
+say that it does.
 
-With --control, the revoking device has not received the leave, and exports the revocation before it connects.
+With --control, the revoking device has not received the leave, and exports the revocation before it
+connects.
 """
 
-from support import *
+from client import Cluster, wait_until
+
+from support import (
+    IS_CONTROL,
+    create_user,
+    get_device_id,
+    leave_group,
+    link_sibling,
+    poll_until,
+    restart_device,
+    run_scenario,
+    wait_for_membership,
+)
 
 
 def run_revocation(cluster: Cluster) -> tuple[object, object]:

@@ -1,10 +1,23 @@
 #!/usr/bin/env python3
-"""An offline removal splits another member's chain, and a newer admin's removal then marks its saved history.
+"""An offline removal splits another member's chain, and a newer admin's removal then marks its
+saved history.
 
 With --control, the first removal is made after connecting.
 """
 
-from support import *
+from client import Cluster, wait_until
+
+from support import (
+    IS_CONTROL,
+    create_user,
+    get_marks,
+    poll_until,
+    remove_key_author,
+    run_scenario,
+    send_saved,
+    wait_for_membership,
+    wait_for_text,
+)
 
 
 def run_removals(cluster: Cluster) -> tuple[object, object]:

@@ -1,12 +1,25 @@
 #!/usr/bin/env python3
-"""One lost message makes a newer admin's connected removal mark all earlier saved messages of its target.
+"""One lost message makes a newer admin's connected removal mark all earlier saved messages of its
+target.
 
 With --control, the first export file is imported too.
 """
 
 import json
 
-from support import *
+from client import Cluster, Device, wait_until
+
+from support import (
+    IS_CONTROL,
+    create_user,
+    get_marks,
+    poll_until,
+    restart_device,
+    run_scenario,
+    send_saved,
+    wait_for_membership,
+    wait_for_text,
+)
 
 HISTORY = [f"history {index}" for index in range(5)]
 

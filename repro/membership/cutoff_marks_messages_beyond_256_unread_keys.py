@@ -1,12 +1,25 @@
 #!/usr/bin/env python3
-"""A connected removal marks a saved message if over 256 keys are concurrent with the remover's grant.
+"""A connected removal marks a saved message if over 256 keys are concurrent with the remover's
+grant.
 
 With --control, the group rotates about 50 times instead of about 270 while the creator is offline.
 """
 
 import time
 
-from support import *
+from client import Cluster, wait_until
+
+from support import (
+    IS_CONTROL,
+    create_user,
+    poll_until,
+    restart_device,
+    run_scenario,
+    send_saved,
+    wait_for_membership,
+    wait_for_text,
+    wait_for_uploads,
+)
 
 BATCH_COUNT = 2 if IS_CONTROL else 11
 BATCH_LENGTH = 10_000

@@ -1,12 +1,25 @@
 #!/usr/bin/env python3
-"""A connected removal marks all saved messages of a sender whose urgent messages overtook 16 or more others.
+"""A connected removal marks all saved messages of a sender whose urgent messages overtook 16 or
+more others.
 
 With --control, 10 urgent messages overtake instead of 20.
 """
 
 import time
 
-from support import *
+from client import Cluster, require, wait_until
+
+from support import (
+    IS_CONTROL,
+    create_user,
+    get_marks,
+    poll_until,
+    restart_device,
+    run_scenario,
+    send_saved,
+    wait_for_membership,
+    wait_for_text,
+)
 
 URGENT_COUNT = 10 if IS_CONTROL else 20
 HISTORY = [f"history {index}" for index in range(5)]

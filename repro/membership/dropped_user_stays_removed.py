@@ -1,10 +1,25 @@
 #!/usr/bin/env python3
 """A user who applies a void removal before the event that voids it reports `removed` for good.
 
-With --control, the user connects before it imports the file, and so gets the events in the other order.
+With --control, the user connects before it imports the file, and so gets the events in the other
+order.
 """
 
-from support import *
+from client import Cluster, wait_until
+
+from support import (
+    IS_CONTROL,
+    create_user,
+    get_group,
+    get_membership,
+    poll_until,
+    restart_device,
+    run_scenario,
+    send_saved,
+    wait_for_membership,
+    wait_for_text,
+    wait_for_uploads,
+)
 
 
 def run_removal(cluster: Cluster) -> tuple[object, object]:
@@ -19,7 +34,8 @@ def run_removal(cluster: Cluster) -> tuple[object, object]:
     restart_device(junior, offline=True)
     restart_device(member, offline=True)
 
-    # Three rotations put the junior admin's removal above every epoch that the offline devices know.
+    # Three rotations put the junior admin's removal above every epoch that the offline devices
+    # know.
     creator.wait_until_saved(creator.send_batch(group_id, ["."] * 1500)[-1], 30)
     creator.remove_member(group_id, junior.user_id)
     wait_for_uploads(creator)

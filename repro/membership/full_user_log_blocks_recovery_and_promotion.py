@@ -1,10 +1,26 @@
 #!/usr/bin/env python3
-"""With 256 entries in its log, a member cannot be promoted, has an invalid contact, and cannot recover.
+"""With 256 entries in its log, a member cannot be promoted, has an invalid contact, and cannot
+recover.
 
 With --control, the log has 22 entries.
 """
 
-from support import *
+from client import Cluster, HttpError, Json
+
+from support import (
+    IS_CONTROL,
+    create_user,
+    get_group,
+    get_membership,
+    grow_user_log,
+    poll_until,
+    recover_user,
+    restart_device,
+    run_scenario,
+    wait_for_membership,
+    wait_for_text,
+    wait_for_uploads,
+)
 
 
 def run_recovery(cluster: Cluster) -> tuple[object, object]:

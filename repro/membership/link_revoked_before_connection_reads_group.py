@@ -1,10 +1,23 @@
 #!/usr/bin/env python3
-"""A device that is linked and revoked before any connection is still invited, and reads the control history.
+"""A device that is linked and revoked before any connection is still invited, and reads the control
+history.
 
 With --control, the device is never linked.
 """
 
-from support import *
+from client import Cluster
+
+from support import (
+    IS_CONTROL,
+    create_user,
+    get_group,
+    poll_until,
+    restart_device,
+    run_scenario,
+    send_saved,
+    wait_for_membership,
+    wait_for_uploads,
+)
 
 
 def run_link(cluster: Cluster) -> tuple[object, object]:

@@ -4,7 +4,18 @@
 With --control, the admin is connected, and the addition is refused.
 """
 
-from support import *
+from client import Cluster, HttpError, require, wait_until
+
+from support import (
+    IS_CONTROL,
+    create_user,
+    get_group,
+    poll_until,
+    restart_device,
+    run_scenario,
+    wait_for_membership,
+    wait_for_uploads,
+)
 
 
 def run_addition(cluster: Cluster) -> tuple[object, object]:

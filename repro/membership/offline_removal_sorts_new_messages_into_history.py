@@ -1,5 +1,6 @@
 #!/usr/bin/env python3
-"""After an offline removal of the member who rotated last, new messages sort before thousands of older ones.
+"""After an offline removal of the member who rotated last, new messages sort before thousands of
+older ones.
 
 With --control, the admin connects before the removal.
 """
@@ -7,7 +8,9 @@ With --control, the admin connects before the removal.
 import json
 import subprocess
 
-from support import *
+from client import Cluster
+
+from support import IS_CONTROL, remove_key_author, run_scenario, send_saved, wait_for_text
 
 
 def run_removal(cluster: Cluster) -> tuple[object, object]:

@@ -4,7 +4,19 @@
 With --control, no other membership change happens while the admin is offline.
 """
 
-from support import *
+from client import Cluster, wait_until
+
+from support import (
+    IS_CONTROL,
+    create_user,
+    get_group,
+    leave_group,
+    poll_until,
+    restart_device,
+    run_scenario,
+    wait_for_membership,
+    wait_for_uploads,
+)
 
 
 def run_leave(cluster: Cluster) -> tuple[object, object]:

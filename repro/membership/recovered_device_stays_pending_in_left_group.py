@@ -4,7 +4,21 @@
 With --control, the user does not leave, and the device must become a member.
 """
 
-from support import *
+from client import Cluster, wait_until
+
+from support import (
+    IS_CONTROL,
+    create_user,
+    get_membership,
+    leave_group,
+    poll_until,
+    recover_user,
+    run_scenario,
+    send_saved,
+    wait_for_membership,
+    wait_for_text,
+    wait_for_uploads,
+)
 
 
 def run_recovery(cluster: Cluster) -> tuple[object, object]:

@@ -6,7 +6,23 @@ With --control, the user has 23 devices before the recovery.
 
 import time
 
-from support import *
+from client import Cluster
+
+from support import (
+    IS_CONTROL,
+    create_user,
+    get_device_id,
+    get_marks,
+    get_membership,
+    link_sibling,
+    poll_until,
+    recover_user,
+    restart_device,
+    run_scenario,
+    send_saved,
+    wait_for_membership,
+    wait_for_uploads,
+)
 
 DEVICE_COUNT = 23 if IS_CONTROL else 24
 

@@ -1,5 +1,6 @@
 #!/usr/bin/env python3
-"""A device that recovers while its clock is behind an earlier reset is revoked from the start. Requires faketime.
+"""A device that recovers while its clock is behind an earlier reset is revoked from the start.
+Requires faketime.
 
 With --control, the clock is right.
 """
@@ -7,7 +8,18 @@ With --control, the clock is right.
 import subprocess
 import time
 
-from support import *
+from client import Cluster, Device
+
+from support import (
+    IS_CONTROL,
+    create_user,
+    get_membership,
+    poll_until,
+    reset_devices,
+    run_scenario,
+    wait_for_membership,
+    wait_for_uploads,
+)
 
 
 def run_recovery(cluster: Cluster) -> tuple[object, object]:

@@ -4,7 +4,19 @@
 With --control, the admin readmits the user instead, and the send is saved.
 """
 
-from support import *
+from client import Cluster, require, wait_until
+
+from support import (
+    IS_CONTROL,
+    create_user,
+    get_group,
+    get_membership,
+    poll_until,
+    restart_device,
+    run_scenario,
+    wait_for_membership,
+    wait_for_uploads,
+)
 
 
 def run_removal(cluster: Cluster) -> tuple[object, object]:

@@ -1,12 +1,27 @@
 #!/usr/bin/env python3
-"""A reset never reaches a group whose admin looked the user up before it and uploaded the grant after it.
+"""A reset never reaches a group whose admin looked the user up before it and uploaded the grant
+after it.
 
 With --control, the admin restarts and uploads before the recovery.
 """
 
 import time
 
-from support import *
+from client import Cluster
+
+from support import (
+    IS_CONTROL,
+    create_user,
+    get_marks,
+    get_membership,
+    interrupt_addition,
+    poll_until,
+    recover_user,
+    reset_devices,
+    run_scenario,
+    send_saved,
+    wait_for_uploads,
+)
 
 
 def run_reset(cluster: Cluster) -> tuple[object, object]:

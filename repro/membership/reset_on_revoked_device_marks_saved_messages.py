@@ -1,12 +1,28 @@
 #!/usr/bin/env python3
-"""A connected reset on a revoked device marks saved messages and drops a member whose addition was saved.
+"""A connected reset on a revoked device marks saved messages and drops a member whose addition was
+saved.
 
-The other members are stopped for 14 s after the reset. With --control, the laptop is not revoked first.
+The other members are stopped for 14 s after the reset. With --control, the laptop is not revoked
+first.
 """
 
 import time
 
-from support import *
+from client import Cluster, wait_until
+
+from support import (
+    IS_CONTROL,
+    create_user,
+    get_device_id,
+    get_marks,
+    link_sibling,
+    reset_devices,
+    run_scenario,
+    send_saved,
+    wait_for_membership,
+    wait_for_text,
+    wait_for_uploads,
+)
 
 
 def run_reset(cluster: Cluster) -> tuple[object, object]:

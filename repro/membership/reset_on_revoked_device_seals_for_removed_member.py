@@ -1,10 +1,26 @@
 #!/usr/bin/env python3
-"""A revoked device that resets seals a message for a member whose removal was saved before the reset.
+"""A revoked device that resets seals a message for a member whose removal was saved before the
+reset.
 
 With --control, the laptop is not revoked before the reset.
 """
 
-from support import *
+from client import Cluster, HttpError, require, wait_until
+
+from support import (
+    IS_CONTROL,
+    create_user,
+    get_device_id,
+    get_marks,
+    link_sibling,
+    poll_until,
+    reset_devices,
+    run_scenario,
+    send_saved,
+    wait_for_membership,
+    wait_for_text,
+    wait_for_uploads,
+)
 
 
 def run_reset(cluster: Cluster) -> tuple[object, object]:

@@ -6,7 +6,24 @@ With --control, the lost phone's log has 21 entries instead of 255.
 
 import time
 
-from support import *
+from client import Cluster
+
+from support import (
+    IS_CONTROL,
+    create_user,
+    get_device_id,
+    get_marks,
+    get_membership,
+    grow_user_log,
+    poll_until,
+    recover_user,
+    restart_device,
+    run_scenario,
+    send_saved,
+    wait_for_membership,
+    wait_for_text,
+    wait_for_uploads,
+)
 
 
 def run_revocation(cluster: Cluster) -> tuple[object, object]:

@@ -1,4 +1,6 @@
-"""A store with a zeroed 4 KiB block must not pass through both `backup` and `restore` without an error."""
+"""A store with a zeroed 4 KiB block must not pass through both `backup` and `restore` without an
+error.
+"""
 
 from support import Environment, HttpError, Network, UpgradableDevice, require, run_script
 
@@ -49,7 +51,10 @@ def check_backup(environment: Environment, is_control: bool) -> str | None:
         outcome = f"status {error.status} {error.body.decode()}"
     if outcome == MESSAGE_COUNT:
         return None
-    return f"expected: backup or restore fails, or the copy has {MESSAGE_COUNT} messages; got: both exit with 0, then {outcome}"
+    return (
+        f"expected: backup or restore fails, or the copy has {MESSAGE_COUNT} messages; got: "
+        f"both exit with 0, then {outcome}"
+    )
 
 
 if __name__ == "__main__":

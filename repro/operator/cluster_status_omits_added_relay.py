@@ -1,4 +1,6 @@
-"""`cluster status --network FILE` must not exit with 0 while a relay that was added after FILE is down."""
+"""`cluster status --network FILE` must not exit with 0 while a relay that was added after FILE is
+down.
+"""
 
 import time
 
@@ -21,7 +23,10 @@ def check_status(environment: Environment, is_control: bool) -> str | None:
     )
     if result.returncode != 0:
         return None
-    return f"expected: exit code 6 with one of four relays down; got: 0, {result.stdout.count('ready')} ready relays and standard error {result.stderr!r}"
+    return (
+        "expected: exit code 6 with one of four relays down; got: 0, "
+        f"{result.stdout.count('ready')} ready relays and standard error {result.stderr!r}"
+    )
 
 
 if __name__ == "__main__":

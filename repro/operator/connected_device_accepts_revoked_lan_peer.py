@@ -1,4 +1,6 @@
-"""A device that is connected to relays during `publish` must refuse a LAN peer with the revoked credential."""
+"""A device that is connected to relays during `publish` must refuse a LAN peer with the revoked
+credential.
+"""
 
 import time
 
@@ -53,8 +55,10 @@ def check_lan_peer(environment: Environment, is_control: bool) -> str | None:
     ):
         return None
     return (
-        "expected: the peer with the revoked credential is disconnected; got: 15 s after `publish`, "
-        f"lan_peer_count {get_connectivity(laptop)['lan_peer_count']} and messages in both directions"
+        "expected: the peer with the revoked credential is disconnected; got: 15 s after "
+        "`publish`, "
+        f"lan_peer_count {get_connectivity(laptop)['lan_peer_count']} and messages in "
+        "both directions"
     )
 
 

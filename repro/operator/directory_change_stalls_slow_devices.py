@@ -1,4 +1,6 @@
-"""A connected device on a 56 kbit/s link must get an urgent message within 10 s, also right after `publish`."""
+"""A connected device on a 56 kbit/s link must get an urgent message within 10 s, also right after
+`publish`.
+"""
 
 import os
 import socket
@@ -13,7 +15,9 @@ BYTES_PER_SECOND = 56_000 // 8
 
 
 class SlowLink:
-    """TCP proxies in front of the relays. Device connections that open while `is_slow` share one downlink."""
+    """TCP proxies in front of the relays. Device connections that open while `is_slow` share one
+    downlink.
+    """
 
     def __init__(self) -> None:
         self.is_slow = False

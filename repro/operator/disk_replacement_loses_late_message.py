@@ -1,4 +1,6 @@
-"""With retention, replacing the disks one at a time must keep a message that is younger than the period."""
+"""With retention, replacing the disks one at a time must keep a message that is younger than the
+period.
+"""
 
 import shutil
 import time
@@ -80,7 +82,10 @@ def check_late_messages(environment: Environment, is_control: bool) -> str | Non
     reader.start()
     if poll_until(lambda: count_late_messages() == GROUP_COUNT, 20):
         return None
-    return f"expected: {GROUP_COUNT} messages that were saved 8 days ago, with a retention of 30; got: {count_late_messages()}"
+    return (
+        f"expected: {GROUP_COUNT} messages that were saved 8 days ago, with a retention of "
+        f"30; got: {count_late_messages()}"
+    )
 
 
 if __name__ == "__main__":

@@ -1,4 +1,6 @@
-"""A relay that copies its events over a 20 Mbit/s link must not be ready before it has them. Needs iproute2."""
+"""A relay that copies its events over a 20 Mbit/s link must not be ready before it has them. Needs
+iproute2.
+"""
 
 import os
 import shutil
@@ -51,8 +53,10 @@ def check_readiness(environment: Environment, is_control: bool) -> str | None:
         if status["event_count"] >= expected_count:
             return None
         return (
-            f"expected: ready only with all {expected_count} events; got: ready after {duration_s:.0f} s with "
-            f"{status['event_count']} events and {status['catching_up_partition_count']} partitions catching up, "
+            f"expected: ready only with all {expected_count} events; got: ready after "
+            f"{duration_s:.0f} s with "
+            f"{status['event_count']} events and {status['catching_up_partition_count']} "
+            "partitions catching up, "
             f"and `cluster status` exits with {network.run_cluster_status().returncode}"
         )
 

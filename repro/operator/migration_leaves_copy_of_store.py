@@ -1,4 +1,6 @@
-"""A kill during the migration from 0.1.0 must not leave a second copy of the store for good. Needs strace."""
+"""A kill during the migration from 0.1.0 must not leave a second copy of the store for good. Needs
+strace.
+"""
 
 import subprocess
 
@@ -39,7 +41,10 @@ def check_migration(environment: Environment, is_control: bool) -> str | None:
     device.start(offline=True).stop()
     for path in device.data_directory.iterdir():
         if path.name != "device.db" and DRAFT_TEXT.encode() in path.read_bytes():
-            return f"expected: no copy of the store after two restarts; got: {path.name}, {path.stat().st_size} bytes, with the cancelled draft"
+            return (
+                f"expected: no copy of the store after two restarts; got: {path.name}, "
+                f"{path.stat().st_size} bytes, with the cancelled draft"
+            )
     return None
 
 

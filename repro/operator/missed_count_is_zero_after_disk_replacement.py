@@ -1,4 +1,6 @@
-"""A device must report the messages that retention deleted, also after the relays' disks were replaced."""
+"""A device must report the messages that retention deleted, also after the relays' disks were
+replaced.
+"""
 
 import shutil
 import sys
@@ -33,7 +35,10 @@ def check_missed_count(environment: Environment, is_control: bool) -> str | None
     if poll_until(lambda: sum(get_counts()) == MESSAGE_COUNT, 20):
         return None
     message_count, missed_count = get_counts()
-    return f"expected: missed_count {MESSAGE_COUNT - message_count} beside {message_count} messages; got: {missed_count}"
+    return (
+        f"expected: missed_count {MESSAGE_COUNT - message_count} beside {message_count} "
+        f"messages; got: {missed_count}"
+    )
 
 
 if __name__ == "__main__":

@@ -1,4 +1,6 @@
-"""`publish` must report an outdated copy of the operator's files, whatever version that copy has reached."""
+"""`publish` must report an outdated copy of the operator's files, whatever version that copy has
+reached.
+"""
 
 import shutil
 import time
@@ -48,8 +50,10 @@ def check_outdated_copy(environment: Environment, is_control: bool) -> str | Non
     if message_count == MESSAGE_COUNT:
         return None
     return (
-        f"expected: publish reports the outdated copy, and all {MESSAGE_COUNT} messages remain; got: exit code "
-        f"{result.returncode}, retention is 30 days again, and the reader gets {message_count} messages"
+        f"expected: publish reports the outdated copy, and all {MESSAGE_COUNT} messages "
+        "remain; got: exit code "
+        f"{result.returncode}, retention is 30 days again, and the reader gets "
+        f"{message_count} messages"
     )
 
 

@@ -1,4 +1,6 @@
-"""A relay whose full disk is enlarged must not be ready before it has copied the events that it refused."""
+"""A relay whose full disk is enlarged must not be ready before it has copied the events that it
+refused.
+"""
 
 import time
 
@@ -45,7 +47,8 @@ def check_readiness(environment: Environment, is_control: bool) -> str | None:
         if status["event_count"] >= expected_count:
             return None
         return (
-            f"expected: /ready 200 only with all {expected_count} events; got: 200 with {status['event_count']} events "
+            f"expected: /ready 200 only with all {expected_count} events; got: 200 with "
+            f"{status['event_count']} events "
             f"and {status['catching_up_partition_count']} partitions catching up"
         )
 

@@ -39,7 +39,10 @@ def check_receipts(environment: Environment, is_control: bool) -> str | None:
     if not poll_until(lambda: sender.get_operation(operation_id)["state"] == "saved", 20):
         return None
     has_removed_relay = destroyed.id in sender.get_operation(operation_id)["relays"]
-    return f"expected: sealed, because one relay of the directory has it; got: saved, with the removed relay's receipt: {has_removed_relay}"
+    return (
+        "expected: sealed, because one relay of the directory has it; got: saved, with the "
+        f"removed relay's receipt: {has_removed_relay}"
+    )
 
 
 if __name__ == "__main__":

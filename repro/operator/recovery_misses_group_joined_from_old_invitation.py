@@ -1,4 +1,6 @@
-"""A group whose 0.1.0 invitation a device opens after its upgrade must be found by `init --recover`."""
+"""A group whose 0.1.0 invitation a device opens after its upgrade must be found by `init
+--recover`.
+"""
 
 import sys
 import time
@@ -10,7 +12,8 @@ def check_recovery(environment: Environment, is_control: bool) -> str | None:
     network = Network(environment, binary=get_binary("HOSKA_V1_BINARY")).start()
     admin, phone = network.create_device("admin").start(), network.create_device("Amina").start()
     contact = phone.get_identity()["contact"]
-    # The phone is offline from before its addition until after the upgrade. In the control it joins first.
+    # The phone is offline from before its addition until after the upgrade. In the control it joins
+    # first.
     is_lost_before_upgrade = "--lost-before-upgrade" in sys.argv
     joins_first = is_control or is_lost_before_upgrade
     if not joins_first:

@@ -1,4 +1,6 @@
-"""A saved removal must bind a sender that reconnects once newly added relays are ready. Needs iproute2 and nftables."""
+"""A saved removal must bind a sender that reconnects once newly added relays are ready. Needs
+iproute2 and nftables.
+"""
 
 import os
 import subprocess
@@ -18,7 +20,8 @@ GROUP_COUNT = 250
 FILE_SIZE = 700_000
 DEVICE_GID = 5000
 
-# Limits the links between relays to 40 Mbit/s together. Connections of devices are marked and unlimited.
+# Limits the links between relays to 40 Mbit/s together. Connections of devices are marked and
+# unlimited.
 SHAPING = f"""
 nft add table ip marks
 nft add chain ip marks output '{{ type route hook output priority 0; }}'
@@ -89,7 +92,10 @@ def check_removal(environment: Environment, is_control: bool) -> str | None:
         leak_count = sum("secret" in target.get_texts(group_id) for group_id in group_ids)
         if leak_count == 0:
             return None
-        return f"expected: the removed member reads no message; got: it reads the message in {leak_count} of {GROUP_COUNT} groups"
+        return (
+            "expected: the removed member reads no message; got: it reads the message in "
+            f"{leak_count} of {GROUP_COUNT} groups"
+        )
 
 
 if __name__ == "__main__":

@@ -1,4 +1,6 @@
-"""A removal that stand-ins saved while the homes were full must bind a sender that reconnects later."""
+"""A removal that stand-ins saved while the homes were full must bind a sender that reconnects
+later.
+"""
 
 import time
 from contextlib import ExitStack
@@ -44,8 +46,10 @@ def check_removal(environment: Environment, is_control: bool) -> str | None:
             ]
             require(len(homes) == 3, f"found {len(homes)} homes; expected 3")
 
-            # Relays measure space and send offers once a second. This start order puts the offers of the
-            # stand-ins about 0.8 s after the homes' measurement; with a random phase, fewer attempts fail.
+            # Relays measure space and send offers once a second. This start order puts the offers
+            # of the
+            # stand-ins about 0.8 s after the homes' measurement; with a random phase, fewer
+            # attempts fail.
             for relay in network.relays:
                 relay.stop()
             for relay in set(network.relays) - set(homes):
@@ -55,7 +59,8 @@ def check_removal(environment: Environment, is_control: bool) -> str | None:
                 relay.start()
             network.wait_until_ready()
 
-            # The sender is offline with a draft while the homes fill up and the admin removes the target.
+            # The sender is offline with a draft while the homes fill up and the admin removes the
+            # target.
             sender.stop()
             secret = f"secret {attempt}"
             sender.run("send", group_id, secret)
@@ -88,7 +93,8 @@ def check_removal(environment: Environment, is_control: bool) -> str | None:
             target.import_lines(sender.export_lines())
             if secret in target.get_texts(group_id):
                 return (
-                    f"expected: the removed member cannot read a message sealed after its removal was saved; "
+                    "expected: the removed member cannot read a message sealed after its "
+                    "removal was saved; "
                     f"got: it reads {secret!r} (attempt {attempt + 1})"
                 )
     return None

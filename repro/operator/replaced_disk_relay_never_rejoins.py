@@ -1,4 +1,6 @@
-"""A relay that starts on an empty disk must rejoin, also after the relays of its first directory were retired."""
+"""A relay that starts on an empty disk must rejoin, also after the relays of its first directory
+were retired.
+"""
 
 import shutil
 
@@ -45,7 +47,8 @@ def check_disk_replacement(environment: Environment, is_control: bool) -> str | 
         return None
     status = survivor.get_status()
     return (
-        f"expected: the relay is ready; got: after 45 s, directory version {status['directory_version']} "
+        "expected: the relay is ready; got: after 45 s, directory version "
+        f"{status['directory_version']} "
         f"and {status['connected_relay_count']} peers"
     )
 

@@ -1,4 +1,6 @@
-"""A restored device must deliver the queued files whose upload the original device had only begun."""
+"""A restored device must deliver the queued files whose upload the original device had only
+begun.
+"""
 
 import os
 import time
@@ -58,7 +60,8 @@ def check_restored_files(environment: Environment, is_control: bool) -> str | No
     sender.run("backup", backup_path)
     sender.stop()
 
-    # The original connects and is lost during the upload. In the control it is lost after the upload.
+    # The original connects and is lost during the upload. In the control it is lost after the
+    # upload.
     sender.start()
     wait_until(
         lambda: len(recipient.get_messages(group_id)) == FILE_COUNT,
@@ -94,8 +97,10 @@ def check_restored_files(environment: Environment, is_control: bool) -> str | No
     )
     results = [download_file(device, group_id, event_id) for device in (recipient, restored)]
     return (
-        f"expected: the recipient downloads all {FILE_COUNT} saved files; got: {len(missing_texts)} are missing 30 s after `saved`; "
-        f"for the last, the recipient has {results[0][0]} {results[0][1][:60]!r} and the restored sender {results[1][0]} {results[1][1][:60]!r}"
+        f"expected: the recipient downloads all {FILE_COUNT} saved files; got: "
+        f"{len(missing_texts)} are missing 30 s after `saved`; "
+        f"for the last, the recipient has {results[0][0]} {results[0][1][:60]!r} and the "
+        f"restored sender {results[1][0]} {results[1][1][:60]!r}"
     )
 
 

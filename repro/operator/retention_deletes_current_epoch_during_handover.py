@@ -35,7 +35,8 @@ def check_handover(environment: Environment, is_control: bool) -> str | None:
         "a home deleted events",
     )
 
-    # The network moves to three new machines, which come up one hour after `publish`. In the control they are up before.
+    # The network moves to three new machines, which come up one hour after `publish`. In the
+    # control they are up before.
     new_relays = network.add_relays(3)
     for relay in old_relays:
         network.run("drain-relay", relay.address)
@@ -56,8 +57,10 @@ def check_handover(environment: Environment, is_control: bool) -> str | None:
         return None
     missed_count = reader.request_json("GET", f"/v1/groups/{group_id}")["missed_count"]
     return (
-        f"expected: {MESSAGE_COUNT} saved messages of the current epoch; got: {len(reader.get_messages(group_id))} "
-        f"with missed_count {missed_count}, while all six relays are running and `cluster status` exits with "
+        f"expected: {MESSAGE_COUNT} saved messages of the current epoch; got: "
+        f"{len(reader.get_messages(group_id))} "
+        f"with missed_count {missed_count}, while all six relays are running and `cluster "
+        "status` exits with "
         f"{network.run_cluster_status().returncode}"
     )
 

@@ -1,7 +1,23 @@
 #!/usr/bin/env python3
 """One unreadable 4 KiB block on the surviving relay must cost only the records that overlap it."""
 
-from support import *
+import time
+
+from client import Environment
+
+from support import (
+    BLOCK_LENGTH,
+    IS_CONTROL,
+    FaultInjector,
+    create_group,
+    create_offline_member,
+    get_cluster_status,
+    get_texts,
+    read_records,
+    restart_relay,
+    run_scenario,
+    wait_until_all_saved,
+)
 
 MESSAGE_COUNT = 3000
 DELIVERY_TIMEOUT_S = 30
@@ -52,7 +68,8 @@ def run(environment: Environment) -> tuple[bool, str]:
     copied_count = sum(record.is_message for record in read_records(second))
     return min(shown_count, copied_count) >= MESSAGE_COUNT - lost_count, (
         f"expected at least {MESSAGE_COUNT - lost_count} of {MESSAGE_COUNT} saved messages "
-        f"({lost_count} overlap the unreadable block); got {shown_count} on bob and {copied_count} on the new disk"
+        f"({lost_count} overlap the unreadable block); got {shown_count} on bob and "
+        f"{copied_count} on the new disk"
     )
 
 

@@ -1,10 +1,15 @@
 #!/usr/bin/env python3
 """Comparisons of a client that has disconnected must not keep other devices from catching up."""
 
+import os
+import socket
 import threading
+import time
 from contextlib import suppress
 
-from support import *
+from client import Environment, Relay, require
+
+from support import IS_CONTROL, get_address, get_cluster_status, run_scenario, wait_for_texts
 
 BATCH_COUNT, BATCH_LENGTH = 60, 1000
 QUERY_COUNT, RANGE_COUNT = 60, 256
@@ -76,7 +81,8 @@ def run(environment: Environment) -> tuple[bool, str]:
     elapsed_s = time.monotonic() - started_at
     print(get_cluster_status(cluster))
     return not missing_texts and elapsed_s <= 10, (
-        f"expected the saved message on bob within 10 s; got {'none' if missing_texts else 'it'} after {elapsed_s:.0f} s"
+        "expected the saved message on bob within 10 s; got "
+        f"{'none' if missing_texts else 'it'} after {elapsed_s:.0f} s"
     )
 
 

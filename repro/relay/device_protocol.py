@@ -1,4 +1,6 @@
-"""A minimal client of the device protocol: TLS 1.3 with raw Ed25519 keys. Requires `cryptography`."""
+"""A minimal client of the device protocol: TLS 1.3 with raw Ed25519 keys. Requires
+`cryptography`.
+"""
 
 from __future__ import annotations
 
@@ -58,7 +60,9 @@ class RecordCipher:
 
 
 class DeviceConnection:
-    """Connects with the credential of `network_path` and sends `Hello`. It does not verify the relay."""
+    """Connects with the credential of `network_path` and sends `Hello`. It does not verify the
+    relay.
+    """
 
     def __init__(self, address: str, network_path: str) -> None:
         credential = json.loads(Path(network_path).read_text())["credential"]

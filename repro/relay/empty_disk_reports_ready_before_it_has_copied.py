@@ -1,7 +1,23 @@
 #!/usr/bin/env python3
 """A relay with a new disk must not report `ready` before it has copied the other homes' events."""
 
-from support import *
+import time
+
+from client import Environment, Relay, wait_until
+
+from support import (
+    IS_CONTROL,
+    create_group,
+    enter_network_namespace,
+    get_relay_status,
+    limit_loopback_rate,
+    parse_event_count,
+    restart_relay,
+    run_operator_command,
+    run_scenario,
+    wait_until_all_saved,
+    wait_until_ready,
+)
 
 GROUP_COUNT = 64
 TEXTS = ["x" * 16_000] * 125

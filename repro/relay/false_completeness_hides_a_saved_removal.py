@@ -1,7 +1,23 @@
 #!/usr/bin/env python3
 """A saved removal must bind a reconnecting sender while two replaced disks are still copying."""
 
-from support import *
+import time
+
+from client import Environment, require, wait_until
+
+from support import (
+    IS_CONTROL,
+    create_group,
+    enter_network_namespace,
+    get_cluster_status,
+    get_texts,
+    limit_loopback_rate,
+    restart_relay,
+    run_operator_command,
+    run_scenario,
+    wait_for_texts,
+    wait_until_all_saved,
+)
 
 OTHER_GROUP_COUNT = 64
 OTHER_TEXTS = ["x" * 16_000] * 64
@@ -16,7 +32,8 @@ def run(environment: Environment) -> tuple[bool, str]:
         alice.send_batch(create_group(alice, []), OTHER_TEXTS)
     wait_until_all_saved(alice, 120)
 
-    # A sender's ID decides which two relays it dials, so there are several, each with its own group.
+    # A sender's ID decides which two relays it dials, so there are several, each with its own
+    # group.
     senders = []
     for _ in range(SENDER_COUNT):
         sender = cluster.create_device("sender").start()

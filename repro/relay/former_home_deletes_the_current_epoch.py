@@ -1,7 +1,25 @@
 #!/usr/bin/env python3
 """Drained relays must keep the current epoch until the new homes have copied it."""
 
-from support import *
+import re
+import socket
+import time
+
+from client import Environment, require
+
+from support import (
+    IS_CONTROL,
+    RetentionClock,
+    create_group,
+    create_offline_member,
+    get_address,
+    get_cluster_status,
+    run_operator_command,
+    run_scenario,
+    wait_for_texts,
+    wait_until_all_saved,
+    wait_until_ready,
+)
 
 MESSAGE_COUNT = 20
 

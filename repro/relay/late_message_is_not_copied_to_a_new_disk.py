@@ -1,7 +1,23 @@
 #!/usr/bin/env python3
 """A message that was saved 8 days ago must survive the replacement of one disk after another."""
 
-from support import *
+import time
+
+from client import Environment, require
+
+from support import (
+    IS_CONTROL,
+    RetentionClock,
+    create_group,
+    create_offline_member,
+    get_cluster_status,
+    get_texts,
+    restart_relay,
+    run_scenario,
+    wait_for_texts,
+    wait_until_all_saved,
+    wait_until_ready,
+)
 
 OTHER_GROUP_COUNT = 400
 

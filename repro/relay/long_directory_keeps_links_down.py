@@ -5,7 +5,26 @@ Requires the Python packages `blake3` and `cryptography`, which replace 30,000 c
 `hoska network revoke-credential`.
 """
 
-from support import *
+import json
+import os
+import re
+import subprocess
+import time
+from pathlib import Path
+
+from client import Environment, require
+
+from support import (
+    IS_CONTROL,
+    enter_network_namespace,
+    get_cluster_status,
+    get_relay_status,
+    limit_loopback_rate,
+    restart_relay,
+    run_operator_command,
+    run_scenario,
+    wait_until_ready,
+)
 
 RELAY_COUNT = 8
 REVOCATION_COUNT = 10 if IS_CONTROL else 29_000

@@ -1,7 +1,22 @@
 #!/usr/bin/env python3
 """A device must report the messages that retention has deleted, also after disks were replaced."""
 
-from support import *
+import time
+
+from client import Environment, require
+
+from support import (
+    IS_CONTROL,
+    RetentionClock,
+    create_group,
+    create_offline_member,
+    get_texts,
+    restart_relay,
+    run_scenario,
+    wait_for_texts,
+    wait_until_all_saved,
+    wait_until_ready,
+)
 
 MESSAGE_COUNT = 20
 

@@ -1,7 +1,22 @@
 #!/usr/bin/env python3
 """Reads of the log that fail only while a relay starts must not make it forget saved events."""
 
-from support import *
+import time
+
+from client import Environment
+
+from support import (
+    IS_CONTROL,
+    FaultInjector,
+    create_group,
+    create_offline_member,
+    get_cluster_status,
+    get_log_path,
+    restart_relay,
+    run_scenario,
+    wait_for_texts,
+    wait_until_all_saved,
+)
 
 MESSAGE_COUNT = 300
 DELIVERY_TIMEOUT_S = 20

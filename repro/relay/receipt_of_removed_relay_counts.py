@@ -1,7 +1,21 @@
 #!/usr/bin/env python3
 """A receipt of a relay that has left the directory must not count towards `saved`."""
 
-from support import *
+import subprocess
+import time
+
+from client import Environment, require, wait_until
+
+from support import (
+    IS_CONTROL,
+    create_group,
+    get_address,
+    get_cluster_status,
+    restart_relay,
+    run_operator_command,
+    run_scenario,
+    wait_until_all_saved,
+)
 
 
 def run(environment: Environment) -> tuple[bool, str]:

@@ -1,7 +1,20 @@
 #!/usr/bin/env python3
-"""A joiner's reply must be saved and delivered although relays have deleted the top of its thread."""
+"""A joiner's reply must be saved and delivered although relays have deleted the top of its
+thread.
+"""
 
-from support import *
+import time
+
+from client import Device, Environment, require
+
+from support import (
+    IS_CONTROL,
+    RetentionClock,
+    get_cluster_status,
+    run_scenario,
+    wait_for_texts,
+    wait_until_ready,
+)
 
 SAVE_TIMEOUT_S = 60
 
@@ -43,7 +56,8 @@ def run(environment: Environment) -> tuple[bool, str]:
     print(get_cluster_status(cluster))
     return operation["state"] == "saved" and not missing_texts, (
         f"expected state=saved and delivery to alice within {SAVE_TIMEOUT_S} s; "
-        f"got state={operation['state']}, error={operation['error']!r}, undelivered={sorted(missing_texts)}"
+        f"got state={operation['state']}, error={operation['error']!r}, "
+        f"undelivered={sorted(missing_texts)}"
     )
 
 

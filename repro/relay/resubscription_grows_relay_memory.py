@@ -1,10 +1,18 @@
 #!/usr/bin/env python3
-"""One connection that keeps replacing its subscriptions must not grow a relay's memory without bound."""
+"""One connection that keeps replacing its subscriptions must not grow a relay's memory without
+bound.
+"""
 
+import os
+import re
 import threading
+import time
 from contextlib import suppress
+from pathlib import Path
 
-from support import *
+from client import Environment, Relay
+
+from support import IS_CONTROL, get_address, get_cluster_status, run_scenario
 
 HANDLE_COUNT = 16_000
 DURATION_S = 60
@@ -47,7 +55,8 @@ def run(environment: Environment) -> tuple[bool, str]:
     resident_mib, elapsed_s = get_resident_mib(relay), time.monotonic() - started_at
     print(get_cluster_status(cluster))
     return resident_mib <= MAX_RESIDENT_MIB, (
-        f"expected at most {MAX_RESIDENT_MIB} MiB for one connection with {HANDLE_COUNT} subscriptions; "
+        f"expected at most {MAX_RESIDENT_MIB} MiB for one connection with {HANDLE_COUNT} "
+        "subscriptions; "
         f"got {resident_mib} MiB after {elapsed_s:.0f} s, from {initial_mib} MiB"
     )
 

@@ -4,9 +4,25 @@
 Requires `unshare`. The relay's data directory is a tmpfs in a private mount namespace.
 """
 
+import os
+import subprocess
+import sys
+import time
 from contextlib import suppress
+from pathlib import Path
 
-from support import *
+from client import Environment, wait_until
+
+from support import (
+    IS_CONTROL,
+    create_group,
+    create_offline_member,
+    get_relay_status,
+    restart_relay,
+    run_operator_command,
+    run_scenario,
+    wait_for_texts,
+)
 
 MESSAGE_COUNT = 5500
 SINGLE_MESSAGE_COUNT = 100

@@ -1,7 +1,20 @@
 #!/usr/bin/env python3
 """A saved file must survive the loss of one of the relays in its operation's `relays`."""
 
-from support import *
+import json
+import os
+import time
+
+from client import ContractError, Environment, require, wait_until
+
+from support import (
+    IS_CONTROL,
+    restart_with_limit,
+    run_scenario,
+    split_homes,
+    wait_for_texts,
+    wait_until_ready,
+)
 
 CONTENT = os.urandom(4 << 20)
 DELIVERY_TIMEOUT_S = 20
@@ -49,7 +62,8 @@ def run(environment: Environment) -> tuple[bool, str]:
     except ContractError:
         has_file = False
     return has_file, (
-        f"expected the message and its file, with {len(listed) - 1} of {len(listed)} listed relays intact; "
+        f"expected the message and its file, with {len(listed) - 1} of {len(listed)} "
+        "listed relays intact; "
         f"got message={has_message}, file={has_file}"
     )
 

@@ -2,8 +2,19 @@
 """The scrub of a quiet relay must continue after a restart."""
 
 import signal
+import time
 
-from support import *
+from client import Environment, require
+
+from support import (
+    IS_CONTROL,
+    create_group,
+    get_log_path,
+    read_records,
+    restart_relay,
+    run_scenario,
+    wait_until_all_saved,
+)
 
 MESSAGE_COUNT = 8000
 RUN_DURATION_S = 12
@@ -42,7 +53,10 @@ def run(environment: Environment) -> tuple[bool, str]:
         if any(record.envelope == alice_record.envelope for record in read_records(relay)):
             return (
                 True,
-                f"expected and got a repair, after {(index + 1) * RUN_DURATION_S} s of running time",
+                (
+                    f"expected and got a repair, after {(index + 1) * RUN_DURATION_S} s of "
+                    "running time"
+                ),
             )
         if not IS_CONTROL:
             relay.process.send_signal(signal.SIGTERM)

@@ -1,11 +1,32 @@
-"""Concurrent membership changes make over ten keys each, and messages to a member on 2G wait behind them.
+"""Concurrent membership changes make over ten keys each, and messages to a member on 2G wait behind
+them.
 
-Needs about twelve idle cores. The output has the share of the time for which the recipient waited for a core.
+Needs about twelve idle cores. The output has the share of the time for which the recipient waited
+for a core.
 """
 
 import threading
+import time
 
-from support import *  # noqa: F403
+from client import Device, Environment, require
+
+from support import (
+    DELIVERY_DEADLINE_S,
+    IS_CONTROL,
+    create_link,
+    create_unlinked_device,
+    create_users,
+    get_connectivity,
+    get_membership,
+    map_concurrently,
+    read_cpu_time_s,
+    read_run_queue_time_s,
+    run_scenario,
+    set_network_namespace,
+    start_routed_cluster,
+    wait_for_membership,
+    wait_for_uploads,
+)
 
 MEMBER_COUNT = 120
 ROUND_TRIP_MS = 600
@@ -111,16 +132,20 @@ def run(environment: Environment) -> tuple[bool, str]:
     set_network_namespace(namespace)
     key_count = sum(entry["kind"] == "key" for entry in sender.get_feed(sender_sequence))
     print(
-        f"{len(changes)} changes, {key_count} keys, {byte_count} bytes to the recipient in {end_time - start_time:.0f} s"
+        f"{len(changes)} changes, {key_count} keys, {byte_count} bytes to the recipient "
+        f"in {end_time - start_time:.0f} s"
     )
     print(
-        f"members used {core_count:.1f} cores; the recipient waited for a core {queue_share:.0%} of the time"
+        f"members used {core_count:.1f} cores; the recipient waited for a core "
+        f"{queue_share:.0%} of the time"
     )
     all_delays = [delays.get(text, end_time - send_time) for text, send_time in send_times.items()]
     late_count = sum(delay > DELIVERY_DEADLINE_S for delay in all_delays)
     return late_count == 0, (
-        f"expected all {len(send_times)} messages within {DELIVERY_DEADLINE_S} s, got {late_count} late ones, "
-        f"{len(send_times) - len(delays)} of them missing, and a maximum delay of {max(all_delays):.1f} s"
+        f"expected all {len(send_times)} messages within {DELIVERY_DEADLINE_S} s, got "
+        f"{late_count} late ones, "
+        f"{len(send_times) - len(delays)} of them missing, and a maximum delay of "
+        f"{max(all_delays):.1f} s"
     )
 
 

@@ -1,6 +1,23 @@
-"""Messages that expire while they wait for a key's secret never apply, although a holder of the secret returns."""
+"""Messages that expire while they wait for a key's secret never apply, although a holder of the
+secret returns.
+"""
 
-from support import *  # noqa: F403
+import time
+
+from client import Environment, require
+
+from support import (
+    DELIVERY_DEADLINE_S,
+    IS_CONTROL,
+    SECONDS_PER_HOUR,
+    DeviceClock,
+    create_users,
+    list_missing,
+    measure_wait,
+    run_scenario,
+    wait_for_membership,
+    wait_for_uploads,
+)
 
 MESSAGE_COUNT = 1000
 ABSENCE_DAY_COUNT = 6 if IS_CONTROL else 8
@@ -46,9 +63,15 @@ def run(environment: Environment) -> tuple[bool, str]:
 
     sender.start()
     sender.wait_until_saved(sender.send_message(group_id, "back online"))
-    is_complete = lambda: len(laptop.get_messages(group_id)) == MESSAGE_COUNT + 2
+
+    def is_complete():
+        return len(laptop.get_messages(group_id)) == MESSAGE_COUNT + 2
+
     delay_s = measure_wait(is_complete, OBSERVATION_TIME_S, 0.2)
-    expectation = f"expected {MESSAGE_COUNT + 2} messages on the laptop within {DELIVERY_DEADLINE_S} s of the sender's return"
+    expectation = (
+        f"expected {MESSAGE_COUNT + 2} messages on the laptop within {DELIVERY_DEADLINE_S} s "
+        "of the sender's return"
+    )
     if delay_s is not None:
         return delay_s <= DELIVERY_DEADLINE_S, f"{expectation}, got them after {delay_s:.1f} s"
     laptop.stop()
@@ -56,8 +79,10 @@ def run(environment: Environment) -> tuple[bool, str]:
     measure_wait(is_complete, DELIVERY_DEADLINE_S, 0.2)
     status = laptop.get_status()
     return False, (
-        f"{expectation}, got {len(laptop.get_messages(group_id))} after {OBSERVATION_TIME_S} s and a restart, "
-        f"with expired={status['expired']}, held={status['held']} and missing={list_missing(laptop)}"
+        f"{expectation}, got {len(laptop.get_messages(group_id))} after "
+        f"{OBSERVATION_TIME_S} s and a restart, "
+        f"with expired={status['expired']}, held={status['held']} and "
+        f"missing={list_missing(laptop)}"
     )
 
 

@@ -1,6 +1,20 @@
-"""After 130 open exclusions, an admin whose grant is concurrent with 256 keys never authors a cutoff again."""
+"""After 130 open exclusions, an admin whose grant is concurrent with 256 keys never authors a
+cutoff again.
+"""
 
-from support import *  # noqa: F403
+import time
+
+from client import Device, Environment, Json, wait_until
+
+from support import (
+    IS_CONTROL,
+    create_users,
+    measure_wait,
+    run_scenario,
+    wait_for_membership,
+    wait_for_uploads,
+    wait_until_caught_up,
+)
 
 VOLUNTEER_COUNT = 240
 REMOVAL_COUNT = 100 if IS_CONTROL else 130
@@ -19,7 +33,8 @@ def run(environment: Environment) -> tuple[bool, str]:
     wait_for_membership([deputy], group_id)
     wait_for_uploads(creator)
     creator.stop()
-    # Each addition rotates, and so do the messages, so over 256 keys are concurrent with the admin's grant.
+    # Each addition rotates, and so do the messages, so over 256 keys are concurrent with the
+    # admin's grant.
     for volunteer in volunteers:
         deputy.request_json("POST", members_path, {"contacts": [volunteer.contact]})
     deputy.send_batch(group_id, ["report"] * 8000)

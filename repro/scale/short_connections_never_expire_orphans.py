@@ -1,6 +1,20 @@
-"""Connected time is discarded at each disconnection, so a device with short connections keeps its orphans for ever."""
+"""Connected time is discarded at each disconnection, so a device with short connections keeps its
+orphans for ever.
+"""
 
-from support import *  # noqa: F403
+import time
+
+from client import Environment, wait_until
+
+from support import (
+    IS_CONTROL,
+    SECONDS_PER_DAY,
+    DeviceClock,
+    create_orphans,
+    get_connectivity,
+    list_missing,
+    run_scenario,
+)
 
 MESSAGE_COUNT = 300
 CONNECTION_DURATION_S = 30 * 60
@@ -32,7 +46,8 @@ def run(environment: Environment) -> tuple[bool, str]:
         if index % 48 == 47:
             request_counts = [root["request_count"] for root in list_missing(recipient)]
             print(
-                f"day {index // 48 + 1}: held={recipient.get_status()['held']}, request_count={request_counts}"
+                f"day {index // 48 + 1}: held={recipient.get_status()['held']}, "
+                f"request_count={request_counts}"
             )
     time.sleep(2)
     status, request_counts = (

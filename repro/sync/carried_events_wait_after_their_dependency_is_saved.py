@@ -1,7 +1,8 @@
-"""A courier offers refused events again only after a backoff of minutes, although their dependency has been saved.
+"""A courier offers refused events again only after a backoff of minutes, although their dependency
+has been saved.
 
-Carol imports Tuesday's small incremental export. GAP_S later, Dan imports Monday's, with the keys that it needs. Both
-are connected non-members. `--control` lets Dan import first.
+Carol imports Tuesday's small incremental export. GAP_S later, Dan imports Monday's, with the keys
+that it needs. Both are connected non-members. `--control` lets Dan import first.
 """
 
 import json
@@ -10,9 +11,10 @@ import sys
 import time
 from pathlib import Path
 
-sys.path.insert(0, str(Path(__file__).resolve().parents[2] / "acceptance"))
+sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
 
 from client import Environment, wait_until
+
 from support import (
     list_texts,
     measure_wait,
@@ -56,7 +58,10 @@ def run_test(environment: Environment, is_control: bool) -> tuple[bool, str]:
         lambda: count_messages("monday") == 510 * GROUP_COUNT, "town has monday's messages", 30, 0.2
     )
     delay_s = measure_wait(lambda: count_messages("tuesday") == GROUP_COUNT, TIMEOUT_S, 0.5)
-    got = f"{count_messages('tuesday')} of {GROUP_COUNT} after {TIMEOUT_S if delay_s is None else delay_s:.1f} s"
+    got = (
+        f"{count_messages('tuesday')} of {GROUP_COUNT} after "
+        f"{TIMEOUT_S if delay_s is None else delay_s:.1f} s"
+    )
     return (
         delay_s is not None and delay_s <= 10,
         f"expected tuesday's urgent messages within 10 s of monday's, got {got}",

@@ -1,7 +1,7 @@
 """`is_caught_up` is true for a whole catch-up if the edge has answered first without the backlog.
 
-Bob's edge relay is cut off from the two others while 1,500 messages are saved there. Bob reaches all three over 2G.
-`--control` leaves the cut out. Requires nft.
+Bob's edge relay is cut off from the two others while 1,500 messages are saved there. Bob reaches
+all three over 2G. `--control` leaves the cut out. Requires nft.
 """
 
 import subprocess
@@ -9,9 +9,10 @@ import sys
 import time
 from pathlib import Path
 
-sys.path.insert(0, str(Path(__file__).resolve().parents[2] / "acceptance"))
+sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
 
 from client import Environment, require, wait_until
+
 from support import (
     FIRST_RELAY_PORT,
     Link,
@@ -70,7 +71,8 @@ def run_test(environment: Environment, is_control: bool) -> tuple[bool, str]:
         time.sleep(0.2)
     duration_s = wrong_samples[-1][0] - wrong_samples[0][0] if wrong_samples else 0
     return duration_s < 1, (
-        f"expected is_caught_up false while backlog_remaining is above 0, got true for {duration_s:.1f} s, "
+        "expected is_caught_up false while backlog_remaining is above 0, got true for "
+        f"{duration_s:.1f} s, "
         f"with up to {max((count for _, count in wrong_samples), default=0)} events remaining"
     )
 

@@ -1,8 +1,9 @@
-"""An import whose dependencies the relays lack delays the courier's upload of every later import by minutes.
+"""An import whose dependencies the relays lack delays the courier's upload of every later import by
+minutes.
 
-Carol, a connected non-member, imports Tuesday's incremental export of one group, without Monday's. A few seconds later
-she imports a complete export of another group, with an urgent message. `--control` leaves Tuesday's file out.
-`--same-group` imports Monday's file as the second one.
+Carol, a connected non-member, imports Tuesday's incremental export of one group, without Monday's.
+A few seconds later she imports a complete export of another group, with an urgent message.
+`--control` leaves Tuesday's file out. `--same-group` imports Monday's file as the second one.
 """
 
 import json
@@ -11,9 +12,10 @@ import sys
 import time
 from pathlib import Path
 
-sys.path.insert(0, str(Path(__file__).resolve().parents[2] / "acceptance"))
+sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
 
 from client import Device, Environment, wait_until
+
 from support import (
     get_connectivity,
     list_texts,
@@ -71,7 +73,8 @@ def run_test(environment: Environment, is_control: bool) -> tuple[bool, str]:
     carol.import_lines(lines)
     delay_s = measure_wait(lambda: "urgent" in list_texts(town, group_id), TIMEOUT_S, 0.2)
     print(
-        f"tuesday's file has {sum(map(len, tuesday_lines))} bytes; carol has sent {get_connectivity(carol)['sent_bytes']}"
+        f"tuesday's file has {sum(map(len, tuesday_lines))} bytes; carol has sent "
+        f"{get_connectivity(carol)['sent_bytes']}"
     )
     got = f"it after {delay_s:.1f} s" if delay_s is not None else f"nothing after {TIMEOUT_S:g} s"
     return (

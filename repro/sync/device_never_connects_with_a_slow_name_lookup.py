@@ -1,8 +1,9 @@
-"""A device never connects if the name lookup and the TCP handshake together take more than six seconds.
+"""A device never connects if the name lookup and the TCP handshake together take more than six
+seconds.
 
-Relays have host names, as in docs/operations.md. Alice is on a satellite link with a 0.6 s round trip. Her first name
-server is silent, so the system resolver uses the second after its default timeout of 5 s. `--control` makes the first
-one refuse at once.
+Relays have host names, as in docs/operations.md. Alice is on a satellite link with a 0.6 s round
+trip. Her first name server is silent, so the system resolver uses the second after its default
+timeout of 5 s. `--control` makes the first one refuse at once.
 """
 
 import os
@@ -14,9 +15,10 @@ import threading
 import time
 from pathlib import Path
 
-sys.path.insert(0, str(Path(__file__).resolve().parents[2] / "acceptance"))
+sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
 
 from client import Cluster, Environment, wait_until
+
 from support import (
     FIRST_RELAY_PORT,
     SERVER_ADDRESS,
@@ -92,7 +94,8 @@ def run_test(environment: Environment, is_control: bool) -> tuple[bool, str]:
         return True, f"expected the message to be saved, got that after {delay_s:.1f} s"
     connectivity = get_connectivity(alice)
     return False, (
-        f"expected the message to be saved, got {alice.get_operation(operation_id)['state']} after {TIMEOUT_S} s "
+        "expected the message to be saved, got "
+        f"{alice.get_operation(operation_id)['state']} after {TIMEOUT_S} s "
         f"with edge {connectivity['edge']} and last_error {connectivity['last_error']!r}"
     )
 

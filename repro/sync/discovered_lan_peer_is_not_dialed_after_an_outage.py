@@ -1,7 +1,9 @@
-"""With `--lan-discover`, peers that were out of range for over two minutes reconnect only at a later mDNS query.
+"""With `--lan-discover`, peers that were out of range for over two minutes reconnect only at a
+later mDNS query.
 
-Two offline devices are on one bridge. One is detached for OUTAGE_S, and keeps its address. `--control` names the peer
-with `--lan-peer` instead. It takes about three minutes, because mDNS records live for 120 s.
+Two offline devices are on one bridge. One is detached for OUTAGE_S, and keeps its address.
+`--control` names the peer with `--lan-peer` instead. It takes about three minutes, because mDNS
+records live for 120 s.
 """
 
 import os
@@ -9,9 +11,10 @@ import sys
 import time
 from pathlib import Path
 
-sys.path.insert(0, str(Path(__file__).resolve().parents[2] / "acceptance"))
+sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
 
 from client import Environment, wait_until
+
 from support import (
     BridgePort,
     RemoteDevice,

@@ -1,7 +1,8 @@
-"""With more than 33 devices on one LAN, `--lan-discover` never connects some pairs, and their messages never arrive.
+"""With more than 33 devices on one LAN, `--lan-discover` never connects some pairs, and their
+messages never arrive.
 
-40 offline devices are on one bridge. The script picks a pair without a TCP connection, if there is one, and sends a
-direct message. `--control` uses 30 devices. Requires ss.
+40 offline devices are on one bridge. The script picks a pair without a TCP connection, if there is
+one, and sends a direct message. `--control` uses 30 devices. Requires ss.
 """
 
 import itertools
@@ -10,9 +11,10 @@ import sys
 import time
 from pathlib import Path
 
-sys.path.insert(0, str(Path(__file__).resolve().parents[2] / "acceptance"))
+sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
 
 from client import Environment
+
 from support import (
     BridgePort,
     RemoteDevice,

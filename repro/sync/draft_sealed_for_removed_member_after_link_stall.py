@@ -1,8 +1,9 @@
-"""A draft that waits through a link outage is sealed at the first byte afterwards, before the saved removal is read.
+"""A draft that waits through a link outage is sealed at the first byte afterwards, before the saved
+removal is read.
 
-Alice's link stalls for 12 s. Meanwhile an admin removes Mallory (saved), and Alice then writes a draft, which stays
-queued because her device knows that it is disconnected. `--control` restarts Alice's device at the end of the stall.
-`--drop` discards the packets instead of queuing them.
+Alice's link stalls for 12 s. Meanwhile an admin removes Mallory (saved), and Alice then writes a
+draft, which stays queued because her device knows that it is disconnected. `--control` restarts
+Alice's device at the end of the stall. `--drop` discards the packets instead of queuing them.
 """
 
 import os
@@ -10,9 +11,10 @@ import sys
 import time
 from pathlib import Path
 
-sys.path.insert(0, str(Path(__file__).resolve().parents[2] / "acceptance"))
+sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
 
 from client import Environment, require, wait_until
+
 from support import (
     Link,
     RemoteDevice,
@@ -68,10 +70,12 @@ def run_trials(environment: Environment, is_control: bool) -> tuple[bool, str]:
         is_leaked = text in list_texts(mallory, group_id)
         leak_count += is_leaked
         print(
-            f"trial {trial}: edge during the outage {connectivity['edge']}, read by the removed member: {is_leaked}"
+            f"trial {trial}: edge during the outage {connectivity['edge']}, read by the "
+            f"removed member: {is_leaked}"
         )
     return leak_count == 0, (
-        f"expected the removed member to read 0 of {TRIAL_COUNT} drafts that were queued during the outage, "
+        f"expected the removed member to read 0 of {TRIAL_COUNT} drafts that were queued "
+        "during the outage, "
         f"got {leak_count}"
     )
 

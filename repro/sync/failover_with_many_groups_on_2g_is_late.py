@@ -1,7 +1,8 @@
-"""On 2G, the loss of one relay delays a device with many groups by over ten seconds, in both directions.
+"""On 2G, the loss of one relay delays a device with many groups by over ten seconds, in both
+directions.
 
-Alice has GROUP_COUNT quiet groups and is caught up. Her edge is killed, and she and Bob each send a message one second
-later. `--control` kills no relay.
+Alice has GROUP_COUNT quiet groups and is caught up. Her edge is killed, and she and Bob each send a
+message one second later. `--control` kills no relay.
 """
 
 import os
@@ -9,9 +10,10 @@ import sys
 import time
 from pathlib import Path
 
-sys.path.insert(0, str(Path(__file__).resolve().parents[2] / "acceptance"))
+sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
 
 from client import Environment, wait_until
+
 from support import (
     Link,
     RemoteDevice,
@@ -33,9 +35,9 @@ def run_test(environment: Environment, is_control: bool) -> tuple[bool, str]:
         RemoteDevice(cluster.create_device("alice"), link).start(),
     )
     body = {"name": "group", "contacts": [alice.get_identity()["contact"]]}
-    group_id = [
+    group_id = next(
         bob.request_json("POST", "/v1/groups", body)["group_id"] for _ in range(GROUP_COUNT)
-    ][0]
+    )
     wait_until(
         lambda: len(alice.get_group_names()) == GROUP_COUNT,
         "alice has joined every group",

@@ -7,9 +7,10 @@ import os
 import sys
 from pathlib import Path
 
-sys.path.insert(0, str(Path(__file__).resolve().parents[2] / "acceptance"))
+sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
 
 from client import Environment, wait_until
+
 from support import list_texts, measure_wait, run_scenario, start_device, start_routed_cluster
 
 LAN_ADDRESS, TIMEOUT_S = "127.0.0.1:7450", 30

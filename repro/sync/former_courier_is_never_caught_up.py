@@ -1,4 +1,5 @@
-"""A courier that joins a group whose events it has carried reports `is_caught_up: false` until it restarts.
+"""A courier that joins a group whose events it has carried reports `is_caught_up: false` until it
+restarts.
 
 `--control` leaves the import out.
 """
@@ -7,9 +8,10 @@ import sys
 import time
 from pathlib import Path
 
-sys.path.insert(0, str(Path(__file__).resolve().parents[2] / "acceptance"))
+sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
 
 from client import Environment, wait_until
+
 from support import (
     get_connectivity,
     list_texts,
@@ -41,7 +43,8 @@ def run_test(environment: Environment, is_control: bool) -> tuple[bool, str]:
     print(run_command(environment, "status", "--data-dir", str(carol.data_directory)))
     remaining_count = get_connectivity(carol)["backlog_remaining"]
     return is_caught_up, (
-        f"expected is_caught_up true on an idle device within {TIMEOUT_S} s, got {is_caught_up} with "
+        f"expected is_caught_up true on an idle device within {TIMEOUT_S} s, got "
+        f"{is_caught_up} with "
         f"backlog_remaining {remaining_count}"
     )
 

@@ -1,15 +1,18 @@
-"""A courier that has deleted its carried events needs 0.1 s per control event to join that group later.
+"""A courier that has deleted its carried events needs 0.1 s per control event to join that group
+later.
 
-Carol imports an export of a group that she is not in, waits until `unsaved_imports` is 0, and deletes the carried
-events. The admin then adds her and sends a message. `--control` leaves the deletion out.
+Carol imports an export of a group that she is not in, waits until `unsaved_imports` is 0, and
+deletes the carried events. The admin then adds her and sends a message. `--control` leaves the
+deletion out.
 """
 
 import sys
 from pathlib import Path
 
-sys.path.insert(0, str(Path(__file__).resolve().parents[2] / "acceptance"))
+sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
 
 from client import Environment, wait_until
+
 from support import get_connectivity, list_texts, measure_wait, run_scenario, start_routed_cluster
 
 ADDITION_COUNT, TIMEOUT_S = 150, 90

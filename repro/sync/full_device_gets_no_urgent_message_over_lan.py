@@ -1,8 +1,9 @@
-"""A full device drops its LAN connection at each refused page, and so never reaches the urgent messages of some groups.
+"""A full device drops its LAN connection at each refused page, and so never reaches the urgent
+messages of some groups.
 
-Two offline devices share GROUP_COUNT groups over a link with a 20 ms round trip. Bob's disk is full, and Alice has 300
-ordinary messages for him in one group. Each then sends an urgent message to another group. `--control` leaves the
-ordinary messages out.
+Two offline devices share GROUP_COUNT groups over a link with a 20 ms round trip. Bob's disk is
+full, and Alice has 300 ordinary messages for him in one group. Each then sends an urgent message to
+another group. `--control` leaves the ordinary messages out.
 """
 
 import os
@@ -13,9 +14,10 @@ import time
 from contextlib import suppress
 from pathlib import Path
 
-sys.path.insert(0, str(Path(__file__).resolve().parents[2] / "acceptance"))
+sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
 
 from client import Environment, wait_until
+
 from support import (
     SERVER_ADDRESS,
     Link,
@@ -70,12 +72,16 @@ def run_test(environment: Environment, is_control: bool) -> tuple[bool, str]:
                 delays_s.setdefault(text, round(time.monotonic() - start_time, 1))
         time.sleep(0.2)
     print(
-        f"{(sum(link.byte_counts.values()) - initial_byte_count) / 1e6:.1f} MB crossed the link; {bob.get_status()}"
+        f"{(sum(link.byte_counts.values()) - initial_byte_count) / 1e6:.1f} MB crossed "
+        f"the link; {bob.get_status()}"
     )
     is_prompt = len(delays_s) == 2 and max(delays_s.values()) <= 10
     return (
         is_prompt,
-        f"expected 2 urgent messages within 10 s, got {len(delays_s)} within {TIMEOUT_S} s: {delays_s}",
+        (
+            f"expected 2 urgent messages within 10 s, got {len(delays_s)} within {TIMEOUT_S} "
+            f"s: {delays_s}"
+        ),
     )
 
 

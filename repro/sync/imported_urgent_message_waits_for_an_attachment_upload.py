@@ -1,7 +1,9 @@
-"""A device uploads nothing that it has imported, or received from a LAN peer, while its own attachment is uploading.
+"""A device uploads nothing that it has imported, or received from a LAN peer, while its own
+attachment is uploading.
 
-Carol, on a 2G link, sends a 1 MB file to one group. She then imports an export with an urgent message of another group.
-With `--lan` she is a member of that group, and gets the message from a LAN peer. `--control` leaves her file out.
+Carol, on a 2G link, sends a 1 MB file to one group. She then imports an export with an urgent
+message of another group. With `--lan` she is a member of that group, and gets the message from a
+LAN peer. `--control` leaves her file out.
 """
 
 import os
@@ -9,9 +11,10 @@ import sys
 import time
 from pathlib import Path
 
-sys.path.insert(0, str(Path(__file__).resolve().parents[2] / "acceptance"))
+sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
 
 from client import Environment, wait_until
+
 from support import (
     Link,
     RemoteDevice,

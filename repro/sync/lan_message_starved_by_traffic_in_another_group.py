@@ -1,7 +1,9 @@
-"""On a LAN, traffic in one group keeps the messages of other common groups from arriving for as long as it lasts.
+"""On a LAN, traffic in one group keeps the messages of other common groups from arriving for as
+long as it lasts.
 
-Two offline devices share GROUP_COUNT groups over a link with a 20 ms round trip. Bob sends 5 messages/s to one group,
-and one urgent message to each of 10 others. `--control` leaves the 5 messages/s out.
+Two offline devices share GROUP_COUNT groups over a link with a 20 ms round trip. Bob sends 5
+messages/s to one group, and one urgent message to each of 10 others. `--control` leaves the 5
+messages/s out.
 """
 
 import os
@@ -10,9 +12,10 @@ import threading
 import time
 from pathlib import Path
 
-sys.path.insert(0, str(Path(__file__).resolve().parents[2] / "acceptance"))
+sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
 
 from client import Environment, require, wait_until
+
 from support import (
     SERVER_ADDRESS,
     Link,
@@ -86,7 +89,10 @@ def run_test(environment: Environment, is_control: bool) -> tuple[bool, str]:
         print(f"after the traffic stopped, they arrived in {measure_wait(has_received_all, 10)} s")
         return (
             False,
-            f"expected 10 urgent messages within 10 s, got {missing_count} still missing after {TIMEOUT_S} s",
+            (
+                f"expected 10 urgent messages within 10 s, got {missing_count} still missing "
+                f"after {TIMEOUT_S} s"
+            ),
         )
     return (
         delay_s <= 10,

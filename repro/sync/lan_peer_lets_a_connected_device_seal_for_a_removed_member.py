@@ -1,15 +1,17 @@
 """A LAN peer that lacks a saved removal lets a device seal before its healthy relays have answered.
 
-An admin removes Mallory (saved) while Alice's device is stopped and Mallory's has no relay. Alice queues a message and
-starts her device, with three healthy relays and with Mallory's device as a LAN peer. `--control` leaves the peer out.
+An admin removes Mallory (saved) while Alice's device is stopped and Mallory's has no relay. Alice
+queues a message and starts her device, with three healthy relays and with Mallory's device as a LAN
+peer. `--control` leaves the peer out.
 """
 
 import sys
 from pathlib import Path
 
-sys.path.insert(0, str(Path(__file__).resolve().parents[2] / "acceptance"))
+sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
 
 from client import Environment, wait_until
+
 from support import (
     Link,
     RemoteDevice,

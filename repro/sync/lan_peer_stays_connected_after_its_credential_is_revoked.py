@@ -1,17 +1,19 @@
 """A LAN connection outlasts the revocation of the peer's credential.
 
-Alice is connected to the relays and listens on the LAN. Mallory is offline and connected to her. The operator revokes
-Mallory's credential and publishes that. `--reconnect` then restarts Mallory's device, which is admitted again.
-`--control` restarts Alice's device, which then obtains the directory before Mallory's device starts again.
+Alice is connected to the relays and listens on the LAN. Mallory is offline and connected to her.
+The operator revokes Mallory's credential and publishes that. `--reconnect` then restarts Mallory's
+device, which is admitted again. `--control` restarts Alice's device, which then obtains the
+directory before Mallory's device starts again.
 """
 
 import sys
 import time
 from pathlib import Path
 
-sys.path.insert(0, str(Path(__file__).resolve().parents[2] / "acceptance"))
+sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
 
 from client import Cluster, Environment, wait_until
+
 from support import (
     get_connectivity,
     list_texts,
@@ -65,7 +67,8 @@ def run_test(environment: Environment, is_control: bool) -> tuple[bool, str]:
     )
     is_disconnected = result[0] == 0 and result[1] == ["before"]
     return is_disconnected, (
-        f"expected lan_peer_count 0 and no new message on the peer, got lan_peer_count {result[0]}, "
+        "expected lan_peer_count 0 and no new message on the peer, got lan_peer_count "
+        f"{result[0]}, "
         f"messages {result[1]} on the peer and {result[2]} on the device with relays"
     )
 

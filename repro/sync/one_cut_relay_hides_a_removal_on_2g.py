@@ -1,7 +1,8 @@
-"""With many groups on 2G, the fallback seals on the word of one cut-off relay before a healthy one can answer.
+"""With many groups on 2G, the fallback seals on the word of one cut-off relay before a healthy one
+can answer.
 
-Alice's edge relay is cut off from the two others, which save Mallory's removal. Alice queues a message, and connects
-over 2G to all three. `--control` leaves the cut out. Requires nft.
+Alice's edge relay is cut off from the two others, which save Mallory's removal. Alice queues a
+message, and connects over 2G to all three. `--control` leaves the cut out. Requires nft.
 """
 
 import os
@@ -10,9 +11,10 @@ import sys
 import time
 from pathlib import Path
 
-sys.path.insert(0, str(Path(__file__).resolve().parents[2] / "acceptance"))
+sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
 
 from client import Environment, wait_until
+
 from support import (
     FIRST_RELAY_PORT,
     Link,

@@ -1,15 +1,17 @@
-"""On a LAN, a new member never gets a reply to a message from before its addition, nor anything below that reply.
+"""On a LAN, a new member never gets a reply to a message from before its addition, nor anything
+below that reply.
 
-Two offline devices are LAN peers. Alice writes a message, adds Bob, and replies to that message. `--control` sends the
-same text without a parent.
+Two offline devices are LAN peers. Alice writes a message, adds Bob, and replies to that message.
+`--control` sends the same text without a parent.
 """
 
 import sys
 from pathlib import Path
 
-sys.path.insert(0, str(Path(__file__).resolve().parents[2] / "acceptance"))
+sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
 
 from client import Environment, wait_until
+
 from support import list_texts, measure_wait, run_scenario, start_device, start_routed_cluster
 
 LAN_ADDRESS, TIMEOUT_S = "127.0.0.1:7450", 30

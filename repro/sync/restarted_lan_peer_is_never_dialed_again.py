@@ -1,7 +1,9 @@
-"""With `--lan-discover` and a fixed port, the expiry of a peer's old name ends the dialing of its new one.
+"""With `--lan-discover` and a fixed port, the expiry of a peer's old name ends the dialing of its
+new one.
 
-Bob's device is killed and started again on the same port. After 135 s the network is down for 15 s. The script repeats
-the start until Alice is the side that dials. `--control` gives Bob a new port. It takes about four minutes.
+Bob's device is killed and started again on the same port. After 135 s the network is down for 15 s.
+The script repeats the start until Alice is the side that dials. `--control` gives Bob a new port.
+It takes about four minutes.
 """
 
 import os
@@ -10,9 +12,10 @@ import sys
 import time
 from pathlib import Path
 
-sys.path.insert(0, str(Path(__file__).resolve().parents[2] / "acceptance"))
+sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
 
 from client import Environment, require, wait_until
+
 from support import (
     BridgePort,
     RemoteDevice,

@@ -1,7 +1,9 @@
-"""A file that was requested before its upload had finished stays at status 202 long after it is saved.
+"""A file that was requested before its upload had finished stays at status 202 long after it is
+saved.
 
-Alice sends a 1 MB file over a 2G uplink, which improves after SLOW_PERIOD_S. Bob polls the attachment from when he sees
-the message. `--control` makes his first request only after the file is saved.
+Alice sends a 1 MB file over a 2G uplink, which improves after SLOW_PERIOD_S. Bob polls the
+attachment from when he sees the message. `--control` makes his first request only after the file is
+saved.
 """
 
 import json
@@ -10,9 +12,10 @@ import sys
 import time
 from pathlib import Path
 
-sys.path.insert(0, str(Path(__file__).resolve().parents[2] / "acceptance"))
+sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
 
 from client import Environment, require, wait_until
+
 from support import (
     Link,
     RemoteDevice,

@@ -1,7 +1,8 @@
-"""A download that takes more than two seconds makes the sender upload the saved file again, ahead of its new files.
+"""A download that takes more than two seconds makes the sender upload the saved file again, ahead
+of its new files.
 
-Alice saves a 1 MB file on a fast link, and then moves to a 2G link. Bob downloads the file over 2G. Meanwhile Alice
-sends a 1 KB file. `--control` gives Bob a fast link.
+Alice saves a 1 MB file on a fast link, and then moves to a 2G link. Bob downloads the file over 2G.
+Meanwhile Alice sends a 1 KB file. `--control` gives Bob a fast link.
 """
 
 import json
@@ -10,9 +11,10 @@ import sys
 import time
 from pathlib import Path
 
-sys.path.insert(0, str(Path(__file__).resolve().parents[2] / "acceptance"))
+sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
 
 from client import Environment, wait_until
+
 from support import (
     Link,
     RemoteDevice,
@@ -56,7 +58,10 @@ def run_test(environment: Environment, is_control: bool) -> tuple[bool, str]:
     is_kept = delay_s is not None and delay_s <= 10 and sent_byte_count < 50_000
     return (
         is_kept,
-        f"expected a 1 KB file saved within 10 s and little other upload, got {got} and {sent_byte_count} bytes",
+        (
+            f"expected a 1 KB file saved within 10 s and little other upload, got {got} and "
+            f"{sent_byte_count} bytes"
+        ),
     )
 
 

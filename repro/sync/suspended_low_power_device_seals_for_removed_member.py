@@ -1,7 +1,8 @@
 """In low-power mode, a suspension of up to a minute does not end the synced state.
 
-Alice's device is suspended for 20 s, with its network. Meanwhile an admin removes Mallory (saved). Two seconds after
-the device and its network have resumed, Alice sends a message. `--control` runs her device in the default power mode.
+Alice's device is suspended for 20 s, with its network. Meanwhile an admin removes Mallory (saved).
+Two seconds after the device and its network have resumed, Alice sends a message. `--control` runs
+her device in the default power mode.
 """
 
 import signal
@@ -9,9 +10,10 @@ import sys
 import time
 from pathlib import Path
 
-sys.path.insert(0, str(Path(__file__).resolve().parents[2] / "acceptance"))
+sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
 
 from client import Environment, wait_until
+
 from support import (
     Link,
     RemoteDevice,

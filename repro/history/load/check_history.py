@@ -1,7 +1,10 @@
 #!/usr/bin/env python3
-"""Checks a record of record_history.py. `--corrupt` shows that each rule fails on a corrupted copy of the record."""
+"""Checks a record of record_history.py. `--corrupt` shows that each rule fails on a corrupted copy
+of the record.
+"""
 
 import argparse
+import itertools
 import json
 import sys
 from collections import Counter, defaultdict
@@ -61,7 +64,8 @@ class History:
             (group_id, user_id) for group_id, user_id, action in self.changes if action == "restore"
         }
         self.calls = [call for call in record["calls"] if call["status"] in (200, None)]
-        # A concurrent revocation of the leaving device voids a leave (M16), so such a user has no single expected state.
+        # A concurrent revocation of the leaving device voids a leave (M16), so such a user has no
+        # single expected state.
         revoking_users = {
             self.stores[c["store"]]["user_id"]
             for c in self.calls
@@ -138,7 +142,9 @@ class History:
         ]
 
     def get_revocations(self):
-        """Return the successful revocations and resets, unless a later reset has kept their target."""
+        """Return the successful revocations and resets, unless a later reset has kept their
+        target.
+        """
         resets = [call for call in self.calls if call["action"] == "reset"]
         return [
             call
@@ -157,7 +163,7 @@ class History:
         intervals = [
             (f["start"], f["end"]) for f in self.record["faults"] if f["nodes"] == [store["device"]]
         ]
-        return intervals + [(0, store["start"]), (store.get("end", 1e18), 1e18)]
+        return [*intervals, (0, store["start"]), (store.get("end", 1e18), 1e18)]
 
     def format_time(self, instant):
         return f"{instant - self.record['start']:.1f}"
@@ -165,7 +171,10 @@ class History:
     def describe_event(self, event_id):
         send = self.sends.get(self.messages.get(event_id, {}).get("marker"))
         origin = (
-            f" {send['marker']} by {self.stores[send['store']]['name']} at {self.format_time(send['time'])}"
+            (
+                f" {send['marker']} by {self.stores[send['store']]['name']} at "
+                f"{self.format_time(send['time'])}"
+            )
             if send
             else ""
         )
@@ -174,7 +183,7 @@ class History:
 
 def get_longest_gap(start, end, intervals):
     longest = (0, start)
-    for interval_start, interval_end in sorted(intervals) + [(end, end)]:
+    for interval_start, interval_end in [*sorted(intervals), (end, end)]:
         longest = max(longest, (min(interval_start, end) - start, start))
         start = max(start, interval_end)
     return longest
@@ -198,7 +207,10 @@ def check_feed(history):
                 applied.add(event_id)
                 if message := entry.get("message"):
                     if message["marker"] in markers:
-                        yield f"{store['name']} has {history.describe_event(event_id)} twice without is_duplicate"
+                        yield (
+                            f"{store['name']} has {history.describe_event(event_id)} twice "
+                            "without is_duplicate"
+                        )
                     markers.add(message["marker"])
             if change in ("applied", "opaque"):
                 settled.add(event_id)
@@ -209,7 +221,10 @@ def check_validity(history):
     for store in history.stores:
         for entry in store["feed"]:
             if entry["change"] in ("rejected", "expired"):
-                yield f"{store['name']} {entry['change']} {entry['kind']} {history.describe_event(entry['event_id'])}: {entry.get('reason')}"
+                yield (
+                    f"{store['name']} {entry['change']} {entry['kind']} "
+                    f"{history.describe_event(entry['event_id'])}: {entry.get('reason')}"
+                )
 
 
 @register_rule("C4 A11 A12 A13 C11")
@@ -224,7 +239,10 @@ def check_append_only(history):
         if difference := [
             row for row in streamed ^ final if row[0] <= last or row[0] <= status["sequence"]
         ]:
-            yield f"{store['name']} stream and final feed differ in {len(difference)} entries, such as {min(difference)}"
+            yield (
+                f"{store['name']} stream and final feed differ in {len(difference)} entries, "
+                f"such as {min(difference)}"
+            )
         states = {
             row[1]: row[2]
             for row in sorted(final)
@@ -265,7 +283,10 @@ def check_integrity(history):
             if expected != got or any(
                 send[key] != message[key] for key in ("text_hash", "parent", "urgent")
             ):
-                yield f"{store['name']} shows {history.describe_event(message['event_id'])} with other content"
+                yield (
+                    f"{store['name']} shows {history.describe_event(message['event_id'])} "
+                    "with other content"
+                )
 
 
 @register_rule("C1 C4 C6 A8 A9")
@@ -283,7 +304,7 @@ def check_operations(history):
         ] += 1
         if len(set(send.get("operation_ids", ()))) > 1:
             yield f"{label} has two operations for one idempotency key"
-        for earlier, later in zip(states, states[1:]):
+        for earlier, later in itertools.pairwise(states):
             if ranks[later[1]] < ranks[earlier[1]] or (earlier[2] and earlier[2] != later[2]):
                 yield f"{label} went from {earlier[1:3]} to {later[1:3]}"
         if any(state[1] == "saved" and len(set(state[3])) < 2 for state in states):
@@ -312,7 +333,12 @@ def check_quiescence(history):
             label = f"{store['name']} in {group_id[:6]} ({group['membership']})"
             open_operations = [o for o in group["operations"] if o["state"] != "failed"]
             if open_operations and group["membership"] != "dropped":
-                yield f"{label} has {len(open_operations)} unsaved sends: {Counter((o['state'], o['error'], len(o['relays'])) for o in open_operations)}"
+                yield (
+                    f"{label} has {len(open_operations)} unsaved sends: "
+                    + str(
+                        Counter((o["state"], o["error"], len(o["relays"])) for o in open_operations)
+                    )
+                )
             if (changes := [c for c in group["queued_changes"] if not c["error"]]) and group[
                 "membership"
             ] != "dropped":
@@ -321,7 +347,20 @@ def check_quiescence(history):
                 yield f"{label} is still pending"
             missing = [m for m in snapshot["missing"] if m["group_id"] == group_id]
             if missing and group["membership"] == "member":
-                yield f"{label} waits for {[(m['event_id'][-8:], m['reason'], m['waiting_count'], m['request_count']) for m in missing[:3]]}"
+                yield (
+                    f"{label} waits for "
+                    + str(
+                        [
+                            (
+                                m["event_id"][-8:],
+                                m["reason"],
+                                m["waiting_count"],
+                                m["request_count"],
+                            )
+                            for m in missing[:3]
+                        ]
+                    )
+                )
         queued_count = sum(
             o["state"] == "queued"
             for group in snapshot["groups"].values()
@@ -365,7 +404,12 @@ def check_no_loss(history):
             states = Counter(
                 dict(row[1:] for row in store["snapshot"]["feed"]).get(i) for i in event_ids
             )
-            yield f"{store['name']}{' (witness)' * store.get('is_witness', 0)} in {group_id[:6]} lacks {len(event_ids)} saved messages {reason}, states {dict(states)}: {history.describe_event(event_ids[0])} .. {history.describe_event(event_ids[-1])}"
+            yield (
+                f"{store['name']}{' (witness)' * store.get('is_witness', 0)} in "
+                f"{group_id[:6]} lacks {len(event_ids)} saved messages {reason}, states "
+                f"{dict(states)}: {history.describe_event(event_ids[0])} .. "
+                f"{history.describe_event(event_ids[-1])}"
+            )
 
 
 @register_rule("B1 M3")
@@ -378,12 +422,17 @@ def check_entitlement(history):
         ]
         for group_id in {history.events[i]["group_id"] for i in leaked}:
             event_ids = [i for i in leaked if history.events[i]["group_id"] == group_id]
-            yield f"{store['name']} in {group_id[:6]} shows {len(event_ids)} messages without a grant: {history.describe_event(event_ids[0])}"
+            yield (
+                f"{store['name']} in {group_id[:6]} shows {len(event_ids)} messages without a "
+                f"grant: {history.describe_event(event_ids[0])}"
+            )
 
 
 @register_rule("B6 B10 M1 M5 M9 M20")
 def check_sealing(history):
-    """A message that is sent after an exclusion has returned, or has been applied, is not shown to its target."""
+    """A message that is sent after an exclusion has returned, or has been applied, is not shown to
+    its target.
+    """
     readers = defaultdict(list)
     for store in history.stores:
         for entry in store["feed"]:
@@ -407,7 +456,10 @@ def check_sealing(history):
             )
             if send and key and send["store"] == store["index"]:
                 if key_counts[key] >= 500:
-                    yield f"{store['name']} sealed {history.describe_event(event_id)} under a key with {key_counts[key]} messages"
+                    yield (
+                        f"{store['name']} sealed {history.describe_event(event_id)} under a "
+                        f"key with {key_counts[key]} messages"
+                    )
                 for ending, user_id in endings[group_id]:
                     grants = history.get_changes(group_id, user_id, "grant")
                     is_regranted = any(
@@ -417,18 +469,27 @@ def check_sealing(history):
                     )
                     if not is_regranted and (group_id, user_id) not in history.was_dropped:
                         for reader in (r for r in readers[event_id] if r["user_id"] == user_id):
-                            yield f"{reader['name']} shows {history.describe_event(event_id)}, sealed after its sender applied {ending[-8:]}"
+                            yield (
+                                f"{reader['name']} shows {history.describe_event(event_id)}, "
+                                f"sealed after its sender applied {ending[-8:]}"
+                            )
                 for call in (call for call in revocations if call["end"] < send["time"]):
                     for reader in (
                         r for r in readers[event_id] if r["device_id"] == call["target_device"]
                     ):
-                        yield f"{reader['name']} shows {history.describe_event(event_id)}, sent after the sender's {call['action']} at {history.format_time(call['end'])}"
+                        yield (
+                            f"{reader['name']} shows {history.describe_event(event_id)}, sent "
+                            f"after the sender's {call['action']} at "
+                            f"{history.format_time(call['end'])}"
+                        )
             key_counts[key] += 1
 
 
 @register_rule("M2 M20 M21 M22")
 def check_revocation(history):
-    """A revoked device shows nothing that was sent once revoker and sender had been without a fault for 10 s."""
+    """A revoked device shows nothing that was sent once revoker and sender had been without a fault
+    for 10 s.
+    """
     network_faults = [
         (f["start"], f["end"]) for f in history.record["faults"] if f["kind"].startswith("relay")
     ]
@@ -454,12 +515,19 @@ def check_revocation(history):
                     leaked.append(entry["event_id"])
             if leaked:
                 groups = {history.events[i]["group_id"][:6] for i in leaked}
-                yield f"{store['name']}, excluded by {revoker['name']}'s {call['action']} at {history.format_time(call['end'])}, shows {len(leaked)} later messages in {groups}: {history.describe_event(leaked[0])} .. {history.describe_event(leaked[-1])}"
+                yield (
+                    f"{store['name']}, excluded by {revoker['name']}'s {call['action']} at "
+                    f"{history.format_time(call['end'])}, shows {len(leaked)} later messages "
+                    f"in {groups}: {history.describe_event(leaked[0])} .. "
+                    f"{history.describe_event(leaked[-1])}"
+                )
 
 
 @register_rule("M2 S1 S2")
 def check_reconnection(history):
-    """A removal that other devices had before the sender reconnected binds what the sender then seals."""
+    """A removal that other devices had before the sender reconnected binds what the sender then
+    seals.
+    """
     faults, exports = (
         history.record["faults"],
         [call for call in history.record["calls"] if call["action"] == "export"],
@@ -539,7 +607,13 @@ def check_reconnection(history):
                     and send["time"] - 1 < c["time"] < seal_time
                     for c in exports
                 ):
-                    yield f"user {history.user_ids.index(user_id)}, whose {action} was delivered at {history.format_time(times[3])}, shows {history.describe_event(event_id)}, sealed at {history.format_time(seal_time)} after {fault['kind']} until {history.format_time(fault['end'])}"
+                    yield (
+                        f"user {history.user_ids.index(user_id)}, whose {action} was "
+                        f"delivered at {history.format_time(times[3])}, shows "
+                        f"{history.describe_event(event_id)}, sealed at "
+                        f"{history.format_time(seal_time)} after {fault['kind']} until "
+                        f"{history.format_time(fault['end'])}"
+                    )
 
 
 @register_rule("M4")
@@ -572,7 +646,10 @@ def check_earlier_drafts(history):
                         and send["store"] == call["store"]
                         and send.get("accepted_time", 1e18) < call["time"]
                     ):
-                        yield f"{store['name']}, added at {history.format_time(call['time'])}, shows {history.describe_event(entry['event_id'])}"
+                        yield (
+                            f"{store['name']}, added at {history.format_time(call['time'])}, "
+                            f"shows {history.describe_event(entry['event_id'])}"
+                        )
 
 
 @register_rule("C3 M14 M18 M19 M20")
@@ -611,7 +688,11 @@ def check_convergence(history):
             for message in group["messages"]:
                 marks[message["event_id"]][message["after_removal"]].append(store["name"])
         if disputed := [i for i, sides in marks.items() if all(sides)]:
-            yield f"{group_id[:6]} has {len(disputed)} disputed marks: {history.describe_event(disputed[0])} unmarked, marked on {marks[disputed[0]]}"
+            yield (
+                f"{group_id[:6]} has {len(disputed)} disputed marks: "
+                f"{history.describe_event(disputed[0])} unmarked, marked on "
+                f"{marks[disputed[0]]}"
+            )
         for store in (
             s
             for s in history.final_stores
@@ -626,7 +707,10 @@ def check_convergence(history):
                 and not identity["is_revoked"]
                 and group.get("membership") != "member"
             ):
-                yield f"{store['name']} is live and its user is in {group_id[:6]}, but membership is {group.get('membership')}"
+                yield (
+                    f"{store['name']} is live and its user is in {group_id[:6]}, but "
+                    f"membership is {group.get('membership')}"
+                )
             if identity["is_revoked"] and group.get("membership") == "member":
                 yield f"{store['name']} is revoked and a member of {group_id[:6]}"
     device_lists = defaultdict(lambda: defaultdict(list))
@@ -648,7 +732,9 @@ def check_convergence(history):
 
 @register_rule("M9 M10 M12 M13 M18 M20")
 def check_requests(history):
-    """The last request about a user or device has its effect, unless its store was replaced or its author excluded."""
+    """The last request about a user or device has its effect, unless its store was replaced or its
+    author excluded.
+    """
     views = {}
     for store, group_id, group in history.get_member_views():
         if not store.get("is_witness"):
@@ -709,7 +795,11 @@ def check_requests(history):
             and not is_dropped
             and not history.get_changes(group_id, user_id, "succeed")
         ):
-            yield f"{call['action']} of user {history.user_ids.index(user_id)} in {group_id[:6]} by {actor['name']} at {history.format_time(call['time'])} ends with role {role}"
+            yield (
+                f"{call['action']} of user {history.user_ids.index(user_id)} in "
+                f"{group_id[:6]} by {actor['name']} at {history.format_time(call['time'])} "
+                f"ends with role {role}"
+            )
     for call in history.get_revocations():
         actor = history.stores[call["store"]].get("snapshot")
         for store in (s for s in history.final_stores if s["device_id"] == call["target_device"]):
@@ -718,7 +808,11 @@ def check_requests(history):
                 and not store["snapshot"]["identity"]["is_revoked"]
                 and store["snapshot"]["identity"]["user_id"]
             ):
-                yield f"{store['name']} is live after the {call['action']} by {history.stores[call['store']]['name']} at {history.format_time(call['time'])}"
+                yield (
+                    f"{store['name']} is live after the {call['action']} by "
+                    f"{history.stores[call['store']]['name']} at "
+                    f"{history.format_time(call['time'])}"
+                )
     for group_id, view in views.items():
         dropped_ids = {user["user_id"] for user in view["dropped_users"]}
         history.statistics["dropped users"] += len(dropped_ids)
@@ -731,7 +825,10 @@ def check_requests(history):
                 and (membership == "dropped") != (store["user_id"] in dropped_ids)
                 and store["user_id"] not in view["members"]
             ):
-                yield f"{store['name']} has membership {membership} in {group_id[:6]}, whose dropped_users {'has' if store['user_id'] in dropped_ids else 'lacks'} it"
+                yield (
+                    f"{store['name']} has membership {membership} in {group_id[:6]}, whose "
+                    f"dropped_users {'has' if store['user_id'] in dropped_ids else 'lacks'} it"
+                )
         for user_id in (i for i in dropped_ids if not history.get_changes(group_id, i, *ENDINGS)):
             grant = max(
                 history.get_changes(group_id, user_id, "grant"), key=history.first_applied.get
@@ -752,7 +849,11 @@ def check_requests(history):
                 if c["action"] == "demote"
             ]
             if len(times) > 3 and exclusions and times[3] + 1 < min(exclusions):
-                yield f"user {history.user_ids.index(user_id)} is dropped from {group_id[:6]} although its grant by {granter['name']} was delivered at {history.format_time(times[3])}"
+                yield (
+                    f"user {history.user_ids.index(user_id)} is dropped from {group_id[:6]} "
+                    f"although its grant by {granter['name']} was delivered at "
+                    f"{history.format_time(times[3])}"
+                )
 
 
 @register_rule("M10 M11")
@@ -772,7 +873,11 @@ def check_marks(history):
         ):
             wrong[store["name"], send["group_id"][:6]].append(event_id)
     for key, event_ids in wrong.items():
-        yield f"{key}: {len(event_ids)} messages saved before any exclusion are marked: {history.describe_event(event_ids[0])} .. {history.describe_event(event_ids[-1])}"
+        yield (
+            f"{key}: {len(event_ids)} messages saved before any exclusion are marked: "
+            f"{history.describe_event(event_ids[0])} .. "
+            f"{history.describe_event(event_ids[-1])}"
+        )
     for store in (s for s in history.final_stores if s["origin"] == "init"):
         flag_counts = Counter(row[1] for row in store["snapshot"]["feed"] if row[2] == "flagged")
         for message in (
@@ -784,7 +889,10 @@ def check_marks(history):
                 and first["after_removal"] != message["after_removal"]
                 and not flag_counts[message["event_id"]]
             ):
-                yield f"{store['name']} changed the mark of {history.describe_event(message['event_id'])} without a flagged entry"
+                yield (
+                    f"{store['name']} changed the mark of "
+                    f"{history.describe_event(message['event_id'])} without a flagged entry"
+                )
 
 
 @register_rule("A15 A16 A17 C8 C13")
@@ -816,7 +924,10 @@ def check_pages(history):
                 sum(m["has_urgent_mark"] for m in messages),
             )
             if counts != (group["unread_count"], group["urgent_count"]):
-                yield f"{label} has counts {group['unread_count']}, {group['urgent_count']} and lists {counts}"
+                yield (
+                    f"{label} has counts {group['unread_count']}, {group['urgent_count']} and "
+                    f"lists {counts}"
+                )
             urgent_ids |= {m["event_id"] for m in messages if m["has_urgent_mark"]}
             wrong = defaultdict(list)
             for message in messages:
@@ -840,9 +951,15 @@ def check_pages(history):
                     ):
                         wrong[f"{field} false"].append(message["event_id"])
             for reason, event_ids in wrong.items():
-                yield f"{label} has {reason} for {len(event_ids)}: {history.describe_event(event_ids[0])}"
+                yield (
+                    f"{label} has {reason} for {len(event_ids)}: "
+                    f"{history.describe_event(event_ids[0])}"
+                )
         if urgent_ids != set(snapshot["urgent"]):
-            yield f"{store['name']} lists {len(snapshot['urgent'])} urgent messages and marks {len(urgent_ids)}"
+            yield (
+                f"{store['name']} lists {len(snapshot['urgent'])} urgent messages and marks "
+                f"{len(urgent_ids)}"
+            )
 
 
 @register_rule("C14")
@@ -860,7 +977,10 @@ def check_receipts(history):
                     and s["user"] != store["user"]
                 ]
                 if set(message["acknowledged_by"]) - {s["user_id"] for s in readers}:
-                    yield f"{history.describe_event(message['event_id'])} is acknowledged by a user who lacks it"
+                    yield (
+                        f"{history.describe_event(message['event_id'])} is acknowledged by a "
+                        "user who lacks it"
+                    )
                 for reader in readers:
                     is_member = (
                         reader.get("snapshot", {})
@@ -881,7 +1001,10 @@ def check_receipts(history):
         if unacknowledged and not history.get_exclusion_times(
             store, group_id
         ):  # Nobody acknowledges a former member.
-            yield f"{store['name']} in {group_id[:6]} lacks {len(unacknowledged)} acknowledgments: {unacknowledged[:3]}"
+            yield (
+                f"{store['name']} in {group_id[:6]} lacks {len(unacknowledged)} "
+                f"acknowledgments: {unacknowledged[:3]}"
+            )
 
 
 @register_rule("S11 S17 B2")
@@ -892,12 +1015,19 @@ def check_downloads(history):
         if download["hash"] != send["file_hash"] and (
             download["hash"] or download["timeout_s"] >= DEADLINE_S
         ):
-            yield f"{history.stores[download['store']]['name']} got {download} for a send on {history.stores[send['store']]['name']} at {history.format_time(send['time'])} with state {send['states'][-1:] and send['states'][-1][1]}"
+            yield (
+                f"{history.stores[download['store']]['name']} got {download} for a send on "
+                f"{history.stores[send['store']]['name']} at "
+                f"{history.format_time(send['time'])} with state "
+                f"{send['states'][-1:] and send['states'][-1][1]}"
+            )
 
 
 @register_rule("B7 C12 R4 R5 S3")
 def check_deadline(history):
-    """A delivery is late if it waits through 10 s without an excuse. Unsaved messages also need their sender."""
+    """A delivery is late if it waits through 10 s without an excuse. Unsaved messages also need
+    their sender.
+    """
     faults = history.record["faults"]
     excusing = ("relay-kill_all", "relay-partition", "relay-full_all", "relay-overload")
     excusing += ("relay-kill_two",) * (history.record["arguments"]["relays"] == "3")
@@ -1000,7 +1130,11 @@ def check_deadline(history):
         attribution = "EXCLUDED " * any(
             t < end for t in history.get_exclusion_times(store, group_id)
         ) + "DROPPED " * ((group_id, store["user_id"]) in history.was_dropped)
-        yield f"{attribution}{len(items)} late {stage} on {store['name']} in {group_id[:6]}: {gap_s:.1f} s from {history.format_time(gap_start)}, {history.describe_event(event_id)}, during {overlapping}"
+        yield (
+            f"{attribution}{len(items)} late {stage} on {store['name']} in {group_id[:6]}: "
+            f"{gap_s:.1f} s from {history.format_time(gap_start)}, "
+            f"{history.describe_event(event_id)}, during {overlapping}"
+        )
 
 
 @register_rule("C17 A7 S12 S14 O5")
@@ -1183,7 +1317,8 @@ def main():
             is_failure = True
     statistics = history.statistics
     print(
-        f"{statistics['sends saved']} saved sends, {statistics['deliveries']} deliveries, {len(history.record['faults'])} faults, {len(history.record['calls'])} calls"
+        f"{statistics['sends saved']} saved sends, {statistics['deliveries']} deliveries, "
+        f"{len(history.record['faults'])} faults, {len(history.record['calls'])} calls"
     )
     if arguments.statistics:
         print(

@@ -1,7 +1,9 @@
 #!/usr/bin/env python3
-"""Runs a seeded workload with faults on real processes and writes what the HTTP API reported. Requires root.
+"""Runs a seeded workload with faults on real processes and writes what the HTTP API reported.
+Requires root.
 
-A store is one lifetime of a device's data directory: a restore or rollback starts a new store with its own feed.
+A store is one lifetime of a device's data directory: a restore or rollback starts a new store with
+its own feed.
 """
 
 import argparse
@@ -19,7 +21,6 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager, suppress
 from pathlib import Path
 
-sys.dont_write_bytecode = True
 sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
 
 from support import (
@@ -32,13 +33,19 @@ from support import (
     wait_until,
 )
 
-ACTIONS = "add add outdated remove remove leave promote demote rename readmit link revoke reset recover create direct"
+ACTIONS = (
+    "add add outdated remove remove leave promote demote rename readmit link revoke reset "
+    "recover create direct"
+)
 ACTIONS += " remove_dropped everywhere"
 LOCAL_ACTIONS = "transfer read dismiss download delete_files batch cancel"
 DEVICE_FAULTS = (
     "kill term pause offline cut cut_in cut_out slow restore restore_drafts rollback full"
 )
-RELAY_FAULTS = "kill term pause wipe rollback full full_all overload partition one_way isolate kill_all kill_two slow replace"
+RELAY_FAULTS = (
+    "kill term pause wipe rollback full full_all overload partition one_way isolate kill_all "
+    "kill_two slow replace"
+)
 now = time.monotonic
 
 
@@ -171,8 +178,9 @@ class Recorder:
                 self.link_device(first)
         self.record["user_ids"] = [user["id"] for user in self.users]
         for size in (len(self.users) - 2, 8, 6, 5, *(4, 3) * 20)[: self.arguments.groups]:
-            members = generator.sample(self.users[1:], min(size, len(self.users)) - 1) + [
-                self.users[0]
+            members = [
+                *generator.sample(self.users[1:], min(size, len(self.users)) - 1),
+                self.users[0],
             ]
             group_id = self.create_group(members[0]["devices"][0], members[1:])
             for user in members[1 : min(self.arguments.admins, len(members) - 1)]:
@@ -272,7 +280,10 @@ class Recorder:
         try:
             if "file" in send:
                 body, caption = send["body"], send["body"]["text"].encode()
-                query = f"name=f.bin&keep_metadata=true&text_size={len(caption)}&idempotency_key={send['marker']}"
+                query = (
+                    f"name=f.bin&keep_metadata=true&text_size={len(caption)}"
+                    f"&idempotency_key={send['marker']}"
+                )
                 query += f"&urgent={json.dumps(body['urgent'])}" + (
                     f"&parent={body['parent']}" if body["parent"] else ""
                 )
@@ -458,7 +469,7 @@ class Recorder:
             "add": [other["id"] for other in self.users if other["id"] not in roles],
             "remove": others if len(roles) > 3 else [],
             "promote": [i for i in others if roles[i] == "member"],
-            "demote": [i for i in others + [user["id"]] if roles[i] == "admin"],
+            "demote": [i for i in [*others, user["id"]] if roles[i] == "admin"],
             "readmit": [dropped["user_id"] for dropped in group["dropped_users"]],
             "remove_dropped": [dropped["user_id"] for dropped in group["dropped_users"]],
             "rename": [None],
