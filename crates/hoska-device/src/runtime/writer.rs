@@ -125,13 +125,16 @@ impl Writer {
         let mut timer = pin!(tokio::time::sleep(Duration::ZERO));
         let waker = poll_fn(|context| Poll::Ready(context.waker().clone())).await;
         let context = &mut Context::from_waker(&waker);
+        let mut command = Poll::Pending;
         loop {
             if self.clock.has_been_suspended() {
                 self.client.handle_suspension(&mut self.engine);
             }
             let start = Instant::now();
             let (mut queue_state, mut call_time) = (QueueState::Drained, Duration::ZERO);
-            let command = self.commands.poll_recv(context);
+            if command.is_pending() {
+                command = self.commands.poll_recv(context);
+            }
             if command.is_ready() || self.committer.is_work_due(&self.engine, self.clock.get_time())
             {
                 (queue_state, call_time) = self.commit_local_work(context, command)?;
@@ -154,12 +157,12 @@ impl Writer {
                     "the writer was blocked, which delays deliveries"
                 );
             }
-            let has_commands = !self.commands.is_empty() || self.commands.is_closed();
-            if is_busy || has_commands || queue_state == QueueState::Interrupted {
+            command = if is_busy || queue_state == QueueState::Interrupted {
                 tokio::task::yield_now().await;
+                Poll::Pending
             } else {
-                wait_for_wake_up().await;
-            }
+                wait_for_wake_up(&mut self.commands).await
+            };
         }
     }
 
@@ -260,11 +263,54 @@ impl Writer {
     }
 }
 
-/// Suspends the task until anything that holds its waker uses it.
-async fn wait_for_wake_up() {
+/// Suspends the task until anything that holds its waker uses it. Returns a queued command at once.
+///
+/// The queue is polled here, because an earlier registration may be gone: a sender can take the
+/// waker after its command has been served, and a yield absorbs that wake-up.
+async fn wait_for_wake_up(commands: &mut mpsc::Receiver<Command>) -> Poll<Option<Command>> {
     let mut has_waited = false;
-    poll_fn(
-        |_| if std::mem::replace(&mut has_waited, true) { Poll::Ready(()) } else { Poll::Pending },
-    )
+    poll_fn(|context| {
+        if std::mem::replace(&mut has_waited, true) {
+            return Poll::Ready(Poll::Pending);
+        }
+        commands.poll_recv(context).map(Poll::Ready)
+    })
     .await
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+    use std::sync::atomic::{AtomicUsize, Ordering};
+    use std::task::{Wake, Waker};
+
+    use super::*;
+
+    #[derive(Default)]
+    struct WakeCounter(AtomicUsize);
+
+    impl Wake for WakeCounter {
+        fn wake(self: Arc<Self>) {
+            self.0.fetch_add(1, Ordering::Relaxed);
+        }
+    }
+
+    #[test]
+    fn command_wakes_a_writer_whose_earlier_registration_was_consumed() {
+        let counter = Arc::new(WakeCounter::default());
+        let waker = Waker::from(counter.clone());
+        let context = &mut Context::from_waker(&waker);
+        let (sender, mut commands) = mpsc::channel(1);
+        // The state that a preempted sender leaves: an empty queue without a waker.
+        assert!(commands.poll_recv(context).is_pending());
+        assert!(sender.try_send(Command::SetLowPower(true)).is_ok());
+        assert!(commands.try_recv().is_ok());
+        assert_eq!(counter.0.load(Ordering::Relaxed), 1);
+
+        assert!(pin!(wait_for_wake_up(&mut commands)).poll(context).is_pending());
+        assert!(sender.try_send(Command::Stop).is_ok());
+        assert_eq!(counter.0.load(Ordering::Relaxed), 2);
+        let command = pin!(wait_for_wake_up(&mut commands)).poll(context);
+        assert!(matches!(command, Poll::Ready(Poll::Ready(Some(Command::Stop)))));
+    }
 }
