@@ -16,6 +16,8 @@ pub mod placement;
 pub mod query;
 mod receipt;
 pub mod reconcile;
+#[cfg(feature = "tls")]
+mod resolver;
 pub mod signature;
 #[cfg(feature = "tls")]
 pub mod tcp;

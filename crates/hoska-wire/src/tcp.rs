@@ -10,6 +10,8 @@ use futures_util::stream::FuturesUnordered;
 use socket2::{Domain, Socket, Type};
 use tokio::net::{TcpListener, TcpStream};
 
+use crate::resolver::resolve_address;
+
 /// The Connection Attempt Delay of RFC 8305, section 5.
 const ATTEMPT_DELAY: Duration = Duration::from_millis(250);
 
@@ -17,7 +19,7 @@ const ATTEMPT_DELAY: Duration = Duration::from_millis(250);
 ///
 /// The host's addresses are raced as in RFC 8305, so one that drops packets costs 250 ms.
 pub async fn connect(address: &str) -> io::Result<TcpStream> {
-    let addresses = interleave_families(tokio::net::lookup_host(address).await?.collect());
+    let addresses = interleave_families(resolve_address(address).await?);
     let stream = race_attempts(addresses, TcpStream::connect).await?;
     stream.set_nodelay(true)?;
     Ok(stream)
