@@ -1,11 +1,9 @@
 //! Frees the space of payloads at the caller's request. Every event keeps a state.
 
-use std::time::Duration;
-
 use const_format::formatcp;
 use hoska_wire::{EventId, Topic};
 
-use crate::condition_state::{ABANDONED, ROOT};
+use crate::condition_state::{ABANDONED, DORMANT, ROOT};
 use crate::feed::IS_OUTCOME;
 use crate::{Batch, Condition, Entry, Error};
 
@@ -40,8 +38,7 @@ impl Batch<'_> {
 
     /// Requests a settled event until [`Self::restore_payload`].
     pub fn request_payload(&mut self, id: EventId, topic: Topic) -> Result<(), Error> {
-        let condition = Condition { id, facet: Condition::SETTLED };
-        self.schedule_condition(condition, topic, Duration::ZERO).map(drop)
+        self.request_for_caller(id, topic)
     }
 
     /// Reverses [`Self::shrink_entries`] for one event.
@@ -67,7 +64,8 @@ impl Batch<'_> {
     /// Stops requesting the roots of `topic` that no held event waits for.
     pub fn abandon_roots(&mut self, topic: Topic) -> Result<(), Error> {
         let update = formatcp!(
-            "UPDATE gate_conditions SET state = {ABANDONED} WHERE state = {ROOT} AND topic = ?1
+            "UPDATE gate_conditions SET state = {ABANDONED}
+             WHERE state IN ({ROOT}, {DORMANT}) AND topic = ?1
              AND NOT EXISTS (SELECT 1 FROM gate_held WHERE condition = number AND is_expired = 0)"
         );
         self.execute(update, [topic.0]).map(drop)

@@ -30,7 +30,7 @@ pub use batch::Batch;
 use counters::Counters;
 pub use counters::Counts;
 pub use feed::{Change, Entry};
-pub use orphans::Root;
+pub use orphans::{MissingCursor, Root};
 use outcome_cache::OutcomeCache;
 
 /// Creates the gate's tables.

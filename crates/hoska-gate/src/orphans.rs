@@ -8,7 +8,7 @@ use const_format::formatcp;
 use hoska_wire::{EventId, Topic};
 use rusqlite::{Row, params};
 
-use crate::condition_state::{ABANDONED, HELD, ROOT};
+use crate::condition_state::{ABANDONED, DORMANT, HELD, ROOT};
 use crate::filter::Index;
 use crate::{Batch, Condition, Error, State};
 
@@ -17,7 +17,7 @@ const FIRST_REQUEST_DELAY: Duration = Duration::from_millis(300);
 /// The first requests follow each other closely, to try every source within a few seconds.
 const QUICK_REQUEST_COUNT: u32 = 12;
 const QUICK_REQUEST_INTERVAL_MS: u64 = 600;
-/// A missing event is also pushed when it reappears, so its requests can become rare.
+/// Applies to orphans. A caller that waits, or a new source, [shortens](ATTENDED_DELAY) it.
 const MAX_EVENT_INTERVAL_MS: u64 = 3_600_000;
 /// Any other facet arrives only on request, so this bounds the delay after its holder returns.
 const MAX_FACET_INTERVAL_MS: u64 = 5_000;
@@ -26,7 +26,12 @@ const MAX_TIMELY_ROOTS: usize = 512;
 /// The most roots per poll that were passed over earlier. Each causes a series of timely requests,
 /// so a small number keeps millions of old orphans from crowding out a new one.
 const MAX_OVERDUE_ROOTS: usize = 8;
+const MAX_DORMANT_ROOTS: usize = 64;
 const MAX_EXPIRIES_PER_POLL: usize = 4096;
+/// The longest delay of a request for an event that a caller waits for, or that a new source may have.
+const ATTENDED_DELAY: Duration = Duration::from_secs(2);
+/// The due time of a root that is known to exist and awaits a request. It is never passed over.
+const IMMEDIATE_MS: u64 = 0;
 
 /// A condition that is not itself waiting in the gate.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -37,6 +42,8 @@ pub struct Root {
     pub topic: Topic,
     /// The number of earlier requests.
     pub request_count: u32,
+    /// Whether it is a facet whose waiters have all expired.
+    pub is_dormant: bool,
     number: i64,
     since_ms: u64,
 }
@@ -47,6 +54,7 @@ impl Root {
             number: row.get(0)?,
             condition: Condition { id: EventId(row.get(1)?), facet: row.get(2)? },
             topic: Topic(row.get(3)?),
+            is_dormant: row.get::<_, u8>(4)? == DORMANT,
             request_count: row.get(5)?,
             since_ms: row.get(6)?,
         })
@@ -60,7 +68,55 @@ impl Root {
     }
 }
 
+/// A position in the list of [`Batch::list_missing_events`].
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct MissingCursor {
+    due_ms: u64,
+    number: i64,
+}
+
 impl Batch<'_> {
+    /// Requests an event that a caller waits for. Each call ends the backoff of earlier requests.
+    pub fn request_for_caller(&mut self, id: EventId, topic: Topic) -> Result<(), Error> {
+        let condition = Condition { id, facet: Condition::SETTLED };
+        let number = self.schedule_condition(condition, topic, Duration::ZERO)?;
+        // A root that has been passed over must not wait behind the orphans.
+        let update = formatcp!(
+            "UPDATE gate_conditions
+             SET due_ms = iif(request_count = 0 OR due_ms <= ?2, {IMMEDIATE_MS}, ?3)
+             WHERE number = ?1 AND state = {ROOT} AND due_ms > {IMMEDIATE_MS}
+             AND (request_count = 0 OR due_ms <= ?2 OR due_ms > ?3)"
+        );
+        let due_ms = self.compute_due_ms(ATTENDED_DELAY);
+        self.execute(update, (number, self.counters.connected_ms, due_ms)).map(drop)
+    }
+
+    /// Ends the backoff of the missing events that would wait longest, because a source has appeared.
+    pub fn expedite_requests(&mut self) -> Result<(), Error> {
+        let update = formatcp!(
+            "UPDATE gate_conditions SET due_ms = ?1 WHERE number IN (SELECT number FROM gate_conditions
+             WHERE state = {ROOT} AND due_ms > ?1 AND +facet = 0 ORDER BY due_ms DESC LIMIT ?2)"
+        );
+        self.execute(update, (self.compute_due_ms(ATTENDED_DELAY), MAX_TIMELY_ROOTS)).map(drop)
+    }
+
+    /// Lists up to `max_count` missing events after `cursor`, whatever their backoff, and advances it.
+    pub fn list_missing_events(
+        &self,
+        cursor: &mut MissingCursor,
+        max_count: usize,
+    ) -> Result<Vec<(Topic, EventId)>, Error> {
+        let query = formatcp!(
+            "SELECT * FROM gate_conditions WHERE state = {ROOT} AND (due_ms, number) > (?, ?)
+             AND +facet = 0 ORDER BY due_ms, number LIMIT ?"
+        );
+        self.query_all(query, (cursor.due_ms, cursor.number, max_count), |row| {
+            let Root { topic, condition, number, .. } = Root::read(row)?;
+            *cursor = MissingCursor { due_ms: row.get(7)?, number };
+            Ok((topic, condition.id))
+        })
+    }
+
     /// Requests an event that nothing waits for after `delay`, unless the gate has it by then.
     pub fn request(&mut self, id: EventId, topic: Topic, delay: Duration) -> Result<(), Error> {
         if !self.is_unresolved(id) && matches!(self.get_state(id)?, None | Some(State::Expired)) {
@@ -88,8 +144,9 @@ impl Batch<'_> {
     pub fn is_refetching(&self, topic: Topic) -> Result<bool, Error> {
         let query = formatcp!(
             "SELECT 1 FROM gate_conditions CROSS JOIN gate_held USING (id)
-             WHERE state = {ROOT} AND due_ms BETWEEN ?1 - {QUICK_REQUEST_COUNT} * {QUICK_REQUEST_INTERVAL_MS}
-             AND ?1 + {QUICK_REQUEST_INTERVAL_MS} AND request_count < {QUICK_REQUEST_COUNT}
+             WHERE (state = {ROOT} AND due_ms = {IMMEDIATE_MS} OR state = {ROOT} AND due_ms
+             BETWEEN ?1 - {QUICK_REQUEST_COUNT} * {QUICK_REQUEST_INTERVAL_MS}
+             AND ?1 + {QUICK_REQUEST_INTERVAL_MS}) AND request_count < {QUICK_REQUEST_COUNT}
              AND gate_conditions.topic = ?2 AND condition = number"
         );
         Ok(self.counters.expired > 0
@@ -102,9 +159,11 @@ impl Batch<'_> {
             return Ok(None);
         }
         let query = formatcp!(
-            "SELECT due_ms FROM gate_conditions WHERE state = {ROOT} ORDER BY due_ms LIMIT 1"
+            "SELECT min(due_ms) FROM (
+             SELECT min(due_ms) AS due_ms FROM gate_conditions WHERE state = {ROOT}
+             UNION ALL SELECT min(due_ms) FROM gate_conditions WHERE state = {DORMANT})"
         );
-        let due_ms = self.query_optional(query, [], |row| row.get::<_, u64>(0))?;
+        let due_ms = self.query_optional(query, [], |row| row.get::<_, Option<u64>>(0))?.flatten();
         Ok(due_ms.map(|due| Duration::from_millis(due.saturating_sub(self.counters.connected_ms))))
     }
 
@@ -115,20 +174,28 @@ impl Batch<'_> {
         let now_ms = previous_ms + elapsed.as_millis() as u64;
         self.counters.connected_ms = now_ms;
         let query = formatcp!(
-            "SELECT * FROM gate_conditions WHERE state = {ROOT} AND due_ms BETWEEN ? AND ?
+            "SELECT * FROM gate_conditions WHERE state = ? AND due_ms BETWEEN ? AND ?
              ORDER BY due_ms DESC LIMIT ?"
         );
-        let mut roots =
-            self.query_all(query, (previous_ms + 1, now_ms, MAX_TIMELY_ROOTS), Root::read)?;
+        let list_due = |state: u8, first_ms: u64, last_ms: u64, max_count: usize| {
+            self.query_all(query, (state, first_ms, last_ms, max_count), Root::read)
+        };
+        let mut roots = list_due(ROOT, previous_ms + 1, now_ms, MAX_TIMELY_ROOTS)?;
         // Every member receives the requests, so the backlog yields to the series that it has started.
         let overdue_count = MAX_OVERDUE_ROOTS.saturating_sub(roots.len()).max(1);
-        roots.extend(self.query_all(query, (0, previous_ms, overdue_count), Root::read)?);
+        roots.extend(list_due(ROOT, IMMEDIATE_MS + 1, previous_ms, overdue_count)?);
+        roots.extend(list_due(ROOT, IMMEDIATE_MS, IMMEDIATE_MS, MAX_TIMELY_ROOTS)?);
+        let query = formatcp!(
+            "SELECT * FROM gate_conditions WHERE state = {DORMANT} AND due_ms <= ?
+             ORDER BY due_ms LIMIT ?"
+        );
+        roots.extend(self.query_all(query, (now_ms, MAX_DORMANT_ROOTS), Root::read)?);
 
         let lifetime_ms = self.gate.limits.orphan_lifetime.as_millis() as u64;
         let mut expiry_budget = MAX_EXPIRIES_PER_POLL;
         let mut due_roots = Vec::with_capacity(roots.len());
         for root in roots {
-            if now_ms - root.since_ms >= lifetime_ms {
+            if !root.is_dormant && now_ms - root.since_ms >= lifetime_ms {
                 expiry_budget -= self.expire_waiters(root.number, expiry_budget)?;
                 if expiry_budget == 0 || self.abandon_if_unused(&root)? {
                     continue;
@@ -160,7 +227,7 @@ impl Batch<'_> {
         self.execute(
             formatcp!(
                 "UPDATE gate_conditions SET due_ms = ?1
-                 WHERE topic = ?2 AND facet > 0 AND state = {ROOT} AND +due_ms > ?1"
+                 WHERE topic = ?2 AND facet > 0 AND state IN ({ROOT}, {DORMANT}) AND +due_ms > ?1"
             ),
             (due_ms, topic.0),
         )?;
@@ -179,7 +246,7 @@ impl Batch<'_> {
     /// Makes a root due at once and ends its backoff.
     pub(crate) fn restart_requests(&mut self, number: i64) -> Result<(), Error> {
         let update = "UPDATE gate_conditions SET request_count = 0, due_ms = ? WHERE number = ?";
-        self.execute(update, (self.compute_due_ms(Duration::ZERO), number)).map(drop)
+        self.execute(update, (IMMEDIATE_MS, number)).map(drop)
     }
 
     pub(crate) fn schedule_condition(
@@ -192,7 +259,8 @@ impl Batch<'_> {
         let (now_ms, due_ms) = (self.counters.connected_ms, self.compute_due_ms(delay));
         let query = formatcp!(
             "SELECT number,
-                    state = {ABANDONED} OR (state = {ROOT} AND request_count = 0 AND due_ms > ?)
+                    state IN ({ABANDONED}, {DORMANT})
+                    OR (state = {ROOT} AND request_count = 0 AND due_ms > ?)
              FROM gate_conditions WHERE id = ? AND facet = ?"
         );
         let read_row = |row: &Row<'_>| Ok((row.get(0)?, row.get(1)?));
@@ -230,10 +298,12 @@ impl Batch<'_> {
         self.counters.connected_ms + (delay.as_millis() as u64).max(1)
     }
 
-    /// Stops requesting a root unless pinned events still wait for it; returns whether it did.
+    /// Abandons an event, or makes a facet dormant, unless pinned events still wait for it. Returns
+    /// whether it did.
     fn abandon_if_unused(&self, root: &Root) -> Result<bool, Error> {
         let update = formatcp!(
-            "UPDATE gate_conditions SET state = {ABANDONED} WHERE number = ?1 AND NOT EXISTS
+            "UPDATE gate_conditions SET state = iif(facet = 0, {ABANDONED}, {DORMANT})
+             WHERE number = ?1 AND NOT EXISTS
              (SELECT 1 FROM gate_held WHERE condition = ?1 AND is_expired = 0)"
         );
         Ok(self.execute(update, [root.number])? > 0)

@@ -5,8 +5,8 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use hoska_gate::{
-    Batch, Candidate, Change, Condition, Error, Event, Gate, Limits, Outcome, PAYLOAD_HEAD_LENGTH,
-    SCHEMA, State,
+    Batch, Candidate, Change, Condition, Error, Event, Gate, Limits, MissingCursor, Outcome,
+    PAYLOAD_HEAD_LENGTH, SCHEMA, State,
 };
 use hoska_wire::{EventId, Topic};
 use proptest::prelude::*;
@@ -345,4 +345,71 @@ fn new_root_is_requested_promptly_among_many_old_orphans() {
     let request_count =
         (0..12).filter(|_| store.poll(interval).contains(&build_id(60_000))).count();
     assert_eq!(request_count, 4);
+}
+
+/// Advances connected time until every root has its longest backoff.
+fn exhaust_quick_requests(store: &mut Store) {
+    for _ in 0..30 {
+        store.poll(Duration::from_hours(1));
+    }
+    assert_eq!(store.poll(Duration::from_secs(60)), []);
+}
+
+#[test]
+fn caller_that_waits_and_a_new_source_end_the_backoff() {
+    let mut store = Store::new(Limits::default());
+    let request_chunk = |store: &mut Store| {
+        let mut batch = store.begin();
+        batch.request_for_caller(build_id(7), TOPIC).unwrap();
+        batch.commit().unwrap();
+    };
+    store.offer([build_event(1, true, &[0])]).unwrap();
+    request_chunk(&mut store);
+    exhaust_quick_requests(&mut store);
+    request_chunk(&mut store);
+    assert_eq!(store.poll(Duration::from_secs(3)), [build_id(7)]);
+
+    let mut batch = store.begin();
+    batch.expedite_requests().unwrap();
+    batch.commit().unwrap();
+    assert_eq!(
+        BTreeSet::from_iter(store.poll(Duration::from_secs(3))),
+        [0, 7].map(build_id).into()
+    );
+    assert_eq!(store.poll(Duration::from_secs(60)), [], "expected the backoff to continue");
+}
+
+#[test]
+fn secret_is_requested_after_its_waiters_have_expired_and_8000_return_at_once() {
+    let (limits, secret) = (Limits::default(), Condition { id: build_id(0), facet: 1 });
+    let mut store = Store::new(limits);
+    let mut batch = store.begin();
+    for number in 1..=8000 {
+        let candidate = batch.offer(build_event(number, true, &[])).unwrap().unwrap();
+        batch.hold(candidate, secret).unwrap();
+    }
+    batch.commit().unwrap();
+    store.poll(limits.orphan_lifetime);
+    store.poll(Duration::from_secs(1));
+    assert_eq!(store.gate.get_counts().expired, 8000);
+    for _ in 0..20 {
+        assert_eq!(store.poll(Duration::from_secs(5)), [secret.id]);
+    }
+
+    let mut batch = store.begin();
+    batch.satisfy(secret).unwrap();
+    batch.commit().unwrap();
+    store.drain();
+    let requested = (0..20).flat_map(|_| store.poll(Duration::from_millis(100)));
+    assert_eq!(BTreeSet::from_iter(requested).len(), 8000);
+}
+
+#[test]
+fn missing_events_are_listed_once_each_whatever_their_backoff() {
+    let mut store = Store::new(Limits::default());
+    store.offer((0..5).map(|number| build_event(number, true, &[100 + number]))).unwrap();
+    exhaust_quick_requests(&mut store);
+    let (batch, mut cursor) = (store.begin(), MissingCursor::default());
+    let pages = [(); 4].map(|()| batch.list_missing_events(&mut cursor, 2).unwrap());
+    assert_eq!(pages.concat(), Vec::from_iter((100..105).map(|number| (TOPIC, build_id(number)))));
 }

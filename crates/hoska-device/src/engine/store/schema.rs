@@ -16,6 +16,7 @@ const MIGRATIONS: [&[&str]; 4] = [
     &[include_str!("schema/v3/membership.sql"), include_str!("schema/v3/sibling_inbox.sql")],
     &[
         include_str!("schema/v4/clients.sql"),
+        include_str!("schema/v4/delivery.sql"),
         include_str!("schema/v4/membership.sql"),
         include_str!("schema/v4/saving.sql"),
         include_str!("schema/v4/storage.sql"),
