@@ -90,14 +90,16 @@ fn unread_count_equals_the_unmarked_messages_above_the_read_marker_after_every_a
     for seed in 0..30 {
         let mut receiver = carol.restore_backup("receiver");
         envelopes.shuffle(&mut StdRng::seed_from_u64(seed));
+        // A draft that was read stays so, whichever of its copies is shown later.
+        let mut read_texts = Vec::new();
         for (index, envelope) in (0..).zip(&envelopes) {
             receiver.deliver(vec![envelope.clone()]);
             if index == seed / 2 {
                 receiver.mark_read(group).unwrap();
+                read_texts.extend(receiver.get_messages(group).into_iter().map(|it| it.text));
             }
-            let read_sequence = receiver.list_groups().unwrap()[0].read_sequence;
             let messages = receiver.get_messages(group).into_iter();
-            let unread = messages.filter(|it| !it.after_removal && it.sequence > read_sequence);
+            let unread = messages.filter(|it| !it.after_removal && !read_texts.contains(&it.text));
             assert_eq!(get_unread_count(&mut receiver), unread.count() as u64, "seed {seed}");
         }
     }

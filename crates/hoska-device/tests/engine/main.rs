@@ -17,6 +17,7 @@ mod outdated_contacts;
 mod reading;
 mod recovery;
 mod repair;
+mod restores;
 mod rotation;
 mod status;
 mod store;

@@ -1,17 +1,25 @@
 //! A device that is restored from a backup can seal one draft twice. Every device applies both
-//! events and shows the one that comes first in display order. A reader of the feed cannot retract
-//! what it has shown, so the feed instead marks the copy that was applied later.
+//! events and shows one: the first in display order that is not marked `after_removal`, or else the
+//! first. A reader of the feed cannot retract what it has shown, so the feed instead marks the copy
+//! that was applied later.
+//!
+//! Messages are copies only if their contents are equal too, because a cancellation frees an
+//! idempotency key, and so an operation ID.
 
-use hoska_gate::{Batch, Entry};
+use hoska_gate::Batch;
 use hoska_group::{Author, OperationId};
 use hoska_wire::{EventId, Topic, codec};
 
 use crate::Error;
-use crate::engine::store::records::{Annotation, Position, parse_envelope};
+use crate::engine::store::draft_identity::DraftIdentity;
+use crate::engine::store::query_decoded;
+use crate::engine::store::records::StoredMessage;
 use crate::engine::store::row_cache::CachedRow;
-use crate::engine::store::{decode, query_decoded};
 use crate::engine::transaction::Transaction;
 use crate::model::Sequence;
+
+/// Each restore adds at most one copy, and a dishonest author must not multiply a download.
+const MAX_LISTED_COPY_COUNT: usize = 8;
 
 /// The drafts of a batch have consecutive IDs, so sixteen of them share one row.
 const INDEX_MASK: u8 = 0x0f;
@@ -24,7 +32,7 @@ pub struct BlockKey {
     author: Author,
 }
 
-/// The feed sequence of the shown copy of each draft of a block, or 0.
+/// The feed sequence of the first applied message with each operation ID of a block, or 0.
 pub type Block = [Sequence; INDEX_MASK as usize + 1];
 
 impl BlockKey {
@@ -60,7 +68,8 @@ impl CachedRow for Block {
 }
 
 impl Transaction<'_> {
-    /// Records the copy of a draft at `sequence`, and hides it or the copy that was shown before.
+    /// Records the message at `sequence`. If it is a further copy of a draft, this hides it or the
+    /// copy that was shown before.
     pub fn deduplicate_draft(
         &mut self,
         topic: Topic,
@@ -69,33 +78,25 @@ impl Transaction<'_> {
         sequence: Sequence,
     ) -> Result<(), Error> {
         let (key, index) = BlockKey::locate_draft(topic, author, operation_id);
-        let previous =
-            std::mem::replace(&mut self.draft_blocks.edit_row(&self.gate, key)?[index], sequence);
-        if previous == 0 {
-            return Ok(());
-        }
-        self.gate.execute("INSERT INTO duplicate_entries VALUES (?)", [sequence])?;
-        let previous_position = self.read_position(previous)?;
-        let hidden = self.read_position(sequence)?.max(previous_position);
-        if hidden != previous_position {
-            self.draft_blocks.edit_row(&self.gate, key)?[index] = previous;
-        }
-        self.gate.execute("INSERT INTO hidden_duplicates VALUES (?)", [hidden.id.0])?;
-        if !self.is_marked_late(hidden.id)? {
-            self.adjust_unread_count(topic, hidden.id, -1)?;
+        let first = &mut self.draft_blocks.edit_row(&self.gate, key)?[index];
+        if *first == 0 {
+            *first = sequence;
+        } else if let Some(message) = self.find_message_at(topic, sequence)?
+            && self.add_later_copy(&message)?
+        {
+            self.gate.execute("INSERT INTO duplicate_entries VALUES (?)", [sequence])?;
         }
         Ok(())
     }
 
-    /// Returns the feed sequence of the shown copy of a draft.
-    pub fn find_shown_copy(
-        &mut self,
-        topic: Topic,
-        author: Author,
-        operation_id: OperationId,
-    ) -> Result<Option<Sequence>, Error> {
-        let (key, index) = BlockKey::locate_draft(topic, author, operation_id);
-        Ok(Some(self.draft_blocks.edit_row(&self.gate, key)?[index]).filter(|&it| it != 0))
+    /// Lists the applied copies of a draft that the user has not deleted, the shown one first.
+    pub fn list_copies(&mut self, draft: &DraftIdentity<'_>) -> Result<Vec<StoredMessage>, Error> {
+        let Some(first) = self.find_first_message(draft)? else { return Ok(Vec::new()) };
+        let ids = self.list_copy_ids(draft.compute_hash())?;
+        if ids.is_empty() {
+            return Ok(Vec::from_iter(first.filter(|first| draft.is_sealed_in(first))));
+        }
+        ids.into_iter().filter_map(|id| self.find_message(draft.topic, id).transpose()).collect()
     }
 
     pub fn is_hidden_duplicate(&self, id: EventId) -> Result<bool, Error> {
@@ -112,16 +113,88 @@ impl Transaction<'_> {
         Ok(self.gate.query_all(query, [after, last], |row| row.get(0))?)
     }
 
-    fn read_position(&self, sequence: Sequence) -> Result<Position, Error> {
-        if let Some(Entry { id, annotation, payload, .. }) = self.gate.get_entry(sequence)?
-            && let Annotation::Message { counter, .. } = decode(&annotation)?
-        {
-            return Ok(Position {
-                epoch: parse_envelope(id, payload)?.header().epoch,
-                counter,
-                id,
-            });
+    /// Returns the first applied message with the operation ID of `draft`, if there was any. The
+    /// inner value is `None` if the user has deleted it.
+    fn find_first_message(
+        &mut self,
+        draft: &DraftIdentity<'_>,
+    ) -> Result<Option<Option<StoredMessage>>, Error> {
+        let (key, index) = BlockKey::locate_draft(draft.topic, draft.author, draft.operation_id);
+        match self.draft_blocks.edit_row(&self.gate, key)?[index] {
+            0 => Ok(None),
+            sequence => self.find_message_at(draft.topic, sequence).map(Some),
         }
-        Err(Error::Corrupt(format!("entry {sequence} is not a message")))
+    }
+
+    fn find_message_at(
+        &mut self,
+        topic: Topic,
+        sequence: Sequence,
+    ) -> Result<Option<StoredMessage>, Error> {
+        self.gate.get_entry(sequence)?.map_or(Ok(None), |entry| self.find_message(topic, entry.id))
+    }
+
+    /// Records a message whose operation ID an earlier one has. Returns whether it is a copy of any.
+    fn add_later_copy(&mut self, message: &StoredMessage) -> Result<bool, Error> {
+        let Some(draft) = DraftIdentity::from_message(message) else { return Ok(false) };
+        if let Some(first) = self.find_first_message(&draft)?.flatten() {
+            self.add_copy(&first)?;
+        }
+        self.add_copy(message)
+    }
+
+    /// Returns whether `message` is new to `draft_copies`, and its draft is not.
+    fn add_copy(&mut self, message: &StoredMessage) -> Result<bool, Error> {
+        let Some(draft) = DraftIdentity::from_message(message) else { return Ok(false) };
+        let (topic, hash, id) = (draft.topic, draft.compute_hash(), message.envelope.id());
+        let previous = self.list_copy_ids(hash)?.first().copied();
+        let epoch = message.envelope.header().epoch;
+        let row = (hash, self.is_marked_late(id)?, epoch, message.body.counter, id.0);
+        let insert = "INSERT OR IGNORE INTO draft_copies VALUES (?, ?, ?, ?, ?)";
+        let (1, Some(previous)) = (self.gate.execute(insert, row)?, previous) else {
+            return Ok(false);
+        };
+        self.set_copy_hidden(topic, id, true)?;
+        self.show_first_copy(topic, hash, previous).map(|()| true)
+    }
+
+    fn list_copy_ids(&self, draft: [u8; 32]) -> Result<Vec<EventId>, Error> {
+        let query = "SELECT id FROM draft_copies WHERE draft = ?
+                     ORDER BY is_marked, epoch, counter, id LIMIT ?";
+        let parameters = (draft, MAX_LISTED_COPY_COUNT);
+        Ok(self.gate.query_all(query, parameters, |row| row.get(0).map(EventId))?)
+    }
+
+    /// Shows the first copy of `draft` instead of `previous`, with the read state and the dismissal
+    /// of that one.
+    fn show_first_copy(
+        &mut self,
+        topic: Topic,
+        draft: [u8; 32],
+        previous: EventId,
+    ) -> Result<(), Error> {
+        let first = self.list_copy_ids(draft)?.first().copied();
+        let Some(first) = first.filter(|&first| first != previous) else { return Ok(()) };
+        self.set_copy_hidden(topic, previous, true)?;
+        self.set_copy_hidden(topic, first, false)?;
+        let messages = (self.find_message(topic, previous)?, self.find_message(topic, first)?);
+        let (Some(hidden), Some(shown)) = messages else { return Ok(()) };
+        if !self.is_incoming_and_unmarked(&hidden)? {
+            self.mark_message_read(&shown)?;
+        }
+        let delete = "DELETE FROM urgent_marks
+                      WHERE id = ? AND NOT EXISTS (SELECT 1 FROM urgent_marks WHERE id = ?)";
+        Ok(self.gate.execute(delete, (first.0, previous.0)).map(drop)?)
+    }
+
+    fn set_copy_hidden(&mut self, topic: Topic, id: EventId, is_hidden: bool) -> Result<(), Error> {
+        let statement = match is_hidden {
+            true => "INSERT OR IGNORE INTO hidden_duplicates VALUES (?)",
+            false => "DELETE FROM hidden_duplicates WHERE id = ?",
+        };
+        if self.gate.execute(statement, [id.0])? > 0 && !self.is_marked_late(id)? {
+            self.adjust_unread_count(topic, id, if is_hidden { -1 } else { 1 })?;
+        }
+        Ok(())
     }
 }

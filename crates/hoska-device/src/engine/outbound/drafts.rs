@@ -2,7 +2,7 @@
 
 use const_format::formatcp;
 use hoska_gate::{Outcome, State};
-use hoska_group::MAX_NAME_LENGTH;
+use hoska_group::{Attachment, Content, MAX_NAME_LENGTH};
 use hoska_wire::{Class, EventId, Topic, codec};
 use rand::RngExt;
 use serde::{Deserialize, Serialize};
@@ -21,6 +21,7 @@ use crate::model::{
 
 const KEYED_ID_CONTEXT: &str = "hoska v1 operation id";
 const RANDOM_ID_CONTEXT: &str = "hoska v1 random operation id";
+const FILE_ID_CONTEXT: &str = "hoska v1 file operation id";
 const MAX_IDEMPOTENCY_KEY_LENGTH: usize = 1024;
 
 /// A send as it is stored until it is sealed.
@@ -50,6 +51,27 @@ impl Draft {
     pub fn get_location(&self) -> Option<Location> {
         let (latitude, longitude) = self.coordinates?;
         Some(Location { latitude, longitude, accuracy_meters: self.accuracy_meters })
+    }
+
+    /// Returns the content of the message. `chunks` are the events of the file, if there is one.
+    pub fn to_content(&self, chunks: Vec<EventId>) -> Content {
+        let text = self.text.clone();
+        match (&self.file, self.get_location()) {
+            (Some(file), _) => Content::Attachment(Attachment {
+                chunks,
+                size: file.bytes.len() as u64,
+                name: file.name.clone(),
+                media_type: file.media_type.clone(),
+                caption: text,
+            }),
+            (None, Some(location)) => Content::Location(hoska_group::Location {
+                latitude_e7: (location.latitude * 1e7).round() as i32,
+                longitude_e7: (location.longitude * 1e7).round() as i32,
+                accuracy_meters: location.accuracy_meters,
+                label: text,
+            }),
+            (None, None) => Content::Text(text),
+        }
     }
 }
 
@@ -152,17 +174,22 @@ impl Transaction<'_> {
             }
             let draft = self.build_draft(topic, message, file)?;
             let stored_draft = (!can_seal).then(|| codec::encode(&draft));
+            // Recipients cannot compare the files of two messages, and a key can be used again.
+            let file_id = keyed_id.zip(draft.file.as_ref()).map(|(id, file)| {
+                hash_operation_id(FILE_ID_CONTEXT, &[&id.0[..], &file.bytes].concat())
+            });
             let position = self.gate.insert(
                 formatcp!(
-                    "INSERT INTO operations (id, topic, state, draft) VALUES (?, ?, {QUEUED}, ?)"
+                    "INSERT INTO operations (id, topic, state, draft, message_id)
+                     VALUES (?, ?, {QUEUED}, ?, ?)"
                 ),
-                (id.0, topic.0, stored_draft),
+                (id.0, topic.0, stored_draft, file_id.map(|id| id.0)),
             )?;
-            if can_seal {
-                // Only a key lets a restored device repeat a send that was never queued.
-                self.seal_operation(&mut sealer, position, keyed_id, draft)?;
-            } else {
-                self.memory.groups_with_work.insert(topic);
+            // Only a key lets a restored device repeat a send that was never queued.
+            match file_id.or(keyed_id) {
+                _ if !can_seal => drop(self.memory.groups_with_work.insert(topic)),
+                Some(id) if self.adopt_sent_draft(topic, position, id, &draft)? => {}
+                id => self.seal_operation(&mut sealer, position, id, draft)?,
             }
         }
         Ok(operation_ids)

@@ -128,7 +128,7 @@ impl Transaction<'_> {
         let mut byte_count = 0;
         for _ in 0..MAX_SEALED_COUNT {
             let query = formatcp!(
-                "SELECT position, id, draft FROM operations
+                "SELECT position, ifnull(message_id, id), draft FROM operations
                  WHERE topic = ? AND {IS_QUEUED} ORDER BY position"
             );
             let next: Option<(i64, [u8; 16], Vec<u8>)> =
@@ -144,11 +144,11 @@ impl Transaction<'_> {
                 break;
             };
             byte_count += draft.len();
-            if self.adopt_sent_draft(topic, position, OperationId(id))? {
+            let (id, draft) = (OperationId(id), decode(&draft)?);
+            if self.adopt_sent_draft(topic, position, id, &draft)? {
                 continue;
             }
-            match self.seal_operation(&mut sealer, position, Some(OperationId(id)), decode(&draft)?)
-            {
+            match self.seal_operation(&mut sealer, position, Some(id), draft) {
                 Err(error) if error.is_refused_by_rules() => {
                     return self.fail_drafts(topic, &error.to_string());
                 }

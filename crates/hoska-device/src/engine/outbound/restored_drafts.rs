@@ -3,12 +3,13 @@
 //! Older members hide a second copy, but whoever has joined since would read it.
 
 use const_format::formatcp;
-use hoska_group::SyncProgress;
-use hoska_wire::Topic;
+use hoska_group::{Content, SyncProgress};
+use hoska_wire::{Envelope, Topic};
 
+use super::Draft;
 use crate::Error;
+use crate::engine::store::draft_identity::DraftIdentity;
 use crate::engine::store::operations::IS_QUEUED;
-use crate::engine::store::records::parse_envelope;
 use crate::engine::transaction::Transaction;
 use crate::model::OperationId;
 
@@ -42,26 +43,39 @@ impl Transaction<'_> {
         Ok(())
     }
 
-    /// Completes the operation `id` at `position` with this device's applied message that has its
-    /// ID. Returns false if there is none.
+    /// Completes the operation at `position` with this device's applied message of its `draft`, in
+    /// which the operation ID is `id`. Returns false if there is none.
     pub(super) fn adopt_sent_draft(
         &mut self,
         topic: Topic,
         position: i64,
         id: OperationId,
+        draft: &Draft,
     ) -> Result<bool, Error> {
-        let author = self.get_signer()?.as_local().to_author();
-        let sequence = self.find_shown_copy(topic, author, id)?;
-        let Some(entry) = sequence.map(|it| self.gate.get_entry(it)).transpose()?.flatten() else {
-            return Ok(false);
+        let identity = DraftIdentity {
+            topic,
+            author: self.get_signer()?.as_local().to_author(),
+            operation_id: id,
+            class: draft.class,
+            parent: draft.get_parent(),
+            content: &draft.to_content(Vec::new()),
         };
-        let envelope = parse_envelope(entry.id, entry.payload)?;
-        if envelope.is_pruned() {
-            return Ok(false);
+        for copy in self.list_copies(&identity)? {
+            // The original may have been lost before it had uploaded the chunks.
+            let chunks = self.seal_chunks(&copy.key, Some(id), draft)?;
+            if let Content::Attachment(manifest) = &copy.body.content
+                && !chunks.iter().map(Envelope::id).eq(manifest.chunks.iter().copied())
+            {
+                continue;
+            }
+            self.record_sealed_operation(position, copy.envelope.id())?;
+            for chunk in &chunks {
+                self.submit_message(&copy.key, position, chunk)?;
+            }
+            // Only receipts make an operation saved.
+            self.queue_own_upload(&copy.envelope, Some(position))?;
+            return Ok(true);
         }
-        // Only receipts make an operation saved.
-        self.queue_own_upload(&envelope, Some(position))?;
-        self.record_sealed_operation(position, entry.id)?;
-        Ok(true)
+        Ok(false)
     }
 }

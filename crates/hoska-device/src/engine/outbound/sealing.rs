@@ -4,10 +4,11 @@ use std::sync::Arc;
 
 use const_format::formatcp;
 use hoska_group::{
-    Attachment, Content, Group, KeySelection, KeyUsage, Location, MessageDraft, OperationId,
-    open_message, seal_message,
+    Content, Group, KeySelection, KeyUsage, MessageDraft, OperationId, open_message, seal_message,
 };
-use hoska_wire::{Class, EventId, Topic};
+use hoska_wire::{Class, Envelope, EventId, Topic};
+use rand::rngs::StdRng;
+use rand::{RngExt, SeedableRng};
 
 use super::drafts::Draft;
 use crate::Error;
@@ -20,6 +21,9 @@ use crate::engine::transaction::Transaction;
 
 /// On a 2G uplink, a chunk delays the text behind it by less than three seconds.
 const CHUNK_SIZE: usize = 16 << 10;
+/// It must change with [`CHUNK_SIZE`] and with the encoding of a chunk, or a nonce could be reused
+/// for another plaintext.
+const CHUNK_SEED_CONTEXT: &str = "hoska v1 chunk nonce seed";
 
 /// Seals consecutive drafts of one group within one transaction.
 pub struct Sealer {
@@ -49,31 +53,13 @@ impl Transaction<'_> {
         operation_id: Option<OperationId>,
         draft: Draft,
     ) -> Result<(), Error> {
-        let location = draft.get_location();
-        let Draft { text, parent, class, file, sent_at_seconds, .. } = draft;
+        let Draft { parent, class, sent_at_seconds, .. } = draft;
         let mut current = self.select_key(sealer, parent.map(|(_, key_id)| key_id))?;
-        let content = match (file, location) {
-            (Some(file), _) => {
-                let chunks = file
-                    .bytes
-                    .chunks(CHUNK_SIZE)
-                    .map(|bytes| self.submit_chunk(&current.key, position, bytes));
-                Content::Attachment(Attachment {
-                    chunks: chunks.collect::<Result<_, _>>()?,
-                    size: file.bytes.len() as u64,
-                    name: file.name,
-                    media_type: file.media_type,
-                    caption: text,
-                })
-            }
-            (None, Some(location)) => Content::Location(Location {
-                latitude_e7: (location.latitude * 1e7).round() as i32,
-                longitude_e7: (location.longitude * 1e7).round() as i32,
-                accuracy_meters: location.accuracy_meters,
-                label: text,
-            }),
-            (None, None) => Content::Text(text),
-        };
+        let chunks = self.seal_chunks(&current.key, operation_id, &draft)?;
+        let content = draft.to_content(chunks.iter().map(Envelope::id).collect());
+        for chunk in &chunks {
+            self.submit_message(&current.key, position, chunk)?;
+        }
         let author = self.get_signer()?.as_local().to_author();
         let previous = self.edit_chain(sealer.topic, author)?.tips.last().copied();
         let link = self.select_previous_link(sealer.topic, &current.key, previous)?;
@@ -87,8 +73,11 @@ impl Transaction<'_> {
             operation_id,
             content: &content,
         };
-        let event_id = self.submit_message(&current.key, position, &message)?;
-        self.record_sealed_operation(position, event_id)?;
+        let (signer, rng) = (self.get_signer()?, &mut self.memory.environment.rng);
+        let ReadKey { view, content_key, .. } = &*current.key;
+        let envelope = seal_message(signer.as_local(), view, content_key, &message, rng)?;
+        self.submit_message(&current.key, position, &envelope)?;
+        self.record_sealed_operation(position, envelope.id())?;
         current.message_count += 1;
         current.next_counter = current.next_counter.saturating_add(1);
         sealer.current = Some(current);
@@ -189,39 +178,49 @@ impl Transaction<'_> {
         }))
     }
 
-    fn submit_chunk(
+    /// Returns the events of the file of `draft`, if it has one. Their nonces are derived from the
+    /// key, the operation and the whole file, so a restored device can seal the very chunks that a
+    /// message of the original names.
+    pub(super) fn seal_chunks(
         &mut self,
         key: &ReadKey,
-        position: i64,
-        bytes: &[u8],
-    ) -> Result<EventId, Error> {
-        let chunk = MessageDraft {
-            class: Class::Bulk,
-            parent: None,
-            counter: 0,
-            sequence: 0,
-            previous: None,
-            sent_at_seconds: 0,
-            operation_id: None,
-            content: &Content::Chunk(bytes.to_vec()),
+        operation_id: Option<OperationId>,
+        draft: &Draft,
+    ) -> Result<Vec<Envelope>, Error> {
+        let Some(file) = &draft.file else { return Ok(Vec::new()) };
+        let id = operation_id.map_or_else(|| self.memory.environment.rng.random(), |id| id.0);
+        let signer = self.get_signer()?;
+        let mut hasher = blake3::Hasher::new_derive_key(CHUNK_SEED_CONTEXT);
+        hasher.update(signer.secrets.seed()).update(&key.view.id.0).update(&id).update(&file.bytes);
+        let mut rng = StdRng::from_seed(hasher.finalize().into());
+        let seal_chunk = |bytes: &[u8]| {
+            let chunk = MessageDraft {
+                class: Class::Bulk,
+                parent: None,
+                counter: 0,
+                sequence: 0,
+                previous: None,
+                sent_at_seconds: 0,
+                operation_id: None,
+                content: &Content::Chunk(bytes.to_vec()),
+            };
+            Ok(seal_message(signer.as_local(), &key.view, &key.content_key, &chunk, &mut rng)?)
         };
-        self.submit_message(key, position, &chunk)
+        file.bytes.chunks(CHUNK_SIZE).map(seal_chunk).collect()
     }
 
     /// The signature is this device's own, so the message skips only the verifier.
-    fn submit_message(
+    pub(super) fn submit_message(
         &mut self,
         key: &ReadKey,
         position: i64,
-        draft: &MessageDraft<'_>,
-    ) -> Result<EventId, Error> {
-        let (signer, rng) = (self.get_signer()?, &mut self.memory.environment.rng);
-        let envelope = seal_message(signer.as_local(), &key.view, &key.content_key, draft, rng)?;
-        let message = open_message(&envelope, &key.content_key).map_err(Error::from_corruption)?;
-        self.queue_own_upload(&envelope, Some(position))?;
-        if let Some(candidate) = self.offer(&envelope, Source::Local)? {
-            self.apply_message(candidate, &envelope, key, &message)?;
+        envelope: &Envelope,
+    ) -> Result<(), Error> {
+        let message = open_message(envelope, &key.content_key).map_err(Error::from_corruption)?;
+        self.queue_own_upload(envelope, Some(position))?;
+        match self.offer(envelope, Source::Local)? {
+            Some(candidate) => self.apply_message(candidate, envelope, key, &message),
+            None => self.restore_chunk(envelope),
         }
-        Ok(envelope.id())
     }
 }

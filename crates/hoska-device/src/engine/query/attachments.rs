@@ -8,6 +8,7 @@ use hoska_wire::{EventId, Topic};
 
 use crate::Error;
 use crate::engine::Engine;
+use crate::engine::store::draft_identity::DraftIdentity;
 use crate::engine::transaction::Transaction;
 use crate::model::{AttachmentContent, GroupId, MAX_ATTACHMENT_SIZE};
 
@@ -23,30 +24,69 @@ impl Engine {
 }
 
 impl Transaction<'_> {
-    pub fn get_manifest(&mut self, topic: Topic, id: EventId) -> Result<Attachment, Error> {
-        match self.get_stored_message(topic, id)?.body.content {
-            Content::Attachment(manifest) => Ok(manifest),
-            _ => Err(Error::from_unknown_id("attachment of message", id)),
+    /// Lists the manifest of the message `id`, and then the different ones of its hidden copies. A
+    /// restored device may have uploaded the file only for one of those.
+    pub fn list_manifests(&mut self, topic: Topic, id: EventId) -> Result<Vec<Attachment>, Error> {
+        let message = self.get_stored_message(topic, id)?;
+        let copies = DraftIdentity::from_message(&message).map(|draft| self.list_copies(&draft));
+        let mut manifests = Vec::new();
+        for message in std::iter::once(message).chain(copies.transpose()?.unwrap_or_default()) {
+            match message.body.content {
+                Content::Attachment(manifest) if manifests.contains(&manifest) => {}
+                Content::Attachment(manifest) => manifests.push(manifest),
+                _ => return Err(Error::from_unknown_id("attachment of message", id)),
+            }
         }
+        Ok(manifests)
     }
 
     fn read_attachment(&mut self, topic: Topic, id: EventId) -> Result<AttachmentContent, Error> {
-        let manifest = self.get_manifest(topic, id)?;
-        let chunk_count = manifest.chunks.len();
-        let mut received_count = 0;
-        for &chunk_id in &manifest.chunks {
-            match self.gate.get_state(chunk_id)? {
-                Some(State::Settled(Outcome::Applied)) if self.is_pruned(chunk_id)? => {
-                    self.gate.request_payload(chunk_id, topic)?;
+        let mut downloads = Vec::new();
+        for manifest in self.list_manifests(topic, id)? {
+            match self.list_missing_chunks(id, &manifest)? {
+                missing_ids if missing_ids.is_empty() => {
+                    return self.assemble_file(topic, id, manifest);
                 }
-                Some(State::Settled(Outcome::Applied)) => received_count += 1,
-                Some(State::Settled(_)) => return Err(describe_invalid_attachment(id)),
-                _ => self.gate.request(chunk_id, topic, Duration::ZERO)?,
+                missing_ids => downloads.push((missing_ids, manifest.chunks.len())),
             }
         }
-        if received_count < chunk_count {
-            return Ok(AttachmentContent::Partial { received_count, chunk_count });
+        for &chunk_id in downloads.iter().flat_map(|(missing_ids, _)| missing_ids) {
+            if self.is_pruned(chunk_id)? {
+                self.gate.request_payload(chunk_id, topic)?;
+            } else {
+                self.gate.request(chunk_id, topic, Duration::ZERO)?;
+            }
         }
+        let progress =
+            downloads.iter().map(|(missing_ids, count)| (count - missing_ids.len(), *count));
+        let (received_count, chunk_count) = progress.max().unwrap_or_default();
+        Ok(AttachmentContent::Partial { received_count, chunk_count })
+    }
+
+    fn list_missing_chunks(
+        &self,
+        id: EventId,
+        manifest: &Attachment,
+    ) -> Result<Vec<EventId>, Error> {
+        let mut missing_ids = Vec::new();
+        for &chunk_id in &manifest.chunks {
+            match self.gate.get_state(chunk_id)? {
+                Some(State::Settled(Outcome::Applied)) if !self.is_pruned(chunk_id)? => {}
+                Some(State::Settled(Outcome::Opaque | Outcome::Rejected)) => {
+                    return Err(describe_invalid_attachment(id));
+                }
+                _ => missing_ids.push(chunk_id),
+            }
+        }
+        Ok(missing_ids)
+    }
+
+    fn assemble_file(
+        &mut self,
+        topic: Topic,
+        id: EventId,
+        manifest: Attachment,
+    ) -> Result<AttachmentContent, Error> {
         let mut bytes = Vec::new();
         for chunk_id in manifest.chunks {
             match self.find_message(topic, chunk_id)?.map(|chunk| chunk.body.content) {

@@ -117,7 +117,8 @@ impl Transaction<'_> {
     /// Returns whether it has pruned any chunk.
     fn prune_file(&mut self, topic: Topic, id: EventId, max_count: usize) -> Result<bool, Error> {
         let (unsaved_ids, mut entries) = (self.list_queued_uploads()?, Vec::new());
-        let chunk_ids = BTreeSet::from_iter(self.get_manifest(topic, id)?.chunks);
+        let manifests = self.list_manifests(topic, id)?.into_iter();
+        let chunk_ids = BTreeSet::from_iter(manifests.flat_map(|manifest| manifest.chunks));
         if !chunk_ids.is_disjoint(&unsaved_ids) {
             return Err(Error::NotPermitted("the file is not on two relays yet".into()));
         }

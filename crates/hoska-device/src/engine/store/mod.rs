@@ -3,6 +3,7 @@
 pub(super) mod buckets;
 pub(super) mod chains;
 pub(super) mod database;
+pub(super) mod draft_identity;
 pub(super) mod groups;
 mod imports;
 pub(super) mod keyring;

@@ -1,0 +1,115 @@
+//! A device that runs from a backup, beside what its original has sent since.
+
+use hoska_device::model::*;
+use hoska_device::replica::Replica;
+use hoska_wire::{Class, Envelope};
+
+use crate::support::{Peer, build_message};
+
+fn build_file(byte: u8) -> NewFile {
+    NewFile {
+        name: "map".into(),
+        media_type: "text/plain".into(),
+        bytes: vec![byte; 40_000].into(),
+    }
+}
+
+fn build_keyed_message(text: &str) -> NewMessage {
+    NewMessage { idempotency_key: Some("key".into()), ..build_message(text) }
+}
+
+/// Returns what a device has uploaded if it is lost before its chunks.
+fn export_without_chunks(peer: &mut Peer) -> Vec<Envelope> {
+    peer.export().into_iter().filter(|event| event.header().class != Class::Bulk).collect()
+}
+
+fn list_uploads(peer: &mut Peer) -> Vec<Envelope> {
+    let uploads = Class::ALL.map(|class| peer.list_uploads(class, 0, 1000, usize::MAX).unwrap());
+    uploads.into_iter().flatten().map(|upload| upload.envelope).collect()
+}
+
+fn read_files(peer: &mut Peer, group: GroupId) -> Vec<AttachmentContent> {
+    let messages = peer.get_messages(group).into_iter().filter(|it| it.attachment.is_some());
+    messages.map(|message| peer.read_attachment(group, message.event_id).unwrap()).collect()
+}
+
+fn to_content(file: NewFile) -> AttachmentContent {
+    AttachmentContent::Complete(file.bytes.to_vec())
+}
+
+#[test]
+fn restored_device_uploads_the_chunks_that_the_message_of_its_original_names() {
+    for is_in_backup in [true, false] {
+        let [mut alice, mut bob, mut carol] = ["alice", "bob", "carol"].map(Peer::create_user);
+        let group = alice.create_group_with(&mut [&mut bob]);
+        let send =
+            |peer: &mut Peer| peer.send_file(group, build_keyed_message("map"), build_file(1));
+        if is_in_backup {
+            send(&mut bob).unwrap();
+        }
+        let mut restored = bob.restore_backup("restored");
+        send(&mut bob).unwrap();
+        alice.deliver(export_without_chunks(&mut bob));
+        alice.add_members(group, &[carol.get_contact()], Role::Member).unwrap();
+
+        restored.pull(&mut alice);
+        restored.finish_sync(group);
+        send(&mut restored).unwrap();
+        alice.deliver(list_uploads(&mut restored));
+        assert_eq!(read_files(&mut alice, group), [to_content(build_file(1))]);
+        carol.pull(&mut alice);
+        assert_eq!(carol.get_messages(group), []);
+    }
+}
+
+#[test]
+fn file_is_read_from_a_hidden_copy_if_the_shown_one_has_no_chunks() {
+    let [mut alice, mut bob, mut carol] = ["alice", "bob", "carol"].map(Peer::create_user);
+    let group = alice.create_group_with(&mut [&mut bob, &mut carol]);
+    bob.send_file(group, build_message("map"), build_file(1)).unwrap();
+    let mut restored = bob.restore_backup("restored");
+    alice.remove(group, &mut carol);
+    restored.pull(&mut alice);
+    alice.deliver(export_without_chunks(&mut bob));
+    alice.pull(&mut restored);
+    assert_eq!(read_files(&mut alice, group), [to_content(build_file(1))]);
+}
+
+#[test]
+fn cancelled_draft_does_not_hide_the_message_that_has_reused_its_key() {
+    for has_file in [false, true] {
+        let [mut alice, mut bob] = ["alice", "bob"].map(Peer::create_user);
+        let group = alice.create_group_with(&mut [&mut bob]);
+        let send = |peer: &mut Peer, number: u8| match has_file {
+            true => peer.send_file(group, build_keyed_message("map"), build_file(number)).unwrap(),
+            false => peer.queue_draft(group, build_keyed_message(&number.to_string())),
+        };
+        let cancelled = send(&mut bob, 1);
+        let mut restored = bob.restore_backup("restored");
+        bob.discard_operation(cancelled).unwrap();
+        send(&mut bob, 2);
+        alice.pull(&mut bob);
+        alice.pull(&mut restored);
+        assert_eq!(alice.get_messages(group).len(), 2);
+        assert_eq!(alice.count_feed_entries(|entry| entry.is_duplicate), 0);
+    }
+}
+
+#[test]
+fn copy_that_comes_first_in_display_order_keeps_the_read_state_and_the_dismissal() {
+    let [mut alice, mut bob] = ["alice", "bob"].map(Peer::create_user);
+    let group = alice.create_group_with(&mut [&mut bob]);
+    bob.queue_draft(group, NewMessage { urgent: true, ..build_message("evacuate") });
+    let mut restored = bob.restore_backup("restored");
+    alice.send_text(group, "status");
+    bob.pull(&mut alice);
+    alice.pull(&mut bob);
+    let first = alice.get_messages(group)[1].event_id;
+    alice.mark_messages_read(group, &[first]).unwrap();
+    alice.dismiss_urgent_marks(&[first]).unwrap();
+
+    alice.pull(&mut restored);
+    assert!(alice.get_messages(group).iter().all(|message| message.event_id != first));
+    let summary = alice.get_group_summary(group).unwrap();
+    assert_eq!((summary.unread_count, summary.urgent_count), (0, 0));
+}
