@@ -51,12 +51,12 @@ pub(super) fn find_box<'a>(boxes: &'a [MediaBox], name: &[u8; 4]) -> Option<&'a 
     boxes.iter().find(|media_box| &media_box.name == name)
 }
 
-/// Erases each of `boxes` that playback does not need, and the metadata inside a movie box.
+/// Erases each of `boxes` that playback does not need, and the metadata inside a movie or fragment.
 pub(super) fn strip_top_level(bytes: &[u8], boxes: &[MediaBox], output: &mut [u8]) -> Option<()> {
     for media_box in boxes {
         if !MEDIA_BOXES.contains(&&media_box.name) {
             media_box.erase(output);
-        } else if &media_box.name == b"moov" {
+        } else if matches!(&media_box.name, b"moov" | b"moof") {
             strip_container(bytes, media_box, output)?;
         }
     }
@@ -66,7 +66,11 @@ pub(super) fn strip_top_level(bytes: &[u8], boxes: &[MediaBox], output: &mut [u8
 fn strip_container(bytes: &[u8], parent: &MediaBox, output: &mut [u8]) -> Option<()> {
     for child in list_boxes(bytes, parent.content.clone())? {
         match (&parent.name, &child.name) {
-            (b"moov", b"trak") | (b"trak", b"mdia") => strip_container(bytes, &child, output)?,
+            (b"moov", b"trak")
+            | (b"trak", b"mdia")
+            | (b"mdia", b"minf")
+            | (b"minf", b"stbl")
+            | (b"moof", b"traf") => strip_container(bytes, &child, output)?,
             (_, b"udta" | b"meta" | b"uuid" | b"free" | b"skip") => child.erase(output),
             // The times of creation and modification follow the version and the flags.
             (_, b"mvhd" | b"tkhd" | b"mdhd") => {

@@ -41,6 +41,8 @@ pub(super) fn strip_heif(bytes: &[u8]) -> Option<Vec<u8>> {
             b"Exif" => (reduce_exif_item(data), 0),
             b"mime" => (EMPTY_XMP.to_vec(), b' '),
             b"uri " => (Vec::new(), 0),
+            // The item is a JPEG file, which can have its own metadata.
+            b"jpeg" => return None,
             _ => continue,
         };
         erased_end = erased_end.max(range.end);
@@ -68,6 +70,7 @@ fn erase_descriptions(bytes: &[u8], children: &[MediaBox], output: &mut [u8]) ->
             media_box.erase(output);
         }
     }
+    children.iter().filter(|child| &child.name == b"uuid").for_each(|child| child.erase(output));
     Some(())
 }
 

@@ -20,6 +20,25 @@ type Stripper = fn(&[u8]) -> Option<Vec<u8>>;
 /// A JPEG XL file with boxes. A bare codestream has no metadata.
 const JPEG_XL_SIGNATURE: &[u8] = b"\0\0\0\x0cJXL ";
 
+/// Olympus, Panasonic, Fujifilm, Minolta and Sigma.
+const RAW_SIGNATURES: [&[u8]; 7] =
+    [b"IIRO\x08\0", b"IIRS\x08\0", b"MMOR\0\0", b"IIU\0", b"FUJIFILMCCD-RAW", b"\0MRM", b"FOVb"];
+/// QuickTime files and stream segments need not start with `ftyp`.
+const FIRST_BOXES: [&[u8]; 15] = [
+    b"ftyp", b"moov", b"mdat", b"wide", b"free", b"skip", b"junk", b"pnot", b"PICT", b"uuid",
+    b"udta", b"meta", b"styp", b"sidx", b"moof",
+];
+const HEIF_BRANDS: [&[u8]; 11] = [
+    b"heic", b"heix", b"heim", b"heis", b"hevc", b"hevx", b"mif1", b"mif2", b"msf1", b"avif",
+    b"avis",
+];
+
+/// The packets of a transport stream: plain, with AVCHD's time stamp, and with error correction.
+const PACKET_LENGTHS: [usize; 3] = [188, 192, 204];
+const SYNC_BYTE: u8 = 0x47;
+const MIN_PACKET_COUNT: usize = 4;
+const MAX_CHECKED_PACKET_COUNT: usize = 16;
+
 impl NewFile {
     /// Removes the metadata of a JPEG, PNG, GIF, WebP, HEIF, AVIF, TIFF, DNG, MP4 or QuickTime file.
     /// Other photo and video formats that can have a location are an error. Any other file is
@@ -58,25 +77,44 @@ fn detect_format(bytes: &[u8]) -> Option<(&'static str, Option<Stripper>)> {
         _ if has_text(0, JPEG_XL_SIGNATURE) => ("JPEG XL", None),
         _ if has_text(0, b"\0\0\0\x0cjP  ") => ("JPEG 2000", None),
         _ if starts_with_any(&[b"II+\0", b"MM\0+"]) => ("BigTIFF", None),
-        // Olympus, Panasonic, Fujifilm and Canon.
-        _ if starts_with_any(&[b"IIRO\x08\0", b"IIRS\x08\0", b"IIU\0", b"FUJIFILMCCD-RAW"])
-            || has_text(4, b"ftypcrx ") =>
+        _ if starts_with_any(&[b"II\xbc\x01"]) => ("JPEG XR", None),
+        _ if starts_with_any(&[b"8BPS\0"]) => ("Photoshop", None),
+        _ if starts_with_any(&[b"\x76\x2f\x31\x01"]) => ("OpenEXR", None),
+        _ if starts_with_any(&[b"\0\0\x01\xba"]) => ("MPEG program stream", None),
+        _ if starts_with_any(&[b"\x30\x26\xb2\x75\x8e\x66\xcf\x11"]) => ("ASF or WMV", None),
+        _ if starts_with_any(&[b"\x06\x0e\x2b\x34"]) => ("MXF", None),
+        _ if starts_with_any(&[b"FLV\x01"]) => ("FLV", None),
+        _ if starts_with_any(&RAW_SIGNATURES)
+            || has_text(4, b"ftypcrx ")
+            || has_text(6, b"HEAPCCDR") =>
         {
             ("camera raw", None)
         }
         // The length of the first box, which no text starts with.
-        [0, ..] => match bytes.get(4..12)?.split_at(4) {
-            (
-                b"ftyp",
-                b"heic" | b"heix" | b"heim" | b"heis" | b"hevc" | b"hevx" | b"mif1" | b"mif2"
-                | b"msf1" | b"avif" | b"avis",
-            ) => ("HEIF", Some(heif::strip_heif)),
-            // Cameras have their own brands, and early QuickTime files have none.
-            (b"ftyp" | b"moov" | b"mdat" | b"wide", _) => ("MP4", Some(tracks::strip_video)),
-            _ => return None,
-        },
+        [0, ..] if FIRST_BOXES.iter().any(|name| has_text(4, name)) => {
+            match has_text(4, b"ftyp") && HEIF_BRANDS.iter().any(|brand| has_text(8, brand)) {
+                true => ("HEIF", Some(heif::strip_heif)),
+                // Cameras have their own brands.
+                false => ("MP4", Some(tracks::strip_video)),
+            }
+        }
+        _ if is_transport_stream(bytes) => ("MPEG transport stream", None),
         _ => return None,
     })
+}
+
+/// A stream has no header and can be cut anywhere, so this looks for the sync bytes of its packets.
+fn is_transport_stream(bytes: &[u8]) -> bool {
+    let has_packets = |packet_length: usize, start: usize| {
+        let packets = bytes.get(start..).unwrap_or_default().chunks_exact(packet_length);
+        let packets = packets.take(MAX_CHECKED_PACKET_COUNT);
+        packets.len() >= MIN_PACKET_COUNT
+            && packets.clone().all(|packet| packet[0] == SYNC_BYTE)
+            // A uniform area of a bitmap has the same byte everywhere.
+            && packets.clone().any(|packet| packet[1] != SYNC_BYTE)
+    };
+    PACKET_LENGTHS.into_iter().any(|length| (0..length).any(|start| has_packets(length, start)))
+        && str::from_utf8(bytes).is_err()
 }
 
 /// Reads the fields of a big-endian structure in order.

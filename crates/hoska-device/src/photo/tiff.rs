@@ -18,8 +18,14 @@ const SEGMENT_TAGS: [(usize, usize); 3] = [(273, 279), (324, 325), THUMBNAIL_TAG
 const THUMBNAIL_TAGS: (usize, usize) = (513, 514);
 /// The compression schemes in which a segment is a JPEG or JPEG XL file.
 const FILE_COMPRESSIONS: [usize; 4] = [6, 7, 34892, 52546];
-/// The pointers to the Exif and GPS directories.
-const METADATA_DIRECTORIES: [usize; 2] = [0x8769, 0x8825];
+/// The pointers to the Exif, GPS and interoperability directories.
+const METADATA_DIRECTORIES: [usize; 3] = [0x8769, 0x8825, 0xa005];
+const PHOTOMETRIC_INTERPRETATION: usize = 262;
+/// A color filter array, and linear raw data.
+const RAW_INTERPRETATIONS: [usize; 2] = [32803, 34892];
+const MAKER_NOTE: usize = 37500;
+const DNG_VERSION: usize = 50706;
+const HEADER_LENGTH: usize = 8;
 
 /// Far above the number of tiles and directories in a file of 16 MiB.
 const MAX_ITEM_COUNT: usize = 1 << 18;
@@ -48,8 +54,16 @@ pub(super) fn reduce_exif(exif: &[u8]) -> Option<Vec<u8>> {
 
 /// Overwrites the metadata in place, because image data is addressed by offsets. The tags that
 /// georeference a GeoTIFF map are its content, and stay.
+///
+/// It refuses a raw photo other than DNG, because its decoder needs the make and the maker note. It
+/// also refuses data that no directory references, which may be an editor's old copy of the metadata
+/// or a part of the image.
 pub(super) fn strip_tiff(bytes: &[u8]) -> Option<Vec<u8>> {
     let (tiff, mut output) = (Tiff::new(bytes), bytes.to_vec());
+    let first_offset = tiff.read_integer(4..8)?;
+    let is_dng =
+        !tiff.read_integers(&tiff.locate_directory(first_offset)?, DNG_VERSION)?.is_empty();
+    let mut referenced_ranges = Vec::new();
     // Directories and values do not overlap, so more bytes than the file has imply a cycle.
     let mut remaining_length = bytes.len();
     let mut overwrite = |range: Range<usize>, content: &[u8]| {
@@ -59,12 +73,17 @@ pub(super) fn strip_tiff(bytes: &[u8]) -> Option<Vec<u8>> {
         rest.fill(0);
         Some(())
     };
-    let mut offsets = vec![tiff.read_integer(4..8)?];
+    let mut offsets = vec![first_offset];
     while let Some(offset) = offsets.pop() {
         if offset == 0 {
             continue;
         }
         let (directory, mut kept_entries) = (tiff.locate_directory(offset)?, Vec::new());
+        if !is_dng && tiff.is_raw_image(&directory)? {
+            return None;
+        }
+        referenced_ranges.push(directory.clone());
+        referenced_ranges.extend(tiff.locate_segments(&directory, &SEGMENT_TAGS)?);
         // A preview is a JPEG file, with its own copy of the metadata.
         for segment in tiff.locate_embedded_files(&directory)? {
             match bytes.get(segment.clone())? {
@@ -76,12 +95,23 @@ pub(super) fn strip_tiff(bytes: &[u8]) -> Option<Vec<u8>> {
         offsets.extend(tiff.read_integers(&directory, SUBDIRECTORIES)?);
         for entry in tiff.iter_entries(&directory) {
             let entry = entry?;
+            referenced_ranges.push(entry.locate_external_value());
             if METADATA_DIRECTORIES.contains(&entry.tag) {
-                let child = tiff.locate_directory(tiff.read_integer(entry.value)?)?;
-                for entry in tiff.iter_entries(&child) {
-                    overwrite(entry?.locate_external_value(), &[])?;
+                let mut child_offsets = vec![tiff.read_integer(entry.value)?];
+                while let Some(child_offset) = child_offsets.pop() {
+                    let child = tiff.locate_directory(child_offset)?;
+                    for entry in tiff.iter_entries(&child) {
+                        let entry = entry?;
+                        if entry.tag == MAKER_NOTE && !is_dng {
+                            return None;
+                        }
+                        overwrite(entry.locate_external_value(), &[])?;
+                        if METADATA_DIRECTORIES.contains(&entry.tag) {
+                            child_offsets.push(tiff.read_integer(entry.value)?);
+                        }
+                    }
+                    overwrite(child, &[])?;
                 }
-                overwrite(child, &[])?;
             } else if is_metadata_tag(entry.tag) {
                 overwrite(entry.locate_external_value(), &[])?;
             } else {
@@ -97,7 +127,22 @@ pub(super) fn strip_tiff(bytes: &[u8]) -> Option<Vec<u8>> {
         )?;
         offsets.push(tiff.read_integer(link)?);
     }
-    Some(output)
+    is_zero_outside(&output, referenced_ranges)?.then_some(output)
+}
+
+/// Returns whether `bytes` has only zeros outside its header and `ranges`, which are padded to words.
+fn is_zero_outside(bytes: &[u8], mut ranges: Vec<Range<usize>>) -> Option<bool> {
+    ranges.push(bytes.len()..bytes.len());
+    ranges.sort_by_key(|range| range.start);
+    let mut end = HEADER_LENGTH;
+    for range in ranges {
+        bytes.get(range.clone())?;
+        if bytes[end.min(range.start)..range.start].iter().any(|&byte| byte != 0) {
+            return Some(false);
+        }
+        end = end.max(range.end.next_multiple_of(2));
+    }
+    Some(true)
 }
 
 fn is_metadata_tag(tag: usize) -> bool {
@@ -109,12 +154,14 @@ fn is_metadata_tag(tag: usize) -> bool {
         || matches!(tag, 36864..=37723 | 40091..=42111)
         // DNG's serial number, and its copies of the maker note and of the camera's original file.
         || matches!(tag, 50735 | 50740 | 50827 | 50828)
+        // DNG's localized model, lens and preview time. Decoders need the unique model, 50708.
+        || matches!(tag, 50709 | 50736 | 50971)
 }
 
 impl Entry {
     /// Returns an empty range if the value is inside the entry.
-    fn locate_external_value(self) -> Range<usize> {
-        if self.value.len() > 4 { self.value } else { 0..0 }
+    fn locate_external_value(&self) -> Range<usize> {
+        if self.value.len() > 4 { self.value.clone() } else { 0..0 }
     }
 }
 
@@ -158,8 +205,28 @@ impl<'a> Tiff<'a> {
     fn locate_embedded_files(&self, directory: &Range<usize>) -> Option<Vec<Range<usize>>> {
         let compression = self.read_integers(directory, COMPRESSION)?;
         let has_files = compression.iter().any(|scheme| FILE_COMPRESSIONS.contains(scheme));
+        self.locate_segments(directory, if has_files { &SEGMENT_TAGS } else { &[THUMBNAIL_TAGS] })
+    }
+
+    /// Returns whether the image of `directory` has sensor data or a camera vendor's compression.
+    fn is_raw_image(&self, directory: &Range<usize>) -> Option<bool> {
+        // The schemes of TIFF 6.0 and Deflate, PackBits, old Deflate, LERC, LZMA and Zstandard.
+        let is_standard = |scheme| matches!(scheme, 1..=8 | 32773 | 32946 | 34887 | 34925 | 50000);
+        let interpretations = self.read_integers(directory, PHOTOMETRIC_INTERPRETATION)?;
+        Some(
+            interpretations.iter().any(|value| RAW_INTERPRETATIONS.contains(value))
+                || !self.read_integers(directory, COMPRESSION)?.into_iter().all(is_standard),
+        )
+    }
+
+    /// Returns the ranges that the pairs of offset and length tags in `tag_pairs` describe.
+    fn locate_segments(
+        &self,
+        directory: &Range<usize>,
+        tag_pairs: &[(usize, usize)],
+    ) -> Option<Vec<Range<usize>>> {
         let mut ranges = Vec::new();
-        for tags in SEGMENT_TAGS.into_iter().filter(|&tags| has_files || tags == THUMBNAIL_TAGS) {
+        for tags in tag_pairs {
             let starts = self.read_integers(directory, tags.0)?;
             for (start, length) in starts.into_iter().zip(self.read_integers(directory, tags.1)?) {
                 ranges.push(start..start.checked_add(length)?);

@@ -45,11 +45,15 @@ pub(super) fn strip_video(bytes: &[u8]) -> Option<Vec<u8>> {
     chunks.sort_by_key(|chunk| chunk.range.start);
     let next_starts = chunks.iter().skip(1).map(|next| next.range.start).chain([bytes.len()]);
     let mut media_data = vec![0; bytes.len()];
+    let data_boxes = Vec::from_iter(boxes.iter().filter(|it| &it.name == b"mdat"));
     for (chunk, next_start) in chunks.iter().zip(next_starts).filter(|(chunk, _)| chunk.is_media) {
         let range = chunk.range.start..chunk.range.end.min(next_start);
+        // Samples in any other box would be erased with it.
+        let index = data_boxes.partition_point(|it| it.content.end < range.end);
+        data_boxes.get(index).filter(|it| it.content.start <= range.start)?;
         media_data.get_mut(range.clone())?.copy_from_slice(&bytes[range]);
     }
-    for MediaBox { content, .. } in boxes.iter().filter(|it| &it.name == b"mdat") {
+    for MediaBox { content, .. } in data_boxes {
         output[content.clone()].copy_from_slice(&media_data[content.clone()]);
     }
     Some(output)
@@ -100,8 +104,8 @@ fn append_chunks(bytes: &[u8], track: &[MediaBox], chunks: &mut Vec<Chunk>) -> O
         let length = match uniform_size {
             0 => (0..sample_count)
                 .try_fold(0usize, |sum, _| sum.checked_add(sizes.read_integer(4)?))?,
-            // QuickTime's uncompressed sound has a nominal size, so its chunk ends at the next one.
-            1 if handler == b"soun" => usize::MAX,
+            // QuickTime's uncompressed sound has a nominal size of 1.
+            1 if handler == b"soun" => measure_sound(open_table(b"stsd")?, sample_count)?,
             size => size.checked_mul(sample_count)?,
         };
         let start = offsets.read_integer(offset_length)?;
@@ -110,8 +114,28 @@ fn append_chunks(bytes: &[u8], track: &[MediaBox], chunks: &mut Vec<Chunk>) -> O
         }
         if length > 0 {
             let is_media = MEDIA_HANDLERS.contains(&handler);
-            chunks.push(Chunk { range: start..start.saturating_add(length), is_media });
+            chunks.push(Chunk { range: start..start.checked_add(length)?, is_media });
         }
     }
     Some(())
+}
+
+/// Returns the length in bytes of `frame_count` frames, from a track's sample `descriptions`.
+fn measure_sound(mut descriptions: Reader, frame_count: usize) -> Option<usize> {
+    descriptions.read_integer(4).filter(|&description_count| description_count == 1)?;
+    let read_field = |offset, length| Reader(descriptions.0.get(offset..)?).read_integer(length);
+    let (format, version) = (descriptions.0.get(4..8)?, read_field(16, 2)?);
+    let (packet_frame_count, packet_length) = match (version, format) {
+        (0, b"raw " | b"twos" | b"sowt" | b"NONE") => {
+            (1, read_field(24, 2)? * read_field(26, 2)?.div_ceil(8))
+        }
+        (0, b"ulaw" | b"alaw") => (1, read_field(24, 2)?),
+        (1, _) => (read_field(36, 4)?, read_field(44, 4)?),
+        (2, _) => (read_field(68, 4)?, read_field(64, 4)?),
+        _ => return None,
+    };
+    if packet_frame_count == 0 || packet_length == 0 {
+        return None;
+    }
+    frame_count.div_ceil(packet_frame_count).checked_mul(packet_length)
 }

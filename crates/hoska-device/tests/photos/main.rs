@@ -77,7 +77,12 @@ fn other_files_are_unchanged() {
 
 #[test]
 fn photo_or_video_whose_location_cannot_be_removed_is_refused() {
-    let headers: [&[u8]; 7] = [
+    let headers: [&[u8]; 12] = [
+        b"MMOR\0\0\0\x08",
+        b"II\x1a\0\0\0HEAPCCDR",
+        b"8BPS\0\x01",
+        b"\0\0\x01\xba",
+        b"FLV\x01",
         b"\0\0\0\x18ftypcrx ",
         b"\0\0\0\x0cJXL ",
         b"\0\0\0\x0cjP  ",
@@ -91,6 +96,89 @@ fn photo_or_video_whose_location_cannot_be_removed_is_refused() {
         let error = strip_metadata(&file).unwrap_err().to_string();
         assert!(error.ends_with("it can be sent only with its metadata"), "{error}");
     }
+}
+
+#[test]
+fn transport_stream_is_refused_wherever_it_was_cut() {
+    for prefix_length in [0, 4, 16] {
+        let packet = [&vec![0; prefix_length][..], b"\x47\x40\0\x10SECRET", &[0xff; 178]].concat();
+        for start in [0, 100] {
+            let error = strip_metadata(&packet.repeat(20)[start..]).unwrap_err().to_string();
+            assert!(error.contains("MPEG transport stream"), "{error}");
+        }
+    }
+    let text = format!("Go{}\n", " ".repeat(185)).repeat(20).into_bytes();
+    for bytes in [text, [&[0xff], &[0x47; 4000][..]].concat()] {
+        assert!(strip_metadata(&bytes).unwrap() == bytes);
+    }
+}
+
+/// Builds a TIFF file with `data` at offset 8, and a directory of one strip and of `entries`.
+fn build_tiff(data: &[u8], strip_length: u32, entries: &[(u16, u32)]) -> Vec<u8> {
+    let offset = u32::try_from(8 + data.len()).unwrap().to_le_bytes();
+    let mut file = [b"II*\0", &offset[..], data, &[entries.len() as u8 + 2, 0]].concat();
+    for (tag, value) in [(273, 8), (279, strip_length)].iter().chain(entries) {
+        file.extend([&tag.to_le_bytes()[..], b"\x04\0\x01\0\0\0", &value.to_le_bytes()].concat());
+    }
+    [&file[..], &[0; 4]].concat()
+}
+
+#[test]
+fn raw_photo_with_the_tiff_signature_is_refused_unless_it_is_dng() {
+    let exif = b"\x01\0\x7c\x92\x07\0\x04\0\0\0note\0\0\0\0";
+    let data = [b"pixels", &exif[..]].concat();
+    // A color filter array, Nikon's compression, and an Exif directory with a maker note.
+    for (data, entry) in
+        [(&data[..6], (262, 32803)), (&data[..6], (259, 34713)), (&data, (0x8769, 14))]
+    {
+        assert!(strip_metadata(&build_tiff(data, 6, &[entry])).is_err(), "{entry:?}");
+        assert!(strip_metadata(&build_tiff(data, 6, &[entry, (50706, 0x0401)])).is_ok());
+    }
+}
+
+#[test]
+fn tiff_with_data_that_no_directory_references_is_refused() {
+    assert!(strip_metadata(&build_tiff(b"pixels\0\0\0\0", 6, &[])).is_ok());
+    assert!(strip_metadata(&build_tiff(b"pixelsSECRET", 6, &[])).is_err());
+    assert!(strip_metadata(&[&read_fixture("photo.tif")[..], b"\0SECRET"].concat()).is_err());
+}
+
+fn build_box(name: &[u8; 4], parts: &[&[u8]]) -> Vec<u8> {
+    let content = parts.concat();
+    [&u32::try_from(content.len() + 8).unwrap().to_be_bytes()[..], name, &content].concat()
+}
+
+#[test]
+fn quicktime_file_is_stripped_whichever_box_is_first() {
+    for name in [b"free", b"skip", b"pnot", b"uuid"] {
+        let mut file = read_fixture("video.mov");
+        file[4..8].copy_from_slice(name);
+        assert!(!has_metadata(&strip_metadata(&file).unwrap()));
+    }
+}
+
+#[test]
+fn record_after_uncompressed_sound_is_removed() {
+    let build_table = |name, fields: &[u32]| {
+        build_box(name, &[&[0; 4], &Vec::from_iter(fields.iter().flat_map(|it| it.to_be_bytes()))])
+    };
+    let build_movie = |format| {
+        // One chunk of three frames, each with two channels of 16 bits.
+        let description = build_box(format, &[&[0; 16], &[0, 2, 0, 16], &[0; 8]]);
+        let tables: [&[u8]; 4] = [
+            &build_box(b"stsd", &[&1u64.to_be_bytes(), &description]),
+            &build_table(b"stsc", &[1, 1, 3, 1]),
+            &build_table(b"stsz", &[1, 3]),
+            &build_table(b"stco", &[1, 8]),
+        ];
+        let information = build_box(b"minf", &[&build_box(b"stbl", &tables)]);
+        let media = build_box(b"mdia", &[&build_box(b"hdlr", &[&[0; 8], b"soun"]), &information]);
+        let movie = build_box(b"moov", &[&build_box(b"trak", &[&media])]);
+        [build_box(b"mdat", &[b"twelve bytes", b"SECRET"]), movie].concat()
+    };
+    let stripped = strip_metadata(&build_movie(b"sowt")).unwrap();
+    assert_eq!(&stripped[8..26], b"twelve bytes\0\0\0\0\0\0");
+    assert!(strip_metadata(&build_movie(b"MAC3")).is_err());
 }
 
 #[test]
