@@ -22,6 +22,17 @@ impl Device {
         self.exclude(move |engine| engine.set_role(group_id, user_id, role)).await
     }
 
+    /// Cancels a user's queued and failed additions, or only the failed ones. It removes no member.
+    #[uniffi::method(default(only_failed = false))]
+    async fn cancel_addition(
+        &self,
+        group_id: GroupId,
+        user_id: UserId,
+        only_failed: bool,
+    ) -> Result<(), HoskaError> {
+        self.call(move |engine| engine.cancel_addition(group_id, user_id, only_failed)).await
+    }
+
     /// Closes a group permanently. Its messages stay readable, and nobody can send or be added.
     async fn close_group(&self, group_id: GroupId) -> Result<(), HoskaError> {
         self.call(move |engine| engine.close_group(group_id)).await

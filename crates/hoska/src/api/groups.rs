@@ -8,11 +8,11 @@ use hoska_device::model::{
 };
 use hoska_device::{Device, Engine};
 use serde::{Deserialize, Serialize};
-use utoipa::ToSchema;
+use utoipa::{IntoParams, ToSchema};
 use utoipa_axum::routes;
 
 use super::Routes;
-use super::extract::{JsonBody, Limit, Path};
+use super::extract::{JsonBody, Limit, Path, Query};
 use crate::Error;
 
 /// A group that was created.
@@ -46,12 +46,22 @@ pub struct AffectedGroups {
     pub group_ids: Vec<GroupId>,
 }
 
+/// Selects the additions of a user that are cancelled.
+#[derive(Debug, Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+struct AdditionFilter {
+    /// Keeps the additions that can still be sealed.
+    #[serde(default)]
+    only_failed: bool,
+}
+
 pub(super) fn build_routes() -> Routes {
     Routes::new()
         .routes(routes!(list_groups, create_group))
         .routes(routes!(get_group))
         .routes(routes!(add_members))
         .routes(routes!(remove_member))
+        .routes(routes!(cancel_addition))
         .routes(routes!(remove_user))
 }
 
@@ -129,6 +139,22 @@ async fn remove_member(
     } else {
         device.exclude(move |engine| engine.remove_member(group_id, user_id, None)).await?;
     }
+    Ok(NoContent)
+}
+
+/// Cancels a user's queued and failed additions. It never removes a member.
+#[utoipa::path(
+    delete,
+    path = "/v1/groups/{group_id}/queued-changes/{user_id}",
+    params(("group_id" = GroupId, Path), ("user_id" = UserId, Path), AdditionFilter),
+    responses((status = NO_CONTENT))
+)]
+async fn cancel_addition(
+    State(device): State<Device>,
+    Path((group_id, user_id)): Path<(GroupId, UserId)>,
+    Query(AdditionFilter { only_failed }): Query<AdditionFilter>,
+) -> Result<NoContent, Error> {
+    device.call(move |engine| engine.cancel_addition(group_id, user_id, only_failed)).await?;
     Ok(NoContent)
 }
 

@@ -56,6 +56,13 @@ pub enum GroupCommand {
         /// The member's name, user ID or a prefix of the ID
         member: String,
     },
+    /// Cancel a queued or failed addition, without removing a member
+    CancelAddition {
+        #[command(flatten)]
+        group: GroupArgument,
+        /// The user's name, user ID or a prefix of the ID
+        user: String,
+    },
     /// Remove a user from every group in which this user may
     RemoveEverywhere {
         #[command(flatten)]
@@ -167,6 +174,11 @@ impl GroupCommand {
             Self::Remove { group, member } => group.apply_change(output, |client, group_id| {
                 client.remove_member(group_id, find_member(client, group_id, &member)?, None)
             }),
+            Self::CancelAddition { group, user } => {
+                group.apply_change(output, |client, group_id| {
+                    client.cancel_addition(group_id, find_member(client, group_id, &user)?, false)
+                })
+            }
             Self::RemoveEverywhere { data_directory, user } => {
                 let connection = data_directory.connect()?;
                 let user_id = find_user(&connection, &user)?;

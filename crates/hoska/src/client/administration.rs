@@ -21,6 +21,18 @@ impl Client {
         self.0.send_json(Method::PUT, &path, &MemberRole { role }).map(drop)
     }
 
+    /// Cancels a user's queued and failed additions, or only the failed ones. It removes no member.
+    pub fn cancel_addition(
+        &self,
+        group_id: GroupId,
+        user_id: UserId,
+        only_failed: bool,
+    ) -> Result<(), Error> {
+        let path =
+            format!("/v1/groups/{group_id}/queued-changes/{user_id}?only_failed={only_failed}");
+        self.0.delete(&path).map(drop)
+    }
+
     /// Closes a group permanently.
     pub fn close_group(&self, group_id: GroupId) -> Result<(), Error> {
         self.0.send_json(Method::POST, &format!("/v1/groups/{group_id}/close"), &()).map(drop)

@@ -112,6 +112,29 @@ testEachScreen(
   },
 );
 
+testEachScreen("cancelling a queued promotion keeps the member", async (fixture) => {
+  const { amina, bao, groupId } = await fixture.startGroup();
+  const [dana] = await fixture.startOfflineDevices(["Dana"]);
+  await amina.sendTexts(groupId, ["Queued"]);
+  const contacts = [(await bao.getIdentity()).contact, (await dana.getIdentity()).contact];
+  await amina.call("POST", `groups/${groupId}/members`, { contacts, role: "admin" });
+  const page = await openConversationPage(fixture, amina);
+  await clickButton(page, "Members");
+  const rows = page.getByRole("list", { name: "Queued changes" }).getByRole("listitem");
+  const row = rows.filter({ hasText: "Bao" });
+  await row.getByRole("button").click();
+  await row.waitFor({ state: "detached" });
+  await bao.importFrom(amina);
+  /** @type {{members: {name: string, role: string}[]}} */
+  const { members } = await amina.call("GET", `groups/${groupId}`);
+  assert.deepEqual(members.map(({ name, role }) => `${name} ${role}`).sort(), [
+    "Amina admin",
+    "Bao member",
+    "Carlos member",
+    "Dana admin",
+  ]);
+});
+
 testEachScreen("the recovery key resets the devices of a revoked laptop", async (fixture) => {
   const [phone] = await fixture.startOfflineDevices(["Amina"]);
   const laptop = await fixture.startDevice(null, { isOffline: true });

@@ -10,6 +10,7 @@ use hoska_wire::{EventId, Topic, codec};
 use serde::{Deserialize, Serialize};
 
 use super::Admission;
+use crate::engine::Engine;
 use crate::engine::store::decode;
 use crate::engine::store::operations::IS_QUEUED;
 use crate::engine::transaction::Transaction;
@@ -36,6 +37,25 @@ struct QueueEntry {
     heads: Vec<EventId>,
     /// Why it can never be sealed.
     error: Option<String>,
+}
+
+impl Engine {
+    /// Takes a user out of the group's queued and failed additions, or with `only_failed` out of the
+    /// failed ones. It never changes the membership, and fails if there is no such addition.
+    pub fn cancel_addition(
+        &mut self,
+        group_id: model::GroupId,
+        user_id: UserId,
+        only_failed: bool,
+    ) -> Result<(), Error> {
+        self.transact(|transaction| {
+            transaction.get_joined_group(group_id)?;
+            match transaction.cancel_queued_grants(group_id, user_id, only_failed)? {
+                true => Ok(()),
+                false => Err(Error::from_unknown_id("queued addition of user", user_id)),
+            }
+        })
+    }
 }
 
 impl Transaction<'_> {

@@ -134,6 +134,17 @@ export class Api {
   }
 
   /**
+   * Fails with `not_found` if the addition is no longer queued.
+   * @param {string} groupId
+   * @param {string} userId
+   * @param {boolean} isFailed Keeps the additions that can still be sealed.
+   */
+  async cancelAddition(groupId, userId, isFailed) {
+    const query = formatQuery({ only_failed: isFailed });
+    await this.#request("DELETE", `groups/${groupId}/queued-changes/${userId}?${query}`);
+  }
+
+  /**
    * @param {string} groupId
    * @param {string} userId
    * @param {Model.Member["role"]} role

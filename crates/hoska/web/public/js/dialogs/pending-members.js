@@ -1,10 +1,11 @@
 /** @file The part of the member list with dropped users and queued membership changes. */
 
+import { hasErrorCode } from "../api.js";
 import { KeyedList, createBox, createElement, createText } from "../dom.js";
 import { abbreviateId, formatCount, formatError } from "../format.js";
 import { coalesceRuns } from "../tasks.js";
 import { createAvatar, createButton, createLines } from "../views/widgets.js";
-import { openFormDialog } from "./dialog.js";
+import { openDialog, openFormDialog } from "./dialog.js";
 
 /** @import {DroppedUser, QueuedChange} from "../model.js" */
 /** @import {Store} from "../state/store.js" */
@@ -109,7 +110,13 @@ export class PendingMembers {
       : ["Will leave after the next sync or export", "Has not left"];
     const detail = error ? `${failed}. ${formatError(error)}` : pending;
     const cancel = async () => {
-      await this.#store.api.removeMember(this.#groupId, user_id);
+      try {
+        await this.#store.api.cancelAddition(this.#groupId, user_id, !!error);
+      } catch (cause) {
+        if (!hasErrorCode(cause, "not_found")) throw cause;
+        const text = "It was made or cancelled before your request arrived. Check the members.";
+        openDialog("The addition is no longer queued", createElement("p", {}, text));
+      }
       await this.#store.reload();
     };
     return createElement(
