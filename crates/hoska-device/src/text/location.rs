@@ -4,7 +4,7 @@
 
 use hoska_group::normalize_characters;
 
-use super::parse_value;
+use super::{is_enclosing, is_trailing};
 use crate::Error;
 use crate::model::Location;
 
@@ -14,6 +14,9 @@ const EXPECTATION: &str = "expected two decimal numbers, such as -19.8333, 34.85
                            with hemispheres, such as 19°50' S 34°51' E";
 const SINGLE_NUMBER: &str = "this may be one coordinate, with minutes or a decimal comma; write a \
                              latitude and a longitude, such as 23.81, 90.41 or 23 N 81 E";
+const SOFT_HYPHEN: &str = "it has a soft hyphen (U+00AD), which may be a minus sign; type it again";
+const AMBIGUOUS_COMMA: &str = "a comma may be a decimal comma or separate the two coordinates; use \
+                               decimal points, such as -1.0, 36.82";
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Axis {
@@ -47,20 +50,30 @@ struct Angle {
 /// first unless both coordinates have a hemisphere or a label.
 pub fn parse_location(text: &str) -> Result<Location, Error> {
     let reject = |reason| Error::from_argument("location", reason);
-    let tokens = (text.len() <= MAX_LENGTH).then(|| split_tokens(&normalize_text(text)));
-    let tokens = tokens.flatten().ok_or_else(|| reject(EXPECTATION))?;
+    if text.len() > MAX_LENGTH {
+        return Err(reject(EXPECTATION));
+    }
+    if text.contains('\u{ad}') {
+        return Err(reject(SOFT_HYPHEN));
+    }
+    let text = normalize_text(text);
+    let tokens = split_tokens(&text).ok_or_else(|| reject(EXPECTATION))?;
     // Otherwise the minutes of 23°48' would be a longitude.
     if parse_angle(&tokens).is_some() {
         return Err(reject(SINGLE_NUMBER));
     }
-    let mut readings = (1..tokens.len()).filter_map(|index| {
-        let rest = &tokens[index..];
-        let rest = rest.strip_prefix(&[Token::Separator]).unwrap_or(rest);
-        order_angles(parse_angle(&tokens[..index])?, parse_angle(rest)?)
-    });
+    let mut readings = iter_readings(&tokens);
     let (Some((latitude, longitude)), None) = (readings.next(), readings.next()) else {
         return Err(reject(EXPECTATION));
     };
+    // Each comma that was read as a decimal comma could be the separator instead.
+    let has_other_reading = |(index, _)| {
+        let other = split_tokens(&[&text[..index], ";", &text[index + 1..]].concat());
+        other.is_some_and(|other| other != tokens && iter_readings(&other).next().is_some())
+    };
+    if text.match_indices(',').any(has_other_reading) {
+        return Err(reject(AMBIGUOUS_COMMA));
+    }
     if latitude.is_bare_integer && longitude.is_bare_integer {
         return Err(reject(SINGLE_NUMBER));
     }
@@ -73,22 +86,46 @@ pub fn parse_location(text: &str) -> Result<Location, Error> {
     Ok(Location { latitude, longitude, accuracy_meters: None })
 }
 
+/// Yields the latitude and the longitude for each index at which `tokens` splits into two angles.
+fn iter_readings(tokens: &[Token]) -> impl Iterator<Item = (Angle, Angle)> {
+    (1..tokens.len()).filter_map(|index| {
+        let rest = &tokens[index..];
+        let rest = rest.strip_prefix(&[Token::Separator]).unwrap_or(rest);
+        order_angles(parse_angle(&tokens[..index])?, parse_angle(rest)?)
+    })
+}
+
 fn normalize_text(text: &str) -> String {
-    // NFKC would turn these substitutes for the marks into a letter and accents.
-    let text = text.replace(['º', '˚'], "°").replace('´', "'");
+    // NFKC would turn these substitutes for the marks into a letter and accents, or keep them.
+    let text = text.replace(['º', '˚', '⁰'], "°").replace('´', "'");
     let replace_mark = |character| match character {
         '′' | '’' | '‘' => '\'',
-        '”' | '“' => '"',
+        '”' | '“' | '„' => '"',
         '٫' => '.',
         '،' | '、' | '؛' => ';',
         other => other.to_ascii_lowercase(),
     };
     let text = String::from_iter(normalize_characters(&text).map(replace_mark));
-    let Ok(text) = parse_value::<String>(&text.replace("''", "\""));
-    let Some(uri) = text.strip_prefix("geo:") else { return text };
+    let text = text.replace("''", "\"");
+    let text = trim_punctuation(&text);
     // Other parameters, such as `?q=`, can name another position.
+    let Some(uri) = text.strip_prefix("geo:").filter(|uri| !uri.contains("q=")) else {
+        return text.to_owned();
+    };
     let end = [";u=", "?z="].into_iter().filter_map(|parameter| uri.find(parameter)).min();
-    if uri.contains("q=") { text } else { uri[..end.unwrap_or(uri.len())].to_owned() }
+    // A URI has no decimal commas.
+    uri[..end.unwrap_or(uri.len())].replace(',', ";")
+}
+
+/// Removes the punctuation around `text`. A final `'` or `"` stays as a unit mark, unless it closes
+/// a quotation.
+fn trim_punctuation(text: &str) -> &str {
+    let rest = text.trim_start_matches(is_enclosing);
+    let mut opening = text[..text.len() - rest.len()].to_owned();
+    rest.trim_end_matches(|character| match UNIT_MARKS.contains(&character) {
+        true => opening.find(character).map(|index| opening.remove(index)).is_some(),
+        false => is_trailing(character),
+    })
 }
 
 fn split_tokens(text: &str) -> Option<Vec<Token>> {
@@ -241,6 +278,9 @@ mod tests {
             "Lat: 23.81\nLong: +90.41",
             "lon=90.41, lat=23.81",
             "geo:23.81,90.41;u=35",
+            "23,81,90,41",
+            "23⁰ 48' 36\" N 90⁰ 24' 36\" E",
+            "„23°48'36\" 90°24'36\"“.",
         ] {
             assert_position(text, 23.81, 90.41);
         }
@@ -250,6 +290,7 @@ mod tests {
             assert_position(text, -0.5, -34.85);
         }
         assert_position("23 N 81 E", 23.0, 81.0);
+        assert_position("9⁰N, 7⁰E", 9.0, 7.0);
         assert_position("23,-81", 23.0, -81.0);
     }
 
@@ -275,6 +316,17 @@ mod tests {
             "90.41, 23.81",
             "23.81, 190.41",
             "nan, inf",
+            "-1,36,82",
+            "9,38,75",
+            "N10,20 30E",
+            "geo:24,90,12",
+            "\u{ad}19.83, 34.85",
+            "18.54, \u{ad}72.34",
+            "23°, 48'",
+            "N 23°48'36\" E 90°36\"",
+            "6.4², 3.3",
+            "6₀ N 3₀ E",
+            "1½, 3.5",
             "geo:0.0,0.0?z=3&q=23.81,90.41",
         ] {
             assert!(parse_location(text).is_err(), "{text}");

@@ -5,19 +5,22 @@ mod location;
 mod names;
 mod roster;
 
+use std::cmp::Reverse;
 use std::str::FromStr;
 
 use hoska_group::{ParseTextError, find_contacts, normalize_characters};
 
 pub use self::errors::describe_error;
 pub use self::location::parse_location;
-pub use self::names::{fold_case, fold_name, match_names};
+pub use self::names::{fold_case, fold_name, is_name_match, match_names};
 pub use self::roster::{MAX_ROSTER_SIZE, parse_roster};
 use crate::Error;
 use crate::model::{ContactList, ListedContact};
 
 const ENCLOSING_CHARACTERS: &str = " \t\r\n\"'`“”‘’„«»<>()[]";
 const TRAILING_PUNCTUATION: &str = ".,;:،।。";
+/// The most characters that [`list_unquoted_forms`] removes from each end.
+const MAX_QUOTATION_LENGTH: usize = 8;
 
 /// Finds every contact in pasted text. Text that is not blank must have at least one.
 pub fn parse_contacts(text: &str) -> Result<ContactList, Error> {
@@ -45,10 +48,31 @@ pub fn normalize_text(text: &str) -> String {
 /// Parses a number or an ID in any script's digits, without the punctuation around it.
 pub fn parse_value<T: FromStr>(text: &str) -> Result<T, T::Err> {
     let text = normalize_text(text);
-    let is_enclosing = |character| ENCLOSING_CHARACTERS.contains(character);
-    let is_trailing =
-        |character| is_enclosing(character) || TRAILING_PUNCTUATION.contains(character);
     text.trim_start_matches(is_enclosing).trim_end_matches(is_trailing).parse()
+}
+
+/// Lists what remains of `text` without any part of the punctuation around it, longest first.
+/// No result is blank.
+pub fn list_unquoted_forms(text: &str) -> Vec<String> {
+    let characters = Vec::from_iter(normalize_text(text).trim().chars());
+    let leading_count = characters.iter().take_while(|&&it| is_enclosing(it)).count();
+    let trailing_count = characters.iter().rev().take_while(|&&it| is_trailing(it)).count();
+    let mut forms = Vec::new();
+    for start in 0..=leading_count.min(MAX_QUOTATION_LENGTH) {
+        for removed_count in 0..=trailing_count.min(MAX_QUOTATION_LENGTH) {
+            forms.extend(characters.get(start..characters.len() - removed_count));
+        }
+    }
+    forms.sort_by_key(|form| Reverse(form.len()));
+    forms.into_iter().map(String::from_iter).filter(|form| !is_blank(form)).collect()
+}
+
+fn is_enclosing(character: char) -> bool {
+    ENCLOSING_CHARACTERS.contains(character)
+}
+
+fn is_trailing(character: char) -> bool {
+    is_enclosing(character) || TRAILING_PUNCTUATION.contains(character)
 }
 
 /// Returns whether `text` has only white space and invisible characters.
@@ -66,7 +90,7 @@ mod tests {
         {
             assert_eq!(parse_value::<u64>(text), Ok(5120), "{text}");
         }
-        for text in ["-5", "−5", ".5", "5.120", "5,120", "5 120", ""] {
+        for text in ["-5", "−5", ".5", "5.120", "5,120", "5 120", "5²", "①", ""] {
             assert!(parse_value::<u64>(text).is_err(), "{text}");
         }
     }

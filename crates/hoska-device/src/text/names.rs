@@ -15,6 +15,8 @@ pub fn fold_case(name: &str) -> String {
     // Upper case merges the two Greek sigmas, and ß with ss.
     let characters = normalize_characters(name).flat_map(char::to_uppercase);
     let text: String = characters.flat_map(char::to_lowercase).collect();
+    // Persian and Arabic keyboards type different code points for the same letters.
+    let text = text.replace(['ی', 'ى'], "ي").replace('ک', "ك");
     Vec::from_iter(text.replace(['’', '‘', 'ʼ', 'ʻ'], "'").split_whitespace()).join(" ")
 }
 
@@ -25,9 +27,6 @@ pub fn fold_name(name: &str) -> String {
     for character in DecomposingNormalizerBorrowed::new_nfd().normalize_iter(name.chars()) {
         match character {
             _ if character.is_ascii() => folded.push(character),
-            // Persian and Arabic keyboards type different code points for the same letters.
-            'ی' | 'ى' => folded.push('ي'),
-            'ک' => folded.push('ك'),
             // Letters such as ø, ł and ɗ have no decomposition.
             _ if Script::for_char(character) == Script::Latin => {
                 folded.extend(deunicode::deunicode_char(character).map(str::to_lowercase));
@@ -37,6 +36,17 @@ pub fn fold_name(name: &str) -> String {
         }
     }
     folded
+}
+
+/// Returns whether `query` is the whole of `name`. A word of `query` without accents matches that
+/// word with any accents. Typed accents are deliberate, so a word that has some must have all.
+pub fn is_name_match(query: &str, name: &str) -> bool {
+    let is_word_match = |(typed, word): (&str, &str)| {
+        typed == word
+            || DecomposingNormalizerBorrowed::new_nfd().normalize(typed) == fold_name(word)
+    };
+    fold_name(query) == fold_name(name)
+        && fold_case(query).split(' ').zip(fold_case(name).split(' ')).all(is_word_match)
 }
 
 /// Returns the indices of the `names` that contain `query`, compared by [`fold_name`].
@@ -49,9 +59,13 @@ pub fn match_names(query: &str, names: &[String]) -> Result<Vec<usize>, Error> {
     Ok((0..names.len()).filter(|&index| fold_name(&names[index]).contains(&query)).collect())
 }
 
-/// The vowel signs of Indic scripts are letters, and have class 0.
+/// Marks that are part of a letter are no accents: the vowel signs of Indic scripts (class 0), kana
+/// voicing marks (8), viramas (9), and Telugu, Thai, Lao and Tibetan signs (84 to 132).
 fn is_accent(character: char) -> bool {
-    CanonicalCombiningClass::for_char(character) != CanonicalCombiningClass::NotReordered
+    use CanonicalCombiningClass as Class;
+    let class = Class::for_char(character);
+    !(matches!(class, Class::NotReordered | Class::KanaVoicing | Class::Virama)
+        || (Class::CCC84..=Class::CCC132).contains(&class))
 }
 
 #[cfg(test)]
@@ -73,6 +87,25 @@ mod tests {
             ("ward 12", "Ward ১২"),
         ] {
             assert_eq!(fold_name(typed), fold_name(name));
+        }
+    }
+
+    #[test]
+    fn typed_marks_never_match_other_marks() {
+        for (typed, name) in [("Ha", "Hà"), ("josé garcia", "José García"), ("علی", "عَلي")]
+        {
+            assert!(is_name_match(typed, name), "{typed}");
+        }
+        for (typed, name) in [
+            ("Hà", "Hạ"),
+            ("Hà", "Ha"),
+            ("Hà", "Hầ"),
+            ("Đinh", "Dinh"),
+            ("ジン", "シン"),
+            ("シン", "ジン"),
+            ("ปุ้ม", "ปู้ม"),
+        ] {
+            assert!(!is_name_match(typed, name), "{typed}");
         }
     }
 

@@ -19,6 +19,11 @@ const EM_DASH: char = '\u{2014}';
 /// How many hyphens an en dash and an em dash replace in word processors, keyboards and Markdown.
 const DASH_WIDTHS: [(usize, usize); 4] = [(1, 2), (2, 3), (2, 2), (1, 1)];
 
+/// Longer than the words of a message, and shorter than the lines of a wrapped token.
+const MIN_ENCODED_WORD_LENGTH: usize = 16;
+/// Longer than the IDs in a URL, and far shorter than a contact.
+const MIN_ENCODED_RUN_LENGTH: usize = 64;
+
 const RECOVERY_KEY_DIGIT_COUNT: usize = 74;
 /// Fits the whole output of the command that printed the key.
 const MAX_RECOVERY_TEXT_LENGTH: usize = 16 << 10;
@@ -31,19 +36,46 @@ struct Symbol {
     character: char,
     /// Whether a token can end after this symbol.
     is_boundary: bool,
+    /// Whether the next character is no symbol.
+    is_word_end: bool,
 }
 
 /// Iterates over the characters of `text` in NFKC, without invisible ones, with every script's
-/// digits as ASCII digits and every dash or minus sign as `-`.
+/// digits as ASCII digits and every dash or minus sign as `-`. Superscripts, fractions and circled
+/// numbers stay, because as digits they would change the number beside them.
 pub fn normalize_characters(text: &str) -> impl Iterator<Item = char> {
     normalize_except_dashes(text).map(replace_dash)
 }
 
-/// Iterates over the contacts in `text`, damaged ones included.
+/// Iterates over the contacts in `text`, damaged ones included. Base64 text outside every contact is
+/// an error, because it may be a contact whose prefix is damaged.
 pub fn find_contacts(text: &str) -> impl Iterator<Item = Result<Contact, ParseTextError>> + use<> {
-    find_payloads(CONTACT_PREFIX, text).map(|payload| {
-        let payload = payload.ok_or(ParseTextError::Corrupt("contact"))?;
-        format!("{CONTACT_PREFIX}{}", URL_SAFE_NO_PAD.encode(payload)).parse()
+    let symbols = extract_symbols(text);
+    let starts = find_starts(CONTACT_PREFIX, &symbols);
+    let check_rest = |rest: &[Symbol]| {
+        has_encoded_run(rest).then_some(Err(ParseTextError::StrayToken(CONTACT_PREFIX)))
+    };
+    let leading_error = check_rest(&symbols[..starts[0]]);
+    let contacts = (1..starts.len()).flat_map(move |index| {
+        let token = &symbols[starts[index - 1] + CONTACT_PREFIX.len()..starts[index]];
+        let Some((payload, length)) = decode_token(token) else {
+            return [Some(Err(ParseTextError::Corrupt("contact"))), None];
+        };
+        let contact = format!("{CONTACT_PREFIX}{}", URL_SAFE_NO_PAD.encode(payload)).parse();
+        [Some(contact), check_rest(&token[length..])]
+    });
+    leading_error.into_iter().chain(contacts.flatten())
+}
+
+/// Returns whether consecutive long words in mixed case have [`MIN_ENCODED_RUN_LENGTH`] symbols.
+fn has_encoded_run(symbols: &[Symbol]) -> bool {
+    let mut run_length = 0;
+    symbols.split_inclusive(|symbol| symbol.is_word_end).any(|word| {
+        let is_encoded = word.len() >= MIN_ENCODED_WORD_LENGTH
+            && word.iter().any(|symbol| symbol.character.is_ascii_uppercase())
+            && word.iter().any(|symbol| symbol.character.is_ascii_lowercase());
+        run_length = if is_encoded { run_length + word.len() } else { 0 };
+        run_length >= MIN_ENCODED_RUN_LENGTH
     })
 }
 
@@ -105,20 +137,29 @@ fn find_payloads(
     text: &str,
 ) -> impl Iterator<Item = Option<Payload>> + use<> {
     let symbols = extract_symbols(text);
+    let starts = find_starts(prefix, &symbols);
+    (1..starts.len()).map(move |index| {
+        let token = &symbols[starts[index - 1] + prefix.len()..starts[index]];
+        decode_token(token).map(|(payload, _)| payload)
+    })
+}
+
+/// Returns the index of each occurrence of `prefix`, and then the length of `symbols`.
+fn find_starts(prefix: &str, symbols: &[Symbol]) -> Vec<usize> {
     let is_prefix = |window: &[Symbol]| {
         let characters = window.iter().map(|symbol| replace_dash(symbol.character));
         characters.map(|character| character.to_ascii_lowercase()).eq(prefix.chars())
     };
     let windows = symbols.windows(prefix.len()).enumerate();
-    let mut starts: Vec<usize> =
-        windows.filter(|(_, window)| is_prefix(window)).map(|(start, _)| start).collect();
-    starts.push(symbols.len());
-    (1..starts.len()).map(move |index| {
-        let token = &symbols[starts[index - 1] + prefix.len()..starts[index]];
-        let has_dash = token.iter().any(|symbol| matches!(symbol.character, EN_DASH | EM_DASH));
-        let readings = if has_dash { &DASH_WIDTHS } else { &DASH_WIDTHS[..1] };
-        readings.iter().find_map(|&widths| decode_symbols(token, widths))
-    })
+    let starts = windows.filter(|(_, window)| is_prefix(window)).map(|(start, _)| start);
+    starts.chain([symbols.len()]).collect()
+}
+
+/// Like [`decode_symbols`], with each reading of the dashes in `token`.
+fn decode_token(token: &[Symbol]) -> Option<(Payload, usize)> {
+    let has_dash = token.iter().any(|symbol| matches!(symbol.character, EN_DASH | EM_DASH));
+    let readings = if has_dash { &DASH_WIDTHS } else { &DASH_WIDTHS[..1] };
+    readings.iter().find_map(|&widths| decode_symbols(token, widths))
 }
 
 fn extract_symbols(text: &str) -> Vec<Symbol> {
@@ -126,20 +167,25 @@ fn extract_symbols(text: &str) -> Vec<Symbol> {
     for character in normalize_except_dashes(text) {
         // An underscore or a dash can also be punctuation that follows the token.
         let is_alphanumeric = character.is_ascii_alphanumeric();
+        let is_symbol = is_alphanumeric || matches!(replace_dash(character), '-' | '_');
         if let Some(previous) = symbols.last_mut() {
             previous.is_boundary |= !is_alphanumeric;
+            previous.is_word_end |= !is_symbol;
         }
-        if is_alphanumeric || matches!(replace_dash(character), '-' | '_') {
-            symbols.push(Symbol { character, is_boundary: false });
+        if is_symbol {
+            symbols.push(Symbol { character, is_boundary: false, is_word_end: false });
         }
     }
     symbols
 }
 
-/// Decodes the start of `symbols` that has a valid checksum.
-fn decode_symbols(symbols: &[Symbol], (en_width, em_width): (usize, usize)) -> Option<Payload> {
+/// Decodes the start of `symbols` that has a valid checksum, and returns its symbol count too.
+fn decode_symbols(
+    symbols: &[Symbol],
+    (en_width, em_width): (usize, usize),
+) -> Option<(Payload, usize)> {
     let (mut encoding, mut ends) = (String::new(), Vec::new());
-    for (index, &Symbol { character, is_boundary }) in symbols.iter().enumerate() {
+    for (index, &Symbol { character, is_boundary, .. }) in symbols.iter().enumerate() {
         let width = match character {
             EN_DASH => en_width,
             EM_DASH => em_width,
@@ -147,14 +193,14 @@ fn decode_symbols(symbols: &[Symbol], (en_width, em_width): (usize, usize)) -> O
         };
         encoding.extend(std::iter::repeat_n(replace_dash(character), width));
         if is_boundary || index + 1 == symbols.len() {
-            ends.push(encoding.len() * 3 / 4);
+            ends.push((encoding.len() * 3 / 4, index + 1));
         }
     }
     encoding.extend(std::iter::repeat_n('A', encoding.len().wrapping_neg() % 4));
     let mut bytes = Zeroizing::new(URL_SAFE_NO_PAD.decode(encoding).ok()?);
-    let end = find_checksum_end(&bytes, ends)?;
+    let end = find_checksum_end(&bytes, ends.iter().map(|&(end, _)| end))?;
     bytes.truncate(end);
-    Some(bytes)
+    Some((bytes, ends.into_iter().find(|&(other, _)| other == end)?.1))
 }
 
 /// Returns the first of the ascending `ends` before which `bytes` has the checksum of all earlier
@@ -169,7 +215,14 @@ fn find_checksum_end(bytes: &[u8], ends: impl IntoIterator<Item = usize>) -> Opt
 }
 
 fn normalize_except_dashes(text: &str) -> impl Iterator<Item = char> {
-    let characters = ComposingNormalizerBorrowed::new_nfkc().normalize_iter(text.chars());
+    let is_other_number = |character: char| {
+        !character.is_ascii()
+            && GeneralCategory::for_char(character) == GeneralCategory::OtherNumber
+    };
+    let characters = text.split_inclusive(is_other_number).flat_map(move |part| {
+        let (start, number) = part.split_at(part.trim_end_matches(is_other_number).len());
+        ComposingNormalizerBorrowed::new_nfkc().normalize_iter(start.chars()).chain(number.chars())
+    });
     let is_visible =
         |&character: &char| character.is_ascii() || !DefaultIgnorableCodePoint::for_char(character);
     characters.filter(is_visible).map(replace_digit)

@@ -48,6 +48,9 @@ pub enum ParseTextError {
     /// The text is of another kind.
     #[error("text has nothing that starts with `{0}`")]
     Prefix(&'static str),
+    /// The text has Base64 that belongs to no token of the expected kind.
+    #[error("text has a long code that does not start with `{0}`; correct or delete it")]
+    StrayToken(&'static str),
     /// The text has several different contacts or link requests.
     #[error("text has more than one {0}; expected one")]
     Ambiguous(&'static str),

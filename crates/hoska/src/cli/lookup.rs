@@ -1,34 +1,87 @@
 //! Resolves the names and abbreviated IDs that people type.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::fmt::Display;
+use std::fmt::{self, Display};
 use std::str::FromStr;
 
 use hoska::client::Client;
 use hoska::{Error, ErrorCode};
 use hoska_device::model::{GroupDetails, GroupId, UserId};
-use hoska_device::text::{fold_case, fold_name, parse_value};
+use hoska_device::text::{fold_case, is_blank, is_name_match, list_unquoted_forms, parse_value};
 
-use super::direct::list_direct_groups;
+use super::output::abbreviate_id;
 
 const MIN_PREFIX_LENGTH: usize = 4;
 
-/// If no group matches `query`, finds the direct conversation with the user of that name.
-pub fn find_group(client: &Client, query: &str) -> Result<GroupId, Error> {
-    let result = find_unique("group", query, || {
-        Ok(client.list_groups()?.into_iter().map(|group| (group.group_id, group.name)))
-    });
-    if !result.as_ref().is_err_and(|error| error.code == ErrorCode::NotFound) {
-        return result;
-    }
-    find_unique("group", query, || {
-        // Like the device, it chooses the lowest ID among the groups of one pair.
-        let mut groups = BTreeMap::new();
-        for (group, peer) in list_direct_groups(client)? {
-            groups.entry(peer.user_id).or_insert((group.group_id, peer.name));
+/// What a GROUP argument can mean.
+#[derive(Clone, Copy, PartialEq)]
+enum Target {
+    Group(GroupId),
+    /// A member of one of the user's groups, without a direct conversation.
+    User(UserId),
+}
+
+impl Display for Target {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Group(group_id) => group_id.fmt(formatter),
+            Self::User(user_id) => write!(formatter, "user {}", abbreviate_id(*user_id)),
         }
-        Ok(groups.into_values())
-    })
+    }
+}
+
+/// Finds a group by its name or ID, or a direct conversation by the name of its other user.
+///
+/// Other users choose all of these names, so they are matched together. A namesake without a direct
+/// conversation also makes `query` ambiguous, because the caller may mean that user.
+pub fn find_group(client: &Client, query: &str) -> Result<GroupId, Error> {
+    if let Ok(group_id) = parse_value(query) {
+        return Ok(group_id);
+    }
+    let own_id = client.get_identity()?.user_id;
+    let mut groups = client.list_groups()?;
+    // Like the device, it chooses the lowest ID among the direct groups of one pair.
+    groups.sort_by_key(|group| group.group_id);
+    let (mut direct_groups, mut users, mut matches) = (BTreeMap::new(), Vec::new(), Vec::new());
+    let mut candidates = Vec::new();
+    for group in groups {
+        let members = match group.is_member {
+            true => client.get_group(group.group_id)?.members,
+            false => Vec::new(),
+        };
+        let (mut group_id, mut description) = (group.group_id, group.name.clone());
+        for member in members.into_iter().filter(|member| Some(member.user_id) != own_id) {
+            if group.direct {
+                group_id = *direct_groups.entry(member.user_id).or_insert(group.group_id);
+                description = describe_direct_group(member.user_id, &member.name);
+            }
+            users.push((member.user_id, member.name));
+        }
+        if is_id_prefix(query, group.group_id) {
+            matches.push((Target::Group(group.group_id), description.clone()));
+        }
+        candidates.push(((Target::Group(group_id), description), group.name));
+    }
+    candidates.extend(users.into_iter().map(|(user_id, name)| {
+        let choice = match direct_groups.get(&user_id) {
+            Some(&group_id) => (Target::Group(group_id), describe_direct_group(user_id, &name)),
+            None => (Target::User(user_id), format!("{name}, without a direct conversation")),
+        };
+        (choice, name)
+    }));
+    matches.extend(filter_by_name(query, &candidates).into_iter().map(|it| it.0.clone()));
+    match select_unique("group", query, matches)? {
+        Target::Group(group_id) => Ok(group_id),
+        user => {
+            let message =
+                format!("no group matches \"{query}\"; {user} has no direct conversation");
+            Err(Error::new(ErrorCode::NotFound, message))
+        }
+    }
+}
+
+fn describe_direct_group(peer_id: UserId, peer_name: &str) -> String {
+    format!("direct, with user {}: {peer_name}", abbreviate_id(peer_id))
 }
 
 /// Finds a member, a dropped user, or a user whose addition is queued.
@@ -56,7 +109,10 @@ fn iter_users(group: GroupDetails) -> impl Iterator<Item = (UserId, String)> {
 
 /// Returns `query` if it is a whole ID, and otherwise the one candidate with that name or ID prefix.
 /// Other users choose names, so neither kind of match takes precedence over the other.
-pub fn find_unique<Id: FromStr + Display + PartialEq, Candidates: Iterator<Item = (Id, String)>>(
+pub fn find_unique<
+    Id: FromStr + Display + PartialEq + Clone,
+    Candidates: Iterator<Item = (Id, String)>,
+>(
     kind: &str,
     query: &str,
     list_candidates: impl FnOnce() -> Result<Candidates, Error>,
@@ -64,22 +120,37 @@ pub fn find_unique<Id: FromStr + Display + PartialEq, Candidates: Iterator<Item 
     if let Ok(id) = parse_value(query) {
         return Ok(id);
     }
-    let (accented_name, plain_name) = (fold_case(query), fold_name(query));
-    let Ok(prefix) = parse_value::<String>(&accented_name);
-    let is_match = |(id, name): &(Id, String)| {
-        fold_name(name) == plain_name
-            || (prefix.len() >= MIN_PREFIX_LENGTH && id.to_string().starts_with(&prefix))
+    let candidates = Vec::from_iter(list_candidates()?);
+    let mut matches = filter_by_name(query, &candidates);
+    matches.extend(candidates.iter().filter(|(id, _)| is_id_prefix(query, id)));
+    select_unique(kind, query, matches.into_iter().cloned().collect())
+}
+
+fn is_id_prefix(query: &str, id: impl Display) -> bool {
+    let Ok(prefix) = parse_value::<String>(&fold_case(query));
+    prefix.len() >= MIN_PREFIX_LENGTH && id.to_string().starts_with(&prefix)
+}
+
+/// A name can have its own quotation marks or period, so the fewest are removed from `query`.
+fn filter_by_name<'a, T>(query: &str, candidates: &'a [(T, String)]) -> Vec<&'a (T, String)> {
+    let list_matches = |form: &String| {
+        Vec::from_iter(candidates.iter().filter(|(_, name)| is_name_match(form, name)))
     };
-    let (mut matches, others): (Vec<_>, Vec<_>) = list_candidates()?.partition(is_match);
-    if matches.is_empty() {
-        // A name can have its own quotation marks or period, so they are ignored only now.
-        let bare_name = fold_name(&prefix);
-        matches.extend(others.into_iter().filter(|(_, name)| fold_name(name) == bare_name));
-    }
-    // Typed accents are deliberate. Their absence is not, so "Elodie" may still mean Élodie.
-    let has_accents = |(_, name): &(Id, String)| fold_case(name) == accented_name;
-    if accented_name != plain_name && matches.iter().any(has_accents) {
-        matches.retain(has_accents);
+    let forms = list_unquoted_forms(query);
+    let mut matches_by_length = forms
+        .chunk_by(|first, second| first.chars().count() == second.chars().count())
+        .map(|forms| Vec::from_iter(forms.iter().flat_map(list_matches)));
+    matches_by_length.find(|matches| !matches.is_empty()).unwrap_or_default()
+}
+
+/// Returns the ID that all `matches` have. Each has a description for the error message.
+fn select_unique<Id: Display + PartialEq>(
+    kind: &str,
+    query: &str,
+    mut matches: Vec<(Id, String)>,
+) -> Result<Id, Error> {
+    if is_blank(query) {
+        return Err(Error::invalid_argument(format!("the name of the {kind} is blank")));
     }
     if matches.iter().any(|(id, _)| *id != matches[0].0) {
         let choices = matches.iter().map(|(id, name)| format!("{id} ({name})"));
@@ -102,6 +173,7 @@ mod tests {
         let candidates = candidates
             .into_iter()
             .chain(accented)
+            .chain([(0x44, "Camp (north)"), (0x55, ""), (0x66, "Zone 2²")])
             .map(|(byte, name)| (UserId([byte; 32]), name.to_owned()));
         find_unique("member", query, || Ok(candidates)).map_err(|error| error.code)
     }
@@ -117,10 +189,22 @@ mod tests {
     #[test]
     fn accents_are_optional_and_decide_between_names_if_typed() {
         assert_eq!(find("elodie"), Ok(UserId([0x11; 32])));
-        assert_eq!(find("Amína"), Ok(UserId([0xaa; 32])));
+        assert_eq!(find("Amína"), Err(ErrorCode::NotFound));
+        assert_eq!(find("Hạ"), Err(ErrorCode::NotFound));
+        assert_eq!(find("“Hà”."), Ok(UserId([0x22; 32])));
         assert_eq!(find("HA\u{300}"), Ok(UserId([0x22; 32])));
         assert_eq!(find("Ha"), Err(ErrorCode::InvalidArgument));
         assert_eq!(find("\u{200f}“১১১১”."), Ok(UserId([0x11; 32])));
+    }
+
+    #[test]
+    fn name_keeps_its_own_punctuation_and_a_blank_query_selects_nothing() {
+        for query in ["“Camp (north)”", "Camp (north).", "(Camp (north))."] {
+            assert_eq!(find(query), Ok(UserId([0x44; 32])), "{query}");
+        }
+        assert_eq!(find(""), Err(ErrorCode::InvalidArgument));
+        assert_eq!(find("“”"), Err(ErrorCode::NotFound));
+        assert_eq!(find("Zone 22"), Err(ErrorCode::NotFound));
     }
 
     #[test]

@@ -184,8 +184,8 @@ impl Command {
 }
 
 fn start_logging(level: LevelFilter) {
-    // At the level `info`, libraries report routine work that means nothing to an operator.
-    let library_level = if level == LevelFilter::INFO { LevelFilter::WARN } else { level };
+    // Below `warn`, libraries report routine work, and some dump the token and message bodies.
+    let library_level = level.min(LevelFilter::WARN);
     let filter = Targets::new().with_default(library_level).with_target("hoska", level);
     // On a machine with many cores, this module warns at each start that its cache is small.
     let filter = filter.with_target("lsm_tree::tree", level.min(LevelFilter::ERROR));

@@ -8,7 +8,7 @@ use hoska_device::model::{AttachmentContent, MAX_TEXT_LENGTH, NewGroup, Order};
 
 use crate::cli::create_store;
 use crate::support::command::{format_path, run_command, run_json, run_with_input};
-use crate::support::{DeviceExt, Fixture, OFFLINE, ONLINE, get_binary};
+use crate::support::{DeviceExt, Fixture, OFFLINE, ONLINE, get_binary, wait_until};
 
 const PHOTO: &[u8] = include_bytes!("../../../hoska-device/tests/photos/fixtures/photo.jpg");
 const STRIPPED_PHOTO: &[u8] =
@@ -58,6 +58,13 @@ fn pasted_tokens_are_accepted_by_every_command() {
     assert_eq!(members.as_array().unwrap().len(), 2);
     run_command(&directory, &["group", "add", "Shelter", &contact, &contact[..100]])
         .expect_failure(2, "the one after Bob: contact is truncated");
+    let token = bob["contact"].as_str().unwrap();
+    for damaged in [&token[1..], &token.replacen('-', "", 1), &token[20..]] {
+        for contacts in [[damaged, &contact], [&contact, damaged]] {
+            run_command(&directory, &[&["group", "create", "Depot", "--"], &contacts[..]].concat())
+                .expect_failure(2, "does not start with `hoska-contact-`");
+        }
+    }
     run_json(&directory, &["group", "remove", "Shelter", "Bob"]);
     let leave = ["group", "leave", "Shelter", "--recovery-key"];
     run_with_input(&directory, &leave, &quote(&identity["recovery_key"])).expect_success();
@@ -159,4 +166,60 @@ fn direct_conversation_that_both_users_started_is_found_by_name_and_hides_no_mes
     let outcome = run_command(&bob.data_directory, &["read", "Alice"]);
     let expected = format!("hoska read {:.12}", group_ids[1].to_string());
     assert!(outcome.stdout.contains("reply") && outcome.stderr.contains(&expected), "{outcome:?}");
+}
+
+#[test]
+fn name_that_could_mean_two_users_selects_neither() {
+    let fixture = Fixture::start(2);
+    let (directory, _) = create_store(&fixture, "alice", &["--name", "Alice"]);
+    let create_group = |group_name: &str, user_name: &str, options: &[&str]| {
+        let store_name = format!("{group_name}-{user_name}");
+        let (_, user) = create_store(&fixture, &store_name, &["--name", user_name]);
+        let arguments = ["group", "create", group_name, user["contact"].as_str().unwrap()];
+        run_json(&directory, &[&arguments, options].concat())["group_id"]
+            .as_str()
+            .unwrap()
+            .to_owned()
+    };
+    let send = |name| run_command(&directory, &["send", name, "private"]);
+    let first_id = create_group("Bob", "Bob", &["--direct"]);
+    send("Bob").expect_success();
+    let second_id = create_group("Alice", "Bob", &["--direct"]);
+    for group_id in [first_id, second_id] {
+        send("Bob").expect_failure(2, &group_id[..12]);
+    }
+    create_group("Water", "Carol", &[]);
+    send("Carol").expect_failure(3, "has no direct conversation");
+    create_group("Carol", "Eve", &["--direct"]);
+    send("Carol").expect_failure(2, "Carol, without a direct conversation");
+    send("Eve").expect_success();
+    send("").expect_failure(2, "is blank");
+}
+
+#[test]
+fn send_to_a_direct_conversation_that_the_peer_has_left_is_refused() {
+    let fixture = Fixture::start(2);
+    let [alice, dana] = ["alice", "dana"].map(|name| fixture.start_user(name, ONLINE));
+    let contacts = vec![dana.get_identity().unwrap().contact.unwrap()];
+    let group = NewGroup { name: "Dana".into(), contacts, direct: true, predecessor: None };
+    let group_id = alice.create_group(&group).unwrap();
+    alice.send_text(group_id, "hello");
+    dana.wait_for_text(group_id, "hello");
+    run_json(&dana.data_directory, &["group", "leave", "Alice"]);
+    wait_until("the leave is applied", || alice.get_group(group_id).unwrap().members.len() == 1);
+    run_command(&alice.data_directory, &["send", "Dana", "noon"]).expect_failure(4, "has left");
+}
+
+#[test]
+fn trace_log_has_no_token_and_no_plaintext() {
+    let fixture = Fixture::start(2);
+    let alice = fixture.start_user("alice", OFFLINE);
+    alice.send_text(alice.create_group_with("Water", &[]), &"z".repeat(64));
+    alice.seal_drafts();
+    let outcome = run_command(&alice.data_directory, &["read", "Water", "--log-level", "trace"]);
+    assert!(outcome.stdout.contains("zzzz"), "{outcome:?}");
+    // A hex dump breaks its lines after 16 characters.
+    for secret in ["zzzzzzzz", &alice.endpoint().token[..8], &alice.endpoint().token[8..16]] {
+        assert!(!outcome.stderr.contains(secret), "{outcome:?}");
+    }
 }
