@@ -7,6 +7,7 @@ It exits with 1 if any result is unexpected. A failed set-up or a timeout always
 
 import argparse
 import os
+import re
 import signal
 import subprocess
 import sys
@@ -18,6 +19,7 @@ from pathlib import Path
 DIRECTORY = Path(__file__).resolve().parent
 PASSES, FAILS = "passes", "FAILS"
 VERDICTS = {0: PASSES, 1: FAILS, 2: "SET-UP FAILED"}
+BROKEN_SCRIPT_PATTERN = re.compile(r"^(Import|ModuleNotFound|Name|Reference|Syntax)Error", re.M)
 
 
 def list_scripts() -> dict[str, Path]:
@@ -44,6 +46,9 @@ def run_script(path: Path, is_control: bool, timeout_s: float) -> tuple[str, str
         except subprocess.TimeoutExpired:
             os.killpg(process.pid, signal.SIGTERM)  # The scripts stop their processes on SIGTERM.
             return "TIMEOUT", process.communicate()[0]
+        # An interpreter exits with 1 for a broken script too, which must not count as its bug.
+        if process.returncode == 1 and BROKEN_SCRIPT_PATTERN.search(output):
+            return VERDICTS[2], output
         return VERDICTS.get(process.returncode, f"EXIT {process.returncode}"), output
 
 

@@ -5,8 +5,6 @@ have.
 import os
 import time
 
-from client import Environment, require, wait_until
-
 from support import (
     IS_CONTROL,
     PromiseViolation,
@@ -16,6 +14,8 @@ from support import (
     wait_for_group,
     wait_until_all_saved,
 )
+
+from client import Environment, require, wait_until
 
 SENDER_OUTAGE_S = 0 if IS_CONTROL else 50
 DEADLINE_S = 10

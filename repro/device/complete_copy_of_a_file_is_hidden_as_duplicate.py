@@ -5,8 +5,6 @@ without chunks.
 import os
 import time
 
-from client import Device, Environment, wait_until
-
 from support import (
     IS_CONTROL,
     PromiseViolation,
@@ -17,6 +15,8 @@ from support import (
     wait_for_group,
     wait_until_all_saved,
 )
+
+from client import Device, Environment, wait_until
 
 DOWNLOAD_TIMEOUT_S = 30
 KEY_PARAMETER = "&idempotency_key=report-1"

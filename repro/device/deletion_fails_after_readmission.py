@@ -1,7 +1,5 @@
 """After a readmission has reopened an opaque message, the conversation can never be deleted."""
 
-from client import Environment, wait_until
-
 from support import (
     IS_CONTROL,
     PromiseViolation,
@@ -13,6 +11,8 @@ from support import (
     wait_for_group,
     wait_until_all_saved,
 )
+
+from client import Environment, wait_until
 
 
 def run(environment: Environment) -> None:

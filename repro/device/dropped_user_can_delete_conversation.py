@@ -1,7 +1,5 @@
 """A dropped user, who has not left, can delete the conversation."""
 
-from client import Environment, wait_until
-
 from support import (
     IS_CONTROL,
     PromiseViolation,
@@ -10,6 +8,8 @@ from support import (
     request_status,
     run_scenario,
 )
+
+from client import Environment, wait_until
 
 
 def run(environment: Environment) -> None:

@@ -5,8 +5,6 @@ the conversation.
 import subprocess
 import time
 
-from client import Device, Environment
-
 from support import (
     IS_CONTROL,
     PromiseViolation,
@@ -19,6 +17,8 @@ from support import (
     wait_for_group,
     wait_until_all_saved,
 )
+
+from client import Device, Environment
 
 GROUP_COUNT = 6
 

@@ -5,9 +5,9 @@ fsync.
 import contextlib
 import time
 
-from client import ContractError, Environment
-
 from support import IS_CONTROL, PromiseViolation, inject_fault, request_status, run_scenario
+
+from client import ContractError, Environment
 
 
 def run(environment: Environment) -> None:

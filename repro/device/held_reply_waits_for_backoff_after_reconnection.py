@@ -4,8 +4,6 @@ backoff ends.
 
 import time
 
-from client import Environment, wait_until
-
 from support import (
     IS_CONTROL,
     PromiseViolation,
@@ -16,6 +14,8 @@ from support import (
     wait_until_all_saved,
     wait_until_caught_up,
 )
+
+from client import Environment, wait_until
 
 # The interval between requests is then 38 s.
 CONNECTED_WAIT_S = 2 if IS_CONTROL else 50

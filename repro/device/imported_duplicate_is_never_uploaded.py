@@ -4,8 +4,6 @@ uploaded.
 
 import time
 
-from client import Environment, require, wait_until
-
 from support import (
     IS_CONTROL,
     PromiseViolation,
@@ -15,6 +13,8 @@ from support import (
     run_scenario,
     wait_for_group,
 )
+
+from client import Environment, require, wait_until
 
 TEXT = "only the file has this message"
 

@@ -8,8 +8,6 @@ import os
 import struct
 import time
 
-from client import Environment, wait_until
-
 from support import (
     CLASS_MESSAGE,
     IS_CONTROL,
@@ -21,6 +19,8 @@ from support import (
     unmount,
     wait_for_group,
 )
+
+from client import Environment, wait_until
 
 IMPORT_COUNT = 1 if IS_CONTROL else 35
 KEY_COUNT_PER_IMPORT = 200

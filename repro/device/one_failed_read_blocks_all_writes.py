@@ -3,8 +3,6 @@
 import json
 import time
 
-from client import Environment, require, wait_until
-
 from support import (
     IS_CONTROL,
     PromiseViolation,
@@ -15,6 +13,8 @@ from support import (
     wait_until_all_saved,
     wait_until_caught_up,
 )
+
+from client import Environment, require, wait_until
 
 OBSERVATION_S = 30
 

@@ -4,8 +4,6 @@ as saved.
 
 import time
 
-from client import Environment, HttpError
-
 from support import (
     IS_CONTROL,
     PromiseViolation,
@@ -15,6 +13,8 @@ from support import (
     wait_until_all_saved,
     wait_until_caught_up,
 )
+
+from client import Environment, HttpError
 
 TEXT = "only the file has this message"
 

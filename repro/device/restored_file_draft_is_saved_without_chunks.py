@@ -5,8 +5,6 @@ shown message.
 import os
 import time
 
-from client import Device, Environment, require, wait_until
-
 from support import (
     IS_CONTROL,
     PromiseViolation,
@@ -18,6 +16,8 @@ from support import (
     wait_for_group,
     wait_until_all_saved,
 )
+
+from client import Device, Environment, require, wait_until
 
 DOWNLOAD_TIMEOUT_S = 40
 

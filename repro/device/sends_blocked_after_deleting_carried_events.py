@@ -4,8 +4,6 @@ minutes.
 
 import time
 
-from client import Environment, wait_until
-
 from support import (
     IS_CONTROL,
     PromiseViolation,
@@ -15,6 +13,8 @@ from support import (
     wait_for_group,
     wait_until_all_saved,
 )
+
+from client import Environment, wait_until
 
 MESSAGE_COUNT = 4000
 DEADLINE_S = 10

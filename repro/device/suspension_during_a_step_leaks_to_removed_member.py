@@ -11,8 +11,6 @@ import threading
 import time
 from pathlib import Path
 
-from client import Device, Environment, wait_until
-
 from support import (
     IS_CONTROL,
     PromiseViolation,
@@ -25,6 +23,8 @@ from support import (
     wait_for_group,
     wait_until_all_saved,
 )
+
+from client import Device, Environment, wait_until
 
 SUSPENSION_S = 30
 SECRET_TEXT = "sent long after the removal was saved"

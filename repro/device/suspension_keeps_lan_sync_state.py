@@ -10,8 +10,6 @@ import glob
 import signal
 import time
 
-from client import Environment, require, wait_until
-
 from support import (
     IS_CONTROL,
     PromiseViolation,
@@ -25,6 +23,8 @@ from support import (
     wait_for_group,
     wait_until_all_saved,
 )
+
+from client import Environment, require, wait_until
 
 SECRET_TEXT = "sent after the removal was saved"
 PEER_ADDRESS = "127.0.0.1:7777"

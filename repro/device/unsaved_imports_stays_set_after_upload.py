@@ -4,8 +4,6 @@ have the events.
 
 import time
 
-from client import Environment, wait_until
-
 from support import (
     IS_CONTROL,
     PromiseViolation,
@@ -17,6 +15,8 @@ from support import (
     wait_until_all_saved,
     wait_until_caught_up,
 )
+
+from client import Environment, wait_until
 
 IMPORT_COUNT = 3
 DEADLINE_S = 30

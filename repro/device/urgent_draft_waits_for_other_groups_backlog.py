@@ -4,9 +4,9 @@ ID.
 
 import time
 
-from client import Environment
-
 from support import IS_CONTROL, PromiseViolation, run_scenario, wait_until_all_saved
+
+from client import Environment
 
 BATCH_COUNT = 30
 BATCH_LENGTH = 10_000

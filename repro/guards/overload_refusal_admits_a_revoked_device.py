@@ -7,8 +7,6 @@ With `--control` it makes the same claims, and refuses with `Unavailable`.
 
 import time
 
-from client import Cluster, Device, Environment, require, wait_until
-
 from support import (
     IS_CONTROL,
     OVERLOADED,
@@ -19,6 +17,8 @@ from support import (
     run_command,
     run_scenario,
 )
+
+from client import Cluster, Device, Environment, require, wait_until
 
 RELAY_COUNT, USER_COUNT = 8, 48
 READ = 1

@@ -7,9 +7,9 @@ The faulty relay omits the removals, and refuses its other queries with `Overloa
 
 import time
 
-from client import Environment, require, wait_until
-
 from support import IS_CONTROL, OVERLOADED, UNAVAILABLE, FaultyRelay, get_texts, run_scenario
+
+from client import Environment, require, wait_until
 
 RELAY_COUNT, SENDER_COUNT, GROUP_COUNT, REMOVAL_COUNT = 8, 20, 36, 14
 

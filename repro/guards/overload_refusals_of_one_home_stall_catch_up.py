@@ -8,9 +8,9 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 
-from client import ContractError, Device, Environment, require, wait_until
-
 from support import IS_CONTROL, OVERLOADED, UNAVAILABLE, FaultyRelay, get_texts, run_scenario
+
+from client import ContractError, Device, Environment, require, wait_until
 
 RELAY_COUNT, READER_COUNT, GROUP_COUNT, MESSAGE_COUNT = 8, 6, 30, 100
 DEADLINE_S = 10

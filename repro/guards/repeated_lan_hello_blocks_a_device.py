@@ -8,8 +8,6 @@ from contextlib import suppress
 from pathlib import Path
 from threading import Thread
 
-from client import ContractError, Device, Environment, wait_until
-
 from support import (
     IS_CONTROL,
     LAN_PROTOCOL,
@@ -20,6 +18,8 @@ from support import (
     run_scenario,
     start_device,
 )
+
+from client import ContractError, Device, Environment, wait_until
 
 HELLO, HEARTBEAT = b"\0", b"\5"
 CONNECTION_COUNT, BURST_COUNT, BURST_LENGTH = 63, 3, 2 << 20

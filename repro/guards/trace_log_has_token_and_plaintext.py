@@ -6,9 +6,9 @@
 import json
 import re
 
-from client import Environment
-
 from support import IS_CONTROL, run_command, run_scenario
+
+from client import Environment
 
 GROUP_NAME, TEXT, FILE_CONTENT = (
     "Confidential group",

@@ -6,8 +6,6 @@ events without end.
 import random
 import time
 
-from client import Environment, wait_until
-
 from support import (
     DELIVER,
     IS_CONTROL,
@@ -23,6 +21,8 @@ from support import (
     start_device,
     start_proxied_cluster,
 )
+
+from client import Environment, wait_until
 
 MEMBER_COUNT = 8
 DURATION_S = 30

@@ -8,8 +8,6 @@ With --control, the relay still strips the sender's wraps, but forges no key eve
 import time
 
 from blake3 import blake3
-from client import Environment, wait_until
-
 from support import (
     IS_CONTROL,
     MEMORY_LIMIT_PREFIX,
@@ -21,6 +19,8 @@ from support import (
     start_proxied_cluster,
     strip_wraps,
 )
+
+from client import Environment, wait_until
 
 FORGED_KEY_COUNT = 0 if IS_CONTROL else 4200
 SECRET_TEXT = "after the removal"

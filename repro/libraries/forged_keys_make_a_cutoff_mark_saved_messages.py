@@ -10,9 +10,9 @@ import os
 import time
 
 from blake3 import blake3
-from client import Environment, require, wait_until
-
 from support import IS_CONTROL, NONCE_LENGTH, get_texts, prefix_length, run_scenario, send_saved
+
+from client import Environment, require, wait_until
 
 FORGED_KEY_COUNT = 0 if IS_CONTROL else 400
 

@@ -5,9 +5,9 @@ short.
 
 import subprocess
 
-from client import Environment
-
 from support import IS_CONTROL, MEMORY_LIMIT_PREFIX, run_scenario
+
+from client import Environment
 
 LINE_COUNT = 10 if IS_CONTROL else 64_000
 TIMEOUT_S = 30

@@ -8,9 +8,9 @@ import time
 import zlib
 from contextlib import suppress
 
-from client import ContractError, Environment
-
 from support import IS_CONTROL, MEMORY_LIMIT_PREFIX, run_scenario, start_thread
+
+from client import ContractError, Environment
 
 WIDTH, HEIGHT, TILE_COUNT = 320, 240, 8
 MAX_DELAY_S = 2

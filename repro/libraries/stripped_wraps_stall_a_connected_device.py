@@ -6,8 +6,6 @@ With --control, the edge forwards the wraps.
 
 import time
 
-from client import Environment, require, wait_until
-
 from support import (
     IS_CONTROL,
     get_edge,
@@ -18,6 +16,8 @@ from support import (
     start_proxied_cluster,
     strip_wraps,
 )
+
+from client import Environment, require, wait_until
 
 WAIT_DURATION_S = 40
 

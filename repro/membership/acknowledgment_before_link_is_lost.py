@@ -5,8 +5,6 @@ acknowledging device.
 With --control, the sender stays connected and so has that key event first.
 """
 
-from client import Cluster
-
 from support import (
     IS_CONTROL,
     create_user,
@@ -18,6 +16,8 @@ from support import (
     wait_for_text,
     wait_for_uploads,
 )
+
+from client import Cluster
 
 
 def run_acknowledgment(cluster: Cluster) -> tuple[object, object]:

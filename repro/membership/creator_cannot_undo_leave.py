@@ -6,8 +6,6 @@ With --control, the revoking device has not received the leave, and exports the 
 connects.
 """
 
-from client import Cluster, wait_until
-
 from support import (
     IS_CONTROL,
     create_user,
@@ -19,6 +17,8 @@ from support import (
     run_scenario,
     wait_for_membership,
 )
+
+from client import Cluster, wait_until
 
 
 def run_revocation(cluster: Cluster) -> tuple[object, object]:

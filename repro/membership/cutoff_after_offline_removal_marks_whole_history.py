@@ -5,8 +5,6 @@ saved history.
 With --control, the first removal is made after connecting.
 """
 
-from client import Cluster, wait_until
-
 from support import (
     IS_CONTROL,
     create_user,
@@ -18,6 +16,8 @@ from support import (
     wait_for_membership,
     wait_for_text,
 )
+
+from client import Cluster, wait_until
 
 
 def run_removals(cluster: Cluster) -> tuple[object, object]:

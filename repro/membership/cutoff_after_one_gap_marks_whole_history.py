@@ -7,8 +7,6 @@ With --control, the first export file is imported too.
 
 import json
 
-from client import Cluster, Device, wait_until
-
 from support import (
     IS_CONTROL,
     create_user,
@@ -20,6 +18,8 @@ from support import (
     wait_for_membership,
     wait_for_text,
 )
+
+from client import Cluster, Device, wait_until
 
 HISTORY = [f"history {index}" for index in range(5)]
 

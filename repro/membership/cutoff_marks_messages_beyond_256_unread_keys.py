@@ -7,8 +7,6 @@ With --control, the group rotates about 50 times instead of about 270 while the 
 
 import time
 
-from client import Cluster, wait_until
-
 from support import (
     IS_CONTROL,
     create_user,
@@ -20,6 +18,8 @@ from support import (
     wait_for_text,
     wait_for_uploads,
 )
+
+from client import Cluster, wait_until
 
 BATCH_COUNT = 2 if IS_CONTROL else 11
 BATCH_LENGTH = 10_000

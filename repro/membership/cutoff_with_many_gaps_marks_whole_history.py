@@ -7,8 +7,6 @@ With --control, 10 urgent messages overtake instead of 20.
 
 import time
 
-from client import Cluster, require, wait_until
-
 from support import (
     IS_CONTROL,
     create_user,
@@ -20,6 +18,8 @@ from support import (
     wait_for_membership,
     wait_for_text,
 )
+
+from client import Cluster, require, wait_until
 
 URGENT_COUNT = 10 if IS_CONTROL else 20
 HISTORY = [f"history {index}" for index in range(5)]

@@ -5,8 +5,6 @@ With --control, the user connects before it imports the file, and so gets the ev
 order.
 """
 
-from client import Cluster, wait_until
-
 from support import (
     IS_CONTROL,
     create_user,
@@ -20,6 +18,8 @@ from support import (
     wait_for_text,
     wait_for_uploads,
 )
+
+from client import Cluster, wait_until
 
 
 def run_removal(cluster: Cluster) -> tuple[object, object]:

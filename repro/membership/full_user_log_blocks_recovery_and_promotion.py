@@ -5,8 +5,6 @@ recover.
 With --control, the log has 22 entries.
 """
 
-from client import Cluster, HttpError, Json
-
 from support import (
     IS_CONTROL,
     create_user,
@@ -21,6 +19,8 @@ from support import (
     wait_for_text,
     wait_for_uploads,
 )
+
+from client import Cluster, HttpError, Json
 
 
 def run_recovery(cluster: Cluster) -> tuple[object, object]:

@@ -5,8 +5,6 @@ history.
 With --control, the device is never linked.
 """
 
-from client import Cluster
-
 from support import (
     IS_CONTROL,
     create_user,
@@ -18,6 +16,8 @@ from support import (
     wait_for_membership,
     wait_for_uploads,
 )
+
+from client import Cluster
 
 
 def run_link(cluster: Cluster) -> tuple[object, object]:

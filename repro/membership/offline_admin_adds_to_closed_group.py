@@ -4,8 +4,6 @@
 With --control, the admin is connected, and the addition is refused.
 """
 
-from client import Cluster, HttpError, require, wait_until
-
 from support import (
     IS_CONTROL,
     create_user,
@@ -16,6 +14,8 @@ from support import (
     wait_for_membership,
     wait_for_uploads,
 )
+
+from client import Cluster, HttpError, require, wait_until
 
 
 def run_addition(cluster: Cluster) -> tuple[object, object]:

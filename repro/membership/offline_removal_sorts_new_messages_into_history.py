@@ -8,9 +8,9 @@ With --control, the admin connects before the removal.
 import json
 import subprocess
 
-from client import Cluster
-
 from support import IS_CONTROL, remove_key_author, run_scenario, send_saved, wait_for_text
+
+from client import Cluster
 
 
 def run_removal(cluster: Cluster) -> tuple[object, object]:

@@ -4,8 +4,6 @@
 With --control, no other membership change happens while the admin is offline.
 """
 
-from client import Cluster, wait_until
-
 from support import (
     IS_CONTROL,
     create_user,
@@ -17,6 +15,8 @@ from support import (
     wait_for_membership,
     wait_for_uploads,
 )
+
+from client import Cluster, wait_until
 
 
 def run_leave(cluster: Cluster) -> tuple[object, object]:

@@ -4,8 +4,6 @@
 With --control, the user does not leave, and the device must become a member.
 """
 
-from client import Cluster, wait_until
-
 from support import (
     IS_CONTROL,
     create_user,
@@ -19,6 +17,8 @@ from support import (
     wait_for_text,
     wait_for_uploads,
 )
+
+from client import Cluster, wait_until
 
 
 def run_recovery(cluster: Cluster) -> tuple[object, object]:

@@ -6,8 +6,6 @@ With --control, the user has 23 devices before the recovery.
 
 import time
 
-from client import Cluster
-
 from support import (
     IS_CONTROL,
     create_user,
@@ -23,6 +21,8 @@ from support import (
     wait_for_membership,
     wait_for_uploads,
 )
+
+from client import Cluster
 
 DEVICE_COUNT = 23 if IS_CONTROL else 24
 

@@ -8,8 +8,6 @@ With --control, the clock is right.
 import subprocess
 import time
 
-from client import Cluster, Device
-
 from support import (
     IS_CONTROL,
     create_user,
@@ -20,6 +18,8 @@ from support import (
     wait_for_membership,
     wait_for_uploads,
 )
+
+from client import Cluster, Device
 
 
 def run_recovery(cluster: Cluster) -> tuple[object, object]:

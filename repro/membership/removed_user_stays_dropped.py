@@ -4,8 +4,6 @@
 With --control, the admin readmits the user instead, and the send is saved.
 """
 
-from client import Cluster, require, wait_until
-
 from support import (
     IS_CONTROL,
     create_user,
@@ -17,6 +15,8 @@ from support import (
     wait_for_membership,
     wait_for_uploads,
 )
+
+from client import Cluster, require, wait_until
 
 
 def run_removal(cluster: Cluster) -> tuple[object, object]:

@@ -7,8 +7,6 @@ With --control, the admin restarts and uploads before the recovery.
 
 import time
 
-from client import Cluster
-
 from support import (
     IS_CONTROL,
     create_user,
@@ -22,6 +20,8 @@ from support import (
     send_saved,
     wait_for_uploads,
 )
+
+from client import Cluster
 
 
 def run_reset(cluster: Cluster) -> tuple[object, object]:

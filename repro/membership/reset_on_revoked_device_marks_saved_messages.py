@@ -8,8 +8,6 @@ first.
 
 import time
 
-from client import Cluster, wait_until
-
 from support import (
     IS_CONTROL,
     create_user,
@@ -23,6 +21,8 @@ from support import (
     wait_for_text,
     wait_for_uploads,
 )
+
+from client import Cluster, wait_until
 
 
 def run_reset(cluster: Cluster) -> tuple[object, object]:

@@ -5,8 +5,6 @@ reset.
 With --control, the laptop is not revoked before the reset.
 """
 
-from client import Cluster, HttpError, require, wait_until
-
 from support import (
     IS_CONTROL,
     create_user,
@@ -21,6 +19,8 @@ from support import (
     wait_for_text,
     wait_for_uploads,
 )
+
+from client import Cluster, HttpError, require, wait_until
 
 
 def run_reset(cluster: Cluster) -> tuple[object, object]:

@@ -6,8 +6,6 @@ With --control, the lost phone's log has 21 entries instead of 255.
 
 import time
 
-from client import Cluster
-
 from support import (
     IS_CONTROL,
     create_user,
@@ -24,6 +22,8 @@ from support import (
     wait_for_text,
     wait_for_uploads,
 )
+
+from client import Cluster
 
 
 def run_revocation(cluster: Cluster) -> tuple[object, object]:

@@ -3,8 +3,6 @@
 
 import time
 
-from client import Environment
-
 from support import (
     BLOCK_LENGTH,
     IS_CONTROL,
@@ -18,6 +16,8 @@ from support import (
     run_scenario,
     wait_until_all_saved,
 )
+
+from client import Environment
 
 MESSAGE_COUNT = 3000
 DELIVERY_TIMEOUT_S = 30

@@ -7,9 +7,9 @@ import threading
 import time
 from contextlib import suppress
 
-from client import Environment, Relay, require
-
 from support import IS_CONTROL, get_address, get_cluster_status, run_scenario, wait_for_texts
+
+from client import Environment, Relay, require
 
 BATCH_COUNT, BATCH_LENGTH = 60, 1000
 QUERY_COUNT, RANGE_COUNT = 60, 256

@@ -3,8 +3,6 @@
 
 import time
 
-from client import Environment, Relay, wait_until
-
 from support import (
     IS_CONTROL,
     create_group,
@@ -18,6 +16,8 @@ from support import (
     wait_until_all_saved,
     wait_until_ready,
 )
+
+from client import Environment, Relay, wait_until
 
 GROUP_COUNT = 64
 TEXTS = ["x" * 16_000] * 125

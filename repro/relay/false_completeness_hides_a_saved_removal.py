@@ -3,8 +3,6 @@
 
 import time
 
-from client import Environment, require, wait_until
-
 from support import (
     IS_CONTROL,
     create_group,
@@ -18,6 +16,8 @@ from support import (
     wait_for_texts,
     wait_until_all_saved,
 )
+
+from client import Environment, require, wait_until
 
 OTHER_GROUP_COUNT = 64
 OTHER_TEXTS = ["x" * 16_000] * 64

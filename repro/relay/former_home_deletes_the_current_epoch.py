@@ -5,8 +5,6 @@ import re
 import socket
 import time
 
-from client import Environment, require
-
 from support import (
     IS_CONTROL,
     RetentionClock,
@@ -20,6 +18,8 @@ from support import (
     wait_until_all_saved,
     wait_until_ready,
 )
+
+from client import Environment, require
 
 MESSAGE_COUNT = 20
 

@@ -12,8 +12,6 @@ import subprocess
 import time
 from pathlib import Path
 
-from client import Environment, require
-
 from support import (
     IS_CONTROL,
     enter_network_namespace,
@@ -25,6 +23,8 @@ from support import (
     run_scenario,
     wait_until_ready,
 )
+
+from client import Environment, require
 
 RELAY_COUNT = 8
 REVOCATION_COUNT = 10 if IS_CONTROL else 29_000

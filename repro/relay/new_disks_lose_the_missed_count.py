@@ -3,8 +3,6 @@
 
 import time
 
-from client import Environment, require
-
 from support import (
     IS_CONTROL,
     RetentionClock,
@@ -17,6 +15,8 @@ from support import (
     wait_until_all_saved,
     wait_until_ready,
 )
+
+from client import Environment, require
 
 MESSAGE_COUNT = 20
 

@@ -3,8 +3,6 @@
 
 import time
 
-from client import Environment
-
 from support import (
     IS_CONTROL,
     FaultInjector,
@@ -17,6 +15,8 @@ from support import (
     wait_for_texts,
     wait_until_all_saved,
 )
+
+from client import Environment
 
 MESSAGE_COUNT = 300
 DELIVERY_TIMEOUT_S = 20

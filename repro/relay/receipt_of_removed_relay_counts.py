@@ -4,8 +4,6 @@
 import subprocess
 import time
 
-from client import Environment, require, wait_until
-
 from support import (
     IS_CONTROL,
     create_group,
@@ -16,6 +14,8 @@ from support import (
     run_scenario,
     wait_until_all_saved,
 )
+
+from client import Environment, require, wait_until
 
 
 def run(environment: Environment) -> tuple[bool, str]:

@@ -5,8 +5,6 @@ thread.
 
 import time
 
-from client import Device, Environment, require
-
 from support import (
     IS_CONTROL,
     RetentionClock,
@@ -15,6 +13,8 @@ from support import (
     wait_for_texts,
     wait_until_ready,
 )
+
+from client import Device, Environment, require
 
 SAVE_TIMEOUT_S = 60
 

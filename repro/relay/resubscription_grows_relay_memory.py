@@ -10,9 +10,9 @@ import time
 from contextlib import suppress
 from pathlib import Path
 
-from client import Environment, Relay
-
 from support import IS_CONTROL, get_address, get_cluster_status, run_scenario
+
+from client import Environment, Relay
 
 HANDLE_COUNT = 16_000
 DURATION_S = 60

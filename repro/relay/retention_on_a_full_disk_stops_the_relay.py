@@ -11,8 +11,6 @@ import time
 from contextlib import suppress
 from pathlib import Path
 
-from client import Environment, wait_until
-
 from support import (
     IS_CONTROL,
     create_group,
@@ -23,6 +21,8 @@ from support import (
     run_scenario,
     wait_for_texts,
 )
+
+from client import Environment, wait_until
 
 MESSAGE_COUNT = 5500
 SINGLE_MESSAGE_COUNT = 100

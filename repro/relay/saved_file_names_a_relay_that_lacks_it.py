@@ -5,8 +5,6 @@ import json
 import os
 import time
 
-from client import ContractError, Environment, require, wait_until
-
 from support import (
     IS_CONTROL,
     restart_with_limit,
@@ -15,6 +13,8 @@ from support import (
     wait_for_texts,
     wait_until_ready,
 )
+
+from client import ContractError, Environment, require, wait_until
 
 CONTENT = os.urandom(4 << 20)
 DELIVERY_TIMEOUT_S = 20

@@ -4,8 +4,6 @@
 import signal
 import time
 
-from client import Environment, require
-
 from support import (
     IS_CONTROL,
     create_group,
@@ -15,6 +13,8 @@ from support import (
     run_scenario,
     wait_until_all_saved,
 )
+
+from client import Environment, require
 
 MESSAGE_COUNT = 8000
 RUN_DURATION_S = 12

@@ -8,8 +8,6 @@ for a core.
 import threading
 import time
 
-from client import Device, Environment, require
-
 from support import (
     DELIVERY_DEADLINE_S,
     IS_CONTROL,
@@ -27,6 +25,8 @@ from support import (
     wait_for_membership,
     wait_for_uploads,
 )
+
+from client import Device, Environment, require
 
 MEMBER_COUNT = 120
 ROUND_TRIP_MS = 600

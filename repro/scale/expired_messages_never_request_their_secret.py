@@ -4,8 +4,6 @@ secret returns.
 
 import time
 
-from client import Environment, require
-
 from support import (
     DELIVERY_DEADLINE_S,
     IS_CONTROL,
@@ -18,6 +16,8 @@ from support import (
     wait_for_membership,
     wait_for_uploads,
 )
+
+from client import Environment, require
 
 MESSAGE_COUNT = 1000
 ABSENCE_DAY_COUNT = 6 if IS_CONTROL else 8

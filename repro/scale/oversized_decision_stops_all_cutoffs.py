@@ -4,8 +4,6 @@ cutoff again.
 
 import time
 
-from client import Device, Environment, Json, wait_until
-
 from support import (
     IS_CONTROL,
     create_users,
@@ -15,6 +13,8 @@ from support import (
     wait_for_uploads,
     wait_until_caught_up,
 )
+
+from client import Device, Environment, Json, wait_until
 
 VOLUNTEER_COUNT = 240
 REMOVAL_COUNT = 100 if IS_CONTROL else 130

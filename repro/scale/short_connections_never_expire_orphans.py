@@ -4,8 +4,6 @@ orphans for ever.
 
 import time
 
-from client import Environment, wait_until
-
 from support import (
     IS_CONTROL,
     SECONDS_PER_DAY,
@@ -15,6 +13,8 @@ from support import (
     list_missing,
     run_scenario,
 )
+
+from client import Environment, wait_until
 
 MESSAGE_COUNT = 300
 CONNECTION_DURATION_S = 30 * 60

@@ -13,8 +13,6 @@ from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
 
-from client import Environment, wait_until
-
 from support import (
     list_texts,
     measure_wait,
@@ -22,6 +20,8 @@ from support import (
     start_routed_cluster,
     wait_until_caught_up,
 )
+
+from client import Environment, wait_until
 
 GROUP_COUNT = 6  # Each group has its own random backoff.
 GAP_S, TIMEOUT_S = float(os.environ.get("GAP_S", 60)), float(os.environ.get("TIMEOUT_S", 45))

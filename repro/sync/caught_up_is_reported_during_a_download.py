@@ -11,8 +11,6 @@ from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
 
-from client import Environment, require, wait_until
-
 from support import (
     FIRST_RELAY_PORT,
     Link,
@@ -24,6 +22,8 @@ from support import (
     wait_until_caught_up,
     wait_until_ready,
 )
+
+from client import Environment, require, wait_until
 
 MESSAGE_COUNT, RELAY_GROUP_ID = 1500, 2000
 

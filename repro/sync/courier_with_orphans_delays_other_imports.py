@@ -14,8 +14,6 @@ from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
 
-from client import Device, Environment, wait_until
-
 from support import (
     get_connectivity,
     list_texts,
@@ -24,6 +22,8 @@ from support import (
     start_routed_cluster,
     wait_until_caught_up,
 )
+
+from client import Device, Environment, wait_until
 
 MESSAGE_COUNT, TIMEOUT_S = (
     int(os.environ.get("MESSAGE_COUNT", 3000)),

@@ -17,8 +17,6 @@ from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
 
-from client import Cluster, Environment, wait_until
-
 from support import (
     FIRST_RELAY_PORT,
     SERVER_ADDRESS,
@@ -30,6 +28,8 @@ from support import (
     run_scenario,
     wait_until_ready,
 )
+
+from client import Cluster, Environment, wait_until
 
 FIRST_NAME_SERVER, TIMEOUT_S = "127.0.0.53", 90
 ROUND_TRIP_S = float(os.environ.get("ROUND_TRIP_S", 0.6))

@@ -13,8 +13,6 @@ from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
 
-from client import Environment, wait_until
-
 from support import (
     BridgePort,
     RemoteDevice,
@@ -25,6 +23,8 @@ from support import (
     start_device,
     start_routed_cluster,
 )
+
+from client import Environment, wait_until
 
 OUTAGE_S, TIMEOUT_S = float(os.environ.get("OUTAGE_S", 135)), float(os.environ.get("TIMEOUT_S", 40))
 

@@ -13,8 +13,6 @@ from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
 
-from client import Environment
-
 from support import (
     BridgePort,
     RemoteDevice,
@@ -25,6 +23,8 @@ from support import (
     start_device,
     start_routed_cluster,
 )
+
+from client import Environment
 
 TIMEOUT_S = 40
 

@@ -13,8 +13,6 @@ from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
 
-from client import Environment, require, wait_until
-
 from support import (
     Link,
     RemoteDevice,
@@ -24,6 +22,8 @@ from support import (
     start_routed_cluster,
     wait_until_caught_up,
 )
+
+from client import Environment, require, wait_until
 
 OUTAGE_S = float(os.environ.get("OUTAGE_S", 12))
 TRIAL_COUNT = int(os.environ.get("TRIAL_COUNT", 3))

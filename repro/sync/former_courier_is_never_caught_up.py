@@ -10,8 +10,6 @@ from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
 
-from client import Environment, wait_until
-
 from support import (
     get_connectivity,
     list_texts,
@@ -20,6 +18,8 @@ from support import (
     run_scenario,
     start_routed_cluster,
 )
+
+from client import Environment, wait_until
 
 TIMEOUT_S = 40
 

@@ -11,9 +11,9 @@ from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
 
-from client import Environment, wait_until
-
 from support import get_connectivity, list_texts, measure_wait, run_scenario, start_routed_cluster
+
+from client import Environment, wait_until
 
 ADDITION_COUNT, TIMEOUT_S = 150, 90
 

@@ -16,8 +16,6 @@ from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
 
-from client import Environment, wait_until
-
 from support import (
     SERVER_ADDRESS,
     Link,
@@ -28,6 +26,8 @@ from support import (
     start_routed_cluster,
     wait_until_caught_up,
 )
+
+from client import Environment, wait_until
 
 GROUP_COUNT, TIMEOUT_S = int(os.environ.get("GROUP_COUNT", 60)), 40
 

@@ -13,8 +13,6 @@ from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
 
-from client import Environment, wait_until
-
 from support import (
     Link,
     RemoteDevice,
@@ -25,6 +23,8 @@ from support import (
     start_routed_cluster,
     wait_until_caught_up,
 )
+
+from client import Environment, wait_until
 
 LAN_ADDRESS, TIMEOUT_S = "127.0.0.1:7450", float(os.environ.get("TIMEOUT_S", 45))
 

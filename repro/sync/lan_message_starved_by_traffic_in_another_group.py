@@ -14,8 +14,6 @@ from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
 
-from client import Environment, require, wait_until
-
 from support import (
     SERVER_ADDRESS,
     Link,
@@ -27,6 +25,8 @@ from support import (
     start_routed_cluster,
     wait_until_caught_up,
 )
+
+from client import Environment, require, wait_until
 
 GROUP_COUNT = int(os.environ.get("GROUP_COUNT", 250))
 ROUND_TRIP_S = float(os.environ.get("ROUND_TRIP_S", 0.02))

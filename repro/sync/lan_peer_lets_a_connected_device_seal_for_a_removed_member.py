@@ -10,8 +10,6 @@ from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
 
-from client import Environment, wait_until
-
 from support import (
     Link,
     RemoteDevice,
@@ -21,6 +19,8 @@ from support import (
     start_routed_cluster,
     wait_until_caught_up,
 )
+
+from client import Environment, wait_until
 
 LAN_ADDRESS = "127.0.0.1:7450"
 

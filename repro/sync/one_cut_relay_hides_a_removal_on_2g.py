@@ -13,8 +13,6 @@ from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
 
-from client import Environment, wait_until
-
 from support import (
     FIRST_RELAY_PORT,
     Link,
@@ -26,6 +24,8 @@ from support import (
     wait_until_caught_up,
     wait_until_ready,
 )
+
+from client import Environment, wait_until
 
 GROUP_COUNT, RELAY_GROUP_ID = int(os.environ.get("GROUP_COUNT", 1000)), 2000
 

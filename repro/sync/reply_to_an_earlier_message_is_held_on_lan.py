@@ -10,9 +10,9 @@ from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
 
-from client import Environment, wait_until
-
 from support import list_texts, measure_wait, run_scenario, start_device, start_routed_cluster
+
+from client import Environment, wait_until
 
 LAN_ADDRESS, TIMEOUT_S = "127.0.0.1:7450", 30
 

@@ -14,8 +14,6 @@ from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
 
-from client import Environment, require, wait_until
-
 from support import (
     BridgePort,
     RemoteDevice,
@@ -27,6 +25,8 @@ from support import (
     start_device,
     start_routed_cluster,
 )
+
+from client import Environment, require, wait_until
 
 TIMEOUT_S = float(os.environ.get("TIMEOUT_S", 90))
 

@@ -14,8 +14,6 @@ from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
 
-from client import Environment, require, wait_until
-
 from support import (
     Link,
     RemoteDevice,
@@ -24,6 +22,8 @@ from support import (
     start_routed_cluster,
     wait_until_caught_up,
 )
+
+from client import Environment, require, wait_until
 
 SLOW_PERIOD_S = float(os.environ.get("SLOW_PERIOD_S", 50))
 

@@ -13,8 +13,6 @@ from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
 
-from client import Environment, wait_until
-
 from support import (
     Link,
     RemoteDevice,
@@ -23,6 +21,8 @@ from support import (
     run_scenario,
     start_routed_cluster,
 )
+
+from client import Environment, wait_until
 
 PROFILE_2G, TIMEOUT_S = (0.3, 250e3, 50e3), 60
 
