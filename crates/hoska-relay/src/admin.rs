@@ -12,7 +12,7 @@ use crate::transport::{connect_to_relay, read_frame, write_frame};
 /// The ALPN name of one exchange. The client sends the 64 bytes of its credential's signature and
 /// a frame with an optional directory, and the relay sends an [`AdminResponse`]. Any
 /// credential suffices, because a directory carries its own signature.
-pub(crate) const ADMIN_PROTOCOL: &[u8] = b"hoska-admin/1";
+pub(crate) const ADMIN_PROTOCOL: &[u8] = b"hoska-admin/2";
 
 const STATUS_TIMEOUT: Duration = Duration::from_secs(3);
 /// Longer, because a relay confirms a directory only after the commits that are queued before it.
@@ -44,6 +44,8 @@ pub struct RelayStatus {
     /// The number of partitions with events that some home has not confirmed. A draining relay can
     /// be removed when this is zero.
     pub under_replicated_partition_count: u64,
+    /// The relays from which this one must copy before it has caught up.
+    pub awaited_relays: Vec<RelayId>,
 }
 
 #[derive(Serialize, Deserialize)]

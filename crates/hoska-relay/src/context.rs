@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use hoska_wire::signature::SigningKey;
 use hoska_wire::{Envelope, RelayId};
+use parking_lot::Mutex;
 
 use crate::admin::RelayStatus;
 use crate::config::Limits;
@@ -20,6 +21,8 @@ pub(crate) struct Context {
     pub limits: Limits,
     pub shard_count: usize,
     pub metrics: Metrics,
+    /// See [`RelayStatus::awaited_relays`].
+    pub awaited_relays: Mutex<Vec<RelayId>>,
     pub quotas: Quotas,
     pub fragments: FragmentCache,
     #[cfg(feature = "test-hooks")]
@@ -36,6 +39,7 @@ impl Context {
             limits,
             shard_count,
             metrics,
+            awaited_relays: Mutex::default(),
             quotas,
             fragments,
             #[cfg(feature = "test-hooks")]
@@ -44,7 +48,7 @@ impl Context {
     }
 
     pub fn get_status(&self) -> RelayStatus {
-        self.metrics.get_status(self.id)
+        self.metrics.get_status(self.id, self.awaited_relays.lock().clone())
     }
 
     #[cfg(feature = "test-hooks")]

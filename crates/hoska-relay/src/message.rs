@@ -15,7 +15,7 @@ use crate::endpoint::{ConnectionKey, Time};
 use crate::fragments::UploadKey;
 use crate::protocol::{PeerFrame, PeerRequestId, PullRequest, ReplicationFrame};
 use crate::store::ScrubCursor;
-use crate::topology::{ActiveStandIns, PartitionSet, Topology};
+use crate::topology::{ActiveStandIns, Topology};
 
 /// A device's connection.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -33,7 +33,7 @@ pub(crate) struct Peer {
 }
 
 /// Who has made a request to the holder or a reader, and about which topic.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Debug)]
 pub(crate) struct PeerRequest {
     pub peer: Peer,
     pub request_id: PeerRequestId,
@@ -95,11 +95,8 @@ pub(crate) enum RouterInput {
     },
     /// The digests after all earlier commits.
     Digests(Vec<(Topic, Digest)>),
-    /// The partitions that the holder has caught up on, and whether it is out of space.
-    Progress {
-        complete: PartitionSet,
-        is_full: bool,
-    },
+    /// Whether the holder is out of space.
+    Full(bool),
     /// A publish has left the holder's queue.
     Ingested {
         topic: Topic,
@@ -186,6 +183,7 @@ pub(crate) enum HolderInput {
     Replication(Peer, ReplicationFrame),
     /// Asks for [`RouterInput::Digests`].
     ReadDigests(Vec<Topic>),
+    RequestCopyReport(Peer, PeerRequestId),
     LinkUp(Peer),
     LinkDown(RelayId),
     ActiveStandIns(ActiveStandIns),

@@ -132,7 +132,7 @@ impl Metrics {
         }
     }
 
-    pub fn get_status(&self, id: RelayId) -> RelayStatus {
+    pub fn get_status(&self, id: RelayId, awaited_relays: Vec<RelayId>) -> RelayStatus {
         let read = |gauge: &Gauge| gauge.get() as u64;
         RelayStatus {
             id,
@@ -146,6 +146,7 @@ impl Metrics {
             stored_bytes: read(&self.stored_bytes),
             catching_up_partition_count: read(&self.catching_up_partitions),
             under_replicated_partition_count: read(&self.under_replicated_partitions),
+            awaited_relays,
         }
     }
 }

@@ -14,11 +14,14 @@ use crate::store::{Bucket, ExpiryFilter, Listing};
 use crate::topology::PartitionSet;
 
 /// The ALPN name of these frames. It changes when they change incompatibly.
-pub(crate) const PEER_PROTOCOL: &[u8] = b"hoska-relay/3";
+pub(crate) const PEER_PROTOCOL: &[u8] = b"hoska-relay/4";
 pub(crate) const PEER_PROTOCOL_PREFIX: &[u8] = b"hoska-relay/";
 
 /// Leaves room for the fields that an edge adds when it forwards a response to a device.
 pub(crate) const MAX_PEER_FRAME_LENGTH: usize = hoska_wire::codec::MAX_FRAME_LENGTH - 128;
+
+/// The most IDs in one [`PullRequest::Events`].
+pub(crate) const MAX_REQUESTED_IDS: usize = 2048;
 
 /// Matches a response to its request. Unique within one run of the requester.
 pub(crate) type PeerRequestId = u64;
@@ -93,8 +96,24 @@ pub(crate) enum PeerFrame {
         request_id: PeerRequestId,
         topic: Topic,
         request: PullRequest,
+        /// The pulls of a scan wait for all others.
+        is_scan: bool,
     },
     Replication(ReplicationFrame),
+    /// Asks for a [`CopyReport`] now and whenever it changes.
+    RequestCopyReport(PeerRequestId),
+    CopyReport(CopyReport),
+}
+
+/// How much of what the sender stores the receiver has confirmed to have copied.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct CopyReport {
+    /// The receiver's last request.
+    pub request_id: PeerRequestId,
+    pub scan: ScanProgress,
+    /// The partitions with unconfirmed events from before that request, or whose copying was
+    /// interrupted or is overdue. The part of the scan that remains does not count.
+    pub pending: PartitionSet,
 }
 
 /// What an edge needs to know to choose among holders.
@@ -108,6 +127,12 @@ pub(crate) struct HolderState {
     pub complete: PartitionSet,
     /// The partitions that the relay is home to and of which it does not hear every other home.
     pub degraded: PartitionSet,
+}
+
+impl HolderState {
+    pub fn can_store(&self) -> bool {
+        self.is_available && !self.is_full
+    }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -129,6 +154,8 @@ pub(crate) enum ReplicationFrame {
     OfferDone {
         lane: Lane,
         failed_topics: Vec<Topic>,
+        /// Those of `failed_topics` of which a retry would get more.
+        interrupted_topics: Vec<Topic>,
     },
     Pulled {
         request_id: PeerRequestId,
@@ -173,6 +200,12 @@ pub(crate) enum PullRequest {
     Ids(Listing, ExpiryFilter),
     /// Envelopes with all their wraps.
     Events(Vec<EventId>),
+}
+
+impl PullRequest {
+    pub fn is_within_limits(&self) -> bool {
+        !matches!(self, Self::Events(ids) if ids.len() > MAX_REQUESTED_IDS)
+    }
 }
 
 /// One page of the response to the [`PullRequest`] of the same name.

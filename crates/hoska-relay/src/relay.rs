@@ -183,7 +183,7 @@ impl Relay {
 
     fn run_holder(&mut self, now: Time) -> Result<(), StorageError> {
         if self.commit_start_time.take_if(|time| *time + self.commit_duration <= now).is_some() {
-            self.holder.commit(now)?;
+            self.holder.commit()?;
         }
         if self.commit_start_time.is_some() {
             return Ok(());
@@ -191,7 +191,7 @@ impl Relay {
         self.holder_inputs.drain(..).try_for_each(|input| self.holder.handle_input(input, now))?;
         self.holder.advance(now)?;
         if self.commit_duration.is_zero() || !self.holder.has_staged_events() {
-            return self.holder.commit(now);
+            return self.holder.commit();
         }
         self.commit_start_time = Some(now);
         Ok(())

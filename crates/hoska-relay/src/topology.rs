@@ -1,6 +1,7 @@
 //! A verified directory with its placement computed.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::{BitAnd, BitOr, Sub};
 
 use hoska_wire::placement::{self, HOME_COUNT, PARTITION_COUNT, Partition};
 use hoska_wire::signature::{InvalidSignature, PublicKey, Signature};
@@ -60,6 +61,10 @@ impl Topology {
         self.get_homes(partition).contains(relay)
     }
 
+    pub(crate) fn list_home_partitions(&self, relay: &RelayId) -> PartitionSet {
+        iter_partitions().filter(|partition| self.is_home(relay, *partition)).collect()
+    }
+
     pub(crate) fn is_revoked(&self, client_key: &PublicKey) -> bool {
         self.revoked_credentials.contains(client_key)
     }
@@ -88,12 +93,46 @@ pub(crate) type ActiveStandIns = BTreeMap<RelayId, PartitionSet>;
 pub(crate) struct PartitionSet([u64; PARTITION_COUNT as usize / 64]);
 
 impl PartitionSet {
+    pub const ALL: Self = Self([u64::MAX; _]);
+
+    pub fn len(&self) -> usize {
+        self.0.iter().map(|word| word.count_ones() as usize).sum()
+    }
+
+    pub fn is_empty(&self) -> bool {
+        *self == Self::default()
+    }
+
     pub fn contains(&self, partition: Partition) -> bool {
         self.0[usize::from(partition / 64)] >> (partition % 64) & 1 == 1
     }
 
     pub fn insert(&mut self, partition: Partition) {
         self.0[usize::from(partition / 64)] |= 1 << (partition % 64);
+    }
+}
+
+impl BitOr for PartitionSet {
+    type Output = Self;
+
+    fn bitor(self, other: Self) -> Self {
+        Self(std::array::from_fn(|index| self.0[index] | other.0[index]))
+    }
+}
+
+impl BitAnd for PartitionSet {
+    type Output = Self;
+
+    fn bitand(self, other: Self) -> Self {
+        Self(std::array::from_fn(|index| self.0[index] & other.0[index]))
+    }
+}
+
+impl Sub for PartitionSet {
+    type Output = Self;
+
+    fn sub(self, other: Self) -> Self {
+        Self(std::array::from_fn(|index| self.0[index] & !other.0[index]))
     }
 }
 

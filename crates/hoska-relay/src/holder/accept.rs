@@ -10,7 +10,6 @@ use super::Holder;
 use super::offer::MAX_OFFER_ITEMS;
 use super::pull::{Outcome, Purpose};
 use super::pull_work::PullWork;
-use crate::endpoint::Time;
 use crate::message::Peer;
 use crate::protocol::{Lane, OfferItem, PeerFrame, ReplicationFrame};
 use crate::storage::Result;
@@ -41,7 +40,7 @@ impl AcceptedOffers {
         self.0.retain(|(peer, _), _| peer.id != id);
     }
 
-    pub fn has_scan(&self, id: RelayId) -> bool {
+    fn has_scan(&self, id: RelayId) -> bool {
         self.0.keys().any(|(peer, lane)| peer.id == id && *lane != Lane::Recent)
     }
 }
@@ -52,7 +51,6 @@ impl Holder {
         peer: Peer,
         lane: Lane,
         items: Vec<OfferItem>,
-        now: Time,
     ) -> Result<()> {
         // An honest peer has one offer outstanding in each lane.
         if self.accepted.0.contains_key(&(peer, lane))
@@ -68,12 +66,10 @@ impl Holder {
             let digest = self.writer.store().get_digest(item.topic, item.bucket)?;
             if digest.to_fingerprint() != item.fingerprint {
                 offer.queued.push_back(item);
-            } else if item.bucket.is_none() {
-                self.progress.record_pull(peer.id, item.topic);
             }
         }
         self.accepted.0.insert((peer, lane), offer);
-        self.continue_offer(peer, lane, now)
+        self.continue_offer(peer, lane)
     }
 
     pub(super) fn finish_offered_pull(
@@ -82,17 +78,17 @@ impl Holder {
         lane: Lane,
         topic: Topic,
         outcome: Outcome,
-        now: Time,
     ) -> Result<()> {
         if let Some(offer) = self.accepted.0.get_mut(&(peer, lane)) {
             offer.pull_count -= 1;
             offer.outcomes.push((topic, outcome));
         }
-        self.continue_offer(peer, lane, now)
+        self.continue_offer(peer, lane)
     }
 
     /// Starts further pulls of an offer, and confirms it once none is left.
-    fn continue_offer(&mut self, peer: Peer, lane: Lane, now: Time) -> Result<()> {
+    fn continue_offer(&mut self, peer: Peer, lane: Lane) -> Result<()> {
+        self.report_space();
         let (key, is_full) = ((peer, lane), self.is_full());
         while let Some(offer) = self.accepted.0.get_mut(&key)
             && (is_full || offer.pull_count < MAX_PULLS_PER_OFFER)
@@ -102,26 +98,23 @@ impl Holder {
                 offer.outcomes.push((item.topic, Outcome::Interrupted));
             } else {
                 offer.pull_count += 1;
-                let purpose = Purpose::Offer { lane, is_whole_topic: item.bucket.is_none() };
-                self.start_pull(peer, item.topic, purpose, PullWork::for_offer(&item), now)?;
+                let purpose = Purpose::Offer(lane);
+                self.start_pull(peer, item.topic, purpose, PullWork::for_offer(&item))?;
             }
         }
         if let Entry::Occupied(entry) = self.accepted.0.entry(key)
             && entry.get().pull_count == 0
         {
             let offer = entry.remove();
-            self.confirm_offer(peer, lane, &offer, now);
+            self.confirm_offer(peer, lane, &offer);
         }
         Ok(())
     }
 
-    fn confirm_offer(&mut self, peer: Peer, lane: Lane, offer: &AcceptedOffer, now: Time) {
-        if let Lane::Scan(progress) = lane {
-            let interrupted_topics = offer.list_topics(Outcome::Interrupted);
-            self.progress.record_scan(peer.id, progress, &interrupted_topics, now);
-        }
+    fn confirm_offer(&mut self, peer: Peer, lane: Lane, offer: &AcceptedOffer) {
         let failed_topics = offer.list_topics(Outcome::Partial);
-        let frame = ReplicationFrame::OfferDone { lane, failed_topics };
+        let interrupted_topics = offer.list_topics(Outcome::Interrupted);
+        let frame = ReplicationFrame::OfferDone { lane, failed_topics, interrupted_topics };
         self.send_frame(peer, PeerFrame::Replication(frame));
     }
 }

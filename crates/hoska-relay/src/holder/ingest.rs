@@ -10,6 +10,7 @@ use hoska_wire::placement::get_partition;
 use hoska_wire::{Class, Envelope, EventId, Topic};
 
 use super::Holder;
+use super::pull::Purpose;
 use super::staging::Staging;
 use crate::cost::get_publish_cost;
 use crate::endpoint::Time;
@@ -126,10 +127,10 @@ impl Holder {
             self.staged_pushes.extend(live.cloned());
         }
         if !is_home {
-            self.pull_control_history(topic, now)?;
+            self.pull_control_history(topic)?;
         }
         if self.ingest.requested_ids.insert(dependency) {
-            self.pull_events(topic, &missing, now)?;
+            self.pull_events(topic, &missing, Purpose::Dependencies)?;
         }
         self.respond_to_publish(publish.request, Err(Refusal::MissingDependencies(missing)));
         if self.ingest.parked_cost < MAX_PARKED_COST {

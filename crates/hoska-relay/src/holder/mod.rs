@@ -78,7 +78,7 @@ impl Holder {
         let mut holder = Self {
             context,
             topology,
-            progress: Progress::load(writer.store(), now)?,
+            progress: Progress::load(writer.store())?,
             retention: Retention::new(writer.time(), now),
             writer,
             peers: BTreeMap::new(),
@@ -106,16 +106,17 @@ impl Holder {
             HolderInput::Publish(request, envelopes) => {
                 self.ingest_publish(request, &envelopes, now)
             }
-            HolderInput::Replication(peer, frame) => {
-                self.handle_replication_frame(peer, frame, now)?
-            }
+            HolderInput::Replication(peer, frame) => self.handle_replication_frame(peer, frame)?,
             HolderInput::ReadDigests(topics) => self.requested_digests.extend(topics),
-            HolderInput::LinkUp(peer) => self.add_peer(peer, now)?,
-            HolderInput::LinkDown(id) => self.remove_peer(id, now)?,
+            HolderInput::RequestCopyReport(peer, request_id) => {
+                self.start_copy_reports(peer.id, request_id)?
+            }
+            HolderInput::LinkUp(peer) => self.add_peer(peer)?,
+            HolderInput::LinkDown(id) => self.remove_peer(id)?,
             HolderInput::ActiveStandIns(active_stand_ins) => {
                 self.set_active_stand_ins(active_stand_ins)?
             }
-            HolderInput::Topology(topology) => self.set_topology(topology, now)?,
+            HolderInput::Topology(topology) => self.set_topology(topology)?,
             HolderInput::Damaged(events) => self.record_damage(events)?,
             HolderInput::Scrubbed(cursor) => self.finish_scrub(cursor)?,
             HolderInput::Probe => self.send_to_router(RouterInput::HolderProbed),
@@ -133,7 +134,7 @@ impl Holder {
     }
 
     /// Syncs the staged events to disk, and then sends everything that waited for that.
-    pub fn commit(&mut self, now: Time) -> Result<()> {
+    pub fn commit(&mut self) -> Result<()> {
         let staged_length = self.writer.staged_length();
         let changes = std::mem::take(&mut self.staged_changes);
         let pushes = std::mem::take(&mut self.staged_pushes);
@@ -141,9 +142,10 @@ impl Holder {
             Ok(digest_changes) => digest_changes,
             Err(StorageError::Full) => {
                 self.space.record_failed_commit(staged_length);
+                self.report_space();
                 self.refuse_uncommitted_publishes();
                 self.send_digests()?;
-                return self.interrupt_uncommitted_pulls(now);
+                return self.interrupt_uncommitted_pulls();
             }
             Err(error) => return Err(error),
         };
@@ -160,7 +162,7 @@ impl Holder {
         self.report_size();
         self.acknowledge_publishes();
         self.send_digests()?;
-        self.continue_committed_pulls(now)
+        self.continue_committed_pulls()
     }
 
     pub fn advance(&mut self, now: Time) -> Result<()> {
@@ -173,13 +175,13 @@ impl Holder {
             self.next_maintenance = now + MAINTENANCE_INTERVAL;
             self.measure_free_space()?;
             self.expire_parked_publishes(now);
-            self.interrupt_expired_pulls(now)?;
+            self.report_overdue_offers();
             self.offer_changes()?;
-            self.request_repairs(now)?;
+            self.request_repairs()?;
             self.start_scrub();
         }
         if is_maintenance_due || self.progress.is_stale() {
-            self.update_progress(now);
+            self.update_progress();
         }
         self.writer.set_time(self.retention.get_store_time(now));
         self.advance_sweep(now)
@@ -204,45 +206,37 @@ impl Holder {
         Ok(())
     }
 
-    fn handle_replication_frame(
-        &mut self,
-        peer: Peer,
-        frame: ReplicationFrame,
-        now: Time,
-    ) -> Result<()> {
+    fn handle_replication_frame(&mut self, peer: Peer, frame: ReplicationFrame) -> Result<()> {
         match frame {
-            ReplicationFrame::Offer { lane, items } => self.accept_offer(peer, lane, items, now),
-            ReplicationFrame::OfferDone { lane, failed_topics } => {
-                self.finish_offer(peer, lane, failed_topics)
+            ReplicationFrame::Offer { lane, items } => self.accept_offer(peer, lane, items),
+            ReplicationFrame::OfferDone { lane, failed_topics, interrupted_topics } => {
+                self.finish_offer(peer, lane, failed_topics, interrupted_topics)
             }
             ReplicationFrame::Pulled { request_id, result } => {
-                self.handle_pull_response(peer, request_id, result.ok(), now)
+                self.handle_pull_response(peer, request_id, result.ok())
             }
         }
     }
 
-    fn add_peer(&mut self, peer: Peer, now: Time) -> Result<()> {
-        self.progress.add_peer(peer.id, now);
+    fn add_peer(&mut self, peer: Peer) -> Result<()> {
         self.peers.insert(peer.id, Offers::new(peer));
         self.continue_scan(peer.id)?;
-        self.update_progress(now);
+        self.update_progress();
         Ok(())
     }
 
-    fn remove_peer(&mut self, id: RelayId, now: Time) -> Result<()> {
+    fn remove_peer(&mut self, id: RelayId) -> Result<()> {
         self.peers.remove(&id);
-        self.progress.remove_peer(id);
         self.accepted.remove_peer(id);
-        self.interrupt_pulls_from(id, now)?;
-        self.update_progress(now);
+        self.interrupt_pulls_from(id)?;
+        self.update_progress();
         Ok(())
     }
 
-    fn set_topology(&mut self, topology: Arc<Topology>, now: Time) -> Result<()> {
+    fn set_topology(&mut self, topology: Arc<Topology>) -> Result<()> {
         self.topology = topology;
-        self.progress.expect_new_scans(now);
         self.list_peer_ids().into_iter().try_for_each(|id| self.restart_scan(id))?;
-        self.update_progress(now);
+        self.update_progress();
         Ok(())
     }
 

@@ -4,22 +4,29 @@
 //! After that only changed buckets are offered, so idle topics cost nothing. Stand-ins and former
 //! homes offer like any other relay, which is all that handover takes. While no home of a partition
 //! is reachable, its stand-ins get offers too, so that each has what any relay of their side stores.
+//!
+//! Only the sender knows what it has not offered yet, so it reports to each peer which partitions
+//! that peer has copied. The peer's completeness follows from these reports.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use hoska_wire::placement::{PARTITION_COUNT, Partition, get_partition};
 use hoska_wire::{RelayId, Topic};
 
 use super::Holder;
 use crate::message::Peer;
-use crate::protocol::{Lane, OfferItem, PeerFrame, ReplicationFrame, ScanProgress};
+use crate::protocol::{
+    CopyReport, Lane, OfferItem, PeerFrame, PeerRequestId, ReplicationFrame, ScanProgress,
+};
 use crate::storage::Result;
 use crate::store::{Bucket, FIRST_TOPIC, TopicCursor};
-use crate::topology::{ActiveStandIns, iter_partitions};
+use crate::topology::{ActiveStandIns, PartitionSet, iter_partitions};
 
 pub(super) const MAX_OFFER_ITEMS: usize = 1024;
 /// A peer that falls further behind gets a new scan, which needs no memory.
 const MAX_CHANGES: usize = 65_536;
+/// A peer that has not confirmed an offer after this many maintenance intervals counts as behind.
+const MAX_OFFER_AGE: u32 = 10;
 const SCAN_START: TopicCursor = (0, FIRST_TOPIC);
 
 /// Events that a peer may lack.
@@ -56,6 +63,17 @@ pub(super) struct Offers {
     /// The last change offered. The next offer starts after it, so that every topic gets a turn.
     last_change: Change,
     outstanding_changes: Vec<(Change, u64)>,
+    /// The maintenance intervals since `outstanding_changes` were offered.
+    outstanding_age: u32,
+    /// The keys of `changes` that the peer must confirm before it counts as having copied their partitions.
+    awaited_changes: BTreeSet<Change>,
+    /// The partitions of such changes among `outstanding_changes`.
+    awaited_outstanding: PartitionSet,
+    /// The partitions whose changes were dropped in favor of the scan.
+    awaited_scan: PartitionSet,
+    /// The peer's last request for reports.
+    request_id: Option<PeerRequestId>,
+    last_report: Option<CopyReport>,
 }
 
 impl Offers {
@@ -68,6 +86,12 @@ impl Offers {
             changes: Changes::new(),
             last_change: Change::for_topic(FIRST_TOPIC),
             outstanding_changes: Vec::new(),
+            outstanding_age: 0,
+            awaited_changes: BTreeSet::new(),
+            awaited_outstanding: PartitionSet::default(),
+            awaited_scan: PartitionSet::default(),
+            request_id: None,
+            last_report: None,
         }
     }
 
@@ -83,9 +107,36 @@ impl Offers {
         self.changes.keys().chain(self.outstanding_changes.iter().map(|(change, _)| change))
     }
 
-    fn reset_scan(&mut self) {
+    /// Restarts the scan, and forgets the changes outside `partitions`.
+    fn reset_scan(&mut self, partitions: PartitionSet) {
         (self.scan_cursor, self.scanned_partitions) = (Some(SCAN_START), 0);
-        self.changes.clear();
+        if self.changes.len() > MAX_CHANGES {
+            self.awaited_scan = self.awaited_scan | collect_partitions(self.changes.keys());
+            self.changes.clear();
+        }
+        self.changes.retain(|change, _| partitions.contains(get_partition(&change.topic)));
+        self.awaited_changes.retain(|change| self.changes.contains_key(change));
+    }
+
+    /// Reports `partitions` as pending until the peer has confirmed their current changes.
+    fn await_changes(&mut self, partitions: PartitionSet) {
+        let is_selected = |change: &&Change| partitions.contains(get_partition(&change.topic));
+        self.awaited_changes.extend(self.changes.keys().filter(is_selected));
+        let outstanding = self.outstanding_changes.iter().map(|(change, _)| change);
+        self.awaited_outstanding =
+            self.awaited_outstanding | (collect_partitions(outstanding) & partitions);
+    }
+
+    /// Returns the peer's report if it has changed.
+    fn update_report(&mut self, directory_version: u64) -> Option<CopyReport> {
+        let report = CopyReport {
+            request_id: self.request_id?,
+            scan: ScanProgress { directory_version, next_partition: self.scanned_partitions },
+            pending: collect_partitions(&self.awaited_changes)
+                | self.awaited_outstanding
+                | self.awaited_scan,
+        };
+        (self.last_report.replace(report) != Some(report)).then_some(report)
     }
 
     fn add_topics(&mut self, topics: impl Iterator<Item = Topic>) {
@@ -102,7 +153,14 @@ impl Offers {
         if let Some(&(change, _)) = self.outstanding_changes.last() {
             self.last_change = change;
         }
+        let outstanding = self.outstanding_changes.iter().map(|(change, _)| change);
+        let awaited = outstanding.filter(|change| self.awaited_changes.remove(change));
+        (self.awaited_outstanding, self.outstanding_age) = (collect_partitions(awaited), 0);
     }
+}
+
+fn collect_partitions<'a>(changes: impl IntoIterator<Item = &'a Change>) -> PartitionSet {
+    changes.into_iter().map(|change| get_partition(&change.topic)).collect()
 }
 
 impl Holder {
@@ -167,8 +225,10 @@ impl Holder {
 
     pub(super) fn restart_scan(&mut self, id: RelayId) -> Result<()> {
         if let Some(offers) = self.peers.get_mut(&id) {
-            offers.reset_scan();
+            let stand_in_partitions = self.active_stand_ins.get(&id).copied().unwrap_or_default();
+            offers.reset_scan(self.topology.list_home_partitions(&id) | stand_in_partitions);
         }
+        self.send_copy_report(id);
         self.continue_scan(id)
     }
 
@@ -224,25 +284,74 @@ impl Holder {
         peer: Peer,
         lane: Lane,
         failed_topics: Vec<Topic>,
+        interrupted_topics: Vec<Topic>,
     ) -> Result<()> {
         let Some(offers) = self.peers.get_mut(&peer.id) else { return Ok(()) };
         let has_failures = !failed_topics.is_empty();
         offers.add_topics(failed_topics.into_iter().take(MAX_OFFER_ITEMS));
+        let interrupted = interrupted_topics.into_iter().map(Change::for_topic);
+        offers.awaited_changes.extend(interrupted.filter(|key| offers.changes.contains_key(key)));
+        let mut is_offer_due = false;
         match lane {
             Lane::Recent => {
-                let was_truncated = offers.outstanding_changes.len() == MAX_OFFER_ITEMS;
+                is_offer_due = offers.outstanding_changes.len() == MAX_OFFER_ITEMS;
                 offers.outstanding_changes.clear();
-                if was_truncated && !has_failures { self.offer_changes_to(peer.id) } else { Ok(()) }
+                offers.awaited_outstanding = PartitionSet::default();
             }
             Lane::Scan(progress) => {
                 offers.is_scan_offer_outstanding = false;
                 // After a reset, this confirms an offer of the previous scan.
                 if offers.scan_cursor != Some(SCAN_START) {
-                    offers.scanned_partitions = progress.next_partition;
+                    let end = progress.next_partition.min(PARTITION_COUNT);
+                    let scanned = (offers.scanned_partitions..end).collect();
+                    offers.scanned_partitions = end;
+                    offers.awaited_scan = offers.awaited_scan - scanned;
+                    // The peer has refused the publishes whose dependencies it was still copying.
+                    offers.await_changes(scanned);
                 }
                 self.progress.mark_stale();
-                self.continue_scan(peer.id)
             }
+        }
+        if (is_offer_due || !offers.awaited_changes.is_empty()) && !has_failures {
+            self.offer_changes_to(peer.id)?;
+        }
+        self.send_copy_report(peer.id);
+        self.continue_scan(peer.id)
+    }
+
+    /// Reports to the relay `id` until it has copied everything that is stored now.
+    pub(super) fn start_copy_reports(
+        &mut self,
+        id: RelayId,
+        request_id: PeerRequestId,
+    ) -> Result<()> {
+        let Some(offers) = self.peers.get_mut(&id) else { return Ok(()) };
+        offers.request_id = Some(request_id);
+        offers.await_changes(PartitionSet::ALL);
+        self.send_copy_report(id);
+        self.offer_changes_to(id)
+    }
+
+    /// Tells the peers whose copying lags that they are behind. Runs once per maintenance interval.
+    pub(super) fn report_overdue_offers(&mut self) {
+        for id in self.list_peer_ids() {
+            let offers = self.peers.get_mut(&id);
+            if let Some(offers) = offers.filter(|offers| !offers.outstanding_changes.is_empty()) {
+                offers.outstanding_age += 1;
+                if offers.outstanding_age >= MAX_OFFER_AGE {
+                    offers.await_changes(PartitionSet::ALL);
+                    self.send_copy_report(id);
+                }
+            }
+        }
+    }
+
+    fn send_copy_report(&mut self, id: RelayId) {
+        if let Some(offers) = self.peers.get_mut(&id)
+            && let Some(report) = offers.update_report(self.topology.directory().version)
+        {
+            let peer = offers.peer;
+            self.send_frame(peer, PeerFrame::CopyReport(report));
         }
     }
 }

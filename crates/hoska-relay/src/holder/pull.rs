@@ -1,28 +1,30 @@
 //! Copies the events of one topic that a peer has.
 //!
-//! A pull has one request outstanding, and continues after each page is committed.
+//! A pull has one request outstanding, and continues after each page is committed. It has no
+//! timeout, which would discard every page of a slow link: a peer answers each request, and the
+//! end of its link ends its pulls.
 
 use std::collections::{BTreeMap, BTreeSet, HashSet, VecDeque};
-use std::time::Duration;
 
 use hoska_wire::frame::{EnvelopeBatch, Refusal};
 use hoska_wire::placement::get_partition;
-use hoska_wire::{Envelope, EventId, RelayId, Topic};
+use hoska_wire::{Envelope, Epoch, EventId, RelayId, Topic};
 
 use super::Holder;
 use super::pull_work::PullWork;
 use super::staging::Staging;
-use crate::endpoint::Time;
 use crate::message::Peer;
 use crate::protocol::{Lane, PeerFrame, PullResponse, parse_publish};
 use crate::storage::Result;
 use crate::store::{Bucket, ExpiryFilter};
 
-const PULL_TIMEOUT: Duration = Duration::from_secs(10);
-/// Further dependencies are not requested; anti-entropy or the publishing device supplies them.
-const MAX_PULL_COUNT: usize = 1024;
-/// The most bytes of events that one pull keeps while it fetches their dependencies.
+/// The most pulls from one peer apart from those of its offers. Further dependencies are not
+/// requested; anti-entropy or the publishing device supplies them.
+const MAX_PULL_COUNT: usize = 512;
+/// The most bytes of events that one pull keeps while it fetches their dependencies. Of further
+/// events it keeps the IDs, and requests them again.
 const MAX_DEFERRED_LENGTH: usize = 2 << 20;
+const MAX_DEFERRED_COUNT: usize = 65_536;
 /// A pull of recent events pushes this many. Those of a scan may be too old for edges to discard as
 /// duplicates, so it pushes none. Checkpoints cover the rest.
 const MAX_PUSHED_EVENTS: usize = 4096;
@@ -35,19 +37,20 @@ pub(super) struct Pulls {
     active: BTreeMap<PullId, Pull>,
     /// The pulls that continue after the next commit.
     uncommitted: Vec<PullId>,
-    /// The topics whose control events this relay is copying as a stand-in.
-    copied_topics: BTreeSet<Topic>,
+    /// The number of active pulls from each peer, without those of its offers.
+    counts: BTreeMap<RelayId, usize>,
+    /// The active pulls of which a peer and topic has at most one.
+    exclusive: BTreeSet<(RelayId, Topic, Purpose)>,
     next_id: PullId,
 }
 
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Purpose {
-    Offer {
-        lane: Lane,
-        is_whole_topic: bool,
-    },
-    /// Missing dependencies, or replacements for damaged records.
-    Events,
+    Offer(Lane),
+    /// What a publish waits for.
+    Dependencies,
+    /// Replacements for records that are damaged or lack wraps.
+    Repair,
     /// What a stand-in needs before it can save anything.
     ControlHistory,
 }
@@ -69,10 +72,12 @@ struct Pull {
     work: PullWork,
     expiry_filter: ExpiryFilter,
     /// Events by a dependency that is in another bucket. They do not hold up the other events.
-    deferred: BTreeMap<EventId, BTreeMap<EventId, Envelope>>,
+    /// An envelope is `None` beyond [`MAX_DEFERRED_LENGTH`].
+    deferred: BTreeMap<EventId, BTreeMap<EventId, (Epoch, Option<Envelope>)>>,
     deferred_length: usize,
-    /// When the outstanding request times out. `None` while the pull waits for a commit.
-    deadline: Option<Time>,
+    deferred_count: usize,
+    /// False while the pull waits for a commit.
+    has_request: bool,
     /// How many more events are pushed to subscribers.
     push_quota: usize,
     outcome: Outcome,
@@ -80,7 +85,7 @@ struct Pull {
 
 impl Pull {
     fn defer_event(&mut self, envelope: Envelope, dependency: EventId) {
-        if self.deferred_length > MAX_DEFERRED_LENGTH {
+        if self.deferred_count == MAX_DEFERRED_COUNT {
             self.outcome = Outcome::Interrupted;
             return;
         }
@@ -89,22 +94,31 @@ impl Pull {
             BTreeMap::new()
         });
         waiting.entry(envelope.id()).or_insert_with(|| {
-            self.deferred_length += envelope.bytes().len();
-            envelope
+            let epoch = envelope.header().epoch;
+            let kept = (self.deferred_length < MAX_DEFERRED_LENGTH).then_some(envelope);
+            self.deferred_length += kept.as_ref().map_or(0, |envelope| envelope.bytes().len());
+            self.deferred_count += 1;
+            (epoch, kept)
         });
     }
 
     fn release_deferred(&mut self, dependency: EventId, queue: &mut VecDeque<Envelope>) {
-        for envelope in self.deferred.remove(&dependency).unwrap_or_default().into_values() {
-            self.deferred_length -= envelope.bytes().len();
-            queue.push_back(envelope);
+        let waiting = self.deferred.remove(&dependency).unwrap_or_default();
+        self.deferred_count -= waiting.len();
+        for (id, (_, envelope)) in waiting {
+            if let Some(envelope) = envelope {
+                self.deferred_length -= envelope.bytes().len();
+                queue.push_back(envelope);
+            } else {
+                self.work.ids.push_front(id);
+            }
         }
     }
 
     fn get_final_outcome(&self) -> Outcome {
         // A peer that has rebuilt its index lists expired replies whose parents no relay has.
         let mut deferred = self.deferred.values().flat_map(BTreeMap::values);
-        let is_partial = deferred.any(|event| event.header().epoch >= self.expiry_filter.horizon);
+        let is_partial = deferred.any(|(epoch, _)| *epoch >= self.expiry_filter.horizon);
         self.outcome.max(if is_partial { Outcome::Partial } else { Outcome::Complete })
     }
 
@@ -128,24 +142,42 @@ impl Pull {
 
 impl Holder {
     /// Asks the other homes for events.
-    pub(super) fn pull_events(&mut self, topic: Topic, ids: &[EventId], now: Time) -> Result<()> {
-        let free_count = MAX_PULL_COUNT.saturating_sub(self.pulls.active.len());
-        for peer in self.list_linked_homes(&topic).into_iter().take(free_count) {
-            self.start_pull(peer, topic, Purpose::Events, PullWork::for_events(ids), now)?;
-        }
-        Ok(())
+    pub(super) fn pull_events(
+        &mut self,
+        topic: Topic,
+        ids: &[EventId],
+        purpose: Purpose,
+    ) -> Result<()> {
+        let mut peers = self.list_linked_homes(&topic).into_iter();
+        peers.try_for_each(|peer| {
+            self.try_start_pull(peer, topic, purpose, PullWork::for_events(ids))
+        })
     }
 
     /// Copies all control events from a home. By ID, a chain of keys takes a round trip for each.
-    pub(super) fn pull_control_history(&mut self, topic: Topic, now: Time) -> Result<()> {
-        if self.pulls.active.len() < MAX_PULL_COUNT
-            && let Some(&peer) = self.list_linked_homes(&topic).first()
-            && self.pulls.copied_topics.insert(topic)
+    pub(super) fn pull_control_history(&mut self, topic: Topic) -> Result<()> {
+        let Some(&peer) = self.list_linked_homes(&topic).first() else { return Ok(()) };
+        let work = PullWork::for_buckets(Bucket::LAST_CONTROL);
+        self.try_start_pull(peer, topic, Purpose::ControlHistory, work)
+    }
+
+    /// Starts a pull unless `peer` has too many, or one that does the same work.
+    fn try_start_pull(
+        &mut self,
+        peer: Peer,
+        topic: Topic,
+        purpose: Purpose,
+        work: PullWork,
+    ) -> Result<()> {
+        let count = self.pulls.counts.entry(peer.id).or_default();
+        if *count == MAX_PULL_COUNT
+            || (purpose != Purpose::Dependencies
+                && !self.pulls.exclusive.insert((peer.id, topic, purpose)))
         {
-            let work = PullWork::for_buckets(Bucket::LAST_CONTROL);
-            self.start_pull(peer, topic, Purpose::ControlHistory, work, now)?;
+            return Ok(());
         }
-        Ok(())
+        *count += 1;
+        self.start_pull(peer, topic, purpose, work)
     }
 
     pub(super) fn start_pull(
@@ -154,14 +186,13 @@ impl Holder {
         topic: Topic,
         purpose: Purpose,
         work: PullWork,
-        now: Time,
     ) -> Result<()> {
         let is_home = self.topology.is_home(&self.context.id, get_partition(&topic));
         let push_quota = match purpose {
             // A stand-in starts empty, so the dependencies that it lacks are history to subscribers.
-            Purpose::Events if !is_home => 0,
-            Purpose::Offer { lane: Lane::Recent, .. } | Purpose::Events => MAX_PUSHED_EVENTS,
-            Purpose::Offer { .. } | Purpose::ControlHistory => 0,
+            Purpose::Dependencies | Purpose::Repair if !is_home => 0,
+            Purpose::Offer(Lane::Scan(_)) | Purpose::ControlHistory => 0,
+            _ => MAX_PUSHED_EVENTS,
         };
         let pull = Pull {
             peer,
@@ -171,23 +202,25 @@ impl Holder {
             expiry_filter: self.get_expiry_filter(&peer.id, &topic)?,
             deferred: BTreeMap::new(),
             deferred_length: 0,
-            deadline: None,
+            deferred_count: 0,
+            has_request: false,
             push_quota,
             outcome: Outcome::Complete,
         };
         self.pulls.next_id += 1;
-        self.continue_pull(self.pulls.next_id, pull, now)
+        self.continue_pull(self.pulls.next_id, pull)
     }
 
     /// Sends the next request of a pull, or finishes it.
-    fn continue_pull(&mut self, request_id: PullId, mut pull: Pull, now: Time) -> Result<()> {
+    fn continue_pull(&mut self, request_id: PullId, mut pull: Pull) -> Result<()> {
         let Pull { topic, expiry_filter, .. } = pull;
         let Some(request) = pull.work.build_request(self.writer.store(), topic, expiry_filter)?
         else {
-            return self.finish_pull(&pull, pull.get_final_outcome(), now);
+            return self.finish_pull(&pull, pull.get_final_outcome());
         };
-        pull.deadline = Some(now + PULL_TIMEOUT);
-        self.send_frame(pull.peer, PeerFrame::Pull { request_id, topic, request });
+        pull.has_request = true;
+        let is_scan = matches!(pull.purpose, Purpose::Offer(Lane::Scan(_)));
+        self.send_frame(pull.peer, PeerFrame::Pull { request_id, topic, request, is_scan });
         self.pulls.active.insert(request_id, pull);
         Ok(())
     }
@@ -198,10 +231,8 @@ impl Holder {
         peer: Peer,
         id: PullId,
         response: Option<PullResponse>,
-        now: Time,
     ) -> Result<()> {
-        let is_expected =
-            |_: &PullId, pull: &mut Pull| pull.peer == peer && pull.deadline.is_some();
+        let is_expected = |_: &PullId, pull: &mut Pull| pull.peer == peer && pull.has_request;
         let Some((_, mut pull)) = self.pulls.active.extract_if(id..=id, is_expected).next() else {
             return Ok(());
         };
@@ -218,10 +249,10 @@ impl Holder {
                 pull.work.bucket_range = next.filter(|next| *next > first).map(|next| [next, last]);
                 pull.work.buckets = buckets.into();
             }
-            _ => return self.finish_pull(&pull, Outcome::Interrupted, now),
+            _ => return self.finish_pull(&pull, Outcome::Interrupted),
         }
         // The pull may rely on events that are only staged.
-        pull.deadline = None;
+        pull.has_request = false;
         self.pulls.active.insert(id, pull);
         self.pulls.uncommitted.push(id);
         Ok(())
@@ -253,40 +284,34 @@ impl Holder {
         Ok(())
     }
 
-    pub(super) fn continue_committed_pulls(&mut self, now: Time) -> Result<()> {
+    pub(super) fn continue_committed_pulls(&mut self) -> Result<()> {
         for id in std::mem::take(&mut self.pulls.uncommitted) {
             if let Some(pull) = self.pulls.active.remove(&id) {
-                self.continue_pull(id, pull, now)?;
+                self.continue_pull(id, pull)?;
             }
         }
         Ok(())
     }
 
-    fn finish_pull(&mut self, pull: &Pull, outcome: Outcome, now: Time) -> Result<()> {
-        if pull.purpose == Purpose::ControlHistory {
-            self.pulls.copied_topics.remove(&pull.topic);
+    fn finish_pull(&mut self, pull: &Pull, outcome: Outcome) -> Result<()> {
+        if let Purpose::Offer(lane) = pull.purpose {
+            return self.finish_offered_pull(pull.peer, lane, pull.topic, outcome);
         }
-        let Purpose::Offer { lane, is_whole_topic } = pull.purpose else { return Ok(()) };
-        if is_whole_topic && outcome != Outcome::Interrupted {
-            self.progress.record_pull(pull.peer.id, pull.topic);
-        }
-        self.finish_offered_pull(pull.peer, lane, pull.topic, outcome, now)
+        self.pulls.counts.entry(pull.peer.id).and_modify(|count| *count -= 1);
+        self.pulls.exclusive.remove(&(pull.peer.id, pull.topic, pull.purpose));
+        Ok(())
     }
 
-    pub(super) fn interrupt_expired_pulls(&mut self, now: Time) -> Result<()> {
-        self.interrupt_pulls(|pull| pull.deadline.is_some_and(|deadline| deadline <= now), now)
+    pub(super) fn interrupt_uncommitted_pulls(&mut self) -> Result<()> {
+        self.interrupt_pulls(|pull| !pull.has_request)
     }
 
-    pub(super) fn interrupt_uncommitted_pulls(&mut self, now: Time) -> Result<()> {
-        self.interrupt_pulls(|pull| pull.deadline.is_none(), now)
+    pub(super) fn interrupt_pulls_from(&mut self, id: RelayId) -> Result<()> {
+        self.interrupt_pulls(|pull| pull.peer.id == id)
     }
 
-    pub(super) fn interrupt_pulls_from(&mut self, id: RelayId, now: Time) -> Result<()> {
-        self.interrupt_pulls(|pull| pull.peer.id == id, now)
-    }
-
-    fn interrupt_pulls(&mut self, is_selected: impl Fn(&Pull) -> bool, now: Time) -> Result<()> {
+    fn interrupt_pulls(&mut self, is_selected: impl Fn(&Pull) -> bool) -> Result<()> {
         let pulls: Vec<_> = self.pulls.active.extract_if(.., |_, pull| is_selected(pull)).collect();
-        pulls.iter().try_for_each(|(_, pull)| self.finish_pull(pull, Outcome::Interrupted, now))
+        pulls.iter().try_for_each(|(_, pull)| self.finish_pull(pull, Outcome::Interrupted))
     }
 }

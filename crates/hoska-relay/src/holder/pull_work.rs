@@ -7,11 +7,9 @@ use std::collections::{HashSet, VecDeque};
 
 use hoska_wire::{EventId, Fingerprint, Topic};
 
-use crate::protocol::{OfferItem, PullRequest};
+use crate::protocol::{MAX_REQUESTED_IDS, OfferItem, PullRequest};
 use crate::storage::Result;
 use crate::store::{Bucket, ExpiryFilter, Listing, Store, StoreWriter};
-
-const MAX_REQUESTED_IDS: usize = 2048;
 
 /// The next request is for the first field that is not empty.
 #[derive(Default)]

@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use hoska_wire::{EventId, Topic};
 
 use super::Holder;
-use crate::endpoint::Time;
+use super::pull::Purpose;
 use crate::message::{Message, ReadJob};
 use crate::storage::Result;
 use crate::store::ScrubCursor;
@@ -45,7 +45,7 @@ impl Holder {
         }
     }
 
-    pub(super) fn request_repairs(&mut self, now: Time) -> Result<()> {
+    pub(super) fn request_repairs(&mut self) -> Result<()> {
         let damaged = &self.writer.store().damaged;
         let mut requested_ids = std::mem::take(&mut self.repairs.missing_wraps);
         let mut damaged_count = 0;
@@ -61,7 +61,7 @@ impl Holder {
         }
         self.context.metrics.damaged_events.set(damaged_count);
         for (topic, ids) in requested_ids {
-            self.pull_events(topic, &Vec::from_iter(ids), now)?;
+            self.pull_events(topic, &Vec::from_iter(ids), Purpose::Repair)?;
         }
         Ok(())
     }

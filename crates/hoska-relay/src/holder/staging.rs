@@ -32,6 +32,10 @@ impl Holder {
         if self.is_redundant(envelope)? || self.context.is_omitted(envelope) {
             return Ok(Staging::Known);
         }
+        if self.is_full() {
+            self.report_space();
+            return Ok(Staging::Refused(FULL));
+        }
         if let Some(rejection) = self.find_rejection(envelope)? {
             return Ok(rejection);
         }
@@ -66,9 +70,6 @@ impl Holder {
     /// Checks only what every device also requires, or devices could hold an event that no relay
     /// accepts. The epoch matters because it decides which devices download the event.
     fn find_rejection(&self, envelope: &Envelope) -> Result<Option<Staging>> {
-        if self.is_full() {
-            return Ok(Some(Staging::Refused(FULL)));
-        }
         let (id, header) = (envelope.id(), envelope.header());
         let refuse = |reason| Ok(Some(Staging::Refused(Refusal::Invalid(reason))));
         let mut epochs = Vec::new();

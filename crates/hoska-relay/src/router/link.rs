@@ -8,6 +8,7 @@ use hoska_wire::RelayId;
 use hoska_wire::codec::{self, DecodeError};
 
 use super::Router;
+use super::completeness::GAP_TIMEOUT;
 use super::link_output::LinkOutput;
 use crate::endpoint::{ConnectionKey, OUTPUT_CHUNK_LENGTH, OutputState, Time, Traffic};
 use crate::message::{HolderInput, Message, Peer};
@@ -64,12 +65,14 @@ impl Link {
         self.phase == Phase::Closing
     }
 
-    pub fn buffer_input(&mut self, bytes: &[u8], now: Time) {
-        // An unadmitted peer cannot extend its time by sending slowly.
-        if self.phase == Phase::Admitted {
-            self.last_received = now;
-        }
+    /// Returns the peer's ID if `bytes` end a gap.
+    pub fn buffer_input(&mut self, bytes: &[u8], now: Time) -> Option<RelayId> {
         self.input.extend_from_slice(bytes);
+        // An unadmitted peer cannot extend its time by sending slowly.
+        if self.phase != Phase::Admitted {
+            return None;
+        }
+        (now > std::mem::replace(&mut self.last_received, now) + GAP_TIMEOUT).then_some(self.id)
     }
 
     /// Returns the next frame, or `None` if it is incomplete.
@@ -158,7 +161,7 @@ impl Router {
         match (link.phase, frame) {
             (Phase::Admitted, frame) => self.handle_frame(peer, frame, now),
             (_, PeerFrame::Directory(signed)) => {
-                self.update_directory(signed);
+                self.update_directory(signed, now);
                 self.greet_if_known(connection);
                 self.admit_link(peer, connection, now);
             }
@@ -181,6 +184,7 @@ impl Router {
         self.informed_relays.insert(peer.id);
         self.context.metrics.connected_relays.set(self.peers.len() as i64);
         self.send_to_holder(HolderInput::LinkUp(peer));
+        self.add_source(peer, now);
     }
 
     pub(super) fn begin_close(&mut self, connection: ConnectionKey, reason: &str) {
@@ -197,7 +201,7 @@ impl Router {
         self.context.metrics.connected_relays.set(self.peers.len() as i64);
         self.serving.remove_edge(peer);
         self.send_to_holder(HolderInput::LinkDown(peer.id));
-        self.are_routes_stale = true;
+        (self.are_routes_stale, self.is_completeness_stale) = (true, true);
     }
 
     pub(super) fn set_peer_state(&mut self, peer: Peer, state: HolderState) {
@@ -222,6 +226,12 @@ impl Router {
         peer.link.is_none_or(|connection| self.links.get(connection).is_some_and(is_responsive))
     }
 
+    /// Returns true if the relay `id` has a link that is not in a gap.
+    pub(super) fn is_heard(&self, id: &RelayId, now: Time) -> bool {
+        let link = self.peers.get(id).and_then(|connection| self.links.get(*connection));
+        link.is_some_and(|link| now <= link.last_received + GAP_TIMEOUT)
+    }
+
     pub(super) fn is_suspect(&self, peer: Peer, now: Time) -> bool {
         let is_silent = |link: &Link| now > link.last_received + SUSPICION_TIMEOUT;
         peer.link.is_some_and(|connection| self.links.get(connection).is_none_or(is_silent))
@@ -238,6 +248,10 @@ impl Router {
 
     pub(super) fn is_link_full(&self, peer: Peer, now: Time) -> bool {
         self.find_output(peer).is_some_and(|it| it.is_full(now)) && self.is_responsive(peer)
+    }
+
+    pub(super) fn get_backlog_length(&self, peer: Peer) -> usize {
+        self.find_output(peer).map_or(0, LinkOutput::get_backlog_length)
     }
 
     pub(super) fn is_congested(&self, peer: Peer, now: Time) -> bool {

@@ -10,7 +10,7 @@ use crate::protocol::{PeerFrame, PeerRequestId};
 
 /// A link with more or older unsent answers takes no more. They would arrive after their queries
 /// have timed out, and waste the bandwidth that the retries need.
-const MAX_BACKLOG_LENGTH: usize = 2 << 20;
+pub(super) const MAX_BACKLOG_LENGTH: usize = 2 << 20;
 const MAX_BACKLOG_AGE: Duration = Duration::from_secs(1);
 /// An answer that is still unsent is replaced by a refusal, before the edge's query times out.
 const ANSWER_TIMEOUT: Duration = Duration::from_millis(2500);
@@ -69,6 +69,10 @@ impl LinkOutput {
     pub fn is_full(&self, now: Time) -> bool {
         let live = &self.queues[Traffic::Live as usize];
         self.is_behind(now) && (live.length > MAX_LIVE_LENGTH || live.get_age(now) > MAX_LIVE_AGE)
+    }
+
+    pub fn get_backlog_length(&self) -> usize {
+        self.queues[Traffic::Backlog as usize].length
     }
 
     pub fn is_backlog_full(&self, now: Time) -> bool {

@@ -6,6 +6,7 @@
 
 mod admission;
 mod checkpoints;
+mod completeness;
 mod delivery;
 mod ledger;
 mod link;
@@ -13,6 +14,7 @@ mod link_output;
 mod outages;
 mod probe;
 mod publish;
+mod pull_queue;
 mod query;
 mod reports;
 mod root_cache;
@@ -29,6 +31,7 @@ use hoska_wire::signature::PublicKey;
 use hoska_wire::{RelayId, SignedDirectory};
 
 use self::checkpoints::Ledgers;
+use self::completeness::Completeness;
 use self::delivery::Deliveries;
 use self::link::Link;
 use self::probe::Probes;
@@ -68,8 +71,10 @@ pub(crate) struct Router {
     local_frames: VecDeque<PeerFrame>,
     /// The state of this relay as a holder.
     state: HolderState,
-    /// What peers were last told: `state`, without the partitions of which no other home is heard.
+    /// What peers were last told.
     advertised_state: HolderState,
+    completeness: Completeness,
+    is_completeness_stale: bool,
     routes: Vec<Route>,
     are_routes_stale: bool,
     reports: Reports,
@@ -95,6 +100,8 @@ impl Router {
     pub fn new(context: Arc<Context>, topology: Arc<Topology>, now: Time) -> Self {
         let mut router = Self {
             probes: Probes::new(context.shard_count),
+            completeness: Completeness::new(&context.id, &topology, now),
+            is_completeness_stale: true,
             context,
             topology,
             links: ConnectionTable::default(),
@@ -152,8 +159,15 @@ impl Router {
     /// Applies what the last input left to do: changes of routes, and frames to this relay.
     fn finish_step(&mut self, now: Time) {
         loop {
+            let is_readiness_stale = self.is_completeness_stale || self.are_routes_stale;
+            if std::mem::take(&mut self.is_completeness_stale) {
+                self.update_completeness(now);
+            }
             if std::mem::take(&mut self.are_routes_stale) {
                 self.update_routes(now);
+            }
+            if is_readiness_stale {
+                self.report_readiness();
             }
             let Some(frame) = self.local_frames.pop_front() else { return };
             self.handle_frame(self.get_local_peer(), frame, now);
@@ -162,7 +176,7 @@ impl Router {
 
     fn handle_frame(&mut self, peer: Peer, frame: PeerFrame, now: Time) {
         match frame {
-            PeerFrame::Directory(signed) => self.update_directory(signed),
+            PeerFrame::Directory(signed) => self.update_directory(signed, now),
             PeerFrame::State(state) => self.set_peer_state(peer, state),
             PeerFrame::Heartbeat => {}
             PeerFrame::Subscribe(topics) => self.serve_subscriptions(peer, topics),
@@ -195,9 +209,13 @@ impl Router {
             PeerFrame::PushBroadcast { topic, payload } => {
                 self.fan_out_broadcast(topic, payload, now)
             }
-            PeerFrame::Pull { request_id, topic, request } => {
-                self.serve_pull(PeerRequest { peer, request_id, topic }, request, now);
+            PeerFrame::Pull { request_id, topic, request, is_scan } => {
+                self.serve_pull(PeerRequest { peer, request_id, topic }, request, is_scan, now);
             }
+            PeerFrame::RequestCopyReport(request_id) => {
+                self.send_to_holder(HolderInput::RequestCopyReport(peer, request_id));
+            }
+            PeerFrame::CopyReport(report) => self.record_copy_report(peer, report),
             PeerFrame::Replication(frame) => {
                 self.send_to_holder(HolderInput::Replication(peer, frame));
             }
@@ -205,7 +223,7 @@ impl Router {
     }
 
     /// Adopts and distributes a directory if it is newer.
-    fn update_directory(&mut self, signed: SignedDirectory) {
+    fn update_directory(&mut self, signed: SignedDirectory, now: Time) {
         let Some(topology) = self.topology.try_update(signed).map(Arc::new) else { return };
         tracing::info!(version = topology.directory().version, "adopting a directory");
         self.topology = topology.clone();
@@ -221,6 +239,7 @@ impl Router {
         }
         self.send_to_holder(HolderInput::Topology(topology.clone()));
         self.messages.push(Message::Topology(topology));
+        self.update_home_partitions(now);
         self.are_routes_stale = true;
     }
 }
@@ -254,12 +273,10 @@ impl Endpoint for Router {
             RouterInput::Digests(digests) => {
                 digests.into_iter().for_each(|(topic, digest)| self.push_digest(topic, digest));
             }
-            RouterInput::Progress { complete, is_full } => {
-                self.set_state(HolderState { complete, is_full, ..self.state });
-            }
+            RouterInput::Full(is_full) => self.set_state(HolderState { is_full, ..self.state }),
             RouterInput::Ingested { topic, cost } => self.serving.release_publish(&topic, cost),
             RouterInput::HolderProbed => self.probes.finish_holder_probe(),
-            RouterInput::Directory(signed) => self.update_directory(signed),
+            RouterInput::Directory(signed) => self.update_directory(signed, now),
         }
         self.finish_step(now);
     }
@@ -270,7 +287,10 @@ impl Endpoint for Router {
 
     fn receive(&mut self, connection: ConnectionKey, bytes: &[u8], now: Time) {
         let Some(link) = self.links.get_mut(connection) else { return };
-        link.buffer_input(bytes, now);
+        if let Some(id) = link.buffer_input(bytes, now) {
+            self.request_copy_report(Peer { id, link: Some(connection) });
+            self.finish_step(now);
+        }
         while let Some(link) = self.links.get_mut(connection).filter(|link| !link.is_closing()) {
             match link.decode_frame() {
                 Ok(Some(frame)) => self.receive_frame(connection, frame, now),
@@ -299,7 +319,9 @@ impl Endpoint for Router {
         self.send_probes(now);
         let is_available = !self.is_shutting_down && !self.probes.is_holder_stalled(now);
         self.set_state(HolderState { is_available, ..self.state });
+        self.is_completeness_stale = true;
         self.finish_step(now);
+        self.advance_all_pulls(now);
         self.report_unreachable_relays(now);
         self.update_degradation(now);
         self.deliveries.remove_expired(now);

@@ -7,7 +7,7 @@ use hoska_wire::placement::{Partition, SAVED_RECEIPT_COUNT};
 
 use super::Router;
 use super::outages::Outages;
-use super::routes::Role;
+use super::routes::{Role, Route};
 use crate::endpoint::Time;
 use crate::message::{HolderInput, ShardInput};
 use crate::protocol::{HolderState, PeerFrame};
@@ -30,14 +30,19 @@ pub(super) struct Reports {
 
 impl Router {
     pub(super) fn set_state(&mut self, state: HolderState) {
-        if std::mem::replace(&mut self.state, state) != state {
-            self.are_routes_stale = true;
+        let previous = std::mem::replace(&mut self.state, state);
+        self.are_routes_stale |= previous != state;
+        if previous.can_store() != state.can_store() {
+            self.is_completeness_stale = true;
+            if state.can_store() {
+                // The others have saved events without this relay.
+                self.request_copy_reports();
+            }
         }
     }
 
     pub(super) fn advertise_state(&mut self) {
-        let complete = iter_partitions().filter(|partition| self.is_complete(*partition)).collect();
-        let state = HolderState { complete, ..self.state };
+        let state = self.state;
         if std::mem::replace(&mut self.advertised_state, state) != state {
             self.send_to_links(PeerFrame::State(state));
         }
@@ -88,14 +93,14 @@ impl Router {
     pub(super) fn report_readiness(&self) {
         let (id, metrics) = (&self.context.id, &self.context.metrics);
         let min_holder_count = SAVED_RECEIPT_COUNT.min(self.topology.get_homes(0).len());
-        let is_ready = |partition: Partition| {
-            let route = &self.routes[usize::from(partition)];
-            route.reaches_home()
-                && route.count_responsive_holders() >= min_holder_count
-                && (self.is_complete(partition) || !self.topology.is_home(id, partition))
+        let can_save = |route: &Route| {
+            route.reaches_home() && route.count_writable_holders() >= min_holder_count
         };
+        let is_ready = self.state.is_available
+            && self.completeness.is_caught_up()
+            && self.routes.iter().all(can_save);
         let directory = self.topology.directory();
-        metrics.ready.set((self.state.is_available && iter_partitions().all(is_ready)).into());
+        metrics.ready.set(is_ready.into());
         metrics.draining.set(directory.find_relay(id).is_none_or(|relay| relay.is_draining).into());
     }
 }

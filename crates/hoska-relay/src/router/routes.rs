@@ -42,8 +42,12 @@ impl Route {
         self.holders.iter().map(|holder| holder.peer)
     }
 
-    pub fn count_responsive_holders(&self) -> usize {
+    fn count_responsive_holders(&self) -> usize {
         self.holders.iter().filter(|holder| holder.is_responsive).count()
+    }
+
+    pub fn count_writable_holders(&self) -> usize {
+        self.holders.iter().filter(|holder| holder.is_responsive && !holder.is_full).count()
     }
 
     pub fn reaches_home(&self) -> bool {
@@ -75,22 +79,12 @@ impl Router {
         let stand_ins = if self.is_starting { &[] } else { self.topology.get_stand_ins(partition) };
         let peers = stand_ins.iter().filter_map(|id| self.find_peer(id));
         peers
-            .filter(|(peer, state)| {
-                state.is_available && !state.is_full && self.is_responsive(*peer)
-            })
+            .filter(|(peer, state)| state.can_store() && self.is_responsive(*peer))
             .map(|(peer, _)| peer)
     }
 
     pub(super) fn is_reachable(&self, id: &RelayId) -> bool {
         self.find_peer(id).is_some_and(|(peer, _)| self.is_responsive(peer))
-    }
-
-    /// Returns true if this relay has caught up on `partition` and hears from another home.
-    pub(super) fn is_complete(&self, partition: Partition) -> bool {
-        let homes = self.topology.get_homes(partition);
-        self.state.is_available
-            && self.state.complete.contains(partition)
-            && homes.iter().filter(|id| self.is_reachable(id)).count() >= homes.len().min(2)
     }
 
     fn build_route(&self, partition: Partition) -> Route {
@@ -118,9 +112,7 @@ impl Router {
         if responsive_count < HOME_COUNT || degraded_count < 2 {
             route.holders.iter_mut().for_each(|home| home.lacks_link = false);
         }
-        let writable_homes =
-            route.holders.iter().filter(|home| home.is_responsive && !home.is_full);
-        let stand_in_count = SAVED_RECEIPT_COUNT.saturating_sub(writable_homes.count());
+        let stand_in_count = SAVED_RECEIPT_COUNT.saturating_sub(route.count_writable_holders());
         let stand_ins = self.iter_stand_ins(partition).take(stand_in_count);
         route.holders.extend(stand_ins.map(|peer| build_holder(peer, Role::StandIn)));
         route
@@ -146,7 +138,6 @@ impl Router {
         self.advance_publishes(now);
         self.advance_queries(now);
         self.advertise_state();
-        self.report_readiness();
         self.report_active_stand_ins();
     }
 }

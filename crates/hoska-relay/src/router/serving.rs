@@ -12,10 +12,11 @@ use hoska_wire::{Class, Digest, Envelope, Topic, WrapHint};
 
 use super::Router;
 use super::admission::{Admission, HOLDER_CAPACITY};
-use crate::cost::{get_publish_cost, get_pull_cost, get_query_cost};
+use super::pull_queue::PullQueue;
+use crate::cost::{get_publish_cost, get_query_cost};
 use crate::endpoint::Time;
 use crate::message::{HolderInput, Message, Peer, PeerRequest, ReadJob};
-use crate::protocol::{PeerFrame, PullRequest, ReplicationFrame};
+use crate::protocol::PeerFrame;
 use crate::refusal::OVERLOADED;
 
 /// The most memory that the answers of queued reads may need.
@@ -25,7 +26,8 @@ const MAX_READ_COST: usize = 64 << 20;
 pub(super) struct Serving {
     topics: HashMap<Topic, ServedTopic>,
     admission: Admission<HOLDER_CAPACITY>,
-    read_cost: usize,
+    pub read_cost: usize,
+    pub pulls: BTreeMap<Peer, PullQueue>,
 }
 
 #[derive(Debug, Default)]
@@ -48,6 +50,11 @@ impl Serving {
 
     pub fn remove_edge(&mut self, edge: Peer) {
         self.topics.retain(|_, served| remove_edge(&mut served.edges, edge));
+        self.pulls.remove(&edge);
+    }
+
+    pub fn can_admit_read(&self) -> bool {
+        self.read_cost < MAX_READ_COST
     }
 
     pub fn release_publish(&mut self, topic: &Topic, cost: usize) {
@@ -147,35 +154,18 @@ impl Router {
     ) {
         // Most comparisons have short answers, which do not wait for the backlog.
         let has_capacity = matches!(query, Query::Compare(_)) || !self.is_congested(peer, now);
-        if has_capacity && self.try_admit_read(get_query_cost(&query)) {
-            let is_complete = self.is_complete(get_partition(&topic));
+        if has_capacity && self.serving.can_admit_read() {
+            self.serving.read_cost += get_query_cost(&query);
+            // After a pause of the process, a query can precede the tick that notices silent links.
+            if now >= self.next_tick {
+                self.update_completeness(now);
+            }
+            let is_complete = self.state.complete.contains(get_partition(&topic));
             let job = ReadJob::Query { request, wrap_hint, query, is_complete };
             self.messages.push(Message::Reader(job));
         } else {
             self.send_frame(peer, PeerFrame::Answer { request_id, result: Err(OVERLOADED) });
         }
-    }
-
-    pub(super) fn serve_pull(
-        &mut self,
-        request @ PeerRequest { peer, request_id, .. }: PeerRequest,
-        pull: PullRequest,
-        now: Time,
-    ) {
-        if !self.is_congested(peer, now) && self.try_admit_read(get_pull_cost(&pull)) {
-            self.messages.push(Message::Reader(ReadJob::Pull(request, pull)));
-        } else {
-            let frame = ReplicationFrame::Pulled { request_id, result: Err(OVERLOADED) };
-            self.send_frame(peer, PeerFrame::Replication(frame));
-        }
-    }
-
-    fn try_admit_read(&mut self, cost: usize) -> bool {
-        let is_admitted = self.serving.read_cost < MAX_READ_COST;
-        if is_admitted {
-            self.serving.read_cost += cost;
-        }
-        is_admitted
     }
 
     /// Sends the result of a read. A burst of queries can fill the link after they were admitted.
@@ -187,7 +177,13 @@ impl Router {
         {
             *result = Err(OVERLOADED);
         }
+        if let (PeerFrame::Replication(_), Some(pulls)) =
+            (&frame, self.serving.pulls.get_mut(&peer))
+        {
+            pulls.read_cost -= cost;
+        }
         self.send_frame(peer, frame);
+        self.advance_pulls(peer, now);
     }
 
     pub(super) fn send_to_subscribers(&mut self, topic: &Topic, frame: PeerFrame) {

@@ -141,12 +141,12 @@ fn run_holder(mut holder: Holder, mut dispatcher: Dispatcher) -> Result<(), Serv
         for input in inputs {
             holder.handle_input(input, now)?;
             if holder.is_commit_due() {
-                holder.commit(now)?;
+                holder.commit()?;
                 dispatcher.dispatch(&mut holder.messages);
             }
         }
         holder.advance(now)?;
-        holder.commit(now)?;
+        holder.commit()?;
     }
 }
 

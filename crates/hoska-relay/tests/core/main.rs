@@ -5,6 +5,7 @@
 mod admission;
 mod checkpoints;
 mod cluster;
+mod completeness;
 mod delivery;
 mod device;
 mod directory;

@@ -185,9 +185,15 @@ fn format_report(RelayReport { entry, status, error }: &RelayReport) -> String {
         RelayStatus { is_ready: true, .. } => "ready",
         _ => "not ready",
     };
+    let awaited_relays =
+        Vec::from_iter(status.awaited_relays.iter().map(|id| abbreviate_id(*id).to_string()));
+    let awaited_relays = match &awaited_relays[..] {
+        [] => String::new(),
+        ids => format!("; waits for {}", ids.join(", ")),
+    };
     format!(
         "{relay}  {state}: directory version {}, {} peers, {} connections, {} events in {}, \
-         {} partitions catching up, {} under-replicated",
+         {} partitions catching up, {} under-replicated{awaited_relays}",
         status.directory_version,
         status.connected_relay_count,
         status.device_connection_count,

@@ -53,6 +53,8 @@ pub struct Cluster {
     pub cuts: BTreeSet<(RelayIndex, RelayIndex)>,
     /// The socket from the first relay to the second accepts no output.
     pub blocked_links: BTreeSet<(RelayIndex, RelayIndex)>,
+    /// The bytes that each link carries in one step and direction, if that is limited.
+    pub link_capacity: Option<usize>,
     /// The bytes that relays have sent to each other.
     pub link_bytes: usize,
     operator_key: SigningKey,
@@ -78,6 +80,7 @@ impl Cluster {
             directory: Directory { version: 1, ..Directory::default() },
             cuts: BTreeSet::new(),
             blocked_links: BTreeSet::new(),
+            link_capacity: None,
             link_bytes: 0,
             operator_key: derive_key(OPERATOR_SEED),
         };

@@ -14,7 +14,17 @@ impl Cluster {
     /// Runs until `condition` holds, for at most the ten seconds that delivery may take.
     #[track_caller]
     pub fn wait_until(&mut self, description: &str, condition: impl Fn(&Self) -> bool) {
-        let deadline = self.now + Duration::from_secs(10);
+        self.wait_for_seconds_until(10, description, condition);
+    }
+
+    #[track_caller]
+    pub fn wait_for_seconds_until(
+        &mut self,
+        timeout_seconds: u64,
+        description: &str,
+        condition: impl Fn(&Self) -> bool,
+    ) {
+        let deadline = self.now + Duration::from_secs(timeout_seconds);
         while !condition(self) {
             assert!(self.now < deadline, "timeout until {description}");
             self.run_steps(1);
@@ -46,6 +56,10 @@ impl Cluster {
                     return true;
                 }
                 Remote::Device(device) => std::mem::take(&mut self.devices[device].output),
+                Remote::Relay(..) if self.link_capacity.is_some() => {
+                    let length = end.incoming.len().min(self.link_capacity.unwrap());
+                    end.incoming.drain(..length).collect()
+                }
                 _ => std::mem::take(&mut end.incoming),
             };
             if !bytes.is_empty() {
@@ -93,6 +107,12 @@ impl Cluster {
     }
 
     fn write_output(&mut self, index: RelayIndex, connection: Connection) {
+        let free_length = match self.nodes[index].ends.get(&connection).map(|end| end.remote) {
+            Some(Remote::Relay(other, remote)) => self.link_capacity.map(|capacity| {
+                capacity.saturating_sub(self.nodes[other].ends[&remote].incoming.len())
+            }),
+            _ => None,
+        };
         let node = &mut self.nodes[index];
         let (Some(relay), Some(end)) = (&mut node.relay, node.ends.get(&connection)) else {
             return;
@@ -105,6 +125,10 @@ impl Cluster {
         }
         let (mut bytes, mut state) = (Vec::new(), OutputState::More);
         while state == OutputState::More {
+            if free_length.is_some_and(|length| bytes.len() >= length) {
+                node.writable.insert(connection);
+                break;
+            }
             state = match node.is_backlog_paused {
                 true => relay.take_live_output(connection, &mut bytes, self.now),
                 false => relay.take_output(connection, &mut bytes, self.now),

@@ -1,0 +1,173 @@
+//! Decides which partitions this relay has caught up on.
+//!
+//! The only evidence is the [`CopyReport`] of each other relay, since any of them may hold a copy as
+//! a stand-in or a former home. A report stays valid while this relay hears that one and stores what
+//! is published. After any gap it requests a new one. Nothing here is stored, because a stored claim
+//! would be rolled back along with the disk.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use hoska_wire::RelayId;
+use hoska_wire::placement::{HOME_COUNT, PARTITION_COUNT};
+
+use super::Router;
+use crate::endpoint::Time;
+use crate::message::Peer;
+use crate::protocol::{CopyReport, HolderState, PeerFrame, PeerRequestId};
+use crate::topology::{PartitionSet, Topology};
+
+/// A longer silence of a link is a gap. It is below the time after which an edge turns to stand-ins,
+/// so a relay notices a partition before the other side can save without its side.
+pub(super) const GAP_TIMEOUT: Duration = Duration::from_secs(1);
+/// How long a relay waits for all other links before it first does without one.
+const LINK_TIMEOUT: Duration = Duration::from_millis(1500);
+
+pub(super) struct Completeness {
+    /// The partitions that this relay is home to.
+    homes: PartitionSet,
+    /// The relays that have had a link since the start.
+    sources: BTreeMap<RelayId, Source>,
+    links_expected_until: Time,
+    /// The partitions that have been complete since the start.
+    established: PartitionSet,
+    /// Those of them of which every relay that is heard has nothing more.
+    caught_up: PartitionSet,
+}
+
+/// What this relay has copied from one other.
+#[derive(Default)]
+struct Source {
+    request_id: PeerRequestId,
+    /// The partitions that a scan on the current link has covered.
+    scanned: PartitionSet,
+    /// The partitions that are copied according to the response to `request_id`.
+    current: PartitionSet,
+    /// The partitions that have been current since the start.
+    copied: PartitionSet,
+    /// The partitions that are not copied although there has been a link. The other copy of a saved
+    /// event may have been on a disk that this relay has lost, so no further relay can replace this
+    /// one, even after the end of the link.
+    required: PartitionSet,
+}
+
+impl Completeness {
+    pub fn new(id: &RelayId, topology: &Topology, now: Time) -> Self {
+        Self {
+            homes: topology.list_home_partitions(id),
+            sources: BTreeMap::new(),
+            links_expected_until: now + LINK_TIMEOUT,
+            established: PartitionSet::default(),
+            caught_up: PartitionSet::default(),
+        }
+    }
+
+    pub fn is_caught_up(&self) -> bool {
+        self.caught_up == self.homes
+    }
+}
+
+impl Router {
+    /// Starts to catch up with a relay whose link has just been admitted.
+    pub(super) fn add_source(&mut self, peer: Peer, now: Time) {
+        let completeness = &mut self.completeness;
+        if self.peers.len() == 1 {
+            completeness.links_expected_until = now + LINK_TIMEOUT;
+        }
+        let source = completeness.sources.entry(peer.id).or_default();
+        source.scanned = PartitionSet::default();
+        source.required = completeness.homes - source.copied;
+        self.request_copy_report(peer);
+    }
+
+    /// Discards the evidence of `peer`, which may have stored events that this relay has missed.
+    pub(super) fn request_copy_report(&mut self, peer: Peer) {
+        let request_id = self.allocate_request_id();
+        if let Some(source) = self.completeness.sources.get_mut(&peer.id) {
+            (source.request_id, source.current) = (request_id, PartitionSet::default());
+            self.send_frame(peer, PeerFrame::RequestCopyReport(request_id));
+            self.is_completeness_stale = true;
+        }
+    }
+
+    pub(super) fn request_copy_reports(&mut self) {
+        for (id, connection) in self.peers.clone() {
+            self.request_copy_report(Peer { id, link: Some(connection) });
+        }
+    }
+
+    pub(super) fn record_copy_report(&mut self, peer: Peer, report: CopyReport) {
+        let homes = self.completeness.homes;
+        let Some(source) = self.completeness.sources.get_mut(&peer.id) else { return };
+        if report.request_id != source.request_id {
+            return;
+        }
+        if report.scan.directory_version == self.topology.directory().version {
+            let scanned = (0..report.scan.next_partition.min(PARTITION_COUNT)).collect();
+            source.scanned = (source.scanned | scanned) & homes;
+        }
+        source.current = source.scanned - report.pending;
+        source.copied = source.copied | source.current;
+        source.required = source.required - source.current;
+        self.is_completeness_stale = true;
+    }
+
+    /// Keeps the evidence only for the partitions that this relay remains home to.
+    pub(super) fn update_home_partitions(&mut self, now: Time) {
+        let (completeness, directory) = (&mut self.completeness, self.topology.directory());
+        let homes = self.topology.list_home_partitions(&self.context.id);
+        completeness.homes = homes;
+        completeness.established = completeness.established & homes;
+        completeness.links_expected_until = now + LINK_TIMEOUT;
+        completeness.sources.retain(|id, source| {
+            let Source { scanned, current, copied, required, .. } = source;
+            [scanned, current, copied, required].into_iter().for_each(|set| *set = *set & homes);
+            if self.peers.contains_key(id) {
+                source.required = homes - source.copied;
+            }
+            directory.find_relay(id).is_some()
+        });
+        self.is_completeness_stale = true;
+    }
+
+    pub(super) fn update_completeness(&mut self, now: Time) {
+        let Completeness { homes, established, links_expected_until, .. } = self.completeness;
+        // The partitions that lack the evidence of one relay, of two, and of one that is required.
+        let [mut lack_one, mut lack_two, mut lack_required] = [PartitionSet::default(); 3];
+        let (mut lack_heard, mut lacking) = (PartitionSet::default(), Vec::new());
+        let relays = self.topology.directory().relays.iter().map(|relay| relay.id);
+        for id in relays.filter(|id| *id != self.context.id) {
+            let source = self.completeness.sources.get(&id);
+            let heard_source = source.filter(|_| self.is_heard(&id, now));
+            let missing = heard_source.map_or(homes, |source| homes - source.current);
+            let required = source.map(|source| source.required).unwrap_or_default();
+            (lack_one, lack_two) = (lack_one | missing, lack_two | (lack_one & missing));
+            lack_required = lack_required | required;
+            if heard_source.is_some() {
+                lack_heard = lack_heard | missing;
+            }
+            lacking.push((id, if heard_source.is_some() { missing } else { required }, missing));
+        }
+        // A saved event is on two relays, so the evidence of all others but one covers it.
+        let dispensable = if self.topology.get_homes(0).len() < HOME_COUNT {
+            PartitionSet::default()
+        } else if now < links_expected_until {
+            established
+        } else {
+            PartitionSet::ALL
+        };
+        let stored = if self.state.can_store() { homes } else { PartitionSet::default() };
+        let complete = stored - lack_required - lack_two - (lack_one - dispensable);
+        let established = established | complete;
+        let caught_up = (established & stored) - lack_required - lack_heard;
+        self.set_state(HolderState { complete, ..self.state });
+        self.completeness.established = established;
+        self.completeness.caught_up = caught_up;
+
+        let awaited = lacking.into_iter().filter_map(|(id, awaited, missing)| {
+            (!(awaited | (missing - established)).is_empty()).then_some(id)
+        });
+        *self.context.awaited_relays.lock() = awaited.collect();
+        self.context.metrics.catching_up_partitions.set((homes - caught_up).len() as i64);
+    }
+}
