@@ -15,6 +15,13 @@ use hoska_wire::{
 
 use crate::Error;
 
+/// A reading of [`Replica::read_clock`].
+pub type SyncTime = Duration;
+
+/// The age above which a round no longer allows sealing. With the time of the sealing transaction,
+/// it stays below the ten seconds after which a saved removal binds every connected sender.
+pub const MAX_SYNC_AGE: Duration = Duration::from_secs(9);
+
 /// How a device synchronizes a topic.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum TopicMode {
@@ -157,16 +164,27 @@ pub trait Replica {
     /// Records how many messages each epoch had when a relay deleted them.
     fn record_expired(&mut self, topic: Topic, counts: &[(Epoch, u32)]) -> Result<(), Error>;
 
-    /// Records whether the topic's control events are up to date and live. Drafts are sealed only
-    /// while that holds for their group and for the inbox. It is false when the engine opens.
+    /// Records whether the topic's control events have been downloaded and are followed. It is false
+    /// when the engine opens.
     fn set_control_synced(&mut self, topic: Topic, is_synced: bool);
+
+    /// Reads a strictly increasing clock that includes suspensions. It does no I/O.
+    fn read_clock(&mut self) -> SyncTime;
+
+    /// Records that the device has the topic's control events that were saved before `time`. Drafts
+    /// are sealed only while their group and the inbox are followed, and the times of both are at
+    /// most [`MAX_SYNC_AGE`] old.
+    fn set_sync_time(&mut self, topic: Topic, time: Option<SyncTime>);
+
+    /// Records whether the device has failed to reach relays, so that LAN peers stand in for them.
+    fn set_relays_unreachable(&mut self, are_unreachable: bool);
 
     /// Records whether two disjoint paths with complete holders have confirmed that the device has
     /// the topic's control events and all messages that it may read. Unlike
     /// [`Replica::set_control_synced`], no timeout replaces that.
     fn set_history_confirmed(&mut self, topic: Topic, is_confirmed: bool);
 
-    /// Returns the groups with drafts or a rotation that wait for [`Replica::set_control_synced`].
+    /// Returns the groups with drafts or a rotation that wait for [`Replica::set_sync_time`].
     fn get_groups_with_drafts(&self) -> &BTreeSet<Topic>;
 
     /// Lists the digest of each nonempty epoch, ascending. Digests cover events in every state.
@@ -244,6 +262,6 @@ pub trait PeerReplica: Replica {
     /// Like [`Replica::receive`], for events that relays may lack.
     fn receive_from_peer(&mut self, envelopes: Vec<Envelope>) -> Result<(), Error>;
 
-    /// Like [`Replica::set_control_synced`], for all topics that are up to date with some peer.
-    fn set_peer_synced_topics(&mut self, topics: BTreeSet<Topic>);
+    /// Like [`Replica::set_sync_time`], for all topics that are up to date with the peers.
+    fn set_peer_synced_topics(&mut self, topics: BTreeMap<Topic, SyncTime>);
 }

@@ -1,5 +1,6 @@
 //! The state and the caches that outlast a transaction.
 
+use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::num::NonZeroUsize;
 use std::sync::Arc;
@@ -16,7 +17,8 @@ use super::Environment;
 use super::repair::AnswerLog;
 use super::revocation_order::RevocationOrder;
 use super::store::keyring::KeyAccess;
-use crate::replica::{Changes, UploadPosition};
+use super::sync_clock::SyncClock;
+use crate::replica::{Changes, MAX_SYNC_AGE, SyncTime, UploadPosition};
 
 /// A group that is not cached is replayed from the store when it is next needed.
 const CACHED_GROUP_COUNT: NonZeroUsize = NonZeroUsize::new(256).unwrap();
@@ -45,10 +47,16 @@ pub struct Memory {
     /// Groups with a grant of this device for which no lookup has ended.
     pub groups_awaiting_lookups: BTreeSet<Topic>,
     pub synced_topics: BTreeSet<Topic>,
+    /// The device has the control events that were saved before these times.
+    pub sync_times: BTreeMap<Topic, SyncTime>,
+    pub sync_clock: SyncClock,
+    pub are_relays_unreachable: bool,
+    /// The followed topics that [`Self::is_synced`] has found outdated.
+    pub outdated_topics: RefCell<BTreeSet<Topic>>,
     /// The topics of which the device has every event that relays had saved when it compared.
     pub confirmed_topics: BTreeSet<Topic>,
-    /// Like `synced_topics`, for other devices on a LAN instead of relays.
-    pub peer_synced_topics: BTreeSet<Topic>,
+    /// Like `sync_times`, for other devices on a LAN instead of relays.
+    pub peer_synced_topics: BTreeMap<Topic, SyncTime>,
     /// The connected time until groups that need a rotation or review become work.
     pub rotation_delay: Option<Duration>,
     /// The connected time until the gate has a root to request.
@@ -85,7 +93,11 @@ impl Memory {
             groups_awaiting_lookups: BTreeSet::new(),
             synced_topics: BTreeSet::new(),
             confirmed_topics: BTreeSet::new(),
-            peer_synced_topics: BTreeSet::new(),
+            sync_times: BTreeMap::new(),
+            sync_clock: SyncClock::default(),
+            are_relays_unreachable: false,
+            outdated_topics: RefCell::default(),
+            peer_synced_topics: BTreeMap::new(),
             rotation_delay: None,
             request_delay: None,
             last_upload_number: 0,
@@ -133,12 +145,45 @@ impl Memory {
         }
     }
 
-    /// Returns whether a message sealed now would reflect every reachable removal in `topic`.
+    /// Each transaction starts with a reading, so [`Self::is_synced`] does not expire within one.
+    pub fn advance_clock(&mut self) -> SyncTime {
+        self.sync_clock.advance((self.environment.clock)())
+    }
+
+    /// Returns whether a message sealed now would reflect every reachable removal in `topic`. Work
+    /// that waits for it must be in `groups_with_work`, because only those groups are kept synced.
     pub fn is_synced(&self, topic: Topic) -> bool {
-        let covers_group = |topics: &BTreeSet<Topic>| {
-            topics.contains(&topic) && topics.contains(&self.get_inbox())
-        };
-        (covers_group(&self.synced_topics) && !self.groups_awaiting_lookups.contains(&topic))
-            || covers_group(&self.peer_synced_topics)
+        let min_time = self.sync_clock.get_time().saturating_sub(MAX_SYNC_AGE);
+        let is_synced = (self.follows_relays(topic)
+            && self.covers_group(&self.sync_times, topic, min_time))
+            || self.has_peer_source(topic, min_time);
+        if !is_synced && self.is_followed(topic) {
+            self.outdated_topics.borrow_mut().insert(topic);
+        }
+        is_synced
+    }
+
+    /// Returns whether the device has caught up with `topic`, so that new work would soon be synced.
+    pub fn is_followed(&self, topic: Topic) -> bool {
+        self.follows_relays(topic) || self.has_peer_source(topic, SyncTime::ZERO)
+    }
+
+    fn follows_relays(&self, topic: Topic) -> bool {
+        self.get_sync_progress(topic) != SyncProgress::FilesOnly
+            && !self.groups_awaiting_lookups.contains(&topic)
+    }
+
+    fn has_peer_source(&self, topic: Topic, min_time: SyncTime) -> bool {
+        self.are_relays_unreachable && self.covers_group(&self.peer_synced_topics, topic, min_time)
+    }
+
+    fn covers_group(
+        &self,
+        times: &BTreeMap<Topic, SyncTime>,
+        topic: Topic,
+        min_time: SyncTime,
+    ) -> bool {
+        let is_covered = |topic| times.get(&topic).is_some_and(|time| *time >= min_time);
+        is_covered(topic) && is_covered(self.get_inbox())
     }
 }

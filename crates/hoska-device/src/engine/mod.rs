@@ -7,6 +7,7 @@
 //! | `outbound` | From a call to signed events in the upload queue |
 //! | `transaction` | One atomic operation |
 //! | `memory` | What outlasts a transaction |
+//! | `sync_clock` | The age of the rounds on which sealing rests |
 //! | `commit` | How an operation becomes durable |
 //! | `query` | What applications read |
 //! | `compositions` | Input that the user has not sent yet |
@@ -40,16 +41,18 @@ mod sibling_inbox;
 mod staging;
 mod storage;
 mod store;
+mod sync_clock;
 mod transaction;
 mod tuning;
 
+use std::collections::BTreeSet;
 use std::path::Path;
 use std::time::SystemTime;
 
 use hoska_gate::Gate;
 pub use hoska_gate::Limits;
 use hoska_group::{Contact, DeviceSecrets, LogSigner, MAX_NAME_LENGTH, RecoveryKey, UserLog};
-use hoska_wire::{Network, codec};
+use hoska_wire::{Network, Topic, codec};
 pub use outbound::Admission;
 pub use query::ExportCursor;
 use rand::rngs::StdRng;
@@ -201,6 +204,21 @@ impl Engine {
         })?;
         self.network = network;
         Ok(())
+    }
+
+    /// Also measures the age of rounds with the monotonic clock, which no user can set back.
+    pub(crate) fn enable_monotonic_clock(&mut self) {
+        self.memory.sync_clock.enable_monotonic_clock();
+    }
+
+    /// Returns the groups for which, since the last call, work has lacked only a recent round.
+    pub(crate) fn take_outdated_topics(&mut self) -> BTreeSet<Topic> {
+        self.memory.outdated_topics.take()
+    }
+
+    /// Returns whether the group has work, and a connection through which it can be compared.
+    pub(crate) fn expects_work_soon(&self, topic: Topic) -> bool {
+        self.memory.groups_with_work.contains(&topic) && self.memory.is_followed(topic)
     }
 
     /// Returns whether a cascade, sealable drafts or a rotation remain. It does no I/O.

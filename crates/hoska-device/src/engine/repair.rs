@@ -189,7 +189,7 @@ impl Transaction<'_> {
                 _ => Ok(()),
             };
         }
-        if !self.memory.is_synced(topic) {
+        if !self.memory.is_followed(topic) {
             return Ok(());
         }
         if requester.user == self.get_user_id()? {

@@ -15,8 +15,8 @@ use super::store::groups::Standing;
 use super::transaction::{Facet, Transaction};
 use crate::Error;
 use crate::replica::{
-    Changes, LookupOutcomes, PeerReplica, Presence, Replica, Request, TopicInterest, TopicMode,
-    Upload, UploadPosition, UploadReport,
+    Changes, LookupOutcomes, PeerReplica, Presence, Replica, Request, SyncTime, TopicInterest,
+    TopicMode, Upload, UploadPosition, UploadReport,
 };
 
 impl Replica for Engine {
@@ -72,6 +72,21 @@ impl Replica for Engine {
         } else {
             self.memory.synced_topics.remove(&topic);
         }
+    }
+
+    fn read_clock(&mut self) -> SyncTime {
+        self.memory.advance_clock()
+    }
+
+    fn set_sync_time(&mut self, topic: Topic, time: Option<SyncTime>) {
+        match time {
+            Some(time) => self.memory.sync_times.insert(topic, time),
+            None => self.memory.sync_times.remove(&topic),
+        };
+    }
+
+    fn set_relays_unreachable(&mut self, are_unreachable: bool) {
+        self.memory.are_relays_unreachable = are_unreachable;
     }
 
     fn set_history_confirmed(&mut self, topic: Topic, is_confirmed: bool) {
@@ -255,7 +270,7 @@ impl PeerReplica for Engine {
         self.import(envelopes).map(drop)
     }
 
-    fn set_peer_synced_topics(&mut self, topics: BTreeSet<Topic>) {
+    fn set_peer_synced_topics(&mut self, topics: BTreeMap<Topic, SyncTime>) {
         self.memory.peer_synced_topics = topics;
     }
 }

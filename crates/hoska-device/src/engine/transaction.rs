@@ -49,6 +49,7 @@ pub struct Transaction<'a> {
 
 impl<'a> Transaction<'a> {
     pub fn new(gate: Batch<'a>, memory: &'a mut Memory) -> Self {
+        memory.advance_clock();
         Self {
             gate,
             memory,

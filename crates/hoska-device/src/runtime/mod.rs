@@ -2,6 +2,7 @@
 
 mod clock;
 mod connector;
+mod delayed_replies;
 mod discovery;
 mod lan;
 mod progress;

@@ -10,6 +10,7 @@ use tokio::sync::{mpsc, watch};
 use tokio::time::Sleep;
 
 use super::clock::Clock;
+use super::delayed_replies::DelayedReplies;
 use super::lan::Lan;
 use super::sockets::{SocketEvent, Sockets};
 use super::{Device, DeviceOptions, StartError};
@@ -54,6 +55,7 @@ pub(super) struct Writer {
     lan: Option<Lan>,
     clock: Clock,
     committer: GroupCommitter,
+    delayed_replies: DelayedReplies,
     /// What the last iteration spent outside calls. Calls get as much, so a backlog or a slow disk
     /// cannot starve them.
     call_budget: Duration,
@@ -91,7 +93,8 @@ impl Writer {
         result_receiver.recv().map_err(|error| StartError::Thread(io::Error::other(error)))?
     }
 
-    fn new(engine: Engine, options: DeviceOptions) -> Result<(Self, Device), StartError> {
+    fn new(mut engine: Engine, options: DeviceOptions) -> Result<(Self, Device), StartError> {
+        engine.enable_monotonic_clock();
         let DeviceOptions { offline, low_power, connector, lan } = options;
         let key = &engine.get_network().credential.key;
         let (command_sender, commands) = mpsc::channel(COMMAND_QUEUE_LENGTH);
@@ -104,6 +107,7 @@ impl Writer {
             lan: Lan::start(lan, connector, key.clone())?,
             clock: Clock::new(),
             committer: GroupCommitter::default(),
+            delayed_replies: DelayedReplies::default(),
             call_budget: Duration::ZERO,
             commands,
             connectivity: watch::Sender::default(),
@@ -176,7 +180,10 @@ impl Writer {
         let run_calls = |engine: &mut Engine| {
             let queue_state = loop {
                 match command {
-                    Poll::Ready(Some(Command::Call(call))) => replies.push(call(engine)),
+                    Poll::Ready(Some(Command::Call(call))) => {
+                        engine.take_outdated_topics();
+                        replies.push((call(engine), engine.take_outdated_topics()));
+                    }
                     Poll::Ready(Some(Command::Wait(precondition, callback))) => {
                         self.client.start_wait(precondition, callback, now);
                     }
@@ -203,7 +210,10 @@ impl Writer {
             tracing::warn!(%error, "pending work failed and will be retried");
         }
         self.publish_feed_sequence();
-        replies.into_iter().for_each(|reply| reply());
+        self.delayed_replies.send_due_replies(&self.engine, now);
+        for (reply, topics) in replies {
+            self.delayed_replies.add_reply(&self.engine, reply, topics, now);
+        }
         Ok(value)
     }
 
@@ -221,9 +231,16 @@ impl Writer {
         self.publish_feed_sequence();
         self.publish_connectivity();
 
+        self.delayed_replies.send_due_replies(&self.engine, self.clock.get_time());
+
         let lan_deadline = self.lan.as_ref().and_then(Lan::get_deadline);
         let work_time = self.committer.get_work_time(&self.engine);
-        let deadlines = [self.client.get_deadline(), lan_deadline, work_time];
+        let deadlines = [
+            self.client.get_deadline(),
+            lan_deadline,
+            work_time,
+            self.delayed_replies.get_deadline(),
+        ];
         let deadline = deadlines.into_iter().flatten().min();
         // The timer rounds up to the next millisecond.
         is_busy |= deadline.is_some_and(|deadline| deadline <= self.clock.get_time());

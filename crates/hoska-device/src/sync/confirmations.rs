@@ -1,7 +1,7 @@
-//! Tells the replica when a topic is current.
+//! Tells the replica when it has caught up with a topic. Sealing also needs [`super::freshness`].
 //!
-//! One holder may be stale or dishonest, and a draft that is sealed on its word alone can be read
-//! by a removed member. So a class is confirmed by rounds on two disjoint paths with complete holders.
+//! One holder may be stale or dishonest, so a class is confirmed by rounds on two disjoint paths with
+//! complete holders.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -17,6 +17,11 @@ use crate::replica::Replica;
 const FALLBACK_TIMEOUT: Duration = Duration::from_secs(3);
 /// Added to it: a second handshake, a comparison and a page.
 const FALLBACK_ROUND_TRIP_COUNT: u32 = 4;
+
+/// Returns how long after a first round the device may still reach a path that confirms it.
+pub(super) fn get_fallback_timeout(round_trip: Duration) -> Duration {
+    FALLBACK_TIMEOUT + round_trip * FALLBACK_ROUND_TRIP_COUNT
+}
 
 #[derive(Default)]
 pub(super) struct Confirmations {
@@ -40,14 +45,13 @@ impl Confirmations {
         replica: &mut impl Replica,
         (topic, class): (Topic, Class),
         is_confirmed: bool,
-        round_trip: Duration,
+        timeout: Duration,
         now: Time,
     ) {
         if class == Class::Control && is_confirmed {
             self.fallbacks.insert(topic, None);
             replica.set_control_synced(topic, !self.is_suspended);
         } else if class == Class::Control {
-            let timeout = FALLBACK_TIMEOUT + round_trip * FALLBACK_ROUND_TRIP_COUNT;
             let fallback = Fallback { time: now + timeout, max_time: now + 2 * timeout };
             self.fallbacks.entry(topic).or_insert(Some(fallback));
         }
@@ -76,7 +80,7 @@ impl Confirmations {
         }
     }
 
-    /// No topic is synced while every connection is silent. A stream that resumes has lost nothing.
+    /// No topic is synced while every connection is silent.
     pub fn set_suspended(&mut self, replica: &mut impl Replica, is_suspended: bool) {
         if std::mem::replace(&mut self.is_suspended, is_suspended) != is_suspended {
             for (topic, fallback) in &self.fallbacks {

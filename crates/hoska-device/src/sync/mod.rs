@@ -11,6 +11,7 @@ mod connectivity;
 mod dialer;
 mod downloads;
 mod estimator;
+mod freshness;
 mod history;
 pub mod lan;
 mod link;

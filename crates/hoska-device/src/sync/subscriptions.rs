@@ -1,6 +1,7 @@
 //! The topics that the device synchronizes, and the handles that abbreviate them.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use hoska_wire::frame::{
     DeviceFrame, Handle, RequestId, Subscription, SubscriptionMode, to_relay_prefix,
@@ -14,6 +15,9 @@ use super::path::Path;
 use super::reconciler::QuerySink;
 use super::session::Session;
 use crate::replica::{TopicInterest, TopicMode};
+
+/// The time of one subscription on a 2G uplink.
+const SLOW_SUBSCRIPTION_TIME: Duration = Duration::from_millis(7);
 
 /// A change of the topics, as a pair of the old and the new interest.
 pub(super) type InterestChange = (Option<TopicInterest>, Option<TopicInterest>);
@@ -70,6 +74,11 @@ impl Subscriptions {
 
     pub fn is_subscribed(&self, topic: Topic) -> bool {
         self.interests.get(&topic).is_some_and(|interest| interest.mode == TopicMode::Subscribed)
+    }
+
+    /// Returns how long the subscriptions of one connection occupy a 2G uplink.
+    pub fn estimate_slow_transfer_time(&self) -> Duration {
+        SLOW_SUBSCRIPTION_TIME * self.interests.len() as u32
     }
 
     pub fn has_imports(&self, topic: Topic) -> bool {

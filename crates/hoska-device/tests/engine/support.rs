@@ -4,11 +4,11 @@ use std::ops::{Deref, DerefMut};
 use std::time::UNIX_EPOCH;
 
 use hoska_device::model::*;
-use hoska_device::replica::{LookupOutcome, Replica};
+use hoska_device::replica::{LookupOutcome, Replica, SyncTime};
 use hoska_device::{Engine, Environment, Limits};
 use hoska_wire::network::NETWORK_FORMAT_VERSION;
 use hoska_wire::signature::SigningKey;
-use hoska_wire::{Credential, Directory, Envelope, Network};
+use hoska_wire::{Credential, Directory, Envelope, Network, Topic};
 use rand::SeedableRng;
 use rand::rngs::StdRng;
 use tempfile::TempDir;
@@ -157,10 +157,15 @@ impl Peer {
         self.send(group_id, build_message(text))
     }
 
+    /// Like the replica's method, and the topic stays current however long the test takes.
+    pub fn set_control_synced(&mut self, topic: Topic, is_synced: bool) {
+        Replica::set_control_synced(&mut **self, topic, is_synced);
+        self.set_sync_time(topic, is_synced.then_some(SyncTime::MAX));
+    }
+
     pub fn mark_synced(&mut self, group_id: GroupId) {
         let inbox = self.get_inbox();
-        self.set_control_synced(inbox, true);
-        self.set_control_synced(group_id, true);
+        [inbox, group_id].into_iter().for_each(|topic| self.set_control_synced(topic, true));
         let users = self.list_unchecked_users().unwrap().into_iter().map(|it| it.user_id());
         self.finish_lookups(&users.map(|user| (user, LookupOutcome::Complete)).collect()).unwrap();
     }

@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use hoska_device::Error;
 use hoska_device::replica::{
-    Changes, LookupOutcomes, Presence, Replica, Request, TopicInterest, TopicMode, Upload,
-    UploadPosition, UploadReport,
+    Changes, LookupOutcomes, Presence, Replica, Request, SyncTime, TopicInterest, TopicMode,
+    Upload, UploadPosition, UploadReport,
 };
 use hoska_device::sync::Time;
 use hoska_group::{RevocationInbox, UserLog};
@@ -26,6 +26,8 @@ pub struct MemoryReplica {
     pub last_refusal: Option<Refusal>,
     pub refused_positions: BTreeSet<UploadPosition>,
     pub synced_topics: BTreeSet<Topic>,
+    pub sync_times: BTreeMap<Topic, SyncTime>,
+    pub are_relays_unreachable: bool,
     pub confirmed_topics: BTreeSet<Topic>,
     pub groups_with_drafts: BTreeSet<Topic>,
     pub topics: BTreeMap<Topic, TopicMode>,
@@ -33,6 +35,7 @@ pub struct MemoryReplica {
     pub broadcasts: Vec<Vec<u8>>,
     network: Network,
     inbox: Topic,
+    clock_time: SyncTime,
     buckets: BTreeMap<(Topic, Class, Epoch), (Digest, BTreeSet<EventId>)>,
     last_position: UploadPosition,
     changes: Changes,
@@ -49,6 +52,9 @@ impl MemoryReplica {
             last_refusal: None,
             refused_positions: BTreeSet::new(),
             synced_topics: BTreeSet::new(),
+            sync_times: BTreeMap::new(),
+            are_relays_unreachable: false,
+            clock_time: SyncTime::ZERO,
             confirmed_topics: BTreeSet::new(),
             groups_with_drafts: BTreeSet::new(),
             topics: BTreeMap::new(),
@@ -167,6 +173,20 @@ impl Replica for MemoryReplica {
     fn set_control_synced(&mut self, topic: Topic, is_synced: bool) {
         self.synced_topics.remove(&topic);
         self.synced_topics.extend(is_synced.then_some(topic));
+    }
+
+    fn read_clock(&mut self) -> SyncTime {
+        self.clock_time = self.now.max(self.clock_time + Duration::from_nanos(1));
+        self.clock_time
+    }
+
+    fn set_sync_time(&mut self, topic: Topic, time: Option<SyncTime>) {
+        self.sync_times.remove(&topic);
+        self.sync_times.extend(time.map(|time| (topic, time)));
+    }
+
+    fn set_relays_unreachable(&mut self, are_unreachable: bool) {
+        self.are_relays_unreachable = are_unreachable;
     }
 
     fn set_history_confirmed(&mut self, topic: Topic, is_confirmed: bool) {

@@ -93,6 +93,9 @@ fn power_loss_at_every_write_of_a_group_commit_keeps_a_prefix_of_its_calls() {
     for change_count in 0.. {
         let setup = Setup { seed: change_count.into(), relay_count: 3, ..Setup::default() };
         let mut run = Run::start_with(&setup, 2, 2);
+        // After this, the calls seal in their own transactions.
+        run.send_sealed(0);
+        run.wait(500);
         // The group's first transaction also commits this message, which is only in the redo log.
         run.send(1);
         run.wait(500);
@@ -105,10 +108,10 @@ fn power_loss_at_every_write_of_a_group_commit_keeps_a_prefix_of_its_calls() {
         run.finish();
         assert_eq!(run.list_shown(1), shown);
         if is_confirmed {
-            assert_eq!(shown.len(), 1 + CALL_COUNT);
+            assert_eq!(shown.len(), 2 + CALL_COUNT);
             return assert!(partial_count > 0);
         }
-        partial_count += u32::from((2..=CALL_COUNT).contains(&shown.len()));
+        partial_count += u32::from((3..=1 + CALL_COUNT).contains(&shown.len()));
     }
 }
 

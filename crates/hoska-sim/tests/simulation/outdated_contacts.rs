@@ -221,7 +221,7 @@ fn revocation_after_a_leave_voids_no_grant_and_marks_no_message() {
     let mut run = Run::start(3, 2);
     run.promote(1);
     run.grant(1, 2);
-    run.send(1);
+    run.send_sealed(1);
     run.apply(Step::CreateGroup { device: 0, targets: vec![1], is_direct: true });
     run.remove(1, 1);
     run.wait(1000);

@@ -11,7 +11,7 @@ const SENDERS: [usize; 6] = [2, 3, 4, 5, 6, 7];
 fn check_drafts_use_the_new_key(run: &mut Run, step: Step) {
     run.set_offline(&SENDERS, true);
     run.wait(5000);
-    let old_message = run.send(0);
+    let old_message = run.send_sealed(0);
     run.remove(0, 1);
     let new_message = run.send(0);
     run.wait(5000);

@@ -73,6 +73,14 @@ impl Run {
         self.send_many(device, 1).start
     }
 
+    /// Like [`Self::send`], and waits for the seal, as the runtime does before it replies.
+    #[track_caller]
+    pub fn send_sealed(&mut self, device: usize) -> usize {
+        let message = self.send(device);
+        self.wait_at_most(Duration::from_secs(2), |run| run.find_message_id(message).is_some());
+        message
+    }
+
     pub fn send_many(&mut self, device: usize, count: usize) -> Range<usize> {
         self.apply(Step::Send { device, group: 0, count, parent: None, is_urgent: false });
         self.count_messages() - count..self.count_messages()

@@ -165,7 +165,7 @@ impl Transaction<'_> {
     /// Marks the groups with new messages as having work if this device should replace their key.
     pub fn schedule_due_rotations(&mut self) -> Result<(), Error> {
         while let Some(topic) = self.active_groups.pop_first() {
-            if self.memory.is_synced(topic) && self.is_rotation_due(topic)? {
+            if self.memory.is_followed(topic) && self.is_rotation_due(topic)? {
                 self.memory.groups_with_work.insert(topic);
             }
         }

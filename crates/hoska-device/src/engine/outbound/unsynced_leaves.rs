@@ -24,7 +24,9 @@ impl Transaction<'_> {
         if !self.gate.has_row("SELECT 1 FROM unsynced_leaves WHERE topic = ?", [topic.0])? {
             return Ok(());
         }
-        if self.memory.get_sync_progress(topic) == SyncProgress::FilesOnly {
+        if self.memory.get_sync_progress(topic) == SyncProgress::FilesOnly
+            || !self.memory.is_synced(topic)
+        {
             // This makes the group work again at the next connection.
             self.limit_work_delay(Duration::ZERO);
             return Ok(());

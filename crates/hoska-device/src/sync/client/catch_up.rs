@@ -6,6 +6,7 @@ use super::Client;
 use crate::Error;
 use crate::replica::Replica;
 use crate::sync::Time;
+use crate::sync::confirmations::get_fallback_timeout;
 use crate::sync::publisher::Repair;
 use crate::sync::reconciler::Report;
 
@@ -27,6 +28,7 @@ impl Client {
         }
         let is_downloading = |topic| self.reconciler.has_differences(topic, Class::Control);
         self.confirmations.advance(replica, is_downloading, now);
+        self.refresh_awaited_topics(replica, now);
         let is_caught_up = self.links.edge().is_some() && self.reconciler.is_caught_up();
         if is_caught_up && !self.is_caught_up {
             self.links.last_error = None;
@@ -42,18 +44,18 @@ impl Client {
         now: Time,
     ) -> Result<(), Error> {
         match report {
-            Report::Finished { topic, class, path, is_confirmed } => {
+            Report::Finished { topic, class, path, confirmation_time } => {
                 if let Some(link) = self.links.get(path.connection)
                     && self.subscriptions.is_subscribed(topic)
                 {
-                    let round_trip = link.get_bounded_round_trip();
-                    self.confirmations.record_round(
-                        replica,
-                        (topic, class),
-                        is_confirmed,
-                        round_trip,
-                        now,
-                    );
+                    let timeout = get_fallback_timeout(link.get_bounded_round_trip());
+                    let (key, is_confirmed) = ((topic, class), confirmation_time.is_some());
+                    self.confirmations.record_round(replica, key, is_confirmed, timeout, now);
+                    if class == Class::Control {
+                        let (key, timeout) =
+                            ((topic, path), timeout + self.estimate_subscription_time());
+                        self.freshness.record_round(replica, key, confirmation_time, timeout, now);
+                    }
                 }
                 if self.subscriptions.has_imports(topic) && self.reconciler.is_uploaded(topic) {
                     replica.finish_carrying(topic)?;

@@ -5,6 +5,7 @@ mod frames;
 mod gaps;
 mod preconditions;
 mod requests;
+mod sealing;
 mod sessions;
 
 use std::collections::BTreeMap;
@@ -16,9 +17,11 @@ use hoska_wire::{Class, Envelope, SignedDirectory, Topic};
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 
+use self::sealing::Outage;
 use super::backoff::{Backoff, RecentCount};
 use super::confirmations::Confirmations;
 use super::downloads::Downloads;
+use super::freshness::Freshness;
 use super::history::History;
 use super::links::Links;
 use super::lookups::Lookups;
@@ -51,6 +54,8 @@ pub struct Client {
     edge: Option<ConnectionId>,
     reconciler: Reconciler,
     confirmations: Confirmations,
+    freshness: Freshness,
+    outage: Option<Outage>,
     publisher: Publisher,
     downloads: Downloads,
     streams: Streams,
@@ -89,6 +94,8 @@ impl Client {
             edge: None,
             reconciler: Reconciler::new(directory, MAX_QUERY_COUNT, StdRng::from_rng(&mut rng)),
             confirmations: Confirmations::default(),
+            freshness: Freshness::default(),
+            outage: None,
             publisher: Publisher::new(StdRng::from_rng(&mut rng)),
             downloads: Downloads::new(),
             streams: Streams::default(),
@@ -136,7 +143,8 @@ impl Client {
     /// membership stale, so it reconnects and seals nothing until it has caught up.
     pub fn handle_suspension(&mut self, replica: &mut impl Replica) {
         self.links.close_all();
-        self.edge = None;
+        (self.edge, self.outage) = (None, None);
+        replica.set_relays_unreachable(self.links.is_offline);
         self.mark_unsynced(replica);
     }
 
@@ -158,7 +166,7 @@ impl Client {
         }
         self.store_retry_time = self.store_retry_time.filter(|time| *time > now);
         self.links.advance(now);
-        self.confirmations.set_suspended(replica, self.links.is_silent(now));
+        self.follow_outage(replica, now);
         let is_receiving = !self.arrivals.is_empty();
         if is_receiving {
             // The link works on the next pages and publishes while this thread commits.
@@ -184,6 +192,7 @@ impl Client {
             self.reconciler.get_deadline(),
             self.streams.get_deadline(),
             self.confirmations.get_deadline(now),
+            self.freshness.get_deadline(now),
             self.request_time,
             self.lookups.get_deadline(),
             self.links.edge().and(self.history.get_deadline()),
@@ -194,6 +203,9 @@ impl Client {
             self.publisher.get_deadline(),
             self.downloads.get_deadline(),
             self.waits.get_deadline(),
+            self.outage
+                .map(|outage| outage.deadline)
+                .filter(|time| *time > now && !self.links.is_offline),
             store_deadline,
         ]
         .into_iter()
@@ -326,6 +338,7 @@ impl Client {
 
     fn mark_unsynced(&mut self, replica: &mut impl Replica) {
         self.is_caught_up = false;
+        self.freshness.record_gap(replica);
         self.subscriptions
             .iter_subscribed()
             .for_each(|topic| self.confirmations.reset_topic(replica, topic));

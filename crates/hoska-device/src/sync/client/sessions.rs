@@ -23,6 +23,7 @@ impl Client {
         for topic in changes.stale_topics {
             self.reconciler.restart_rounds(|other| other == topic, &SYNCED_CLASSES);
             self.confirmations.reset_topic(replica, topic);
+            self.freshness.reset_topic(replica, topic);
             self.is_caught_up = false;
         }
         for topic in changes.imported_topics {
@@ -55,6 +56,7 @@ impl Client {
             }
             if !self.subscriptions.is_subscribed(old.topic) {
                 self.confirmations.reset_topic(replica, old.topic);
+                self.freshness.reset_topic(replica, old.topic);
                 self.sessions.values_mut().for_each(|session| session.forget_versions(old.topic));
             }
         }

@@ -7,10 +7,9 @@ mod frame;
 mod peer;
 mod responder;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
-use hoska_wire::Topic;
 use hoska_wire::signature::PublicKey;
 use rand::SeedableRng;
 use rand::rngs::StdRng;
@@ -59,7 +58,6 @@ pub struct Peers {
     interests: Vec<TopicInterest>,
     /// The revision for which `interests` were listed.
     revision: Option<u64>,
-    synced_topics: BTreeSet<Topic>,
     next_id: u64,
     rng: StdRng,
 }
@@ -72,7 +70,6 @@ impl Peers {
             dials: BTreeMap::new(),
             interests: Vec::new(),
             revision: None,
-            synced_topics: BTreeSet::new(),
             next_id: 0,
             rng: StdRng::seed_from_u64(seed),
         }
@@ -165,12 +162,14 @@ impl Peers {
         if self.follow_revision(replica) {
             self.step_peers(replica, transport, now);
         }
-        let synced_topics =
-            self.iter_peers().flat_map(|peer| &peer.synced_topics).copied().collect();
-        if self.synced_topics != synced_topics {
-            self.synced_topics = synced_topics;
-            replica.set_peer_synced_topics(self.synced_topics.clone());
+        // Any peer may have a removal, so a topic is as current as with the slowest.
+        let mut sync_times = BTreeMap::new();
+        for (topic, time) in self.iter_peers().flat_map(|peer| peer.iter_sync_times(now)) {
+            let earliest = sync_times.entry(topic).or_insert(time);
+            *earliest = time.min(*earliest);
         }
+        let sync_times = sync_times.into_iter().filter_map(|(topic, time)| Some((topic, time?)));
+        replica.set_peer_synced_topics(sync_times.collect());
     }
 
     fn step_peers(

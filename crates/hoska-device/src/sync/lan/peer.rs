@@ -1,6 +1,6 @@
 //! One established connection to another device.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use bytes::BytesMut;
@@ -15,7 +15,8 @@ use super::PeerIdentity;
 use super::frame::{PeerFrame, TopicTag, compute_tag};
 use super::responder::answer_query;
 use crate::Error;
-use crate::replica::{PeerReplica, TopicInterest};
+use crate::replica::{PeerReplica, SyncTime, TopicInterest, TopicMode};
+use crate::sync::freshness::REFRESH_AGE;
 use crate::sync::path::{Path, Route};
 use crate::sync::reconciler::{QuerySink, Reconciler, Report, Response};
 use crate::sync::{ConnectionId, Time};
@@ -29,6 +30,8 @@ const MAX_HELLO_LENGTH: usize = 256;
 const HEARTBEAT_INTERVAL: Duration = Duration::from_secs(3);
 /// Coalesces the comparisons that a stream of new events causes.
 const CHANGE_INTERVAL: Duration = Duration::from_millis(200);
+/// How long drafts wait for a peer that supplies nothing, if another has answered.
+const ANSWER_TIMEOUT: Duration = Duration::from_secs(3);
 /// Each peer has a reconciler of its own, with this one connection.
 const CONNECTION: ConnectionId = ConnectionId(0);
 
@@ -63,8 +66,10 @@ impl QuerySink for Output {
 
 pub(super) struct Peer {
     pub is_authorized: bool,
-    /// The topics whose control events have been downloaded from this peer.
-    pub synced_topics: BTreeSet<Topic>,
+    /// The start of the latest round of each topic's control events.
+    pub synced_topics: BTreeMap<Topic, SyncTime>,
+    /// The topics whose next round drafts wait for, and until when.
+    answer_deadlines: BTreeMap<Topic, Time>,
     /// Whether the topics of either side have changed since they were matched.
     pub has_new_topics: bool,
     pub has_new_events: bool,
@@ -108,7 +113,8 @@ impl Peer {
         reconciler.set_routes(&[route], Duration::ZERO, Time::ZERO);
         Self {
             is_authorized: false,
-            synced_topics: BTreeSet::new(),
+            synced_topics: BTreeMap::new(),
+            answer_deadlines: BTreeMap::new(),
             has_new_topics: true,
             has_new_events: false,
             identity,
@@ -263,13 +269,40 @@ impl Peer {
             replica.receive_from_peer(std::mem::take(&mut self.arrivals))?;
         }
         for report in self.reconciler.advance(replica, &mut self.output, |_| false, now)? {
-            if let Report::Finished { topic, class: Class::Control, .. } = report
+            if let Report::Finished { topic, class: Class::Control, confirmation_time, .. } = report
                 && self.downloaded.iter().any(|interest| interest.topic == topic)
             {
-                self.synced_topics.insert(topic);
+                self.synced_topics.extend(confirmation_time.map(|time| (topic, time)));
             }
         }
+        self.refresh_awaited_topics(replica, now);
         Ok(())
+    }
+
+    /// Compares the groups with drafts again, and the inbox, once their rounds are old.
+    fn refresh_awaited_topics(&mut self, replica: &mut impl PeerReplica, now: Time) {
+        let min_time = replica.read_clock().saturating_sub(REFRESH_AGE);
+        let (inbox, groups) = (replica.get_inbox(), replica.get_groups_with_drafts());
+        let subscribed = self.downloaded.iter().filter(|it| it.mode == TopicMode::Subscribed);
+        let mut topics = Vec::from_iter(subscribed.map(|interest| interest.topic));
+        topics.retain(|topic| groups.contains(topic));
+        topics.extend((!topics.is_empty()).then_some(inbox));
+        topics.retain(|topic| self.synced_topics.get(topic).is_none_or(|time| *time < min_time));
+        let old_deadlines = std::mem::take(&mut self.answer_deadlines);
+        for topic in topics {
+            self.reconciler.discard_control_rounds(topic, min_time);
+            let is_downloading = self.reconciler.is_downloading(topic, Class::Control);
+            let deadline = old_deadlines.get(&topic).copied().filter(|_| !is_downloading);
+            self.answer_deadlines.insert(topic, deadline.unwrap_or(now + ANSWER_TIMEOUT));
+        }
+    }
+
+    /// Iterates over the shared topics, each with its latest round, unless the next one is overdue.
+    pub fn iter_sync_times(&self, now: Time) -> impl Iterator<Item = (Topic, Option<SyncTime>)> {
+        let topics = self.downloaded.iter().map(|interest| interest.topic);
+        topics
+            .filter(move |topic| self.answer_deadlines.get(topic).is_none_or(|time| now < *time))
+            .map(|topic| (topic, self.synced_topics.get(&topic).copied()))
     }
 
     fn send(&mut self, frame: &PeerFrame) {

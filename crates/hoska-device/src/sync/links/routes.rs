@@ -6,7 +6,7 @@ use hoska_wire::query::Query;
 use hoska_wire::{RelayId, Topic, WrapHint};
 
 use super::Links;
-use crate::sync::link::Link;
+use crate::sync::link::{Link, Phase};
 use crate::sync::path::{Path, Route};
 use crate::sync::reconciler::QuerySink;
 use crate::sync::{ConnectionId, Time};
@@ -99,6 +99,18 @@ impl Links {
     /// Iterates over the standby and then the listeners.
     pub fn iter_auditors(&self) -> impl Iterator<Item = ConnectionId> {
         self.subscribed.iter().skip(1).copied()
+    }
+
+    /// Iterates over the subscribed connections that have been welcomed and are late with a frame.
+    pub fn iter_silent(&self, now: Time) -> impl Iterator<Item = ConnectionId> {
+        self.iter_subscribed()
+            .filter(move |(_, link)| link.phase == Phase::Welcomed && !link.is_responsive(now))
+            .map(|(connection, _)| connection)
+    }
+
+    /// Counts the subscribed connections whose round trip suggests 2G.
+    pub fn count_slow_connections(&self) -> u32 {
+        self.iter_subscribed().filter(|(_, link)| !link.is_fast()).count() as u32
     }
 
     /// Iterates over the edge and the auditors.

@@ -13,6 +13,7 @@ mod expiry;
 mod fetches;
 mod lists;
 mod plan;
+mod refresh;
 mod responses;
 mod resumption;
 mod rounds;
@@ -38,7 +39,7 @@ use super::path::{HolderRole, Path, Route, Topology};
 use super::work_table::{Limits, WorkTable};
 use super::{ConnectionId, Time};
 use crate::Error;
-use crate::replica::{Replica, TopicInterest};
+use crate::replica::{Replica, SyncTime, TopicInterest};
 
 /// Every topic is compared after half to all of this time without any cause. That bounds the effect
 /// of a gap which both the checkpoints and the check of the live streams have missed.
@@ -54,8 +55,8 @@ pub(super) enum Report {
         topic: Topic,
         class: Class,
         path: Path,
-        /// Whether two disjoint paths with complete holders agree with the device.
-        is_confirmed: bool,
+        /// Since when two disjoint paths with complete holders have agreed with the device.
+        confirmation_time: Option<SyncTime>,
     },
     /// The holder of `path` lacks these events of an epoch, or all of them, and no relay will supply them.
     Surplus { topic: Topic, class: Class, epoch: Epoch, ids: Option<Vec<EventId>>, path: Path },
@@ -93,6 +94,8 @@ pub(super) struct Reconciler {
     wakeups: BTreeMap<Topic, Time>,
     /// The topics whose control events drafts wait for.
     preferred_topics: BTreeSet<Topic>,
+    /// The topics whose control events are compared on every path.
+    exhaustive_topics: BTreeSet<Topic>,
     /// Ordered by class, rank and age.
     queue: BTreeMap<(Class, u32, TaskId), Task>,
     /// The unfinished tasks that belong to no round.
@@ -127,6 +130,7 @@ impl Reconciler {
             unsettled: BTreeSet::new(),
             wakeups: BTreeMap::new(),
             preferred_topics: BTreeSet::new(),
+            exhaustive_topics: BTreeSet::new(),
             queue: BTreeMap::new(),
             open_fetches: BTreeSet::new(),
             next_task_id: 0,
@@ -256,7 +260,7 @@ impl Reconciler {
         for topic in Vec::from_iter(self.topics.keys().copied().filter(|topic| is_selected(*topic)))
         {
             if let Some(state) = self.topics.get_mut(&topic) {
-                classes.iter().for_each(|class| _ = state[*class].abort_rounds(|_| true));
+                classes.iter().for_each(|class| state[*class].abort_rounds(|_| true));
             }
             self.invalidate(topic, classes, None);
         }

@@ -9,6 +9,8 @@ use std::time::Duration;
 use hoska_wire::Epoch;
 use rand::rngs::StdRng;
 
+use super::topic::Round;
+use crate::replica::SyncTime;
 use crate::sync::backoff::Backoff;
 use crate::sync::path::{HolderRole, Path};
 use crate::sync::{ConnectionId, Time};
@@ -23,8 +25,8 @@ const UPLOAD_BACKOFF: Backoff =
 /// How the latest round on a path has ended.
 #[derive(Clone, Copy)]
 enum Outcome {
-    Finished { is_complete: bool, has_surplus: bool, time: Time },
-    Failed { count: u32, retry_time: Time },
+    Finished { is_complete: bool, has_surplus: bool, start_time: SyncTime, time: Time },
+    Failed { count: u32, start_time: SyncTime, retry_time: Time },
 }
 
 /// The rounds that are requested on a particular path.
@@ -70,6 +72,16 @@ impl Plan {
         });
     }
 
+    /// Forgets the rounds that started before `min_time`, and returns whether there were any.
+    pub fn discard_outcomes(&mut self, min_time: SyncTime) -> bool {
+        let is_old = |_: &Path, outcome: &mut Outcome| {
+            let (Outcome::Finished { start_time, .. } | Outcome::Failed { start_time, .. }) =
+                *outcome;
+            start_time < min_time
+        };
+        self.outcomes.extract_if(.., is_old).count() > 0
+    }
+
     pub fn request_round(&mut self, path: Path, new: RoundRequest) {
         if new.get_time().is_some() {
             let request = self.requests.entry(path).or_default();
@@ -89,13 +101,14 @@ impl Plan {
 
     /// Lists the needed rounds among `paths`, each with its earliest time, best first. The rounds on
     /// `pending_paths` are expected to reach complete holders. Without a confirmation, one path is
-    /// compared again at `repetition_time`.
+    /// compared again at `repetition_time`. With `is_exhaustive`, every path needs an outcome.
     pub fn list_rounds(
         &self,
         paths: &[(Path, HolderRole)],
         pending_paths: &[Path],
         relay_count: usize,
         repetition_time: Time,
+        is_exhaustive: bool,
     ) -> Vec<(Path, Time)> {
         let expected_paths = self.iter_complete().chain(pending_paths.iter().copied());
         let is_new = |path| !matches!(self.outcomes.get(&path), Some(Outcome::Finished { .. }));
@@ -106,7 +119,9 @@ impl Plan {
             .any(|&(path, role)| role == HolderRole::Home && would_confirm(path) && is_new(path));
         let get_automatic_time = |path: Path| {
             let is_on_connection = |other: Path| other.connection == path.connection;
-            if is_new(path) && !expected_paths.clone().any(is_on_connection) {
+            if (is_new(path) && !expected_paths.clone().any(is_on_connection))
+                || (is_exhaustive && !self.has_outcome(path))
+            {
                 Some(Time::ZERO)
             } else if is_confirmed || pending_paths.iter().copied().any(is_on_connection) {
                 None
@@ -151,26 +166,38 @@ impl Plan {
         RoundRequest { is_due: request.is_due, ..RoundRequest::default() }
     }
 
-    pub fn record_success(&mut self, path: Path, is_complete: bool, has_surplus: bool, now: Time) {
+    pub fn record_success(&mut self, round: &Round, now: Time) {
+        let &Round { path, is_holder_complete: is_complete, has_surplus, start_time, .. } = round;
         // What has made one home incomplete, such as a cut link, usually affects the others too.
         if !is_complete && self.iter_complete().any(|other| other == path) {
             self.forget_complete(path.connection);
         }
-        self.outcomes.insert(path, Outcome::Finished { is_complete, has_surplus, time: now });
+        self.outcomes
+            .insert(path, Outcome::Finished { is_complete, has_surplus, start_time, time: now });
     }
 
-    pub fn record_failure(&mut self, path: Path, rng: &mut StdRng, now: Time) {
+    pub fn record_failure(
+        &mut self,
+        path: Path,
+        start_time: SyncTime,
+        rng: &mut StdRng,
+        now: Time,
+    ) {
         let count = match self.outcomes.get(&path) {
             Some(Outcome::Failed { count, .. }) => count.saturating_add(1),
             _ => 0,
         };
         let retry_time = now + FAILURE_BACKOFF.draw_delay(count, rng);
-        self.outcomes.insert(path, Outcome::Failed { count, retry_time });
+        self.outcomes.insert(path, Outcome::Failed { count, start_time, retry_time });
+    }
+
+    pub fn has_outcome(&self, path: Path) -> bool {
+        self.outcomes.contains_key(&path)
     }
 
     /// Returns whether `path` has failed or has led to a holder that may lack events.
     pub fn is_deficient(&self, path: Path) -> bool {
-        self.outcomes.contains_key(&path) && self.iter_complete().all(|other| other != path)
+        self.has_outcome(path) && self.iter_complete().all(|other| other != path)
     }
 
     pub fn needs_round(&self, connection: ConnectionId) -> bool {
@@ -188,8 +215,23 @@ impl Plan {
         connections.next().is_some_and(|first| connections.any(|other| other != first))
     }
 
-    pub fn is_confirmed(&self, relay_count: usize) -> bool {
-        has_confirmation(self.iter_complete(), relay_count)
+    /// Returns the latest time since which rounds have confirmed the class.
+    pub fn find_confirmation_time(&self, relay_count: usize) -> Option<SyncTime> {
+        let complete_paths = Vec::from_iter(self.iter_complete());
+        let rounds = self.iter_start_times().filter(|(path, _)| complete_paths.contains(path));
+        let is_confirmed_since = |min_time: &SyncTime| {
+            let later_rounds = rounds.clone().filter(|(_, time)| time >= min_time);
+            has_confirmation(later_rounds.map(|(path, _)| path), relay_count)
+        };
+        rounds.clone().map(|(_, time)| time).filter(is_confirmed_since).max()
+    }
+
+    /// Iterates over the successful rounds.
+    pub fn iter_start_times(&self) -> impl Iterator<Item = (Path, SyncTime)> + Clone {
+        self.outcomes.iter().filter_map(|(path, outcome)| match *outcome {
+            Outcome::Finished { start_time, .. } => Some((*path, start_time)),
+            Outcome::Failed { .. } => None,
+        })
     }
 
     /// Returns whether two disjoint paths have found all of the device's events at their holders.

@@ -46,7 +46,10 @@ impl Reconciler {
         now: Time,
     ) -> Result<(), Error> {
         let topics = self.wakeups.iter().filter(|(_, time)| **time <= now).map(|(topic, _)| *topic);
-        for topic in Vec::from_iter(topics) {
+        let (mut topics, inbox) = (Vec::from_iter(topics), replica.get_inbox());
+        // The drafts of every group wait for the inbox.
+        topics.sort_by_key(|topic| *topic != inbox || self.preferred_topics.is_empty());
+        for topic in topics {
             while self.get_comparison_priority(topic) <= priority {
                 if !self.has_any_room(priority) {
                     return Ok(());
@@ -108,8 +111,14 @@ impl Reconciler {
         let mut paths = list_paths(&mut self.topology, topic, plan.requests.keys().copied());
         paths.retain(|(path, _)| !running.contains_key(path));
         let relay_count = self.topology.directory().relays.len();
-        let mut rounds =
-            plan.list_rounds(&paths, &pending_paths, relay_count, state.repetition_time);
+        let is_exhaustive = class == Class::Control && self.exhaustive_topics.contains(&topic);
+        let mut rounds = plan.list_rounds(
+            &paths,
+            &pending_paths,
+            relay_count,
+            state.repetition_time,
+            is_exhaustive,
+        );
         if class == Class::Message {
             rounds.iter_mut().for_each(|(_, time)| *time = self.message_resume_time.max(*time));
         }
@@ -172,7 +181,8 @@ impl Reconciler {
             let request = state[class].plan.take_request(path, now);
             let may_upload =
                 !is_publishing && (state.interest.has_imports || request.upload_time.is_some());
-            state[class].rounds.insert(path, Round::new(path, role, request, may_upload));
+            let round = Round::new(path, role, request, may_upload, replica.read_clock());
+            state[class].rounds.insert(path, round);
             ranges.extend(comparisons);
         }
         if let Some((range, _)) = ranges.first() {
@@ -293,25 +303,25 @@ impl Reconciler {
         }
         state[class].was_inexact = !round.is_exact;
         let (has_imports, plan) = (state.interest.has_imports, &mut state[class].plan);
-        let Round { path, is_holder_complete, has_surplus, may_upload, .. } = round;
+        let Round { path, has_surplus, may_upload, .. } = round;
         if !round.is_exact {
             plan.request_round(path, round.request);
             return Ok(());
         }
-        plan.record_success(path, is_holder_complete, has_surplus, now);
+        plan.record_success(&round, now);
         if has_surplus
             && (has_imports || round.uploaded_count == 0)
             && round.accepts_uploads(plan, has_imports)
         {
             plan.request_upload(path, may_upload, &mut self.rng, now);
         }
-        let is_confirmed = plan.is_confirmed(self.topology.directory().relays.len());
+        let confirmation_time = plan.find_confirmation_time(self.topology.directory().relays.len());
         if round.is_outdated {
             plan.invalidate(|connection| connection == path.connection);
         } else {
             self.unsettled.remove(&(topic, class));
         }
-        self.reports.push(Report::Finished { topic, class, path, is_confirmed });
+        self.reports.push(Report::Finished { topic, class, path, confirmation_time });
         Ok(())
     }
 
@@ -319,8 +329,9 @@ impl Reconciler {
     pub(super) fn fail_rounds(&mut self, task: &Task, faulty_path: Path, now: Time) {
         let Some(state) = self.topics.get_mut(&task.topic) else { return };
         for (class, path) in task.list_rounds() {
-            if state[class].abort_rounds(|round| round.path == path) {
-                state[class].plan.record_failure(faulty_path, &mut self.rng, now);
+            if let Some(&Round { start_time, .. }) = state[class].rounds.get(&path) {
+                state[class].abort_rounds(|round| round.path == path);
+                state[class].plan.record_failure(faulty_path, start_time, &mut self.rng, now);
             }
         }
         self.wake_topic(task.topic);

@@ -12,7 +12,7 @@ use rand::rngs::StdRng;
 use super::plan::{Plan, RoundRequest};
 use super::task::TaskId;
 use crate::Error;
-use crate::replica::{Replica, TopicInterest, TopicMode};
+use crate::replica::{Replica, SyncTime, TopicInterest, TopicMode};
 use crate::sync::backoff::Backoff;
 use crate::sync::path::{HolderRole, Path};
 use crate::sync::{ConnectionId, Time};
@@ -26,6 +26,8 @@ pub(super) struct Round {
     /// The path that compares. Any path may download what that finds.
     pub path: Path,
     pub role: HolderRole,
+    /// Its holder answers from a later state.
+    pub start_time: SyncTime,
     /// The request that it serves, which is restored unless it succeeds.
     pub request: RoundRequest,
     pub may_upload: bool,
@@ -60,10 +62,17 @@ pub(super) struct Round {
 }
 
 impl Round {
-    pub fn new(path: Path, role: HolderRole, request: RoundRequest, may_upload: bool) -> Self {
+    pub fn new(
+        path: Path,
+        role: HolderRole,
+        request: RoundRequest,
+        may_upload: bool,
+        start_time: SyncTime,
+    ) -> Self {
         Self {
             path,
             role,
+            start_time,
             request,
             may_upload,
             open_tasks: BTreeMap::new(),
@@ -121,10 +130,10 @@ pub(super) struct ClassState {
 }
 
 impl ClassState {
-    /// Ends the selected rounds and returns whether there were any. Their pages are still accepted.
-    pub fn abort_rounds(&mut self, is_selected: impl Fn(&Round) -> bool) -> bool {
+    /// Ends the selected rounds. Their pages are still accepted.
+    pub fn abort_rounds(&mut self, is_selected: impl Fn(&Round) -> bool) {
         let aborted = self.rounds.extract_if(.., |_, round| is_selected(round));
-        aborted.map(|(path, round)| self.plan.request_round(path, round.request)).count() > 0
+        aborted.for_each(|(path, round)| self.plan.request_round(path, round.request));
     }
 }
 
@@ -191,10 +200,10 @@ impl TopicState {
         }
         let scheduled_time =
             if self.repetition_time > now { self.repetition_time } else { Time::MAX };
+        // The backoff starts with the first round of the next connection.
         (self.listed_horizon, self.repetition_count) = (0, 0);
-        self.schedule_repetition(rng, now);
         // Connections that keep closing must not postpone it forever.
-        self.repetition_time = self.repetition_time.min(scheduled_time);
+        self.repetition_time = scheduled_time.min(now + REPETITION_BACKOFF.draw_delay(0, rng));
     }
 
     /// Returns the epochs that the device downloads.

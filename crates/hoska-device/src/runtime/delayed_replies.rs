@@ -1,0 +1,57 @@
+//! Delays the reply to a call whose work waits only for a comparison with relays.
+//!
+//! The caller's next call then finds that work done, as on a device that was synced: a message that
+//! precedes a removal is sealed before it. The work is durable whether or not the reply is delayed.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use hoska_wire::Topic;
+
+use super::writer::Reply;
+use crate::Engine;
+use crate::sync::Time;
+
+/// A comparison takes less, even over 2G.
+const MAX_DELAY: Duration = Duration::from_secs(2);
+/// Further replies are not delayed.
+const MAX_REPLY_COUNT: usize = 1024;
+
+#[derive(Default)]
+pub(super) struct DelayedReplies {
+    /// In the order of their calls, each with its deadline and the groups that it waits for.
+    replies: Vec<(Time, BTreeSet<Topic>, Reply)>,
+}
+
+impl DelayedReplies {
+    /// Sends `reply` now or later. `topics` are the result of [`Engine::take_outdated_topics`].
+    pub fn add_reply(&mut self, engine: &Engine, reply: Reply, topics: BTreeSet<Topic>, now: Time) {
+        if self.replies.len() < MAX_REPLY_COUNT && is_waiting(engine, &topics) {
+            self.replies.push((now + MAX_DELAY, topics, reply));
+        } else {
+            reply();
+        }
+    }
+
+    pub fn send_due_replies(&mut self, engine: &Engine, now: Time) {
+        let due = self.replies.extract_if(.., |(deadline, topics, _)| {
+            now >= *deadline || !is_waiting(engine, topics)
+        });
+        due.for_each(|(.., reply)| reply());
+    }
+
+    pub fn get_deadline(&self) -> Option<Time> {
+        self.replies.first().map(|(deadline, ..)| *deadline)
+    }
+}
+
+/// A caller that got no reply would presume that its call has failed.
+impl Drop for DelayedReplies {
+    fn drop(&mut self) {
+        self.replies.drain(..).for_each(|(.., reply)| reply());
+    }
+}
+
+fn is_waiting(engine: &Engine, topics: &BTreeSet<Topic>) -> bool {
+    topics.iter().any(|topic| engine.expects_work_soon(*topic))
+}

@@ -1,0 +1,169 @@
+//! Tells the replica since when it has every saved control event of a topic, and renews that for the
+//! groups that have something to seal.
+//!
+//! A live stream proves nothing: it can lag by any time, and resume after an outage with old frames.
+//! Only a round shows what was saved before its start. See `journal/bug-synced-state-survives-a-gap.md`.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use hoska_wire::{Class, Topic};
+
+use super::Time;
+use super::links::Links;
+use super::path::Path;
+use super::reconciler::Reconciler;
+use crate::replica::{MAX_SYNC_AGE, Replica, SyncTime};
+
+/// A topic that drafts wait for is compared again at this age, so that the times for which a group and
+/// the inbox are current overlap.
+pub(super) const REFRESH_AGE: Duration = MAX_SYNC_AGE.checked_div(2).unwrap();
+/// How long a relay that keeps its connection alive may leave a comparison unanswered, before the
+/// others stand in for it.
+const ANSWER_TIMEOUT: Duration = Duration::from_secs(30);
+
+#[derive(Default)]
+pub(super) struct Freshness {
+    /// Rounds that started earlier count for nothing.
+    gap_time: SyncTime,
+    /// What the replica has been told.
+    sync_times: BTreeMap<Topic, SyncTime>,
+    refreshes: BTreeMap<Topic, Refresh>,
+    /// The topics whose latest round has confirmed nothing.
+    fallbacks: BTreeMap<Topic, Fallback>,
+    /// The paths that have exceeded [`ANSWER_TIMEOUT`], until they finish a round.
+    timed_out_paths: BTreeSet<(Topic, Path)>,
+    /// Whether all paths of a topic have, and no round has finished since.
+    pub is_unanswered: bool,
+}
+
+/// The rounds that drafts wait for.
+struct Refresh {
+    /// The earliest start of a round that counts.
+    min_time: SyncTime,
+    deadline: Time,
+}
+
+/// Replaces a confirmation by rounds on every path that the device has.
+struct Fallback {
+    /// From when all paths are compared at once.
+    start_time: Time,
+    /// Until when the device may still reach further relays.
+    end_time: Time,
+}
+
+impl Freshness {
+    /// Discards all rounds so far, because the device may have missed events.
+    pub fn record_gap(&mut self, replica: &mut impl Replica) {
+        let old =
+            std::mem::replace(self, Self { gap_time: replica.read_clock(), ..Self::default() });
+        old.sync_times.into_keys().for_each(|topic| replica.set_sync_time(topic, None));
+    }
+
+    /// Forgets a topic that is no longer subscribed, or whose rounds have been discarded.
+    pub fn reset_topic(&mut self, replica: &mut impl Replica, topic: Topic) {
+        self.sync_times.remove(&topic);
+        self.fallbacks.remove(&topic);
+        replica.set_sync_time(topic, None);
+    }
+
+    /// Records a committed round of the control events of a subscribed topic. Without a
+    /// `confirmation_time`, the device dials further relays for `fallback_timeout`.
+    pub fn record_round(
+        &mut self,
+        replica: &mut impl Replica,
+        (topic, path): (Topic, Path),
+        confirmation_time: Option<SyncTime>,
+        fallback_timeout: Duration,
+        now: Time,
+    ) {
+        self.timed_out_paths.remove(&(topic, path));
+        self.is_unanswered = false;
+        if let Some(time) = confirmation_time {
+            self.fallbacks.remove(&topic);
+            self.record_sync_time(replica, topic, time);
+        } else {
+            let (start_time, end_time) = (now + fallback_timeout / 2, now + fallback_timeout);
+            self.fallbacks.entry(topic).or_insert(Fallback { start_time, end_time });
+        }
+    }
+
+    /// Starts the rounds that `awaited_topics` need, and applies the fallbacks that are complete.
+    pub fn advance(
+        &mut self,
+        replica: &mut impl Replica,
+        reconciler: &mut Reconciler,
+        links: &Links,
+        awaited_topics: &BTreeSet<Topic>,
+        now: Time,
+    ) {
+        let min_time = replica.read_clock().saturating_sub(REFRESH_AGE).max(self.gap_time);
+        self.refreshes.retain(|topic, _| awaited_topics.contains(topic));
+        self.timed_out_paths.retain(|(_, path)| links.get(path.connection).is_some());
+        let mut exhaustive_topics = BTreeSet::new();
+        for &topic in awaited_topics {
+            if self.sync_times.get(&topic).is_some_and(|time| *time >= min_time) {
+                continue;
+            }
+            let new_refresh = Refresh { min_time, deadline: now + ANSWER_TIMEOUT };
+            let refresh = self.refreshes.entry(topic).or_insert(new_refresh);
+            reconciler.discard_control_rounds(topic, refresh.min_time);
+            let is_downloading = reconciler.is_downloading(topic, Class::Control);
+            if is_downloading {
+                refresh.deadline = now + ANSWER_TIMEOUT;
+            } else if now >= refresh.deadline {
+                let paths = reconciler.list_uncompared_paths(topic);
+                self.timed_out_paths.extend(paths.into_iter().map(|path| (topic, path)));
+                self.is_unanswered |= reconciler.list_latest_rounds(topic).is_empty();
+                *refresh = Refresh { min_time, deadline: now + ANSWER_TIMEOUT };
+                reconciler.discard_control_rounds(topic, min_time);
+            }
+            let Some(fallback) = self.fallbacks.get(&topic) else { continue };
+            exhaustive_topics.extend((now >= fallback.start_time).then_some(topic));
+            if now >= fallback.end_time
+                && !is_downloading
+                && let Some(time) = self.find_fallback_time(reconciler, links, topic, now)
+            {
+                self.record_sync_time(replica, topic, time);
+                if time < min_time {
+                    reconciler.discard_control_rounds(topic, min_time);
+                }
+            }
+        }
+        reconciler.set_exhaustive_topics(exhaustive_topics);
+    }
+
+    pub fn get_deadline(&self, now: Time) -> Option<Time> {
+        let times = self.refreshes.iter().flat_map(|(topic, refresh)| {
+            let fallback = self.fallbacks.get(topic).into_iter();
+            fallback.flat_map(|it| [it.start_time, it.end_time]).chain([refresh.deadline])
+        });
+        times.filter(|time| *time > now).min()
+    }
+
+    /// Returns since when the device has what every reachable holder has, once all have answered.
+    fn find_fallback_time(
+        &self,
+        reconciler: &mut Reconciler,
+        links: &Links,
+        topic: Topic,
+        now: Time,
+    ) -> Option<SyncTime> {
+        let latest_rounds = reconciler.list_latest_rounds(topic);
+        // A silent connection has no paths. Its answer may be queued, or else it is closed soon.
+        let has_all_connections = links.iter_silent(now).all(|id| latest_rounds.contains_key(&id));
+        let has_all_paths = (reconciler.list_uncompared_paths(topic).into_iter())
+            .all(|path| self.timed_out_paths.contains(&(topic, path)));
+        latest_rounds.into_values().min().filter(|_| has_all_connections && has_all_paths)
+    }
+
+    fn record_sync_time(&mut self, replica: &mut impl Replica, topic: Topic, time: SyncTime) {
+        if self.refreshes.get(&topic).is_some_and(|refresh| time >= refresh.min_time) {
+            self.refreshes.remove(&topic);
+        }
+        if time >= self.gap_time && self.sync_times.get(&topic).is_none_or(|old| time > *old) {
+            self.sync_times.insert(topic, time);
+            replica.set_sync_time(topic, Some(time));
+        }
+    }
+}
