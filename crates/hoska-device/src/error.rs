@@ -29,6 +29,9 @@ pub enum Error {
     /// A send can no longer be cancelled or edited.
     #[error("the message is already sealed, and may have left this device")]
     AlreadySealed,
+    /// A composition no longer has the version that the caller has read.
+    #[error("another client has changed or sent the composition; read it again")]
+    CompositionChanged,
     /// The device does not belong to a user yet.
     #[error("device is not linked to a user")]
     NotLinked,
@@ -188,6 +191,7 @@ impl Error {
             }
             Self::NotPermitted(_) | Self::AlreadySealed => ErrorCategory::NotPermitted,
             Self::NotLinked
+            | Self::CompositionChanged
             | Self::BackupExists(_)
             | Self::UnsavedImports(_)
             | Self::BackupInProgress

@@ -15,6 +15,8 @@ struct CompositionFields {
     urgent: bool,
     #[uniffi(default)]
     location: Option<Location>,
+    #[uniffi(default)]
+    excluded_user_ids: Vec<UserId>,
 }
 
 #[uniffi::remote(Record)]
@@ -27,6 +29,8 @@ struct CompositionFile {
 struct Composition {
     fields: CompositionFields,
     files: Vec<CompositionFile>,
+    #[uniffi(default)]
+    version: String,
 }
 
 #[uniffi::remote(Record)]
@@ -38,6 +42,8 @@ struct CompositionSend {
     idempotency_key: Option<String>,
     #[uniffi(default)]
     group_id: Option<GroupId>,
+    #[uniffi(default)]
+    expected_version: Option<String>,
 }
 
 #[uniffi::export]
@@ -48,12 +54,18 @@ impl Device {
     }
 
     /// Replaces a group's unsent input, except its files.
+    /// With `expected_version`, it is a `Conflict` if another client has changed it.
+    #[uniffi::method(default(expected_version = None))]
     async fn set_composition(
         &self,
         group_id: GroupId,
         fields: CompositionFields,
+        expected_version: Option<String>,
     ) -> Result<Composition, HoskaError> {
-        self.call(move |engine| engine.set_composition(group_id, &fields)).await
+        self.call(move |engine| {
+            engine.update_composition(group_id, &fields, expected_version.as_deref())
+        })
+        .await
     }
 
     /// Appends a file of up to 16 MiB. A photo or video loses its metadata unless `keep_metadata` is set.

@@ -222,6 +222,7 @@ struct Message {
     urgent: bool,
     location: Option<Location>,
     attachment: Option<Attachment>,
+    operation_id: Option<OperationId>,
     acknowledged_by: Vec<UserId>,
     recipient_count: Option<u32>,
     is_unread: bool,

@@ -1,8 +1,9 @@
 //! Compositions: what the user has entered in a group's composer and not sent yet.
 
-use hoska_wire::{EventId, Topic};
+use hoska_wire::{EventId, Topic, codec};
 
 use super::outbound::{check_file, check_message};
+use super::store::decode;
 use super::store::reserve::Priority;
 use super::transaction::Transaction;
 use super::{Engine, check_length};
@@ -10,7 +11,11 @@ use crate::Error;
 use crate::model::{
     Attachment, Composition, CompositionFields, CompositionFile, CompositionSend, GroupId,
     Location, MAX_COMPOSITION_FILE_COUNT, MAX_COMPOSITION_SIZE, NewFile, NewMessage, OperationId,
+    UserId,
 };
+
+/// Above the members of the largest group.
+const MAX_EXCLUDED_USER_COUNT: usize = 10_000;
 
 impl Engine {
     /// Returns a group's composition, which is empty by default.
@@ -24,7 +29,22 @@ impl Engine {
         group_id: GroupId,
         fields: &CompositionFields,
     ) -> Result<Composition, Error> {
+        self.update_composition(group_id, fields, None)
+    }
+
+    /// Like [`Self::set_composition`], but it fails with [`Error::CompositionChanged`] unless the
+    /// stored composition has `expected_version`, or has `fields` already.
+    pub fn update_composition(
+        &mut self,
+        group_id: GroupId,
+        fields: &CompositionFields,
+        expected_version: Option<&str>,
+    ) -> Result<Composition, Error> {
         self.transact(|transaction| {
+            let stored = transaction.get_composition(group_id)?;
+            if stored.fields != *fields {
+                check_version(&stored, expected_version)?;
+            }
             transaction.store_composition_fields(group_id, fields)?;
             transaction.get_composition(group_id)
         })
@@ -76,7 +96,7 @@ impl Engine {
     }
 
     /// Cancels a queued or failed send and appends its content to a composition, atomically.
-    /// `group_id` defaults to the send's own group. In any other, the parent is dropped.
+    /// `group_id` defaults to the send's own group. In another conversation, the parent is dropped.
     pub fn edit_operation(
         &mut self,
         operation_id: OperationId,
@@ -92,7 +112,14 @@ impl Engine {
                 return Err(Error::from_argument("group_id", reason));
             }
             fields.location = fields.location.or(location);
-            fields.parent = fields.parent.or(draft.get_parent().filter(|_| topic == source));
+            if transaction.is_same_conversation(topic, source)? {
+                fields.parent = fields.parent.or(draft.get_parent());
+                fields
+                    .excluded_user_ids
+                    .extend(transaction.list_later_users(source, operation_id)?);
+                fields.excluded_user_ids.sort();
+                fields.excluded_user_ids.dedup();
+            }
             fields.urgent |= draft.is_urgent();
             if !fields.text.is_empty() && !draft.text.is_empty() {
                 fields.text.push('\n');
@@ -113,13 +140,26 @@ impl Transaction<'_> {
         Ok(self.gate.has_row(query, [topic.0])?)
     }
 
+    /// Returns whether the groups are equal, or are direct groups of one pair of users.
+    fn is_same_conversation(&mut self, first: Topic, second: Topic) -> Result<bool, Error> {
+        if first == second {
+            return Ok(true);
+        }
+        let (first, second) = (self.get_joined_group(first)?, self.get_joined_group(second)?);
+        let view = first.get_current_view();
+        Ok(first.info().is_direct
+            && second.info().is_direct
+            && view.members.len() == 2
+            && view.members.iter().all(|member| second.find_first_epoch(member.user).is_some()))
+    }
+
     fn get_composition(&mut self, topic: Topic) -> Result<Composition, Error> {
         self.get_joined_group(topic)?;
         let query = "SELECT * FROM compositions WHERE topic = ?";
         let fields = self.gate.query_optional(query, [topic.0], |row| {
             let coordinates = Option::zip(row.get("latitude")?, row.get("longitude")?);
             let accuracy_meters = row.get("accuracy_meters")?;
-            Ok(CompositionFields {
+            let fields = CompositionFields {
                 text: row.get("text")?,
                 parent: row.get::<_, Option<_>>("parent")?.map(EventId),
                 urgent: row.get("is_urgent")?,
@@ -128,8 +168,14 @@ impl Transaction<'_> {
                     longitude,
                     accuracy_meters,
                 }),
-            })
+                excluded_user_ids: Vec::new(),
+            };
+            Ok((fields, row.get::<_, Option<Vec<u8>>>("excluded_users")?))
         })?;
+        let (mut fields, excluded_users) = fields.unwrap_or_default();
+        if let Some(bytes) = excluded_users {
+            fields.excluded_user_ids = decode(&bytes)?;
+        }
         let query = "SELECT number, name, media_type, length(bytes) FROM composition_files
                      WHERE topic = ? ORDER BY number";
         let files = self.gate.query_all(query, [topic.0], |row| {
@@ -137,7 +183,11 @@ impl Transaction<'_> {
             let attachment = Attachment { name, media_type, size };
             Ok(CompositionFile { file_id: format_file_id(number), attachment })
         })?;
-        Ok(Composition { fields: fields.unwrap_or_default(), files })
+        let version = match fields == CompositionFields::default() {
+            true => String::new(),
+            false => blake3::hash(&codec::encode(&fields)).to_hex()[..32].to_owned(),
+        };
+        Ok(Composition { fields, files, version })
     }
 
     fn store_composition_fields(
@@ -146,14 +196,15 @@ impl Transaction<'_> {
         fields: &CompositionFields,
     ) -> Result<(), Error> {
         self.get_joined_group(topic)?;
-        let CompositionFields { text, parent, urgent, location } = fields;
+        let CompositionFields { text, parent, urgent, location, excluded_user_ids } = fields;
         check_message(text, *location)?;
+        check_length("excluded_user_ids", excluded_user_ids.len(), MAX_EXCLUDED_USER_COUNT)?;
         if *fields == CompositionFields::default() {
             self.gate.execute("DELETE FROM compositions WHERE topic = ?", [topic.0])?;
             return Ok(());
         }
         self.gate.execute(
-            "REPLACE INTO compositions VALUES (?, ?, ?, ?, ?, ?, ?)",
+            "REPLACE INTO compositions VALUES (?, ?, ?, ?, ?, ?, ?, ?)",
             (
                 topic.0,
                 text,
@@ -162,6 +213,7 @@ impl Transaction<'_> {
                 location.map(|location| location.latitude),
                 location.map(|location| location.longitude),
                 location.and_then(|location| location.accuracy_meters),
+                (!excluded_user_ids.is_empty()).then(|| codec::encode(excluded_user_ids)),
             ),
         )?;
         Ok(())
@@ -217,8 +269,10 @@ impl Transaction<'_> {
         topic: Topic,
         request: CompositionSend,
     ) -> Result<Vec<OperationId>, Error> {
-        let CompositionSend { fields, file_ids, idempotency_key, group_id } = request;
-        let CompositionFields { mut text, parent, urgent, location } = fields;
+        let CompositionSend { fields, file_ids, idempotency_key, group_id, expected_version } =
+            request;
+        let CompositionFields { mut text, parent, urgent, location, excluded_user_ids } = fields;
+        check_length("excluded_user_ids", excluded_user_ids.len(), MAX_EXCLUDED_USER_COUNT)?;
         check_length("file_ids", file_ids.len(), MAX_COMPOSITION_FILE_COUNT)?;
         let destination = group_id.unwrap_or(topic);
         let has_first_message_without_file = location.is_some() || file_ids.is_empty();
@@ -226,12 +280,20 @@ impl Transaction<'_> {
         let parts = Vec::from_iter(parts.chain(file_ids.iter().map(Some)));
         let get_key = |index| Some(derive_part_key(idempotency_key.as_deref()?, index));
         let mut repeated_ids = Vec::new();
-        for key in (0..parts.len()).filter_map(get_key) {
-            repeated_ids.extend(self.find_keyed_operation(destination, &key)?);
+        for key in (0..=MAX_COMPOSITION_FILE_COUNT).filter_map(get_key) {
+            repeated_ids.push(self.find_keyed_operation(destination, &key)?);
         }
-        if !repeated_ids.is_empty() {
-            return Ok(repeated_ids);
+        match &repeated_ids[..] {
+            [Some(_), ..] => return Ok(repeated_ids.into_iter().flatten().collect()),
+            // The first message was cancelled, so this request can have any other content.
+            ids if ids.iter().any(Option::is_some) => {
+                let reason = "a file of an earlier send still has it; use another key";
+                return Err(Error::from_argument("idempotency_key", reason));
+            }
+            _ => {}
         }
+        check_version(&self.get_composition(topic)?, expected_version.as_deref())?;
+        self.check_not_added(destination, &excluded_user_ids)?;
         let mut sends = Vec::new();
         for (index, file_id) in parts.into_iter().enumerate() {
             let file = file_id.map(|id| self.read_composition_file(topic, id)).transpose()?;
@@ -246,7 +308,31 @@ impl Transaction<'_> {
             sends.push((message, file));
         }
         self.store_composition_fields(topic, &CompositionFields::default())?;
-        self.send(destination, sends)
+        let last_position = self.get_last_operation_position()?;
+        let operation_ids = self.send(destination, sends)?;
+        self.move_drafts_ahead(destination, last_position, &excluded_user_ids)?;
+        Ok(operation_ids)
+    }
+
+    /// Fails if one of `users`, other than this user, is a member of the group.
+    fn check_not_added(&mut self, topic: Topic, users: &[UserId]) -> Result<(), Error> {
+        let (own_user, group) = (self.get_user_id()?, self.get_joined_group(topic)?);
+        let view = group.get_current_view();
+        let mut others = users.iter().filter(|&&user| user != own_user);
+        match others.find_map(|&user| view.find_member(user)) {
+            Some(member) => Err(Error::NotPermitted(format!(
+                "{} was added after the message was first written, and would read it",
+                member.name
+            ))),
+            None => Ok(()),
+        }
+    }
+}
+
+fn check_version(stored: &Composition, expected_version: Option<&str>) -> Result<(), Error> {
+    match expected_version {
+        Some(version) if version != stored.version => Err(Error::CompositionChanged),
+        _ => Ok(()),
     }
 }
 

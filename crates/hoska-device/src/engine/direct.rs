@@ -16,16 +16,21 @@ impl Engine {
         group: &NewGroup,
         admission: &Admission,
     ) -> Result<Option<GroupId>, Error> {
-        let (true, None, [contact]) = (group.direct, group.predecessor, &group.contacts[..]) else {
+        if !group.direct || group.predecessor.is_some() {
+            return Ok(None);
+        }
+        // A user can have several contacts, of which any may have a newer device or a revocation.
+        let parse_log = |text: &String| text.parse().map(|Contact { log, .. }| log);
+        let logs: Result<Vec<_>, _> = group.contacts.iter().map(parse_log).collect();
+        let logs = logs.map_err(|error| Error::from_argument("contacts", error))?;
+        let peer = logs.first().map(|log| log.user_id());
+        let Some(peer) = peer.filter(|&peer| logs.iter().all(|log| log.user_id() == peer)) else {
             return Ok(None);
         };
-        let Contact { log, .. } =
-            contact.parse().map_err(|error| Error::from_argument("contacts", error))?;
         let existing = self.transact(|transaction| {
-            let Some(topic) = transaction.find_direct_group(log.user_id())? else {
-                return Ok(None);
-            };
-            Ok(Some((topic, transaction.get_joined_group(topic)?.lacks_log_entries(&log))))
+            let Some(topic) = transaction.find_direct_group(peer)? else { return Ok(None) };
+            let stored = transaction.get_joined_group(topic)?;
+            Ok(Some((topic, logs.iter().any(|log| stored.lacks_log_entries(log)))))
         })?;
         if let Some((group_id, true)) = existing {
             let mut update = Admission::parse(&group.contacts)?;

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::{Attachment, EventId, GroupId, Location};
+use super::{Attachment, EventId, GroupId, Location, UserId};
 
 /// The most files in one composition.
 pub const MAX_COMPOSITION_FILE_COUNT: usize = 32;
@@ -22,6 +22,9 @@ pub struct CompositionFields {
     pub urgent: bool,
     /// The attached location.
     pub location: Option<Location>,
+    /// The users whose queued additions an edited draft preceded, or this user for a queued leave. A
+    /// send goes ahead of those changes, and is refused if one of the users has been added.
+    pub excluded_user_ids: Vec<UserId>,
 }
 
 /// A file in a composition.
@@ -44,6 +47,8 @@ pub struct Composition {
     pub fields: CompositionFields,
     /// The files, in the order in which they were attached.
     pub files: Vec<CompositionFile>,
+    /// Identifies the value of `fields`. It is empty for the default value.
+    pub version: String,
 }
 
 /// A request to send a composition. It states the content, so it sends only what the user saw.
@@ -62,4 +67,7 @@ pub struct CompositionSend {
     /// The group to send to. The default is that of the composition.
     #[serde(default)]
     pub group_id: Option<GroupId>,
+    /// Refuses the send unless the stored composition has this `version`.
+    #[serde(default)]
+    pub expected_version: Option<String>,
 }

@@ -112,7 +112,10 @@ pub struct Message {
     pub location: Option<Location>,
     /// The file that the text describes.
     pub attachment: Option<Attachment>,
-    /// The users who have this urgent or direct message. Only the sending device knows them.
+    /// The send that this device has for the message. Without one, the device knows of no receipts.
+    pub operation_id: Option<super::OperationId>,
+    /// Those of the `recipient_count` users who have this urgent or direct message. Only the sending
+    /// device knows them.
     pub acknowledged_by: Vec<UserId>,
     /// The number of other users who were members when the message was sealed. `None` unless this
     /// device collects its acknowledgments.

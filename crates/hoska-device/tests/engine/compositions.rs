@@ -1,5 +1,6 @@
-use hoska_device::ErrorCategory;
 use hoska_device::model::*;
+use hoska_device::text::parse_contacts;
+use hoska_device::{Error, ErrorCategory};
 
 use crate::support::{Peer, build_message};
 
@@ -12,7 +13,13 @@ fn build_file(name: &str) -> NewFile {
 
 fn build_fields(parent: EventId) -> CompositionFields {
     let (parent, location) = (Some(parent), Some(LOCATION));
-    CompositionFields { text: "bridge".into(), parent, urgent: true, location }
+    CompositionFields {
+        text: "bridge".into(),
+        parent,
+        urgent: true,
+        location,
+        excluded_user_ids: Vec::new(),
+    }
 }
 
 #[test]
@@ -20,24 +27,24 @@ fn composition_survives_a_crash_and_a_send_keeps_files_that_it_does_not_name() {
     let [mut alice, mut bob] = ["alice", "bob"].map(Peer::create_user);
     let group = alice.create_group_with(&mut [&mut bob]);
     let parent = alice.send_text(group, "parent");
-    alice.set_composition(group, &build_fields(parent)).unwrap();
+    let version = alice.set_composition(group, &build_fields(parent)).unwrap().version;
     let files = ["a", "b", "c"]
         .map(|name| alice.add_composition_file(group, build_file(name), false).unwrap());
     let mut alice = alice.open_crash_image();
-    let expected = Composition { fields: build_fields(parent), files: files.to_vec() };
+    let expected = Composition { fields: build_fields(parent), files: files.to_vec(), version };
     assert_eq!(alice.get_composition(group).unwrap(), expected);
 
     let request = CompositionSend {
         fields: expected.fields,
         file_ids: files[..2].iter().map(|file| file.file_id.clone()).collect(),
         idempotency_key: Some("key".into()),
-        group_id: None,
+        ..CompositionSend::default()
     };
     let operation_ids = alice.send_composition(group, request.clone()).unwrap();
     let mut expected = Composition { files: files[2..].to_vec(), ..Composition::default() };
     assert_eq!(alice.get_composition(group).unwrap(), expected);
     expected.fields.text = "typed before the retry".into();
-    alice.set_composition(group, &expected.fields).unwrap();
+    expected.version = alice.set_composition(group, &expected.fields).unwrap().version;
     assert_eq!(alice.send_composition(group, request).unwrap(), operation_ids);
     assert_eq!(alice.get_composition(group).unwrap(), expected);
 
@@ -116,8 +123,94 @@ fn failed_file_can_be_read_and_moved_to_another_composition() {
 
     let typed = CompositionFields { text: "typed".into(), ..CompositionFields::default() };
     bob.set_composition(other, &typed).unwrap();
-    let Composition { fields, files } = bob.edit_operation(operation_id, Some(other)).unwrap();
+    let Composition { fields, files, .. } = bob.edit_operation(operation_id, Some(other)).unwrap();
     assert_eq!((fields.text.as_str(), fields.parent), ("typed\nmap", None));
     assert_eq!(bob.read_composition_file(other, &files[0].file_id).unwrap(), build_file("a"));
     assert!(bob.get_operation(operation_id).is_err());
+}
+
+fn send_stored_composition(peer: &mut Peer, group: GroupId, key: &str) -> Result<(), Error> {
+    let Composition { fields, files, .. } = peer.get_composition(group)?;
+    let (file_ids, idempotency_key) =
+        (files.into_iter().map(|it| it.file_id).collect(), Some(key.into()));
+    let request = CompositionSend { fields, file_ids, idempotency_key, ..Default::default() };
+    peer.send_composition(group, request).map(drop)
+}
+
+#[test]
+fn key_whose_first_message_was_cancelled_is_not_a_repetition() {
+    let mut alice = Peer::create_user("alice");
+    let group = alice.create_group_with(&mut []);
+    for name in ["a", "b"] {
+        alice.add_composition_file(group, build_file(name), false).unwrap();
+    }
+    send_stored_composition(&mut alice, group, "key").unwrap();
+    let first = alice.list_unsaved_operations(group, 1).unwrap()[0].operation_id;
+    alice.edit_operation(first, None).unwrap();
+    alice.add_composition_file(group, build_file("c"), false).unwrap();
+    let error = send_stored_composition(&mut alice, group, "key").unwrap_err();
+    assert_eq!(error.category(), ErrorCategory::InvalidArgument);
+    send_stored_composition(&mut alice, group, "other").unwrap();
+    assert_eq!(alice.list_unsaved_operations(group, 9).unwrap().len(), 3);
+}
+
+#[test]
+fn edited_draft_stays_ahead_of_the_additions_that_it_preceded() {
+    let [mut alice, mut bob, mut carol, mut dave] =
+        ["alice", "bob", "carol", "dave"].map(Peer::create_user);
+    let group = alice.create_group_with(&mut []);
+    alice.queue_draft(group, build_message("first"));
+    alice.add_members(group, &[bob.get_contact()], Role::Member).unwrap();
+    let edited = alice.queue_draft(group, build_message("edited"));
+    alice.add_members(group, &[carol.get_contact()], Role::Member).unwrap();
+    alice.queue_draft(group, build_message("third"));
+    alice.add_members(group, &[dave.get_contact()], Role::Member).unwrap();
+    alice.edit_operation(edited, None).unwrap();
+    alice.add_composition_file(group, build_file("a"), false).unwrap();
+    alice.add_composition_file(group, build_file("b"), false).unwrap();
+    let mut alice = alice.restart("restarted");
+    send_stored_composition(&mut alice, group, "key").unwrap();
+    alice.queue_draft(group, build_message("last"));
+    let expected = ["edited", "", "third", "last"];
+    for (peer, start) in [(&mut bob, 0), (&mut carol, 2), (&mut dave, 3)] {
+        peer.pull(&mut alice);
+        assert_eq!(peer.get_texts(group), expected[start..]);
+    }
+}
+
+#[test]
+fn edited_draft_is_refused_once_the_addition_behind_it_is_sealed() {
+    let [mut alice, mut bob] = ["alice", "bob"].map(Peer::create_user);
+    let group = alice.create_group_with(&mut []);
+    let edited = alice.queue_draft(group, build_message("not for bob"));
+    alice.add_members(group, &[bob.get_contact()], Role::Member).unwrap();
+    alice.edit_operation(edited, None).unwrap();
+    bob.pull(&mut alice);
+    let error = send_stored_composition(&mut alice, group, "key").unwrap_err();
+    assert!(error.to_string().contains("bob was added"), "{error}");
+    assert_eq!(alice.get_composition(group).unwrap().fields.text, "not for bob");
+}
+
+#[test]
+fn draft_after_a_cancelled_one_follows_the_queued_addition() {
+    let [mut alice, mut bob] = ["alice", "bob"].map(Peer::create_user);
+    let group = alice.create_group_with(&mut []);
+    let cancelled = alice.queue_draft(group, build_message("cancelled"));
+    alice.add_members(group, &[bob.get_contact()], Role::Member).unwrap();
+    alice.discard_operation(cancelled).unwrap();
+    alice.queue_draft(group, build_message("welcome"));
+    bob.pull(&mut alice);
+    assert_eq!(bob.get_texts(group), ["welcome"]);
+}
+
+#[test]
+fn removed_user_needs_a_readmission_after_the_admin_has_left_that_group() {
+    let [mut alice, mut eve] = ["alice", "eve"].map(Peer::create_user);
+    let group = alice.create_group_with(&mut [&mut eve]);
+    alice.remove(group, &mut eve);
+    alice.leave_group(group, &LeaveOptions::default()).unwrap();
+    alice.export();
+    assert!(!alice.get_group_summary(group).unwrap().is_member);
+    let review = alice.review_contacts(None, parse_contacts(&eve.get_contact()).unwrap()).unwrap();
+    assert_eq!(review.people[0].status, InviteeStatus::Removed);
 }

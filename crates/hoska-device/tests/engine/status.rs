@@ -30,6 +30,36 @@ fn recipients_are_the_members_when_the_message_was_sealed() {
 }
 
 #[test]
+fn acknowledgment_of_a_readmitted_user_does_not_count_for_a_recipient() {
+    let [mut alice, mut bob, mut carol, mut dave] =
+        ["alice", "bob", "carol", "dave"].map(Peer::create_user);
+    let group = alice.create_group_with(&mut [&mut bob, &mut carol, &mut dave]);
+    alice.set_role(group, bob.get_user_id(), Role::Admin).unwrap();
+    bob.pull(&mut alice);
+    alice.remove(group, &mut bob);
+    bob.remove(group, &mut carol);
+    alice.pull(&mut bob);
+    let id = alice.send(group, NewMessage { urgent: true, ..build_message("evacuate") });
+    alice.readmit_users(group, &[carol.get_user_id()]).unwrap();
+    carol.pull(&mut alice);
+    assert_eq!(carol.get_texts(group), ["evacuate"]);
+    alice.pull(&mut carol);
+    let message = alice.get_message(group, id).unwrap();
+    assert_eq!((message.acknowledged_by, message.recipient_count), (vec![], Some(1)));
+}
+
+#[test]
+fn own_message_that_a_restored_store_receives_has_no_operation() {
+    let mut alice = Peer::create_user("alice");
+    let group = alice.create_group_with(&mut []);
+    let mut restored = alice.restore_backup("restored");
+    let operation_id = alice.queue_draft(group, build_message("water"));
+    restored.pull(&mut alice);
+    assert_eq!(alice.get_messages(group)[0].operation_id, Some(operation_id));
+    assert_eq!(restored.get_messages(group)[0].operation_id, None);
+}
+
+#[test]
 fn revoked_device_is_distinguished_from_a_removed_user() {
     let [mut alice, mut bob] = ["alice", "bob"].map(Peer::create_user);
     let mut phone = alice.link_sibling("phone");

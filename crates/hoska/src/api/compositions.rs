@@ -35,8 +35,16 @@ pub struct FileDescription {
 /// The composition that receives the content of a send.
 #[derive(Debug, Serialize, Deserialize, ToSchema)]
 pub struct EditDestination {
-    /// The default is the send's own group. In any other, the parent is dropped.
+    /// The default is the send's own group. In another conversation, the parent is dropped.
     pub group_id: Option<GroupId>,
+}
+
+/// The condition of a change to a composition.
+#[derive(Debug, Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+struct VersionCondition {
+    /// Refuses the change unless the stored composition has this `version`.
+    expected_version: Option<String>,
 }
 
 pub(super) fn build_routes() -> Routes {
@@ -66,16 +74,20 @@ async fn get_composition(
 #[utoipa::path(
     put,
     path = "/v1/groups/{group_id}/composition",
-    params(("group_id" = GroupId, Path)),
+    params(("group_id" = GroupId, Path), VersionCondition),
     request_body = CompositionFields,
     responses((status = OK, body = Composition))
 )]
 async fn set_composition(
     State(device): State<Device>,
     Path(group_id): Path<GroupId>,
+    Query(VersionCondition { expected_version }): Query<VersionCondition>,
     JsonBody(fields): JsonBody<CompositionFields>,
 ) -> Result<Json<Composition>, Error> {
-    Ok(Json(device.call(move |engine| engine.set_composition(group_id, &fields)).await?))
+    let update = device.call(move |engine| {
+        engine.update_composition(group_id, &fields, expected_version.as_deref())
+    });
+    Ok(Json(update.await?))
 }
 
 /// Appends the request body, up to 16 MiB, to the files of a composition.

@@ -82,7 +82,8 @@ fn queued_send_is_shown_recovered_and_cancelled() {
     assert_eq!(alice.read_composition_file(group_id, &file_id).unwrap(), b"north");
     let location =
         Some(Location { latitude: 23.81234, longitude: 90.41234, accuracy_meters: Some(2500) });
-    let fields = CompositionFields { text: "wrong".into(), urgent: true, location, parent: None };
+    let fields =
+        CompositionFields { text: "wrong".into(), urgent: true, location, ..Default::default() };
     assert_eq!(alice.set_composition(group_id, &fields).unwrap().fields, fields);
     let request = CompositionSend { fields, file_ids: vec![file_id], ..CompositionSend::default() };
     let operation_ids = alice.send_composition(group_id, &request).unwrap();

@@ -32,6 +32,8 @@ pub enum QueuedChange {
 /// A row of `queued_changes`.
 struct QueueEntry {
     position: i64,
+    /// The position of the last draft that precedes it.
+    after_operation: i64,
     change: QueuedChange,
     /// The group's control heads at the time of the call.
     heads: Vec<EventId>,
@@ -94,6 +96,79 @@ impl Transaction<'_> {
         Ok(changes)
     }
 
+    /// Lists the users whom the changes behind the queued send `id` add, and this user for a leave.
+    pub fn list_later_users(
+        &mut self,
+        topic: Topic,
+        id: model::OperationId,
+    ) -> Result<Vec<UserId>, Error> {
+        let query = formatcp!("SELECT position FROM operations WHERE id = ? AND {IS_QUEUED}");
+        let position: Option<i64> = self.gate.query_optional(query, [id.0], |row| row.get(0))?;
+        let (own_user, mut users) = (self.get_user_id()?, Vec::new());
+        let group = self.get_joined_group(topic)?;
+        for entry in self.list_queued_changes(topic)? {
+            if entry.error.is_some() || position.is_none_or(|it| entry.after_operation < it) {
+                continue;
+            }
+            match entry.change {
+                QueuedChange::Grant { contacts, .. } => users.extend(
+                    (contacts.iter().map(|contact| contact.log.user_id()))
+                        .filter(|&user| group.get_current_view().find_member(user).is_none()),
+                ),
+                QueuedChange::Leave => users.push(own_user),
+            }
+        }
+        Ok(users)
+    }
+
+    /// Puts the group's drafts after `last_position` ahead of the first queued change of one of
+    /// `users`. That change, and the changes and drafts behind it, keep their order.
+    pub fn move_drafts_ahead(
+        &mut self,
+        topic: Topic,
+        last_position: i64,
+        users: &[UserId],
+    ) -> Result<(), Error> {
+        let own_user = self.get_user_id()?;
+        let has_user = |entry: &QueueEntry| match &entry.change {
+            QueuedChange::Grant { contacts, .. } => {
+                contacts.iter().any(|contact| users.contains(&contact.log.user_id()))
+            }
+            QueuedChange::Leave => users.contains(&own_user),
+        };
+        let mut entries = self.list_queued_changes(topic)?.into_iter();
+        let Some(first) = entries.find(|entry| entry.error.is_none() && has_user(entry)) else {
+            return Ok(());
+        };
+        let query = formatcp!(
+            "SELECT position - 1 FROM operations WHERE topic = ? AND {IS_QUEUED} AND position > ?
+             ORDER BY position"
+        );
+        let parameters = (topic.0, first.after_operation);
+        let Some(base): Option<i64> =
+            self.gate.query_optional(query, parameters, |row| row.get(0))?
+        else {
+            return Ok(());
+        };
+        let offset = self.get_last_operation_position()? - base;
+        let update = formatcp!(
+            "UPDATE operations SET position = position + ?1
+             WHERE topic = ?2 AND {IS_QUEUED} AND position > ?3 AND position <= ?4"
+        );
+        self.gate.execute(update, (offset, topic.0, base, last_position))?;
+        let update = "UPDATE queued_changes
+                      SET after_operation = min(max(after_operation, ?1) + ?2, ?3)
+                      WHERE topic = ?4 AND position >= ?5";
+        let new_last_position = self.get_last_operation_position()?;
+        self.gate.execute(update, (base, offset, new_last_position, topic.0, first.position))?;
+        Ok(())
+    }
+
+    pub fn get_last_operation_position(&self) -> Result<i64, Error> {
+        let query = "SELECT ifnull(max(position), 0) FROM operations";
+        Ok(self.gate.query_optional(query, [], |row| row.get(0))?.unwrap_or(0))
+    }
+
     /// Fails every queued grant. Call it on a store that was just restored.
     pub fn fail_restored_grants(&mut self) -> Result<(), Error> {
         let query = "SELECT position, change FROM queued_changes WHERE error IS NULL";
@@ -108,12 +183,14 @@ impl Transaction<'_> {
     }
 
     fn list_queued_changes(&self, topic: Topic) -> Result<Vec<QueueEntry>, Error> {
-        let query = "SELECT position, change, heads, error FROM queued_changes
+        let query = "SELECT position, after_operation, change, heads, error FROM queued_changes
                      WHERE topic = ? ORDER BY position";
         let rows = self.gate.query_all(query, [topic.0], |row| row.try_into())?;
-        let parse = |(position, change, heads, error): (_, Vec<u8>, Vec<u8>, _)| {
-            Ok(QueueEntry { position, change: decode(&change)?, heads: decode(&heads)?, error })
-        };
+        let parse =
+            |(position, after_operation, change, heads, error): (_, _, Vec<u8>, Vec<u8>, _)| {
+                let (change, heads) = (decode(&change)?, decode(&heads)?);
+                Ok(QueueEntry { position, after_operation, change, heads, error })
+            };
         rows.into_iter().map(parse).collect()
     }
 

@@ -73,7 +73,8 @@ impl Transaction<'_> {
         mut candidates: BTreeSet<UserId>,
     ) -> Result<BTreeSet<UserId>, Error> {
         let (own_user, mut former_members) = (self.get_user_id()?, BTreeSet::new());
-        for topic in self.list_live_groups()? {
+        // A removal also counts after this user has left that group.
+        for (topic, standing) in self.list_standings()? {
             if candidates.is_empty() {
                 break;
             }
@@ -84,7 +85,9 @@ impl Transaction<'_> {
             former_members
                 .extend(candidates.iter().filter(|&&user| is_former_member(&group, user)));
             let own_member = group.get_current_view().find_member(own_user);
-            if own_member.is_some_and(|member| member.role == Role::Admin) {
+            if standing.last_epoch.is_none()
+                && own_member.is_some_and(|member| member.role == Role::Admin)
+            {
                 candidates.retain(|&user| !is_member(&group, user));
             }
         }

@@ -251,6 +251,10 @@ impl Transaction<'_> {
             None => false,
         };
         let urgent = envelope.header().class == Class::Urgent;
+        // A readmitted user can acknowledge the message too, and must not count for a recipient.
+        let mut acknowledged_by = self.list_acknowledging_users(id)?;
+        acknowledged_by.retain(|&user| key.view.view.find_member(user).is_some());
+        let is_own = Some(author.author) == self.get_author();
         Ok(Message {
             event_id: id,
             sequence,
@@ -265,7 +269,8 @@ impl Transaction<'_> {
             urgent,
             location,
             attachment,
-            acknowledged_by: self.list_acknowledging_users(id)?,
+            operation_id: if is_own { self.find_event_operation(id)? } else { None },
+            acknowledged_by,
             recipient_count: expects_acknowledgments
                 .then(|| key.view.view.members.len() as u32 - 1),
             is_unread,

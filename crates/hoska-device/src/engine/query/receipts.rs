@@ -6,7 +6,7 @@ use crate::Error;
 use crate::engine::Engine;
 use crate::engine::store::records::StoredMessage;
 use crate::engine::transaction::Transaction;
-use crate::model::{GroupId, Recipient, UserId};
+use crate::model::{GroupId, OperationId, Recipient, UserId};
 
 impl Engine {
     /// Lists the other users who may read a message, by ID. It must be urgent or direct, and from
@@ -42,6 +42,12 @@ impl Transaction<'_> {
         Ok(Some(message.author.author) == self.get_author()
             && (message.envelope.header().class == Class::Urgent
                 || self.gate.has_row(query, [message.envelope.topic().0])?))
+    }
+
+    /// A restored device can receive a message of its own for which it has no operation.
+    pub(super) fn find_event_operation(&self, id: EventId) -> Result<Option<OperationId>, Error> {
+        let query = "SELECT id FROM operations WHERE event_id = ?";
+        Ok(self.gate.query_optional(query, [id.0], |row| row.get(0).map(OperationId))?)
     }
 
     pub(super) fn list_acknowledging_users(&self, id: EventId) -> Result<Vec<UserId>, Error> {

@@ -41,6 +41,7 @@ pub fn read_conversation(device: &Client, group_id: GroupId) -> Value {
     let messages = device.list_all_messages(group_id).unwrap().into_iter();
     let messages = messages.map(|message| Message {
         sequence: 0,
+        operation_id: None,
         acknowledged_by: Vec::new(),
         recipient_count: None,
         is_unread: false,
