@@ -195,6 +195,11 @@ impl ControlEvent {
         self.body.operation.find_authority().is_some()
     }
 
+    /// Returns true if the event adds or promotes users.
+    pub fn is_grant(&self) -> bool {
+        matches!(self.body.operation, Operation::Grant { .. })
+    }
+
     /// Lists the items of an amendment that this release understands.
     pub(crate) fn list_amendments(&self) -> Vec<Amendment> {
         match &self.body.operation {

@@ -1,6 +1,6 @@
 //! Authors amendments: open exclusions, the decisions about them, and a group's properties.
 
-use hoska_wire::{Envelope, EventId};
+use hoska_wire::{Envelope, EventId, codec};
 use rand::CryptoRng;
 
 use super::transaction::Transaction;
@@ -10,6 +10,9 @@ use crate::control::{CREATOR_LEAVE_CONTEXT, MAX_NAME_LENGTH, Operation, Role};
 use crate::error::{AuthorError, Rejection};
 use crate::identity::{Contact, LastSeen, LocalDevice, RecoveryKey, UserId, UserLog};
 use crate::membership::{Decision, DroppedUser, Evaluation, RatificationPlan, SyncProgress};
+
+/// An event takes no further cutoff once its cutoffs have this many bytes.
+const MAX_CUTOFFS_LENGTH: usize = 64 << 10;
 
 /// What a deciding device knows beyond the group's applied events.
 #[derive(Clone, Copy, Debug, Default)]
@@ -186,7 +189,8 @@ impl Group {
     }
 
     /// Authors the results of [`Self::list_decisions`], each with its user's last messages. If that
-    /// readmits users, it entitles them to the keys that they have missed, and rotates.
+    /// readmits users, it entitles them to the keys that they have missed, and rotates. Cutoffs that
+    /// do not fit stay due.
     pub fn decide(
         &self,
         local: LocalDevice,
@@ -196,17 +200,28 @@ impl Group {
         rng: &mut (impl CryptoRng + ?Sized),
     ) -> Result<Authored, AuthorError> {
         let DecisionOptions { distrusted, unreadable_keys, logs } = options;
-        let plan = self.plan_ratification(&decisions, distrusted);
-        for (decision, last_seen) in &mut decisions {
-            if decision.user != local.to_author().user {
-                self.omit_stale_chains(local.to_author().user, last_seen);
+        let decider = local.to_author();
+        let unread_keys = self.list_unread_keys(decider, unreadable_keys);
+        let mut total_length = 0;
+        for (decision, last_seen) in decisions.iter_mut().filter(|(it, _)| !it.cut_off.is_empty()) {
+            if total_length >= MAX_CUTOFFS_LENGTH {
+                decision.defer_cutoff();
+                continue;
             }
+            if let Some(epoch) = unread_keys.omitted_epoch {
+                self.cover_epochs(decision.user, epoch, last_seen);
+            }
+            self.cover_epochs_before_admission(decider.user, last_seen);
+            total_length += codec::encode(&(&decision.cut_off, &last_seen, &unread_keys.ids)).len();
         }
-        let unread_keys = self.list_unread_keys(local.to_author(), unreadable_keys);
+        let mut plan = self.plan_ratification(&decisions, distrusted);
+        if progress == SyncProgress::Messages {
+            plan.required.extend(self.find_deepest_omitted_key(&decisions));
+        }
         let append_decisions = |transaction: &mut Transaction<'_, _>| {
             let key_id = transaction.prepare_membership_key(&plan.required)?;
             let amendments = transaction.group.list_decision_items(
-                &unread_keys,
+                &unread_keys.ids,
                 &plan,
                 decisions.clone(),
                 progress,
@@ -230,6 +245,42 @@ impl Group {
         }
         transaction.known_logs = logs;
         transaction.rotate_and_finish(&Vec::from_iter(self.get_current_view().iter_roster()))
+    }
+
+    /// Takes from `decisions` each ratification of a grant that one of `unopened_keys` follows, and
+    /// returns their targets. The removal of the granted user may be under that key.
+    pub fn defer_ratifications(
+        &self,
+        decisions: &mut Vec<Decision>,
+        distrusted: &[EventId],
+        unopened_keys: &[Envelope],
+    ) -> Vec<UserId> {
+        let dependencies = unopened_keys.iter().flat_map(|key| key.header().iter_dependencies());
+        let dependencies = Vec::from_iter(dependencies.filter(|&id| self.contains(id)));
+        let (changes, mut users) = (self.collect_changes(), Vec::new());
+        let mut evaluation = Evaluation::new(&self.ledger, &changes, &[]);
+        for decision in decisions.iter_mut().filter(|_| !dependencies.is_empty()) {
+            let plan = evaluation.plan_ratification(std::slice::from_ref(decision), distrusted);
+            let is_followed =
+                |&grant: &EventId| dependencies.iter().any(|&id| self.follows(id, grant));
+            if plan.revived_grants.iter().any(is_followed) {
+                decision.ratified.clear();
+                users.push(decision.user);
+            }
+        }
+        decisions.retain(|decision| !decision.ratified.is_empty() || !decision.cut_off.is_empty());
+        users
+    }
+
+    /// Returns the deepest key by a target of a cutoff in `decisions`, if it is deeper than the
+    /// frontier. Unless the cutoff follows it, new messages would sort before those under it.
+    fn find_deepest_omitted_key(&self, decisions: &[(Decision, Vec<LastSeen>)]) -> Option<EventId> {
+        let is_target =
+            |user| decisions.iter().any(|(it, _)| it.user == user && !it.cut_off.is_empty());
+        let keys = self.list_keys_above_frontier().into_iter();
+        keys.map(|(_, id)| id).find(|&id| {
+            self.dag.find_key(id).is_some_and(|index| is_target(self.dag[index].author.user))
+        })
     }
 
     /// Lists the users of `plan` whom its ratification has left dropped. None revives an admin grant

@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::OnceLock;
 
 use hoska_wire::envelope::MAX_DEPENDENCIES;
+use hoska_wire::{Epoch, EventId};
 
 use super::Group;
 use super::dag::NodeIndex;
@@ -43,6 +44,16 @@ impl Group {
             let keys = keys.map(|index| CandidateKey { index, has_passed_audit: OnceLock::new() });
             Frontier { keys: keys.collect(), heads }
         })
+    }
+
+    /// Lists the applied keys whose epochs are higher than any in the frontier, the deepest first.
+    pub fn list_keys_above_frontier(&self) -> Vec<(Epoch, EventId)> {
+        let min_epoch = self.dag.compute_key_epoch(&self.get_frontier().heads);
+        if self.dag.iter_heads().all(|head| self.dag[head].epoch < min_epoch) {
+            return Vec::new();
+        }
+        let keys = self.dag.iter_nodes().filter(|node| node.is_key() && node.epoch >= min_epoch);
+        BTreeSet::from_iter(keys.map(|node| (node.epoch, node.id))).into_iter().rev().collect()
     }
 
     /// Returns events whose combined past has the current state and includes `required`.

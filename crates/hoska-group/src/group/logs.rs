@@ -91,6 +91,23 @@ impl Group {
         member.is_some_and(|member| member.log.to_union(log).is_live(author.device))
     }
 
+    /// Returns true if `log`, which a reset may have superseded, excludes `author` from a view that
+    /// has it as live, and no other device has authored a key with a later generation.
+    pub fn awaits_readmission(&self, author: Author, log: &UserLog) -> bool {
+        let (changes, generation) = (self.collect_changes(), log.generation());
+        let logs = self.ledger.iter_logs(author.user, &changes).map(|(_, known)| known.clone());
+        let earlier = logs.filter(|known| known.generation() <= generation);
+        let is_excluded = earlier.reduce(|union, known| union.to_union(&known)).is_some_and(|it| {
+            it.is_live(author.device) && !it.to_union(log).is_live(author.device)
+        });
+        is_excluded
+            && !self.dag.iter_nodes().any(|node| {
+                node.is_key()
+                    && *node.author != author
+                    && self.ledger.compute_generation(author.user, &node.changes) > generation
+            })
+    }
+
     /// Selects the members' and the former members' logs for a key event that follows `past`.
     /// Together they take at most [`MAX_LOG_SIZE`] bytes, so inflated logs cannot block a rotation.
     pub(super) fn select_logs(

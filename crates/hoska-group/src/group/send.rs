@@ -29,9 +29,6 @@ const TURN_MESSAGE_COUNT: u32 = 100;
 const STAGGER_INTERVAL: u32 = 6;
 /// No other device rotates more than this many intervals early.
 const STAGGER_INTERVAL_COUNT: u32 = 10;
-/// A sender recomputes all wraps of a key with at most this many devices, which takes about 2 ms.
-/// See `journal/bad-wraps.md`.
-const MAX_AUDITED_DEVICES: usize = 64;
 
 /// What a device's store has for one key.
 #[derive(Clone, Debug)]
@@ -161,7 +158,7 @@ impl Group {
         !keys.is_empty() && keys.iter().all(|key| self.follows(self.dag[key.index].id, event))
     }
 
-    /// Returns false if the author of a small group's key gave some device a bad wrap. Messages
+    /// Returns false if the author of a key gave some device a bad wrap. Messages
     /// under such a key could become unreadable once their sender is gone.
     fn audit_wraps(
         &self,
@@ -171,7 +168,7 @@ impl Group {
         secret: &Secret,
     ) -> bool {
         let node = &self.dag[candidate.index];
-        if key.view.iter_roster().len() > MAX_AUDITED_DEVICES || *node.author == local.to_author() {
+        if *node.author == local.to_author() {
             return true;
         }
         let expected = hash_wraps(&compute_wraps(self.id, &key.view, secret));

@@ -16,7 +16,7 @@ pub struct Cutoff {
     /// These messages are covered, and all that their previous-message links reach.
     pub last_seen: Vec<LastSeen>,
     /// Messages under keys of a lower epoch are covered too, because the remover was not entitled
-    /// to them. It is 0 if `last_seen` is not empty: the links then reach those messages.
+    /// to them. It is 0 if `last_seen` is not empty, which then has an entry for them.
     pub exempt_below_epoch: Epoch,
     /// So are the messages under these later keys, to which the remover was not entitled either.
     pub exempt_keys: Vec<EventId>,
@@ -142,7 +142,12 @@ impl Evaluation<'_> {
     /// Returns the first epoch of the membership that `user` had when it authored `change`.
     fn find_admission_epoch(&self, user: UserId, change: ChangeIndex) -> Epoch {
         let past = &self.ledger.changes[change].past;
-        let grants = Evaluation::new(self.ledger, past, &[]).list_live_grants(user);
+        Evaluation::new(self.ledger, past, &[]).find_first_live_epoch(user)
+    }
+
+    /// Returns the first epoch after the most senior live grant of `user`, or 0.
+    pub(crate) fn find_first_live_epoch(&mut self, user: UserId) -> Epoch {
+        let grants = self.list_live_grants(user);
         grants.first().map_or(0, |grant| self.ledger.changes[grant.change].epoch + 1)
     }
 }

@@ -41,10 +41,21 @@ pub struct Decision {
     deferred: Vec<ExclusionId>,
 }
 
+impl Decision {
+    /// Leaves the cutoff to a later event.
+    pub(crate) fn defer_cutoff(&mut self) {
+        self.cut_off.clear();
+        self.replaced_cutoffs.clear();
+    }
+}
+
 /// The changes that a ratification must follow, and the users whom it readmits.
+#[derive(Default)]
 pub(crate) struct RatificationPlan {
     pub(crate) required: Vec<EventId>,
     pub(crate) restorations: Vec<Amendment>,
+    /// The grants of those users.
+    pub(crate) revived_grants: Vec<EventId>,
     /// The role that each of those users has if every accepted change stands.
     pub(crate) roles: BTreeMap<UserId, Role>,
     rejected: Vec<ChangeIndex>,
@@ -100,7 +111,9 @@ impl<'a> Evaluation<'a> {
             if let Some(authority) = authority.filter(|_| !decision.ratified.is_empty()) {
                 let senior_grants = self.list_senior_grants(&decision, authority, distrusted);
                 // A ratification closes its exclusions, so an admin who can ratify more gets to do it.
-                if senior_grants.iter().any(|&grant| self.has_ratifier(grant)) {
+                let exposed_grants = self.list_exposed_grants(user, authority);
+                let mut grants = senior_grants.iter().chain(&exposed_grants);
+                if grants.any(|&grant| self.has_ratifier(grant)) {
                     decision.ratified.clear();
                 } else {
                     decision.has_senior_grant = !senior_grants.is_empty();
@@ -120,8 +133,7 @@ impl<'a> Evaluation<'a> {
         distrusted: &[EventId],
     ) -> RatificationPlan {
         let (ledger, mut lenient) = (self.ledger, self.relax(decisions, distrusted));
-        let (required, restorations, roles, rejected) = Default::default();
-        let mut plan = RatificationPlan { required, restorations, roles, rejected };
+        let mut plan = RatificationPlan::default();
         for decision in decisions.iter().filter(|decision| !decision.ratified.is_empty()) {
             let suspended = self.list_suspended(decision.user, &mut lenient);
             plan.required.extend(suspended.into_iter().map(|change| ledger.changes[change].id));
@@ -148,6 +160,7 @@ impl<'a> Evaluation<'a> {
                 && let Some(grant) = lenient.list_live_grants(user).first()
             {
                 plan.required.push(ledger.changes[grant.change].id);
+                plan.revived_grants.push(ledger.changes[grant.change].id);
                 plan.restorations.push(Amendment::Restore { user, since: dropped.missed_since });
                 let admin_grant = lenient.find_admin_grant(user);
                 plan.roles.insert(user, admin_grant.map_or(Role::Member, |_| Role::Admin));
@@ -281,6 +294,19 @@ impl<'a> Evaluation<'a> {
         let mut changes = self.list_suspended(decision.user, &mut lenient);
         changes.retain(|&change| !self.ledger.can_ratify(authority, change));
         changes
+    }
+
+    /// Lists the standing admin grants by excluded devices of `user` that `authority` is too junior
+    /// to ratify. A further carrier of the revocation or reset can still suspend them.
+    fn list_exposed_grants(&mut self, user: UserId, authority: ChangeIndex) -> Vec<ChangeIndex> {
+        let ledger = self.ledger;
+        let changes = ledger.iter_changes_by(user, self.past);
+        let is_exposed = |&change: &ChangeIndex| {
+            !ledger.can_ratify(authority, change)
+                && self.find_live_device(ledger.changes[change].author).is_none()
+                && !self.is_void(change)
+        };
+        changes.filter(is_exposed).collect()
     }
 
     /// Returns a provisional cutoff of an `exclusion` outside `frontier`. Its author was excluded

@@ -241,7 +241,7 @@ impl Ledger {
     }
 
     /// Iterates over the logs of `user` that count in `past`, each with the change that carries it.
-    pub(super) fn iter_logs<'a>(
+    pub(crate) fn iter_logs<'a>(
         &'a self,
         user: UserId,
         past: &'a IndexSet,
@@ -249,7 +249,7 @@ impl Ledger {
         self.get_record(user).logs.iter().filter(|(change, _)| past.contains(*change))
     }
 
-    pub(super) fn compute_generation(&self, user: UserId, past: &IndexSet) -> Generation {
+    pub(crate) fn compute_generation(&self, user: UserId, past: &IndexSet) -> Generation {
         self.iter_logs(user, past).map(|(_, log)| log.generation()).max().unwrap_or(0)
     }
 

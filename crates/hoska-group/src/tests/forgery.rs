@@ -160,7 +160,17 @@ fn joiner_cannot_replay_an_old_key_to_become_entitled_to_it() {
 
 #[test]
 fn bad_wrap_means_key_missing_and_senders_avoid_that_key() {
-    let [mut alice, mut bob, mut mallory] = create_members(["alice", "bob", "mallory"]);
+    check_bad_wrap_is_avoided(create_members(["alice", "bob", "mallory"]));
+}
+
+#[test]
+fn senders_avoid_a_key_with_bad_wraps_in_a_large_group() {
+    let names: [String; 70] = std::array::from_fn(|index| format!("member {index}"));
+    let [alice, bob, mallory, ..] = create_members(names.each_ref().map(String::as_str));
+    check_bad_wrap_is_avoided([alice, bob, mallory]);
+}
+
+fn check_bad_wrap_is_avoided([mut alice, mut bob, mut mallory]: [Device; 3]) {
     let original_id = mallory.rotate_key();
     let hint = alice.secrets.id().derive_wrap_hint(alice.group().id());
     let wraps: Vec<_> =

@@ -116,7 +116,9 @@ fn check_members(
         Membership::Dropped => record.is_dropped(history, topic),
         // A lookup or an introduction can show the revocation, and neither is an applied event.
         Membership::DeviceRevoked => history.was_ever_cut_off(record.author),
-        Membership::Removed | Membership::DevicePending => !is_live,
+        Membership::Removed => !is_live,
+        // A device that a reset has revived must not act on the view from before its exclusion.
+        Membership::DevicePending => !is_live || history.was_ever_cut_off(record.author),
     };
     ensure!(
         is_correct

@@ -82,7 +82,7 @@ pub enum Role {
 #[derive(Clone, Copy, Debug, Deserialize)]
 pub struct LastSeen {
     pub device: Id,
-    _sequence: u64,
+    pub sequence: u64,
     pub id: Id,
 }
 
@@ -115,6 +115,7 @@ pub enum SharedKey {
 #[derive(Clone, Debug)]
 pub struct Message {
     pub counter: u32,
+    pub sequence: u64,
     pub previous: Option<Id>,
     pub operation_id: Option<[u8; 16]>,
     pub text: String,
@@ -169,11 +170,17 @@ impl Notice {
 
 impl Message {
     pub fn parse(body: &[u8]) -> Option<Self> {
-        let ((_author_index, counter, _sequence, _sent_at, flags), mut rest) =
+        let ((_author_index, counter, sequence, _sent_at, flags), mut rest) =
             postcard::take_from_bytes::<(u32, u32, u64, u64, u32)>(body).ok()?;
         let previous = if flags & 1 == 0 { None } else { Some(Id(take(&mut rest)?)) };
         let operation_id = if flags & 2 == 0 { None } else { Some(take(&mut rest)?) };
-        Some(Self { counter, previous, operation_id, text: str::from_utf8(rest).ok()?.to_owned() })
+        Some(Self {
+            counter,
+            sequence,
+            previous,
+            operation_id,
+            text: str::from_utf8(rest).ok()?.to_owned(),
+        })
     }
 }
 

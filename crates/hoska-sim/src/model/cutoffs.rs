@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use super::body::{Amendment, LastSeen, Role};
 use super::objections::{Counted, Objection};
-use super::{Author, EventSet, History, Id, Log, View};
+use super::{Author, Body, Event, EventSet, History, Id, Log, View};
 
 /// The `last_seen` and `unread_keys` of a cutoff, or `None` for one that covers nothing.
 type Cutoff<'a> = Option<(&'a [LastSeen], &'a [Id])>;
@@ -31,7 +31,9 @@ impl History {
             let key = self.find_event(id).and_then(|event| event.key);
             let coverage = Vec::from_iter(cutoffs.iter().map(|cutoff| match cutoff {
                 Some((_, keys)) if key.is_some_and(|key| keys.contains(&key)) => Some(true),
-                Some((last_seen, _)) => is_covered(id, author.device, last_seen, links),
+                Some((last_seen, _)) => {
+                    self.is_covered(id, author.device, last_seen, events, links)
+                }
                 None => Some(false),
             }));
             let is_marked = coverage.contains(&Some(false));
@@ -194,18 +196,32 @@ impl History {
         });
         items.collect()
     }
-}
 
-/// Returns `None` for an empty list or a walk that reaches a missing message, which cover by epoch.
-fn is_covered(
-    id: Id,
-    device: Id,
-    last_seen: &[LastSeen],
-    links: &BTreeMap<Id, Option<Id>>,
-) -> Option<bool> {
-    let tips = last_seen.iter().filter(|seen| seen.device == device);
-    let covered = tips.flat_map(|tip| std::iter::successors(Some(tip.id), |id| *links.get(id)?));
-    let covered = BTreeSet::from_iter(covered);
-    (!covered.is_empty() && covered.iter().all(|id| links.contains_key(id)))
-        .then(|| covered.contains(&id))
+    /// Returns `None` for an empty list or a walk that reaches a missing message, which cover by epoch.
+    fn is_covered(
+        &self,
+        id: Id,
+        device: Id,
+        last_seen: &[LastSeen],
+        events: &EventSet,
+        links: &BTreeMap<Id, Option<Id>>,
+    ) -> Option<bool> {
+        let entries = last_seen.iter().filter(|seen| seen.device == device);
+        let (bounds, tips): (Vec<&LastSeen>, Vec<_>) =
+            entries.partition(|seen| events.contains(&seen.id));
+        let Event { epoch, body: Body::Message { message, .. }, .. } = self.find_event(id)? else {
+            return None;
+        };
+        let is_above = |bound: &&LastSeen| {
+            message.sequence < bound.sequence
+                && self.find_event(bound.id).is_some_and(|key| *epoch <= key.epoch)
+        };
+        if bounds.iter().any(is_above) {
+            return Some(true);
+        }
+        let walk = |tip: &&LastSeen| std::iter::successors(Some(tip.id), |id| *links.get(id)?);
+        let covered = BTreeSet::from_iter(tips.iter().flat_map(walk));
+        (tips.len() + bounds.len() > 0 && covered.iter().all(|id| links.contains_key(id)))
+            .then(|| covered.contains(&id))
+    }
 }

@@ -20,6 +20,7 @@ impl Transaction<'_> {
     ) -> Result<(), Error> {
         let Some(control_key) = self.find_control_key(envelope)? else {
             let condition = Condition { id: envelope.id(), facet: Facet::CONTROL_KEY };
+            self.recheck_revival(envelope.topic())?;
             return Ok(self.gate.hold(candidate, condition)?);
         };
         let event = match ControlEvent::open(envelope, &control_key) {
@@ -101,6 +102,9 @@ impl Transaction<'_> {
         self.delete_control_candidates(id)?;
         self.close_invitations(id)?;
         self.clear_blockers(topic, id)?;
+        if self.is_pending_in(topic)? {
+            self.recheck_revival(topic)?;
+        }
         self.invite_concurrent_devices(topic, id)?;
         self.share_concurrent_key(topic, id, &live_siblings)
     }

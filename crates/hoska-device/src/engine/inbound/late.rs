@@ -79,6 +79,14 @@ impl Transaction<'_> {
         Ok(self.gate.has_row(query, [id.0])?)
     }
 
+    /// Counts the marked messages under the key `key_id`.
+    pub fn count_late_messages(&self, key_id: EventId) -> Result<u32, Error> {
+        let query = "SELECT count(*) FROM late_messages WHERE id BETWEEN ? AND ?";
+        let prefix = key_id.key_prefix().0;
+        let range = (prefix, [&prefix[..], &[u8::MAX; size_of::<EventId>()]].concat());
+        Ok(self.gate.query_optional(query, range, |row| row.get(0))?.unwrap_or(0))
+    }
+
     pub(super) fn set_late_mark(
         &mut self,
         topic: Topic,
@@ -117,12 +125,17 @@ impl Transaction<'_> {
         // Where a covered message is still in transit, its predecessors cannot be told from a
         // fork. Marking them would collapse an honest history during every catch-up.
         let mut in_transit: Vec<(u64, Epoch)> = Vec::new();
+        // An entry that names a key covers by position. Nothing validates a link, so the walk goes on
+        // below such a message, which could otherwise hide a late one.
+        let mut bounds: Vec<(u64, Epoch)> = Vec::new();
         let mut uncovered = Vec::new();
         while frontier.values().any(|&reach| reach == Reach::Uncovered)
             && let Some((link, reach)) = frontier.pop_last()
         {
             let Some(message) = self.find_link(topic, author, link)? else {
-                if reach == Reach::Covered {
+                if let Some(epoch) = group.get_epoch(link.1).filter(|_| reach != Reach::Uncovered) {
+                    bounds.push((link.0, epoch));
+                } else if reach == Reach::Covered {
                     // Its key can be in transit too.
                     in_transit
                         .push((link.0, group.find_message_epoch(link.1).unwrap_or(Epoch::MAX)));
@@ -135,6 +148,7 @@ impl Transaction<'_> {
                 continue;
             }
             let is_exempt = epoch < cutoff.exempt_below_epoch
+                || bounds.iter().any(may_precede)
                 || cutoff.exempt_keys.contains(&message.key.view.id);
             if reach == Reach::Uncovered && !is_exempt {
                 uncovered.push(link.1);

@@ -7,6 +7,7 @@ mod late;
 mod message;
 mod notice;
 mod reevaluation;
+mod revival;
 mod standing;
 mod unread;
 mod verifier;

@@ -77,6 +77,7 @@ impl Transaction<'_> {
 
     /// Adds the entries of `log` to the user's own, and schedules their entry into every group.
     pub fn merge_own_log(&mut self, log: &UserLog) -> Result<(), Error> {
+        self.record_excluding_log(log)?;
         let previous = self.get_signer()?.contact;
         let mut merged = previous.log.clone();
         // Anyone can send another user's log, which is not an error of this device.
@@ -107,8 +108,9 @@ impl Transaction<'_> {
         }
         let stored = self.find_standing(topic)?;
         // A revoked device cannot read the key event that revokes it, but its inbox has the log.
-        let is_live =
-            group.is_live(author) && self.get_signer()?.contact.log.is_live(author.device);
+        let is_live = group.is_live(author)
+            && self.get_signer()?.contact.log.is_live(author.device)
+            && !self.has_stale_view(group, author)?;
         let last_epoch = (!is_live).then(|| {
             group.list_heads().into_iter().filter_map(|id| group.get_epoch(id)).max().unwrap_or(0)
         });

@@ -1,7 +1,7 @@
 //! The events that a review authors: a succession, ratifications, cutoffs and repeated exclusions.
 
-use hoska_group::{DecisionOptions, Group, LastSeen, SyncProgress, UserId};
-use hoska_wire::{Envelope, Topic};
+use hoska_group::{Decision, DecisionOptions, Group, LastSeen, SyncProgress, UserId};
+use hoska_wire::{Envelope, EventId, Topic};
 
 use crate::Error;
 use crate::engine::transaction::{Facet, Transaction};
@@ -36,25 +36,51 @@ impl Transaction<'_> {
         Ok(())
     }
 
+    /// A ratification can revive an admin whose own exclusion then needs one, and an event has room
+    /// for only so many cutoffs, so this repeats until nothing new is due.
     fn ratify_and_cut_off(&mut self, topic: Topic, progress: SyncProgress) -> Result<(), Error> {
-        let (user, distrusted) = (self.get_user_id()?, self.list_distrusted(topic, true)?);
-        let list_decisions = |transaction: &mut Self| {
-            Ok::<_, Error>(transaction.get_joined_group(topic)?.list_decisions(
-                user,
-                progress,
-                &distrusted,
-            ))
-        };
-        if list_decisions(self)?.is_empty() {
-            return Ok(());
+        let mut previous = Vec::new();
+        loop {
+            let due = self.list_due_decisions(topic, progress)?;
+            if due.is_empty() || due == previous {
+                return Ok(());
+            }
+            self.rotate_before_membership_event(topic)?;
+            previous = self.list_due_decisions(topic, progress)?;
+            self.author_decisions(topic, &previous, progress)?;
         }
-        self.rotate_before_membership_event(topic)?;
+    }
+
+    fn list_due_decisions(
+        &mut self,
+        topic: Topic,
+        progress: SyncProgress,
+    ) -> Result<Vec<Decision>, Error> {
+        let (group, distrusted) =
+            (self.get_joined_group(topic)?, self.list_rejected_changes(topic)?);
+        let mut decisions = group.list_decisions(self.get_user_id()?, progress, &distrusted);
+        if !decisions.is_empty() {
+            let key_ids = self.gate.list_facet_roots(topic, Facet::CONTROL_KEY)?;
+            let keys = self.load_keys(key_ids)?;
+            for user in group.defer_ratifications(&mut decisions, &distrusted, &keys) {
+                self.record_deferred_ratification(topic, user)?;
+            }
+        }
+        Ok(decisions)
+    }
+
+    fn author_decisions(
+        &mut self,
+        topic: Topic,
+        due: &[Decision],
+        progress: SyncProgress,
+    ) -> Result<(), Error> {
         let mut decisions = Vec::new();
-        for decision in list_decisions(self)? {
-            let last_seen = self.list_covered_messages(topic, decision.user)?;
-            decisions.push((decision, last_seen));
+        for decision in due {
+            decisions.push((decision.clone(), self.list_covered_messages(topic, decision.user)?));
         }
-        let unreadable_keys = self.list_unreadable_keys(topic)?;
+        let (distrusted, unreadable_keys) =
+            (self.list_rejected_changes(topic)?, self.list_unreadable_keys(topic)?);
         let users = Vec::from_iter(self.get_joined_group(topic)?.iter_granted_users());
         let logs = self.list_revoking_logs(users.into_iter())?;
         let options = DecisionOptions {
@@ -73,9 +99,11 @@ impl Transaction<'_> {
         topic: Topic,
         user: UserId,
     ) -> Result<Vec<LastSeen>, Error> {
-        let mut last_seen = self.list_last_seen(topic, |author| author.user == user)?;
+        let group = self.get_joined_group(topic)?;
+        let mut last_seen =
+            group.limit_last_seen(self.list_last_seen(topic, |author| author.user == user)?);
         if let Some(epoch) = self.find_last_missed_epoch(topic)? {
-            self.get_joined_group(topic)?.cover_expired_messages(user, epoch, &mut last_seen);
+            group.cover_epochs(user, epoch, &mut last_seen);
         }
         Ok(last_seen)
     }
@@ -94,6 +122,10 @@ impl Transaction<'_> {
                 key_ids.push(key_id);
             }
         }
+        self.load_keys(key_ids)
+    }
+
+    fn load_keys(&mut self, key_ids: Vec<EventId>) -> Result<Vec<Envelope>, Error> {
         key_ids.into_iter().filter_map(|id| self.find_envelope(id).transpose()).collect()
     }
 }

@@ -3,7 +3,7 @@
 
 use std::time::Duration;
 
-use hoska_group::{Author, ControlEvent, Group, SyncProgress};
+use hoska_group::{Author, ControlEvent, Group, SyncProgress, UserId};
 use hoska_wire::{EventId, Topic};
 use rand::RngExt;
 
@@ -19,7 +19,7 @@ const REVIEW_JITTER_PER_ADMIN: Duration = Duration::from_millis(500);
 /// A review waits for missing keys and parents, but anyone can publish an event that never applies.
 const KEY_WAIT_INTERVAL: Duration = Duration::from_secs(1);
 const MAX_KEY_WAIT_COUNT: u32 = 8;
-/// Like key requests, the wait for secrets lasts until a holder returns or another device decides.
+/// Like key requests, this wait lasts until a holder returns or another device decides.
 const SECRET_WAIT_INTERVAL: Duration = Duration::from_secs(5);
 
 impl Transaction<'_> {
@@ -94,15 +94,7 @@ impl Transaction<'_> {
             self.postpone_review(topic)?;
         }
         let progress = if has_held_events { SyncProgress::Control } else { progress };
-        // A final cutoff would mark the messages that this device cannot read yet.
-        let is_unreadable =
-            progress == SyncProgress::Messages && self.lacks_frontier_secret(topic)?;
-        if is_unreadable {
-            self.limit_work_delay(SECRET_WAIT_INTERVAL);
-        }
-        match self
-            .decide_exclusions(topic, if is_unreadable { SyncProgress::Control } else { progress })
-        {
+        match self.decide_exclusions(topic, progress) {
             Err(error) if error.is_refused_by_rules() => return self.end_review(topic),
             result => result?,
         }
@@ -144,6 +136,14 @@ impl Transaction<'_> {
             return Ok(());
         };
         let author = event.author();
+        let query = "SELECT 1 FROM deferred_ratifications WHERE topic = ? AND user = ?";
+        if event.is_grant()
+            && self.gate.has_row(query, (topic.0, author.user.0))?
+            && self.is_excluded(topic, author)?
+        {
+            let insert = "INSERT OR IGNORE INTO late_grants VALUES (?, ?)";
+            self.gate.execute(insert, (topic.0, event.id().0))?;
+        }
         let is_imported = self.is_unverified_import(event.id())?;
         let other_log =
             if author.user == own.user { None } else { self.find_revoking_log(author.user)? };
@@ -157,6 +157,27 @@ impl Transaction<'_> {
         Ok(())
     }
 
+    /// Records that a ratification for `user` waits for a key. This sync still divides that user's
+    /// grants, or it could withhold the key and add accomplices meanwhile.
+    pub(super) fn record_deferred_ratification(
+        &mut self,
+        topic: Topic,
+        user: UserId,
+    ) -> Result<(), Error> {
+        let insert = "INSERT OR IGNORE INTO deferred_ratifications VALUES (?, ?)";
+        self.gate.execute(insert, (topic.0, user.0))?;
+        self.limit_work_delay(SECRET_WAIT_INTERVAL);
+        Ok(())
+    }
+
+    /// Lists the changes of which this device knows that they were not saved in time.
+    pub(super) fn list_rejected_changes(&self, topic: Topic) -> Result<Vec<EventId>, Error> {
+        let query = "SELECT id FROM late_grants WHERE topic = ?";
+        let mut ids = self.gate.query_all(query, [topic.0], |row| row.get(0).map(EventId))?;
+        ids.extend(self.list_distrusted(topic, true)?);
+        Ok(ids)
+    }
+
     /// Lists the distrusted changes of a group, or only those that no relay has supplied.
     pub(super) fn list_distrusted(
         &self,
@@ -165,13 +186,6 @@ impl Transaction<'_> {
     ) -> Result<Vec<EventId>, Error> {
         let query = "SELECT id FROM distrusted_changes WHERE topic = ? AND is_imported >= ?";
         Ok(self.gate.query_all(query, (topic.0, only_imported), |row| row.get(0).map(EventId))?)
-    }
-
-    /// Only keys that live devices have built on count, so an excluded one cannot add any.
-    fn lacks_frontier_secret(&mut self, topic: Topic) -> Result<bool, Error> {
-        let (group, key_ids) =
-            (self.get_joined_group(topic)?, self.gate.list_facet_roots(topic, Facet::SECRET)?);
-        Ok(key_ids.into_iter().any(|key_id| group.is_in_frontier(key_id)))
     }
 
     fn is_excluded(&mut self, topic: Topic, author: Author) -> Result<bool, Error> {
@@ -195,7 +209,9 @@ impl Transaction<'_> {
 
     pub fn end_review(&mut self, topic: Topic) -> Result<(), Error> {
         if self.gate.execute("DELETE FROM reviews WHERE topic = ?", [topic.0])? > 0 {
-            self.gate.execute("DELETE FROM distrusted_changes WHERE topic = ?", [topic.0])?;
+            for table in ["distrusted_changes", "deferred_ratifications", "late_grants"] {
+                self.gate.execute(&format!("DELETE FROM {table} WHERE topic = ?"), [topic.0])?;
+            }
             self.release_imports(topic)?;
             self.gate.execute("DELETE FROM unverified_imports WHERE topic = ?", [topic.0])?;
         }

@@ -37,6 +37,22 @@ impl Transaction<'_> {
         Ok(())
     }
 
+    /// Like [`Self::rotate_if_logs_are_missing`]. It also rotates if a message would sort before an
+    /// unmarked one, whose key an exclusion has taken out of the frontier.
+    pub(super) fn rotate_before_message(&mut self, topic: Topic) -> Result<(), Error> {
+        self.rotate_if_logs_are_missing(topic)?;
+        for (epoch, key_id) in self.get_joined_group(topic)?.list_keys_above_frontier() {
+            // An excluded author's further messages are marked, so it cannot force rotations.
+            self.update_late_marks()?;
+            if self.find_verified_secret(key_id)?.is_some()
+                && self.count_messages(topic, epoch, key_id)? > self.count_late_messages(key_id)?
+            {
+                return self.rotate_key(topic, Some(key_id));
+            }
+        }
+        Ok(())
+    }
+
     /// Like [`Self::rotate_if_logs_are_missing`], also for the revocations of users who are no
     /// members. An admin can pass an existing key on with a grant of an outdated contact, or has
     /// done so concurrently. The group must not learn of strangers, so a key cannot show whether
@@ -140,13 +156,18 @@ impl Transaction<'_> {
         Ok(())
     }
 
-    /// Returns true if another member's stored log has entries that `group` lacks.
+    /// Returns true if the stored log of another member has entries that `group` lacks, or that of a
+    /// dropped user a revocation. A concurrent readmission would share the current key with its devices.
     pub fn lacks_member_revocation(&mut self, group: &Group) -> Result<bool, Error> {
         if self.memory.groups_with_current_logs.contains(&group.id()) {
             return Ok(false);
         }
-        let members = group.get_current_view().members.iter().map(|member| member.user);
-        if self.list_revoking_logs(members)?.iter().any(|log| group.lacks_log_entries(log)) {
+        let is_missing = |log: &UserLog| {
+            group.lacks_log_entries(log)
+                || (group.lacks_former_revocation(log)
+                    && group.find_dropped_user(log.user_id()).is_some())
+        };
+        if self.list_revoking_logs(group.iter_granted_users())?.iter().any(is_missing) {
             return Ok(true);
         }
         self.memory.groups_with_current_logs.insert(group.id());

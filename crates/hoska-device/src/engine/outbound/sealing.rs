@@ -118,7 +118,7 @@ impl Transaction<'_> {
         let topic = sealer.topic;
         let mut previous = sealer.current.take();
         if previous.is_none() {
-            self.rotate_if_logs_are_missing(topic)?;
+            self.rotate_before_message(topic)?;
         }
         let mut key_id = self.apply_send_rule(topic, parent_key, previous.as_ref())?;
         if key_id.is_none() {

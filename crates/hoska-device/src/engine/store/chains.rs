@@ -18,8 +18,6 @@ use crate::engine::transaction::Transaction;
 
 /// Catch-up fills almost every gap, and an earlier request would download the message twice.
 const GAP_REQUEST_DELAY: Duration = Duration::from_secs(20);
-/// Bounds a removal, which its target could otherwise inflate beyond the size of an envelope.
-const MAX_LAST_SEEN_COUNT: usize = 32;
 
 /// A message with its position in its author's chain. A link counts only if both fields match.
 pub type Link = (u64, EventId);
@@ -107,7 +105,7 @@ impl Transaction<'_> {
         })?)
     }
 
-    /// Lists what a removal of the authors that `is_target` selects vouches for: the newest tips
+    /// Lists what a removal of the authors that `is_target` selects vouches for: the tips
     /// of their chains, and the gaps, which tell recipients where this device's knowledge ended.
     pub fn list_last_seen(
         &mut self,
@@ -122,8 +120,7 @@ impl Transaction<'_> {
                     tips.insert(gap);
                 }
             }
-            let newest = tips.into_iter().rev().take(MAX_LAST_SEEN_COUNT);
-            last_seen.extend(newest.map(|(sequence, id)| LastSeen {
+            last_seen.extend(tips.into_iter().map(|(sequence, id)| LastSeen {
                 device: author.device,
                 sequence,
                 id,

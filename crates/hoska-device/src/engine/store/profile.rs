@@ -45,6 +45,8 @@ impl Transaction<'_> {
     }
 
     pub fn store_own_log(&mut self, log: UserLog) -> Result<(), Error> {
-        self.store_contact(Contact { name: self.get_signer()?.contact.name.clone(), log })
+        let previous = self.get_signer()?.contact;
+        self.record_excluding_log(&previous.log)?;
+        self.store_contact(Contact { name: previous.name.clone(), log })
     }
 }

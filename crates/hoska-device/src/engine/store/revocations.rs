@@ -64,6 +64,7 @@ impl Transaction<'_> {
     /// Stores `log`, whose signatures must be verified, so that this device takes it to every group.
     pub fn record_log(&mut self, log: &UserLog) -> Result<(), Error> {
         let user = log.user_id();
+        self.record_excluding_log(log)?;
         if let Some(own) = self.memory.contact.as_ref().filter(|own| own.log.user_id() == user) {
             // The stored union would not keep the devices of a generation that a reset discards.
             let (mut merged, devices) = (own.log.clone(), log.iter_live_devices().copied());

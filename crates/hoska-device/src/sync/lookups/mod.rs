@@ -33,9 +33,6 @@ pub(super) struct Lookups {
     running: BTreeMap<UserId, Lookup>,
     routes: BTreeMap<ConnectionId, Route>,
     direct_connections: DirectConnections,
-    /// Since when lookups have reached only a relay that is cut off from others. Consecutive ones do
-    /// not wait for the same dials again.
-    isolation_time: Option<Time>,
     /// Logs that are not committed yet.
     logs: Vec<UserLog>,
     /// The users whose outcomes the replica waits for.
@@ -58,7 +55,6 @@ impl Lookups {
             running: BTreeMap::new(),
             routes: BTreeMap::new(),
             direct_connections: DirectConnections::default(),
-            isolation_time: None,
             logs: Vec::new(),
             unchecked_users: BTreeSet::new(),
             listing_time: Some(Time::ZERO),
@@ -140,15 +136,11 @@ impl Lookups {
             let is_idle = route.in_flight.is_empty() && route.paused_until.is_none();
             links.get(*connection).is_some() && !is_idle
         });
-        let subscribed = links.edge().into_iter().chain(links.iter_auditors());
-        self.isolation_time.take_if(|_| !is_isolated(links, subscribed, now));
         if self.running.is_empty() || links.edge().is_none() {
             self.direct_connections = DirectConnections::default();
         } else {
             let connections =
                 self.direct_connections.select_connections(links, replica.get_inbox(), now);
-            self.isolation_time = is_isolated(links, connections.values().copied(), now)
-                .then(|| self.isolation_time.unwrap_or(now));
             self.send_queries(&connections, links, now);
         }
         self.finish_lookups(replica, links, now)
@@ -166,8 +158,7 @@ impl Lookups {
                 continue;
             };
             let max_count = if link.is_fast() { MAX_FAST_QUERIES } else { MAX_SLOW_QUERIES };
-            let deadline =
-                self.isolation_time.unwrap_or(now) + SECOND_PATH_TIMEOUT + link.get_timeout();
+            let deadline = now + SECOND_PATH_TIMEOUT + link.get_timeout();
             let route = self.routes.entry(connection).or_default();
             for (&user, lookup) in &mut self.running {
                 if route.paused_until.is_none() && route.in_flight.len() < max_count {
@@ -208,12 +199,4 @@ impl Lookups {
         }
         Ok(outcomes)
     }
-}
-
-/// Returns whether exactly one of `connections` responds, and its relay reports others as unreachable.
-fn is_isolated(links: &Links, connections: impl Iterator<Item = ConnectionId>, now: Time) -> bool {
-    let mut responsive =
-        connections.filter_map(|id| links.get(id)).filter(|link| link.is_responsive(now));
-    responsive.next().is_some_and(|link| !link.unreachable_relays.is_empty())
-        && responsive.next().is_none()
 }

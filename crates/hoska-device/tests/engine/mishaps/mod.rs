@@ -3,6 +3,7 @@
 mod admins;
 mod concurrent_joiners;
 mod decisions;
+mod incomplete_cutoffs;
 mod lost_phones;
 mod notices;
 mod queued_changes;
@@ -12,6 +13,7 @@ mod recoveries;
 mod relay;
 mod replaced_devices;
 mod reset_secrets;
+mod revived_devices;
 mod short_connections;
 mod stale_admissions;
 mod stale_decisions;

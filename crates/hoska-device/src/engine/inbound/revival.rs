@@ -1,0 +1,62 @@
+//! A device that a reset revives has missed every key since its exclusion, so its view can have members
+//! who were removed since. It stays pending until another device of the group has admitted it again.
+
+use hoska_group::{Author, Group, UserLog};
+use hoska_wire::{Topic, codec};
+
+use crate::Error;
+use crate::engine::store::{decode, query_decoded};
+use crate::engine::transaction::{Facet, Transaction};
+
+impl Transaction<'_> {
+    /// Keeps the verified `log` if it is the own user's and may exclude this device. It can arrive
+    /// after the reset that supersedes it.
+    pub fn record_excluding_log(&mut self, log: &UserLog) -> Result<(), Error> {
+        let Some(own) = self.get_author().filter(|own| own.user == log.user_id()) else {
+            return Ok(());
+        };
+        if !log.has_exclusions() || log.is_live(own.device) {
+            return Ok(());
+        }
+        let generation = log.generation().to_be_bytes();
+        let query = "SELECT log FROM excluding_logs WHERE generation = ?";
+        let merged = match query_decoded::<UserLog>(&self.gate, query, [generation])? {
+            Some(mut known) => match known.merge(log) {
+                Ok(true) => known,
+                Err(_) if known.iter_revoked_devices().all(|id| id != own.device) => log.clone(),
+                _ => return Ok(()),
+            },
+            None => log.clone(),
+        };
+        let replace = "REPLACE INTO excluding_logs VALUES (?, ?)";
+        self.gate.execute(replace, (generation, codec::encode(&merged)))?;
+        self.changed_groups.extend(self.list_live_groups()?);
+        Ok(())
+    }
+
+    /// Returns true if `own` is live in `group` only because it cannot open its exclusion.
+    pub(super) fn has_stale_view(&mut self, group: &Group, own: Author) -> Result<bool, Error> {
+        let member = group.get_current_view().find_member(own.user);
+        let generation = member.map_or(0, |member| member.log.generation());
+        let query = "SELECT log FROM excluding_logs";
+        for bytes in self.gate.query_all(query, [], |row| row.get::<_, Vec<u8>>(0))? {
+            let log: UserLog = decode(&bytes)?;
+            // This device may have carried the reset itself, before it knew of its exclusion.
+            if group.awaits_readmission(own, &log)
+                && (generation <= log.generation()
+                    || self.gate.has_roots(group.id(), Facet::CONTROL_KEY..=Facet::CONTROL_KEY)?)
+            {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    /// Evaluates the standing in `topic` again after a key that [`Self::has_stale_view`] may count.
+    pub(super) fn recheck_revival(&mut self, topic: Topic) -> Result<(), Error> {
+        if self.gate.has_row("SELECT 1 FROM excluding_logs", [])? {
+            self.changed_groups.insert(topic);
+        }
+        Ok(())
+    }
+}
