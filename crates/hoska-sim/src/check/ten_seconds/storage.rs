@@ -10,6 +10,8 @@ use crate::world::RelayNode;
 
 /// The length of the suffix by which an event is found. It is part of the authentication tag.
 const SUFFIX_LENGTH: usize = 16;
+/// A record starts with its envelope's length, a marker, and eight bytes of the envelope's hash.
+const RECORD_HEADER_LENGTH: usize = 16;
 
 pub struct RelayContents {
     ids_by_suffix: BTreeMap<Vec<u8>, Id>,
@@ -74,7 +76,9 @@ impl RelayContents {
         let candidates = windows.filter(|(_, suffix)| self.has_prefix[get_prefix(suffix)]);
         let ids = candidates.filter_map(|(offset, suffix)| {
             let event = history.find_event(*self.ids_by_suffix.get(suffix)?)?;
-            bytes[..offset + SUFFIX_LENGTH].ends_with(event.core_bytes()).then_some(event.id)
+            let start = bytes[..offset + SUFFIX_LENGTH].strip_suffix(event.core_bytes())?.len();
+            is_intact_record(bytes.get(start.checked_sub(RECORD_HEADER_LENGTH)?..)?)
+                .then_some(event.id)
         });
         ids.collect()
     }
@@ -84,6 +88,13 @@ impl Default for RelayContents {
     fn default() -> Self {
         Self { ids_by_suffix: BTreeMap::new(), has_prefix: vec![false; 1 << 16], logs: Vec::new() }
     }
+}
+
+/// Returns whether `bytes` start with a whole record. A write can tear in the wraps, after the core.
+fn is_intact_record(bytes: &[u8]) -> bool {
+    let (header, rest) = bytes.split_at(RECORD_HEADER_LENGTH);
+    let length = u32::from_be_bytes(std::array::from_fn(|index| header[index])) as usize;
+    rest.get(..length).is_some_and(|envelope| blake3::hash(envelope).as_bytes()[..8] == header[8..])
 }
 
 fn get_prefix(suffix: &[u8]) -> usize {
