@@ -6,6 +6,7 @@ use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use bytes::Bytes;
+pub use hoska_gate::MissingCursor;
 use hoska_group::{RevocationInbox, UserId, UserLog};
 use hoska_wire::frame::Refusal;
 use hoska_wire::{
@@ -76,7 +77,9 @@ pub enum Presence {
     HeldFromRelay,
     /// Held, and from a file or another device, so it may be the only copy.
     HeldImport,
-    /// Applied or opaque.
+    /// Opaque, from a relay and not authenticated, so it may be a corrupted copy of another event.
+    OpaqueFromRelay,
+    /// Applied, or opaque and either authenticated or from a file or another device.
     Settled,
 }
 
@@ -238,6 +241,9 @@ pub trait Replica {
     /// number of due requests. Time without a connection must not be included in `elapsed`.
     fn poll_requests(&mut self, elapsed: Duration) -> Result<Vec<Request>, Error>;
 
+    /// Ends the backoff of the requests for missing events, because a source may have appeared.
+    fn expedite_requests(&mut self) -> Result<(), Error>;
+
     /// Lists the users that this device has granted without a complete lookup.
     fn list_unchecked_users(&mut self) -> Result<Vec<RevocationInbox>, Error>;
 
@@ -258,6 +264,13 @@ pub trait PeerReplica: Replica {
 
     /// Lists the IDs that start with `id`.
     fn expand_id(&mut self, id: ShortId) -> Result<Vec<EventId>, Error>;
+
+    /// Lists up to `max_count` events after `cursor` that the device requests, and advances it.
+    fn list_missing_events(
+        &mut self,
+        cursor: &mut MissingCursor,
+        max_count: usize,
+    ) -> Result<Vec<(Topic, EventId)>, Error>;
 
     /// Like [`Replica::receive`], for events that relays may lack.
     fn receive_from_peer(&mut self, envelopes: Vec<Envelope>) -> Result<(), Error>;

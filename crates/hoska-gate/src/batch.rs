@@ -12,6 +12,9 @@ use crate::filter::{AbsenceFilter, Index};
 use crate::outcome_cache::OutcomeCache;
 use crate::{Candidate, Condition, Error, Event, Gate, Origin, Outcome, Ready, State};
 
+/// The annotation of an opaque event that was not pinned. That of a pinned one is empty.
+const UNPINNED_ANNOTATION: &[u8] = &[1];
+
 /// A transaction on the gate. Dropping it rolls everything back.
 pub struct Batch<'a> {
     pub(crate) gate: &'a mut Gate,
@@ -115,7 +118,15 @@ impl<'a> Batch<'a> {
     /// Records the event as opaque and releases its dependents.
     pub fn settle_opaque(&mut self, ready: Ready) -> Result<(), Error> {
         self.counters.opaque += 1;
-        self.record_outcome(ready.0, Change::Opaque, &[])
+        let annotation = if ready.0.event.is_pinned { &[] } else { UNPINNED_ANNOTATION };
+        self.record_outcome(ready.0, Change::Opaque, annotation)
+    }
+
+    /// Returns whether `id` is opaque, and was not pinned when it was settled.
+    pub fn is_unpinned_opaque(&self, id: EventId) -> Result<bool, Error> {
+        let entry = self.find_entry(id)?;
+        Ok(entry
+            .is_some_and(|it| it.change == Change::Opaque && it.annotation == UNPINNED_ANNOTATION))
     }
 
     /// Records the event as rejected, with `reason` as its annotation. Its dependents follow.

@@ -5,7 +5,7 @@ use std::time::{Duration, SystemTime};
 
 use hoska_gate::{Condition, Root};
 use hoska_group::{Author, MAX_REQUESTED_IDS, Notice, RequestKind, UserLog};
-use hoska_wire::{EventId, Topic};
+use hoska_wire::{Class, EventId, Topic};
 
 use super::transaction::{Facet, Transaction};
 use crate::Error;
@@ -113,6 +113,11 @@ impl Transaction<'_> {
             });
         }
         let mut key_ids = Vec::new();
+        // A message overtakes its chunks, so members request those that are still being uploaded.
+        let queued_ids = match request.kind {
+            RequestKind::Keys => HashSet::new(),
+            RequestKind::LostEvents => self.load_queued_ids(Class::Bulk)?,
+        };
         for id in request.ids {
             match request.kind {
                 RequestKind::Keys if group.contains(id) => {
@@ -128,6 +133,7 @@ impl Transaction<'_> {
                     };
                     // One upload serves every requester.
                     if group.contains(envelope.header().key_id().unwrap_or(id))
+                        && !queued_ids.contains(&id)
                         && !self.is_unverified_import(id)?
                         && self.memory.answer_log.record_answer(now, (own, id, false))
                         && self.complete_wraps(envelope.clone())?.is_complete()
@@ -208,6 +214,10 @@ impl Transaction<'_> {
             Condition::SETTLED => return Ok(Some(RequestKind::LostEvents)),
             Facet::CONTROL_KEY | Facet::SECRET if self.is_subscribed(root.topic)? => {
                 if self.memory.synced_topics.contains(&root.topic) {
+                    // Nothing has authenticated this key event, so it may be forged.
+                    if root.is_dormant && root.condition.facet == Facet::CONTROL_KEY {
+                        self.gate.postpone(root, UNANSWERABLE_DELAY)?;
+                    }
                     return Ok(Some(RequestKind::Keys));
                 }
                 CATCH_UP_DELAY

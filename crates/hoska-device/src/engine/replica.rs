@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use hoska_gate::{Outcome, State};
+use hoska_gate::{MissingCursor, Outcome, State};
 use hoska_group::{RecoveryInbox, RevocationInbox, UserLog};
 use hoska_wire::{
     Class, Digest, Envelope, Epoch, EventId, Network, ShortId, SignedDirectory, Topic,
@@ -233,6 +233,10 @@ impl Replica for Engine {
         Ok(requests)
     }
 
+    fn expedite_requests(&mut self) -> Result<(), Error> {
+        self.transact(|transaction| Ok(transaction.gate.expedite_requests()?))
+    }
+
     fn list_unchecked_users(&mut self) -> Result<Vec<RevocationInbox>, Error> {
         self.transact(|transaction| {
             // A grant that was rolled back has blocked its group in memory only.
@@ -266,6 +270,14 @@ impl PeerReplica for Engine {
         Ok(matches.into_iter().map(|(id, _)| id).collect())
     }
 
+    fn list_missing_events(
+        &mut self,
+        cursor: &mut MissingCursor,
+        max_count: usize,
+    ) -> Result<Vec<(Topic, EventId)>, Error> {
+        self.transact(|transaction| Ok(transaction.gate.list_missing_events(cursor, max_count)?))
+    }
+
     fn receive_from_peer(&mut self, envelopes: Vec<Envelope>) -> Result<(), Error> {
         self.import(envelopes).map(drop)
     }
@@ -276,9 +288,14 @@ impl PeerReplica for Engine {
 }
 
 impl Transaction<'_> {
-    fn get_presence(&self, id: EventId) -> Result<Presence, Error> {
+    fn get_presence(&mut self, id: EventId) -> Result<Presence, Error> {
         Ok(match self.gate.get_state(id)? {
             None | Some(State::Expired | State::Settled(Outcome::Rejected)) => Presence::Absent,
+            Some(State::Settled(Outcome::Opaque))
+                if self.gate.is_unpinned_opaque(id)? && !self.is_authentic_notice(id)? =>
+            {
+                Presence::OpaqueFromRelay
+            }
             Some(State::Settled(_)) => Presence::Settled,
             Some(State::Held) if self.gate.is_unpinned_waiter(id)? => Presence::HeldFromRelay,
             Some(State::Held) => Presence::HeldImport,

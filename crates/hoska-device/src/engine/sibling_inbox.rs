@@ -7,7 +7,7 @@ use hoska_group::{
     AgreementKey, DeviceKeys, Group, GroupInbox, NoticeItem, SiblingInbox, SiblingSecret, UserId,
     UserLog,
 };
-use hoska_wire::{Envelope, Topic, codec};
+use hoska_wire::{Envelope, EventId, Topic, codec};
 
 use super::store::query_decoded;
 use super::transaction::Transaction;
@@ -192,11 +192,28 @@ impl Transaction<'_> {
 
     /// Takes the log in `envelope`, if it is in the inbox of a group that the user is or was in.
     pub fn read_group_notice(&mut self, envelope: &Envelope) -> Result<(), Error> {
+        self.open_group_notice(envelope)?.map_or(Ok(()), |log| self.receive_log(&log))
+    }
+
+    /// Returns whether `id` is a notice of a group's, the sibling or the recovery inbox that the
+    /// device can open, which shows that no relay has altered it.
+    pub fn is_authentic_notice(&mut self, id: EventId) -> Result<bool, Error> {
+        let Some(envelope) = self.find_envelope(id)? else { return Ok(false) };
+        if self.memory.is_sibling_inbox(envelope.topic()) {
+            let inbox = SiblingInbox::new(&self.get_signer()?.contact.log);
+            let mut secrets = self.list_sibling_secrets(-1)?.into_iter();
+            return Ok(secrets.any(|secret| inbox.open_entry(&envelope, secret).is_some()));
+        }
+        let recovery_inbox = self.memory.recovery_inbox.as_ref();
+        Ok(recovery_inbox.is_some_and(|inbox| inbox.open(&envelope).is_some())
+            || self.open_group_notice(&envelope)?.is_some())
+    }
+
+    fn open_group_notice(&mut self, envelope: &Envelope) -> Result<Option<UserLog>, Error> {
         let topic = envelope.topic();
         let group =
             if self.find_standing(topic)?.is_some() { self.find_group(topic)? } else { None };
-        let log = group.and_then(|group| group.open_inbox_log(envelope));
-        log.map_or(Ok(()), |log| self.receive_log(&log))
+        Ok(group.and_then(|group| group.open_inbox_log(envelope)))
     }
 
     fn open_sibling_entry(

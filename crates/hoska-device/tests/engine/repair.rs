@@ -2,8 +2,8 @@ use std::time::Duration;
 
 use hoska_device::Limits;
 use hoska_device::model::*;
-use hoska_device::replica::{Replica, Request};
-use hoska_wire::{Class, Envelope};
+use hoska_device::replica::{Presence, Replica, Request};
+use hoska_wire::{Class, Envelope, Seal};
 
 use crate::support::{Peer, build_message, withhold};
 
@@ -135,5 +135,71 @@ fn received_orphan_expires_and_returns_but_an_imported_one_is_kept() {
     assert_eq!(
         bob.list_digests(group, Class::Message).unwrap(),
         alice.list_digests(group, Class::Message).unwrap()
+    );
+}
+
+/// Returns a copy of `envelope` with an inverted bit in its ciphertext, and so with another ID.
+fn corrupt_envelope(envelope: &Envelope) -> Envelope {
+    let mut bytes = envelope.bytes().to_vec();
+    *bytes.last_mut().unwrap() ^= 1;
+    Envelope::parse(bytes.into()).unwrap()
+}
+
+#[test]
+fn opaque_event_from_a_relay_is_uploadable_only_if_it_is_authenticated() {
+    let [mut alice, mut bob, mut carol] = ["alice", "bob", "carol"].map(Peer::create_user);
+    let (old_contact, mut tablet) = (bob.get_contact(), bob.link_sibling("tablet"));
+    tablet.pull(&mut bob);
+    let contacts = vec![old_contact];
+    let group = alice.create_group(&NewGroup { contacts, ..NewGroup::default() }).unwrap();
+    alice.finish_sync(group);
+    let message = alice.send_text(group, "before the grant");
+    alice.add_members(group, &[carol.get_contact()], Role::Member).unwrap();
+    tablet.pull(&mut alice);
+    for topic in tablet.list_topics().unwrap() {
+        tablet.finish_sync(topic.topic);
+    }
+    let notice = list_queued(&mut tablet, Class::Control).into_iter().find(|envelope| {
+        envelope.topic() == group && matches!(envelope.header().seal, Seal::Inbox { .. })
+    });
+    let (notice, message) = (notice.unwrap(), withhold(alice.export(), message).1);
+    let [relayed_notice, relayed_message] = [&notice, &message].map(corrupt_envelope);
+
+    carol.pull(&mut alice);
+    let envelopes = vec![notice, relayed_notice, relayed_message];
+    let ids = Vec::from_iter(envelopes.iter().map(Envelope::id));
+    carol.deliver(envelopes.clone());
+    assert!(ids.iter().all(|id| carol.get_event_state(*id).unwrap() == EventState::Opaque));
+    let expected = [Presence::Settled, Presence::OpaqueFromRelay, Presence::OpaqueFromRelay];
+    assert_eq!(carol.list_presences(&ids).unwrap(), expected);
+
+    // A courier can open nothing that it imports, and may have the only copy.
+    let mut courier = Peer::create_user("courier");
+    courier.import(envelopes).unwrap();
+    assert_eq!(courier.list_presences(&ids[..1]).unwrap(), [Presence::Settled]);
+}
+
+#[test]
+fn each_read_of_a_file_ends_the_backoff_and_its_sender_queues_no_chunk_twice() {
+    let [mut alice, mut bob] = ["alice", "bob"].map(Peer::create_user);
+    let group = alice.create_group_with(&mut [&mut bob]);
+    let (name, media_type) = ("map".to_owned(), "application/octet-stream".to_owned());
+    let file = NewFile { name, media_type, bytes: vec![7; 40_000].into() };
+    alice.send_file(group, build_message("map"), file).unwrap();
+    let is_chunk = |envelope: &Envelope| envelope.header().class == Class::Bulk;
+    let (chunks, others): (Vec<_>, _) = alice.export().into_iter().partition(is_chunk);
+    bob.deliver(others);
+    let id = bob.get_messages(group)[0].event_id;
+    bob.read_attachment(group, id).unwrap();
+    forward_requests(&mut bob, &mut alice);
+    assert_eq!(list_queued(&mut alice, Class::Bulk).len(), chunks.len());
+
+    for _ in 0..30 {
+        bob.poll_requests(Duration::from_hours(1)).unwrap();
+    }
+    bob.read_attachment(group, id).unwrap();
+    let requests = bob.poll_requests(Duration::from_secs(3)).unwrap();
+    assert!(
+        matches!(requests.last(), Some(Request::Fetch { ids, .. }) if ids.len() == chunks.len())
     );
 }

@@ -1,5 +1,6 @@
 //! Devices that synchronize with each other and not with relays.
 
+use hoska_device::model::{AttachmentContent, NewFile, NewMessage, Order, Role};
 use hoska_device::{Device, DeviceOptions, Engine, LanOptions, StartError};
 
 use crate::fixture::*;
@@ -135,4 +136,33 @@ async fn devices_discover_each_other() {
     send_messages(&ana, group, 1).await;
     wait_for_messages(&ben, group, 1).await;
     assert_eq!(ana.get_connectivity().lan_peer_count, 1);
+}
+
+#[tokio::test]
+async fn file_and_the_parent_from_before_the_grant_travel_without_relays() {
+    let fixture = Fixture::new();
+    let ana = fixture.start_device("ana", build_options(true, &[]));
+    let [ben, cleo] =
+        ["ben", "cleo"].map(|name| fixture.start_device(name, build_options(true, &[&ana])));
+    let group = create_group(&ana, &[&cleo]).await;
+    let get_first_id = async |device: &Device| {
+        wait_for_messages(device, group, 1).await;
+        let page = device.call(move |it| it.list_messages(group, None, Order::Ascending, 1)).await;
+        page.unwrap().messages[0].event_id
+    };
+    send_messages(&ana, group, 1).await;
+    let parent = Some(get_first_id(&ana).await);
+    let contacts = Vec::from_iter(ben.call(Engine::get_identity).await.unwrap().contact);
+    ana.call(move |engine| engine.add_members(group, &contacts, Role::Member)).await.unwrap();
+    let (name, media_type) = ("map".to_owned(), "application/octet-stream".to_owned());
+    let file = NewFile { name, media_type, bytes: vec![7; 100_000].into() };
+    let reply = NewMessage { parent, ..NewMessage::default() };
+    ana.call(move |engine| engine.send_file(group, reply, file)).await.unwrap();
+
+    let id = get_first_id(&ben).await;
+    wait_until(async || {
+        let content = ben.call(move |engine| engine.read_attachment(group, id)).await.unwrap();
+        matches!(content, AttachmentContent::Complete(bytes) if bytes == [7; 100_000])
+    })
+    .await;
 }

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use hoska_device::replica::{Request, TopicMode};
+use hoska_group::{Author, DeviceId, RequestKind, UserId};
 use hoska_wire::{Class, Envelope};
 
 use crate::history::History;
@@ -207,4 +208,44 @@ fn bulk_events_arrive_only_on_request_and_broadcasts_reach_subscribers() {
     world.wait_for_history(device, &history, PROMISE);
     // One copy comes through the edge and one through the standby.
     world.run_until(PROMISE, |world| world.devices[sender].replica.broadcasts == [b"request"; 2]);
+}
+
+#[test]
+fn short_connections_count_toward_a_backoff_and_each_expedites_the_requests() {
+    let (mut world, history) = (World::new(3), History::new(1, 10));
+    let device = world.add_device(LinkProfile::REFERENCE, &[history.topic]);
+    world.get_replica(device).backoff = Some(Duration::from_secs(100));
+    for connection_count in 1..=4 {
+        assert!(world.get_replica(device).backoff.is_some());
+        world.run_for(Duration::from_secs(30));
+        assert_eq!(world.get_replica(device).expedite_count, connection_count);
+        world.set_offline(device, true);
+        world.run_for(Duration::from_secs(200));
+        world.set_offline(device, false);
+    }
+    assert_eq!(world.get_replica(device).backoff, None);
+}
+
+#[test]
+fn members_are_asked_only_for_events_that_a_relay_has_denied() {
+    let (mut world, mut history) = (World::new(3), History::new(1, 10));
+    let chunks = Vec::from_iter((0..200).map(|_| history.add_message(Class::Bulk, None)));
+    let (sender, topic) = (world.add_sender(&history), history.topic);
+    let device = world.add_device(LinkProfile::new(300, 20, 50), &[topic]);
+    world.run_for(3 * PROMISE);
+    let (queued_id, lost_id) = (chunks[199].id(), history.add_messages(1)[0].id());
+    let build_request = |ids| {
+        let requester = Author { user: UserId([1; 32]), device: DeviceId([2; 32]) };
+        let (kind, introduction) = (RequestKind::LostEvents, Vec::new());
+        hoska_group::Request { kind, requester, attempt: 0, ids, introduction }.encode()
+    };
+    for ids in [vec![lost_id], chunks.iter().map(Envelope::id).collect()] {
+        world.get_replica(device).requests = vec![Request::Fetch { topic, ids, attempt: 0 }];
+        world.run_for(Duration::from_secs(2));
+    }
+    assert!(!world.get_replica(device).has_events(&chunks[199..]));
+    let payload = build_request(vec![queued_id, lost_id]).into();
+    world.get_replica(device).requests = vec![Request::Broadcast { topic, payload }];
+    world.run_until(PROMISE, |world| !world.devices[sender].replica.broadcasts.is_empty());
+    assert_eq!(world.devices[sender].replica.broadcasts[0], build_request(vec![lost_id]));
 }

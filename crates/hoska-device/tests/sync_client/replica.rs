@@ -32,6 +32,9 @@ pub struct MemoryReplica {
     pub groups_with_drafts: BTreeSet<Topic>,
     pub topics: BTreeMap<Topic, TopicMode>,
     pub requests: Vec<Request>,
+    /// The remaining backoff of a request that is never returned.
+    pub backoff: Option<Duration>,
+    pub expedite_count: usize,
     pub broadcasts: Vec<Vec<u8>>,
     network: Network,
     inbox: Topic,
@@ -59,6 +62,8 @@ impl MemoryReplica {
             groups_with_drafts: BTreeSet::new(),
             topics: BTreeMap::new(),
             requests: Vec::new(),
+            backoff: None,
+            expedite_count: 0,
             broadcasts: Vec::new(),
             network,
             inbox,
@@ -288,11 +293,17 @@ impl Replica for MemoryReplica {
     }
 
     fn get_request_delay(&self) -> Option<Duration> {
-        (!self.requests.is_empty()).then_some(Duration::ZERO)
+        (!self.requests.is_empty()).then_some(Duration::ZERO).or(self.backoff)
     }
 
-    fn poll_requests(&mut self, _elapsed: Duration) -> Result<Vec<Request>, Error> {
+    fn poll_requests(&mut self, elapsed: Duration) -> Result<Vec<Request>, Error> {
+        self.backoff = self.backoff.and_then(|backoff| backoff.checked_sub(elapsed));
         Ok(std::mem::take(&mut self.requests))
+    }
+
+    fn expedite_requests(&mut self) -> Result<(), Error> {
+        self.expedite_count += 1;
+        Ok(())
     }
 
     fn list_unchecked_users(&mut self) -> Result<Vec<RevocationInbox>, Error> {

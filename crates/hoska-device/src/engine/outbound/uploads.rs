@@ -7,6 +7,7 @@ use hoska_group::rebuild_wraps;
 use hoska_wire::frame::Refusal;
 use hoska_wire::placement::SAVED_RECEIPT_COUNT;
 use hoska_wire::{Class, Envelope, EventId, RelayId, codec};
+use std::collections::HashSet;
 
 use crate::Error;
 use crate::engine::store::decode;
@@ -52,6 +53,12 @@ impl Transaction<'_> {
     /// Queues a stored event that relays have lost, unless the user has deleted it.
     pub fn queue_lost_upload(&mut self, envelope: &Envelope) -> Result<(), Error> {
         if envelope.is_pruned() { Ok(()) } else { self.insert_upload(envelope, false, None) }
+    }
+
+    pub fn load_queued_ids(&self, class: Class) -> Result<HashSet<EventId>, Error> {
+        let query = "SELECT id FROM uploads WHERE position BETWEEN ? AND ?";
+        let range = (get_first_position(class), get_last_position(class));
+        Ok(self.gate.query_all(query, range, |row| row.get(0).map(EventId))?.into_iter().collect())
     }
 
     pub fn list_uploads(

@@ -1,7 +1,5 @@
 //! The files of messages, whose chunks are downloaded on demand.
 
-use std::time::Duration;
-
 use hoska_gate::{Outcome, State};
 use hoska_group::{Attachment, Content};
 use hoska_wire::{EventId, Topic};
@@ -54,7 +52,7 @@ impl Transaction<'_> {
             if self.is_pruned(chunk_id)? {
                 self.gate.request_payload(chunk_id, topic)?;
             } else {
-                self.gate.request(chunk_id, topic, Duration::ZERO)?;
+                self.gate.request_for_caller(chunk_id, topic)?;
             }
         }
         let progress =

@@ -32,6 +32,10 @@ impl Client {
         let is_caught_up = self.links.edge().is_some() && self.reconciler.is_caught_up();
         if is_caught_up && !self.is_caught_up {
             self.links.last_error = None;
+            // No round covers a chunk or a parent from before the grant that was saved during the gap.
+            if replica.get_request_delay().is_some() {
+                replica.expedite_requests()?;
+            }
         }
         self.is_caught_up = is_caught_up;
         Ok(())

@@ -15,6 +15,8 @@ use crate::sync::{ConnectionId, Time};
 
 /// Bounds the polling rate if the replica has more due requests than it returns at once.
 const MIN_REQUEST_INTERVAL: Duration = Duration::from_millis(50);
+/// The most connected time that a restart can lose, while something is missing.
+const MAX_UNREPORTED_TIME: Duration = Duration::from_mins(5);
 
 impl Client {
     pub(super) fn request_missing(
@@ -22,20 +24,25 @@ impl Client {
         replica: &mut impl Replica,
         now: Time,
     ) -> Result<(), Error> {
-        let Some(delay) = replica.get_request_delay().filter(|_| self.links.edge().is_some())
-        else {
+        let Some(delay) = get_poll_delay(replica).filter(|_| self.links.edge().is_some()) else {
+            // Otherwise a backoff that is longer than every connection would never end.
+            if replica.get_request_delay().is_some() && !self.unreported_time.is_zero() {
+                replica.poll_requests(self.unreported_time)?;
+            }
             (self.unreported_time, self.request_time) = (Duration::ZERO, None);
             return Ok(());
         };
-        if self.unreported_time >= delay.max(MIN_REQUEST_INTERVAL) {
+        if self.unreported_time >= delay {
             for request in replica.poll_requests(self.unreported_time)? {
-                if !self.is_premature(&request) {
+                if !self.is_premature(&request)
+                    && let Some(request) = self.remove_unanswered_ids(request)
+                {
                     self.send_request(request, now);
                 }
             }
             self.unreported_time = Duration::ZERO;
         }
-        let delay = replica.get_request_delay().map(|delay| delay.max(MIN_REQUEST_INTERVAL));
+        let delay = get_poll_delay(replica);
         self.request_time = delay.map(|delay| now + delay.saturating_sub(self.unreported_time));
         Ok(())
     }
@@ -55,6 +62,21 @@ impl Client {
                     && hoska_group::Request::decode(payload)
                         .is_ok_and(|request| request.kind == RequestKind::LostEvents)
             }
+        }
+    }
+
+    /// Members upload what they are asked for, so they are not asked for an event whose fetch only
+    /// waits for the link.
+    fn remove_unanswered_ids(&self, request: Request) -> Option<Request> {
+        let Request::Broadcast { topic, payload } = &request else { return Some(request) };
+        match hoska_group::Request::decode(payload) {
+            Ok(mut decoded) if decoded.kind == RequestKind::LostEvents => {
+                let unanswered_ids = self.reconciler.list_unanswered_ids(*topic);
+                decoded.ids.retain(|id| !unanswered_ids.contains(&id.to_short()));
+                let (topic, payload) = (*topic, decoded.encode().into());
+                (!decoded.ids.is_empty()).then_some(Request::Broadcast { topic, payload })
+            }
+            _ => Some(request),
         }
     }
 
@@ -82,4 +104,8 @@ impl Client {
     pub(super) fn is_responsive(&self, connection: ConnectionId, now: Time) -> bool {
         self.links.get(connection).is_some_and(|link| link.is_responsive(now))
     }
+}
+
+fn get_poll_delay(replica: &impl Replica) -> Option<Duration> {
+    replica.get_request_delay().map(|delay| delay.clamp(MIN_REQUEST_INTERVAL, MAX_UNREPORTED_TIME))
 }

@@ -5,6 +5,7 @@
 
 mod frame;
 mod peer;
+mod requests;
 mod responder;
 
 use std::collections::BTreeMap;

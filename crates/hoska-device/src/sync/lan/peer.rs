@@ -13,6 +13,7 @@ use rand::rngs::StdRng;
 
 use super::PeerIdentity;
 use super::frame::{PeerFrame, TopicTag, compute_tag};
+use super::requests::Requests;
 use super::responder::answer_query;
 use crate::Error;
 use crate::replica::{PeerReplica, SyncTime, TopicInterest, TopicMode};
@@ -42,6 +43,8 @@ pub(super) enum PeerError {
     Malformed(#[from] codec::DecodeError),
     #[error("credential is invalid, revoked or of another network")]
     Unauthorized,
+    #[error("peer has sent a second Hello")]
+    RepeatedHello,
     #[error("too many queries are unanswered; the limit is {MAX_QUERIES}")]
     TooManyQueries,
     /// The next connection downloads again what was not committed.
@@ -85,6 +88,7 @@ pub(super) struct Peer {
     queries: VecDeque<(RequestId, Topic, Query)>,
     arrivals: Vec<Envelope>,
     reconciler: Reconciler,
+    requests: Requests,
     next_heartbeat_time: Time,
     next_change_time: Time,
 }
@@ -128,6 +132,7 @@ impl Peer {
             queries: VecDeque::new(),
             arrivals: Vec::new(),
             reconciler,
+            requests: Requests::default(),
             next_heartbeat_time: Time::ZERO,
             next_change_time: Time::ZERO,
         }
@@ -140,7 +145,12 @@ impl Peer {
     pub fn get_deadline(&self) -> Time {
         let change_time = self.has_new_events.then_some(self.next_change_time);
         let answer_time = (!self.queries.is_empty()).then_some(Time::ZERO);
-        let times = [change_time, answer_time, self.reconciler.get_deadline()];
+        let times = [
+            change_time,
+            answer_time,
+            self.reconciler.get_deadline(),
+            self.requests.get_deadline(),
+        ];
         times.into_iter().flatten().fold(self.next_heartbeat_time, Time::min)
     }
 
@@ -191,6 +201,8 @@ impl Peer {
         now: Time,
     ) -> Result<(), PeerError> {
         match frame {
+            // Each one costs two signature checks on the writer's thread.
+            PeerFrame::Hello { .. } if self.is_authorized => return Err(PeerError::RepeatedHello),
             PeerFrame::Hello { credential_signature } => {
                 let key = &self.identity.key;
                 let is_admitted =
@@ -267,7 +279,9 @@ impl Peer {
         if !self.arrivals.is_empty() {
             self.reconciler.check_pages(replica, now)?;
             replica.receive_from_peer(std::mem::take(&mut self.arrivals))?;
+            self.requests.expedite(now);
         }
+        self.requests.advance(replica, &mut self.reconciler, &self.downloaded, now)?;
         for report in self.reconciler.advance(replica, &mut self.output, |_| false, now)? {
             if let Report::Finished { topic, class: Class::Control, confirmation_time, .. } = report
                 && self.downloaded.iter().any(|interest| interest.topic == topic)

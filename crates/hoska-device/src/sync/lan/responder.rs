@@ -5,10 +5,10 @@ use bytes::Bytes;
 use hoska_wire::frame::MAX_BATCH_LENGTH;
 use hoska_wire::query::{Answer, MAX_COMPARE_RANGES, MAX_LISTED_IDS, MAX_PAGE_BYTES, Query, Range};
 use hoska_wire::reconcile::{compare_range, select_digests};
-use hoska_wire::{Digest, Epoch, EventId, Topic};
+use hoska_wire::{Digest, Epoch, EventId, Seal, Topic};
 
 use crate::Error;
-use crate::replica::PeerReplica;
+use crate::replica::{PeerReplica, Presence};
 
 /// Events are loaded this many at a time, which bounds what is loaded and does not fit.
 const LOAD_COUNT: usize = 16;
@@ -33,6 +33,12 @@ impl Page {
         for chunk in ids.chunks(LOAD_COUNT) {
             let envelopes = replica.load_envelopes(chunk)?;
             for envelope in envelopes.iter().filter(|envelope| envelope.topic() == self.topic) {
+                // The peer would upload it as an import, and it cannot authenticate a notice either.
+                if matches!(envelope.header().seal, Seal::Inbox { .. })
+                    && replica.list_presences(&[envelope.id()])? == [Presence::OpaqueFromRelay]
+                {
+                    continue;
+                }
                 let length = envelope.bytes().len();
                 let is_full = length > self.free_bytes || self.envelopes.len() == MAX_BATCH_LENGTH;
                 if is_full && !self.envelopes.is_empty() {

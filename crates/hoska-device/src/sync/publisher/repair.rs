@@ -94,7 +94,7 @@ impl Publisher {
         for (id, presence) in ids.drain(..presences.len()).zip(presences) {
             match presence {
                 // A relay that corrupts each uploaded copy would multiply unverified events.
-                Presence::Absent | Presence::HeldFromRelay => {}
+                Presence::Absent | Presence::HeldFromRelay | Presence::OpaqueFromRelay => {}
                 Presence::HeldImport if includes_orphans => self.held_imports.insert(bucket, id),
                 Presence::HeldImport | Presence::Settled => selected_ids.push(id),
             }

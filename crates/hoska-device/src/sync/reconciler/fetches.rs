@@ -53,6 +53,16 @@ impl Reconciler {
         }
     }
 
+    /// Lists the events of the topic's unfinished fetches that no path has denied or refused.
+    pub fn list_unanswered_ids(&self, topic: Topic) -> BTreeSet<ShortId> {
+        let tasks = self.iter_open_tasks().filter(|task| task.topic == topic);
+        let ids = tasks.flat_map(|task| match &task.work {
+            Work::Fetch(fetch) if fetch.tried_paths.is_empty() => &fetch.ids[..],
+            _ => &[],
+        });
+        ids.copied().collect()
+    }
+
     /// Omits the IDs of unfinished fetches, and returns false if the queue is full.
     fn start_fetch(&mut self, topic: Topic, wrap_hint: WrapHint, mut fetch: Fetch) -> bool {
         if self.queue.len() >= MAX_QUEUED_FETCHES / if fetch.is_repeated { 2 } else { 1 } {
