@@ -1,6 +1,6 @@
 //! The space that the store takes, and deleting content to free it.
 
-use hoska_device::model::{Deletion, EventId, GroupId, GroupUsage, StorageUsage};
+use hoska_device::model::{Deletion, EventId, GroupId, GroupUsage, Membership, StorageUsage};
 
 use crate::device::Device;
 use crate::error::HoskaError;
@@ -25,6 +25,7 @@ struct GroupUsage {
     group_id: GroupId,
     name: String,
     is_member: bool,
+    membership: Membership,
     message_size: u64,
     file_size: u64,
 }

@@ -11,16 +11,21 @@ impl Batch<'_> {
     /// Gives the outcomes `entries`, which this batch has read, their new and shorter payloads.
     pub fn shrink_entries(&mut self, entries: &[Entry]) -> Result<(), Error> {
         // SQLite merges pages after a deletion, but not after an update that shortens a row.
+        let mut stored_changes = Vec::new();
         for entry in entries {
             self.execute(
                 "DELETE FROM gate_payloads
                  WHERE position = (SELECT position FROM gate_log WHERE sequence = ?)",
                 [entry.sequence],
             )?;
-            self.execute("DELETE FROM gate_log WHERE sequence = ?", [entry.sequence])?;
+            // Unlike `entry.change`, the stored value shows whether the outcome is withdrawn.
+            let delete = "DELETE FROM gate_log WHERE sequence = ? RETURNING change";
+            stored_changes
+                .push(self.query_all(delete, [entry.sequence], |row| row.get::<_, u8>(0))?);
         }
-        for Entry { sequence, change, id, annotation, payload } in entries {
-            let row = (sequence, *change as u8, id.0, annotation, &payload[..]);
+        for (entry, change) in entries.iter().zip(stored_changes) {
+            let Entry { sequence, id, annotation, payload, .. } = entry;
+            let row = (sequence, change.first(), id.0, annotation, &payload[..]);
             self.execute("INSERT INTO gate_log VALUES (?, ?, ?, ?, NULL, ?)", row)?;
         }
         Ok(())

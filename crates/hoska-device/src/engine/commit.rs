@@ -107,7 +107,8 @@ impl Engine {
             result =
                 result.and_then(|value| self.make_durable(record, is_unmeasured).map(|()| value));
         }
-        if self.redo_log.is_empty() {
+        // After a failed read, SQLite refuses every write until the outer transaction ends.
+        if self.redo_log.is_empty() || matches!(result, Err(Error::Store(_))) {
             self.roll_back_transaction();
         }
         // A refused argument has written nothing, and must not cost a replay of every group.
@@ -156,8 +157,13 @@ impl Engine {
 
     fn make_durable(&mut self, record: Option<Record>, is_unmeasured: bool) -> Result<(), Error> {
         let sequence = self.get_feed_sequence();
-        if record.is_some_and(|record| self.redo_log.append(&record, sequence)) {
-            return Ok(());
+        match record.map_or(Ok(false), |record| self.redo_log.append(&record, sequence)) {
+            Ok(true) => return Ok(()),
+            Ok(false) => {}
+            Err(error) => match self.sync_state.record_failure(error) {
+                error @ Error::SyncFailed => return Err(error),
+                error => tracing::debug!(%error, "cannot append to the redo log"),
+            },
         }
         if is_unmeasured { self.commit_maintenance(|_| Ok(())) } else { self.commit_transaction() }
     }
@@ -175,6 +181,7 @@ impl Engine {
             self.connection.pragma_update(None, "cache_spill", !self.is_spilling)?;
             self.is_spilling = !self.is_spilling;
         }
+        self.reserve.select_page_erasure(&self.connection)?;
         self.execute_cached("BEGIN")?;
         if self.redo_log.is_empty() {
             return Ok(());

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::{EventId, GroupId};
+use super::{EventId, GroupId, Membership};
 
 /// Content to delete from this device. Other devices and relays keep theirs.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -48,8 +48,10 @@ pub struct GroupUsage {
     pub group_id: GroupId,
     /// Its name.
     pub name: String,
-    /// Whether this device is in the group. If not, the conversation can be deleted.
+    /// Whether this device is in the group.
     pub is_member: bool,
+    /// The conversation can be deleted if this is [`Membership::Removed`].
+    pub membership: Membership,
     /// Its messages.
     pub message_size: u64,
     /// Its files that are on this device.

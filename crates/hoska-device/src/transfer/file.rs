@@ -1,6 +1,6 @@
 //! Files for removable media. See `journal/removable-media.md`.
 
-use std::fs::{self, File};
+use std::fs::File;
 use std::io::{self, Seek, Write};
 use std::path::{self, Path, PathBuf};
 
@@ -32,15 +32,11 @@ impl VerifiedFile {
     /// Names the file. Unless `may_replace` is true, an existing file is an error.
     pub fn commit(mut self, may_replace: bool) -> io::Result<()> {
         self.verify_contents()?;
-        if !may_replace {
-            File::create_new(&self.path)?;
+        // Reserving the name with an empty file would leave that file after a kill.
+        if !may_replace && self.path.symlink_metadata().is_ok() {
+            return Err(rustix::io::Errno::EXIST.into());
         }
-        if let Err(error) = self.file.persist(&self.path) {
-            if !may_replace {
-                fs::remove_file(&self.path)?;
-            }
-            return Err(error.into());
-        }
+        self.file.persist(&self.path)?;
         File::open(self.path.with_file_name("."))?.sync_all()
     }
 
@@ -75,6 +71,8 @@ impl Write for VerifiedFile {
 
 #[cfg(test)]
 mod tests {
+    use std::fs;
+
     use super::*;
 
     fn write_file(path: &Path, contents: &[u8]) -> VerifiedFile {

@@ -3,7 +3,7 @@ use hoska_device::replica::Replica;
 use hoska_device::{DeletionCursor, Error};
 use hoska_wire::Class;
 
-use crate::support::{Peer, build_message};
+use crate::support::{Peer, build_message, withhold};
 
 /// Returns the bytes by which the store has shrunk.
 fn delete_content(peer: &mut Peer, deletion: Deletion, is_forced: bool) -> Result<u64, Error> {
@@ -115,4 +115,130 @@ fn store_that_was_created_without_auto_vacuum_shrinks() {
     delete_content(&mut bob, Deletion::Files { group_id }, false).unwrap();
     assert!(path.metadata().unwrap().len() < size - 1_000_000);
     assert_eq!(bob.restart("again").get_texts(group_id), ["map"]);
+}
+
+/// Returns the creator, a user whose granter was removed concurrently, and their group.
+fn drop_user() -> (Peer, Peer, GroupId) {
+    let [mut alice, mut bob, mut carol] = ["alice", "bob", "carol"].map(Peer::create_user);
+    let group_id = alice.create_group_with(&mut []);
+    alice.add_members(group_id, &[bob.get_contact()], Role::Admin).unwrap();
+    bob.pull(&mut alice);
+    alice.remove(group_id, &mut bob);
+    alice.finish_sync(group_id);
+    bob.add_members(group_id, &[carol.get_contact()], Role::Member).unwrap();
+    carol.pull(&mut bob);
+    alice.pull(&mut bob);
+    alice.finish_sync(group_id);
+    carol.pull(&mut alice);
+    assert_eq!(carol.get_group_summary(group_id).unwrap().membership, Membership::Dropped);
+    (alice, carol, group_id)
+}
+
+/// Returns the bytes of all files in the directory of `peer`.
+fn read_store_files(peer: &Peer) -> Vec<u8> {
+    let paths = peer.directory.path().read_dir().unwrap().map(|entry| entry.unwrap().path());
+    let paths = paths.filter(|path| !path.ends_with("reserve"));
+    paths.flat_map(|path| std::fs::read(path).unwrap()).collect()
+}
+
+fn contains_bytes(haystack: &[u8], needle: &[u8]) -> bool {
+    haystack.windows(needle.len()).any(|window| window == needle)
+}
+
+#[test]
+fn dropped_user_can_delete_neither_its_conversation_nor_the_messages_that_it_has_missed() {
+    let (mut alice, mut carol, group_id) = drop_user();
+    alice.send_text(group_id, "missed");
+    carol.pull(&mut alice);
+    let result = delete_content(&mut carol, Deletion::Conversation { group_id }, true);
+    assert!(matches!(result, Err(Error::NotPermitted(_))));
+    delete_content(&mut carol, Deletion::Carried, true).unwrap();
+    assert_eq!(carol.get_status().unwrap().expired, 0);
+}
+
+#[test]
+fn conversation_with_a_failed_send_or_a_composition_is_not_deleted() {
+    let [mut alice, mut bob] = ["alice", "bob"].map(Peer::create_user);
+    let group_id = alice.create_group_with(&mut [&mut bob]);
+    let operation_id = bob.queue_draft(group_id, build_message("unsent"));
+    alice.remove(group_id, &mut bob);
+    bob.pull(&mut alice);
+    let deletion = Deletion::Conversation { group_id };
+    assert!(matches!(delete_content(&mut bob, deletion, true), Err(Error::NotPermitted(_))));
+    bob.edit_operation(operation_id, None).unwrap();
+    assert!(matches!(delete_content(&mut bob, deletion, false), Err(Error::NotPermitted(_))));
+    assert_eq!(bob.get_composition(group_id).unwrap().fields.text, "unsent");
+    delete_content(&mut bob, deletion, true).unwrap();
+}
+
+#[test]
+fn deleted_conversation_returns_with_a_message_that_arrives_later() {
+    let [mut alice, mut bob] = ["alice", "bob"].map(Peer::create_user);
+    let group_id = alice.create_group_with(&mut [&mut bob]);
+    alice.send_text(group_id, "deleted");
+    let late_id = alice.send(group_id, NewMessage { urgent: true, ..build_message("late") });
+    alice.remove(group_id, &mut bob);
+    let (envelopes, late) = withhold(alice.export(), late_id);
+    bob.deliver(envelopes);
+    delete_content(&mut bob, Deletion::Conversation { group_id }, false).unwrap();
+    bob.import(vec![late]).unwrap();
+    assert_eq!(bob.get_group_summary(group_id).unwrap().urgent_count, 1);
+    assert_eq!(bob.get_texts(group_id), ["late"]);
+}
+
+#[test]
+fn deleted_conversation_is_downloaded_after_a_grant_and_a_removal_in_one_batch() {
+    let [mut alice, mut bob] = ["alice", "bob"].map(Peer::create_user);
+    let group_id = alice.create_group_with(&mut [&mut bob]);
+    alice.remove(group_id, &mut bob);
+    bob.pull(&mut alice);
+    delete_content(&mut bob, Deletion::Conversation { group_id }, false).unwrap();
+    alice.add_members(group_id, &[bob.get_contact()], Role::Member).unwrap();
+    alice.remove(group_id, &mut bob);
+    bob.pull(&mut alice);
+    let interests = bob.list_topics().unwrap();
+    assert!(interests.iter().any(|it| it.topic == group_id && it.message_epochs.is_some()));
+}
+
+#[test]
+fn conversation_is_deleted_after_a_readmission_has_restored_a_message() {
+    let (mut alice, mut carol, group_id) = drop_user();
+    alice.send_text(group_id, "missed");
+    carol.pull(&mut alice);
+    alice.readmit_users(group_id, &[carol.get_user_id()]).unwrap();
+    // The key of the readmission opens the earlier keys, and its message the restoration.
+    alice.export().into_iter().for_each(|envelope| carol.deliver(vec![envelope]));
+    assert_eq!(carol.get_texts(group_id), ["missed"]);
+    assert_eq!(
+        carol.count_feed_entries(
+            |entry| entry.change == Change::Opaque && entry.kind == EventKind::Message
+        ),
+        1
+    );
+    alice.remove(group_id, &mut carol);
+    carol.pull(&mut alice);
+    delete_content(&mut carol, Deletion::Conversation { group_id }, true).unwrap();
+    assert_eq!(carol.list_groups().unwrap(), []);
+}
+
+#[test]
+fn sealed_drafts_and_deleted_messages_stay_in_no_file() {
+    let [mut alice, mut bob] = ["alice", "bob"].map(Peer::create_user);
+    let group_id = alice.create_group_with(&mut [&mut bob]);
+    let texts = [1, 2000].map(|count| "plaintext of a draft".repeat(count));
+    texts
+        .iter()
+        .cycle()
+        .take(50)
+        .for_each(|text| _ = alice.queue_draft(group_id, build_message(text)));
+    let message = alice.export().into_iter().find(|event| event.header().class == Class::Message);
+    let message = message.unwrap();
+    let mut alice = alice.restart("restarted");
+    assert!(!contains_bytes(&read_store_files(&alice), texts[0].as_bytes()));
+
+    bob.deliver(vec![message.clone()]);
+    alice.remove(group_id, &mut bob);
+    bob.pull(&mut alice);
+    delete_content(&mut bob, Deletion::Conversation { group_id }, false).unwrap();
+    assert!(!contains_bytes(&read_store_files(&bob), message.ciphertext()));
 }

@@ -21,4 +21,5 @@ mod restores;
 mod rotation;
 mod status;
 mod store;
+mod store_faults;
 mod support;

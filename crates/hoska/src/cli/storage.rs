@@ -4,7 +4,7 @@ use clap::{Args, Subcommand};
 use hoska::Error;
 use hoska::api::storage::FreedSpace;
 use hoska::client::Client;
-use hoska_device::model::{Deletion, EventId, GroupUsage, StorageUsage};
+use hoska_device::model::{Deletion, EventId, GroupUsage, Membership, StorageUsage};
 use indicatif::HumanBytes;
 
 use super::connection::DataDirectory;
@@ -85,9 +85,9 @@ fn format_usage(usage: &StorageUsage) -> Vec<String> {
         format!("{:12} {:>11} {:>11}  Name", "Group", "Messages", "Files"),
     ];
     lines.extend(usage.groups.iter().map(|group| {
-        let GroupUsage { group_id, ref name, is_member, message_size, file_size } = *group;
+        let GroupUsage { group_id, ref name, membership, message_size, file_size, .. } = *group;
         let [messages, files] = [message_size, file_size].map(format_size);
-        let state = if is_member { "" } else { "(left) " };
+        let state = if membership == Membership::Removed { "(left) " } else { "" };
         format!("{} {messages} {files}  {state}{name}", abbreviate_id(group_id))
     }));
     lines

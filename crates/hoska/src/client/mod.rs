@@ -329,6 +329,7 @@ impl Client {
     pub fn create_backup(&self, directory: &Path, passphrase: Option<String>) -> Result<(), Error> {
         let directory = std::path::absolute(directory).map_err(Error::for_path(directory))?;
         self.0
+            .without_read_timeout()
             .send_json(Method::POST, "/v1/backup", &BackupRequest { directory, passphrase })
             .map(drop)
     }

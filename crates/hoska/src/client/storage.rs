@@ -10,7 +10,7 @@ use crate::api::storage::FreedSpace;
 impl Client {
     /// Measures the parts of the store.
     pub fn measure_storage(&self) -> Result<StorageUsage, Error> {
-        self.0.get("/v1/storage")
+        self.0.without_read_timeout().get("/v1/storage")
     }
 
     /// Deletes content from the device, and returns the bytes by which its store has shrunk.
@@ -23,7 +23,8 @@ impl Client {
             Deletion::Conversation { group_id } => format!("groups/{group_id}"),
             Deletion::Carried => "storage/carried".to_owned(),
         };
-        let response = self.0.delete(&format!("/v1/{path}?force={is_forced}"))?;
+        let response =
+            self.0.without_read_timeout().delete(&format!("/v1/{path}?force={is_forced}"))?;
         Ok(parse_response::<FreedSpace>(response)?.freed_size)
     }
 }

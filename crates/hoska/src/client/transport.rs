@@ -11,7 +11,7 @@ use ureq::{Agent, AsSendBody, Body};
 use crate::endpoint::Endpoint;
 use crate::{Error, ErrorBody, ErrorCode};
 
-/// The longest silence of a device. A backup of a large store is the slowest request.
+/// The longest silence of a device, except in a request that reads or writes the whole store.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(300);
 
 #[derive(Clone)]
@@ -22,11 +22,21 @@ pub(super) struct Transport {
 
 impl Transport {
     pub fn new(endpoint: Endpoint) -> Self {
+        Self::with_read_timeout(endpoint, Some(IDLE_TIMEOUT))
+    }
+
+    /// Returns a transport for a request whose duration grows with the store. The device is a local
+    /// process, so its end closes the connection.
+    pub fn without_read_timeout(&self) -> Self {
+        Self::with_read_timeout(self.endpoint.clone(), None)
+    }
+
+    fn with_read_timeout(endpoint: Endpoint, read_timeout: Option<Duration>) -> Self {
         let config = Agent::config_builder()
             // A proxy from the environment would receive the token and plaintext.
             .proxy(None)
             .http_status_as_error(false)
-            .timeout_per_read(Some(IDLE_TIMEOUT))
+            .timeout_per_read(read_timeout)
             .timeout_per_write(Some(IDLE_TIMEOUT));
         Self { agent: config.build().new_agent(), endpoint }
     }

@@ -1,13 +1,13 @@
 //! A backup is the store's database file in the [age](https://c2sp.org/age) format.
 
-use std::io::{self, BufRead, Write};
+use std::io::{self, BufRead, Read, Write};
 use std::path::Path;
 
-use age::stream::{StreamReader, StreamWriter};
+use age::stream::StreamWriter;
 use age::{DecryptError, Decryptor, Encryptor, scrypt, x25519};
 use age_core::primitives::bech32_encode;
 use bech32::Hrp;
-use hoska_group::UserLog;
+use hoska_group::{UserId, UserLog};
 use zeroize::Zeroizing;
 
 use crate::Error;
@@ -17,6 +17,10 @@ use crate::engine::{check_length, parse_recovery_key};
 /// so a phone could lack the memory to restore a laptop's backup.
 const WORK_FACTOR: u8 = 17;
 const MAX_PASSPHRASE_LENGTH: usize = 1024;
+/// The header of a backup has about 200 bytes.
+const MAX_HEADER_LENGTH: u64 = 16 << 10;
+/// The start of the last line of a header.
+const HEADER_END: &[u8] = b"\n--- ";
 
 /// The secret that decrypts a backup.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -57,12 +61,21 @@ impl BackupRecipient {
     }
 }
 
-/// Returns the plaintext of the backup at `path`. Reading it fails at damage or truncation.
-pub(super) fn decrypt_backup<R: BufRead>(
+/// Returns the plaintext of the backup at `path`. Reading it fails at damage or truncation. If a
+/// recovery key has opened it, this also returns the user of that key.
+pub(super) fn decrypt_backup(
     path: &Path,
-    input: R,
+    mut input: impl BufRead,
     read_secret: impl FnOnce(BackupSecret) -> Result<String, Error>,
-) -> Result<StreamReader<R>, Error> {
+) -> Result<(impl Read, Option<UserId>), Error> {
+    // The time in which age parses a header is quadratic in its length.
+    let mut head = Vec::new();
+    let result = input.by_ref().take(MAX_HEADER_LENGTH).read_to_end(&mut head);
+    result.map_err(|source| convert_read_error(path, source))?;
+    if !head.windows(HEADER_END.len()).any(|window| window == HEADER_END) {
+        return Err(Error::DamagedBackup(path.to_owned()));
+    }
+    let (input, mut owner) = (io::Cursor::new(head).chain(input), None);
     let decryptor = Decryptor::new_buffered(input).map_err(|error| convert_error(path, error))?;
     let (parameter, identity): (_, Box<dyn age::Identity>) = if decryptor.is_scrypt() {
         let passphrase = Zeroizing::new(read_secret(BackupSecret::Passphrase)?);
@@ -71,13 +84,15 @@ pub(super) fn decrypt_backup<R: BufRead>(
         ("passphrase", Box::new(identity))
     } else {
         let key = parse_recovery_key(&Zeroizing::new(read_secret(BackupSecret::RecoveryKey)?))?;
+        owner = Some(key.user_id());
         let prefix = Hrp::parse_unchecked("AGE-SECRET-KEY-");
         let mut text = Zeroizing::new(bech32_encode(prefix, &*key.to_agreement_secret()));
         text.make_ascii_uppercase();
         let identity = text.parse::<x25519::Identity>();
         ("recovery_key", Box::new(identity.expect("any 32 bytes are an X25519 key")))
     };
-    decryptor.decrypt(std::iter::once(&*identity)).map_err(|error| match error {
+    let plaintext = decryptor.decrypt(std::iter::once(&*identity));
+    plaintext.map(|plaintext| (plaintext, owner)).map_err(|error| match error {
         DecryptError::NoMatchingKeys | DecryptError::DecryptionFailed => {
             let reason = format!("it does not decrypt {}, or that file is damaged", path.display());
             Error::from_argument(parameter, reason)

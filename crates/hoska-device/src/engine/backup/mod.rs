@@ -4,6 +4,7 @@
 //! long as further ones are suspended, that file is therefore a consistent snapshot.
 
 mod encryption;
+mod integrity;
 mod restore;
 
 use std::fs::File;
@@ -11,7 +12,7 @@ use std::io::{self, Read, Seek, SeekFrom, Write};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-pub(crate) use self::encryption::BackupRecipient;
+use self::encryption::BackupRecipient;
 pub use self::encryption::BackupSecret;
 use super::Engine;
 use super::store::database::{self, FILE_NAME};
@@ -20,6 +21,8 @@ use crate::transfer::VerifiedFile;
 
 const BACKUP_FILE_NAME: &str = "device.db.age";
 const CHUNK_SIZE: u64 = 1 << 20;
+const HAS_RECOVERY_KEY: &str = "the store has the recovery key until the first sync after a recovery \
+    or reset; connect first, or make the backup without a passphrase";
 
 /// The engine's side of backups.
 pub(super) struct BackupSource {
@@ -35,6 +38,12 @@ pub(super) struct BackupSource {
 #[derive(Clone)]
 pub(crate) struct Snapshot {
     _lease: Arc<()>,
+}
+
+/// The database file that a backup copies, and what it is encrypted to.
+pub(crate) struct BackupPlan {
+    source: PathBuf,
+    recipient: BackupRecipient,
 }
 
 impl BackupSource {
@@ -69,15 +78,21 @@ impl Engine {
     pub(crate) fn select_backup_recipient(
         &self,
         passphrase: Option<String>,
-    ) -> Result<BackupRecipient, Error> {
-        match (passphrase, &self.memory.contact) {
+    ) -> Result<BackupPlan, Error> {
+        let query =
+            "SELECT EXISTS (SELECT 1 FROM reset_secret UNION ALL SELECT 1 FROM recovery_secret)";
+        let has_recovery_key = self.connection.query_row(query, [], |row| row.get(0))?;
+        let recipient = match (passphrase, &self.memory.contact) {
+            // The passphrase would reveal a key that cannot be revoked.
+            (Some(_), _) if has_recovery_key => Err(Error::NotPermitted(HAS_RECOVERY_KEY.into())),
             (Some(passphrase), _) => BackupRecipient::from_passphrase(passphrase),
             (None, Some(contact)) => BackupRecipient::from_log(&contact.log),
             (None, None) => {
                 let reason = "it is required, because an unlinked device has no recovery key";
                 Err(Error::from_argument("passphrase", reason))
             }
-        }
+        };
+        Ok(BackupPlan { source: self.backup_source.path.clone(), recipient: recipient? })
     }
 
     pub(crate) fn take_snapshot(&mut self) -> Result<Snapshot, Error> {
@@ -100,7 +115,7 @@ impl Engine {
 
 /// Encrypts the chunks of a snapshot into a file in `directory`.
 pub(crate) fn write_backup(
-    recipient: &BackupRecipient,
+    BackupPlan { source, recipient }: &BackupPlan,
     directory: &Path,
     mut read_chunk: impl FnMut(u64) -> Result<Vec<u8>, Error>,
 ) -> Result<(), Error> {
@@ -110,6 +125,8 @@ pub(crate) fn write_backup(
     if path.exists() {
         return Err(Error::BackupExists(directory.to_owned()));
     }
+    // The user would otherwise replace a good backup with one that does not restore.
+    integrity::check_snapshot(source)?;
     let convert_error = |source| Error::from_io(directory, source);
     database::create_directory(directory).map_err(convert_error)?;
     let mut writer = VerifiedFile::create(&path)

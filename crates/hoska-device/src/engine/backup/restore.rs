@@ -4,10 +4,10 @@ use std::fs::File;
 use std::io::{self, BufReader, Read, Write};
 use std::path::Path;
 
-use hoska_gate::Change;
-use hoska_wire::Envelope;
+use hoska_group::UserLog;
 
 use super::encryption::{BackupSecret, convert_read_error, decrypt_backup};
+use super::integrity::check_integrity;
 use super::{BACKUP_FILE_NAME, CHUNK_SIZE};
 use crate::engine::store::database::{self, FILE_NAME, JOURNAL_FILE_NAME, WAL_FILE_NAME};
 use crate::engine::store::redo_log;
@@ -42,30 +42,6 @@ impl Engine {
         })?;
         store.commit(engine)
     }
-
-    /// Checks the database's structure, and each settled event against its ID.
-    fn check_integrity(&mut self) -> Result<(), Error> {
-        let verdict: String =
-            self.connection.pragma_query_value(None, "integrity_check", |row| row.get(0))?;
-        if verdict != "ok" {
-            return Err(Error::Corrupt(verdict));
-        }
-        let (mut after, last_sequence) = (0, self.get_feed_sequence());
-        self.transact(|transaction| {
-            while after < last_sequence {
-                for entry in transaction.gate.read_feed(after, usize::MAX, CHUNK_SIZE as usize)? {
-                    after = entry.sequence;
-                    if !matches!(entry.change, Change::Expired | Change::Flagged)
-                        && !Envelope::parse(entry.payload)
-                            .is_ok_and(|envelope| envelope.id() == entry.id || envelope.is_pruned())
-                    {
-                        return Err(Error::Corrupt(format!("entry {after} does not match its ID")));
-                    }
-                }
-            }
-            Ok(())
-        })
-    }
 }
 
 fn stage_archive(
@@ -74,12 +50,18 @@ fn stage_archive(
     read_secret: impl FnOnce(BackupSecret) -> Result<String, Error>,
 ) -> Result<Engine, Error> {
     let file = File::open(archive).map_err(|source| Error::from_io(archive, source))?;
-    let plaintext = decrypt_backup(archive, BufReader::new(file), read_secret)?;
+    let (plaintext, owner) = decrypt_backup(archive, BufReader::new(file), read_secret)?;
     copy_file(plaintext, archive, &staging.join(FILE_NAME))?;
-    Engine::open(staging, Environment::default())
+    let engine = open_checked_store(staging, archive)?;
+    // Anyone with the user's contact can encrypt a store of their own to the recovery key.
+    let is_own = |log: &UserLog| Some(log.user_id()) == owner && log.verify().is_ok();
+    if owner.is_some() && !engine.memory.contact.as_ref().is_some_and(|it| is_own(&it.log)) {
+        let reason = format!("{} is not a backup of the user of this key", archive.display());
+        return Err(Error::from_argument("recovery_key", reason));
+    }
+    Ok(engine)
 }
 
-/// Nothing authenticates these files, so their contents are checked.
 fn stage_plaintext(backup: &Path, staging: &Path) -> Result<Engine, Error> {
     for name in STORE_FILE_NAMES {
         let path = backup.join(name);
@@ -89,14 +71,19 @@ fn stage_plaintext(backup: &Path, staging: &Path) -> Result<Engine, Error> {
             Err(source) => return Err(Error::from_io(&path, source)),
         }
     }
+    open_checked_store(staging, &backup.join(FILE_NAME))
+}
+
+/// Encryption does not reveal damage that the store had before its backup at `source` was written.
+fn open_checked_store(staging: &Path, source: &Path) -> Result<Engine, Error> {
     let result = Engine::open(staging, Environment::default())
-        .and_then(|mut engine| engine.check_integrity().map(|()| engine));
+        .and_then(|engine| check_integrity(&engine.connection).map(|()| engine));
     result.map_err(|error| match error {
         Error::Corrupt(_) | Error::StoreMissing(_) | Error::Store(_)
             if error.category() != ErrorCategory::StorageFull =>
         {
             tracing::info!(%error, "the check of the backup failed");
-            Error::DamagedBackup(backup.join(FILE_NAME))
+            Error::DamagedBackup(source.to_owned())
         }
         error => error,
     })

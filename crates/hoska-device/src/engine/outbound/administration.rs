@@ -4,6 +4,7 @@ use hoska_group::Contact;
 
 use super::Admission;
 use crate::Error;
+use crate::engine::store::reserve::Priority;
 use crate::engine::transaction::Transaction;
 use crate::engine::{Engine, parse_recovery_key};
 use crate::model::{GroupId, LeaveOptions, Role, UserId};
@@ -28,6 +29,8 @@ impl Engine {
     pub fn leave_group(&mut self, group_id: GroupId, options: &LeaveOptions) -> Result<(), Error> {
         let recovery_key = options.recovery_key.as_deref().map(parse_recovery_key).transpose()?;
         self.transact(|transaction| {
+            // Only a group that the user has left can be deleted.
+            transaction.priority = Priority::Deletion;
             match (options.successor, options.close) {
                 (None, false) => {}
                 (None, true) => transaction.close_group(group_id)?,

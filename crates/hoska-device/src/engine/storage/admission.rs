@@ -15,7 +15,7 @@ impl Engine {
         let size = database::get_size(&self.connection)?;
         let hard_limit = max_bytes.map(|limit| limit.max(size).saturating_add(RESERVE_SIZE));
         database::set_size_limit(&self.connection, hard_limit)?;
-        self.reserve.size_limit = max_bytes;
+        (self.reserve.size_limit, self.reserve.size_at_refusal) = (max_bytes, None);
         Ok(())
     }
 
@@ -30,7 +30,7 @@ impl Engine {
         let error = match commit(self, envelopes.clone(), Priority::Ordinary) {
             Err(error) if error.category() == ErrorCategory::StorageFull => error,
             result => {
-                self.reserve.has_refused_arrivals &= !has_ordinary;
+                self.reserve.size_at_refusal.take_if(|_| has_ordinary);
                 return result;
             }
         };
@@ -38,7 +38,10 @@ impl Engine {
         if is_rest_stored {
             return commit(self, envelopes, Priority::Essential);
         }
-        self.reserve.has_refused_arrivals |= !matches!(error, Error::QuotaExceeded { .. });
+        if !matches!(error, Error::QuotaExceeded { .. }) {
+            let space = self.reserve.measure_space(&self.connection)?;
+            self.reserve.size_at_refusal = Some(space.get_available_size());
+        }
         if !essential.is_empty() {
             commit(self, essential, Priority::Essential)?;
         }

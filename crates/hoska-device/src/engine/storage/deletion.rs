@@ -8,16 +8,17 @@ use std::collections::BTreeSet;
 
 use const_format::formatcp;
 use hoska_gate::{Change, Entry};
+use hoska_group::Group;
 use hoska_wire::{Class, Envelope, EventId, Topic};
 
 use super::MAX_SCANNED_BYTES;
 use crate::Error;
 use crate::engine::Engine;
-use crate::engine::store::operations::{FAILED, IS_UNSAVED};
+use crate::engine::store::operations::{IS_UNSAVED, SEALED};
 use crate::engine::store::records::parse_envelope;
 use crate::engine::store::reserve::Priority;
 use crate::engine::transaction::Transaction;
-use crate::model::{Deletion, Sequence};
+use crate::model::{Deletion, Membership, Sequence};
 
 /// A bound on what deleting one event writes to the WAL.
 const WAL_SIZE_PER_EVENT: u64 = 32 << 10;
@@ -73,6 +74,26 @@ impl Transaction<'_> {
         Ok(self.gate.has_row("SELECT 1 FROM deleted_groups WHERE topic = ?", [topic.0])?)
     }
 
+    /// Ends the deletion of a conversation if a grant since then has admitted this device. The user
+    /// may have been removed again in the same transaction, so its standing does not show that.
+    pub fn show_readmitted_group(&mut self, group: &Group) -> Result<(), Error> {
+        let query =
+            "SELECT read_sequence FROM deleted_groups JOIN groups USING (topic) WHERE topic = ?";
+        let deleted_at = self.gate.query_optional(query, [group.id().0], |row| row.get(0))?;
+        let (Some(_), Some(own)) = (deleted_at, self.get_author()) else { return Ok(()) };
+        for key_id in group.list_keys() {
+            if self.gate.find_sequence(key_id)? > deleted_at
+                && let Some(entry) =
+                    group.get_key_view(key_id).and_then(|it| it.view.find_entry(own))
+                && self.gate.find_sequence(entry.grant)? > deleted_at
+            {
+                self.gate.execute("DELETE FROM deleted_groups WHERE topic = ?", [group.id().0])?;
+                break;
+            }
+        }
+        Ok(())
+    }
+
     /// Returns whether the content of the settled event `id` is deleted, without loading a chunk.
     pub fn is_pruned(&self, id: EventId) -> Result<bool, Error> {
         const MAX_HEADER_LENGTH: usize = 256;
@@ -94,14 +115,14 @@ impl Transaction<'_> {
     /// Runs at each step, because an import or a readmission can happen between two.
     fn check_deletion(&mut self, deletion: Deletion, is_forced: bool) -> Result<(), Error> {
         let topics = match deletion {
-            Deletion::Conversation { group_id } if self.is_live_in(group_id)? => {
-                return Err(Error::NotPermitted("leave the group before deleting it".into()));
-            }
             Deletion::File { group_id, .. }
             | Deletion::Files { group_id }
             | Deletion::Conversation { group_id } => {
                 if self.find_standing(group_id)?.is_none() || self.is_deleted_group(group_id)? {
                     return Err(Error::from_unknown_id("group", group_id));
+                }
+                if matches!(deletion, Deletion::Conversation { .. }) {
+                    self.check_conversation_deletion(group_id, is_forced)?;
                 }
                 vec![group_id]
             }
@@ -112,6 +133,23 @@ impl Transaction<'_> {
             count @ 1.. if !is_forced => Err(Error::UnsavedImports(count)),
             _ => Ok(()),
         }
+    }
+
+    /// The user could no longer find a draft once its conversation is hidden.
+    fn check_conversation_deletion(&mut self, topic: Topic, is_forced: bool) -> Result<(), Error> {
+        let query = formatcp!(
+            "SELECT 1 FROM operations WHERE topic = ? AND {IS_UNSAVED} AND state != {SEALED}"
+        );
+        let refusal = if self.get_membership(topic)? != Membership::Removed {
+            "leave the group before deleting it"
+        } else if self.gate.has_row(query, [topic.0])? {
+            "the conversation has messages that were not sent; edit or cancel them first"
+        } else if !is_forced && self.has_composition(topic)? {
+            "the conversation has input that was not sent; clear it, or force the deletion"
+        } else {
+            return Ok(());
+        };
+        Err(Error::NotPermitted(refusal.into()))
     }
 
     /// Returns whether it has pruned any chunk.
@@ -174,16 +212,13 @@ impl Transaction<'_> {
         Ok(next)
     }
 
-    /// Deletes a group's read state and the user's input that can no longer be sent.
+    /// Deletes a group's read state and its composition.
     fn clear_local_state(&mut self, topic: Topic) -> Result<(), Error> {
         self.mark_group_read(topic, self.gate.get_counts().last_sequence)?;
         for delete in [
             "DELETE FROM urgent_marks WHERE topic = ?",
             "DELETE FROM compositions WHERE topic = ?",
             "DELETE FROM composition_files WHERE topic = ?",
-            formatcp!(
-                "DELETE FROM operations WHERE topic = ? AND {IS_UNSAVED} AND state = {FAILED}"
-            ),
         ] {
             self.gate.execute(delete, [topic.0])?;
         }

@@ -15,7 +15,7 @@ impl Engine {
     pub fn run_shrinking_step(&mut self) -> Result<bool, Error> {
         self.tune_store(0)?;
         self.commit_deferred()?;
-        self.reserve.has_refused_arrivals = false;
+        self.reserve.size_at_refusal = None;
         if database::get_unused_size(&self.connection)? > 0 {
             if database::can_shrink(&self.connection)? {
                 let page_count = self.compute_step_length()?;
@@ -25,12 +25,16 @@ impl Engine {
             self.sync_state.prepare_journal_change(&self.connection)?;
             self.enable_shrinking()?;
         }
-        self.truncate_wal().map(|()| false)
+        self.truncate_wal()?;
+        // The redo log keeps old records, which may be of deleted messages.
+        self.sync_state.prepare_journal_change(&self.connection)?;
+        self.redo_log.erase().map(|()| false).map_err(|error| self.sync_state.record_failure(error))
     }
 
     /// Rewrites a store that was created in format version 1. Without the space for that, it can
     /// only reuse its unused pages.
     pub(in crate::engine) fn enable_shrinking(&mut self) -> Result<(), Error> {
+        database::remove_rewrite_copy(self.reserve.get_database_path())?;
         let space = self.reserve.measure_space(&self.connection)?;
         let used_size = space.store_size - database::get_unused_size(&self.connection)?;
         // One copy is a temporary file, and one is in the WAL.

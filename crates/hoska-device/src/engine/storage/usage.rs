@@ -59,6 +59,7 @@ impl Engine {
                 group_id: group.group_id,
                 name: group.name,
                 is_member: group.is_member,
+                membership: group.membership,
                 message_size: urgent_size + message_size,
                 file_size,
             }

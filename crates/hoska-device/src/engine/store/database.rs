@@ -13,6 +13,7 @@ use rusqlite::config::DbConfig;
 use rusqlite::types::FromSql;
 use rusqlite::{Connection, ErrorCode};
 
+use super::reserve::Reserve;
 use super::schema::{self, FORMAT_VERSION};
 use super::sqlite;
 use crate::Error;
@@ -66,13 +67,22 @@ pub fn set_workload(connection: &Connection, workload: Workload) -> Result<(), E
 
 /// Switches to the journal of `workload`. No transaction may be open.
 pub fn select_journal(connection: &Connection, workload: Workload) -> Result<(), Error> {
-    set_journal_mode(connection, if workload == Workload::Append { "truncate" } else { "wal" })?;
-    // This opens a new WAL.
-    checkpoint(connection)?;
-    if workload != Workload::Append {
-        sqlite::wrap_wal_methods(connection);
+    set_journal_mode(connection, "truncate")?;
+    if workload == Workload::Append {
+        return Ok(());
     }
-    Ok(())
+    // After a failed switch, SQLite can report `wal` and use a journal whose deletion it does not sync.
+    open_wal(connection).or_else(|error| set_journal_mode(connection, "truncate").and(Err(error)))
+}
+
+fn open_wal(connection: &Connection) -> Result<(), Error> {
+    set_journal_mode(connection, "wal")?;
+    // A read opens the new WAL. A checkpoint does too, but discards the error.
+    get_size(connection)?;
+    match sqlite::wrap_wal_methods(connection) {
+        true => Ok(()),
+        false => Err(Error::Corrupt("the WAL is not open after a change of the journal".into())),
+    }
 }
 
 fn set_journal_mode(connection: &Connection, expected: &str) -> Result<(), Error> {
@@ -122,10 +132,15 @@ pub fn open(directory: &Path) -> Result<Connection, Error> {
         (_, 0) => Err(Error::StoreMissing(directory.to_owned())),
         (connection, FORMAT_VERSION) => Ok(connection),
         (connection, version @ ..FORMAT_VERSION) => {
-            let transaction = connection.unchecked_transaction()?;
-            schema::migrate(&transaction, version)?;
-            transaction.commit()?;
-            Ok(connection)
+            Reserve::prepare_migration(directory)?;
+            let migrate = || {
+                let transaction = connection.unchecked_transaction()?;
+                schema::migrate(&transaction, version)?;
+                transaction.commit()
+            };
+            // The space of the WAL returns to the reserve, also after a failure.
+            let result = migrate().map_err(Error::from);
+            result.and(truncate_wal(&connection)).map(|()| connection)
         }
         (_, found) => Err(Error::UnsupportedStoreVersion { found, supported: FORMAT_VERSION }),
     }
@@ -176,15 +191,29 @@ pub fn rewrite(connection: &mut Connection, path: &Path) -> Result<(), Error> {
     let copy_path = Path::new(".").join(path).with_file_name(REWRITE_FILE_NAME);
     create_file(&copy_path)?;
     let mut rewrite = || -> Result<(), Error> {
-        // A killed process may have left a copy, and `VACUUM INTO` needs an empty file.
-        fs::write(&copy_path, []).map_err(|source| Error::from_io(&copy_path, source))?;
         connection.execute_batch("PRAGMA auto_vacuum = INCREMENTAL")?;
         connection.execute("VACUUM INTO CAST(? AS TEXT)", [copy_path.as_os_str().as_bytes()])?;
         let copy = Connection::open(&copy_path)?;
         Ok(Backup::new(&copy, connection)?.run_to_completion(i32::MAX, Duration::ZERO, None)?)
     };
     let result = rewrite();
-    result.and(fs::remove_file(&copy_path).map_err(|source| Error::from_io(&copy_path, source)))
+    result.and(remove_rewrite_copy(path))
+}
+
+/// Removes the copy that a killed [`rewrite`] of the database at `path` has left, if there is one.
+pub fn remove_rewrite_copy(path: &Path) -> Result<(), Error> {
+    let copy_path = path.with_file_name(REWRITE_FILE_NAME);
+    if !copy_path.exists() {
+        return Ok(());
+    }
+    fs::remove_file(&copy_path).map_err(|source| Error::from_io(&copy_path, source))
+}
+
+/// Selects whether commits overwrite the pages that they free, which writes those to the WAL too.
+/// Bytes that are freed within a page are always overwritten.
+pub fn set_page_erasure(connection: &Connection, is_enabled: bool) -> Result<(), Error> {
+    let sql = if is_enabled { "PRAGMA secure_delete = ON" } else { "PRAGMA secure_delete = FAST" };
+    run_pragma::<i64>(connection, sql).map(drop)
 }
 
 /// Like [`checkpoint`], and then frees the space of the WAL.

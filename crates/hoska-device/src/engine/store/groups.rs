@@ -76,7 +76,7 @@ impl Transaction<'_> {
             (group.id().0, group.get_name(), info.is_direct, standing.first_epoch, standing.last_epoch),
         )?;
         self.memory.changes.has_new_interests = true;
-        Ok(())
+        self.show_readmitted_group(group)
     }
 
     /// Stores what lists show, so that they load no group.

@@ -62,10 +62,11 @@ impl Transaction<'_> {
         Ok(self.gate.query_optional(query, [], |row| row.get(0))?.unwrap_or(0))
     }
 
-    /// Lists the inbox and the groups that the device is in or is invited to. It can obtain the
-    /// keys of no other topic, so it only carries their held events.
+    /// Lists the inbox and the groups that the device is in, is invited to or waits for. It can
+    /// obtain the keys of no other topic, so it only carries their held events.
     pub fn list_own_topics(&self) -> Result<BTreeSet<Topic>, Error> {
-        let query = "SELECT topic FROM invitations";
+        let query = "SELECT topic FROM invitations
+                     UNION SELECT topic FROM groups WHERE is_pending OR is_dropped";
         let invited = self.gate.query_all(query, [], |row| row.get(0).map(Topic))?;
         let topics = self.list_live_groups()?.into_iter().chain(invited);
         Ok(topics.chain([self.memory.get_inbox()]).collect())

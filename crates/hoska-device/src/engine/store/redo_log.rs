@@ -83,20 +83,17 @@ impl RedoLog {
     }
 
     /// Returns whether `record`, after which the feed ends at `sequence`, has become durable.
-    pub fn append(&mut self, Record(payloads): &Record, sequence: Sequence) -> bool {
-        let Some(connection) = &self.connection else { return false };
+    pub fn append(&mut self, Record(payloads): &Record, sequence: Sequence) -> Result<bool, Error> {
+        let Some(connection) = &self.connection else { return Ok(false) };
         let envelopes = codec::encode(payloads);
         let padding_length = MIN_RECORD_LENGTH.saturating_sub(envelopes.len());
         let row = (self.next_slot, self.device.0, sequence, envelopes, padding_length);
-        let statement =
-            connection.prepare_cached("REPLACE INTO records VALUES (?, ?, ?, ?, zeroblob(?))");
-        if let Err(error) = statement.and_then(|mut statement| statement.execute(row)) {
-            tracing::debug!(%error, "cannot append to the redo log");
-            return false;
-        }
+        connection
+            .prepare_cached("REPLACE INTO records VALUES (?, ?, ?, ?, zeroblob(?))")?
+            .execute(row)?;
         self.next_slot += 1;
         self.event_count += payloads.len();
-        true
+        Ok(true)
     }
 
     /// Lists the records that follow `sequence`, in order.
@@ -110,6 +107,13 @@ impl RedoLog {
                 decode::<Vec<Bytes>>(&row.get::<_, Vec<u8>>(0)?)?.into_iter().map(parse).collect()
             })?
             .collect()
+    }
+
+    /// Removes the records from the files. The store must have committed them durably.
+    pub fn erase(&mut self) -> Result<(), Error> {
+        let Some(connection) = &self.connection else { return Ok(()) };
+        connection.execute_batch("DELETE FROM records; VACUUM")?;
+        database::truncate_wal(connection)
     }
 
     /// Refuses records until [`Self::reset`].

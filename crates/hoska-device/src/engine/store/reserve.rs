@@ -13,7 +13,7 @@ use rustix::fs::{FallocateFlags, fallocate, fstatvfs};
 
 use super::{database, sqlite};
 use crate::Error;
-use crate::model::MAX_ATTACHMENT_SIZE;
+use crate::model::{MAX_ATTACHMENT_SIZE, MAX_COMPOSITION_SIZE};
 
 const FILE_NAME: &str = "reserve";
 /// About 3,000 urgent messages with their acknowledgments, above [`DELETION_SIZE`].
@@ -26,6 +26,8 @@ const SLACK_SIZE: u64 = 64 << 10;
 const GRANULARITY: u64 = 1 << 20;
 /// The most that one transaction seals: a batch of 4 MiB, and then the largest file.
 const MAX_SEALED_SIZE: u64 = (4 << 20) + MAX_ATTACHMENT_SIZE as u64;
+/// Sealing a whole composition frees its pages, and writes its events to the WAL and the file.
+const MIN_ERASURE_SIZE: u64 = RESERVE_SIZE + 3 * MAX_COMPOSITION_SIZE as u64;
 
 /// How much of the reserve a transaction may use to add pages to the store.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -60,8 +62,10 @@ pub struct Reserve {
     pub space: Space,
     /// The live messages that have arrived since then.
     unmeasured_size: u64,
-    /// Whether the last batch of ordinary arrivals was refused.
-    pub has_refused_arrivals: bool,
+    /// The available space when the last batch of ordinary arrivals was refused, if it was.
+    pub size_at_refusal: Option<u64>,
+    /// Whether commits overwrite the pages that they free.
+    is_erasing: Option<bool>,
 }
 
 impl Space {
@@ -98,13 +102,18 @@ impl Space {
 impl Reserve {
     /// Frees the space that opening a closed store needs for its first checkpoint.
     pub fn prepare_open(directory: &Path) -> Result<(), Error> {
+        let wal = directory.join(database::WAL_FILE_NAME).metadata();
+        Self::release_before_open(directory, wal.map_or(0, |wal| wal.len()) + SLACK_SIZE)
+    }
+
+    /// Frees the space for migrating a store, until [`Self::open`].
+    pub fn prepare_migration(directory: &Path) -> Result<(), Error> {
+        Self::release_before_open(directory, RESERVE_SIZE)
+    }
+
+    fn release_before_open(directory: &Path, size: u64) -> Result<(), Error> {
         let path = directory.join(FILE_NAME);
-        let release = || {
-            let file = File::options().write(true).open(&path)?;
-            let wal = directory.join(database::WAL_FILE_NAME).metadata();
-            release_space(&file, wal.map_or(0, |wal| wal.len()) + SLACK_SIZE)
-        };
-        match release() {
+        match File::options().write(true).open(&path).and_then(|file| release_space(&file, size)) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
             result => result.map_err(|source| Error::from_io(&path, source)),
         }
@@ -125,7 +134,8 @@ impl Reserve {
             size_limit: None,
             space: Space::default(),
             unmeasured_size: 0,
-            has_refused_arrivals: false,
+            size_at_refusal: None,
+            is_erasing: None,
         };
         reserve.refill(connection)?;
         Ok(reserve)
@@ -178,7 +188,12 @@ impl Reserve {
     /// Returns whether the store is refusing ordinary events, or is about to.
     pub fn is_full(&self, connection: &Connection) -> Result<bool, Error> {
         let space = self.measure_space(connection)?;
-        Ok(self.has_refused_arrivals
+        // Nothing repeats a refused import, so space that another program has freed must count too.
+        let is_refusing = self.size_at_refusal.is_some_and(|size| {
+            self.size_limit.is_some()
+                || space.get_available_size() < size.saturating_add(GRANULARITY)
+        });
+        Ok(is_refusing
             || (!self.permits_growth(space, SLACK_SIZE, Priority::Ordinary)
                 && database::get_unused_size(connection)? < SLACK_SIZE))
     }
@@ -192,6 +207,17 @@ impl Reserve {
             size += sqlite::measure_dirty_size(connection);
         }
         release_space(file, size).map_err(|source| Error::from_io(&self.database_path, source))
+    }
+
+    /// Makes commits overwrite the pages that they free, which may have the plaintext of a draft,
+    /// unless that could take the space that cancelling or sealing a file needs.
+    pub fn select_page_erasure(&mut self, connection: &Connection) -> Result<(), Error> {
+        let is_erasing = self.space.has_free_size(MIN_ERASURE_SIZE);
+        if self.is_erasing != Some(is_erasing) {
+            database::set_page_erasure(connection, is_erasing)?;
+            self.is_erasing = Some(is_erasing);
+        }
+        Ok(())
     }
 
     /// Returns whether the WAL takes more space than live commits leave in it.

@@ -63,15 +63,18 @@ pub fn measure_dirty_size(connection: &Connection) -> u64 {
 
 /// Makes `connection` record failed syncs of its open WAL, and use `fdatasync` where it can. SQLite's
 /// `fsync` is as durable, but also commits the modification time to the file system's journal.
-pub fn wrap_wal_methods(connection: &Connection) {
+/// Returns false if no WAL is open.
+pub fn wrap_wal_methods(connection: &Connection) -> bool {
     let wal = get_pointer::<ffi::sqlite3_file>(connection, ffi::SQLITE_FCNTL_JOURNAL_POINTER);
     // SAFETY: `wal` is null or valid while `connection` is, and no other thread uses it.
-    let Some(wal) = (unsafe { wal.as_mut() }) else { return };
+    let Some(wal) = (unsafe { wal.as_mut() }) else { return false };
     let has_fdatasync =
         is_on_disk(connection) && cfg!(any(target_os = "linux", target_os = "android"));
     // SAFETY: a method table is valid until its file is closed, and `close_wal` drops the reference.
     let original = unsafe { wal.pMethods.as_ref() };
-    let Some(original) = original.filter(|methods| !is_wrapped(methods)) else { return };
+    let Some(original) = original.filter(|methods| !is_wrapped(methods)) else {
+        return original.is_some();
+    };
     let path = connection.path().filter(|_| has_fdatasync);
     let file = path.and_then(|path| File::open(format!("{path}-wal")).ok());
     let directory = path.and_then(|path| File::open(Path::new(path).parent()?).ok());
@@ -80,6 +83,7 @@ pub fn wrap_wal_methods(connection: &Connection) {
         ffi::sqlite3_io_methods { xSync: Some(sync_wal), xClose: Some(CLOSE_WAL), ..*original };
     let methods = WalMethods { methods, original, file, directory, has_synced, has_failed };
     wal.pMethods = Box::into_raw(Box::new(methods)).cast();
+    true
 }
 
 /// Syncs the open WAL of `connection` as a commit does, and returns whether that and every earlier

@@ -1,1 +1,14 @@
 -- Version 4: storage.
+
+-- A deleted conversation returns with a message that is applied later, which would otherwise be
+-- hidden. The deletion has marked all earlier ones as read. Classes 1 and 2 are the messages.
+CREATE TRIGGER show_group_with_new_message AFTER INSERT ON buckets
+WHEN new.class IN (1, 2) AND new.topic IN deleted_groups
+BEGIN
+    DELETE FROM deleted_groups WHERE topic = new.topic
+    AND new.last_sequence > (SELECT read_sequence FROM groups WHERE topic = new.topic);
+END;
+DELETE FROM deleted_groups WHERE topic IN (
+    SELECT topic FROM deleted_groups JOIN groups USING (topic) JOIN buckets USING (topic)
+    WHERE class IN (1, 2) AND last_sequence > read_sequence
+);
