@@ -190,8 +190,12 @@ pub(crate) enum HolderInput {
     Topology(Arc<Topology>),
     /// A reader found records that fail their checksums.
     Damaged(Vec<(Topic, EventId)>),
-    /// Where the scrub continues, or `None` at the end of a pass.
-    Scrubbed(Option<ScrubCursor>),
+    Scrubbed {
+        /// Where the scrub continues, or `None` at the end of a pass.
+        next_cursor: Option<ScrubCursor>,
+        /// The events of the job that are intact after all.
+        intact_events: Vec<(Topic, EventId)>,
+    },
     /// Measures how long the holder's queue is.
     Probe,
 }
@@ -204,6 +208,6 @@ pub(crate) enum ReadJob {
         is_complete: bool,
     },
     Pull(PeerRequest, PullRequest),
-    /// One step of the scrub.
-    Scrub,
+    /// One step of the scrub, which also reads these damaged events again.
+    Scrub(Vec<(Topic, EventId)>),
 }

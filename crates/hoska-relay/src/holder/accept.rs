@@ -3,7 +3,6 @@
 use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, VecDeque};
 
-use hoska_wire::placement::get_partition;
 use hoska_wire::{RelayId, Topic};
 
 use super::Holder;
@@ -60,7 +59,7 @@ impl Holder {
         }
         let mut offer = AcceptedOffer::default();
         for item in items.into_iter().take(MAX_OFFER_ITEMS) {
-            if item.horizon > 0 && self.topology.is_home(&peer.id, get_partition(&item.topic)) {
+            if item.horizon > 0 {
                 self.writer.add_horizon_claim(&item.topic, peer.id, item.horizon)?;
             }
             let digest = self.writer.store().get_digest(item.topic, item.bucket)?;

@@ -40,6 +40,8 @@ use crate::topology::{ActiveStandIns, Topology};
 
 /// The period of anti-entropy, scrubbing and the check for free space.
 const MAINTENANCE_INTERVAL: Duration = Duration::from_secs(1);
+/// A kill loses up to twice this much of the store's time and of the scrub's progress.
+const FLUSH_INTERVAL: Duration = Duration::from_secs(10);
 const MAX_COMMIT_LENGTH: usize = 1 << 20;
 
 pub(crate) struct Holder {
@@ -63,6 +65,7 @@ pub(crate) struct Holder {
     space: Space,
     next_tick: Time,
     next_maintenance: Time,
+    next_flush: Time,
     pub messages: Vec<Message>,
 }
 
@@ -93,10 +96,11 @@ impl Holder {
             space: Space::default(),
             next_tick: now,
             next_maintenance: now,
+            next_flush: now + FLUSH_INTERVAL,
             messages: Vec::new(),
         };
         holder.advance(now)?;
-        holder.report_size();
+        holder.commit()?;
         Ok(holder)
     }
 
@@ -118,7 +122,9 @@ impl Holder {
             }
             HolderInput::Topology(topology) => self.set_topology(topology)?,
             HolderInput::Damaged(events) => self.record_damage(events)?,
-            HolderInput::Scrubbed(cursor) => self.finish_scrub(cursor)?,
+            HolderInput::Scrubbed { next_cursor, intact_events } => {
+                self.finish_scrub(next_cursor, intact_events)?
+            }
             HolderInput::Probe => self.send_to_router(RouterInput::HolderProbed),
         }
         self.stage_publishes(now)
@@ -138,11 +144,14 @@ impl Holder {
         let staged_length = self.writer.staged_length();
         let changes = std::mem::take(&mut self.staged_changes);
         let pushes = std::mem::take(&mut self.staged_pushes);
+        let replacements = std::mem::take(&mut self.repairs.staged_replacements);
         let digest_changes = match self.writer.commit() {
             Ok(digest_changes) => digest_changes,
             Err(StorageError::Full) => {
                 self.space.record_failed_commit(staged_length);
                 self.report_space();
+                self.record_damage(replacements)?;
+                self.retention.abort_sweep();
                 self.refuse_uncommitted_publishes();
                 self.send_digests()?;
                 return self.interrupt_uncommitted_pulls();
@@ -177,14 +186,26 @@ impl Holder {
             self.expire_parked_publishes(now);
             self.report_overdue_offers();
             self.offer_changes()?;
+            self.recover_unread_range(now)?;
             self.request_repairs()?;
             self.start_scrub();
+            self.sweep_confirmed_topics();
         }
         if is_maintenance_due || self.progress.is_stale() {
             self.update_progress();
         }
         self.writer.set_time(self.retention.get_store_time(now));
+        if now >= self.next_flush {
+            self.next_flush = now + FLUSH_INTERVAL;
+            self.writer.stage_checkpoint();
+            self.writer.flush_index()?;
+        }
         self.advance_sweep(now)
+    }
+
+    pub fn close(mut self, now: Time) -> Result<()> {
+        self.writer.set_time(self.retention.get_store_time(now));
+        self.writer.close()
     }
 
     pub fn get_deadline(&self) -> Time {

@@ -103,6 +103,14 @@ impl Offers {
         partition < self.scanned_partitions
     }
 
+    /// Returns true if the peer has confirmed everything that is committed of `topic`.
+    pub fn is_confirmed(&self, topic: Topic) -> bool {
+        let next_change = self.changes.range(Change::for_topic(topic)..).next();
+        self.is_scanned(get_partition(&topic))
+            && next_change.is_none_or(|(change, _)| change.topic != topic)
+            && self.outstanding_changes.iter().all(|(change, _)| change.topic != topic)
+    }
+
     pub fn iter_unconfirmed(&self) -> impl Iterator<Item = &Change> {
         self.changes.keys().chain(self.outstanding_changes.iter().map(|(change, _)| change))
     }
@@ -267,7 +275,7 @@ impl Holder {
                 self.writer.store().list_topics(cursor, MAX_OFFER_ITEMS - items.len())?;
             for (topic, digest) in topics {
                 let fingerprint = digest.to_fingerprint();
-                let horizon = self.get_expiry_filter(id, &topic)?.horizon;
+                let horizon = self.writer.store().get_horizon(&topic)?;
                 items.push(OfferItem { topic, bucket: None, skip: 0, fingerprint, horizon });
             }
             cursor = next;

@@ -115,10 +115,10 @@ impl Pull {
         }
     }
 
-    fn get_final_outcome(&self) -> Outcome {
+    fn get_final_outcome(&self, horizon: Epoch) -> Outcome {
         // A peer that has rebuilt its index lists expired replies whose parents no relay has.
         let mut deferred = self.deferred.values().flat_map(BTreeMap::values);
-        let is_partial = deferred.any(|(epoch, _)| *epoch >= self.expiry_filter.horizon);
+        let is_partial = deferred.any(|(epoch, _)| *epoch >= horizon);
         self.outcome.max(if is_partial { Outcome::Partial } else { Outcome::Complete })
     }
 
@@ -216,7 +216,8 @@ impl Holder {
         let Pull { topic, expiry_filter, .. } = pull;
         let Some(request) = pull.work.build_request(self.writer.store(), topic, expiry_filter)?
         else {
-            return self.finish_pull(&pull, pull.get_final_outcome());
+            let outcome = pull.get_final_outcome(self.writer.store().get_horizon(&topic)?);
+            return self.finish_pull(&pull, outcome);
         };
         pull.has_request = true;
         let is_scan = matches!(pull.purpose, Purpose::Offer(Lane::Scan(_)));

@@ -1,15 +1,22 @@
 //! Replaces records that fail their checksums or lack wraps with copies from other homes or
-//! from members.
+//! from members, and repeats the reads that have failed.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use hoska_wire::{EventId, Topic};
 
 use super::Holder;
 use super::pull::Purpose;
+use crate::endpoint::Time;
 use crate::message::{Message, ReadJob};
 use crate::storage::Result;
 use crate::store::ScrubCursor;
+
+/// The damaged events that each step of the scrub reads again.
+const REREAD_COUNT: usize = 64;
+/// A read of a bad sector can take seconds, so the delay between attempts doubles up to this.
+const MAX_REREAD_DELAY: Duration = Duration::from_mins(10);
 
 #[derive(Default)]
 pub(super) struct Repairs {
@@ -18,6 +25,14 @@ pub(super) struct Repairs {
     missing_wraps: BTreeMap<Topic, BTreeSet<EventId>>,
     /// True while a reader runs a step of the scrub.
     is_scrubbing: bool,
+    /// The index of the next damaged event to read again.
+    reread_index: usize,
+    /// The damaged events whose replacements are not committed yet.
+    pub staged_replacements: Vec<(Topic, EventId)>,
+    /// The offset from which the current pass over the unread parts of the log continues.
+    next_unread_offset: u64,
+    next_unread_time: Time,
+    unread_delay: Duration,
 }
 
 impl Repairs {
@@ -41,14 +56,39 @@ impl Holder {
 
     pub(super) fn record_replacement(&mut self, topic: Topic, id: EventId) {
         if self.writer.store().damaged.remove(topic, id) {
+            self.repairs.staged_replacements.push((topic, id));
             self.requested_digests.insert(topic);
         }
+    }
+
+    /// Reads the next part of the log that recovery could not, and stages what the index lacks of it.
+    pub(super) fn recover_unread_range(&mut self, now: Time) -> Result<()> {
+        if now < self.repairs.next_unread_time || self.is_full() {
+            return Ok(());
+        }
+        let (ranges, repairs) = (self.writer.list_unread_ranges()?, &mut self.repairs);
+        let next_range = ranges.into_iter().find(|range| range.start >= repairs.next_unread_offset);
+        let Some(range) = next_range else {
+            let delay = (2 * repairs.unread_delay).clamp(Duration::from_secs(1), MAX_REREAD_DELAY);
+            (repairs.unread_delay, repairs.next_unread_time) = (delay, now + delay);
+            repairs.next_unread_offset = 0;
+            return Ok(());
+        };
+        repairs.next_unread_offset = range.end;
+        // They were validated when they were stored, and their dependencies may be in another range.
+        for envelope in self.writer.read_range_again(range) {
+            if !self.is_redundant(&envelope)? {
+                self.stage_valid_event(&envelope, false)?;
+            }
+        }
+        Ok(())
     }
 
     pub(super) fn request_repairs(&mut self) -> Result<()> {
         let damaged = &self.writer.store().damaged;
         let mut requested_ids = std::mem::take(&mut self.repairs.missing_wraps);
-        let mut damaged_count = 0;
+        // An unread part of the log may have any number of events.
+        let mut damaged_count = self.writer.list_unread_ranges()?.len() as i64;
         for (topic, id) in damaged.list_events() {
             let has_expired = self.writer.find_entry(&topic, id)?.is_none();
             if has_expired {
@@ -68,12 +108,25 @@ impl Holder {
 
     pub(super) fn start_scrub(&mut self) {
         if !std::mem::replace(&mut self.repairs.is_scrubbing, true) {
-            self.messages.push(Message::Reader(ReadJob::Scrub));
+            let events = self.writer.store().damaged.list_events();
+            let start = Some(self.repairs.reread_index).filter(|index| *index < events.len());
+            let start = start.unwrap_or(0);
+            self.repairs.reread_index = start + REREAD_COUNT;
+            let events = events.into_iter().skip(start).take(REREAD_COUNT).collect();
+            self.messages.push(Message::Reader(ReadJob::Scrub(events)));
         }
     }
 
-    pub(super) fn finish_scrub(&mut self, next_cursor: Option<ScrubCursor>) -> Result<()> {
+    pub(super) fn finish_scrub(
+        &mut self,
+        next_cursor: Option<ScrubCursor>,
+        intact_events: Vec<(Topic, EventId)>,
+    ) -> Result<()> {
         self.repairs.is_scrubbing = false;
+        for (topic, id) in intact_events {
+            self.writer.store().damaged.remove(topic, id);
+            self.requested_digests.insert(topic);
+        }
         self.writer.set_scrub_cursor(next_cursor)
     }
 }

@@ -6,17 +6,23 @@
 
 use std::time::Duration;
 
-use hoska_wire::placement::{PARTITION_COUNT, get_partition};
-use hoska_wire::{Class, Epoch, RelayId, Topic};
+use hoska_wire::placement::{PARTITION_COUNT, SAVED_RECEIPT_COUNT, get_partition};
+use hoska_wire::{Class, Envelope, Epoch, RelayId, Topic};
 
 use super::Holder;
 use crate::endpoint::Time;
 use crate::storage::Result;
-use crate::store::{Bucket, EventCursor, ExpiryFilter, FIRST_TOPIC, StoreTime, TopicCursor};
+use crate::store::{
+    Bucket, Compaction, EventCursor, ExpiryFilter, FIRST_TOPIC, StoreTime, TopicCursor,
+};
 
 const MAX_SWEEP_INTERVAL: Duration = Duration::from_hours(1);
 /// The events and topics that one step visits. Commits wait for it.
 const STEP_LENGTH: usize = 512;
+/// The rows that one step of a search visits.
+const SEARCH_STEP_LENGTH: usize = 16_384;
+/// Further unconfirmed copies wait for the next sweep.
+const MAX_UNCONFIRMED_TOPICS: usize = 4096;
 /// The log is compacted until at most this fraction of it is garbage.
 const GARBAGE_DIVISOR: u64 = 5;
 /// The same while the relay is full.
@@ -29,14 +35,23 @@ pub(super) struct Retention {
     initial_store_time: StoreTime,
     phase: Phase,
     next_sweep: Time,
-    /// The start of the log when a read last failed there.
-    unreadable_offset: Option<u64>,
+    /// The copies that the last sweep has kept because homes had not confirmed them.
+    unconfirmed_topics: Vec<Topic>,
+    lacks_space: bool,
 }
 
 enum Phase {
     Idle,
     Deleting(Sweep),
-    Compacting { freed_offset: u64 },
+    Compacting {
+        freed_offset: u64,
+    },
+    /// Searches the rows for records that a step of compaction could not read before `end`.
+    Searching {
+        end: u64,
+        next_event: EventCursor,
+        is_needed: bool,
+    },
 }
 
 struct Sweep {
@@ -55,12 +70,18 @@ impl Retention {
             initial_store_time,
             phase: Phase::Idle,
             next_sweep: now,
-            unreadable_offset: None,
+            unconfirmed_topics: Vec::new(),
+            lacks_space: false,
         }
     }
 
     pub fn get_store_time(&self, now: Time) -> StoreTime {
         self.initial_store_time.saturating_add((now - self.started_at).as_secs() as StoreTime)
+    }
+
+    /// Ends the sweep, whose later steps rely on the commit that has failed.
+    pub fn abort_sweep(&mut self) {
+        self.phase = Phase::Idle;
     }
 
     pub fn is_sweeping(&self) -> bool {
@@ -73,14 +94,18 @@ impl Holder {
     ///
     /// Homes delete at different times, and would copy expired events from each other forever. Below
     /// its horizon a home therefore copies only what the other has stored for less than a quarter of
-    /// the period, which three homes cannot keep up in turns. Other relays copy nothing back.
+    /// the period, which three homes cannot keep up in turns. Other relays copy nothing back, so of
+    /// theirs it leaves out only what has outlived the period.
+    ///
+    /// The horizon is that of this relay's own deletions. A new disk has made none, and copies everything.
     pub(super) fn get_expiry_filter(&self, peer: &RelayId, topic: &Topic) -> Result<ExpiryFilter> {
-        Ok(match self.topology.directory().retention_seconds {
-            Some(period) if self.topology.is_home(peer, get_partition(topic)) => ExpiryFilter {
-                horizon: self.writer.store().get_horizon(topic)?,
-                max_age: period / 4,
-            },
-            _ => ExpiryFilter::default(),
+        let Some(period) = self.topology.directory().retention_seconds else {
+            return Ok(ExpiryFilter::default());
+        };
+        let is_home = self.topology.is_home(peer, get_partition(topic));
+        Ok(ExpiryFilter {
+            horizon: self.writer.store().get_own_horizon(topic)?,
+            max_age: if is_home { period / 4 } else { period },
         })
     }
 
@@ -88,25 +113,63 @@ impl Holder {
     pub(super) fn advance_sweep(&mut self, now: Time) -> Result<()> {
         let phase = std::mem::replace(&mut self.retention.phase, Phase::Idle);
         let Some(period) = self.topology.directory().retention_seconds else { return Ok(()) };
+        if matches!(phase, Phase::Idle) && now < self.retention.next_sweep {
+            return Ok(());
+        }
+        // Freeing space begins with writes to the index. The sweep starts again once they fit.
+        if !self.writer.has_index_space()? {
+            if !std::mem::replace(&mut self.retention.lacks_space, true) {
+                tracing::error!("retention waits for 16 MiB of free space");
+            }
+            self.retention.next_sweep = now;
+            return Ok(());
+        }
+        self.retention.lacks_space = false;
+        let cutoff = self.writer.time().saturating_sub(period);
         self.retention.phase = match phase {
-            Phase::Idle if now < self.retention.next_sweep => Phase::Idle,
             Phase::Idle => {
                 self.retention.next_sweep =
                     now + MAX_SWEEP_INTERVAL.min(Duration::from_secs(period.into()) / 16);
+                self.retention.unconfirmed_topics.clear();
                 // The store's time must survive a restart even if no event arrives.
                 self.writer.stage_checkpoint();
+                self.writer.expire_unread_ranges(cutoff)?;
                 Phase::Deleting(Sweep {
                     next_topic: (0, FIRST_TOPIC),
                     topics: Vec::new(),
                     cursors: Vec::new(),
                 })
             }
-            Phase::Deleting(sweep) => {
-                self.delete_events(sweep, self.writer.time().saturating_sub(period))?
-            }
+            Phase::Deleting(sweep) => self.delete_events(sweep, cutoff)?,
             Phase::Compacting { freed_offset } => self.compact_log(freed_offset)?,
+            Phase::Searching { end, next_event, is_needed } => {
+                self.search_unread_records(end, next_event, is_needed)?
+            }
         };
         Ok(())
+    }
+
+    /// Sweeps the copies that homes have confirmed since the last sweep has kept them.
+    pub(super) fn sweep_confirmed_topics(&mut self) {
+        if self.retention.is_sweeping() {
+            return;
+        }
+        let topics = std::mem::take(&mut self.retention.unconfirmed_topics).into_iter();
+        let (topics, unconfirmed): (Vec<_>, _) =
+            topics.partition(|topic| self.is_handed_over(*topic));
+        self.retention.unconfirmed_topics = unconfirmed;
+        if !topics.is_empty() {
+            let next_topic = (PARTITION_COUNT, FIRST_TOPIC);
+            self.retention.phase =
+                Phase::Deleting(Sweep { next_topic, topics, cursors: Vec::new() });
+        }
+    }
+
+    /// Returns true if enough homes to make an event saved have confirmed all that is stored of `topic`.
+    fn is_handed_over(&self, topic: Topic) -> bool {
+        let homes = self.topology.get_homes(get_partition(&topic)).iter();
+        let homes = homes.filter_map(|id| self.peers.get(id));
+        homes.filter(|offers| offers.is_confirmed(topic)).count() >= SAVED_RECEIPT_COUNT
     }
 
     /// Deletes expired events that were stored before `cutoff`.
@@ -154,6 +217,13 @@ impl Holder {
                 }
             }
         }
+        // Its copies may be the only ones, and of the current epoch.
+        if !is_home && !cursors.is_empty() && !self.is_handed_over(topic) {
+            if self.retention.unconfirmed_topics.len() < MAX_UNCONFIRMED_TOPICS {
+                self.retention.unconfirmed_topics.push(topic);
+            }
+            cursors.clear();
+        }
         cursors.sort_by_key(|cursor| cursor.bucket.epoch);
         Ok(cursors)
     }
@@ -180,18 +250,57 @@ impl Holder {
     fn compact_log(&mut self, mut freed_offset: u64) -> Result<Phase> {
         let divisor = if self.is_full() { FULL_GARBAGE_DIVISOR } else { GARBAGE_DIVISOR };
         let offset = self.writer.log_start();
-        // A failed read may be transient, so those records are given up only at the next sweep.
-        let has_work = self.writer.get_garbage_length() > self.writer.get_stored_length() / divisor
-            && (self.writer.can_compact()
-                || self.retention.unreadable_offset.replace(offset) == Some(offset));
-        if !has_work || offset >= freed_offset + MAX_UNFREED_LENGTH {
+        let has_work = self.writer.get_garbage_length() > self.writer.get_stored_length() / divisor;
+        if !has_work {
+            return self.finish_compaction();
+        }
+        if offset >= freed_offset + MAX_UNFREED_LENGTH {
             self.writer.free_compacted_log()?;
             freed_offset = offset;
         }
-        if !has_work {
-            return Ok(Phase::Idle);
+        match self.writer.compact_log()? {
+            Compaction::Advanced => Ok(Phase::Compacting { freed_offset }),
+            Compaction::Unreadable { end } => {
+                Ok(Phase::Searching { end, next_event: EventCursor::FIRST, is_needed: false })
+            }
+            Compaction::Unindexed => self.finish_compaction(),
         }
-        self.writer.compact_log()?;
-        Ok(Phase::Compacting { freed_offset })
+    }
+
+    fn finish_compaction(&mut self) -> Result<Phase> {
+        self.writer.free_compacted_log().map(|()| Phase::Idle)
+    }
+
+    /// Passes over an unreadable part of the log only if no row refers to it. The records that
+    /// cannot be copied alone count as damaged, so the next sweep finds them readable or replaced.
+    fn search_unread_records(
+        &mut self,
+        end: u64,
+        next_event: EventCursor,
+        mut is_needed: bool,
+    ) -> Result<Phase> {
+        let (start, bounds) = (self.writer.log_start(), [next_event, EventCursor::LAST]);
+        let rows =
+            self.writer.store().list_events(bounds, |count, _| count < SEARCH_STEP_LENGTH)?;
+        let mut unreadable = Vec::new();
+        for (cursor, row) in
+            rows.iter().filter(|(_, row)| (start..end).contains(&row.location.offset))
+        {
+            let bytes = self.writer.store().read_envelopes(&[*row]).pop().flatten();
+            match bytes.and_then(|bytes| Envelope::parse(bytes).ok()) {
+                Some(envelope) => _ = self.writer.stage_event(&envelope)?,
+                None => unreadable.push((cursor.topic, row.id)),
+            }
+        }
+        is_needed |= !unreadable.is_empty();
+        self.record_damage(unreadable)?;
+        match rows.last() {
+            Some((last, _)) => Ok(Phase::Searching { end, next_event: last.to_next(), is_needed }),
+            None if is_needed => self.finish_compaction(),
+            None => {
+                self.writer.set_log_start(end);
+                Ok(Phase::Compacting { freed_offset: start })
+            }
+        }
     }
 }

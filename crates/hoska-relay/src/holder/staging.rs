@@ -28,7 +28,6 @@ pub(super) enum Staging {
 impl Holder {
     /// Adds an event to the next commit. With `is_live`, subscribers receive it after that.
     pub(super) fn stage_event(&mut self, envelope: &Envelope, is_live: bool) -> Result<Staging> {
-        let (topic, id) = (envelope.topic(), envelope.id());
         if self.is_redundant(envelope)? || self.context.is_omitted(envelope) {
             return Ok(Staging::Known);
         }
@@ -39,6 +38,11 @@ impl Holder {
         if let Some(rejection) = self.find_rejection(envelope)? {
             return Ok(rejection);
         }
+        self.stage_valid_event(envelope, is_live).map(|()| Staging::New)
+    }
+
+    pub(super) fn stage_valid_event(&mut self, envelope: &Envelope, is_live: bool) -> Result<()> {
+        let (topic, id) = (envelope.topic(), envelope.id());
         let position = self.writer.stage_event(envelope)?;
         let change = Change { topic, bucket: Some(Bucket::from_envelope(envelope)) };
         merge_change(&mut self.staged_changes, change, position);
@@ -53,12 +57,12 @@ impl Holder {
             self.staged_pushes.push(envelope.clone());
         }
         self.ingest.release_parked(id);
-        Ok(Staging::New)
+        Ok(())
     }
 
     /// Returns true unless `envelope` is new, has wraps that the stored copy lacks, or can replace
     /// a damaged copy.
-    fn is_redundant(&self, envelope: &Envelope) -> Result<bool> {
+    pub(super) fn is_redundant(&self, envelope: &Envelope) -> Result<bool> {
         let (topic, id) = (envelope.topic(), envelope.id());
         Ok(match self.writer.find_entry(&topic, id)? {
             None => false,
@@ -105,6 +109,8 @@ impl Holder {
     ) -> Result<Option<Bucket>> {
         let needs_wraps = dependent.header().class != Class::Control;
         let entry = self.writer.find_entry(&dependent.topic(), id)?;
+        // A receipt would cover an event that this relay cannot serve.
+        let entry = entry.filter(|_| !self.writer.store().damaged.contains(dependent.topic(), id));
         Ok(entry.filter(|entry| entry.is_complete || !needs_wraps).map(|entry| entry.bucket))
     }
 }

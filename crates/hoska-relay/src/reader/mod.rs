@@ -37,9 +37,11 @@ pub(crate) fn run_job(store: &Store, job: ReadJob, messages: &mut Vec<Message>) 
             messages.push(Message::Router(RouterInput::ReadDone { peer, frame, cost }));
             reader.damaged_events
         }
-        ReadJob::Scrub => {
+        ReadJob::Scrub(damaged_events) => {
+            let intact_events = store.find_intact_events(damaged_events)?;
             let step = store.scrub_events()?;
-            messages.push(Message::Holder(HolderInput::Scrubbed(step.next_cursor)));
+            let input = HolderInput::Scrubbed { next_cursor: step.next_cursor, intact_events };
+            messages.push(Message::Holder(input));
             step.damaged_events
         }
     };

@@ -135,7 +135,7 @@ fn run_holder(mut holder: Holder, mut dispatcher: Dispatcher) -> Result<(), Serv
         let timeout = holder.get_deadline().saturating_sub(dispatcher.get_time());
         let Some(inputs) = dispatcher.mailboxes().holder.receive(HOLDER_BATCH_LENGTH, timeout)
         else {
-            return Ok(());
+            return Ok(holder.close(dispatcher.get_time())?);
         };
         let now = dispatcher.get_time();
         for input in inputs {

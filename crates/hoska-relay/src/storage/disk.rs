@@ -32,6 +32,10 @@ const MEMTABLE_BYTES: u64 = 16 << 20;
 const JOURNAL_BYTES: u64 = 64 << 20;
 const MAX_OPEN_FILES: usize = 192;
 const MAX_BUFFERED_ROWS: usize = 2048;
+/// The same while there is no space. Beyond it, the write is attempted anyway.
+const MAX_UNWRITTEN_ROWS: usize = 1 << 18;
+/// A failed write makes fjall unusable until the next start, so none begins without room for a table.
+const MIN_INDEX_SPACE: u64 = MEMTABLE_BYTES;
 
 /// The [`Storage`] of a relay process.
 pub struct DiskStorage {
@@ -63,9 +67,20 @@ impl DiskStorage {
                 None => batch.remove(&self.index, &key[..]),
             }
         }
-        batch.commit().map_err(|error| self.invalidate_index(&error))?;
+        batch.commit().map_err(|error| self.to_write_error(error))?;
         self.buffered_rows.write().clear();
         Ok(())
+    }
+
+    /// A lack of space leaves a prefix of the writes, like a crash. A rebuild would need more space,
+    /// and reset the ages on which retention depends.
+    fn to_write_error(&self, error: fjall::Error) -> StorageError {
+        match self.has_index_space() {
+            Ok(false) => {
+                StorageError::io("write the index on a full disk")(io::Error::other(error))
+            }
+            _ => self.invalidate_index(&error),
+        }
     }
 }
 
@@ -181,12 +196,24 @@ impl Storage for DiskStorage {
             buffered_rows.extend(rows);
             buffered_rows.len()
         };
-        if row_count >= MAX_BUFFERED_ROWS { self.flush_buffered_rows() } else { Ok(()) }
+        match row_count {
+            ..MAX_BUFFERED_ROWS => Ok(()),
+            MAX_BUFFERED_ROWS..MAX_UNWRITTEN_ROWS => self.flush_index(),
+            MAX_UNWRITTEN_ROWS.. => self.flush_buffered_rows(),
+        }
+    }
+
+    fn has_index_space(&self) -> Result<bool> {
+        Ok(self.get_free_bytes()? >= MIN_INDEX_SPACE)
+    }
+
+    fn flush_index(&self) -> Result<()> {
+        if self.has_index_space()? { self.flush_buffered_rows() } else { Ok(()) }
     }
 
     fn sync_index(&self) -> Result<()> {
         self.flush_buffered_rows()?;
-        self.database.persist(PersistMode::SyncAll).map_err(|error| self.invalidate_index(&error))
+        self.database.persist(PersistMode::SyncAll).map_err(|error| self.to_write_error(error))
     }
 
     fn get_index(&self, key: &[u8]) -> Result<Option<Bytes>> {

@@ -26,6 +26,7 @@ struct State {
     capacity: Option<u64>,
     torn_length: Option<usize>,
     unreadable_offset: Option<u64>,
+    is_index_full: bool,
 }
 
 impl State {
@@ -42,6 +43,11 @@ impl MemoryStorage {
     /// Limits the log to `capacity` bytes, or lifts the limit.
     pub fn set_capacity(&self, capacity: Option<u64>) {
         self.0.write().capacity = capacity;
+    }
+
+    /// Takes away or returns the space for the index, without which syncing it fails.
+    pub fn set_index_full(&self, is_full: bool) {
+        self.0.write().is_index_full = is_full;
     }
 
     /// Makes the next append fail in fsync after writing at most `written_length` bytes. This
@@ -124,7 +130,14 @@ impl Storage for MemoryStorage {
         Ok(())
     }
 
+    fn has_index_space(&self) -> Result<bool> {
+        Ok(!self.0.read().is_index_full)
+    }
+
     fn sync_index(&self) -> Result<()> {
+        if !self.has_index_space()? {
+            return Err(StorageError::io("write the index")(io::ErrorKind::StorageFull.into()));
+        }
         self.0.write().undo_records.clear();
         Ok(())
     }

@@ -83,6 +83,14 @@ pub trait Storage: Send + Sync {
     /// the latest writes.
     fn write_index(&self, rows: Vec<(Vec<u8>, Option<Bytes>)>) -> Result<()>;
 
+    /// Returns false while there is too little space to write the index. Rows then stay in memory.
+    fn has_index_space(&self) -> Result<bool>;
+
+    /// Makes the writes to the index survive the end of the process, if there is space for them.
+    fn flush_index(&self) -> Result<()> {
+        Ok(())
+    }
+
     /// Makes the writes to the index durable.
     fn sync_index(&self) -> Result<()>;
 

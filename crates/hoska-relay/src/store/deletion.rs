@@ -7,12 +7,25 @@ use std::cmp::Reverse;
 
 use hoska_wire::{Class, Digest, Envelope, Epoch, RelayId, ShortId, Topic};
 
+use super::record::Records;
 use super::schema::{self, Bucket, EventRow, Horizon, IdEntry};
 use super::{EventCursor, StoreWriter, record};
 use crate::storage::Result;
 
 /// The bytes of the log that one step of compaction covers. Commits wait for it.
 const COMPACTION_STEP_LENGTH: u64 = 512 << 10;
+
+/// How a step of compaction has ended.
+#[derive(Debug, PartialEq, Eq)]
+pub(crate) enum Compaction {
+    Advanced,
+    /// Only the readable records before `end` are copied, and the start of the log is unchanged.
+    Unreadable {
+        end: u64,
+    },
+    /// The step would cover a part that recovery has yet to read, so nothing is staged.
+    Unindexed,
+}
 
 impl StoreWriter {
     pub fn has_replies(&self, topic: &Topic, id: ShortId) -> Result<bool> {
@@ -85,7 +98,7 @@ impl StoreWriter {
         Ok(())
     }
 
-    /// Records the horizon that the home `relay` claims.
+    /// Records the horizon that `relay` claims.
     pub fn add_horizon_claim(&mut self, topic: &Topic, relay: RelayId, epoch: Epoch) -> Result<()> {
         let key = schema::encode_horizon_key(topic);
         let mut horizon: Horizon = self.get_row(&key)?;
@@ -102,21 +115,16 @@ impl StoreWriter {
         self.get_stored_length().saturating_sub(self.checkpoint.live_length)
     }
 
-    /// Returns true if the next step of compaction can read its part of the log.
-    pub fn can_compact(&self) -> bool {
-        // The step's last record extends beyond it.
-        let length =
-            self.get_stored_length().min(COMPACTION_STEP_LENGTH + record::MAX_RECORD_LENGTH as u64);
-        self.store.storage.read_log(self.log_start(), length as usize).is_some()
-    }
-
     /// Stages one step of compaction. An indexed record that is damaged remains so, and is replaced
     /// from another home like any other.
-    pub fn compact_log(&mut self) -> Result<()> {
+    pub fn compact_log(&mut self) -> Result<Compaction> {
         let start = self.staged_checkpoint.log_start;
-        let (records, end) =
+        let Records { intact, end, has_read_error } =
             record::read_records(&*self.store.storage, start, COMPACTION_STEP_LENGTH);
-        for (location, bytes) in records {
+        if self.list_unread_ranges()?.first().is_some_and(|range| range.start < end) {
+            return Ok(Compaction::Unindexed);
+        }
+        for (location, bytes) in intact {
             if let Ok(envelope) = Envelope::parse(bytes)
                 && let topic = envelope.topic()
                 && let Some(IdEntry { bucket, position, .. }) =
@@ -127,9 +135,17 @@ impl StoreWriter {
                 self.stage_event(&envelope)?;
             }
         }
-        self.staged_checkpoint.log_start = end;
+        if has_read_error {
+            return Ok(Compaction::Unreadable { end });
+        }
+        self.set_log_start(end);
+        Ok(Compaction::Advanced)
+    }
+
+    /// Stages the release of the log before `offset`, to which no row may refer.
+    pub fn set_log_start(&mut self, offset: u64) {
+        self.staged_checkpoint.log_start = offset;
         self.stage_checkpoint();
-        Ok(())
     }
 
     /// Frees the space of the committed steps of compaction. The index is synced first, or a crash

@@ -17,7 +17,7 @@ struct Span {
 }
 
 impl Store {
-    /// Reads the envelope of each row, or `None` where the record is damaged.
+    /// Reads the envelope of each row, or `None` where the record is damaged or unreadable.
     pub fn read_envelopes(&self, rows: &[EventRow]) -> Vec<Option<Bytes>> {
         let spans = join_adjacent_records(rows);
         if spans.len() > 1 {
@@ -27,8 +27,14 @@ impl Store {
         for span in spans {
             let bytes = self.storage.read_log(span.offset, span.length);
             envelopes.extend(rows.by_ref().take(span.record_count).map(|row| {
-                let record = bytes.as_ref()?.slice((row.location.offset - span.offset) as usize..);
-                row.location.extract_envelope(&record)
+                let EventRow { location, .. } = row;
+                let record = match &bytes {
+                    Some(bytes) => bytes.slice((location.offset - span.offset) as usize..),
+                    None if span.record_count == 1 => return None,
+                    // The error may concern only the other records.
+                    None => self.storage.read_log(location.offset, location.get_record_length())?,
+                };
+                location.extract_envelope(&record)
             }));
         }
         envelopes

@@ -10,6 +10,7 @@ mod schema;
 mod scrub;
 #[cfg(test)]
 mod tests;
+mod unread;
 mod writer;
 
 use std::ops::ControlFlow;
@@ -18,6 +19,7 @@ use std::sync::Arc;
 use hoska_wire::placement::Partition;
 use hoska_wire::{Class, Digest, Epoch, EventId, ShortId, Topic};
 
+pub(crate) use deletion::Compaction;
 pub(crate) use listing::{ExpiryFilter, Listing};
 pub(crate) use schema::{
     Bucket, EventCursor, EventRow, FIRST_TOPIC, LAST_TOPIC, StoreTime, TopicCursor, to_topic_cursor,
@@ -136,10 +138,15 @@ impl Store {
         Ok(self.get_row::<Checkpoint>(CHECKPOINT_KEY)?.time)
     }
 
-    /// Returns the epoch below which messages of `topic` have expired, here or at two other homes.
+    /// Returns the epoch below which messages of `topic` have expired, here or at two other relays.
     pub fn get_horizon(&self, topic: &Topic) -> Result<Epoch> {
         let Horizon { own, claims } = self.get_row(&schema::encode_horizon_key(topic))?;
         Ok(claims.get(1).map_or(own, |(claim, _)| own.max(*claim)))
+    }
+
+    /// Returns the epoch below which this store has deleted messages of `topic`.
+    pub fn get_own_horizon(&self, topic: &Topic) -> Result<Epoch> {
+        Ok(self.get_row::<Horizon>(&schema::encode_horizon_key(topic))?.own)
     }
 
     /// Lists up to `limit` expired epochs from `first` on, with the number of messages that each had.

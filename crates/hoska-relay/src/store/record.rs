@@ -59,17 +59,22 @@ pub(super) fn append_record(buffer: &mut Vec<u8>, buffer_offset: u64, envelope: 
     location
 }
 
-/// Reads the intact records that begin within `max_length` bytes of `start`. Also returns the offset
-/// at which to continue.
-pub(super) fn read_records(
-    storage: &dyn Storage,
-    start: u64,
-    max_length: u64,
-) -> (Vec<(Location, Bytes)>, u64) {
-    let remaining_length = storage.get_log_length() - start;
+/// The result of [`read_records`].
+pub(super) struct Records {
+    pub intact: Vec<(Location, Bytes)>,
+    /// The offset at which to continue.
+    pub end: u64,
+    /// True if a read has failed, so that further intact records may begin before `end`.
+    pub has_read_error: bool,
+}
+
+/// Reads the intact records that begin within `max_length` bytes of `start`.
+pub(super) fn read_records(storage: &dyn Storage, start: u64, max_length: u64) -> Records {
+    let remaining_length = storage.get_log_length().saturating_sub(start);
     let search_length = remaining_length.min(max_length) as usize;
     let window_length = search_length + MAX_RECORD_LENGTH;
-    let window = read_window(storage, start, remaining_length.min(window_length as u64) as usize);
+    let (window, has_read_error) =
+        read_window(storage, start, remaining_length.min(window_length as u64) as usize);
     let (mut records, mut index) = (Vec::new(), 0);
     while index < search_length {
         match parse_record(&window, index, start) {
@@ -80,26 +85,29 @@ pub(super) fn read_records(
             None => index += 1,
         }
     }
-    (records, start + index as u64)
+    Records { intact: records, end: start + index as u64, has_read_error }
 }
 
 /// Reads `length` bytes at `start`, with zeros in place of each unreadable block. One bad sector
-/// then loses only the records that overlap its block.
-fn read_window(storage: &dyn Storage, start: u64, length: usize) -> Bytes {
+/// then hides only the records that overlap its block. Also returns whether there was one.
+fn read_window(storage: &dyn Storage, start: u64, length: usize) -> (Bytes, bool) {
     if let Some(window) = storage.read_log(start, length) {
-        return window;
+        return (window, false);
     }
-    let mut window = Vec::with_capacity(length);
+    let (mut window, mut has_read_error) = (Vec::with_capacity(length), false);
     while window.len() < length {
         let offset = start + window.len() as u64;
         let offset_in_block = (offset % BLOCK_LENGTH as u64) as usize;
         let block_length = (BLOCK_LENGTH - offset_in_block).min(length - window.len());
         match storage.read_log(offset, block_length) {
             Some(block) => window.extend_from_slice(&block),
-            None => window.resize(window.len() + block_length, 0),
+            None => {
+                has_read_error = true;
+                window.resize(window.len() + block_length, 0);
+            }
         }
     }
-    window.into()
+    (window.into(), has_read_error)
 }
 
 fn parse_record(window: &Bytes, index: usize, window_offset: u64) -> Option<(Location, Bytes)> {

@@ -6,7 +6,7 @@ use hoska_wire::{Digest, codec};
 use serde::de::DeserializeOwned;
 
 use super::ScrubCursor;
-use super::schema::{Checkpoint, EventRow, Horizon, IdEntry};
+use super::schema::{Checkpoint, EventRow, Horizon, IdEntry, UnreadRange};
 
 /// Above every count, position and offset that a store can reach.
 const MAX_NUMBER: u64 = 1 << 60;
@@ -44,6 +44,12 @@ impl Row for EventRow {
 impl Row for Vec<IdEntry> {
     fn is_valid(&self) -> bool {
         self.iter().all(|entry| entry.position.is_valid())
+    }
+}
+
+impl Row for UnreadRange {
+    fn is_valid(&self) -> bool {
+        self.start < self.end && self.end.is_valid()
     }
 }
 

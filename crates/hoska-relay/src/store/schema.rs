@@ -10,6 +10,7 @@
 //! | `i`, topic, short ID | the [`IdEntry`] of each event with that short ID |
 //! | `r`, topic, short ID | the number of stored replies to that message |
 //! | `h`, topic | [`Horizon`] |
+//! | `u`, offset | [`UnreadRange`] |
 //! | `x`, topic, epoch | the number of messages that the epoch had when it expired |
 
 use hoska_wire::placement::{Partition, get_partition};
@@ -61,11 +62,19 @@ impl Checkpoint {
     }
 }
 
+/// A part of the log in which records may begin that recovery has not seen.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct UnreadRange {
+    pub start: u64,
+    pub end: u64,
+    pub failed_at: StoreTime,
+}
+
 /// The epoch below which a topic's messages have expired.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(super) struct Horizon {
     pub own: Epoch,
-    /// The two highest horizons of other homes, descending. A new disk learns its horizon from
+    /// The two highest horizons of other relays, descending. A new disk learns its horizon from
     /// them, and needs both because either relay may lie.
     pub claims: Vec<(Epoch, RelayId)>,
 }
@@ -168,6 +177,10 @@ pub(super) fn encode_reply_count_key(topic: &Topic, id: ShortId) -> Vec<u8> {
 
 pub(super) fn encode_horizon_key(topic: &Topic) -> Vec<u8> {
     [b"h", &topic.0[..]].concat()
+}
+
+pub(super) fn encode_unread_key(offset: u64) -> Vec<u8> {
+    [b"u", &offset.to_be_bytes()[..]].concat()
 }
 
 pub(super) fn encode_expired_key(topic: &Topic, epoch: Epoch) -> Vec<u8> {

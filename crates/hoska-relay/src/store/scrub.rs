@@ -60,6 +60,22 @@ impl Store {
             next_cursor: next_event.map(|next_event| ScrubCursor { next_event, started_at }),
         })
     }
+
+    /// Returns those of `events` whose records can be read and pass their checksums.
+    pub fn find_intact_events(
+        &self,
+        events: Vec<(Topic, EventId)>,
+    ) -> Result<Vec<(Topic, EventId)>> {
+        let mut intact_events = Vec::new();
+        for (topic, id) in events {
+            let mut rows = self.find_events(&topic, id.to_short())?;
+            rows.retain(|row| row.id == id);
+            if let [Some(_)] = self.read_envelopes(&rows)[..] {
+                intact_events.push((topic, id));
+            }
+        }
+        Ok(intact_events)
+    }
 }
 
 impl StoreWriter {

@@ -176,9 +176,15 @@ fn step_of_compaction_is_postponed_if_the_end_of_its_last_record_is_unreadable()
     let event = Envelope::assemble(create_event(0).header(), &vec![1; 600 << 10]).unwrap();
     writer.stage_event(&event).unwrap();
     writer.commit().unwrap();
-    assert!(writer.can_compact());
-    storage.fail_reads_at(writer.log_length() - 1);
-    assert!(!writer.can_compact());
+    let end = writer.log_length();
+    storage.fail_reads_at(end - 1);
+    assert!(matches!(writer.compact_log().unwrap(), Compaction::Unreadable { .. }));
+    writer.commit().unwrap();
+    assert_eq!(writer.log_start(), 0);
+    storage.fail_reads_at(u64::MAX);
+    assert_eq!(writer.compact_log().unwrap(), Compaction::Advanced);
+    writer.commit().unwrap();
+    assert_eq!((writer.log_start(), writer.log_length()), (end, 2 * end));
 }
 
 #[test]
@@ -207,4 +213,16 @@ fn scrub_passes_a_growing_topic_and_continues_after_each_restart() {
         [false, false, false, true]
     );
     assert_eq!(steps.map(|step| step.damaged_events).concat(), [(TOPIC, create_event(999).id())]);
+}
+
+#[test]
+fn position_of_the_scrub_survives_a_clean_stop() {
+    let root = tempfile::tempdir().unwrap();
+    let mut writer = populate(root.path());
+    let cursor = writer.store().scrub_events().unwrap().next_cursor;
+    writer.set_scrub_cursor(cursor).unwrap();
+    writer.commit().unwrap();
+    let expected = writer.store().scrub_events().unwrap().next_cursor;
+    writer.close().unwrap();
+    assert_eq!(open_writer(root.path()).store().scrub_events().unwrap().next_cursor, expected);
 }

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use hoska_wire::{Class, Digest, Envelope, EventId, Topic, codec};
 use serde::Serialize;
 
-use super::record::{self, Location};
+use super::record::{self, Location, Records};
 use super::row::Row;
 use super::schema::{self, Bucket, CHECKPOINT_KEY, Checkpoint, EventRow, IdEntry, StoreTime};
 use super::{EventCursor, Store};
@@ -50,9 +50,13 @@ impl StoreWriter {
             staged_digest_changes,
         };
         while writer.log_length() < storage.get_log_length() {
-            let (records, end) =
-                record::read_records(&*storage, writer.log_length(), RECOVERY_WINDOW_LENGTH);
-            for (location, bytes) in records {
+            let start = writer.log_length();
+            let Records { intact, end, has_read_error } =
+                record::read_records(&*storage, start, RECOVERY_WINDOW_LENGTH);
+            if has_read_error {
+                writer.add_unread_range(start..end);
+            }
+            for (location, bytes) in intact {
                 if let Ok(envelope) = Envelope::parse(bytes) {
                     writer.stage_rows(&envelope, location)?;
                 }
@@ -98,6 +102,22 @@ impl StoreWriter {
 
     pub fn get_free_bytes(&self) -> Result<u64> {
         self.store.storage.get_free_bytes()
+    }
+
+    pub fn has_index_space(&self) -> Result<bool> {
+        self.store.storage.has_index_space()
+    }
+
+    /// Makes the committed rows survive the end of the process, if there is space for them.
+    pub fn flush_index(&self) -> Result<()> {
+        self.store.storage.flush_index()
+    }
+
+    /// Saves what no event accompanies: the store's time and the position of the scrub.
+    pub fn close(mut self) -> Result<()> {
+        self.stage_checkpoint();
+        self.commit()?;
+        self.flush_index()
     }
 
     /// Returns the entry of an event that is stored or staged.

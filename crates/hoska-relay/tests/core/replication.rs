@@ -3,7 +3,7 @@
 use hoska_relay::storage::{MemoryStorage, Storage};
 use hoska_wire::Class;
 use hoska_wire::frame::Holder;
-use hoska_wire::query::{Answer, Difference};
+use hoska_wire::query::{Answer, Difference, Query};
 
 use crate::cluster::Cluster;
 use crate::device::{build_comparison, build_read};
@@ -109,4 +109,67 @@ fn scrub_returns_to_old_records_while_the_last_topic_grows() {
     }
     let lengths = [0, 1].map(|index| cluster.nodes[index].storage.get_log_length());
     assert!(lengths[0] > lengths[1], "the damaged record was not appended again");
+}
+
+/// Returns three relays of which only the first, which is stopped, stores a group of 300 messages.
+fn start_with_one_copy() -> (Cluster, Group) {
+    let mut cluster = Cluster::start(3);
+    let group = cluster.create_group(1);
+    cluster.save_events(0, &group.create_messages(300));
+    (0..3).for_each(|index| cluster.kill_relay(index));
+    (1..3).for_each(|index| cluster.restart_with_storage(index, MemoryStorage::default()));
+    (cluster, group)
+}
+
+#[test]
+fn part_of_the_log_that_recovery_cannot_read_is_indexed_later() {
+    for is_restarted in [false, true] {
+        let (mut cluster, _) = start_with_one_copy();
+        let storage = cluster.nodes[0].storage.clone();
+        storage.clear_index().unwrap();
+        storage.fail_reads_at(0);
+        cluster.restart_relay(0);
+        cluster.run_seconds(3);
+        assert_eq!(cluster.get_status(1).event_count, 0);
+        storage.fail_reads_at(u64::MAX);
+        if is_restarted {
+            cluster.restart_relay(0);
+        }
+        cluster.wait_until("every relay has every event", |cluster| {
+            (0..3).all(|index| cluster.get_status(index).event_count == 302)
+        });
+    }
+}
+
+#[test]
+fn unreadable_record_hides_no_other_and_returns_when_it_is_readable() {
+    let (mut cluster, group) = start_with_one_copy();
+    let storage = cluster.nodes[0].storage.clone();
+    storage.fail_reads_at(storage.get_log_length() / 2);
+    cluster.restart_relay(0);
+    cluster.run_seconds(3);
+    assert_eq!(cluster.get_status(1).event_count, 301);
+    (1..3).for_each(|index| cluster.kill_relay(index));
+    let list_ids = |cluster: &mut Cluster| {
+        let query = Query::List { class: Class::Message, epoch: 1, skip: 0 };
+        cluster.run_query(0, group.topic, Holder::Any, query).answer.clone()
+    };
+    let ids_with_placeholder = list_ids(&mut cluster);
+    storage.fail_reads_at(u64::MAX);
+    cluster.run_seconds(2);
+    assert_ne!(list_ids(&mut cluster), ids_with_placeholder);
+}
+
+#[test]
+fn no_receipt_covers_a_message_whose_key_is_damaged() {
+    let mut cluster = Cluster::start(3);
+    let group = cluster.create_group(1);
+    cluster
+        .nodes
+        .iter()
+        .for_each(|node| node.storage.corrupt_log(node.storage.get_log_length() - 1));
+    cluster.run_seconds(3);
+    let events = [group.control_events[1].clone(), group.create_message()];
+    assert!(cluster.publish_events(0, &events[1..]).receipts.is_empty());
+    cluster.save_events(0, &events);
 }

@@ -195,6 +195,82 @@ fn full_relays_save_again_once_messages_have_expired() {
     cluster.save_events(0, &messages);
 }
 
+#[test]
+fn former_homes_keep_the_current_epoch_until_the_new_ones_have_it() {
+    let mut cluster = Cluster::start(3);
+    enable_retention(&mut cluster);
+    let group = cluster.create_group(1);
+    let messages = group.create_messages(20);
+    cluster.save_events(0, &messages);
+    advance_days(&mut cluster, 31);
+    cluster.add_relays(3, Limits::default());
+    (3..6).for_each(|index| cluster.kill_relay(index));
+    cluster.publish_directory(0, |directory| {
+        directory.relays[..3].iter_mut().for_each(|relay| relay.is_draining = true);
+    });
+    cluster.run_seconds(1);
+    advance_days(&mut cluster, 1);
+    (3..6).for_each(|index| cluster.restart_relay(index));
+    cluster.run_seconds(5);
+    check_stored(&mut cluster, &[3, 4, 5], &group, &messages);
+    check_stored(&mut cluster, &[0, 1, 2], &group, &[]);
+}
+
+#[test]
+fn late_message_survives_the_replacement_of_every_disk() {
+    let mut cluster = Cluster::start(3);
+    enable_retention(&mut cluster);
+    // More groups than a scan pulls at once, so that both claims of a horizon precede most pulls.
+    let mut groups = Vec::from_iter((0..40).map(|seed| cluster.create_group(seed)));
+    let late_messages = Vec::from_iter(groups.iter().map(|group| [group.create_message()]));
+    for group in &mut groups {
+        cluster.save_events(0, &[group.create_message(), group.rotate_key()]);
+    }
+    advance_days(&mut cluster, 31);
+    late_messages.iter().for_each(|late| drop(cluster.save_events(0, late)));
+    advance_days(&mut cluster, 12);
+    for relay in 0..3 {
+        cluster.restart_with_storage(relay, MemoryStorage::default());
+        cluster.run_seconds(3);
+        assert_eq!(cluster.get_status(relay).event_count, 40 * 4);
+    }
+}
+
+#[test]
+fn compaction_keeps_an_unreadable_record_until_it_is_readable_or_replaced() {
+    for is_transient in [false, true] {
+        let mut cluster = Cluster::start(3);
+        enable_retention(&mut cluster);
+        let mut group = cluster.create_group(1);
+        save_epoch(&mut cluster, &mut group);
+        let storage = cluster.nodes[0].storage.clone();
+        storage.fail_reads_at(20);
+        if is_transient {
+            (1..3).for_each(|index| cluster.kill_relay(index));
+            advance_days(&mut cluster, 44);
+            assert_eq!(storage.get_log_start(), 0);
+            storage.fail_reads_at(u64::MAX);
+        }
+        advance_days(&mut cluster, 32);
+        assert!(storage.get_log_start() > 0);
+        assert_eq!(cluster.read_stored_ids(0, group.topic).len(), group.control_events.len());
+    }
+}
+
+#[test]
+fn sweep_waits_for_space_for_the_index_without_stopping_the_relay() {
+    let mut cluster = Cluster::start(3);
+    let mut group = cluster.create_group(1);
+    save_epoch(&mut cluster, &mut group);
+    cluster.nodes[0].storage.set_index_full(true);
+    enable_retention(&mut cluster);
+    advance_days(&mut cluster, 31);
+    assert!(cluster.nodes[0].relay.is_some());
+    cluster.nodes[0].storage.set_index_full(false);
+    cluster.run_seconds(3);
+    check_stored(&mut cluster, &[0], &group, &[]);
+}
+
 /// Restarts a random relay with a backup, an empty disk, no index, or an index that lost writes.
 fn damage_relay(cluster: &mut Cluster, backups: &mut [MemoryStorage], rng: &mut StdRng) {
     let relay = rng.random_range(0..backups.len());
