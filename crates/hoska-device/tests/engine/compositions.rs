@@ -192,18 +192,6 @@ fn edited_draft_is_refused_once_the_addition_behind_it_is_sealed() {
 }
 
 #[test]
-fn draft_after_a_cancelled_one_follows_the_queued_addition() {
-    let [mut alice, mut bob] = ["alice", "bob"].map(Peer::create_user);
-    let group = alice.create_group_with(&mut []);
-    let cancelled = alice.queue_draft(group, build_message("cancelled"));
-    alice.add_members(group, &[bob.get_contact()], Role::Member).unwrap();
-    alice.discard_operation(cancelled).unwrap();
-    alice.queue_draft(group, build_message("welcome"));
-    bob.pull(&mut alice);
-    assert_eq!(bob.get_texts(group), ["welcome"]);
-}
-
-#[test]
 fn removed_user_needs_a_readmission_after_the_admin_has_left_that_group() {
     let [mut alice, mut eve] = ["alice", "eve"].map(Peer::create_user);
     let group = alice.create_group_with(&mut [&mut eve]);

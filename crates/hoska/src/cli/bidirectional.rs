@@ -22,12 +22,20 @@ pub fn isolate_directions(line: &str) -> Cow<'_, str> {
     let mut output = format!("{indentation}{FIRST_STRONG_ISOLATE}");
     let is_number_part =
         |character: char| character.is_numeric() || "+()-. \u{a0}".contains(character);
+    let mut is_after_left_to_right = false;
     for piece in text.split_inclusive(|character| !is_number_part(character)) {
         let start =
             piece.find(|character: char| character.is_numeric() || "+(".contains(character));
         let (before, rest) = piece.split_at(start.unwrap_or(0));
         let number = rest.trim_end_matches(|character: char| !character.is_numeric());
-        if number.matches(char::is_numeric).count() < MIN_PHONE_DIGIT_COUNT {
+        // ASCII digits continue the direction of such a letter, and an isolate would end that run.
+        let continues_run = is_after_left_to_right && number.is_ascii();
+        match piece.chars().next_back().map(bidi_class) {
+            Some(BidiClass::L) => is_after_left_to_right = true,
+            Some(BidiClass::R | BidiClass::AL) => is_after_left_to_right = false,
+            _ => {}
+        }
+        if continues_run || number.matches(char::is_numeric).count() < MIN_PHONE_DIGIT_COUNT {
             output += piece;
             continue;
         }
@@ -60,6 +68,15 @@ mod tests {
             assert!(!render_line(&line).contains(number));
             let rendered = render_line(&isolate_directions(&line));
             assert_eq!(rendered, format!("    .نآلا {number} ىلع لصتا"));
+        }
+    }
+
+    #[test]
+    fn numbers_after_latin_letters_stay_in_their_run() {
+        for text in ["N 33.51380 E 36.27650", "AB1234567"] {
+            assert!(
+                render_line(&isolate_directions(&format!("المصابون عند {text}"))).contains(text)
+            );
         }
     }
 

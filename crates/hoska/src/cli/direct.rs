@@ -28,16 +28,13 @@ pub fn note_other_direct_groups(
     if !group.summary.direct {
         return Ok(());
     }
-    for (other, peer) in list_direct_groups(client)? {
-        let has_same_peer = group.members.iter().any(|member| member.user_id == peer.user_id);
-        if has_same_peer && other.group_id != group.summary.group_id {
-            output.print_note(format!(
-                "You have another conversation with {} ({} unread). Run `hoska read {}`.",
-                peer.name,
-                other.unread_count,
-                abbreviate_id(other.group_id)
-            ));
-        }
+    for (other, peer) in list_other_groups(client, group)? {
+        output.print_note(format!(
+            "You have another conversation with {} ({} unread). Run `hoska read {}`.",
+            peer.name,
+            other.unread_count,
+            abbreviate_id(other.group_id)
+        ));
     }
     Ok(())
 }
@@ -50,4 +47,25 @@ pub fn check_peer_is_present(client: &Client, group_id: GroupId) -> Result<(), E
         return Err(Error::new(ErrorCode::NotPermitted, message));
     }
     Ok(())
+}
+
+/// Lists `group_id`, and the other direct groups that have its other user.
+pub fn list_conversation_groups(client: &Client, group_id: GroupId) -> Result<Vec<GroupId>, Error> {
+    let (group, mut group_ids) = (client.get_group(group_id)?, vec![group_id]);
+    if group.summary.direct {
+        group_ids.extend(list_other_groups(client, &group)?.iter().map(|(it, _)| it.group_id));
+    }
+    Ok(group_ids)
+}
+
+fn list_other_groups(
+    client: &Client,
+    group: &GroupDetails,
+) -> Result<Vec<(GroupSummary, Member)>, Error> {
+    let mut groups = list_direct_groups(client)?;
+    groups.retain(|(other, peer)| {
+        other.group_id != group.summary.group_id
+            && group.members.iter().any(|member| member.user_id == peer.user_id)
+    });
+    Ok(groups)
 }

@@ -1,5 +1,7 @@
 //! `hoska send` and `hoska follow`.
 
+use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
 use std::io;
 use std::path::PathBuf;
 use std::thread;
@@ -14,7 +16,7 @@ use hoska_device::model::*;
 
 use super::alerts::{note_alerts, watch_alerts};
 use super::connection::DataDirectory;
-use super::direct::check_peer_is_present;
+use super::direct::{check_peer_is_present, list_conversation_groups};
 use super::files::send_file;
 use super::groups::GroupArgument;
 use super::input::read_bounded;
@@ -107,12 +109,23 @@ impl FollowCommand {
         let (client, items) = (Client::clone(&connection), connection.follow_messages(after)?);
         // A held event makes no feed entry, so the alerts are polled. The thread ends with the process.
         thread::spawn(move || watch_alerts(&client, output));
+        // A second group of a direct conversation can arrive at any time.
+        let mut followed_groups = BTreeMap::new();
         for item in items {
             let FeedItem { entry, message } = item?;
-            let Some(group_id) = entry.group_id.filter(|&id| filter.is_none_or(|it| it == id))
-            else {
-                continue;
-            };
+            let Some(group_id) = entry.group_id else { continue };
+            if let Some(filter) = filter
+                && message.is_some()
+            {
+                let is_followed = match followed_groups.entry(group_id) {
+                    Entry::Occupied(entry) => *entry.get(),
+                    Entry::Vacant(entry) => *entry
+                        .insert(list_conversation_groups(&connection, filter)?.contains(&group_id)),
+                };
+                if !is_followed {
+                    continue;
+                }
+            }
             if let Some(message) = message {
                 printer.print(group_id, &[message])?;
             } else if entry.membership.is_some() {
@@ -124,7 +137,9 @@ impl FollowCommand {
 }
 
 fn read_text_from_stdin() -> Result<String, Error> {
-    let text = String::from_utf8(read_bounded(io::stdin(), MAX_TEXT_LENGTH)?)
-        .map_err(|error| Error::invalid_argument(error).add_context("standard input"))?;
-    Ok(text.trim_end_matches(['\r', '\n']).to_owned())
+    // The limit of the text excludes a byte order mark and the line's end.
+    let text =
+        String::from_utf8(read_bounded(io::stdin(), MAX_TEXT_LENGTH + "\u{feff}\r\n".len())?)
+            .map_err(|error| Error::invalid_argument(error).add_context("standard input"))?;
+    Ok(text.trim_start_matches('\u{feff}').trim_end_matches(['\r', '\n']).to_owned())
 }

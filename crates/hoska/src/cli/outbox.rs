@@ -9,6 +9,7 @@ use hoska_device::model::{Operation, OperationId};
 
 use super::connection::DataDirectory;
 use super::destination::Destination;
+use super::direct::list_conversation_groups;
 use super::files::write_file;
 use super::groups::GroupArgument;
 use super::message_printer::format_location;
@@ -41,7 +42,10 @@ pub struct RecoverFileCommand {
 impl OutboxCommand {
     pub fn run(self, output: Output) -> Result<(), Error> {
         let (connection, group_id) = self.group.connect()?;
-        let list = OperationList { operations: connection.list_unsaved_operations(group_id)? };
+        let mut list = OperationList { operations: Vec::new() };
+        for group_id in list_conversation_groups(&connection, group_id)? {
+            list.operations.extend(connection.list_unsaved_operations(group_id)?);
+        }
         output.print(&list, list.operations.iter().map(format_operation))
     }
 }

@@ -12,7 +12,7 @@ use hoska_device::model::*;
 
 use super::alerts::note_alerts;
 use super::connection::DataDirectory;
-use super::direct::note_other_direct_groups;
+use super::direct::{list_conversation_groups, note_other_direct_groups};
 use super::groups::{GroupArgument, note_missed_messages};
 use super::lookup::find_group;
 use super::message_printer::MessagePrinter;
@@ -107,9 +107,20 @@ impl ReadCommand {
 impl UrgentCommand {
     pub fn run(self, output: Output) -> Result<(), Error> {
         let connection = self.data_directory.connect()?;
-        let group_id = self.group.map(|query| find_group(&connection, &query)).transpose()?;
-        let UrgentMessages { count, messages } =
-            connection.list_urgent_messages(group_id, MAX_PAGE_LENGTH)?;
+        let filters = match self.group {
+            Some(query) => {
+                let group_id = find_group(&connection, &query)?;
+                list_conversation_groups(&connection, group_id)?.into_iter().map(Some).collect()
+            }
+            None => vec![None],
+        };
+        let (mut count, mut messages) = (0, Vec::new());
+        for filter in filters {
+            let list = connection.list_urgent_messages(filter, MAX_PAGE_LENGTH)?;
+            count += list.count;
+            messages.extend(list.messages);
+        }
+        messages.truncate(MAX_PAGE_LENGTH);
         let mut printer = MessagePrinter::new(&connection, output);
         printer.shows_group = true;
         let mut event_ids = Vec::new();

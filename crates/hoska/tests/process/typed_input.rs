@@ -1,13 +1,14 @@
 //! Arguments as people type and paste them, and the errors that they read.
 
 use std::fs;
+use std::io::{BufRead, BufReader};
 use std::net::TcpListener;
 use std::process::Command;
 
 use hoska_device::model::{AttachmentContent, MAX_TEXT_LENGTH, NewGroup, Order};
 
 use crate::cli::create_store;
-use crate::support::command::{format_path, run_command, run_json, run_with_input};
+use crate::support::command::{build_command, format_path, run_command, run_json, run_with_input};
 use crate::support::{DeviceExt, Fixture, OFFLINE, ONLINE, get_binary, wait_until};
 
 const PHOTO: &[u8] = include_bytes!("../../../hoska-device/tests/photos/fixtures/photo.jpg");
@@ -166,6 +167,18 @@ fn direct_conversation_that_both_users_started_is_found_by_name_and_hides_no_mes
     let outcome = run_command(&bob.data_directory, &["read", "Alice"]);
     let expected = format!("hoska read {:.12}", group_ids[1].to_string());
     assert!(outcome.stdout.contains("reply") && outcome.stderr.contains(&expected), "{outcome:?}");
+
+    run_json(&alice.data_directory, &["send", &group_ids[1].to_string(), "dam", "--urgent"]);
+    bob.wait_for_text(group_ids[1], "dam");
+    assert_eq!(run_json(&bob.data_directory, &["urgent", "Alice"])["text"], "dam");
+    alice.send_text(group_ids[0], "end");
+    let arguments = ["follow", "Alice", "--after", "0"];
+    let mut follower = build_command(&bob.data_directory, &arguments).spawn().unwrap();
+    let lines = BufReader::new(follower.stdout.take().unwrap()).lines().map(Result::unwrap);
+    let lines = Vec::from_iter(lines.take_while(|line| line.trim() != "end"));
+    follower.kill().unwrap();
+    follower.wait().unwrap();
+    assert!(lines.iter().any(|line| line.trim() == "dam"), "{lines:?}");
 }
 
 #[test]

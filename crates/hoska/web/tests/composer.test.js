@@ -121,7 +121,7 @@ testEachScreen("input during a send stays, and a refused file is named", async (
   const releaseSend = await delayRequests(page, "POST", "/send");
   await clickButton(page, "Send");
   await chooseFile(page, ATTACH_LABEL, buildFile("b.txt"));
-  await findComposerInput(page).fill("FirstSecond");
+  await findComposerInput(page).pressSequentially("Second");
   await releaseSend();
   await findRow(page, "First").getByText("a.txt").waitFor();
   await waitForCards(page, ["b.txt"]);
@@ -223,6 +223,17 @@ testEachScreen("a photo keeps its metadata only on request", async (fixture) => 
     ["Original", false],
     ["Metadata", true],
   ]);
+});
+
+testEachScreen("an animation is not reduced to its first frame", async (fixture) => {
+  const { bao } = await fixture.startGroup();
+  const page = await openConversationPage(fixture, bao);
+  // The header with two colors, and a frame of one pixel.
+  const header = "47494638396101000100800000000000ffffff";
+  const frame = "21f904000a0000002c0000000001000100000202440100";
+  const gif = Buffer.from(`${header}${frame.repeat(500)}3b`, "hex");
+  await chooseFile(page, ATTACH_LABEL, buildFile("radar.gif", gif, "image/gif"));
+  await waitForCards(page, ["radar.gif"]);
 });
 
 testEachScreen("a raw photo is refused until the user keeps its metadata", async (fixture) => {

@@ -10,6 +10,7 @@ import {
   openConversation,
   openConversationPage,
   scanQrCode,
+  sendText,
   showConversationList,
 } from "./support/actions.js";
 import { testEachScreen } from "./support/fixture.js";
@@ -94,6 +95,7 @@ testEachScreen("a roster is shown by name, and readmits only on request", async 
   await page.getByText(/row 1.*Farid|Farid.*row 1/i).waitFor();
   await clickButton(page, "Add");
   await page.getByRole("alert").getByText("Remove the roster").waitFor();
+  await clickButton(page, "Remove bad.csv");
 
   const rows = [
     ["Bao", 0],
@@ -129,6 +131,93 @@ testEachScreen("a roster is shown by name, and readmits only on request", async 
   await page.getByLabel("Readmit").check();
   await clickButton(page, "Add");
   await page.getByText("5 members").waitFor();
+});
+
+testEachScreen("a roster replaces only the file of the same name", async (fixture) => {
+  const [amina, ...others] = await fixture.startOfflineDevices(["Amina", "Bao", "Dana"]);
+  const [bao, dana] = await Promise.all(others.map((device) => device.getIdentity()));
+  const page = await fixture.openPage(amina);
+  await clickButton(page, "New conversation");
+  await chooseFile(page, "CSV roster", buildFile("north.csv", `${bao.contact}`.slice(0, 100)));
+  await page.getByText("north.csv").waitFor();
+  await chooseFile(page, "CSV roster", buildFile("south.csv", `${dana.contact}`));
+  await page.getByText("1 person to add").waitFor();
+  assert(await page.getByText("north.csv").isVisible());
+  await chooseFile(page, "CSV roster", buildFile("south.csv", `${bao.contact}`));
+  await page.getByText("Replaces the file of the same name").waitFor();
+  assert.deepEqual(await listPreview(page), [["Bao", "Will be added · Row 1"]]);
+});
+
+testEachScreen("a known person who was removed is left out without Readmit", async (fixture) => {
+  const { amina, bao, groupId } = await fixture.startGroup();
+  await amina.createGroup("Direct conversation", [bao], true);
+  await amina.removeMember(groupId, bao);
+  const page = await openConversationPage(fixture, amina);
+  await clickButton(page, "Members");
+  await clickButton(page, "Add members");
+  await page.getByRole("checkbox", { name: "Bao" }).check();
+  await page.getByText("1 left out as removed earlier").waitFor();
+  await clickButton(page, "Add");
+  await page.getByRole("alert").getByText("Choose at least one person").waitFor();
+  await page.getByLabel("Readmit").check();
+  await clickButton(page, "Add");
+  await page.getByText("3 members").waitFor();
+});
+
+testEachScreen("a user's second contact keeps its revoked device out", async (fixture) => {
+  const [amina, phone] = await fixture.startOfflineDevices(["Amina", "Bao"]);
+  const laptop = await fixture.startDevice(null, { isOffline: true });
+  await phone.call("POST", "devices", { link_request: (await laptop.getIdentity()).link_request });
+  await laptop.importFrom(phone);
+  const { contact, device_id } = await phone.getIdentity();
+  await laptop.call("DELETE", `devices/${device_id}`);
+  const page = await fixture.openPage(amina);
+  await clickButton(page, "New conversation");
+  await page
+    .getByLabel("Paste contacts")
+    .fill(`${contact}\n${(await laptop.getIdentity()).contact}`);
+  await clickButton(page, "Create");
+  await sendText(page, "Private");
+  await Promise.all([phone, laptop].map((device) => device.importFrom(amina)));
+  const [{ group_id }] = (await laptop.call("GET", "groups")).groups;
+  assert.equal((await laptop.listMessages(group_id)).length, 1);
+  assert.deepEqual((await phone.call("GET", "groups")).groups, []);
+});
+
+testEachScreen("a picture with two link requests links neither", async (fixture) => {
+  const [amina] = await fixture.startOfflineDevices(["Amina"]);
+  const codes = [];
+  for (let index = 0; index < 2; index++) {
+    const device = await fixture.startDevice(null, { isOffline: true });
+    const text = (await device.getIdentity()).link_request;
+    codes.push((await amina.call("POST", "qr-codes/encode", { text })).rows);
+  }
+  const page = await fixture.openPage(amina);
+  const url = await page.evaluate((/** @type {string[][]} */ codes) => {
+    const side = 5 * (codes[0].length + 16);
+    const canvas = Object.assign(document.createElement("canvas"), {
+      width: 2 * side,
+      height: side,
+    });
+    const context = /** @type {CanvasRenderingContext2D} */ (canvas.getContext("2d"));
+    context.fillStyle = "white";
+    context.fillRect(0, 0, 2 * side, side);
+    context.fillStyle = "black";
+    codes.forEach((rows, index) =>
+      rows.forEach((row, y) => {
+        for (const { index: x } of row.matchAll(/1/g)) {
+          context.fillRect(index * side + 40 + 5 * x, 40 + 5 * y, 5, 5);
+        }
+      }),
+    );
+    return canvas.toDataURL();
+  }, codes);
+  await clickButton(page, "Account and devices");
+  await clickButton(page, "Link a device");
+  await clickButton(page, "Scan a QR code");
+  const image = Buffer.from(url.split(",")[1], "base64");
+  await chooseFile(page, "Choose an image", buildFile("codes.png", image, "image/png"));
+  await page.getByText("The picture has several codes").waitFor();
 });
 
 testEachScreen(

@@ -3,11 +3,11 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { splitNumbers } from "../public/js/bidi.js";
-import { formatDay, formatError, formatPosition } from "../public/js/format.js";
+import { formatDay, formatError, formatPosition, formatUserName } from "../public/js/format.js";
 import { mergeFields } from "../public/js/state/composition.js";
 import { WINDOW_RADIUS, mergeHistories, readWindow } from "../public/js/state/history.js";
 import { describeExpired, describeHeld, describeMissed } from "../public/js/state/notices.js";
-import { coalesceRuns } from "../public/js/tasks.js";
+import { coalesceRuns, mapConcurrently } from "../public/js/tasks.js";
 
 /** @import {Message} from "../public/js/model.js" */
 /** @import {Health} from "../public/js/state/store.js" */
@@ -71,6 +71,28 @@ test("merging keeps each group's order, and stops where one has unloaded message
   assert.deepEqual(merge(true), [2, 9, 3, 4]);
 });
 
+test("a fast clock does not put a question after the answers that arrived later", () => {
+  const answers = [2, 3].map((sequence) => ({
+    ...buildMessage(sequence),
+    sequence,
+    operation_id: "own",
+  }));
+  const merged = mergeHistories([
+    { messages: answers, hasOlder: false },
+    { messages: [buildMessage(3600)], hasOlder: false },
+  ]);
+  assert.deepEqual(
+    merged.map(({ event_id }) => event_id),
+    ["3600", "2", "3"],
+  );
+});
+
+test("names that look equal get the user's ID", () => {
+  const members = [{ user_id: "a".repeat(64), name: "Jose\u0301 " }];
+  assert.match(formatUserName("b".repeat(64), "José", members), /^b+ José$/);
+  assert.equal(formatUserName("b".repeat(64), "Josie", members), "Josie");
+});
+
 test("requests during a run share one later run, even if a run fails", async () => {
   let runCount = 0;
   /** @type {Promise<void>[]} */
@@ -83,6 +105,18 @@ test("requests during a run share one later run, even if a run fails", async () 
   await assert.rejects(requestRun(), /first run/);
   await Promise.all(laterRequests);
   assert.equal(runCount, 2);
+});
+
+test("many items are mapped in order with few pending calls", async () => {
+  const items = Array.from({ length: 2000 }, (_, index) => index);
+  let pendingCount = 0;
+  const results = await mapConcurrently(items, 3, async (item) => {
+    assert(++pendingCount <= 3);
+    await null;
+    pendingCount -= 1;
+    return item;
+  });
+  assert.deepEqual(results, items);
 });
 
 test("notices count held messages by reason, and expired ones", () => {
@@ -120,11 +154,12 @@ test("only long numbers are isolated", () => {
     assert.equal(parts.map((part) => part.text).join(""), text);
     return parts.filter(({ isNumber }) => isNumber).map((part) => part.text);
   };
-  assert.deepEqual(listNumbers("a +1 (202) 555–0134. b (+258)84 123 4567, c"), [
+  assert.deepEqual(listNumbers("ا +1 (202) 555–0134. ب (+258)84 123 4567, c"), [
     "+1 (202) 555–0134",
     "(+258)84 123 4567",
   ]);
   assert.deepEqual(listNumbers("3 4 5, 10-20, 1000 - 2000\n3000"), []);
+  assert.deepEqual(listNumbers("عند N 33.51380 E 36.27650 AB1234567"), []);
 });
 
 test("the user's and the device's edits of a composition both stay", () => {
@@ -134,6 +169,7 @@ test("the user's and the device's edits of a composition both stay", () => {
       parent: null,
       urgent: false,
       location: null,
+      excluded_user_ids: [],
     }));
     return mergeFields(base, local, stored).text;
   };

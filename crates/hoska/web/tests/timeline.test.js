@@ -180,7 +180,7 @@ testEachScreen("users' text stays text, and the token leaves the address bar", a
   await openConversation(page, markup);
   await findRow(page, markup).getByRole("button", { name: "Reply" }).click();
   await clickButton(page, "Members");
-  await page.getByRole("dialog").getByText(markup).waitFor();
+  await page.getByRole("dialog").getByRole("listitem").getByText(markup).waitFor();
   assert.equal(await page.locator("b, [onerror]").count(), 0);
   assert(!page.url().includes(bao.token));
 

@@ -2,10 +2,13 @@
 
 /** @import * as Model from "./model.js" */
 
+/** Bounds the requests that are repeated anyway, so that a dead connection blocks no later one. */
+const REQUEST_TIMEOUT_MS = 30_000;
+
 /** A request that the device refused, or that did not reach it. */
 export class ApiError extends Error {
   /**
-   * @param {string} code An error code of the API, or `unreachable`.
+   * @param {string} code An error code of the API, or `unreachable` or `unresponsive`.
    * @param {string} message
    */
   constructor(code, message) {
@@ -22,6 +25,19 @@ export function hasErrorCode(error, code) {
   return error instanceof ApiError && error.code === code;
 }
 
+/**
+ * Returns whether the write that failed with `error` may have taken effect.
+ * @param {unknown} error
+ */
+export function isOutcomeUnknown(error) {
+  const codes = ["unreachable", "unresponsive", "unavailable", "internal"];
+  return codes.some((code) => hasErrorCode(error, code));
+}
+
+export function createTimeoutError() {
+  return new ApiError("unresponsive", "Hoska is not responding.");
+}
+
 /** What `deleteStoredData` can delete. */
 export const STORAGE_PATHS = {
   attachment: (/** @type {Model.MessageReference} */ { group_id, event_id }) =>
@@ -36,6 +52,11 @@ export class Api {
 
   /** @param {string} token */
   constructor(token) {
+    this.#token = token;
+  }
+
+  /** @param {string} token That of the device's latest start. */
+  setToken(token) {
     this.#token = token;
   }
 
@@ -246,9 +267,12 @@ export class Api {
   /**
    * @param {string} groupId
    * @param {Model.CompositionFields} fields
+   * @param {string} version It fails with `conflict` unless the device has this one.
+   * @returns {Promise<Model.StoredComposition>}
    */
-  async saveComposition(groupId, fields) {
-    await this.#requestJson("PUT", `groups/${groupId}/composition`, fields);
+  saveComposition(groupId, fields, version) {
+    const path = `groups/${groupId}/composition?${formatQuery({ expected_version: version })}`;
+    return this.#requestJson("PUT", path, fields, { hasTimeout: true });
   }
 
   /**
@@ -277,10 +301,11 @@ export class Api {
 
   /**
    * @param {string} groupId
-   * @param {Model.CompositionFields & {file_ids: string[], group_id: string, idempotency_key: string}} request
+   * @param {Model.CompositionFields & {file_ids: string[], group_id: string, idempotency_key: string, expected_version: string}} request
    */
   async sendComposition(groupId, request) {
-    await this.#request("POST", `groups/${groupId}/composition/send`, request);
+    const path = `groups/${groupId}/composition/send`;
+    await this.#requestJson("POST", path, request, { hasTimeout: true });
   }
 
   /**
@@ -337,7 +362,7 @@ export class Api {
 
   /** @returns {Promise<Model.StorageUsage>} */
   getStorageUsage() {
-    return this.#requestJson("GET", "storage");
+    return this.#requestJson("GET", "storage", undefined, { hasTimeout: false });
   }
 
   /**
@@ -406,7 +431,7 @@ export class Api {
    */
   async *followFeed(after) {
     const headers = { Accept: "text/event-stream" };
-    const { body } = await this.#request("GET", `feed?after=${after}`, undefined, headers);
+    const { body } = await this.#request("GET", `feed?after=${after}`, undefined, { headers });
     if (!body) return;
     const reader = body.pipeThrough(new TextDecoderStream()).getReader();
     let partialLine = "";
@@ -423,19 +448,24 @@ export class Api {
    * @param {string} path
    * @param {object} [body]
    */
-  async #requestJson(method, path, body) {
-    return (await this.#request(method, path, body)).json();
+  async #requestJson(method, path, body, { hasTimeout = method === "GET" } = {}) {
+    const signal = hasTimeout ? AbortSignal.timeout(REQUEST_TIMEOUT_MS) : undefined;
+    const response = await this.#request(method, path, body, { signal });
+    return response.json().catch(() => {
+      throw createConnectionError(signal);
+    });
   }
 
   /**
    * @param {string} method
    * @param {string} path
    * @param {object} [body] A `Blob` is sent as it is, and any other value as JSON.
-   * @param {Record<string, string>} [headers]
+   * @param {{headers?: Record<string, string>, signal?: AbortSignal}} options
    */
-  async #request(method, path, body, headers) {
+  async #request(method, path, body, { headers, signal } = {}) {
     const response = await fetch(`/v1/${path}`, {
       method,
+      signal,
       headers: { Authorization: `Bearer ${this.#token}`, ...headers },
       body: body instanceof Blob ? body : JSON.stringify(body),
     }).catch(async () => {
@@ -443,7 +473,7 @@ export class Api {
         const message = "The file cannot be read. It is a directory, or has changed or moved.";
         throw new ApiError("invalid_argument", message);
       }
-      throw new ApiError("unreachable", "Hoska is not running on this device.");
+      throw createConnectionError(signal);
     });
     if (response.ok) return response;
     // The HTTP library refuses an oversized request head with an empty body.
@@ -451,6 +481,13 @@ export class Api {
     const { error } = await response.json().catch(() => ({ error: { code: "internal", message } }));
     throw new ApiError(error.code, error.message);
   }
+}
+
+/** @param {AbortSignal | undefined} signal That of the request which got no whole response. */
+function createConnectionError(signal) {
+  return signal?.aborted
+    ? createTimeoutError()
+    : new ApiError("unreachable", "Hoska is not running on this device.");
 }
 
 /** @param {File} file */

@@ -8,6 +8,8 @@ import { createElement } from "./dom.js";
  */
 const RASTER_TYPES = new Set(["image/gif", "image/jpeg", "image/png", "image/webp"]);
 const MAX_PHOTO_SIDE = 1600;
+/** The chunks that precede the frames of an animated PNG and of an animated WebP. */
+const ANIMATION_CHUNK = /^.PNG.*?(acTL|IDAT)|^RIFF.{4}WEBPVP8X.*?(ANIM|VP8[ L])/s;
 const PHOTO_QUALITY = 0.7;
 const DOWNLOAD_URL_LIFETIME_MS = 60_000;
 
@@ -72,9 +74,19 @@ export async function drawScaled(source, maxSide) {
  * @param {File} file
  */
 export async function reducePhoto(file) {
-  if (!isRasterImage(file.type)) return null;
+  if (!isRasterImage(file.type) || (await mayBeAnimated(file))) return null;
   const context = await drawScaled(file, MAX_PHOTO_SIDE).catch(() => null);
   const jpeg = await context?.canvas.convertToBlob({ type: "image/jpeg", quality: PHOTO_QUALITY });
   if (!jpeg || jpeg.size >= file.size) return null;
   return new File([jpeg], file.name.replace(/(\.[^.]*)?$/, ".jpg"), { type: jpeg.type });
+}
+
+/**
+ * A JPEG would have only the first frame.
+ * @param {File} file
+ */
+async function mayBeAnimated(file) {
+  const start = new TextDecoder("latin1").decode(await file.slice(0, 1 << 20).arrayBuffer());
+  const [, pngChunk, webpChunk] = ANIMATION_CHUNK.exec(start) ?? [];
+  return start.startsWith("GIF8") || pngChunk === "acTL" || webpChunk === "ANIM";
 }

@@ -112,3 +112,24 @@ export function formatError(error) {
   const text = message.replace(/ \(os error \d+\)/g, "").replace(/\b[0-9a-f]{64}\b/g, abbreviateId);
   return text.charAt(0).toUpperCase() + text.slice(1).replace(/(?<![.?!])$/, ".");
 }
+
+/**
+ * Anyone can choose any name, so a name that looks like another member's gets the user's ID.
+ * @param {string} userId
+ * @param {string} name
+ * @param {{user_id: string, name: string}[]} members
+ */
+export function formatUserName(userId, name, members) {
+  const isAmbiguous = members.some(
+    (member) => member.user_id !== userId && foldName(member.name) === foldName(name),
+  );
+  return isAmbiguous ? `${abbreviateId(userId)} ${name}` : name;
+}
+
+/** @param {string} name */
+function foldName(name) {
+  return name
+    .normalize("NFKC")
+    .replace(/[\s\p{DI}]/gu, "")
+    .toLowerCase();
+}

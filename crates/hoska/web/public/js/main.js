@@ -18,11 +18,20 @@ if (linkToken !== null) {
   sessionStorage.setItem(TOKEN_KEY, linkToken);
   history.replaceState(null, "", "/");
 }
-// The link of a device that has restarted on the same port differs only in its fragment.
-addEventListener("hashchange", () => readLinkToken() !== null && location.reload());
 addEventListener("unhandledrejection", (event) => showError(event.reason));
 
 const store = new Store(new Api(encodeURIComponent(sessionStorage.getItem(TOKEN_KEY) ?? "")));
+// The link of a device that has restarted on the same port differs only in its fragment.
+addEventListener("hashchange", ({ oldURL }) => {
+  const token = readLinkToken();
+  if (token === null) return;
+  if (!store.hasUnsavedInput) return location.reload();
+  // A reload would discard the input that only this tab has.
+  sessionStorage.setItem(TOKEN_KEY, token);
+  history.replaceState(null, "", oldURL);
+  store.api.setToken(encodeURIComponent(token));
+  store.reload();
+});
 addEventListener("beforeunload", (event) => {
   if (store.hasUnsavedInput || hasProtectedDialog()) event.preventDefault();
 });

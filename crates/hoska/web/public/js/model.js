@@ -41,10 +41,11 @@
  * @property {string | null} parent
  * @property {boolean} urgent
  * @property {Position | null} location
+ * @property {string[]} excluded_user_ids Those whose queued additions an edited draft preceded.
  */
 
 /** @typedef {Attachment & {file_id: string}} StoredFile */
-/** @typedef {CompositionFields & {files: StoredFile[]}} StoredComposition */
+/** @typedef {CompositionFields & {files: StoredFile[], version: string}} StoredComposition */
 
 /**
  * @typedef {object} Message
@@ -62,6 +63,7 @@
  * @property {boolean} urgent
  * @property {Position | null} location
  * @property {Attachment | null} attachment
+ * @property {string | null} operation_id Set if this device has its send.
  * @property {string[]} acknowledged_by
  * @property {number | null} recipient_count Set if this device sent it and collects receipts.
  * @property {boolean} is_unread
@@ -94,6 +96,7 @@
  * @property {boolean} urgent
  * @property {Position | null} location
  * @property {Attachment | null} attachment
+ * @property {number | null} sent_at_ms
  */
 
 /**

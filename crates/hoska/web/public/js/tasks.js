@@ -33,6 +33,34 @@ export function coalesceRuns(task, minIntervalMs) {
   };
 }
 
+/**
+ * Maps `items` with at most `maxConcurrency` pending calls. After a failure it starts no more, and
+ * rejects once the pending ones have settled.
+ * @template Item, Result
+ * @param {Item[]} items
+ * @param {number} maxConcurrency
+ * @param {(item: Item) => Promise<Result>} mapItem
+ */
+export async function mapConcurrently(items, maxConcurrency, mapItem) {
+  /** @type {Result[]} */
+  const results = [];
+  /** @type {unknown[]} */
+  const errors = [];
+  let nextIndex = 0;
+  const runWorker = async () => {
+    while (nextIndex < items.length && errors.length === 0) {
+      const index = nextIndex++;
+      await mapItem(items[index]).then(
+        (result) => (results[index] = result),
+        (error) => errors.push(error),
+      );
+    }
+  };
+  await Promise.all(Array.from({ length: maxConcurrency }, runWorker));
+  if (errors.length > 0) throw errors[0];
+  return results;
+}
+
 /** Runs tasks one at a time, in the order of submission. */
 export class TaskQueue {
   /** @type {Promise<unknown>} */

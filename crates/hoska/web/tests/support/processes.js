@@ -80,12 +80,32 @@ export class Device {
     return `${this.url}/#token=${this.token}`;
   }
 
-  /** @param {{isOffline: boolean}} options */
-  async restart({ isOffline }) {
+  /** @param {{isOffline: boolean, keepsPort?: boolean}} options */
+  async restart({ isOffline, keepsPort }) {
     const commandArguments = ["device", "--data-dir", this.#directory];
     if (isOffline) commandArguments.push("--offline");
+    if (keepsPort) commandArguments.push("--port", new URL(this.url).port);
     const endpoint = await this.#daemon.start(commandArguments, join(this.#directory, "api.json"));
     Object.assign(this, endpoint);
+  }
+
+  /** Writes a backup, and returns the function that replaces the store with it, offline. */
+  async createBackup() {
+    const [directory, passphrase] = [`${this.#directory}-backup`, "a passphrase for the test"];
+    await this.call("POST", "backup", { directory, passphrase });
+    return async () => {
+      await this.stop();
+      await rm(this.#directory, { recursive: true });
+      const restore = promisify(execFile)(BINARY, [
+        "restore",
+        "--data-dir",
+        this.#directory,
+        directory,
+      ]);
+      restore.child.stdin?.end(passphrase);
+      await restore;
+      await this.restart({ isOffline: true });
+    };
   }
 
   /** Restarts on a copy of the directory on a full tmpfs, in a private mount namespace. */

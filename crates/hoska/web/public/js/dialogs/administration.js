@@ -3,7 +3,7 @@
 import { createElement } from "../dom.js";
 import { abbreviateId } from "../format.js";
 import { createField } from "../views/widgets.js";
-import { openConfirmation, openFormDialog } from "./dialog.js";
+import { createGroupLabel, openConfirmation, openFormDialog } from "./dialog.js";
 
 /** @import {Member} from "../model.js" */
 /** @import {Store} from "../state/store.js" */
@@ -20,6 +20,7 @@ export function openRenameDialog(store, groupId) {
   const submit = () => store.api.renameGroup(groupId, input.value.trim());
   openFormDialog(
     { title: "Rename the group", submitLabel: "Save", submit },
+    createGroupLabel(store, groupId),
     createField("Group name", input),
   );
 }
@@ -31,7 +32,10 @@ export function openRenameDialog(store, groupId) {
 export function confirmClosure(store, groupId) {
   const submit = () => store.api.closeGroup(groupId);
   const text = "Members keep their messages, and nobody can send or be added. This is permanent.";
-  openConfirmation({ title: "Close the group?", text, submitLabel: "Close the group", submit });
+  openConfirmation(
+    { title: "Close the group?", text, submitLabel: "Close the group", submit },
+    createGroupLabel(store, groupId),
+  );
 }
 
 /**
@@ -45,6 +49,7 @@ export function confirmRoleChange(store, groupId, { user_id, name, role }) {
   const title = `Make ${name} ${isAdmin ? "a member" : "an admin"}?`;
   openFormDialog(
     { title, submitLabel: isAdmin ? "Make member" : "Make admin", isDestructive: isAdmin, submit },
+    createGroupLabel(store, groupId),
     createElement("p", {}, "Admins add and remove members, and can rename or close the group."),
   );
 }
@@ -81,6 +86,7 @@ export function confirmLeave(store, groupId) {
   };
   openFormDialog(
     { title: "Leave the group?", submitLabel: "Leave", isDestructive: true, submit },
+    createGroupLabel(store, groupId),
     createElement("p", {}, "You keep the messages that you have. Only an admin can add you again."),
     isLastAdmin &&
       !isClosed &&

@@ -19,6 +19,7 @@ import { createScanButton } from "./scanner.js";
 /** @import {Store} from "../state/store.js" */
 
 /** @typedef {Pick<ContactList, "people" | "skipped_rows"> & {error: string}} ParseResult */
+/** @typedef {ParseResult & {name: string, isReplacement: boolean}} Roster */
 /** @typedef {Person & {key: string}} PersonRow */
 
 const CONTACT_PREFIX = "hoska-contact-";
@@ -45,12 +46,17 @@ export class ContactPicker {
   #choices;
   /** @type {ParseResult} */
   #pasted = { people: [], skipped_rows: [], error: "" };
-  /** @type {(ParseResult & {name: string})[]} */
+  /**
+   * The ticked users. The device knows which of them were removed earlier.
+   * @type {ParseResult}
+   */
+  #selected = this.#pasted;
+  /** @type {Roster[]} */
   #rosters = [];
   /** @type {Set<string>} */
   #readmittedIds = new Set();
   #queue = new TaskQueue();
-  #requestParse = coalesceRuns(() => this.#queue.run(() => this.#parsePastedText()), 100);
+  #requestParse = coalesceRuns(() => this.#queue.run(() => this.#parseInput()), 100);
   #pasteError = createElement("div", { className: "error", role: "status" });
   #rosterList = createBox("stack");
   #summary = createElement("div", { className: "hint", role: "status" });
@@ -69,7 +75,7 @@ export class ContactPicker {
     this.#groupId = groupId;
     this.#choices = knownUsers.map((user) => ({
       user,
-      checkbox: createElement("input", { type: "checkbox", onchange: () => this.#render() }),
+      checkbox: createElement("input", { type: "checkbox", onchange: this.#requestParse }),
     }));
     this.#input.oninput = this.#requestParse;
     const appendContact = (/** @type {string} */ contact) => {
@@ -104,30 +110,30 @@ export class ContactPicker {
     if (this.#rosters.some(({ error }) => error))
       throw new Error("Remove the roster that has errors");
     if (this.#pasted.error) throw new Error("Correct or delete the pasted text");
+    if (this.#selected.error) throw new Error(this.#selected.error);
     const leftOutIds = this.#listLeftOutIds();
     if (leftOutIds.some((userId) => !shownIds.includes(userId))) {
       throw new Error("Someone in the list was removed earlier. Check it, and submit again");
     }
-    const people = [this.#pasted, ...this.#rosters].flatMap((source) => source.people);
-    const chosen = people.filter(
-      ({ user_id, status }) =>
-        !leftOutIds.includes(user_id) &&
-        (status !== "unchanged" || includesMembers) &&
-        status !== "duplicate",
-    );
-    const contacts = [...this.#listSelectedUsers(), ...chosen].map(({ contact }) => contact);
-    return { contacts: [...new Set(contacts)], added: this.#listAdded() };
+    // Every contact of a user is submitted, because any may have a newer device or a revocation.
+    const people = this.#listEntries().filter(({ user_id }) => !leftOutIds.includes(user_id));
+    const changed = people.filter(({ status }) => !["unchanged", "duplicate"].includes(status));
+    const changedIds = new Set(changed.map(({ user_id }) => user_id));
+    const chosen = people.filter(({ user_id }) => includesMembers || changedIds.has(user_id));
+    return {
+      contacts: [...new Set(chosen.map(({ contact }) => contact))],
+      added: this.#listAdded(),
+    };
   }
 
-  #listSelectedUsers() {
-    return this.#choices.filter(({ checkbox }) => checkbox.checked).map(({ user }) => user);
+  #listEntries() {
+    return [this.#selected, this.#pasted, ...this.#rosters].flatMap((source) => source.people);
   }
 
   /** The device finds the duplicates within one source, and this finds those between sources. */
   #listPeople() {
-    const seenIds = new Set(this.#listSelectedUsers().map(({ user_id }) => user_id));
-    const people = [this.#pasted, ...this.#rosters].flatMap((source) => source.people);
-    return people.map((person) => {
+    const seenIds = new Set();
+    return this.#listEntries().map((person) => {
       const status = seenIds.has(person.user_id) ? "duplicate" : person.status;
       seenIds.add(person.user_id);
       return { ...person, status };
@@ -145,11 +151,10 @@ export class ContactPicker {
   }
 
   #listAdded() {
-    const people = this.#listPeople().filter(
+    return this.#listPeople().filter(
       ({ status, user_id }) =>
         status === "new" || (status === "removed" && this.#readmittedIds.has(user_id)),
     );
-    return [...this.#listSelectedUsers(), ...people];
   }
 
   /**
@@ -163,17 +168,21 @@ export class ContactPicker {
     );
   }
 
-  async #parsePastedText() {
-    this.#pasted = await this.#parse(this.#input.value);
+  async #parseInput() {
+    const ticked = this.#choices.filter(({ checkbox }) => checkbox.checked);
+    const texts = [ticked.map(({ user }) => user.contact).join("\n"), this.#input.value];
+    [this.#selected, this.#pasted] = await Promise.all(texts.map((text) => this.#parse(text)));
     this.#render();
   }
 
   async #addRoster() {
     const [file] = await chooseFiles({ accept: ".csv,.tsv,.txt" });
     await this.#queue.run(async () => {
-      const roster = { name: file.name, ...(await this.#parse(file)) };
-      // A corrected file replaces the one that was refused.
-      this.#rosters = [...this.#rosters.filter(({ error }) => !error), roster];
+      const result = await this.#parse(file);
+      // A corrected file replaces its earlier version.
+      const others = this.#rosters.filter(({ name }) => name !== file.name);
+      const isReplacement = others.length < this.#rosters.length;
+      this.#rosters = [...others, { ...result, name: file.name, isReplacement }];
     });
     dispatchInput(this.element);
     this.#render();
@@ -184,7 +193,10 @@ export class ContactPicker {
     setChildren(this.#pasteError, this.#pasted.error && createText("", this.#pasted.error));
     setChildren(this.#rosterList, ...this.#rosters.map((roster) => this.#renderRoster(roster)));
     const order = Object.keys(STATUS_LABELS);
-    const rows = this.#listPeople().map((person, index) => ({ ...person, key: `${index}` }));
+    // A ticked user is in the list above, and needs a row only for a decision.
+    const rows = this.#listPeople()
+      .map((person, index) => ({ ...person, key: `${index}` }))
+      .filter(({ status }, index) => status === "removed" || index >= this.#selected.people.length);
     this.#preview.update(rows.sort((a, b) => order.indexOf(a.status) - order.indexOf(b.status)));
 
     const counts = {
@@ -203,13 +215,14 @@ export class ContactPicker {
         : "People find their contact under Account and devices.";
   }
 
-  /** @param {ParseResult & {name: string}} roster */
+  /** @param {Roster} roster */
   #renderRoster(roster) {
     const { name, people, skipped_rows, error } = roster;
     const lines = createLines(
       createText("", name),
       createText("", error || formatCount(people.length, "row")),
     );
+    if (roster.isReplacement) lines.append(createBox("hint", "Replaces the file of the same name"));
     for (const { row, text } of skipped_rows) {
       lines.append(createBox("hint", `Row ${row} is a heading: `, createText("", text)));
     }

@@ -1,7 +1,9 @@
 /** @file Modal dialogs, which are sheets on a phone. */
 
+import { isOutcomeUnknown } from "../api.js";
 import { createBox, createElement, createText, setChildren } from "../dom.js";
 import { formatError } from "../format.js";
+import { suspendClicks } from "../views/double-clicks.js";
 import { createButton, createIconButton } from "../views/widgets.js";
 
 /** @import {Child} from "../dom.js" */
@@ -31,7 +33,10 @@ export function openDialog(title, ...children) {
   });
   /** @type {HTMLDialogElement} */
   const dialog = createElement("dialog", { ariaLabel: title }, controls, urgentButton);
-  dialog.addEventListener("close", () => dialog.remove());
+  dialog.addEventListener("close", () => {
+    dialog.remove();
+    suspendClicks();
+  });
   // For browsers without the `closedby` attribute.
   dialog.oncancel = (event) => event.target !== dialog || !isProtected(dialog);
   dialog.onmousedown = ({ target }) => {
@@ -40,6 +45,7 @@ export function openDialog(title, ...children) {
   };
   document.body.append(dialog);
   dialog.showModal();
+  suspendClicks();
   return dialog;
 }
 
@@ -110,7 +116,8 @@ export function openFormDialog({ title, submitLabel, isDestructive, submit }, ..
       await runLocked(dialog, submit);
       dialog.close();
     } catch (cause) {
-      setChildren(error, createText("", formatError(cause)));
+      const remark = " The request may have taken effect, so check before you repeat it.";
+      setChildren(error, createText("", formatError(cause)), isOutcomeUnknown(cause) && remark);
       actions.scrollIntoView({ block: "nearest" });
     }
   };
@@ -142,9 +149,20 @@ function persistNamedFields(dialog) {
 /**
  * Asks before an action that cannot be undone.
  * @param {{title: string, text: string, submitLabel: string, submit: () => unknown}} options
+ * @param {Child} [label]
  */
-export function openConfirmation({ text, ...options }) {
-  return openFormDialog({ ...options, isDestructive: true }, createElement("p", {}, text));
+export function openConfirmation({ text, ...options }, label) {
+  return openFormDialog({ ...options, isDestructive: true }, label, createElement("p", {}, text));
+}
+
+/**
+ * Names the conversation that a dialog acts on, which need not be the one behind it.
+ * @param {Store} store
+ * @param {string} groupId
+ */
+export function createGroupLabel(store, groupId) {
+  const title = store.findConversation(groupId)?.title ?? "";
+  return createBox("hint", "Conversation: ", createText("", title));
 }
 
 /**

@@ -16,7 +16,14 @@ import {
   openRenameDialog,
 } from "./administration.js";
 import { ContactPicker } from "./contact-picker.js";
-import { keepUpdated, openConfirmation, openDialog, openFormDialog, runLocked } from "./dialog.js";
+import {
+  createGroupLabel,
+  keepUpdated,
+  openConfirmation,
+  openDialog,
+  openFormDialog,
+  runLocked,
+} from "./dialog.js";
 import { openDirectConversation } from "./new-conversation.js";
 import { PendingMembers } from "./pending-members.js";
 
@@ -71,7 +78,13 @@ export function openMembersDialog(store, groupId) {
   const pendingMembers = new PendingMembers(store, groupId, (user) =>
     confirmRemoval(store, groupId, user),
   );
-  const dialog = openDialog("Members", pendingMembers.element, actions, list);
+  const dialog = openDialog(
+    "Members",
+    createGroupLabel(store, groupId),
+    pendingMembers.element,
+    actions,
+    list,
+  );
 
   keepUpdated(dialog, store, () => {
     const { members = [], isMember, isDirect, canSend } = store.findConversation(groupId) ?? {};
@@ -117,6 +130,7 @@ function openAdditionDialog(store, groupId) {
   };
   openFormDialog(
     { title: "Add members", submitLabel: "Add", submit },
+    createGroupLabel(store, groupId),
     picker.element,
     createCheckboxRow("Make them admins", "Admins add and remove members.", adminCheckbox),
   );
@@ -130,5 +144,8 @@ function openAdditionDialog(store, groupId) {
 function confirmRemoval(store, groupId, { user_id, name }) {
   const submit = () => store.api.removeMember(groupId, user_id);
   const text = "They keep the messages that they have, and cannot read new ones.";
-  openConfirmation({ title: `Remove ${name}?`, text, submitLabel: "Remove", submit });
+  openConfirmation(
+    { title: `Remove ${name}?`, text, submitLabel: "Remove", submit },
+    createGroupLabel(store, groupId),
+  );
 }

@@ -20,7 +20,7 @@ export function openNewConversationDialog(store) {
     const { contacts, added } = await picker.collectContacts();
     if (name) return createAndOpen(store, { name, contacts, direct: false });
     if (added.length !== 1) throw new Error("Name the group, or choose exactly one person");
-    return openDirectConversation(store, added[0].contact);
+    return createAndOpen(store, { name: DIRECT_NAME, contacts, direct: true });
   };
   const options = { title: "New conversation", submitLabel: "Create", submit };
   openFormDialog(options, createField("Group name", nameInput), picker.element);

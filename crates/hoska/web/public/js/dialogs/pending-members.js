@@ -5,7 +5,7 @@ import { KeyedList, createBox, createElement, createText } from "../dom.js";
 import { abbreviateId, formatCount, formatError } from "../format.js";
 import { coalesceRuns } from "../tasks.js";
 import { createAvatar, createButton, createLines } from "../views/widgets.js";
-import { openDialog, openFormDialog } from "./dialog.js";
+import { createGroupLabel, openDialog, openFormDialog } from "./dialog.js";
 
 /** @import {DroppedUser, QueuedChange} from "../model.js" */
 /** @import {Store} from "../state/store.js" */
@@ -106,7 +106,7 @@ export class PendingMembers {
   /** @param {QueuedRow} row */
   #renderQueued({ user_id, name, role, error }) {
     const [pending, failed] = role
-      ? ["Will be added after your queued messages", "Was not added"]
+      ? ["Will be added after the messages that you wrote before", "Was not added"]
       : ["Will leave after the next sync or export", "Has not left"];
     const detail = error ? `${failed}. ${formatError(error)}` : pending;
     const cancel = async () => {
@@ -136,6 +136,7 @@ export class PendingMembers {
     const title = `Readmit ${formatCount(users.length, "person", "people")}?`;
     openFormDialog(
       { title, submitLabel: "Readmit", submit: () => this.#readmitUsers(users) },
+      createGroupLabel(this.#store, this.#groupId),
       createElement("p", {}, `They get the messages that they have missed. ${ACCOMPLICE_WARNING}`),
     );
   }

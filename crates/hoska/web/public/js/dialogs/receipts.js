@@ -1,6 +1,7 @@
 /** @file Shows who has an urgent message. */
 
 import { KeyedList, createBox, createElement, createText } from "../dom.js";
+import { abbreviateId } from "../format.js";
 import { createIcon } from "../views/icons.js";
 import { createAvatar, createLines } from "../views/widgets.js";
 import { keepUpdated, openDialog } from "./dialog.js";
@@ -35,6 +36,7 @@ function renderReceipt({ key, name, is_acknowledged, is_member }) {
   const state = is_acknowledged
     ? createBox("state is-delivered", createIcon("checks"), "Delivered")
     : createBox("state is-queued", createIcon("clock"), "Not yet");
-  const lines = createLines(createText("", name), !is_member && "No longer a member");
+  const detail = `${abbreviateId(key)}${is_member ? "" : " · No longer a member"}`;
+  const lines = createLines(createText("", name), detail);
   return createElement("li", { className: "list-row" }, createAvatar(key, name), lines, state);
 }

@@ -37,8 +37,10 @@ async function openScanner(api, prefix, onScan) {
       if (error instanceof DOMException) return [];
       throw error;
     });
-    const text = texts.find((it) => it.startsWith(prefix));
-    if (text && dialog.open) {
+    const [text, secondText] = new Set(texts.filter((it) => it.startsWith(prefix)));
+    if (secondText) {
+      status.textContent = "The picture has several codes. Show one at a time.";
+    } else if (text && dialog.open) {
       dialog.close();
       onScan(text);
     } else if (texts.length > 0) {

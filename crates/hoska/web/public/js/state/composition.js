@@ -1,9 +1,10 @@
 /** @file The unsent input of one conversation, which the device stores. */
 
+import { hasErrorCode, isOutcomeUnknown } from "../api.js";
 import { reducePhoto } from "../files.js";
-import { formatError, formatSize } from "../format.js";
+import { formatError, formatPosition, formatSize } from "../format.js";
 import { MAX_ATTACHMENT_SIZE } from "../model.js";
-import { TaskQueue, coalesceRuns } from "../tasks.js";
+import { TaskQueue, coalesceRuns, sleep } from "../tasks.js";
 
 /** @import {Api} from "../api.js" */
 /** @import {CompositionFields, StoredComposition, StoredFile} from "../model.js" */
@@ -13,16 +14,37 @@ import { TaskQueue, coalesceRuns } from "../tasks.js";
  * @typedef {{key: string, file: File, error?: string}} Upload
  */
 
+/**
+ * Input that has left the text field, and that the device has not confirmed.
+ * @typedef {object} PendingSend
+ * @property {string} key Its idempotency key.
+ * @property {CompositionFields} fields
+ * @property {Set<string>} fileKeys The IDs of its files and the keys of its uploads.
+ * @property {boolean} isSlow Whether it has lasted long enough to be shown.
+ */
+
 /** @type {CompositionFields} */
-const EMPTY_FIELDS = { text: "", parent: null, urgent: false, location: null };
+const EMPTY_FIELDS = {
+  text: "",
+  parent: null,
+  urgent: false,
+  location: null,
+  excluded_user_ids: [],
+};
+/** A shorter send is not shown, because a card that flashes would move the timeline. */
+const SLOW_SEND_MS = 300;
+const RETRY_INTERVAL_MS = 1000;
+const CONFLICT_TEXT = "Another window has changed or sent this input. Check it and the messages.";
 
 export class Composition {
   /** What the user sees. */
   fields = EMPTY_FIELDS;
+  /** @type {PendingSend[]} */
+  pendingSends = [];
   /** @type {StoredFile[]} */
-  files = [];
+  #files = [];
   /** @type {Upload[]} */
-  uploads = [];
+  #uploads = [];
   /**
    * The files that the user chose in this tab, by file ID. The stored copy of a photo differs.
    * @type {Map<string, File>}
@@ -36,12 +58,19 @@ export class Composition {
   #groupId;
   /** What the device has, as far as this tab knows. */
   #storedFields = EMPTY_FIELDS;
-  #isLoaded = false;
+  #storedVersion = "";
+  /**
+   * A save whose response was lost. It is repeated, so that it is not taken for another window's.
+   * @type {CompositionFields | null}
+   */
+  #unconfirmedFields = null;
   #saveError = "";
-  /** The last failed request. Its repetition has the same key, so that it cannot send twice. */
-  #failedSend = { json: "", idempotencyKey: "" };
-  /** @type {Set<{fields: CompositionFields}>} */
-  #pendingSends = new Set();
+  #pendingRestoreCount = 0;
+  /**
+   * The files and uploads whose removal is in progress.
+   * @type {Set<string>}
+   */
+  #removedKeys = new Set();
   /** A send waits for the files that were attached before it, and leaves the later ones. */
   #queue = new TaskQueue();
 
@@ -57,12 +86,35 @@ export class Composition {
     this.#groupId = groupId;
   }
 
+  get files() {
+    return this.#files.filter(({ file_id }) => !this.#isLeaving(file_id));
+  }
+
+  get uploads() {
+    return this.#uploads.filter(({ key }) => !this.#isLeaving(key));
+  }
+
   get isEmpty() {
     return !hasContent(this.fields) && this.files.length + this.uploads.length === 0;
   }
 
   get hasUnsavedInput() {
-    return !isEqual(this.fields, this.#storedFields) || this.uploads.length > 0;
+    return (
+      !isEqual(this.fields, this.#storedFields) ||
+      this.#unconfirmedFields !== null ||
+      this.#uploads.length + this.pendingSends.length > 0
+    );
+  }
+
+  /** Whether the user has entered anything, if only a parent or the urgency. */
+  get isInUse() {
+    return this.hasUnsavedInput || !this.isEmpty || !isEqual(this.fields, EMPTY_FIELDS);
+  }
+
+  /** Lists the texts that this tab may have the only copy of. */
+  listUnsavedTexts() {
+    const all = [...this.pendingSends.map(({ fields }) => fields), this.fields];
+    return this.hasUnsavedInput ? all.map(({ text }) => text).filter(Boolean) : [];
   }
 
   /** @param {Partial<CompositionFields>} changes */
@@ -77,12 +129,13 @@ export class Composition {
   attachFile(file) {
     /** @type {Upload} */
     const upload = { key: crypto.randomUUID(), file };
-    this.uploads.push(upload);
+    this.#uploads.push(upload);
     this.onChange();
     return this.#queue.run(async () => {
       try {
-        await this.#storeFile((await reducePhoto(file)) ?? file, file, false);
-        this.uploads = this.uploads.filter((other) => other !== upload);
+        const fileId = await this.#storeFile((await reducePhoto(file)) ?? file, file, false);
+        this.pendingSends.find(({ fileKeys }) => fileKeys.has(upload.key))?.fileKeys.add(fileId);
+        this.#uploads = this.#uploads.filter((other) => other !== upload);
       } catch (error) {
         upload.error = formatError(error);
       }
@@ -116,75 +169,134 @@ export class Composition {
   }
 
   /** @param {string} key A file ID or the key of an upload. */
-  removeFile(key) {
-    return this.#queue.run(() => this.#deleteFile(key));
+  async removeFile(key) {
+    // A send that follows at once must not take the file.
+    this.#removedKeys.add(key);
+    this.onChange();
+    try {
+      await this.#queue.run(() => this.#deleteFile(key));
+    } finally {
+      this.#removedKeys.delete(key);
+      this.onChange();
+    }
   }
 
   /**
    * Takes a queued or failed send back, with its file, location, parent and urgency.
    * @param {string} operationId
    */
-  restoreOperation(operationId) {
-    return this.#queue.run(async () => {
-      await this.#saveFields();
-      this.#adopt(await this.#api.editOperation(operationId, this.#groupId), this.#storedFields);
-    });
+  async restoreOperation(operationId) {
+    this.#pendingRestoreCount += 1;
+    try {
+      await this.#queue.run(async () => {
+        await this.#saveFields();
+        this.#adopt(await this.#api.editOperation(operationId, this.#groupId));
+      });
+    } finally {
+      this.#pendingRestoreCount -= 1;
+    }
   }
 
   /**
-   * Sends the current input, and returns whether the device has stored a message. The input stays
-   * until then, so a send that follows at once leaves out what this one has sent.
+   * Sends the current input, and returns whether the device has stored it. The input leaves the
+   * composer at once, so later keystrokes start a new message. It returns if the device refuses it.
    * @param {(parent: string | null) => Promise<string>} findDestination Returns the group's ID.
    */
-  send(findDestination) {
-    const pending = { fields: this.fields };
-    const uploadKeys = this.uploads.map(({ key }) => key);
-    this.#pendingSends.add(pending);
-    return this.#queue.run(async () => {
-      const { fields } = pending;
-      if (!this.#pendingSends.delete(pending)) return false;
-      try {
-        if (this.uploads.some(({ key }) => uploadKeys.includes(key))) {
-          throw new Error("Remove the file that could not be attached");
-        }
-        if (!hasContent(fields) && this.files.length === 0) return false;
-        await this.#sendFields(fields, await findDestination(fields.parent));
-        for (const later of this.#pendingSends) {
-          later.fields = mergeFields(fields, later.fields, EMPTY_FIELDS);
-        }
-        return true;
-      } catch (error) {
-        this.#pendingSends.clear();
-        this.error = `Not sent. ${formatError(error)}`;
-        this.onChange();
-        return false;
-      }
-    });
+  async send(findDestination) {
+    // The device is about to append a draft to the input.
+    if (this.isEmpty || this.#pendingRestoreCount > 0) return false;
+    const keys = [...this.files.map(({ file_id }) => file_id), ...this.uploads.map((it) => it.key)];
+    /** @type {PendingSend} */
+    const pending = {
+      key: crypto.randomUUID(),
+      fields: this.fields,
+      fileKeys: new Set(keys),
+      isSlow: false,
+    };
+    this.pendingSends.push(pending);
+    this.fields = EMPTY_FIELDS;
+    this.error = "";
+    this.onChange();
+    const timer = setTimeout(() => {
+      pending.isSlow = true;
+      this.onChange();
+    }, SLOW_SEND_MS);
+    try {
+      return await this.#queue.run(() => this.#runSend(pending, findDestination));
+    } finally {
+      clearTimeout(timer);
+      this.onChange();
+      this.synchronize();
+    }
+  }
+
+  /** @param {string} key A file ID or the key of an upload. */
+  #isLeaving(key) {
+    return (
+      this.#removedKeys.has(key) || this.pendingSends.some(({ fileKeys }) => fileKeys.has(key))
+    );
   }
 
   /**
-   * @param {CompositionFields} fields
-   * @param {string} groupId
+   * @param {PendingSend} pending
+   * @param {(parent: string | null) => Promise<string>} findDestination
    */
-  async #sendFields(fields, groupId) {
-    const file_ids = this.files.map(({ file_id }) => file_id);
-    const request = { ...fields, text: fields.text.trim(), file_ids, group_id: groupId };
-    const json = JSON.stringify(request);
-    if (json !== this.#failedSend.json) {
-      this.#failedSend = { json, idempotencyKey: crypto.randomUUID() };
+  async #runSend(pending, findDestination) {
+    // The refusal of an earlier send has returned this one to the composer.
+    if (!this.pendingSends.includes(pending)) return false;
+    const { key, fields, fileKeys } = pending;
+    try {
+      if (this.#uploads.some((upload) => fileKeys.has(upload.key))) {
+        throw new Error("Remove the file that could not be attached");
+      }
+      await this.#confirmSave();
+      await this.#repeatUntilAnswered({
+        ...fields,
+        text: fields.text.trim(),
+        file_ids: this.#files.map(({ file_id }) => file_id).filter((id) => fileKeys.has(id)),
+        group_id: await findDestination(fields.parent),
+        idempotency_key: key,
+        expected_version: this.#storedVersion,
+      });
+    } catch (error) {
+      // Later sends return too, because they must not overtake this one.
+      const returned = this.pendingSends.splice(0).map((send) => send.fields);
+      this.fields = [...returned, this.fields].reduce(joinFields);
+      const cause = hasErrorCode(error, "conflict") ? CONFLICT_TEXT : formatError(error);
+      this.error = `Not sent. ${cause}`;
+      return false;
     }
-    const idempotency_key = this.#failedSend.idempotencyKey;
-    await this.#api.sendComposition(this.#groupId, { ...request, idempotency_key });
-    this.#failedSend.json = this.error = "";
-    this.#adopt({ ...EMPTY_FIELDS, files: [] }, fields);
+    this.pendingSends.shift();
+    this.error = this.#storedVersion = "";
+    this.#storedFields = EMPTY_FIELDS;
+    this.#setFiles(this.#files.filter(({ file_id }) => !fileKeys.has(file_id)));
+    return true;
+  }
+
+  /**
+   * Only the device's answer to the same idempotency key tells whether a lost request has arrived.
+   * @param {Parameters<Api["sendComposition"]>[1]} request
+   */
+  async #repeatUntilAnswered(request) {
+    for (let isRepetition = false; ; isRepetition = true) {
+      try {
+        return await this.#api.sendComposition(this.#groupId, request);
+      } catch (error) {
+        // A device that has restarted refuses the token before it looks at the key.
+        const isUnanswered = isRepetition && hasErrorCode(error, "unauthorized");
+        if (!isOutcomeUnknown(error) && !isUnanswered) throw error;
+        this.error = `Not confirmed; it may have been sent. This tab keeps trying. ${formatError(error)}`;
+        this.onChange();
+        await sleep(RETRY_INTERVAL_MS);
+      }
+    }
   }
 
   async #synchronize() {
+    // The device keeps the input of a pending send until it has stored the message.
+    if (this.pendingSends.length > 0) return;
     try {
-      if (!this.#isLoaded || isEqual(this.fields, this.#storedFields)) {
-        this.#adopt(await this.#api.getComposition(this.#groupId), this.#storedFields);
-        this.#isLoaded = true;
-      }
+      if (isEqual(this.fields, this.#storedFields)) await this.#readStored();
       await this.#saveFields();
       if (this.error === this.#saveError) this.error = "";
     } catch (error) {
@@ -196,27 +308,56 @@ export class Composition {
     this.onChange();
   }
 
+  async #readStored() {
+    await this.#confirmSave();
+    const stored = await this.#api.getComposition(this.#groupId);
+    // A send that began meanwhile must meet the version that its user saw.
+    if (this.pendingSends.length === 0) this.#adopt(stored);
+  }
+
+  /** Stores the user's edits, merged with those of other clients. */
   async #saveFields() {
-    const { fields } = this;
-    if (isEqual(fields, this.#storedFields)) return;
-    await this.#api.saveComposition(this.#groupId, fields);
-    this.#storedFields = fields;
+    await this.#confirmSave();
+    while (this.pendingSends.length === 0 && !isEqual(this.fields, this.#storedFields)) {
+      this.#unconfirmedFields = this.fields;
+      if (await this.#confirmSave()) return;
+      await this.#readStored();
+    }
+  }
+
+  /** Sends the unconfirmed save, and returns false if another client has changed the composition. */
+  async #confirmSave() {
+    const fields = this.#unconfirmedFields;
+    if (!fields) return true;
+    try {
+      const stored = await this.#api.saveComposition(this.#groupId, fields, this.#storedVersion);
+      this.#storedFields = fields;
+      this.#storedVersion = stored.version;
+      this.#unconfirmedFields = null;
+      return true;
+    } catch (error) {
+      if (isOutcomeUnknown(error) || hasErrorCode(error, "unauthorized")) throw error;
+      this.#unconfirmedFields = null;
+      if (hasErrorCode(error, "conflict")) return false;
+      throw error;
+    }
   }
 
   /**
-   * Takes the device's state, and keeps what the user has changed since `base`.
+   * Takes the device's state, and keeps what the user has changed since the last one.
    * @param {StoredComposition} stored
-   * @param {CompositionFields} base
    */
-  #adopt({ files, text, parent, urgent, location }, base) {
-    this.#storedFields = { text, parent, urgent, location };
-    this.fields = mergeFields(base, this.fields, this.#storedFields);
+  #adopt({ files, version, text, parent, urgent, location, excluded_user_ids }) {
+    const storedFields = { text, parent, urgent, location, excluded_user_ids };
+    this.fields = mergeFields(this.#storedFields, this.fields, storedFields);
+    this.#storedFields = storedFields;
+    this.#storedVersion = version;
     this.#setFiles(files);
   }
 
   /** @param {StoredFile[]} files */
   #setFiles(files) {
-    this.files = files;
+    this.#files = files;
     const isStored = (/** @type {string} */ id) => files.some(({ file_id }) => file_id === id);
     this.#originals = new Map([...this.#originals].filter(([fileId]) => isStored(fileId)));
     this.onChange();
@@ -234,17 +375,18 @@ export class Composition {
     }
     const stored = await this.#api.addCompositionFile(this.#groupId, file, keepsMetadata);
     this.#originals.set(stored.file_id, original);
-    this.files = [...this.files, stored];
+    this.#files = [...this.#files, stored];
+    return stored.file_id;
   }
 
   /** @param {string} key */
   async #deleteFile(key) {
-    if (this.files.some(({ file_id }) => file_id === key)) {
+    if (this.#files.some(({ file_id }) => file_id === key)) {
       await this.#api.deleteCompositionFile(this.#groupId, key);
     }
-    this.uploads = this.uploads.filter((upload) => upload.key !== key);
+    this.#uploads = this.#uploads.filter((upload) => upload.key !== key);
     if (this.error !== this.#saveError) this.error = "";
-    this.#setFiles(this.files.filter(({ file_id }) => file_id !== key));
+    this.#setFiles(this.#files.filter(({ file_id }) => file_id !== key));
   }
 }
 
@@ -259,6 +401,23 @@ function hasContent({ text, location }) {
  */
 function isEqual(first, second) {
   return JSON.stringify(first) === JSON.stringify(second);
+}
+
+/**
+ * Joins two inputs into one. A second location becomes text, because a message has at most one.
+ * @param {CompositionFields} first
+ * @param {CompositionFields} second
+ * @returns {CompositionFields}
+ */
+function joinFields(first, second) {
+  const position = first.location && second.location && formatPosition(second.location);
+  return {
+    text: [first.text, second.text, position].filter(Boolean).join("\n"),
+    parent: first.parent ?? second.parent,
+    urgent: first.urgent || second.urgent,
+    location: first.location ?? second.location,
+    excluded_user_ids: [...new Set([...first.excluded_user_ids, ...second.excluded_user_ids])],
+  };
 }
 
 /**
@@ -281,5 +440,6 @@ export function mergeFields(base, local, stored) {
     parent: pickValue("parent"),
     urgent: pickValue("urgent"),
     location: pickValue("location"),
+    excluded_user_ids: pickValue("excluded_user_ids"),
   };
 }

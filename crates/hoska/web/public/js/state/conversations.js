@@ -1,5 +1,7 @@
 /** @file Derives the conversations that the user sees from the device's groups. */
 
+import { isNewer } from "./history.js";
+
 /** @import {GroupSummary, Member, Message} from "../model.js" */
 
 /**
@@ -51,7 +53,7 @@ export function buildConversations(groups, ownUserId) {
   const conversations = [...merged.values()].map((groups) => {
     const [primary] = groups;
     const peer = findPeer(primary);
-    const lastMessages = groups.flatMap((group) => group.lastMessage ?? []);
+    const lastMessages = groups.map((group) => group.lastMessage);
     return {
       id: primary.group_id,
       title: peer?.name || primary.name || "Unnamed conversation",
@@ -65,7 +67,7 @@ export function buildConversations(groups, ownUserId) {
       urgentCount: groups.reduce((sum, group) => sum + group.urgent_count, 0),
       members: primary.members,
       groups,
-      lastMessage: lastMessages.sort((a, b) => b.sent_at_ms - a.sent_at_ms)[0] ?? null,
+      lastMessage: lastMessages.reduce((a, b) => (isNewer(b, a) ? b : a)),
       lastSequence: Math.max(...groups.map((group) => group.last_sequence)),
     };
   });

@@ -91,8 +91,8 @@ function countRows(messages) {
 }
 
 /**
- * Interleaves groups by their authors' clocks, and keeps the order within each. The result stops
- * where a group has unloaded messages, because those might belong next.
+ * Interleaves groups, and keeps the order within each. The result stops where a group has unloaded
+ * messages, because those might belong next.
  * @param {Pick<MessageWindow, "messages" | "hasOlder">[]} histories
  * @returns {Message[]} Oldest first.
  */
@@ -101,11 +101,23 @@ export function mergeHistories(histories) {
   const sources = histories.map(({ messages, hasOlder }) => ({ rest: [...messages], hasOlder }));
   const merged = [];
   while (!sources.some(({ rest, hasOlder }) => hasOlder && rest.length === 0)) {
-    const getTime = (/** @type {Message[]} */ rest) => rest.at(-1)?.sent_at_ms ?? -1;
-    const newest = sources.reduce((a, b) => (getTime(b.rest) > getTime(a.rest) ? b : a));
+    const newest = sources.reduce((a, b) => (isNewer(b.rest.at(-1), a.rest.at(-1)) ? b : a));
     const message = newest.rest.pop();
     if (!message) break;
     merged.push(message);
   }
   return merged.reverse();
+}
+
+/**
+ * Compares messages of different groups without comparing two users' clocks. What this device sent
+ * follows what it had received by then, and precedes the rest.
+ * @param {Message | null | undefined} message
+ * @param {Message | null | undefined} other
+ */
+export function isNewer(message, other) {
+  if (!message || !other) return !!message;
+  const hasOwnMessage = !!(message.operation_id ?? other.operation_id);
+  const timeDifference = hasOwnMessage ? 0 : message.sent_at_ms - other.sent_at_ms;
+  return (timeDifference || message.sequence - other.sequence) > 0;
 }

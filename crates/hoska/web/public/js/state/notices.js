@@ -67,6 +67,10 @@ export function describeConnection({ failure, health, isRevoked }) {
     const detail = "Start it again and open its new link. Nothing that you sent is lost.";
     return { key, tone: "danger", title: "Hoska is not running", detail };
   }
+  if (failure?.code === "unresponsive") {
+    const detail = "This page may lack new messages, urgent ones too.";
+    return { key, tone: "danger", title: "Hoska is not responding", detail };
+  }
   if (failure || !health) {
     return { key, tone: "danger", title: "The device has failed", detail: failure?.message ?? "" };
   }

@@ -1,7 +1,7 @@
 /** @file The state of the device as a whole, kept current from the feed and by polling. */
 
-import { ApiError } from "../api.js";
-import { coalesceRuns, sleep } from "../tasks.js";
+import { ApiError, createTimeoutError } from "../api.js";
+import { coalesceRuns, mapConcurrently, sleep } from "../tasks.js";
 import { Composition } from "./composition.js";
 import { buildConversations } from "./conversations.js";
 
@@ -12,6 +12,10 @@ import { buildConversations } from "./conversations.js";
 /** Receipts, held events, connectivity and other clients' read marks have no feed entries. */
 const POLL_INTERVAL_MS = 1000;
 const MIN_REFRESH_INTERVAL_MS = 100;
+/** After this long without progress, a refresh no longer vouches for what the page shows. */
+const STALL_TIMEOUT_MS = 6000;
+/** Browsers have six connections per origin, and fail requests when too many wait for one. */
+const MAX_CONCURRENT_READS = 3;
 const FORMER_MEMBERSHIPS = ["removed", "device_revoked"];
 
 /** @typedef {{connectivity: Model.Connectivity, status: Model.Status, missing: Model.Missing[]}} Health */
@@ -51,6 +55,8 @@ export class Store {
    */
   #compositions = new Map();
   #isFollowingFeed = false;
+  /** @type {ReturnType<typeof setTimeout> | undefined} */
+  #stallTimer;
 
   /** Reads the device's state again. Call it after a write. */
   reload = coalesceRuns(() => this.#refresh(), MIN_REFRESH_INTERVAL_MS);
@@ -72,6 +78,10 @@ export class Store {
     return [...this.#compositions.values()].some((composition) => composition.hasUnsavedInput);
   }
 
+  listUnsavedTexts() {
+    return [...this.#compositions.values()].flatMap((it) => it.listUnsavedTexts());
+  }
+
   start() {
     setInterval(() => document.hidden || this.reload(), POLL_INTERVAL_MS);
     document.addEventListener("visibilitychange", () => this.reload());
@@ -87,7 +97,9 @@ export class Store {
 
   /** @param {Conversation} conversation */
   getComposition({ id, groups }) {
-    const groupId = groups.find((group) => group.has_composition)?.group_id ?? id;
+    const isInUse = (/** @type {Group} */ group) => this.#compositions.get(group.group_id)?.isInUse;
+    const groupId =
+      (groups.find(isInUse) ?? groups.find((it) => it.has_composition))?.group_id ?? id;
     const composition = this.#compositions.get(groupId) ?? new Composition(this.api, groupId);
     this.#compositions.set(groupId, composition);
     return composition;
@@ -111,7 +123,16 @@ export class Store {
     await this.reload();
   }
 
+  #restartStallTimer() {
+    clearTimeout(this.#stallTimer);
+    this.#stallTimer = setTimeout(() => {
+      this.failure = createTimeoutError();
+      this.changeListeners.forEach((listener) => listener());
+    }, STALL_TIMEOUT_MS);
+  }
+
   async #refresh() {
+    this.#restartStallTimer();
     try {
       const [connectivity, status] = await Promise.all([
         this.api.getConnectivity(),
@@ -139,6 +160,8 @@ export class Store {
       if (!(error instanceof ApiError)) throw error;
       this.failure = error;
       this.#groups.clear();
+    } finally {
+      clearTimeout(this.#stallTimer);
     }
     this.changeListeners.forEach((listener) => listener());
   }
@@ -150,8 +173,8 @@ export class Store {
     const summaries = identity.user_id ? await this.api.listGroups() : [];
     const hasUrgentMark = summaries.some((summary) => summary.urgent_count > 0);
     const urgent = hasUrgentMark ? await this.api.listUrgent(1) : { count: 0, messages: [] };
-    const groups = await Promise.all(
-      summaries.map((summary) => this.#readGroup(summary, staleGroupIds.has(summary.group_id))),
+    const groups = await mapConcurrently(summaries, MAX_CONCURRENT_READS, (summary) =>
+      this.#readGroup(summary, staleGroupIds.has(summary.group_id)),
     );
     this.identity = identity;
     this.urgent = urgent;
@@ -169,6 +192,7 @@ export class Store {
     const cached = isStale ? undefined : this.#groups.get(group_id);
     if (cached?.last_sequence === last_sequence) return { ...cached, ...summary };
 
+    this.#restartStallTimer();
     // New messages may be ones that were missed.
     const { members, missed_count } =
       cached?.missed_count === 0 ? cached : await this.api.getGroup(group_id);

@@ -46,6 +46,8 @@ export class Thread {
    */
   #pendingJump;
   #isWindowStale = true;
+  /** Whether `window` is about to be replaced by one that has been read already. */
+  #isRefreshing = false;
   /** @type {string | undefined} */
   #windowAnchorId;
   /** @type {Map<string, Operation>} */
@@ -106,12 +108,12 @@ export class Thread {
   }
 
   /**
-   * Returns the progress of a message of this device, or null if it came from another.
+   * Returns the progress of a message of this device, or null if the device has no send for it.
    * @param {Message} message
    * @returns {Pick<Operation, "state" | "relays" | "error"> | null}
    */
-  getSendProgress({ author_device_id, event_id }) {
-    if (author_device_id !== this.#store.identity?.device_id) return null;
+  getSendProgress({ operation_id, event_id }) {
+    if (!operation_id) return null;
     const state = this.#isOutboxComplete ? "saved" : "sealed";
     return this.#unsavedEvents.get(event_id) ?? { state, relays: [], error: null };
   }
@@ -169,13 +171,16 @@ export class Thread {
   #handleEntries = (/** @type {FeedEntry[]} */ entries) => {
     const groupIds = this.conversation.groups.map((group) => group.group_id);
     // An acknowledgment is a notice, whose entry names neither the group nor the message.
-    const awaitsNotice = this.window.messages.some(
-      ({ recipient_count, acknowledged_by }) => acknowledged_by.length < (recipient_count ?? 0),
-    );
+    const awaitsNotice =
+      this.#isRefreshing ||
+      this.window.messages.some(
+        ({ recipient_count, acknowledged_by }) => acknowledged_by.length < (recipient_count ?? 0),
+      );
     for (const { kind, change, group_id, event_id } of entries) {
       const isRelevant = kind === "notice" ? awaitsNotice : groupIds.includes(group_id ?? "");
       if (isRelevant && kind !== "chunk") this.#isWindowStale = true;
-      if (change === "flagged") this.#parents.delete(event_id);
+      // A readmission makes a parent readable, with a second entry.
+      if (change === "flagged" || change === "applied") this.#parents.delete(event_id);
     }
   };
 
@@ -186,6 +191,7 @@ export class Thread {
     const isStale =
       this.#isWindowStale || formatCounts(conversation) !== formatCounts(this.conversation);
     this.#isWindowStale = false;
+    this.#isRefreshing = isStale || !!jump;
     try {
       const destination = jump === "first-unread" ? await this.#findFirstUnread(groups) : jump;
       const loaded = destination || isStale ? await this.#readWindow(groups, destination) : null;
@@ -206,6 +212,7 @@ export class Thread {
       if (this.#pendingJump === jump) this.#pendingJump = null;
       this.conversation = conversation;
       this.drafts = operations.filter((operation) => operation.event_id === null);
+      if (groups.length > 1) this.drafts.sort((a, b) => (a.sent_at_ms ?? 0) - (b.sent_at_ms ?? 0));
       this.#unsavedEvents = new Map(operations.map((item) => [item.event_id ?? "", item]));
       this.#isOutboxComplete = operations.length < MAX_LIST_LENGTH;
       this.#onChange(destination);
@@ -213,6 +220,8 @@ export class Thread {
       this.#isWindowStale = true;
       if (hasErrorCode(error, "not_found")) this.#pendingJump = { message: null };
       throw error;
+    } finally {
+      this.#isRefreshing = false;
     }
   }
 

@@ -2,7 +2,8 @@
 
 import { openNewConversationDialog } from "../dialogs/new-conversation.js";
 import { openOwnContactDialog } from "../dialogs/account.js";
-import { createBox, createElement } from "../dom.js";
+import { closeUnprotectedDialogs } from "../dialogs/dialog.js";
+import { createBox, createElement, createParagraph } from "../dom.js";
 import { ConversationView } from "./conversation.js";
 import { MembershipBar } from "./membership-bar.js";
 import { createQrCard } from "./qr-code.js";
@@ -78,7 +79,12 @@ export class App {
     if (failure?.code === "unauthorized") {
       const command = createElement("code", {}, "hoska web --data-dir DIRECTORY");
       const text = "Every start of the device has a new link. This command prints it:";
-      this.#showScreen("expired", () => [createPanel("Open the current link", text, command)]);
+      this.#showScreen("expired", () => {
+        const texts = this.#store.listUnsavedTexts().map(createParagraph);
+        const hint = "Only this tab may have the text below. Open the link here to keep it.";
+        const heading = texts.length > 0 && createElement("p", { className: "error" }, hint);
+        return [createPanel("Open the current link", text, command, heading, ...texts)];
+      });
     } else if (!identity) {
       const text = failure?.message ?? "";
       if (failure) this.#showScreen("failed", () => [createPanel("Hoska cannot start", text)]);
@@ -116,6 +122,8 @@ export class App {
     const destination = hasGroup(this.#destination?.message?.group_id) ? this.#destination : null;
     this.#destination = null;
     if (!hasGroup(this.#view?.groupId) && (conversation || this.#view)) {
+      // They belong to the conversation that is no longer shown, as after the browser's Back.
+      if (this.#view) closeUnprotectedDialogs();
       this.#view?.close();
       this.#view = conversation
         ? new ConversationView(this.#store, conversation, destination)

@@ -16,7 +16,7 @@ import { createButton, createIconButton, createLines } from "./widgets.js";
 /**
  * A card above the text field.
  * @typedef {object} Extra
- * @property {string} key `parent`, `location`, a file ID or the key of an upload.
+ * @property {string} key `parent`, `location`, `order`, a file ID or the key of an upload.
  * @property {IconName} icon
  * @property {string} noun What the card's button removes.
  * @property {string} title
@@ -38,6 +38,8 @@ export class Composer {
   #extras = new KeyedList(this.#extraList, (/** @type {Extra} */ extra) =>
     this.#renderExtra(extra),
   );
+  #pendingList = createBox("composer-pending");
+  #pendingRows = new KeyedList(this.#pendingList, renderPendingSend);
   #error = createElement("div", { className: "error", role: "alert" });
   #urgentButton = createIconButton("alert", "Urgent", () => {
     this.#composition.edit({ urgent: !this.#composition.fields.urgent });
@@ -74,15 +76,25 @@ export class Composer {
       createBox("composer-input", this.#input, this.#urgentButton),
       this.#sendButton,
     );
-    this.element = createBox("composer", this.#error, this.#extraList, controls);
-    this.#composition.onChange = () => this.update();
-    store.changeListeners.add(this.#composition.synchronize);
-    this.#composition.synchronize();
-    this.update();
+    this.element = createBox("composer", this.#error, this.#pendingList, this.#extraList, controls);
+    store.changeListeners.add(this.#handleStoreChange);
+    this.#handleStoreChange();
   }
 
+  /** A direct conversation has a composition in each of its groups, and shows the one in use. */
+  #handleStoreChange = () => {
+    const conversation = this.#store.findConversation(this.#thread.conversation.id);
+    if (conversation && !this.#composition.isInUse) {
+      this.#composition.onChange = () => {};
+      this.#composition = this.#store.getComposition(conversation);
+    }
+    this.#composition.onChange = () => this.update();
+    this.#composition.synchronize();
+    this.update();
+  };
+
   close() {
-    this.#store.changeListeners.delete(this.#composition.synchronize);
+    this.#store.changeListeners.delete(this.#handleStoreChange);
     this.#composition.onChange = () => {};
   }
 
@@ -111,10 +123,14 @@ export class Composer {
   }
 
   update() {
-    const { fields, error, isEmpty } = this.#composition;
+    const { fields, isEmpty, hasUnsavedInput, pendingSends } = this.#composition;
+    const { failure } = this.#store;
+    const error =
+      this.#composition.error ||
+      (failure && hasUnsavedInput ? `Only this tab has your text. ${failure.message}` : "");
     const { canSend } = this.#thread.conversation;
     // A former member can still copy what it had typed.
-    this.element.hidden = !canSend && isEmpty;
+    this.element.hidden = !canSend && isEmpty && pendingSends.length === 0;
     if (this.#input.value !== fields.text) this.#input.value = fields.text;
     this.#input.placeholder = fields.urgent ? "Urgent message" : "Message";
     this.#fitInput();
@@ -123,6 +139,9 @@ export class Composer {
     this.#sendButton.disabled = isEmpty || !canSend;
     if (this.#error.textContent !== error) this.#error.textContent = error;
     this.#extras.update(this.#listExtras());
+    this.#pendingRows.update(
+      pendingSends.flatMap(({ key, fields, isSlow }) => (isSlow ? { key, text: fields.text } : [])),
+    );
   }
 
   /** The composer keeps its height meanwhile, because a change would scroll the timeline. */
@@ -149,6 +168,11 @@ export class Composer {
       const [title, detail] = [formatPosition(fields.location), formatAccuracy(fields.location)];
       extras.push({ key: "location", icon: "pin", noun: "the location", title, detail });
     }
+    if (fields.excluded_user_ids.length > 0) {
+      const title = "Written before a change of the members";
+      const detail = "Whoever you added after it cannot read it.";
+      extras.push({ key: "order", icon: "lock", noun: "the restriction", title, detail });
+    }
     for (const { file_id, name, size } of files) {
       extras.push({
         key: file_id,
@@ -169,10 +193,12 @@ export class Composer {
   /** @param {Extra} extra */
   #renderExtra({ key, icon, noun, title, detail, isFailed, isPending }) {
     const composition = this.#composition;
-    const remove = () =>
-      key === "parent" || key === "location"
+    const remove = () => {
+      if (key === "order") return composition.edit({ excluded_user_ids: [] });
+      return key === "parent" || key === "location"
         ? composition.edit({ [key]: null })
         : composition.removeFile(key);
+    };
     const original = composition.findOriginalPhoto(key);
     const chooseOriginal = (/** @type {File} */ photo) =>
       openOriginalPhotoDialog(photo, (keepsMetadata) =>
@@ -210,4 +236,10 @@ export class Composer {
     this.#onSend();
     await this.#store.reload();
   }
+}
+
+/** @param {{key: string, text: string}} send */
+function renderPendingSend({ text }) {
+  const lines = createLines("Waiting for the device", text && createText("", text));
+  return createBox("card", createIcon("clock"), lines);
 }

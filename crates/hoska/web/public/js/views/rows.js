@@ -1,6 +1,6 @@
 /** @file Describes each row of a timeline as a plain value, from which message.js renders it. */
 
-import { abbreviateId, formatDay, isSameDay, summarizeMessage } from "../format.js";
+import { formatDay, formatUserName, isSameDay, summarizeMessage } from "../format.js";
 import { findPartitionPoint } from "../search.js";
 
 /** @import {Message, MessageReference, Operation} from "../model.js" */
@@ -162,15 +162,9 @@ export class RowBuilder {
     };
   }
 
-  /**
-   * Anyone can choose any name, so a name that another member has too gets the user's ID.
-   * @param {Message} message
-   */
+  /** @param {Message} message */
   #formatAuthor({ author_name, author_user_id }) {
-    const isAmbiguous = this.#thread.conversation.members.some(
-      ({ name, user_id }) => name === author_name && user_id !== author_user_id,
-    );
-    return isAmbiguous ? `${abbreviateId(author_user_id)} ${author_name}` : author_name;
+    return formatUserName(author_user_id, author_name, this.#thread.conversation.members);
   }
 
   /**

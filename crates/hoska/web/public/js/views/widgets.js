@@ -1,6 +1,7 @@
 /** @file Small elements that several views share. */
 
 import { createBox, createElement } from "../dom.js";
+import { suspendClicks } from "./double-clicks.js";
 import { createIcon } from "./icons.js";
 import { showToast } from "./toast.js";
 
@@ -18,8 +19,16 @@ const NOTICE_ICONS = { expired: "clock", imports: "upload", transfer: "file" };
  * @param {{icon?: IconName, className?: string}} options
  */
 export function createButton(label, onclick, { icon, className = "button" } = {}) {
-  const properties = { type: /** @type {const} */ ("button"), className, onclick };
-  return createElement("button", properties, icon && createIcon(icon), label);
+  const properties = { type: /** @type {const} */ ("button"), className };
+  const button = createElement("button", properties, icon && createIcon(icon), label);
+  button.onclick = async () => {
+    // The action of a row can remove it, which moves its neighbors.
+    const isInRow = !!button.closest("li, .card");
+    const action = onclick();
+    if (isInRow) suspendClicks(action);
+    await action;
+  };
+  return button;
 }
 
 /**

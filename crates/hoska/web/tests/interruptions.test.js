@@ -1,0 +1,260 @@
+/** @file Slow and lost responses, restarts, a second window, double clicks and the browser's Back. */
+
+import assert from "node:assert/strict";
+import {
+  clickButton,
+  delayRequests,
+  findComposerInput,
+  findRow,
+  openConversation,
+  openConversationPage,
+  sendText,
+  showConversationList,
+} from "./support/actions.js";
+import { testEachScreen } from "./support/fixture.js";
+import { waitUntil } from "./support/processes.js";
+
+/** @import {Locator, Page} from "playwright-core" */
+/** @import {Operation} from "../public/js/model.js" */
+/** @import {Device} from "./support/processes.js" */
+
+/**
+ * @param {Device} device
+ * @param {string} groupId
+ * @returns {Promise<Operation[]>}
+ */
+async function listOperations(device, groupId) {
+  return (await device.call("GET", `groups/${groupId}/operations`)).operations;
+}
+
+/**
+ * @param {Device} device
+ * @param {string} groupId
+ * @param {string} text
+ */
+function waitForStoredText(device, groupId, text) {
+  return waitUntil(
+    `the device has "${text}"`,
+    async () => (await device.call("GET", `groups/${groupId}/composition`)).text === text,
+  );
+}
+
+/**
+ * Presses `button`, and returns whether another button takes the pointer at the moment that one
+ * appears or `button` disappears. The page measures it, so the test's own speed does not matter.
+ * @param {Locator} button
+ * @param {string} selector The buttons that a second click must not reach.
+ */
+function isSecondClickAccepted(button, selector) {
+  return button.evaluate(
+    (element, selector) =>
+      new Promise((resolve) => {
+        const known = [...document.querySelectorAll(selector)];
+        new MutationObserver(() => {
+          const others = [...document.querySelectorAll(selector)].filter((it) => it !== element);
+          if (element.isConnected && others.every((it) => known.includes(it))) return;
+          resolve(others.some((it) => getComputedStyle(it).pointerEvents !== "none"));
+        }).observe(document.body, { childList: true, subtree: true });
+        /** @type {HTMLElement} */ (element).click();
+      }),
+    selector,
+  );
+}
+
+/**
+ * Makes the page lose the response to its next request whose path contains `pathPart`.
+ * @param {Page} page
+ * @param {string} method
+ * @param {string} pathPart
+ */
+function loseNextResponse(page, method, pathPart) {
+  return page.evaluate(
+    ([method, pathPart]) => {
+      const { fetch } = window;
+      window.fetch = async (url, options) => {
+        if (options?.method !== method || !`${url}`.includes(pathPart)) return fetch(url, options);
+        window.fetch = fetch;
+        await fetch(url, options);
+        throw new TypeError("the connection was closed");
+      };
+    },
+    [method, pathPart],
+  );
+}
+
+testEachScreen("typing during a send starts a message with the urgency shown", async (fixture) => {
+  const { bao, groupId } = await fixture.startGroup();
+  const page = await openConversationPage(fixture, bao);
+  const releaseSends = await delayRequests(page, "POST", "/send");
+  const urgentButton = page.getByRole("button", { name: "Urgent", exact: true });
+  for (const text of ["Send 20 trucks", "5 boats too"]) {
+    if ((await urgentButton.getAttribute("aria-pressed")) !== "true") await urgentButton.click();
+    await findComposerInput(page).focus();
+    await page.keyboard.type(text);
+    await page.keyboard.press("Home");
+    await page.keyboard.press("Control+Enter");
+  }
+  await releaseSends();
+  await waitUntil("both are queued", async () => (await listOperations(bao, groupId)).length === 2);
+  assert.deepEqual(
+    (await listOperations(bao, groupId)).map(({ text, urgent }) => [text, urgent]),
+    [
+      ["Send 20 trucks", true],
+      ["5 boats too", true],
+    ],
+  );
+});
+
+testEachScreen("a lost response neither denies a send nor hides the next", async (fixture) => {
+  const { bao, groupId } = await fixture.startGroup();
+  const page = await openConversationPage(fixture, bao);
+  await loseNextResponse(page, "PUT", "/composition");
+  await findComposerInput(page).fill("Y");
+  await waitForStoredText(bao, groupId, "Y");
+  await findComposerInput(page).fill("Yes");
+  await waitForStoredText(bao, groupId, "Yes");
+  await loseNextResponse(page, "POST", "/send");
+  await sendText(page, "Yes");
+  await page.locator(".composer .error:empty").waitFor({ state: "attached" });
+  await findComposerInput(page).fill("Yes");
+  await clickButton(page, "Send");
+  await findRow(page, "Yes").nth(1).waitFor();
+  assert.equal((await listOperations(bao, groupId)).length, 2);
+});
+
+testEachScreen(
+  "a window with an outdated composition overwrites and repeats nothing",
+  async (fixture) => {
+    const { bao, groupId } = await fixture.startGroup();
+    const path = `groups/${groupId}/composition`;
+    const page = await openConversationPage(fixture, bao);
+    await findComposerInput(page).fill("42");
+    await waitForStoredText(bao, groupId, "42");
+    const releaseSaves = await delayRequests(page, "PUT", "/composition");
+    await clickButton(page, "Urgent");
+    await bao.call("PUT", path, { text: "42 tents" });
+    await releaseSaves();
+    await waitUntil("the urgency is stored", async () => (await bao.call("GET", path)).urgent);
+    assert.equal((await bao.call("GET", path)).text, "42 tents");
+
+    const releaseSends = await delayRequests(page, "POST", "/send");
+    await clickButton(page, "Send");
+    await bao.call("POST", `${path}/send`, { text: "42 tents" });
+    await releaseSends();
+    await page.getByRole("alert").getByText("Another window").waitFor();
+    assert.equal((await listOperations(bao, groupId)).length, 1);
+  },
+);
+
+testEachScreen("text survives a restart on the same port", async (fixture) => {
+  const { bao, groupId } = await fixture.startGroup();
+  const page = await openConversationPage(fixture, bao);
+  await findComposerInput(page).waitFor();
+  await bao.stop();
+  await findComposerInput(page).fill("North 42");
+  await bao.restart({ isOffline: true, keepsPort: true });
+  await page.getByText("Open the current link").waitFor();
+  await page.getByText("North 42").waitFor();
+  await page.evaluate((token) => void (location.hash = `token=${token}`), bao.token);
+  await waitForStoredText(bao, groupId, "North 42");
+  assert.equal(await findComposerInput(page).inputValue(), "North 42");
+});
+
+testEachScreen("a device that does not respond is reported", async (fixture) => {
+  const { bao } = await fixture.startGroup();
+  const page = await openConversationPage(fixture, bao);
+  const releaseRequests = await delayRequests(page, "GET", "/status");
+  const notice = page.getByRole("main").getByText("Hoska is not responding");
+  await notice.waitFor();
+  await releaseRequests();
+  await notice.waitFor({ state: "detached" });
+});
+
+testEachScreen("a restored device does not call its imported message Saved", async (fixture) => {
+  const { bao, groupId } = await fixture.startGroup();
+  const restoreBackup = await bao.createBackup();
+  await bao.sendTexts(groupId, ["We need water"]);
+  const lines = await bao.exportLines();
+  await restoreBackup();
+  await bao.importLines(lines);
+  const row = findRow(await openConversationPage(fixture, bao), "We need water");
+  await row.waitFor();
+  assert.equal(await row.getByText("Saved").count(), 0);
+});
+
+testEachScreen("a new member does not read an edited draft that preceded it", async (fixture) => {
+  const { amina, groupId } = await fixture.startGroup();
+  const [dana] = await fixture.startOfflineDevices(["Dana"]);
+  await amina.sendTexts(groupId, ["Not for Dnaa"]);
+  const contacts = [(await dana.getIdentity()).contact];
+  await amina.call("POST", `groups/${groupId}/members`, { contacts });
+  await amina.sendTexts(groupId, ["Welcome"]);
+  const page = await openConversationPage(fixture, amina);
+  await findRow(page, "Not for Dnaa").getByRole("button", { name: "Edit" }).click();
+  await findRow(page, "Not for Dnaa").waitFor({ state: "detached" });
+  await waitUntil("the composer has the draft", () => findComposerInput(page).inputValue());
+  await sendText(page, "Not for Dana");
+  await dana.importFrom(amina);
+  assert.deepEqual(
+    (await dana.listMessages(groupId)).map(({ text }) => text),
+    ["Welcome"],
+  );
+});
+
+testEachScreen(
+  "two groups of one pair share a composition, and Edit keeps a parent",
+  async (fixture) => {
+    const devices = await fixture.startOfflineDevices(["Amina", "Bao"]);
+    const sides = [];
+    for (const [index, device] of devices.entries()) {
+      const groupId = await device.createGroup("Direct", [devices[1 - index]], true);
+      await device.sendTexts(groupId, [`Question ${index}`]);
+      await device.exportLines();
+      sides.push({ device, groupId, text: `Question ${index}`, name: ["Amina", "Bao"][index] });
+    }
+    const [user, peer] = sides.sort((a, b) => (a.groupId < b.groupId ? -1 : 1));
+    await user.device.importFrom(peer.device);
+    const page = await openConversationPage(fixture, user.device, peer.name);
+    await findRow(page, peer.text).getByRole("button", { name: "Reply" }).click();
+    await sendText(page, "Yse");
+    await clickButton(page, "Edit");
+    await waitUntil("the composer has the draft", () => findComposerInput(page).inputValue());
+    await sendText(page, "Yes");
+    assert.notEqual((await listOperations(user.device, peer.groupId)).at(-1)?.parent ?? null, null);
+
+    await user.device.call("PUT", `groups/${peer.groupId}/composition`, { text: "Other tab" });
+    await waitUntil(
+      "the composer has the other group's input",
+      async () => (await findComposerInput(page).inputValue()) === "Other tab",
+    );
+  },
+);
+
+testEachScreen("the second click of a double click reaches no other button", async (fixture) => {
+  const { amina, groupId } = await fixture.startGroup();
+  await amina.sendTexts(groupId, ["Insulin for 12", "Wrong group"]);
+  const page = await openConversationPage(fixture, amina);
+  const cancelButton = findRow(page, "Wrong group").getByRole("button", { name: "Cancel" });
+  assert.equal(await isSecondClickAccepted(cancelButton, ".row button"), false);
+  await clickButton(page, "Members");
+  const closeButton = page.getByRole("button", { name: "Close the group" });
+  await page.getByRole("button", { name: "Remove" }).first().click({ trial: true });
+  assert.equal(await isSecondClickAccepted(closeButton, "dialog .button.is-destructive"), false);
+});
+
+testEachScreen("Back closes the dialogs of the conversation that it leaves", async (fixture) => {
+  const { amina, bao } = await fixture.startGroup();
+  await amina.createGroup("Flood response", [bao]);
+  const page = await openConversationPage(fixture, amina);
+  await showConversationList(page);
+  await openConversation(page, "Flood response");
+  await clickButton(page, "Members");
+  await clickButton(page, "Close the group");
+  await page
+    .getByRole("dialog", { name: "Close the group?" })
+    .getByText("Flood response")
+    .waitFor();
+  await page.evaluate(() => history.go(-2));
+  await page.getByRole("heading", { name: "Water" }).waitFor();
+  await waitUntil("no dialog is open", async () => (await page.locator("dialog").count()) === 0);
+});
