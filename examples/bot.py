@@ -30,10 +30,14 @@ def load_position(path: Path) -> int:
 
 async def answer_entry(device: hoska.Device, entry: hoska.FeedEntry) -> None:
     """Replies to the message of `entry` if it is the command."""
-    is_message = entry.change == hoska.Change.APPLIED and entry.kind == hoska.EventKind.MESSAGE
-    if not is_message or entry.is_duplicate or entry.group_id is None:
+    # A `flagged` entry can lift the mark of a message that was skipped.
+    is_new = entry.change in (hoska.Change.APPLIED, hoska.Change.FLAGGED) and not entry.is_duplicate
+    if not is_new or entry.kind != hoska.EventKind.MESSAGE or entry.group_id is None:
         return
-    message = await device.get_message(entry.group_id, entry.event_id)
+    try:
+        message = await device.get_message(entry.group_id, entry.event_id)
+    except hoska.HoskaError.NotFound:  # type: ignore[attr-defined]
+        return  # The user has deleted the conversation, whose feed entries remain.
     if message.after_removal or (message.text or "").strip().lower() != COMMAND:
         return
     answer = hoska.NewMessage(

@@ -1,7 +1,10 @@
 """The programs in examples/."""
 
+import runpy
 import subprocess
 import sys
+from types import SimpleNamespace
+from unittest.mock import AsyncMock
 
 import hoska
 
@@ -12,6 +15,7 @@ from support import (
     NetworkTestCase,
     create_group,
     wait_for_messages,
+    wait_until,
 )
 
 BATCH_LENGTH = 20
@@ -48,6 +52,37 @@ class ExamplesTest(NetworkTestCase):
         commands = [message.event_id for message in messages if message.text == "!ping"]
         parents = [message.parent for message in messages if message.text == "pong, Amina"]
         self.assertCountEqual(parents, commands)
+
+    async def test_bot_skips_a_deleted_conversation(self) -> None:
+        amina, bot = self.create_device("Amina"), self.create_device("Bot")
+        old_id = await create_group(amina, bot)
+        await amina.send_message(old_id, hoska.NewMessage(text="Hello"))
+        await wait_for_messages(bot, old_id, 1)
+        await bot.leave_group(old_id)
+
+        async def has_left() -> bool:
+            return not (await bot.get_group(old_id)).summary.is_member
+
+        await wait_until(has_left)
+        await bot.delete_conversation(old_id)
+        group_id = await create_group(amina, bot)
+        await bot.shutdown()
+        await amina.send_message(group_id, hoska.NewMessage(text="!ping"))
+        self.start_bot()
+        await wait_for_messages(amina, group_id, 2)
+
+    async def test_bot_answers_a_command_whose_mark_is_lifted(self) -> None:
+        command = SimpleNamespace(event_id="1", text="!ping", author_name="A", after_removal=False)
+        device = AsyncMock(get_message=AsyncMock(return_value=command))
+        entry = SimpleNamespace(
+            change=hoska.Change.FLAGGED,
+            kind=hoska.EventKind.MESSAGE,
+            is_duplicate=False,
+            group_id="2",
+            event_id="1",
+        )
+        await runpy.run_path(str(REPOSITORY / "examples/bot.py"))["answer_entry"](device, entry)
+        self.assertEqual(device.send_message.call_args.args[1].idempotency_key, "answer 1")
 
     def test_rust_example_delivers_its_message(self) -> None:
         command = [BUILD_DIRECTORY / "examples/embed", self.network_file]

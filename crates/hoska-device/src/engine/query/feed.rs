@@ -47,7 +47,7 @@ impl Engine {
 }
 
 impl Transaction<'_> {
-    fn build_feed_entry(&self, entry: Entry, is_duplicate: bool) -> Result<FeedEntry, Error> {
+    fn build_feed_entry(&self, entry: Entry, mut is_duplicate: bool) -> Result<FeedEntry, Error> {
         let Entry { sequence, change, id, annotation, mut payload } = entry;
         let (mut dependencies, mut reason, mut membership) = (Vec::new(), None, None);
         let change = match change {
@@ -79,6 +79,9 @@ impl Transaction<'_> {
             hoska_gate::Change::Expired => Change::Expired,
             hoska_gate::Change::Flagged => {
                 payload = self.gate.find_payload(id)?.unwrap_or_default();
+                if let Some(Entry { sequence, .. }) = self.gate.find_entry(id)? {
+                    is_duplicate = !self.list_duplicate_entries(sequence - 1, sequence)?.is_empty();
+                }
                 Change::Flagged
             }
         };
