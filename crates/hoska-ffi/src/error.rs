@@ -1,6 +1,8 @@
 //! The exception that foreign callers catch.
 
-use hoska_device::{Error, ErrorCategory};
+use std::io;
+
+use hoska_device::{Error, ErrorCategory, StartError};
 
 /// A failed operation, classified by what the caller can do. The message names the cause.
 #[derive(Debug, thiserror::Error, uniffi::Error)]
@@ -38,8 +40,50 @@ impl From<Error> for HoskaError {
             ErrorCategory::NotPermitted => Self::NotPermitted,
             ErrorCategory::Conflict => Self::Conflict,
             ErrorCategory::StorageFull => Self::StorageFull,
-            ErrorCategory::Internal => Self::Internal,
+            ErrorCategory::Internal => match &error {
+                Error::Io { source, .. } => select_io_variant(source),
+                _ => Self::Internal,
+            },
         };
         variant(hoska_device::text::describe_error(error))
+    }
+}
+
+impl From<StartError> for HoskaError {
+    fn from(error: StartError) -> Self {
+        let variant = match &error {
+            StartError::Listen { source, .. } => select_io_variant(source),
+            _ => Self::Internal,
+        };
+        variant(hoska_device::text::describe_error(error))
+    }
+}
+
+/// The caller chooses paths and addresses, so their errors are no failure of the device.
+fn select_io_variant(error: &io::Error) -> fn(String) -> HoskaError {
+    use io::ErrorKind::*;
+    match error.kind() {
+        NotFound => HoskaError::NotFound,
+        PermissionDenied | ReadOnlyFilesystem => HoskaError::NotPermitted,
+        AddrInUse | AlreadyExists => HoskaError::Conflict,
+        AddrNotAvailable | InvalidInput | IsADirectory | NotADirectory => {
+            HoskaError::InvalidArgument
+        }
+        _ => HoskaError::Internal,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn wrong_path_and_occupied_port_are_not_internal() {
+        let error =
+            Error::Io { path: "file/a".into(), source: io::ErrorKind::NotADirectory.into() };
+        assert!(matches!(error.into(), HoskaError::InvalidArgument(_)));
+        let address = "127.0.0.1:1".parse().unwrap();
+        let error = StartError::Listen { address, source: io::ErrorKind::AddrInUse.into() };
+        assert!(matches!(error.into(), HoskaError::Conflict(_)));
     }
 }

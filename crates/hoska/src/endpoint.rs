@@ -4,11 +4,12 @@
 //! the device holds a lock on the file, and a file without that lock is stale.
 
 use std::fs::{self, File, TryLockError};
-use std::io;
+use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 
-use hoska_relay::files::{read_json, write_json};
+use hoska_relay::files::read_json;
 use serde::{Deserialize, Serialize};
+use tempfile::NamedTempFile;
 
 use crate::Error;
 
@@ -52,9 +53,14 @@ impl Endpoint {
     /// second process cannot replace the file of the first.
     pub fn publish(&self, data_directory: &Path) -> Result<PublishedEndpoint, Error> {
         let path = data_directory.join(ENDPOINT_FILE);
-        write_json(&path, self)?;
-        let file = File::open(&path).and_then(|file| file.lock().map(|()| file));
-        Ok(PublishedEndpoint { _lock: file.map_err(Error::for_path(&path))?, path })
+        // It is locked before it has its name, so that a running device never looks stale.
+        let write = || {
+            let mut file = NamedTempFile::new_in(data_directory)?;
+            writeln!(file, "{}", serde_json::to_string_pretty(self)?)?;
+            file.as_file().lock()?;
+            io::Result::Ok(file.persist(&path)?)
+        };
+        Ok(PublishedEndpoint { _lock: write().map_err(Error::for_path(&path))?, path })
     }
 }
 
@@ -62,6 +68,25 @@ impl Drop for PublishedEndpoint {
     fn drop(&mut self) {
         if let Err(error) = fs::remove_file(&self.path) {
             tracing::debug!(%error, "cannot remove {ENDPOINT_FILE}");
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn file_is_locked_from_the_moment_that_it_appears() {
+        for _ in 0..20 {
+            let directory = tempfile::tempdir().unwrap();
+            let endpoint = Endpoint { url: "url".into(), token: "token".into() };
+            std::thread::scope(|scope| {
+                let publisher = scope.spawn(|| endpoint.publish(directory.path()).unwrap());
+                while !directory.path().join(ENDPOINT_FILE).exists() && !publisher.is_finished() {}
+                assert!(Endpoint::find(directory.path()).unwrap().as_ref() == Some(&endpoint));
+                drop(publisher.join());
+            });
         }
     }
 }

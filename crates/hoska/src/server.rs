@@ -7,6 +7,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use axum::Router;
+use axum::http::StatusCode;
+use axum::response::IntoResponse;
 use axum::serve::Listener;
 use hoska_device::Device;
 use hyper::Request;
@@ -97,7 +99,13 @@ async fn serve_connection(
         if api::has_token(request.headers(), &token) {
             authentication.notify_one();
         }
-        router.call(request)
+        let response = (measure_head(&request) <= MAX_HEAD_SIZE).then(|| router.call(request));
+        async {
+            match response {
+                Some(response) => response.await,
+                None => Ok(StatusCode::REQUEST_HEADER_FIELDS_TOO_LARGE.into_response()),
+            }
+        }
     });
     let mut builder = http1::Builder::new();
     let builder = builder.max_buf_size(MAX_HEAD_SIZE);
@@ -114,6 +122,12 @@ async fn serve_connection(
     } {
         tracing::debug!(%error, "API connection failed");
     }
+}
+
+/// hyper checks its limit only while a head is incomplete, so one read can exceed it.
+fn measure_head(request: &Request<Incoming>) -> usize {
+    let fields = request.headers().iter().map(|(name, value)| name.as_str().len() + value.len());
+    request.uri().path_and_query().map_or(0, |target| target.as_str().len()) + fields.sum::<usize>()
 }
 
 /// Builds a runtime without worker threads. A device's store has its own thread, and its sockets

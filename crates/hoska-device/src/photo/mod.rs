@@ -84,6 +84,12 @@ fn detect_format(bytes: &[u8]) -> Option<(&'static str, Option<Stripper>)> {
         _ if starts_with_any(&[b"\x30\x26\xb2\x75\x8e\x66\xcf\x11"]) => ("ASF or WMV", None),
         _ if starts_with_any(&[b"\x06\x0e\x2b\x34"]) => ("MXF", None),
         _ if starts_with_any(&[b"FLV\x01"]) => ("FLV", None),
+        // The first pages have the header of each stream.
+        [b'O', b'g', b'g', b'S', ..]
+            if (0..1024).any(|it| has_text(it, b"\x80theora") || has_text(it, b"OVP80")) =>
+        {
+            ("Ogg video", None)
+        }
         _ if starts_with_any(&RAW_SIGNATURES)
             || has_text(4, b"ftypcrx ")
             || has_text(6, b"HEAPCCDR") =>

@@ -38,7 +38,7 @@ pub(super) enum Verdict {
 }
 
 impl Completeness {
-    pub fn record_line(&mut self, Position { export, index, count }: Position) {
+    pub fn record_line(&mut self, Position { export, index, count, .. }: Position) {
         self.has_overflowed |=
             self.exports.len() > MAX_EXPORT_COUNT || self.early_line_count > MAX_EARLY_LINE_COUNT;
         if self.has_overflowed {

@@ -2,8 +2,9 @@
 
 use hoska_wire::Envelope;
 
-use super::line::{MAX_NUMBER, Position, encode_fields};
+use super::line::{MAX_NUMBER, Position, compute_network_id, encode_fields};
 use crate::model::Sequence;
+use crate::replica::Replica;
 use crate::{Device, Engine, Error, ExportCursor};
 
 const MAX_PREPARATION_STEPS: usize = 1000;
@@ -21,13 +22,14 @@ pub struct Exporter {
 pub(super) struct Encoder {
     /// `None` without checksums.
     export: Option<u64>,
+    pub network: Option<u64>,
     index: u64,
     last_envelope: Option<Envelope>,
 }
 
 impl Encoder {
     pub fn new(export: Option<u64>) -> Self {
-        Self { export, index: 0, last_envelope: None }
+        Self { export, network: None, index: 0, last_envelope: None }
     }
 
     pub fn push_envelope(&mut self, envelope: Envelope, output: &mut Vec<u8>) {
@@ -45,8 +47,13 @@ impl Encoder {
     }
 
     fn get_position(&self, count: Option<u64>) -> Option<Position> {
-        self.export.map(|export| Position { export, index: self.index, count })
+        let network = self.network.filter(|_| self.index == 0);
+        self.export.map(|export| Position { export, index: self.index, count, network })
     }
+}
+
+pub(super) async fn read_network_id(device: &Device) -> Result<u64, Error> {
+    device.call(|engine| Ok(compute_network_id(engine.get_network()))).await
 }
 
 impl Exporter {
@@ -67,7 +74,8 @@ impl Exporter {
         let (cursor, sequence) = device
             .call(move |engine| Ok((engine.start_export(after)?, engine.get_feed_sequence())))
             .await?;
-        let encoder = Encoder::new(has_checksums.then(|| rand::random_range(0..=MAX_NUMBER)));
+        let mut encoder = Encoder::new(has_checksums.then(|| rand::random_range(0..=MAX_NUMBER)));
+        encoder.network = Some(read_network_id(&device).await?);
         Ok(Self { device, cursor: Some(cursor), sequence, encoder })
     }
 

@@ -1,11 +1,13 @@
 //! Splits a byte stream into lines, and commits their events in batches.
 
+use std::collections::BTreeSet;
 use std::mem;
 
 use hoska_wire::Envelope;
 use tokio::task::JoinHandle;
 
 use super::completeness::{Completeness, Verdict};
+use super::export::read_network_id;
 use super::line::{LineError, MAX_LINE_LENGTH, decode_fields};
 use super::report::{Defect, ImportReport, InvalidLine};
 use crate::model::ImportCounts;
@@ -49,6 +51,11 @@ impl Importer {
         self.decoder.finish();
         self.start_commit().await?;
         self.wait_for_commit().await?;
+        let own_network = read_network_id(&self.device).await?;
+        if self.decoder.networks.iter().any(|&network| network != own_network) {
+            self.decoder.report.defect = Some(Defect::from_other_network());
+            self.decoder.report.is_verified = false;
+        }
         self.storage_error.map_or(Ok(self.decoder.report), Err)
     }
 
@@ -90,6 +97,8 @@ struct Decoder {
     batch_byte_count: usize,
     valid_line_count: u64,
     has_line_without_checksum: bool,
+    /// The networks that the lines name. Two suffice to show that one is not the device's.
+    networks: BTreeSet<u64>,
     completeness: Completeness,
     report: ImportReport,
 }
@@ -114,6 +123,9 @@ impl Decoder {
             match decode_fields(text) {
                 Ok((envelope, position)) => {
                     self.valid_line_count += 1;
+                    if self.networks.len() < 2 {
+                        self.networks.extend(position.and_then(|position| position.network));
+                    }
                     match position {
                         Some(position) => self.completeness.record_line(position),
                         None => self.has_line_without_checksum = true,

@@ -6,7 +6,7 @@ use base64::Engine as _;
 use base64::engine::general_purpose::STANDARD as BASE64;
 use hoska_wire::envelope::MAX_ENVELOPE_LENGTH;
 use hoska_wire::signature::hash_for_signing;
-use hoska_wire::{Envelope, EnvelopeError, EventId};
+use hoska_wire::{Envelope, EnvelopeError, EventId, Network, codec};
 use serde::{Deserialize, Serialize};
 
 /// The longest line in bytes. The largest envelope fits even if its base64 is partly escaped.
@@ -15,6 +15,7 @@ pub const MAX_LINE_LENGTH: usize = 2 * MAX_ENVELOPE_LENGTH;
 /// Tools that hold JSON numbers as floats, such as `jq`, keep numbers of this size unchanged.
 pub(super) const MAX_NUMBER: u64 = (1 << 48) - 1;
 const CHECKSUM_CONTEXT: &str = "hoska v2 export line checksum";
+const NETWORK_CONTEXT: &str = "hoska v4 export network";
 
 /// Only the single line of an export without events has no `id` and `envelope`. The other fields
 /// are those of an export with checksums.
@@ -32,6 +33,8 @@ struct Line<'a> {
     count: Option<u64>,
     #[serde(skip_serializing_if = "Option::is_none")]
     checksum: Option<u64>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    network: Option<u64>,
 }
 
 /// serde would copy a `Cow` that is directly inside an `Option`.
@@ -47,6 +50,15 @@ pub(super) struct Position {
     pub index: u64,
     /// The number of lines, which only the last one has.
     pub count: Option<u64>,
+    /// The result of [`compute_network_id`], which only the first line has. It is outside the
+    /// checksum, so that earlier releases read the line.
+    pub network: Option<u64>,
+}
+
+/// Returns the number that tells the exports of `network` from those of other operators.
+pub(super) fn compute_network_id(network: &Network) -> u64 {
+    let hash = hash_for_signing(NETWORK_CONTEXT, &[&codec::encode(&network.operator_key)]);
+    u64::from_be_bytes(std::array::from_fn(|index| hash[index])) & MAX_NUMBER
 }
 
 impl Position {
@@ -102,6 +114,7 @@ pub(super) fn encode_fields(
         index: position.map(|position| position.index),
         count: position.and_then(|position| position.count),
         checksum: position.map(|position| position.compute_checksum(envelope)),
+        network: position.and_then(|position| position.network),
     };
     serde_json::to_writer(&mut *output, &line).expect("writing a line to a Vec cannot fail");
     output.push(b'\n');
@@ -117,7 +130,8 @@ pub(super) fn decode_fields(
     line: &[u8],
 ) -> Result<(Option<Envelope>, Option<Position>), LineError> {
     use LineError::MissingField;
-    let Line { id, envelope, export, index, count, checksum } = serde_json::from_slice(line)?;
+    let Line { id, envelope, export, index, count, checksum, network } =
+        serde_json::from_slice(line)?;
     let envelope = match (id, envelope) {
         (Some(id), Some(Text(text))) => Some(decode_envelope(id, &text)?),
         (None, None) if export.is_some() => None,
@@ -128,7 +142,7 @@ pub(super) fn decode_fields(
         return Ok((envelope, None));
     }
     let export = export.ok_or(MissingField("export"))?;
-    let position = Position { export, index: index.ok_or(MissingField("index"))?, count };
+    let position = Position { export, index: index.ok_or(MissingField("index"))?, count, network };
     if checksum != Some(position.compute_checksum(envelope.as_ref())) {
         return Err(LineError::ChecksumMismatch);
     }

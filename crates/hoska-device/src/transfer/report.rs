@@ -55,9 +55,17 @@ pub enum DefectKind {
     Incomplete,
     /// Some lines are invalid.
     Damaged,
+    /// A device of another operator's network wrote the export.
+    OtherNetwork,
 }
 
 impl Defect {
+    pub(super) fn from_other_network() -> Self {
+        let message = "The file is from another network, so this device's relays cannot deliver \
+                       its events. Keep it, and import it on a device of that network.";
+        Self { kind: DefectKind::OtherNetwork, message: message.to_owned() }
+    }
+
     pub(super) fn detect(valid_count: u64, invalid_count: u64, verdict: &Verdict) -> Option<Self> {
         use DefectKind::*;
         let (kind, cause) = match (valid_count, invalid_count, verdict) {

@@ -77,7 +77,8 @@ fn other_files_are_unchanged() {
 
 #[test]
 fn photo_or_video_whose_location_cannot_be_removed_is_refused() {
-    let headers: [&[u8]; 12] = [
+    let headers: [&[u8]; 13] = [
+        b"OggS\0\x02\x80theora",
         b"MMOR\0\0\0\x08",
         b"II\x1a\0\0\0HEAPCCDR",
         b"8BPS\0\x01",

@@ -7,6 +7,8 @@ use axum::response::Response;
 use tokio::sync::Semaphore;
 
 use super::MAX_BATCH_BODY_SIZE;
+use super::extract::BodyReader;
+use crate::Error;
 
 /// The longest message fits, so it never waits for an upload.
 const MAX_UNCOUNTED_SIZE: u64 = 256 << 10;
@@ -16,12 +18,20 @@ const BUDGET: u64 = MAX_BATCH_BODY_SIZE as u64;
 static PERMITS: Semaphore = Semaphore::const_new(BUDGET as usize);
 
 /// Delays a request until the bodies in progress leave room for its own.
-pub(super) async fn reserve_body_memory(request: Request, next: Next) -> Response {
-    let size = request.body().size_hint().upper().unwrap_or(BUDGET);
-    // An import is never buffered, and a body above the budget is refused without being read.
-    if size <= MAX_UNCOUNTED_SIZE || size > BUDGET || request.uri().path() == "/v1/import" {
-        return next.run(request).await;
+pub(super) async fn reserve_body_memory(request: Request, next: Next) -> Result<Response, Error> {
+    // An import is never buffered.
+    if request.uri().path() == "/v1/import" {
+        return Ok(next.run(request).await);
     }
-    let _permits = PERMITS.acquire_many(size as u32).await;
-    next.run(request).await
+    let (parts, mut body) = request.into_parts();
+    if body.size_hint().upper().is_none() {
+        body = BodyReader::new(body).measure_start(MAX_UNCOUNTED_SIZE as usize).await?;
+    }
+    let size = body.size_hint().upper().unwrap_or(BUDGET);
+    // A body above the budget is refused without being read.
+    let _permits = match size > MAX_UNCOUNTED_SIZE && size <= BUDGET {
+        true => PERMITS.acquire_many(size as u32).await.ok(),
+        false => None,
+    };
+    Ok(next.run(Request::from_parts(parts, body)).await)
 }

@@ -118,18 +118,30 @@ impl BodyReader {
         })
     }
 
+    async fn read_chunk_in_time(&mut self) -> Result<Option<Bytes>, Error> {
+        tokio::time::timeout(CHUNK_TIMEOUT, self.read_chunk()).await.map_err(|_| {
+            Error::invalid_argument(format!("request body has stalled for {CHUNK_TIMEOUT:?}"))
+        })?
+    }
+
+    /// Returns the same body, with an exact size if it has at most `max_size` bytes.
+    pub async fn measure_start(mut self, max_size: usize) -> Result<Body, Error> {
+        let mut start = Vec::new();
+        while start.len() <= max_size {
+            match self.read_chunk_in_time().await? {
+                Some(chunk) => start.extend_from_slice(&chunk),
+                None => return Ok(start.into()),
+            }
+        }
+        Ok(Body::from_stream(futures_util::stream::iter([Ok(start.into())]).chain(self.0)))
+    }
+
     /// Returns the whole body, or an error as soon as it or its `Content-Length` exceeds `max_size`.
     pub async fn read_to_end(mut self, max_size: usize) -> Result<Vec<u8>, Error> {
         let mut size = usize::try_from(HttpBody::size_hint(&self.0).lower()).unwrap_or(usize::MAX);
         let mut bytes = Vec::with_capacity(if size <= max_size { size } else { 0 });
         while size <= max_size {
-            let chunk =
-                tokio::time::timeout(CHUNK_TIMEOUT, self.read_chunk()).await.map_err(|_| {
-                    Error::invalid_argument(format!(
-                        "request body has stalled for {CHUNK_TIMEOUT:?}"
-                    ))
-                })?;
-            let Some(chunk) = chunk? else { return Ok(bytes) };
+            let Some(chunk) = self.read_chunk_in_time().await? else { return Ok(bytes) };
             size = bytes.len() + chunk.len();
             if size <= max_size {
                 bytes.extend_from_slice(&chunk);

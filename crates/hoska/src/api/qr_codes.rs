@@ -6,11 +6,12 @@ use axum::Json;
 use axum::body::Body;
 use qrcode::{Color, EcLevel, QrCode};
 use serde::{Deserialize, Serialize};
+use tokio::sync::Semaphore;
 use utoipa::{IntoParams, ToSchema};
 use utoipa_axum::routes;
 
 use super::Routes;
-use super::blocking::run_blocking;
+use super::blocking::run_with_permit;
 use super::extract::{BodyReader, JsonBody, MAX_BODY_SIZE, Query};
 use crate::Error;
 
@@ -46,6 +47,9 @@ struct ImageSize {
     height: NonZeroU16,
 }
 
+/// A distorted code can take the decoder seconds, for which the other parsers must not wait.
+static DECODER_PERMITS: Semaphore = Semaphore::const_new(1);
+
 pub(super) fn build_routes() -> Routes {
     Routes::new().routes(routes!(encode_qr_code)).routes(routes!(decode_qr_codes))
 }
@@ -72,13 +76,21 @@ async fn encode_qr_code(JsonBody(request): JsonBody<QrText>) -> Result<Json<QrMa
 async fn decode_qr_codes(Query(size): Query<ImageSize>, body: Body) -> Result<Json<QrScan>, Error> {
     let pixels = BodyReader::new(body).read_to_end(MAX_BODY_SIZE).await?;
     let (width, height) = (size.width.get().into(), size.height.get().into());
-    let texts = run_blocking(move || decode_texts(width, height, &pixels)).await??;
+    let texts =
+        run_with_permit(&DECODER_PERMITS, move || decode_texts(width, height, &pixels)).await??;
     Ok(Json(QrScan { texts }))
 }
 
 fn encode_rows(text: &str) -> Result<Vec<String>, Error> {
     // A screen has no damage to correct, and the lowest level gives the largest modules.
-    let code = QrCode::with_error_correction_level(text, EcLevel::L).map_err(|error| {
+    let code = QrCode::with_error_correction_level(text, EcLevel::L).or_else(|_| {
+        // The headers of segments in several modes can make a text longer than its bytes.
+        let mut bits = qrcode::bits::Bits::new(qrcode::Version::Normal(40));
+        bits.push_byte_data(text.as_bytes())?;
+        bits.push_terminator(EcLevel::L)?;
+        QrCode::with_bits(bits, EcLevel::L)
+    });
+    let code = code.map_err(|error| {
         Error::invalid_argument(format!("text of {} bytes has no QR code: {error}", text.len()))
     })?;
     let format_row = |row: &[Color]| row.iter().map(|module| module.select('1', '0')).collect();
@@ -91,7 +103,7 @@ fn decode_texts(width: usize, height: usize, pixels: &[u8]) -> Result<Vec<String
         return Err(Error::invalid_argument(message));
     }
     let find_texts = |pixels: &[u8]| -> Vec<String> {
-        // This decoder examines at most 32 finder patterns and 8 codes, which bounds its time.
+        // This decoder examines at most 32 finder patterns and 8 codes.
         let mut decoder = quircs::Quirc::default();
         let codes = decoder.identify(width, height, pixels);
         codes.filter_map(|code| String::from_utf8(code.ok()?.decode().ok()?.payload).ok()).collect()
@@ -149,6 +161,35 @@ mod tests {
             let (width, pixels) = draw_code(&text, module_size, shadow);
             assert_eq!(decode_texts(width, width, &pixels), Ok(vec![text]));
         }
+    }
+
+    #[test]
+    fn longest_text_is_encoded_whatever_its_characters() {
+        let text = &"aaaaaaaaAAAAAAAAAAAAaaaa1234567".repeat(100)[..2953];
+        let mixed = String::from_iter((0..2953).map(|index| match index % 600 {
+            0..8 => 'A',
+            8..11 => '1',
+            _ => 'a',
+        }));
+        for text in [text, &mixed] {
+            let (width, pixels) = draw_code(text, 4, 0);
+            assert_eq!(decode_texts(width, width, &pixels), Ok(vec![text.to_owned()]));
+        }
+    }
+
+    #[tokio::test]
+    async fn decoding_does_not_wait_for_the_permit_of_the_other_parsers() {
+        let (started, start) = tokio::sync::oneshot::channel();
+        let (release, released) = std::sync::mpsc::channel::<()>();
+        let parser = tokio::spawn(crate::api::blocking::run_blocking(move || {
+            started.send(()).unwrap();
+            released.recv_timeout(std::time::Duration::from_secs(60)).is_ok()
+        }));
+        start.await.unwrap();
+        let size = serde_urlencoded::from_str("width=1&height=1").unwrap();
+        assert!(decode_qr_codes(Query(size), vec![0].into()).await.is_ok());
+        release.send(()).unwrap();
+        assert!(parser.await.unwrap().unwrap());
     }
 
     #[test]

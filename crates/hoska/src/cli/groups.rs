@@ -140,6 +140,7 @@ impl GroupCommand {
             Self::Create { data_directory, name, invitees, direct, predecessor } => {
                 let connection = data_directory.connect()?;
                 let predecessor = predecessor.map(|it| find_group(&connection, &it)).transpose()?;
+                invitees.check_leading_words(&connection, &name)?;
                 let selection = &invitees.select(&connection, None, Role::Member)?;
                 let contacts = selection.contacts.clone();
                 let group_id =
@@ -160,6 +161,7 @@ impl GroupCommand {
             }
             Self::Add { group, invitees, admin } => {
                 let (connection, group_id) = group.connect()?;
+                invitees.check_leading_words(&connection, &group.group)?;
                 let role = if admin { Role::Admin } else { Role::Member };
                 let selection = &invitees.select(&connection, Some(group_id), role)?;
                 if !selection.contacts.is_empty() {

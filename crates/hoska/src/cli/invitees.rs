@@ -7,7 +7,7 @@ use clap::Args;
 use hoska::Error;
 use hoska::client::Client;
 use hoska_device::model::{GroupId, Invitee, InviteeList, InviteeStatus, Role, SkippedRow, UserId};
-use hoska_device::text::{MAX_ROSTER_SIZE, fold_name, parse_contacts};
+use hoska_device::text::{MAX_ROSTER_SIZE, fold_case, fold_name, is_name_match, parse_contacts};
 use serde::Serialize;
 
 use super::input::read_file;
@@ -15,6 +15,9 @@ use super::lookup::find_unique;
 use super::output::{Output, abbreviate_id};
 
 const PREVIOUSLY_REMOVED: &str = "previously removed";
+/// A longer argument is a part of a contact, or a whole message.
+const MAX_WORD_LENGTH: usize = 60;
+const GREETING_PUNCTUATION: [char; 7] = [',', ':', '.', '!', '?', '،', '>'];
 
 #[derive(Args)]
 pub struct Invitees {
@@ -51,6 +54,34 @@ pub struct Report<'a, T> {
 }
 
 impl Invitees {
+    /// Fails if words before the first contact may continue the group's `name`, which then lacks its
+    /// quotation marks. A pasted greeting has punctuation.
+    pub fn check_leading_words(&self, client: &Client, name: &str) -> Result<(), Error> {
+        let is_word = |argument: &&String| {
+            argument.len() <= MAX_WORD_LENGTH && !fold_case(argument).contains("hoska")
+        };
+        let words = Vec::from_iter(self.contacts.iter().take_while(is_word));
+        if words.is_empty() || words.len() == self.contacts.len() {
+            return Ok(());
+        }
+        let is_greeting = words
+            .iter()
+            .any(|word| word.contains(char::is_whitespace) || word.ends_with(GREETING_PUNCTUATION));
+        let groups = client.list_groups()?;
+        let mut longer_name = name.to_owned();
+        let is_group_name = words.iter().any(|word| {
+            longer_name = format!("{longer_name} {word}");
+            groups.iter().any(|group| is_name_match(&longer_name, &group.name))
+        });
+        if is_greeting && !is_group_name {
+            return Ok(());
+        }
+        Err(Error::invalid_argument(format!(
+            "\"{}\" is no contact; put a name of several words inside quotation marks",
+            words[0]
+        )))
+    }
+
     /// A contact among the arguments is a request to add that person, even one who was removed.
     pub fn select(
         self,

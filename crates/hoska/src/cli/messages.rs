@@ -92,6 +92,10 @@ impl SendCommand {
             }
             None => connection.get_operation(operation_id)?,
         };
+        // The idempotency key can be that of an earlier send.
+        if operation.state == OperationState::Failed {
+            return Err(Error::new(ErrorCode::NotPermitted, format_operation(&operation)));
+        }
         connection.note_pending_upload(output);
         output.print(&operation, [format_operation(&operation)])
     }

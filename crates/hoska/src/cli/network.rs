@@ -159,7 +159,7 @@ fn issue_credential(operator: &Operator, path: &Path, output: Output) -> Result<
     operator.record_credential(CredentialRecord { name, id })?;
     files::write_json(path, &network)?;
     let line = format!("Wrote {} with the credential {id}", path.display());
-    output.print(&json!({ "network": path, "credential": id }), [line])
+    output.print(&json!({ "network": path.to_string_lossy(), "credential": id }), [line])
 }
 
 fn print_credentials(operator: &Operator, output: Output) -> Result<(), Error> {
@@ -220,10 +220,12 @@ fn print_new_relays(
     for RelayFiles { id, config_file, .. } in relays {
         let address = operator.directory().find_relay(id).map_or("", |entry| &entry.address);
         lines.push(format!("{address}: hoska relay --config {}", config_file.display()));
-        values.push(json!({ "id": id, "address": address, "config_file": config_file }));
+        values.push(
+            json!({ "id": id, "address": address, "config_file": config_file.to_string_lossy() }),
+        );
     }
     let version = operator.directory().version;
-    let value = json!({ "network": network_file, "directory_version": version, "relays": values });
+    let value = json!({ "network": network_file.to_string_lossy(), "directory_version": version, "relays": values });
     output.print(&value, lines)
 }
 

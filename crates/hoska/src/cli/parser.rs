@@ -4,21 +4,43 @@ use std::any::TypeId;
 use std::ffi::OsStr;
 use std::str::FromStr;
 
+use clap::error::ErrorKind;
 use clap::{Arg, ArgAction, ArgMatches, Command, Parser};
 use hoska_device::model::{EventId, OperationId, UserId};
 use hoska_device::text::parse_value;
+
+use super::output::Output;
 
 /// Like [`Parser::parse`], but numbers and IDs go through [`parse_value`], and text such as
 /// "-5 degrees" is a value. A mistyped option is still an error, and is never sent as a message.
 pub fn parse_arguments<Arguments: Parser>() -> Arguments {
     let command = map_arguments(Arguments::command(), accept_typed_value);
-    let matches = command.clone().try_get_matches().unwrap_or_else(|error| {
-        match map_arguments(command, accept_hyphen).try_get_matches() {
-            Ok(matches) if has_option_as_value(&matches) => error.exit(),
-            result => result.unwrap_or_else(|error| error.exit()),
+    let result = command.clone().try_get_matches().or_else(|error| {
+        match map_arguments(command.clone(), accept_hyphen).try_get_matches() {
+            // `-hurry` starts with `-h`, and printing the help would report a success.
+            Ok(matches) if has_option_as_value(&matches) && !error.use_stderr() => {
+                let message =
+                    "unexpected argument that starts with `-`; put `--` before such a text";
+                Err(command.clone().error(ErrorKind::UnknownArgument, message))
+            }
+            Ok(matches) if has_option_as_value(&matches) => Err(error),
+            result => result,
         }
     });
-    Arguments::from_arg_matches(&matches).unwrap_or_else(|error| error.exit())
+    let result = result.and_then(|matches| Arguments::from_arg_matches(&matches));
+    result.unwrap_or_else(|error| exit_with_error(&error))
+}
+
+/// The arguments have not been parsed, so this looks for `--json` itself.
+fn exit_with_error(error: &clap::Error) -> ! {
+    let mut options = std::env::args_os().take_while(|argument| argument != "--");
+    if !(error.use_stderr() && options.any(|argument| argument == "--json")) {
+        error.exit();
+    }
+    let text = error.to_string();
+    let cause = text.trim_start_matches("error: ").split("\n\n").next().unwrap_or_default();
+    Output::new(true).print_error(hoska::Error::invalid_argument(cause));
+    std::process::exit(error.exit_code());
 }
 
 fn map_arguments(command: Command, map: fn(Arg) -> Arg) -> Command {

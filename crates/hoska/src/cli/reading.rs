@@ -81,10 +81,10 @@ impl ReadCommand {
                 receiver.into_iter().try_for_each(|page| print_page(&page?))
             })?;
         } else if self.unread || self.from.is_some() {
-            print_page(&connection.query_messages(group_id, &query, self.limit)?.messages)?;
+            print_page(&read_messages(&connection, group_id, query, self.limit)?)?;
         } else {
-            let mut messages =
-                connection.list_messages(group_id, None, Order::Descending, self.limit)?.messages;
+            let query = MessageQuery { order: Order::Descending, ..query };
+            let mut messages = read_messages(&connection, group_id, query, self.limit)?;
             // A program that asks for JSON relies on the limit, and has `hoska urgent`.
             if !output.is_json() {
                 append_unread_urgent(&connection, group_id, &mut messages)?;
@@ -142,9 +142,13 @@ impl UrgentCommand {
 impl DismissCommand {
     pub fn run(self, output: Output) -> Result<(), Error> {
         let (connection, event_ids) = (self.data_directory.connect()?, self.event_ids);
-        let marked = connection.list_urgent_messages(None, MAX_PAGE_LENGTH)?.messages;
+        let UrgentMessages { count, messages: marked } =
+            connection.list_urgent_messages(None, MAX_PAGE_LENGTH)?;
         let has_mark = |id: &EventId| marked.iter().any(|entry| entry.message.event_id == *id);
-        if let Some(id) = event_ids.iter().find(|id| !has_mark(id)) {
+        // A list that is cut short does not show that a message has no mark.
+        if marked.len() as u64 == count
+            && let Some(id) = event_ids.iter().find(|id| !has_mark(id))
+        {
             return Err(Error::new(
                 ErrorCode::NotFound,
                 format!("message {id} has no urgent mark"),
@@ -153,6 +157,24 @@ impl DismissCommand {
         connection.dismiss_urgent_marks(event_ids.clone())?;
         let lines = Vec::from_iter(event_ids.iter().map(|id| format!("Dismissed {id}")));
         output.print(&Dismissal { event_ids }, lines)
+    }
+}
+
+/// Reads up to `limit` messages. A page of long ones ends before its limit.
+fn read_messages(
+    client: &Client,
+    group_id: GroupId,
+    mut query: MessageQuery,
+    limit: usize,
+) -> Result<Vec<Message>, Error> {
+    let mut messages = Vec::new();
+    loop {
+        let page = client.query_messages(group_id, &query, limit - messages.len())?;
+        messages.extend(page.messages);
+        query.cursor = page.next_cursor;
+        if query.cursor.is_none() || messages.len() >= limit {
+            return Ok(messages);
+        }
     }
 }
 

@@ -138,7 +138,7 @@ impl BackupCommand {
             self.passphrase.then(|| read_secret(BackupSecret::Passphrase, output)).transpose()?;
         self.data_directory.connect()?.create_backup(&self.destination, passphrase)?;
         let line = format!("Wrote {}", self.destination.display());
-        output.print(&json!({ "directory": self.destination }), [line])?;
+        output.print(&json!({ "directory": self.destination.to_string_lossy() }), [line])?;
         let secret = if self.passphrase { "passphrase" } else { "recovery key" };
         output.print_note(format_args!("It is encrypted. Restoring it needs the {secret}."));
         Ok(())
@@ -150,7 +150,7 @@ impl RestoreCommand {
         let directory = &self.data_directory.path;
         Engine::restore_backup(&self.backup, directory, |secret| read_secret(secret, output))?;
         let line = format!("Restored {}", directory.display());
-        output.print(&json!({ "directory": directory }), [line])
+        output.print(&json!({ "directory": directory.to_string_lossy() }), [line])
     }
 }
 

@@ -3,6 +3,7 @@
 use std::io::{BufRead, BufReader, ErrorKind, Read, Write};
 use std::net::TcpStream;
 use std::process::Command;
+use std::time::Duration;
 
 use hoska::api::MAX_BATCH_BODY_SIZE;
 use hoska::client::Client;
@@ -88,11 +89,34 @@ fn large_body_waits_for_memory_and_a_message_does_not() {
     assert!(first.fill_buf().unwrap().starts_with(b"HTTP/1.1 100"));
     let mut second = start_batch();
     alice.send_text(group_id, "not delayed");
+    let (mut chunked, token) = (connect(&alice), &alice.endpoint().token);
+    chunked.get_ref().set_read_timeout(Some(Duration::from_secs(25))).unwrap();
+    let request = format!(
+        "POST /v1/groups/{group_id}/messages HTTP/1.1\r\nHost: localhost\r\n\
+         Authorization: Bearer {token}\r\nTransfer-Encoding: chunked\r\n\r\n\
+         c\r\n{{\"text\":\"a\"}}\r\n0\r\n\r\n"
+    );
+    chunked.get_mut().write_all(request.as_bytes()).unwrap();
+    assert!(chunked.fill_buf().unwrap().starts_with(b"HTTP/1.1 200"));
     second.get_ref().set_nonblocking(true).unwrap();
     assert_eq!(second.fill_buf().unwrap_err().kind(), ErrorKind::WouldBlock);
     second.get_ref().set_nonblocking(false).unwrap();
     drop(first);
     assert!(second.fill_buf().unwrap().starts_with(b"HTTP/1.1 100"));
+}
+
+#[test]
+fn request_head_above_its_limit_is_refused() {
+    let fixture = Fixture::start(2);
+    let alice = fixture.start_user("alice", OFFLINE);
+    let (mut stream, token) = (connect(&alice), &alice.endpoint().token);
+    let request = format!(
+        "GET /v1/me HTTP/1.1\r\nHost: localhost\r\nAuthorization: Bearer {token}\r\n\
+         Padding: {}\r\n\r\n",
+        "a".repeat(132_000)
+    );
+    stream.get_mut().write_all(request.as_bytes()).unwrap();
+    assert!(stream.fill_buf().unwrap().starts_with(b"HTTP/1.1 431"));
 }
 
 #[test]

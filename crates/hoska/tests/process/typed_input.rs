@@ -1,11 +1,14 @@
 //! Arguments as people type and paste them, and the errors that they read.
 
+use std::collections::BTreeSet;
+use std::ffi::OsStr;
 use std::fs;
 use std::io::{BufRead, BufReader};
 use std::net::TcpListener;
+use std::os::unix::ffi::OsStrExt;
 use std::process::Command;
 
-use hoska_device::model::{AttachmentContent, MAX_TEXT_LENGTH, NewGroup, Order};
+use hoska_device::model::{AttachmentContent, MAX_TEXT_LENGTH, NewGroup, NewMessage, Order};
 
 use crate::cli::create_store;
 use crate::support::command::{build_command, format_path, run_command, run_json, run_with_input};
@@ -27,6 +30,9 @@ fn text_may_start_with_a_hyphen_and_a_mistyped_option_is_not_sent() {
     }
     run(&["send", "-1 depot", "--urgnet"]).expect_failure(2, "unexpected argument");
     run(&["send", "-1 depot", "--location=1.5,2.5", "-u"]).expect_failure(2, "unexpected argument");
+    run(&["send", "-1 depot", "-height=2 m"]).expect_failure(2, "unexpected argument");
+    let outcome = run(&["--json", "send", "-1 depot", "--location", "23,81"]);
+    outcome.expect_failure(2, r#"{"error":{"code":"invalid_argument""#);
     run(&["send", "-1 depot", "--location", "23,81"]).expect_failure(2, "decimal comma");
     run(&["send", "--", "-1 depot", "--urgnet"]).expect_success();
     alice.seal_drafts();
@@ -60,6 +66,10 @@ fn pasted_tokens_are_accepted_by_every_command() {
     run_command(&directory, &["group", "add", "Shelter", &contact, &contact[..100]])
         .expect_failure(2, "the one after Bob: contact is truncated");
     let token = bob["contact"].as_str().unwrap();
+    for command in ["add", "create"] {
+        run_command(&directory, &["group", command, "Shelter", "North", token])
+            .expect_failure(2, "\"North\" is no contact");
+    }
     for damaged in [&token[1..], &token.replacen('-', "", 1), &token[20..]] {
         for contacts in [[damaged, &contact], [&contact, damaged]] {
             run_command(&directory, &[&["group", "create", "Depot", "--"], &contacts[..]].concat())
@@ -235,4 +245,46 @@ fn trace_log_has_no_token_and_no_plaintext() {
     for secret in ["zzzzzzzz", &alice.endpoint().token[..8], &alice.endpoint().token[8..16]] {
         assert!(!outcome.stderr.contains(secret), "{outcome:?}");
     }
+}
+
+#[test]
+fn read_prints_its_limit_of_long_messages() {
+    let fixture = Fixture::start(2);
+    let alice = fixture.start_user("alice", OFFLINE);
+    let group_id = alice.create_group_with("Water", &[]);
+    let message = NewMessage { text: "a".repeat(MAX_TEXT_LENGTH), ..NewMessage::default() };
+    alice.send_batch(group_id, vec![message; 280]).unwrap();
+    alice.seal_drafts();
+    let first_id =
+        alice.list_messages(group_id, None, Order::Ascending, 1).unwrap().messages[0].event_id;
+    for options in [&[][..], &["--from", &first_id.to_string()]] {
+        let arguments = [&["--json", "read", "Water", "--limit", "270"], options].concat();
+        let stdout = run_command(&alice.data_directory, &arguments).expect_success();
+        assert_eq!(BTreeSet::from_iter(stdout.lines()).len(), 270);
+    }
+}
+
+#[test]
+fn path_that_is_not_utf8_causes_no_panic() {
+    let root = tempfile::tempdir().unwrap();
+    let directory = root.path().join(OsStr::from_bytes(b"Donn\xe9es"));
+    let mut command =
+        build_command(&directory, &["network", "create", "127.0.0.1:1", "--data-dir"]);
+    let output = command.arg(&directory).output().unwrap();
+    assert_eq!(output.status.code(), Some(0), "{output:?}");
+}
+
+#[test]
+fn export_of_another_network_is_reported() {
+    let (fixture, other) = (Fixture::start(2), Fixture::start(2));
+    let (directory, _) = create_store(&fixture, "alice", &["--name", "Alice"]);
+    let path = fixture.get_path("export.ndjson");
+    run_json(&directory, &["group", "create", "Water"]);
+    run_json(&directory, &["export", format_path(&path)]);
+    let import = |fixture| {
+        let (directory, _) = create_store(fixture, "courier", &["--name", "Courier"]);
+        run_command(&directory, &["import", format_path(&path)])
+    };
+    import(&fixture).expect_success();
+    import(&other).expect_failure(2, "from another network");
 }
