@@ -2,12 +2,13 @@
 
 use std::collections::BTreeMap;
 
+use const_format::formatcp;
 use foldhash::HashSet;
 use hoska_wire::{EventId, Topic};
 use rusqlite::Connection;
 
 use crate::counters::{Counters, Counts};
-use crate::feed::Change;
+use crate::feed::{Change, IS_OUTCOME};
 use crate::filter::{AbsenceFilter, Index};
 use crate::outcome_cache::OutcomeCache;
 use crate::{Candidate, Condition, Error, Event, Gate, Origin, Outcome, Ready, State};
@@ -120,6 +121,19 @@ impl<'a> Batch<'a> {
         self.counters.opaque += 1;
         let annotation = if ready.0.event.is_pinned { &[] } else { UNPINNED_ANNOTATION };
         self.record_outcome(ready.0, Change::Opaque, annotation)
+    }
+
+    /// Treats a held or opaque event as if it had been offered with [`Event::is_pinned`]. Returns
+    /// whether that has changed anything.
+    pub fn pin(&mut self, id: EventId) -> Result<bool, Error> {
+        let held =
+            "UPDATE gate_held SET is_pinned = 1 WHERE id = ? AND NOT is_expired AND NOT is_pinned";
+        let opaque = formatcp!(
+            "UPDATE gate_log SET annotation = x'' WHERE id = ? AND {IS_OUTCOME} AND change = {}
+             AND annotation != x''",
+            Change::Opaque as u8
+        );
+        Ok(self.execute(held, [id.0])? + self.execute(opaque, [id.0])? > 0)
     }
 
     /// Returns whether `id` is opaque, and was not pinned when it was settled.

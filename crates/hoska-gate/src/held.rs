@@ -93,10 +93,7 @@ impl Batch<'_> {
         for Waiter { event, is_expired, position } in waiters {
             if is_expired {
                 // The event can be applied now, so it becomes a root and is fetched again.
-                let itself = Condition { id: event.id, facet: Condition::SETTLED };
-                let own_number = self.register_condition(itself, event.topic)?;
-                self.restart_requests(own_number)?;
-                self.insert_waiter(&event, position, own_number, true)?;
+                self.request_again(&event, position)?;
             } else {
                 self.decrement_held_counts(event.topic)?;
                 self.unresolved.insert(event.id);
@@ -110,6 +107,28 @@ impl Batch<'_> {
             self.counters.satisfied -= 1;
         }
         Ok(candidates)
+    }
+
+    /// Discards the damaged payload of a released event, and requests the event until it is offered
+    /// again. Its outcome stays open.
+    pub fn refetch(&mut self, candidate: Candidate) -> Result<(), Error> {
+        let event = Event { is_pinned: false, ..candidate.event.clone() };
+        self.unresolved.remove(&event.id);
+        self.execute("DELETE FROM gate_payloads WHERE position = ?", [candidate.get_position()])?;
+        self.counters.expired += 1;
+        self.request_again(&event, self.insert_payload(get_head(&event.payload))?)?;
+        // Whatever waits for this event has shared the condition, and counted it as held.
+        let update =
+            formatcp!("UPDATE gate_conditions SET state = {ROOT} WHERE id = ? AND facet = 0");
+        self.execute(update, [event.id.0]).map(drop)
+    }
+
+    /// Makes an event, whose head is at `position`, an expired one that waits for itself.
+    fn request_again(&mut self, event: &Event, position: i64) -> Result<(), Error> {
+        let itself = Condition { id: event.id, facet: Condition::SETTLED };
+        let number = self.register_condition(itself, event.topic)?;
+        self.restart_requests(number)?;
+        self.insert_waiter(event, position, number, true)
     }
 
     /// Lists held events by ascending ID above `after`, up to `max_count`.

@@ -6,7 +6,7 @@
 //! that transaction is lost, admitting the envelopes again reproduces it.
 
 use hoska_gate::Gate;
-use hoska_wire::{Class, Envelope};
+use hoska_wire::{Class, Envelope, EventId, Topic};
 use rusqlite::Connection;
 
 use super::Engine;
@@ -123,7 +123,15 @@ impl Engine {
         {
             tracing::debug!(%error, "cannot free the space of a refused transaction");
         }
+        if let Err(Error::DamagedEvent { group_id, event_id }) = result {
+            self.request_damaged(group_id, event_id)?;
+        }
         result
+    }
+
+    /// The operation that has found the damage is rolled back, so the request needs a transaction.
+    fn request_damaged(&mut self, topic: Topic, id: EventId) -> Result<(), Error> {
+        self.transact(move |transaction| transaction.request_damaged(topic, id))
     }
 
     /// A refused transaction may have spilled pages into the WAL, which keeps their space.

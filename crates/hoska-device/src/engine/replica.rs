@@ -181,8 +181,7 @@ impl Replica for Engine {
             let withheld_ids = transaction.load_withheld_ids()?;
             for &id in ids.iter().filter(|id| !withheld_ids.contains(id)) {
                 if transaction.gate.get_state(id)? != Some(State::Settled(Outcome::Rejected))
-                    && let Some(envelope) = transaction.find_envelope(id)?
-                    && !envelope.is_pruned()
+                    && let Some(envelope) = transaction.find_uploadable_envelope(id)?
                 {
                     envelopes.push(transaction.complete_wraps(envelope)?);
                 }

@@ -113,3 +113,24 @@ fn copy_that_comes_first_in_display_order_keeps_the_read_state_and_the_dismissal
     let summary = alice.get_group_summary(group).unwrap();
     assert_eq!((summary.unread_count, summary.urgent_count), (0, 0));
 }
+
+#[test]
+fn copy_that_is_marked_after_a_removal_does_not_hide_the_saved_one() {
+    let [mut alice, mut bob, mut carol] = ["alice", "bob", "carol"].map(Peer::create_user);
+    let group = alice.create_group_with(&mut [&mut bob, &mut carol]);
+    bob.queue_draft(group, NewMessage { urgent: true, ..build_message("evacuate") });
+    let mut restored = bob.restore_backup("restored");
+    alice.send_text(group, "status");
+    bob.pull(&mut alice);
+    alice.pull(&mut bob);
+    alice.remove(group, &mut bob);
+    alice.finish_sync(group);
+    carol.pull(&mut restored);
+    alice.pull(&mut restored);
+    carol.pull(&mut alice);
+    for peer in [&mut alice, &mut carol] {
+        assert_eq!(peer.get_texts(group), ["status", "evacuate"]);
+        assert!(peer.get_late_texts(group).is_empty());
+        assert_eq!(peer.get_group_summary(group).unwrap().urgent_count, 1);
+    }
+}

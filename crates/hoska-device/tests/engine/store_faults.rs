@@ -3,12 +3,13 @@
 use std::fs::{self, File};
 use std::os::unix::fs::FileExt;
 use std::path::Path;
+use std::time::Duration;
 
 use hoska_device::model::*;
-use hoska_device::replica::Replica;
+use hoska_device::replica::{Replica, Request};
 use hoska_wire::Envelope;
 
-use crate::support::{Peer, build_message};
+use crate::support::{Peer, build_message, withhold};
 
 const PAGE_SIZE: usize = 4096;
 
@@ -52,4 +53,58 @@ fn copy_of_an_interrupted_rewrite_is_removed_at_the_next_start() {
     fs::copy(directory.path().join("device.db"), &path).unwrap();
     let _alice = Peer::open(directory, "reopened");
     assert!(!path.exists());
+}
+
+/// Restarts `peer` with one bit flipped in its copy of `envelope`, `distance` bytes before the ciphertext.
+fn flip_bit(peer: Peer, envelope: &Envelope, distance: usize) -> Peer {
+    let directory = peer.close();
+    let offset = find_ciphertext(directory.path(), envelope) - distance;
+    let byte = fs::read(directory.path().join("device.db")).unwrap()[offset];
+    overwrite_bytes(directory.path(), offset, &[byte ^ 2]);
+    Peer::open(directory, "damaged")
+}
+
+/// Gives `peer` the events that it requests from relays, which `source` has.
+fn answer_requests(peer: &mut Peer, source: &mut Peer) {
+    for request in peer.poll_requests(Duration::from_secs(1)).unwrap() {
+        if let Request::Fetch { ids, .. } = request {
+            peer.deliver(source.load_envelopes(&ids).unwrap());
+        }
+    }
+}
+
+#[test]
+fn event_with_a_flipped_bit_is_fetched_again() {
+    for is_held in [true, false] {
+        // The ciphertext, the topic and the version.
+        for header_offset in [None, Some(10), Some(0)] {
+            let [mut alice, mut bob] = ["alice", "bob"].map(Peer::create_user);
+            let group = alice.create_group_with(&mut [&mut bob]);
+            let first = alice.send_text(group, "first");
+            let second =
+                alice.send(group, NewMessage { parent: Some(first), ..build_message("second") });
+            alice.send(group, NewMessage { parent: Some(second), ..build_message("third") });
+            bob.deliver(if is_held { withhold(alice.export(), first).0 } else { alice.export() });
+
+            let (_, damaged) = withhold(alice.export(), second);
+            let distance = header_offset.map_or(0, |offset| damaged.header_bytes().len() - offset);
+            let mut bob = flip_bit(bob, &damaged, distance);
+            bob.deliver(alice.load_envelopes(&[first]).unwrap());
+            assert_eq!(bob.get_texts(group)[0], "first");
+            answer_requests(&mut bob, &mut alice);
+            assert_eq!(bob.get_texts(group), ["first", "second", "third"], "{header_offset:?}");
+        }
+    }
+}
+
+#[test]
+fn control_event_with_a_flipped_bit_is_fetched_again() {
+    let [mut alice, mut bob] = ["alice", "bob"].map(Peer::create_user);
+    let group = alice.create_group_with(&mut [&mut bob]);
+    alice.send_text(group, "text");
+    bob.pull(&mut alice);
+    let mut bob = flip_bit(bob, &withhold(alice.export(), EventId(group.0)).1, 0);
+    bob.get_group(group).unwrap_err();
+    answer_requests(&mut bob, &mut alice);
+    assert_eq!(bob.get_texts(group), ["text"]);
 }

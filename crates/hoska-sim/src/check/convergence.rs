@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use hoska_device::model::{self, MAX_PAGE_LENGTH, Membership, Order, Role};
 use hoska_device::{Engine, Error};
-use hoska_wire::Topic;
+use hoska_wire::{EventId, Topic};
 
 use super::ensure;
 use crate::model::{Author, Body, Event, EventSet, History, Id, Message};
@@ -35,8 +35,21 @@ pub fn check_devices(simulation: &mut Simulation) -> Result<(), Violation> {
 
         for (&topic, events) in groups {
             check_members(engine, history, record, device, topic)?;
-            let (messages, expected) =
-                (list_messages(engine, topic)?, sort_messages(history, record, topic));
+            let (mut expected_marks, mut marked_ids) = (BTreeMap::new(), BTreeSet::new());
+            for (event, _) in iter_messages(history, record, topic) {
+                let author = authors[&event.device];
+                let marks = expected_marks
+                    .entry(author)
+                    .or_insert_with(|| derive_marks(history, record, topic, author));
+                // The model leaves a mark open while part of its author's chain is missing.
+                let is_marked = match marks.get(&event.id) {
+                    Some(is_marked) => *is_marked,
+                    None => engine.get_message(Topic(topic.0), EventId(event.id.0))?.after_removal,
+                };
+                marked_ids.extend(is_marked.then_some(event.id));
+            }
+            let messages = list_messages(engine, topic)?;
+            let expected = sort_messages(history, record, topic, &marked_ids);
             let shown: Vec<_> = messages.iter().map(|message| Id(message.event_id.0)).collect();
             let expected_ids: Vec<_> = expected.iter().map(|(event, _)| event.id).collect();
             ensure!(
@@ -44,16 +57,12 @@ pub fn check_devices(simulation: &mut Simulation) -> Result<(), Violation> {
                 Convergence,
                 "device {device} shows the messages {shown:?}; expected {expected_ids:?}"
             );
-            let mut expected_marks = BTreeMap::new();
             for (message, (event, content)) in messages.iter().zip(expected) {
                 let author = authors[&event.device];
-                let marks = expected_marks
-                    .entry(author)
-                    .or_insert_with(|| derive_marks(history, record, topic, author));
                 let is_correct = message.text.as_ref() == Some(&content.text)
                     && Id(message.author_user_id.0) == author.user
                     && message.parent.map(|id| Id(id.0)) == event.dependencies.get(1).copied()
-                    && marks.get(&event.id).is_none_or(|mark| *mark == message.after_removal);
+                    && marked_ids.contains(&event.id) == message.after_removal;
                 ensure!(
                     is_correct,
                     Convergence,
@@ -158,16 +167,21 @@ fn iter_messages<'a>(
     })
 }
 
-/// Orders by key depth, counter and ID, and keeps the first event of each send.
+/// Orders by key depth, counter and ID, and keeps the first event of each send, an unmarked one if
+/// there is any.
 fn sort_messages<'a>(
     history: &'a History,
     record: &Record,
     topic: Id,
+    marked_ids: &BTreeSet<Id>,
 ) -> Vec<(&'a Event, &'a Message)> {
     let mut messages: Vec<_> = iter_messages(history, record, topic).collect();
-    messages.sort_by_key(|(event, message)| (event.epoch, message.counter, event.id));
+    let get_position =
+        |(event, message): &(&Event, &Message)| (event.epoch, message.counter, event.id);
+    messages.sort_by_key(|entry| (marked_ids.contains(&entry.0.id), get_position(entry)));
     let mut texts = BTreeSet::new();
     messages.retain(|(_, message)| texts.insert(&message.text));
+    messages.sort_by_key(get_position);
     messages
 }
 

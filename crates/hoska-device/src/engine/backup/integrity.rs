@@ -4,10 +4,11 @@ use std::fmt::Write;
 use std::os::unix::ffi::OsStrExt;
 use std::path::{self, Path};
 
-use hoska_wire::{Envelope, EventId};
+use hoska_wire::EventId;
 use rusqlite::{Connection, OpenFlags};
 
 use crate::Error;
+use crate::engine::store::damage::is_damaged;
 
 /// Checks the database file at `path`, which must not change meanwhile, through a connection of its
 /// own. That ignores the WAL and takes no lock, and SQLite keeps the locks of the engine's.
@@ -35,8 +36,7 @@ pub(super) fn check_integrity(connection: &Connection) -> Result<(), Error> {
         statement.query_map([], |row| Ok((EventId(row.get(0)?), row.get::<_, Vec<u8>>(1)?)))?
     {
         let (id, payload) = row?;
-        if !Envelope::parse(payload.into()).is_ok_and(|event| event.id() == id || event.is_pruned())
-        {
+        if is_damaged(id, payload.into()) {
             return Err(Error::Corrupt(format!("event {id} does not match its ID")));
         }
     }

@@ -89,6 +89,23 @@ impl Transaction<'_> {
         Ok(())
     }
 
+    /// Selects the shown copy again after the `after_removal` mark of the message `id` has changed.
+    pub fn update_marked_copy(
+        &mut self,
+        topic: Topic,
+        id: EventId,
+        is_marked: bool,
+    ) -> Result<(), Error> {
+        let query = "SELECT draft FROM draft_copies WHERE id = ?";
+        let Some(draft) = self.gate.query_optional(query, [id.0], |row| row.get(0))? else {
+            return Ok(());
+        };
+        let previous = self.list_copy_ids(draft)?.first().copied();
+        self.gate
+            .execute("UPDATE draft_copies SET is_marked = ? WHERE id = ?", (is_marked, id.0))?;
+        previous.map_or(Ok(()), |previous| self.show_first_copy(topic, draft, previous))
+    }
+
     /// Lists the applied copies of a draft that the user has not deleted, the shown one first.
     pub fn list_copies(&mut self, draft: &DraftIdentity<'_>) -> Result<Vec<StoredMessage>, Error> {
         let Some(first) = self.find_first_message(draft)? else { return Ok(Vec::new()) };

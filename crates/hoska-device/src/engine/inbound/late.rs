@@ -103,6 +103,7 @@ impl Transaction<'_> {
         if !self.is_hidden_duplicate(id)? {
             self.adjust_unread_count(topic, id, if is_marked { -1 } else { 1 })?;
         }
+        self.update_marked_copy(topic, id, is_marked)?;
         Ok(self.gate.record_flag(id)?)
     }
 

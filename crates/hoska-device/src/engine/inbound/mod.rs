@@ -22,7 +22,7 @@ use hoska_wire::{Class, Envelope, Seal, Topic};
 pub use notice::AcknowledgmentQueue;
 pub use verifier::Verifier;
 
-use super::store::records::parse_envelope;
+use super::store::damage::parse_intact;
 use super::transaction::Transaction;
 use crate::Error;
 
@@ -67,6 +67,9 @@ impl Transaction<'_> {
     /// Returns false for a duplicate. A message remains unresolved until [`Self::run_cascade`].
     pub fn admit(&mut self, envelope: Envelope, source: Source) -> Result<bool, Error> {
         let candidate = self.offer(&envelope, source)?;
+        if candidate.is_none() {
+            self.repair_duplicate(&envelope)?;
+        }
         if envelope.key_seal().is_some() {
             self.process_wraps(&envelope, candidate.is_none())?;
         }
@@ -106,7 +109,10 @@ impl Transaction<'_> {
                     // Relays refused it while it lacked a dependency, and it may be the only copy.
                     self.memory.changes.imported_topics.extend(is_pinned.then_some(topic));
                     byte_budget = byte_budget.saturating_sub(payload.len());
-                    self.process(candidate, parse_envelope(id, payload)?)?;
+                    match parse_intact(id, payload) {
+                        Some(envelope) => self.process(candidate, envelope)?,
+                        None => self.gate.refetch(candidate)?,
+                    }
                 }
             }
             if self.verifier.is_empty() {

@@ -194,7 +194,8 @@ impl Transaction<'_> {
         topic: Topic,
         position: Position,
     ) -> Result<Option<StoredMessage>, Error> {
-        let message = self.find_message(topic, position.id)?;
+        let message = self.find_message(topic, position.id);
+        let message = self.skip_damaged(message)?.flatten();
         let Some(message) = message.filter(|found| found.envelope.header().epoch == position.epoch)
         else {
             return Ok(None);

@@ -1,13 +1,16 @@
 //! Export and import: the same envelopes that relays carry, without a connection.
 
+use std::collections::BTreeMap;
+
 use hoska_gate::Change;
-use hoska_wire::{Envelope, EventId};
+use hoska_wire::{Envelope, EventId, Topic};
 
 use crate::Error;
 use crate::engine::Engine;
 use crate::engine::inbound::Source;
 use crate::engine::store::records::parse_envelope;
 use crate::engine::store::reserve::Priority;
+use crate::engine::transaction::Transaction;
 use crate::model::{ImportCounts, Sequence};
 
 const MAX_PAGE_COUNT: usize = 1024;
@@ -103,14 +106,38 @@ impl Engine {
                 transaction.find_first_new_epochs(if has_retention { &envelopes } else { &[] })?;
             transaction.cut_off_before_import()?;
             transaction.withhold_imports(&envelopes)?;
-            let accepted_counts = transaction.admit_all(envelopes, Source::Local)?;
+            let mut counts = transaction.admit_all(envelopes.clone(), Source::Local)?;
+            let accepted = counts.values().sum();
             transaction.update_changed_groups()?;
-            for (&topic, &event_count) in &accepted_counts {
+            if accepted < total_count {
+                transaction.count_duplicates(&envelopes, &mut counts)?;
+            }
+            for (topic, event_count) in counts.into_iter().filter(|(_, count)| *count > 0) {
                 let first_epoch = first_epochs.get(&topic).copied().unwrap_or(0);
                 transaction.record_import(topic, first_epoch, event_count)?;
             }
-            let accepted = accepted_counts.values().sum();
             Ok(ImportCounts { accepted, duplicate: total_count - accepted, invalid: 0 })
         })
+    }
+}
+
+impl Transaction<'_> {
+    /// Keeps the duplicates among the admitted `envelopes`, and adds them to the accepted `counts`.
+    /// A file can go only when two relays have all its events, and the device's copy of one shows
+    /// nothing about that. A LAN peer keeps its events.
+    fn count_duplicates(
+        &mut self,
+        envelopes: &[Envelope],
+        counts: &mut BTreeMap<Topic, u64>,
+    ) -> Result<(), Error> {
+        let is_file = !self.memory.is_serving_peers;
+        if is_file {
+            counts.clear();
+        }
+        for envelope in envelopes {
+            let is_kept = self.keep_duplicate(envelope)?;
+            *counts.entry(envelope.topic()).or_default() += u64::from(is_file || is_kept);
+        }
+        Ok(())
     }
 }

@@ -36,7 +36,8 @@ impl Engine {
             let mut list = UrgentMessages { count: marks.len() as u64, messages: Vec::new() };
             let mut byte_count = 0;
             for (group_id, id) in marks.into_iter().take(limit) {
-                let stored = transaction.get_stored_message(group_id, id)?;
+                let stored = transaction.get_stored_message(group_id, id);
+                let Some(stored) = transaction.skip_damaged(stored)? else { continue };
                 byte_count += stored.envelope.bytes().len();
                 let message = transaction.build_message(stored)?;
                 list.messages.push(GroupMessage { group_id, message });

@@ -139,7 +139,8 @@ impl Transaction<'_> {
         let mut ids = Vec::new();
         for (prefix, _) in self.list_buckets(topic, &[class], epoch)? {
             for (id, payload) in self.gate.list_by_prefix(&prefix.0)? {
-                let preamble = Preamble::parse(id, &payload).map_err(Error::from_corruption)?;
+                // A damaged event must not stop the comparison that may fetch it again.
+                let Ok(preamble) = Preamble::parse(id, &payload) else { continue };
                 if (preamble.topic, preamble.class, preamble.epoch) == (topic, class, epoch) {
                     ids.push(id);
                 }

@@ -5,8 +5,9 @@ use std::sync::Arc;
 use hoska_group::{ControlEvent, Group};
 use hoska_wire::{Epoch, Topic};
 
+use super::damage::parse_intact;
 use super::decode;
-use super::records::{Annotation, parse_envelope};
+use super::records::Annotation;
 use crate::Error;
 use crate::engine::transaction::Transaction;
 use crate::model::Membership;
@@ -125,7 +126,8 @@ impl Transaction<'_> {
             let Annotation::Control { control_key } = decode(&entry.annotation)? else {
                 return Err(build_error());
             };
-            let envelope = parse_envelope(entry.id, entry.payload)?;
+            let envelope = parse_intact(entry.id, entry.payload)
+                .ok_or(Error::DamagedEvent { group_id: topic, event_id: entry.id })?;
             ControlEvent::open(&envelope, &control_key)
                 .and_then(|event| match &mut group {
                     Some(group) => group.restore(&event),

@@ -2,8 +2,9 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use hoska_wire::{Epoch, Topic};
+use hoska_wire::{Envelope, Epoch, EventId, Topic};
 
+use super::records::parse_envelope;
 use crate::Error;
 use crate::engine::transaction::Transaction;
 
@@ -22,10 +23,36 @@ impl Transaction<'_> {
                       ON CONFLICT DO UPDATE SET first_epoch = ?2 WHERE first_epoch > ?2";
         self.memory.changes.has_new_interests |=
             self.gate.execute(insert, (topic.0, first_epoch))? > 0;
-        let update = "UPDATE carried_topics SET event_count = event_count + ? WHERE topic = ?";
+        // Importing a file twice must not count its events twice.
+        self.buckets.flush(&self.gate)?;
+        let update = "UPDATE carried_topics SET event_count = min(event_count + ?1,
+                      (SELECT ifnull(sum(event_count), 0) FROM buckets WHERE topic = ?2)) WHERE topic = ?2";
         self.gate.execute(update, (event_count, topic.0))?;
         self.memory.changes.imported_topics.insert(topic);
         Ok(())
+    }
+
+    /// Makes the stored copy of the imported duplicate `envelope` uploadable. Returns whether it was
+    /// not: it was from a relay, which may have lost it, or the user has deleted it.
+    pub fn keep_duplicate(&mut self, envelope: &Envelope) -> Result<bool, Error> {
+        let was_unpinned = self.gate.pin(envelope.id())?;
+        if !self.is_pruned(envelope.id())? {
+            return Ok(was_unpinned);
+        }
+        let row = (envelope.id().0, envelope.topic().0, &envelope.bytes()[..]);
+        self.gate.execute("INSERT OR IGNORE INTO carried_payloads VALUES (?, ?, ?)", row)?;
+        Ok(true)
+    }
+
+    /// Returns the event `id` with its content, even if the device only carries that for relays.
+    pub fn find_uploadable_envelope(&self, id: EventId) -> Result<Option<Envelope>, Error> {
+        let envelope = self.find_envelope(id)?;
+        if !envelope.as_ref().is_some_and(Envelope::is_pruned) {
+            return Ok(envelope);
+        }
+        let query = "SELECT payload FROM carried_payloads WHERE id = ?";
+        let payload = self.gate.query_optional(query, [id.0], |row| row.get::<_, Vec<u8>>(0))?;
+        payload.map(|payload| parse_envelope(id, payload.into())).transpose()
     }
 
     /// Records that two relays have the imported events of `topic`.
@@ -38,6 +65,7 @@ impl Transaction<'_> {
     /// Stops uploading the imported events of `topic`.
     pub fn forget_imports(&mut self, topic: Topic) -> Result<(), Error> {
         self.gate.execute("DELETE FROM carried_topics WHERE topic = ?", [topic.0])?;
+        self.gate.execute("DELETE FROM carried_payloads WHERE topic = ?", [topic.0])?;
         self.memory.changes.has_new_interests = true;
         Ok(())
     }

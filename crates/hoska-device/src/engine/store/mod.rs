@@ -2,6 +2,7 @@
 
 pub(super) mod buckets;
 pub(super) mod chains;
+pub(super) mod damage;
 pub(super) mod database;
 pub(super) mod draft_identity;
 pub(super) mod groups;

@@ -8,6 +8,7 @@ use hoska_group::{ControlKey, Message, RosterEntry, open_message};
 use hoska_wire::{Envelope, Epoch, EventId, Topic};
 use serde::{Deserialize, Serialize};
 
+use super::damage::is_damaged;
 use super::decode;
 use super::keyring::{KeyAccess, ReadKey};
 use crate::Error;
@@ -56,6 +57,17 @@ impl Transaction<'_> {
         topic: Topic,
         id: EventId,
     ) -> Result<Option<StoredMessage>, Error> {
+        match self.open_stored_message(topic, id) {
+            Err(error @ Error::Corrupt(_)) => Err(self.diagnose_event(topic, id, error)),
+            result => result,
+        }
+    }
+
+    fn open_stored_message(
+        &mut self,
+        topic: Topic,
+        id: EventId,
+    ) -> Result<Option<StoredMessage>, Error> {
         let Some(Entry { change: Change::Applied, sequence, annotation, payload, .. }) =
             self.gate.find_entry(id)?
         else {
@@ -67,7 +79,10 @@ impl Transaction<'_> {
             envelope.header().key_id(),
             envelope.topic() == topic && !envelope.is_pruned(),
         ) else {
-            return Ok(None);
+            return match is_damaged(id, envelope.bytes().clone()) {
+                true => Err(Error::DamagedEvent { group_id: topic, event_id: id }),
+                false => Ok(None),
+            };
         };
         let build_error = || Error::Corrupt(format!("applied message {id} is unreadable"));
         let KeyAccess::Readable(key) = self.get_key_access(topic, key_id)? else {

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use const_format::formatcp;
+use hoska_gate::State;
 use hoska_wire::{Class, Envelope, Epoch, Topic};
 
 use crate::Error;
@@ -49,7 +50,8 @@ impl Transaction<'_> {
         Ok(self.gate.query_optional(query, parameters, |row| row.get(0))?)
     }
 
-    /// Returns the lowest epoch of each topic in which `envelopes` has a new message or chunk.
+    /// Returns the lowest epoch of each topic in which `envelopes` has a message or chunk that is
+    /// new, held or deleted.
     pub fn find_first_new_epochs(
         &mut self,
         envelopes: &[Envelope],
@@ -60,7 +62,8 @@ impl Transaction<'_> {
                 (envelope.header(), first_epochs.entry(envelope.topic()).or_insert(Epoch::MAX));
             if header.class != Class::Control
                 && header.epoch < *first_epoch
-                && self.gate.get_state(envelope.id())?.is_none()
+                && (!matches!(self.gate.get_state(envelope.id())?, Some(State::Settled(_)))
+                    || self.is_pruned(envelope.id())?)
             {
                 *first_epoch = header.epoch;
             }

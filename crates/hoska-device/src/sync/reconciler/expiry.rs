@@ -20,7 +20,8 @@ impl Reconciler {
         mut horizon: Epoch,
     ) -> Result<(), Error> {
         let Some(state) = self.topics.get_mut(&task.topic) else { return Ok(()) };
-        if horizon > 0 && state.interest.has_imports {
+        let has_imports = state.interest.has_imports;
+        if horizon > 0 && has_imports {
             horizon = horizon.min(replica.get_first_imported_epoch(task.topic)?);
         }
         if let Some((class, path)) = task.round
@@ -28,8 +29,9 @@ impl Reconciler {
         {
             round.is_holder_complete &= is_complete;
             if class != Class::Control {
-                round.first_uploaded_epoch =
-                    horizon.max(round.request.requested_epoch.unwrap_or(0));
+                // A round that skips epochs must not show that the holder has every import.
+                let requested_epoch = round.request.requested_epoch.filter(|_| !has_imports);
+                round.first_uploaded_epoch = horizon.max(requested_epoch.unwrap_or(0));
             }
         }
         Ok(())

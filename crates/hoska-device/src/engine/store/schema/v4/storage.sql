@@ -12,3 +12,11 @@ DELETE FROM deleted_groups WHERE topic IN (
     SELECT topic FROM deleted_groups JOIN groups USING (topic) JOIN buckets USING (topic)
     WHERE class IN (1, 2) AND last_sequence > read_sequence
 );
+
+-- Deleted events that a file has supplied again. They are only uploaded, and never shown.
+CREATE TABLE carried_payloads (
+    id      BLOB PRIMARY KEY,
+    topic   BLOB NOT NULL,
+    payload BLOB NOT NULL
+) STRICT;
+CREATE INDEX carried_payloads_by_topic ON carried_payloads (topic);
