@@ -230,6 +230,9 @@ pub trait Replica {
         max_bytes: usize,
     ) -> Result<Vec<Upload>, Error>;
 
+    /// Returns those of `ids` that are not in the upload queue.
+    fn filter_unqueued(&mut self, ids: Vec<EventId>) -> Result<Vec<EventId>, Error>;
+
     /// Records receipts and refusals.
     fn record_uploads(&mut self, reports: &[UploadReport]) -> Result<(), Error>;
 

@@ -5,7 +5,7 @@ use std::time::{Duration, SystemTime};
 
 use hoska_gate::{Condition, Root};
 use hoska_group::{Author, MAX_REQUESTED_IDS, Notice, RequestKind, UserLog};
-use hoska_wire::{Class, EventId, Topic};
+use hoska_wire::{EventId, Topic};
 
 use super::transaction::{Facet, Transaction};
 use crate::Error;
@@ -113,11 +113,6 @@ impl Transaction<'_> {
             });
         }
         let mut key_ids = Vec::new();
-        // A message overtakes its chunks, so members request those that are still being uploaded.
-        let queued_ids = match request.kind {
-            RequestKind::Keys => HashSet::new(),
-            RequestKind::LostEvents => self.load_queued_ids(Class::Bulk)?,
-        };
         for id in request.ids {
             match request.kind {
                 RequestKind::Keys if group.contains(id) => {
@@ -133,7 +128,7 @@ impl Transaction<'_> {
                     };
                     // One upload serves every requester.
                     if group.contains(envelope.header().key_id().unwrap_or(id))
-                        && !queued_ids.contains(&id)
+                        && !self.is_upload_queued(id)?
                         && !self.is_unverified_import(id)?
                         && self.memory.answer_log.record_answer(now, (own, id, false))
                         && self.complete_wraps(envelope.clone())?.is_complete()

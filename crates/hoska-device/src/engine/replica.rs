@@ -204,6 +204,13 @@ impl Replica for Engine {
         self.transact(|transaction| transaction.list_uploads(class, after, max_count, max_bytes))
     }
 
+    fn filter_unqueued(&mut self, ids: Vec<EventId>) -> Result<Vec<EventId>, Error> {
+        self.transact(|transaction| {
+            let get_unqueued = |id| transaction.is_upload_queued(id).map(|it| (!it).then_some(id));
+            ids.into_iter().map(get_unqueued).filter_map(Result::transpose).collect()
+        })
+    }
+
     fn record_uploads(&mut self, reports: &[UploadReport]) -> Result<(), Error> {
         self.transact(|transaction| {
             for report in reports {

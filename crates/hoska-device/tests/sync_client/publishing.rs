@@ -361,3 +361,67 @@ fn dependencies_are_supplied_after_any_number_of_failed_attempts() {
     world.relays.iter_mut().for_each(|relay| relay.ignore = |_| false);
     world.wait_until_saved(sender, PROMISE);
 }
+
+const SATELLITE: LinkProfile = LinkProfile::new(600, 2_000, 500);
+
+#[test]
+fn steady_imports_do_not_keep_a_group_unconfirmed() {
+    let (mut world, mut history) = (World::new(3), History::new(1, 10));
+    world.add_sender(&history);
+    let gateway = world.add_device(SATELLITE, &[history.topic]);
+    world.get_replica(gateway).store_events(&history.events);
+    for _ in 0..40 {
+        world.get_replica(gateway).import_events(&history.add_messages(1));
+        world.run_for(PROMISE / 40);
+    }
+    assert!(world.get_replica(gateway).confirmed_topics.contains(&history.topic));
+    assert!(world.get_connectivity(gateway).is_caught_up);
+}
+
+#[test]
+fn import_is_uploaded_during_steady_own_sends() {
+    let (mut world, mut history) = (World::new(3), History::new(1, 10));
+    let member = world.add_sender(&history);
+    let gateway = world.add_member(SATELLITE, &history);
+    let imported = [history.add_message(Class::Urgent, None)];
+    for index in 0..50 {
+        world.get_replica(gateway).queue_uploads(&history.add_messages(1));
+        if index == 10 {
+            world.get_replica(gateway).import_events(&imported);
+        }
+        world.run_for(PROMISE / 40);
+    }
+    assert!(world.get_replica(member).has_events(&imported));
+}
+
+#[test]
+fn import_overtakes_an_own_file_which_is_uploaded_once() {
+    let (mut world, mut history) = (World::new(3), History::new(1, 10));
+    let member = world.add_sender(&history);
+    let courier = world.add_member(LinkProfile::SLOW, &history);
+    let chunks = Vec::from_iter((0..1000).map(|_| history.add_message(Class::Bulk, None)));
+    world.get_replica(courier).queue_uploads(&chunks);
+    world.run_for(Duration::from_secs(2));
+    let imported = [history.add_message(Class::Urgent, None)];
+    world.get_replica(courier).import_events(&imported);
+    world.run_until(PROMISE, |world| world.devices[member].replica.has_events(&imported));
+    assert!(world.get_replica(courier).unsaved.len() > 500);
+
+    world.wait_until_saved(courier, 10 * PROMISE);
+    let length: usize = chunks.iter().map(|chunk| chunk.bytes().len()).sum();
+    assert!(world.get_connectivity(courier).sent_bytes < length as u64 * 5 / 4);
+}
+
+#[test]
+fn each_import_is_confirmed_as_soon_as_the_first() {
+    let (mut world, mut history) = (World::new(3), History::new(1, 10));
+    world.add_sender(&history);
+    let courier = world.add_member(LinkProfile::REFERENCE, &history);
+    for _ in 0..6 {
+        world.get_replica(courier).import_events(&history.add_messages(1));
+        world.run_until(3 * PROMISE, |world| {
+            world.devices[courier].replica.imported_topics.is_empty()
+        });
+        world.run_until(PROMISE, |world| world.get_connectivity(courier).is_caught_up);
+    }
+}

@@ -31,6 +31,7 @@ pub struct MemoryReplica {
     pub confirmed_topics: BTreeSet<Topic>,
     pub groups_with_drafts: BTreeSet<Topic>,
     pub topics: BTreeMap<Topic, TopicMode>,
+    pub imported_topics: BTreeSet<Topic>,
     pub requests: Vec<Request>,
     /// The remaining backoff of a request that is never returned.
     pub backoff: Option<Duration>,
@@ -61,6 +62,7 @@ impl MemoryReplica {
             confirmed_topics: BTreeSet::new(),
             groups_with_drafts: BTreeSet::new(),
             topics: BTreeMap::new(),
+            imported_topics: BTreeSet::new(),
             requests: Vec::new(),
             backoff: None,
             expedite_count: 0,
@@ -97,6 +99,13 @@ impl MemoryReplica {
             *digest += id;
             ids.insert(id);
         }
+    }
+
+    /// Stores events of a subscribed topic, as from a file or a LAN peer.
+    pub fn import_events(&mut self, envelopes: &[Envelope]) {
+        self.store_events(envelopes);
+        self.changes.has_new_interests |= self.imported_topics.insert(envelopes[0].topic());
+        self.changes.imported_topics.insert(envelopes[0].topic());
     }
 
     pub fn queue_uploads(&mut self, envelopes: &[Envelope]) {
@@ -153,7 +162,7 @@ impl Replica for MemoryReplica {
         let to_interest = |(&topic, &mode)| TopicInterest {
             topic,
             mode,
-            has_imports: mode == TopicMode::Carried,
+            has_imports: mode == TopicMode::Carried || self.imported_topics.contains(&topic),
             wrap_hint: WrapHint([0; 4]),
             control_epochs: 0..=Epoch::MAX,
             message_epochs: Some(1..=Epoch::MAX),
@@ -162,7 +171,9 @@ impl Replica for MemoryReplica {
     }
 
     fn finish_carrying(&mut self, topic: Topic) -> Result<(), Error> {
-        self.topics.remove(&topic);
+        if !self.imported_topics.remove(&topic) {
+            self.topics.remove(&topic);
+        }
         self.changes.has_new_interests = true;
         Ok(())
     }
@@ -275,6 +286,12 @@ impl Replica for MemoryReplica {
             })
             .map(|(&position, envelope)| Upload { position, envelope: envelope.clone() });
         Ok(uploads.take(max_count).collect())
+    }
+
+    fn filter_unqueued(&mut self, mut ids: Vec<EventId>) -> Result<Vec<EventId>, Error> {
+        let queued_ids = BTreeSet::from_iter(self.unsaved.values().map(Envelope::id));
+        ids.retain(|id| !queued_ids.contains(id));
+        Ok(ids)
     }
 
     fn record_uploads(&mut self, reports: &[UploadReport]) -> Result<(), Error> {

@@ -7,7 +7,6 @@ use hoska_group::rebuild_wraps;
 use hoska_wire::frame::Refusal;
 use hoska_wire::placement::SAVED_RECEIPT_COUNT;
 use hoska_wire::{Class, Envelope, EventId, RelayId, codec};
-use std::collections::HashSet;
 
 use crate::Error;
 use crate::engine::store::decode;
@@ -55,10 +54,8 @@ impl Transaction<'_> {
         if envelope.is_pruned() { Ok(()) } else { self.insert_upload(envelope, false, None) }
     }
 
-    pub fn load_queued_ids(&self, class: Class) -> Result<HashSet<EventId>, Error> {
-        let query = "SELECT id FROM uploads WHERE position BETWEEN ? AND ?";
-        let range = (get_first_position(class), get_last_position(class));
-        Ok(self.gate.query_all(query, range, |row| row.get(0).map(EventId))?.into_iter().collect())
+    pub fn is_upload_queued(&self, id: EventId) -> Result<bool, Error> {
+        Ok(self.gate.has_row("SELECT 1 FROM uploads WHERE id = ?", [id.0])?)
     }
 
     pub fn list_uploads(

@@ -18,7 +18,11 @@ impl Client {
         now: Time,
     ) -> Result<(), Error> {
         self.history.advance(replica, &mut self.links, now)?;
-        let is_publishing = |topic| self.publisher.is_publishing(topic);
+        let is_publishing = |topic| match self.subscriptions.has_imports(topic) {
+            // The device's own sends may never pause, and a repair skips those that are queued.
+            true => self.publisher.is_repairing_topic(topic),
+            false => self.publisher.is_publishing(topic),
+        };
         let sink = &mut (&mut self.links, &self.subscriptions, &self.sessions);
         for report in self.reconciler.advance(replica, sink, is_publishing, now)? {
             self.handle_report(replica, report, now)?;

@@ -1,6 +1,5 @@
 //! Keeps the subscriptions in step with the roles of the connections and with the replica's topics.
 
-use hoska_wire::Class;
 use hoska_wire::frame::SubscriptionMode;
 
 use super::Client;
@@ -27,7 +26,7 @@ impl Client {
             self.is_caught_up = false;
         }
         for topic in changes.imported_topics {
-            self.reconciler.invalidate(topic, &Class::ALL, None);
+            self.reconciler.record_import(topic);
         }
     }
 

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use hoska_wire::{Class, Envelope, Epoch, EventId, RelayId, Topic};
 
-use super::batch::{Batch, Lane, sort_topologically, split_envelopes};
+use super::batch::{Batch, BatchState, Lane, sort_topologically, split_envelopes};
 use super::{MAX_BATCH_COUNT, Publisher};
 use crate::Error;
 use crate::replica::{Presence, Replica};
@@ -56,6 +56,17 @@ impl Publisher {
         !self.repairs.is_empty()
     }
 
+    /// Returns whether repairs of `topic` are queued or being sent.
+    pub fn is_repairing_topic(&self, topic: Topic) -> bool {
+        let is_active = |batch: &Batch| {
+            batch.topic == topic
+                && batch.is_repair()
+                && !matches!(batch.state, BatchState::Waiting(_))
+        };
+        (self.table.is_active() && self.repairs.keys().any(|(_, other, _)| *other == topic))
+            || !self.table.list_keys(is_active).is_empty()
+    }
+
     /// Adds batches from one queued epoch, and returns false if none is due.
     pub(super) fn load_repair(&mut self, replica: &mut impl Replica) -> Result<bool, Error> {
         if !self.may_load_keys() {
@@ -69,6 +80,7 @@ impl Publisher {
             return Ok(false);
         };
         self.wake_events(topic, relay, &ids);
+        let ids = replica.filter_unqueued(ids)?;
         let mut envelopes = self.load_unbatched(replica, topic, &ids)?;
         if !includes_orphans {
             remove_orphans(replica, &mut envelopes)?;

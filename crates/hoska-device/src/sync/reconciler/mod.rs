@@ -34,7 +34,7 @@ use self::plan::RoundRequest;
 use self::responses::PageSample;
 use self::rounds::CONFIRMATION_PRIORITY;
 use self::task::{RoundKey, Task, TaskId};
-use self::topic::{INITIAL_EVENT_LENGTH, Round, TopicState};
+use self::topic::{ClassState, INITIAL_EVENT_LENGTH, Round, TopicState};
 use super::path::{HolderRole, Path, Route, Topology};
 use super::work_table::{Limits, WorkTable};
 use super::{ConnectionId, Time};
@@ -184,12 +184,24 @@ impl Reconciler {
         let state = self.topics.entry(new.topic).or_insert_with(|| TopicState::new(new.clone()));
         state.interest = new.clone();
         state[Class::Bulk].plan.is_automatic = false;
+        self.unsettled.remove(&(new.topic, Class::Bulk));
         let classes = match (new.has_imports, old == Some(get_control(new))) {
             (true, _) => &Class::ALL[..],
             (false, true) => &SYNCED_CLASSES[1..],
             (false, false) => &SYNCED_CLASSES[..],
         };
         self.invalidate(new.topic, classes, None);
+    }
+
+    /// Offers the topic's events to the holders again. An import does not change what those have, so
+    /// the rounds still show that the device has downloaded it all.
+    pub fn record_import(&mut self, topic: Topic) {
+        let Some(state) = self.topics.get_mut(&topic) else { return };
+        for ClassState { plan, rounds, .. } in &mut state.classes {
+            rounds.values_mut().for_each(|round| round.has_surplus = true);
+            plan.record_import(rounds.keys().copied());
+        }
+        self.wake_topic(topic);
     }
 
     pub fn remove_topic(&mut self, topic: Topic) {

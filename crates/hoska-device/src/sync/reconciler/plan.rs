@@ -64,6 +64,20 @@ impl Plan {
         self.outcomes.retain(|path, _| !is_selected(path.connection));
     }
 
+    /// Repeats the finished rounds and those on `running_paths`, whose holders may lack an import.
+    pub fn record_import(&mut self, running_paths: impl Iterator<Item = Path>) {
+        (self.is_automatic, self.upload_count) = (true, 0);
+        let mut paths = Vec::from_iter(running_paths);
+        for (path, outcome) in &mut self.outcomes {
+            if let Outcome::Finished { has_surplus, .. } = outcome {
+                *has_surplus = true;
+                paths.push(*path);
+            }
+        }
+        let request = RoundRequest { is_due: true, ..RoundRequest::default() };
+        paths.into_iter().for_each(|path| self.request_round(path, request));
+    }
+
     /// Forgets the rounds through `connection` whose holders were complete, and may no longer be.
     pub fn forget_complete(&mut self, connection: ConnectionId) {
         self.outcomes.retain(|path, outcome| {

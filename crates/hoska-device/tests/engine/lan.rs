@@ -1,0 +1,96 @@
+//! Two devices on a LAN, on a virtual clock.
+
+use std::time::Duration;
+
+use hoska_device::sync::lan::{PeerIdentity, Peers};
+use hoska_device::sync::{ConnectionId, Time, Transport};
+
+use crate::support::{Peer, build_network};
+
+/// The time from one step of both devices to the next, and so the delay in each direction.
+const STEP_INTERVAL: Duration = Duration::from_millis(10);
+
+#[derive(Default)]
+struct Socket {
+    output: Vec<u8>,
+    is_closed: bool,
+}
+
+impl Transport<str> for Socket {
+    fn connect(&mut self, _: ConnectionId, _: &str) {}
+
+    fn send(&mut self, _: ConnectionId, bytes: &[u8]) {
+        self.output.extend(bytes);
+    }
+
+    fn close(&mut self, _: ConnectionId) {
+        self.is_closed = true;
+    }
+}
+
+struct Lan {
+    sides: [(Peers, Socket); 2],
+    now: Time,
+}
+
+impl Lan {
+    const CONNECTION: ConnectionId = ConnectionId(0);
+
+    fn connect(devices: [&mut Peer; 2]) -> Self {
+        let mut sides = [0, 1].map(|seed| (Peers::new(seed), Socket::default()));
+        sides[1].0.accept_connection(Time::ZERO).unwrap();
+        let (dialer, socket) = &mut sides[0];
+        dialer.add_address("peer".to_owned());
+        dialer.step(&mut **devices[0], socket, Time::ZERO);
+        let key = build_network().credential.key.public_key();
+        for ((peers, _), device) in sides.iter_mut().zip(devices) {
+            let identity = PeerIdentity { key, binding: [0; 32] };
+            peers.handle_connected(Self::CONNECTION, identity, &**device);
+        }
+        Self { sides, now: Time::ZERO }
+    }
+
+    fn step(&mut self, devices: [&mut Peer; 2]) {
+        self.now += STEP_INTERVAL;
+        let inputs = [1, 0].map(|index| std::mem::take(&mut self.sides[index].1.output));
+        for (((peers, socket), device), input) in self.sides.iter_mut().zip(devices).zip(inputs) {
+            peers.handle_bytes(Self::CONNECTION, &input, self.now);
+            peers.step(&mut **device, socket, self.now);
+            device.finish_work();
+        }
+    }
+}
+
+#[test]
+fn second_hello_closes_the_connection() {
+    let [mut alice, mut bob] = ["alice", "bob"].map(Peer::create_user);
+    let mut lan = Lan::connect([&mut alice, &mut bob]);
+    lan.step([&mut alice, &mut bob]);
+    let hello = lan.sides[0].1.output.clone();
+    lan.step([&mut alice, &mut bob]);
+    assert_eq!((lan.sides[1].0.count_peers(), lan.sides[1].1.is_closed), (1, false));
+    lan.sides[0].1.output.extend(hello);
+    lan.step([&mut alice, &mut bob]);
+    assert_eq!((lan.sides[1].0.count_peers(), lan.sides[1].1.is_closed), (0, true));
+}
+
+#[test]
+fn traffic_in_one_group_does_not_starve_the_others() {
+    let [mut alice, mut bob] = ["alice", "bob"].map(Peer::create_user);
+    let mut groups = Vec::from_iter((0..80).map(|_| alice.create_group_with(&mut [])));
+    let contact = [bob.get_contact()];
+    for &group in &groups {
+        alice.add_members(group, &contact, hoska_device::model::Role::Member).unwrap();
+    }
+    bob.pull(&mut alice);
+    groups.sort();
+    alice.send_text(groups[79], "quiet group");
+    let mut lan = Lan::connect([&mut alice, &mut bob]);
+    // The round trip is as long as the interval of `Changed` frames.
+    for _ in 0..100 {
+        alice.send_text(groups[0], "busy group");
+        lan.now += 9 * STEP_INTERVAL;
+        lan.step([&mut alice, &mut bob]);
+    }
+    assert_eq!(bob.get_texts(groups[79]), ["quiet group"]);
+}
