@@ -258,3 +258,57 @@ testEachScreen("Back closes the dialogs of the conversation that it leaves", asy
   await page.getByRole("heading", { name: "Water" }).waitFor();
   await waitUntil("no dialog is open", async () => (await page.locator("dialog").count()) === 0);
 });
+
+testEachScreen("an acknowledgment during a refresh is shown", async (fixture) => {
+  const { amina, bao, groupId } = await fixture.startGroup();
+  const page = await openConversationPage(fixture, amina);
+  await findComposerInput(page).waitFor();
+  // It holds the refresh whose window has the message, between its reads of the window and of the outbox.
+  const gate = await page.evaluateHandle(() => {
+    const { promise, resolve } = Promise.withResolvers();
+    const state = { hasMessage: false, isHolding: false, resolve };
+    const { fetch } = window;
+    window.fetch = async (url, options) => {
+      if (state.hasMessage && `${url}`.includes("/operations")) {
+        state.isHolding = true;
+        await promise;
+      }
+      const response = await fetch(url, options);
+      if (`${url}`.includes("limit=150")) {
+        state.hasMessage ||= (await response.clone().text()).includes("Evacuate");
+      }
+      return response;
+    };
+    return state;
+  });
+  await amina.sendMessage(groupId, { text: "Evacuate", urgent: true });
+  await bao.importFrom(amina);
+  await waitUntil("the refresh is held", () => gate.evaluate(({ isHolding }) => isHolding));
+  await amina.importFrom(bao);
+  await amina.createGroup("Later entry", []);
+  await page.getByText("Later entry").waitFor({ state: "attached" });
+  await gate.evaluate(({ resolve }) => resolve(null));
+  await page.getByText("Delivered to 1 of 2").waitFor();
+});
+
+testEachScreen("many new groups are read with few pending requests", async (fixture) => {
+  const [amina, bao] = await fixture.startOfflineDevices(["Amina", "Bao"]);
+  for (let index = 0; index < 40; index++) await amina.createGroup(`Group ${index}`, [bao]);
+  const page = await fixture.openPage(bao);
+  await page.getByRole("button", { name: "New conversation" }).waitFor();
+  const counter = await page.evaluateHandle(() => {
+    const state = { pendingCount: 0, maxCount: 0 };
+    const { fetch } = window;
+    window.fetch = (url, options) => {
+      state.maxCount = Math.max(state.maxCount, ++state.pendingCount);
+      return fetch(url, options).finally(() => state.pendingCount--);
+    };
+    return state;
+  });
+  await bao.importFrom(amina);
+  await waitUntil(
+    "all are listed",
+    async () => (await page.getByText(/^Group \d+$/).count()) === 40,
+  );
+  assert((await counter.evaluate(({ maxCount }) => maxCount)) <= 6);
+});
