@@ -243,3 +243,23 @@ fn sealed_drafts_and_deleted_messages_stay_in_no_file() {
     delete_content(&mut bob, Deletion::Conversation { group_id }, false).unwrap();
     assert!(!contains_bytes(&read_store_files(&bob), message.ciphertext()));
 }
+
+#[test]
+fn incremental_export_has_a_file_that_was_deleted_and_downloaded_again() {
+    let [mut alice, mut bob, mut carol] = ["alice", "bob", "carol"].map(Peer::create_user);
+    let group_id = alice.create_group_with(&mut [&mut bob, &mut carol]);
+    let event_id = send_file(&mut alice, group_id);
+    bob.pull(&mut alice);
+    delete_content(&mut bob, Deletion::Files { group_id }, false).unwrap();
+    carol.pull(&mut bob);
+    let sequence = bob.get_feed_sequence();
+    bob.pull(&mut alice);
+    let mut cursor = bob.start_export(sequence).unwrap();
+    while let page = bob.read_export(&mut cursor).unwrap()
+        && !page.is_empty()
+    {
+        carol.deliver(page);
+    }
+    let content = carol.read_attachment(group_id, event_id).unwrap();
+    assert!(matches!(content, AttachmentContent::Complete(_)));
+}

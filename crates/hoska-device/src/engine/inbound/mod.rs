@@ -146,6 +146,7 @@ impl Transaction<'_> {
             && self.find_envelope(id)?.is_some_and(|stored| !stored.is_complete())
         {
             self.gate.replace_payload(id, envelope.bytes())?;
+            self.record_completion(id)?;
         }
         Ok(())
     }

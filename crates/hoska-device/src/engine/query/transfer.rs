@@ -26,6 +26,8 @@ const MAX_HELD_PAGE_COUNT: usize = 64;
 pub struct ExportCursor {
     /// The last held event that was read, or `None` once all of them have been.
     held: Option<Option<EventId>>,
+    /// Likewise, for the events up to `after` whose content has returned since.
+    completed: Option<Option<EventId>>,
     after: Sequence,
     /// The end of the feed when the last held event had been read.
     last_sequence: Sequence,
@@ -49,7 +51,7 @@ impl Engine {
         while self.prepare_export()? {}
         // What the export has sealed can leave work for the next sync.
         self.transact(|transaction| transaction.load_group_work())?;
-        Ok(ExportCursor { held: Some(None), after, last_sequence: 0 })
+        Ok(ExportCursor { held: Some(None), completed: Some(None), after, last_sequence: 0 })
     }
 
     /// Reads the next page of an export, which is empty at the end.
@@ -68,6 +70,15 @@ impl Engine {
                 }
             }
             let mut page = Vec::new();
+            while page.is_empty()
+                && let Some(last_id) = next.completed
+            {
+                let ids = transaction.list_completed_events(next.after, last_id)?;
+                next.completed = ids.last().map(|&id| Some(id));
+                for id in ids {
+                    page.extend(transaction.find_envelope(id)?.filter(|event| !event.is_pruned()));
+                }
+            }
             while page.is_empty() && next.after < next.last_sequence {
                 for entry in
                     transaction.gate.read_feed(next.after, MAX_PAGE_COUNT, MAX_PAGE_BYTES)?
@@ -122,6 +133,26 @@ impl Engine {
 }
 
 impl Transaction<'_> {
+    /// Records that the stored event `id` has content which earlier exports may have lacked.
+    pub fn record_completion(&mut self, id: EventId) -> Result<(), Error> {
+        let row = (id.0, self.gate.get_counts().last_sequence);
+        Ok(self.gate.execute("REPLACE INTO completed_events VALUES (?, ?)", row).map(drop)?)
+    }
+
+    /// Lists a page of the events up to `sequence` that have been completed since, by ascending ID.
+    fn list_completed_events(
+        &self,
+        sequence: Sequence,
+        after: Option<EventId>,
+    ) -> Result<Vec<EventId>, Error> {
+        let query = "SELECT id FROM completed_events WHERE id > ifnull(?2, x'') AND sequence >= ?1
+                     AND (SELECT sequence FROM gate_log WHERE id = completed_events.id AND change < 3) <= ?1
+                     ORDER BY id LIMIT ?3";
+        let sequence = sequence.min(self.gate.get_counts().last_sequence);
+        let parameters = (sequence, after.map(|id| id.0), MAX_HELD_PAGE_COUNT);
+        Ok(self.gate.query_all(query, parameters, |row| row.get(0).map(EventId))?)
+    }
+
     /// Keeps the duplicates among the admitted `envelopes`, and adds them to the accepted `counts`.
     /// A file can go only when two relays have all its events, and the device's copy of one shows
     /// nothing about that. A LAN peer keeps its events.

@@ -108,6 +108,7 @@ impl Transaction<'_> {
             && !self.is_deleted_group(envelope.topic())?
         {
             self.gate.restore_payload(envelope.id(), envelope.bytes())?;
+            self.record_completion(envelope.id())?;
         }
         Ok(())
     }

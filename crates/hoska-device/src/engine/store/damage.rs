@@ -43,6 +43,7 @@ impl Transaction<'_> {
         let stored = self.gate.find_payload(envelope.id())?.filter(|it| it != envelope.bytes());
         if stored.is_some_and(|payload| is_damaged(envelope.id(), payload)) {
             self.gate.restore_payload(envelope.id(), envelope.bytes())?;
+            self.record_completion(envelope.id())?;
         }
         Ok(())
     }

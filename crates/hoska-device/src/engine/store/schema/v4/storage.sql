@@ -20,3 +20,7 @@ CREATE TABLE carried_payloads (
     payload BLOB NOT NULL
 ) STRICT;
 CREATE INDEX carried_payloads_by_topic ON carried_payloads (topic);
+
+-- The events whose content has returned or grown after their feed entry, with the end of the feed at
+-- that time. An incremental export has them again.
+CREATE TABLE completed_events (id BLOB PRIMARY KEY, sequence INTEGER NOT NULL) STRICT, WITHOUT ROWID;
