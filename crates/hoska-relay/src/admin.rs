@@ -10,7 +10,7 @@ use tokio::io::AsyncWriteExt;
 use crate::transport::{connect_to_relay, read_frame, write_frame};
 
 /// The ALPN name of one exchange. The client sends the 64 bytes of its credential's signature and
-/// a frame with an optional directory, and the relay sends an [`AdminResponse`]. Any
+/// an [`AdminRequest`], and the relay sends an [`AdminResponse`]. Any
 /// credential suffices, because a directory carries its own signature.
 pub(crate) const ADMIN_PROTOCOL: &[u8] = b"hoska-admin/2";
 
@@ -49,10 +49,18 @@ pub struct RelayStatus {
 }
 
 #[derive(Serialize, Deserialize)]
+pub(crate) enum AdminRequest {
+    Status,
+    Publish(SignedDirectory),
+    Directory,
+}
+
+#[derive(Serialize, Deserialize)]
 pub(crate) enum AdminResponse {
     Unauthorized,
     Status(RelayStatus),
     DirectoryConflict { version: u64 },
+    Directory(SignedDirectory),
 }
 
 /// A failed request to a relay.
@@ -84,7 +92,7 @@ pub enum AdminError {
 
 /// Returns the status of `relay`. Times out after a few seconds.
 pub async fn get_status(network: &Network, relay: &RelayEntry) -> Result<RelayStatus, AdminError> {
-    send_request(network, relay, None).await
+    send_request(network, relay, AdminRequest::Status, AdminResponse::into_status).await
 }
 
 /// Sends `network.directory` to `relay`, which passes it on to relays and devices if it is newer.
@@ -92,29 +100,56 @@ pub async fn publish_directory(
     network: &Network,
     relay: &RelayEntry,
 ) -> Result<RelayStatus, AdminError> {
-    send_request(network, relay, Some(network.directory.clone())).await
+    let request = AdminRequest::Publish(network.directory.clone());
+    send_request(network, relay, request, AdminResponse::into_status).await
 }
 
-async fn send_request(
+/// Returns the directory that `relay` uses, which the caller must verify.
+pub async fn get_directory(
     network: &Network,
     relay: &RelayEntry,
-    directory: Option<SignedDirectory>,
-) -> Result<RelayStatus, AdminError> {
-    let timeout = if directory.is_some() { PUBLISH_TIMEOUT } else { STATUS_TIMEOUT };
+) -> Result<SignedDirectory, AdminError> {
+    let extract_directory = |response| match response {
+        AdminResponse::Directory(directory) => Some(directory),
+        _ => None,
+    };
+    send_request(network, relay, AdminRequest::Directory, extract_directory).await
+}
+
+impl AdminResponse {
+    fn into_status(self) -> Option<RelayStatus> {
+        match self {
+            Self::Status(status) => Some(status),
+            _ => None,
+        }
+    }
+}
+
+async fn send_request<T>(
+    network: &Network,
+    relay: &RelayEntry,
+    request: AdminRequest,
+    extract_result: impl FnOnce(AdminResponse) -> Option<T>,
+) -> Result<T, AdminError> {
+    let is_status = matches!(request, AdminRequest::Status);
+    let timeout = if is_status { STATUS_TIMEOUT } else { PUBLISH_TIMEOUT };
     let exchange = async {
         let mut stream = connect_to_relay(relay, ADMIN_PROTOCOL, &network.credential.key).await?;
         stream.write_all(&network.credential.signature.0).await?;
-        write_frame(&mut stream, &directory).await?;
+        write_frame(&mut stream, &request).await?;
         read_frame(&mut stream).await
     };
     let result = tokio::time::timeout(timeout, exchange).await;
     let address = relay.address.clone();
     match result.unwrap_or_else(|elapsed| Err(elapsed.into())) {
-        Ok(AdminResponse::Status(status)) => Ok(status),
         Ok(AdminResponse::DirectoryConflict { version }) => {
             Err(AdminError::DirectoryConflict { address, version })
         }
         Ok(AdminResponse::Unauthorized) => Err(AdminError::Unauthorized { address }),
+        Ok(response) => extract_result(response).ok_or_else(|| {
+            let source = io::Error::other("the response does not match the request");
+            AdminError::Unreachable { address, source }
+        }),
         Err(source) => Err(AdminError::Unreachable { address, source }),
     }
 }

@@ -1,6 +1,7 @@
 //! The identity, limits and counters that all components of a relay share.
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 
 use hoska_wire::signature::SigningKey;
 use hoska_wire::{Envelope, RelayId};
@@ -23,6 +24,9 @@ pub(crate) struct Context {
     pub metrics: Metrics,
     /// See [`RelayStatus::awaited_relays`].
     pub awaited_relays: Mutex<Vec<RelayId>>,
+    /// False from a start without a saved directory until another relay has shown its own. The
+    /// configured one may lack revocations, so no device is admitted meanwhile.
+    pub is_directory_confirmed: AtomicBool,
     pub quotas: Quotas,
     pub fragments: FragmentCache,
     #[cfg(feature = "test-hooks")]
@@ -40,6 +44,7 @@ impl Context {
             shard_count,
             metrics,
             awaited_relays: Mutex::default(),
+            is_directory_confirmed: true.into(),
             quotas,
             fragments,
             #[cfg(feature = "test-hooks")]

@@ -164,6 +164,8 @@ pub(crate) enum ShardInput {
         released_cost: usize,
     },
     Topology(Arc<Topology>),
+    /// See [`crate::context::Context::is_directory_confirmed`].
+    DirectoryConfirmed,
     /// The new value of [`RelayFrame::Unreachable`].
     Unreachable(Vec<RelayId>),
     /// Measures how long the shard's queue is.

@@ -1,12 +1,11 @@
 //! The frames between relays. Each pair shares one link, on which either side makes requests.
 
 use bytes::Bytes;
+use hoska_wire::directory_transfer::DirectoryPage;
 use hoska_wire::frame::{EnvelopeBatch, Receipt, Refusal};
 use hoska_wire::placement::Partition;
 use hoska_wire::query::{Answer, Query};
-use hoska_wire::{
-    Class, Digest, Envelope, Epoch, EventId, Fingerprint, SignedDirectory, Topic, WrapHint,
-};
+use hoska_wire::{Class, Digest, Envelope, Epoch, EventId, Fingerprint, Topic, WrapHint};
 use serde::{Deserialize, Serialize};
 
 use crate::fragments::UploadKey;
@@ -29,7 +28,7 @@ pub(crate) type PeerRequestId = u64;
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum PeerFrame {
     /// The first frame, and any newer directory later. It may be what admits the sender.
-    Directory(SignedDirectory),
+    Directory(DirectoryPage),
     /// Follows the first frame, and every change.
     State(HolderState),
     Heartbeat,
@@ -103,6 +102,9 @@ pub(crate) enum PeerFrame {
     /// Asks for a [`CopyReport`] now and whenever it changes.
     RequestCopyReport(PeerRequestId),
     CopyReport(CopyReport),
+
+    /// Asks for the page of the directory that starts at this revocation.
+    DirectoryRequest(u32),
 }
 
 /// How much of what the sender stores the receiver has confirmed to have copied.

@@ -38,15 +38,23 @@ impl Topology {
         &self.signed
     }
 
-    /// Returns the topology of `signed`, if the same operator signed it and it is newer.
-    pub(crate) fn try_update(&self, signed: SignedDirectory) -> Option<Self> {
-        let is_newer = signed.verify(&self.operator_key).ok()?.version > self.directory.version;
-        is_newer.then(|| Self::new(self.operator_key, signed).ok())?
+    pub(crate) fn operator_key(&self) -> &PublicKey {
+        &self.operator_key
     }
 
-    /// Returns true if this directory keeps every revocation of `previous`.
-    pub(crate) fn has_revocations_of(&self, previous: &Self) -> bool {
-        self.revoked_credentials.is_superset(&previous.revoked_credentials)
+    /// Returns the topology of `signed`, if the same operator signed it and it descends from this one.
+    pub(crate) fn try_update(&self, signed: SignedDirectory) -> Option<Self> {
+        let own_version = self.directory.version;
+        if signed.get_version() <= own_version {
+            return None;
+        }
+        let directory = signed.verify(&self.operator_key).ok()?;
+        if !directory.descends_from(&self.directory) {
+            let version = directory.version;
+            tracing::warn!(version, own_version, "refused a directory that lacks earlier changes");
+            return None;
+        }
+        Self::new(self.operator_key, signed).ok()
     }
 
     pub(crate) fn get_homes(&self, partition: Partition) -> &[RelayId] {

@@ -15,14 +15,15 @@ use hoska_relay::provision::Operator;
 use hoska_wire::fragment::MAX_FRAGMENT_LENGTH;
 use hoska_wire::frame::{DeviceFrame, Holder, Refusal, RelayFrame, Subscription, SubscriptionMode};
 use hoska_wire::query::Query;
-use hoska_wire::{Class, Envelope, Topic};
+use hoska_wire::{Class, Envelope, Topic, tls};
 use support::client::{
     Client, RunningRelay, create_network, load_config, wait_for_status, wait_until_ready,
 };
 use support::{Group, WRAP_HINT, list_ids};
 use tempfile::TempDir;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
-use tokio::net::TcpStream;
+use tokio::net::{TcpListener, TcpStream};
+use tokio_rustls::TlsAcceptor;
 
 struct Cluster {
     operator: Operator,
@@ -177,6 +178,61 @@ async fn published_revocation_reaches_every_relay() {
         Err(AdminError::Unauthorized { .. })
     ));
     cluster.stop().await;
+}
+
+#[tokio::test]
+async fn relay_on_an_empty_disk_admits_no_device_until_a_peer_has_shown_its_directory() {
+    let mut cluster = Cluster::start().await;
+    let configs = [0, 1].map(|index| load_config(&cluster.operator, index));
+    let first_directory = fs::read(&configs[0].directory_file).unwrap();
+    let (revoked, entry) =
+        (cluster.operator.issue_credential(), cluster.operator.directory().relays[0].clone());
+    for relay in cluster.relays.drain(..) {
+        relay.stop().await.unwrap();
+    }
+    cluster.operator.revoke_credential(revoked.credential.key.public_key()).unwrap();
+    let network = cluster.operator.get_network();
+    fs::write(&configs[0].directory_file, first_directory).unwrap();
+    fs::remove_dir_all(&configs[0].data_dir).unwrap();
+    // The first run must not save its directory, or the second would trust that.
+    for _ in 0..2 {
+        if let Some(relay) = cluster.relays.pop() {
+            relay.stop().await.unwrap();
+        }
+        cluster.relays.push(RunningRelay::start(configs[0].clone()));
+        wait_for_status(&network, &entry, |_| true).await;
+        let frame = Client::connect(&revoked, &entry).await.receive_frame().await;
+        assert!(matches!(frame, Some(RelayFrame::Close(Refusal::Unavailable { .. }))), "{frame:?}");
+    }
+    cluster.relays.push(RunningRelay::start(configs[1].clone()));
+    wait_for_status(&network, &entry, |status| status.is_ready).await;
+    let frame = Client::connect(&revoked, &entry).await.receive_frame().await;
+    assert_eq!(frame, Some(RelayFrame::Close(Refusal::Unauthorized)));
+    assert_eq!(cluster.connect(0).await.receive_frame().await, Some(RelayFrame::Welcome));
+    cluster.stop().await;
+}
+
+#[tokio::test]
+async fn relay_counts_a_peer_that_refuses_its_protocol_version() {
+    let root = tempfile::tempdir().unwrap();
+    let operator = create_network(root.path(), 2);
+    let [config, peer_config] = [0, 1].map(|index| load_config(&operator, index));
+    let listener = TcpListener::bind(peer_config.listen_address).await.unwrap();
+    let key = hoska_relay::files::read_key(&peer_config.key_file).unwrap();
+    let acceptor = TlsAcceptor::from(tls::build_server_config(&key, &[b"hoska-relay/1"]));
+    let (address, relay) = (config.metrics_address.unwrap(), RunningRelay::start(config));
+    // A relay dials again only after it has handled the previous failure.
+    for _ in 0..2 {
+        assert!(acceptor.accept(listener.accept().await.unwrap().0).await.is_err());
+    }
+    let (mut socket, mut metrics) = (TcpStream::connect(address).await.unwrap(), String::new());
+    socket.write_all(b"GET /metrics HTTP/1.0\r\n\r\n").await.unwrap();
+    socket.read_to_string(&mut metrics).await.unwrap();
+    assert!(
+        metrics.contains("incompatible_links_total")
+            && !metrics.contains("incompatible_links_total 0")
+    );
+    relay.stop().await.unwrap();
 }
 
 #[tokio::test]

@@ -1,12 +1,18 @@
 //! The signed, versioned list of a network's relays.
 
-use serde::{Deserialize, Deserializer, Serialize, de};
+use std::collections::BTreeSet;
+use std::fmt;
+
+use serde::ser::SerializeStruct;
+use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 
 use crate::codec;
 use crate::frame::RelayPrefix;
 use crate::signature::{InvalidSignature, PublicKey, Signature, SigningKey};
 
-const FORMAT_VERSION: u32 = 1;
+/// Format 2 adds the last of these. A directory without a history has format 1.
+const FIELDS: [&str; 4] = ["format_version", "directory", "signature", "history"];
+const SETTINGS_CONTEXT: &str = "hoska v2 directory settings";
 const DIRECTORY_CONTEXT: &str = "hoska v1 relay directory";
 
 /// A relay is identified by the key with which it authenticates connections and signs receipts.
@@ -28,7 +34,7 @@ pub struct RelayEntry {
 /// The relays of a network, the credentials that they refuse, and how long they keep messages.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Directory {
-    /// A directory replaces any with a lower version.
+    /// Devices adopt the highest version. Relays also require [`Self::descends_from`].
     pub version: u64,
     /// The relays, in no significant order.
     pub relays: Vec<RelayEntry>,
@@ -36,22 +42,78 @@ pub struct Directory {
     pub revoked_credentials: Vec<PublicKey>,
     /// How long relays keep messages and attachments. With `None` they delete nothing.
     pub retention_seconds: Option<u32>,
+    /// The earlier relays and retention periods, oldest first. [`SignedDirectory`] encodes them.
+    #[serde(skip)]
+    pub history: Vec<PastSettings>,
+}
+
+/// The relays and retention period that a later directory has replaced.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PastSettings {
+    /// The last version that had them.
+    pub version: u64,
+    /// Detects an operator's mistake and not a forgery, so it is short enough for any JSON parser.
+    pub hash: u32,
 }
 
 /// A [`Directory`] that has not been verified yet.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct SignedDirectory {
-    #[serde(deserialize_with = "deserialize_format_version")]
-    format_version: u32,
-    directory: Directory,
-    signature: Signature,
+    pub(crate) directory: Directory,
+    pub(crate) signature: Signature,
 }
 
 impl Directory {
     /// Signs the directory with the operator's key.
     pub fn sign(self, operator_key: &SigningKey) -> SignedDirectory {
-        let signature = operator_key.sign(DIRECTORY_CONTEXT, &[&codec::encode(&self)]);
-        SignedDirectory { format_version: FORMAT_VERSION, directory: self, signature }
+        let signature = operator_key.sign(DIRECTORY_CONTEXT, &[&self.encode_signed_fields()]);
+        SignedDirectory { directory: self, signature }
+    }
+
+    /// Returns the next version of this directory, with the changes that `next` has.
+    pub fn build_successor(&self, next: Self) -> Self {
+        let mut history = self.history.clone();
+        if self.version > 0 && !self.has_settings_of(&next) {
+            history.push(PastSettings { version: self.version, hash: self.hash_settings() });
+        }
+        Self { version: self.version + 1, history, ..next }
+    }
+
+    /// Returns true if this directory is newer than `previous` and undoes none of its changes, which
+    /// one from an outdated copy of the operator's files would.
+    pub fn descends_from(&self, previous: &Self) -> bool {
+        // Releases before format 2 changed the settings without a record.
+        let may_precede_history = previous.history.is_empty();
+        let has_settings = match self.history.strip_prefix(&previous.history[..]) {
+            None => false,
+            Some([]) => self.has_settings_of(previous) || may_precede_history,
+            Some([next, ..]) => {
+                next.hash == previous.hash_settings()
+                    || (may_precede_history && previous.version < next.version)
+            }
+        };
+        let revoked_credentials = BTreeSet::from_iter(&self.revoked_credentials);
+        self.version > previous.version
+            && has_settings
+            && previous.revoked_credentials.iter().all(|key| revoked_credentials.contains(key))
+    }
+
+    fn has_settings_of(&self, other: &Self) -> bool {
+        self.relays == other.relays && self.retention_seconds == other.retention_seconds
+    }
+
+    fn hash_settings(&self) -> u32 {
+        let encoding = codec::encode(&(&self.relays, self.retention_seconds));
+        let hash = blake3::derive_key(SETTINGS_CONTEXT, &encoding);
+        u32::from_be_bytes(std::array::from_fn(|index| hash[index]))
+    }
+
+    fn encode_signed_fields(&self) -> Vec<u8> {
+        let mut encoding = codec::encode(self);
+        if !self.history.is_empty() {
+            codec::encode_into(&self.history, &mut encoding);
+        }
+        encoding
     }
 
     /// Returns the entry of a relay.
@@ -66,19 +128,151 @@ impl Directory {
 }
 
 impl SignedDirectory {
+    /// Returns the version that the directory claims. Only [`Self::verify`] authenticates it.
+    pub fn get_version(&self) -> u64 {
+        self.directory.version
+    }
+
     /// Returns the directory if `operator_key` signed it.
     pub fn verify(&self, operator_key: &PublicKey) -> Result<&Directory, InvalidSignature> {
-        let encoding = codec::encode(&self.directory);
+        let encoding = self.directory.encode_signed_fields();
         operator_key.verify(DIRECTORY_CONTEXT, &[&encoding], &self.signature)?;
         Ok(&self.directory)
     }
 }
 
-fn deserialize_format_version<'de, D: Deserializer<'de>>(deserializer: D) -> Result<u32, D::Error> {
-    match u32::deserialize(deserializer)? {
-        FORMAT_VERSION => Ok(FORMAT_VERSION),
-        version => Err(de::Error::custom(format_args!(
-            "directory has format_version {version}; expected {FORMAT_VERSION}"
-        ))),
+impl Serialize for SignedDirectory {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        let has_history = !self.directory.history.is_empty();
+        let mut fields =
+            serializer.serialize_struct("SignedDirectory", 3 + usize::from(has_history))?;
+        fields.serialize_field(FIELDS[0], &(1 + u32::from(has_history)))?;
+        fields.serialize_field(FIELDS[1], &self.directory)?;
+        fields.serialize_field(FIELDS[2], &self.signature)?;
+        if has_history {
+            fields.serialize_field(FIELDS[3], &self.directory.history)?;
+        }
+        fields.end()
+    }
+}
+
+impl<'de> Deserialize<'de> for SignedDirectory {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        deserializer.deserialize_struct("SignedDirectory", &FIELDS, SignedDirectoryVisitor)
+    }
+}
+
+/// A derived implementation cannot make a field of the binary encoding depend on the format version.
+struct SignedDirectoryVisitor;
+
+impl<'de> de::Visitor<'de> for SignedDirectoryVisitor {
+    type Value = SignedDirectory;
+
+    fn expecting(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        formatter.write_str("a signed directory")
+    }
+
+    fn visit_seq<A: de::SeqAccess<'de>>(self, mut fields: A) -> Result<Self::Value, A::Error> {
+        let to_error = |index: usize| de::Error::missing_field(FIELDS[index]);
+        let FormatVersion(version) = fields.next_element()?.ok_or_else(|| to_error(0))?;
+        let mut directory: Directory = fields.next_element()?.ok_or_else(|| to_error(1))?;
+        let signature = fields.next_element()?.ok_or_else(|| to_error(2))?;
+        if version == 2 {
+            directory.history = fields.next_element()?.ok_or_else(|| to_error(3))?;
+        }
+        Ok(SignedDirectory { directory, signature })
+    }
+
+    fn visit_map<A: de::MapAccess<'de>>(self, fields: A) -> Result<Self::Value, A::Error> {
+        #[derive(Deserialize)]
+        struct Fields {
+            #[serde(rename = "format_version")]
+            _format_version: FormatVersion,
+            directory: Directory,
+            signature: Signature,
+            #[serde(default)]
+            history: Vec<PastSettings>,
+        }
+        let Fields { directory, signature, history, .. } =
+            Fields::deserialize(de::value::MapAccessDeserializer::new(fields))?;
+        Ok(SignedDirectory { directory: Directory { history, ..directory }, signature })
+    }
+}
+
+struct FormatVersion(u32);
+
+impl<'de> Deserialize<'de> for FormatVersion {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        match u32::deserialize(deserializer)? {
+            version @ (1 | 2) => Ok(Self(version)),
+            version => Err(de::Error::custom(format_args!(
+                "directory has format_version {version}; expected 1 or 2"
+            ))),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn set_retention(directory: &Directory, retention_seconds: Option<u32>) -> Directory {
+        directory.build_successor(Directory { retention_seconds, ..directory.clone() })
+    }
+
+    fn revoke(directory: &Directory, index: u8) -> Directory {
+        let mut next = directory.clone();
+        next.revoked_credentials.push(PublicKey([index; 32]));
+        directory.build_successor(next)
+    }
+
+    #[test]
+    fn directory_descends_from_every_earlier_version_and_from_no_other_branch() {
+        let mut line = vec![Directory { version: 1, ..Directory::default() }];
+        // The retention period returns to its first value.
+        for change in [Ok(Some(30)), Err(1), Ok(None), Err(2), Ok(Some(30))] {
+            let last = &line[line.len() - 1];
+            line.push(
+                change.map_or_else(|key| revoke(last, key), |days| set_retention(last, days)),
+            );
+        }
+        for (index, copy) in line.iter().enumerate() {
+            assert!(line[..index].iter().all(|earlier| copy.descends_from(earlier)));
+            let revoked = (10..20).fold(copy.clone(), |directory, key| revoke(&directory, key));
+            for branch in [set_retention(&revoked, Some(90)), revoked] {
+                assert!(line[index + 1..].iter().all(|later| !branch.descends_from(later)));
+            }
+        }
+    }
+
+    #[test]
+    fn relay_that_has_missed_changes_of_an_earlier_release_can_catch_up() {
+        let first = Directory { version: 1, ..Directory::default() };
+        let second = Directory { version: 2, retention_seconds: Some(30), ..first.clone() };
+        assert!(second.descends_from(&first));
+        assert!(set_retention(&second, Some(60)).descends_from(&first));
+    }
+
+    #[test]
+    fn both_formats_survive_both_encodings() {
+        let first = Directory { version: 1, ..Directory::default() };
+        for directory in [set_retention(&first, Some(30)), first] {
+            let pair = (directory.sign(&SigningKey::from_seed(&[1; 32])), 7_u8);
+            assert_eq!(codec::decode(&codec::encode(&pair)).ok(), Some(pair.clone()));
+            assert_eq!(
+                serde_json::from_slice(&serde_json::to_vec(&pair).unwrap()).ok(),
+                Some(pair)
+            );
+        }
+    }
+
+    #[test]
+    fn signature_covers_the_history() {
+        let key = SigningKey::from_seed(&[1; 32]);
+        let first = Directory { version: 1, ..Directory::default() };
+        let mut signed = set_retention(&first, Some(30)).sign(&key);
+        assert!(signed.verify(&key.public_key()).is_ok());
+        signed.directory.history.clear();
+        assert!(signed.verify(&key.public_key()).is_err());
     }
 }

@@ -6,6 +6,7 @@ pub mod address;
 pub mod codec;
 pub mod digest;
 pub mod directory;
+pub mod directory_transfer;
 pub mod envelope;
 pub mod fragment;
 pub mod frame;

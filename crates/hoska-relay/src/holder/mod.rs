@@ -17,6 +17,7 @@ mod staging;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use hoska_wire::placement::get_partition;
@@ -199,6 +200,10 @@ impl Holder {
             self.next_flush = now + FLUSH_INTERVAL;
             self.writer.stage_checkpoint();
             self.writer.flush_index()?;
+        }
+        // The configured directory may have a shorter retention period than the current one.
+        if !self.context.is_directory_confirmed.load(Ordering::Relaxed) {
+            return Ok(());
         }
         self.advance_sweep(now)
     }

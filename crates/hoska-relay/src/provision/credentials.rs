@@ -2,6 +2,7 @@
 
 use std::fs;
 
+use hoska_wire::Network;
 use hoska_wire::signature::PublicKey;
 use serde::{Deserialize, Serialize};
 
@@ -39,7 +40,10 @@ impl Operator {
         }
         for entry in fs::read_dir(&directory).map_err(FileError::io(&directory))? {
             let path = entry.map_err(FileError::io(&directory))?.path();
-            if path.extension().is_some_and(|extension| extension == "json") {
+            // Operators also keep the network files that they have issued here.
+            if path.extension().is_some_and(|extension| extension == "json")
+                && Network::from_json(files::read_text(&path)?.as_bytes()).is_err()
+            {
                 let Versioned { format_version } = files::read_json(&path)?;
                 files::check_version(&path, format_version, FORMAT_VERSION)?;
                 records.push(files::read_json::<CredentialFile>(&path)?.record);

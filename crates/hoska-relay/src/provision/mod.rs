@@ -220,7 +220,7 @@ impl Operator {
     }
 
     fn save_directory(&mut self, directory: Directory) -> Result<(), ProvisionError> {
-        let directory = Directory { version: self.directory.version + 1, ..directory };
+        let directory = self.directory.build_successor(directory);
         let signed = directory.clone().sign(&self.key);
         files::write_json(&self.root.join(DIRECTORY_FILE), &signed)?;
         self.directory = directory;

@@ -67,6 +67,9 @@ impl RelaySpec {
         let port = check_address(&self.address)?;
         Ok(self.listen_address.unwrap_or(match self.address.parse::<SocketAddr>() {
             Ok(address) if address.ip().is_loopback() => address,
+            _ if self.address.to_ascii_lowercase().starts_with("localhost:") => {
+                (Ipv4Addr::LOCALHOST, port).into()
+            }
             _ => (Ipv4Addr::UNSPECIFIED, port).into(),
         }))
     }

@@ -43,3 +43,19 @@ fn configuration_error_names_the_field() {
     let error = RelayConfig::load(&path).unwrap_err();
     assert!(error.to_string().contains("unknown field `max_conections`"), "{error}");
 }
+
+#[test]
+fn network_file_among_the_records_is_not_listed_as_one() {
+    let root = tempfile::tempdir().unwrap();
+    let operator = Operator::create(root.path(), &[RelaySpec::new("localhost:7400")]).unwrap();
+    let path = root.path().join("credentials/amina.json");
+    crate::files::write_json(&path, &operator.issue_credential()).unwrap();
+    assert_eq!(operator.list_credentials().unwrap().len(), 1);
+}
+
+#[test]
+fn relay_at_localhost_listens_only_on_loopback() {
+    let key = generate_key().public_key();
+    let config = RelaySpec::new("localhost:7400").build_config(key).unwrap();
+    assert!(config.listen_address.ip().is_loopback());
+}

@@ -39,6 +39,8 @@ pub(super) struct Completeness {
 #[derive(Default)]
 struct Source {
     request_id: PeerRequestId,
+    /// The last response to it, which may be about a directory that is still in transit.
+    report: Option<CopyReport>,
     /// The partitions that a scan on the current link has covered.
     scanned: PartitionSet,
     /// The partitions that are copied according to the response to `request_id`.
@@ -49,6 +51,19 @@ struct Source {
     /// event may have been on a disk that this relay has lost, so no further relay can replace this
     /// one, even after the end of the link.
     required: PartitionSet,
+}
+
+impl Source {
+    fn apply_report(&mut self, homes: PartitionSet, directory_version: u64) {
+        let Some(CopyReport { scan, pending, .. }) = self.report else { return };
+        if scan.directory_version == directory_version {
+            let scanned = (0..scan.next_partition.min(PARTITION_COUNT)).collect();
+            self.scanned = (self.scanned | scanned) & homes;
+        }
+        self.current = self.scanned - pending;
+        self.copied = self.copied | self.current;
+        self.required = self.required - self.current;
+    }
 }
 
 impl Completeness {
@@ -84,7 +99,8 @@ impl Router {
     pub(super) fn request_copy_report(&mut self, peer: Peer) {
         let request_id = self.allocate_request_id();
         if let Some(source) = self.completeness.sources.get_mut(&peer.id) {
-            (source.request_id, source.current) = (request_id, PartitionSet::default());
+            (source.request_id, source.report) = (request_id, None);
+            source.current = PartitionSet::default();
             self.send_frame(peer, PeerFrame::RequestCopyReport(request_id));
             self.is_completeness_stale = true;
         }
@@ -97,19 +113,12 @@ impl Router {
     }
 
     pub(super) fn record_copy_report(&mut self, peer: Peer, report: CopyReport) {
-        let homes = self.completeness.homes;
-        let Some(source) = self.completeness.sources.get_mut(&peer.id) else { return };
-        if report.request_id != source.request_id {
-            return;
+        let source = self.completeness.sources.get_mut(&peer.id);
+        if let Some(source) = source.filter(|source| source.request_id == report.request_id) {
+            source.report = Some(report);
+            source.apply_report(self.completeness.homes, self.topology.directory().version);
+            self.is_completeness_stale = true;
         }
-        if report.scan.directory_version == self.topology.directory().version {
-            let scanned = (0..report.scan.next_partition.min(PARTITION_COUNT)).collect();
-            source.scanned = (source.scanned | scanned) & homes;
-        }
-        source.current = source.scanned - report.pending;
-        source.copied = source.copied | source.current;
-        source.required = source.required - source.current;
-        self.is_completeness_stale = true;
     }
 
     /// Keeps the evidence only for the partitions that this relay remains home to.
@@ -124,6 +133,7 @@ impl Router {
             [scanned, current, copied, required].into_iter().for_each(|set| *set = *set & homes);
             if self.peers.contains_key(id) {
                 source.required = homes - source.copied;
+                source.apply_report(homes, directory.version);
             }
             directory.find_relay(id).is_some()
         });

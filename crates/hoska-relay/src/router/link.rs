@@ -4,8 +4,9 @@ use std::cmp::Ordering;
 use std::time::Duration;
 
 use bytes::{Bytes, BytesMut};
-use hoska_wire::RelayId;
 use hoska_wire::codec::{self, DecodeError};
+use hoska_wire::directory_transfer::{Assembly, DirectoryAssembler, DirectoryPage};
+use hoska_wire::{RelayId, SignedDirectory};
 
 use super::Router;
 use super::completeness::GAP_TIMEOUT;
@@ -18,6 +19,9 @@ use crate::refusal::OVERLOADED;
 const DIAL_INTERVAL: Duration = Duration::from_millis(250);
 /// The interval at which a relay dials the ones that should dial it, but may not know of it.
 pub(super) const INTRODUCTION_INTERVAL: Duration = Duration::from_secs(1);
+/// The same for a relay that has had a link, which forgets the directory if it loses its disk. It is
+/// longer, because two relays that dial each other at once may both have to dial again.
+const REINTRODUCTION_INTERVAL: Duration = Duration::from_secs(5);
 const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(200);
 /// Pushes share one write to each link per interval. An edge uses the first of three copies, so a
 /// busy relay delays events by about a quarter of this, and an idle one not at all.
@@ -41,6 +45,7 @@ pub(super) struct Link {
     id: RelayId,
     phase: Phase,
     state: HolderState,
+    pub assembler: DirectoryAssembler,
     input: BytesMut,
     output: LinkOutput,
     is_responsive: bool,
@@ -52,8 +57,10 @@ pub(super) struct Link {
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Phase {
-    /// The key is not in the directory, so nothing has been sent to it.
+    /// The key is not in the directory, so it is only asked for its own.
     Unknown,
+    /// The key is in an earlier directory. It gets the current one, so that it stops serving devices.
+    Removed,
     /// The peer's first frame has not arrived.
     Greeted,
     Admitted,
@@ -68,11 +75,16 @@ impl Link {
     /// Returns the peer's ID if `bytes` end a gap.
     pub fn buffer_input(&mut self, bytes: &[u8], now: Time) -> Option<RelayId> {
         self.input.extend_from_slice(bytes);
-        // An unadmitted peer cannot extend its time by sending slowly.
-        if self.phase != Phase::Admitted {
+        // A stranger cannot extend its time by sending slowly.
+        if !self.is_known() {
             return None;
         }
-        (now > std::mem::replace(&mut self.last_received, now) + GAP_TIMEOUT).then_some(self.id)
+        let is_gap = now > std::mem::replace(&mut self.last_received, now) + GAP_TIMEOUT;
+        (is_gap && self.phase == Phase::Admitted).then_some(self.id)
+    }
+
+    fn is_known(&self) -> bool {
+        matches!(self.phase, Phase::Greeted | Phase::Admitted)
     }
 
     /// Returns the next frame, or `None` if it is incomplete.
@@ -126,6 +138,7 @@ impl Router {
             id,
             phase: Phase::Unknown,
             state: HolderState::default(),
+            assembler: DirectoryAssembler::default(),
             input: BytesMut::new(),
             output: LinkOutput::default(),
             is_responsive: true,
@@ -135,7 +148,8 @@ impl Router {
             last_sent: now,
         });
         self.greet_if_known(connection);
-        let unknown = self.links.iter_mut().filter(|(_, link)| link.phase == Phase::Unknown);
+        let unknown =
+            self.links.iter_mut().filter(|(_, link)| !link.is_known() && !link.is_closing());
         if unknown.count() > MAX_UNKNOWN_LINKS {
             self.begin_close(connection, "too many links are not admitted");
         }
@@ -150,7 +164,10 @@ impl Router {
         {
             link.phase = Phase::Greeted;
             let peer = Peer { id: link.id, link: Some(connection) };
-            self.send_frame(peer, PeerFrame::Directory(self.topology.signed().clone()));
+            self.send_frame(
+                peer,
+                PeerFrame::Directory(self.topology.signed().build_announcement()),
+            );
             self.send_frame(peer, PeerFrame::State(self.advertised_state));
         }
     }
@@ -160,17 +177,57 @@ impl Router {
         let peer = Peer { id: link.id, link: Some(connection) };
         match (link.phase, frame) {
             (Phase::Admitted, frame) => self.handle_frame(peer, frame, now),
-            (_, PeerFrame::Directory(signed)) => {
-                self.update_directory(signed, now);
-                self.greet_if_known(connection);
+            (Phase::Greeted, PeerFrame::Directory(page)) => {
+                self.receive_directory(peer, page, now);
                 self.admit_link(peer, connection, now);
             }
+            (Phase::Unknown, PeerFrame::Directory(page)) => {
+                self.identify_link(peer, connection, page, now)
+            }
+            // The peer needs the directory to learn who this relay is.
+            (Phase::Greeted | Phase::Removed, PeerFrame::DirectoryRequest(first_index)) => {
+                self.serve_directory(peer, first_index)
+            }
+            (Phase::Unknown, PeerFrame::State(state)) => self.set_peer_state(peer, state),
+            (Phase::Removed, _) => {}
             _ => self.begin_close(connection, "the first frame is not a directory"),
         }
     }
 
+    /// Continues the link of a key that is not in the directory, if the peer's own directory lists it.
+    fn identify_link(
+        &mut self,
+        peer: Peer,
+        connection: ConnectionKey,
+        page: DirectoryPage,
+        now: Time,
+    ) {
+        let assembly = self.assemble_directory(peer, connection, page, now);
+        let is_listed = self.is_listed(&peer.id);
+        let Some(link) = self.links.get_mut(connection) else { return };
+        let is_former_relay = |signed: &SignedDirectory| {
+            let directory = signed.verify(self.topology.operator_key());
+            directory.is_ok_and(|directory| directory.find_relay(&peer.id).is_some())
+        };
+        match assembly {
+            Assembly::Request(_) => link.last_received = now,
+            Assembly::Pending => {}
+            Assembly::Complete(_) if is_listed => {
+                self.confirm_directory();
+                self.greet_if_known(connection);
+                self.admit_link(peer, connection, now);
+            }
+            Assembly::Complete(signed) if is_former_relay(&signed) => {
+                (link.phase, link.last_received) = (Phase::Removed, now);
+                let page = self.topology.signed().build_announcement();
+                self.send_frame(peer, PeerFrame::Directory(page));
+            }
+            _ => self.begin_close(connection, "the key is not in the directory"),
+        }
+    }
+
     fn admit_link(&mut self, peer: Peer, connection: ConnectionKey, now: Time) {
-        let is_listed = self.topology.directory().find_relay(&peer.id).is_some();
+        let is_listed = self.is_listed(&peer.id) && self.is_listed(&self.context.id);
         let link = self.links.get_mut(connection);
         let Some(link) = link.filter(|link| is_listed && link.phase == Phase::Greeted) else {
             return self.begin_close(connection, "the key is not in the directory");
@@ -193,6 +250,7 @@ impl Router {
         };
         let peer = Peer { id: link.id, link: Some(connection) };
         self.writable_links.push_back(connection);
+        link.assembler = DirectoryAssembler::default();
         if std::mem::replace(&mut link.phase, Phase::Closing) != Phase::Admitted {
             return tracing::debug!(key = %peer.id, reason, "link was not admitted");
         }
@@ -264,7 +322,7 @@ impl Router {
 
     /// Sends to every relay that has been greeted.
     pub(super) fn send_to_links(&mut self, frame: PeerFrame) {
-        let greeted = self.links.iter_mut().filter(|(_, link)| link.phase != Phase::Unknown);
+        let greeted = self.links.iter_mut().filter(|(_, link)| link.is_known());
         let peers: Vec<Peer> =
             greeted.map(|(key, link)| Peer { id: link.id, link: Some(key) }).collect();
         self.send_to_all(peers, frame);
@@ -326,7 +384,7 @@ impl Router {
                 self.are_routes_stale = true;
             }
             let timeout =
-                if link.phase == Phase::Admitted { LINK_TIMEOUT } else { RESPONSE_TIMEOUT };
+                if link.phase != Phase::Unknown { LINK_TIMEOUT } else { RESPONSE_TIMEOUT };
             if now > link.last_received + timeout {
                 silent.push(connection);
             } else if link.phase == Phase::Admitted
@@ -341,16 +399,21 @@ impl Router {
             self.send_frame(peer, PeerFrame::Answer { request_id, result: Err(OVERLOADED) });
         }
         self.send_to_all(idle, PeerFrame::Heartbeat);
-        if now >= self.next_dial && !self.is_shutting_down {
+        if now >= self.next_dial && !self.is_shutting_down && self.is_listed(&self.context.id) {
             self.next_dial = now + DIAL_INTERVAL;
             let is_introducing = now >= self.next_introduction;
             if is_introducing {
                 self.next_introduction = now + INTRODUCTION_INTERVAL;
             }
+            let is_reintroducing = now >= self.next_reintroduction;
+            if is_reintroducing {
+                self.next_reintroduction = now + REINTRODUCTION_INTERVAL;
+            }
             // The lower ID dials, so that a pair does not race to create two links. But it cannot
             // while its directory lacks the other.
             let is_dialed = |id: &RelayId| match id.cmp(&self.context.id) {
-                Ordering::Less => is_introducing && !self.informed_relays.contains(id),
+                Ordering::Less if self.informed_relays.contains(id) => is_reintroducing,
+                Ordering::Less => is_introducing,
                 Ordering::Equal => false,
                 Ordering::Greater => true,
             };

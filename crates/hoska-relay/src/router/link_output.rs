@@ -95,8 +95,10 @@ impl LinkOutput {
             | PeerFrame::Broadcast { .. }
             | PeerFrame::PushBroadcast { .. } => (Traffic::Live, None),
             _ => {
-                self.has_expedited_response |=
-                    matches!(frame, PeerFrame::Directory(_) | PeerFrame::Heartbeat);
+                self.has_expedited_response |= matches!(
+                    frame,
+                    PeerFrame::Directory(_) | PeerFrame::DirectoryRequest(_) | PeerFrame::Heartbeat
+                );
                 return self.responses.extend_from_slice(encoding);
             }
         };

@@ -8,6 +8,7 @@ mod admission;
 mod checkpoints;
 mod completeness;
 mod delivery;
+mod directories;
 mod ledger;
 mod link;
 mod link_output;
@@ -27,8 +28,8 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
+use hoska_wire::RelayId;
 use hoska_wire::signature::PublicKey;
-use hoska_wire::{RelayId, SignedDirectory};
 
 use self::checkpoints::Ledgers;
 use self::completeness::Completeness;
@@ -92,6 +93,7 @@ pub(crate) struct Router {
     next_tick: Time,
     next_dial: Time,
     next_introduction: Time,
+    next_reintroduction: Time,
     is_shutting_down: bool,
     messages: Vec<Message>,
 }
@@ -130,6 +132,7 @@ impl Router {
             next_tick: now,
             next_dial: now,
             next_introduction: now + link::INTRODUCTION_INTERVAL,
+            next_reintroduction: now,
             is_shutting_down: false,
             messages: Vec::new(),
         };
@@ -139,6 +142,10 @@ impl Router {
 
     fn get_local_peer(&self) -> Peer {
         Peer { id: self.context.id, link: None }
+    }
+
+    fn is_listed(&self, id: &RelayId) -> bool {
+        self.topology.directory().find_relay(id).is_some()
     }
 
     fn allocate_request_id(&mut self) -> PeerRequestId {
@@ -176,7 +183,8 @@ impl Router {
 
     fn handle_frame(&mut self, peer: Peer, frame: PeerFrame, now: Time) {
         match frame {
-            PeerFrame::Directory(signed) => self.update_directory(signed, now),
+            PeerFrame::Directory(page) => self.receive_directory(peer, page, now),
+            PeerFrame::DirectoryRequest(first_index) => self.serve_directory(peer, first_index),
             PeerFrame::State(state) => self.set_peer_state(peer, state),
             PeerFrame::Heartbeat => {}
             PeerFrame::Subscribe(topics) => self.serve_subscriptions(peer, topics),
@@ -220,27 +228,6 @@ impl Router {
                 self.send_to_holder(HolderInput::Replication(peer, frame));
             }
         }
-    }
-
-    /// Adopts and distributes a directory if it is newer.
-    fn update_directory(&mut self, signed: SignedDirectory, now: Time) {
-        let Some(topology) = self.topology.try_update(signed).map(Arc::new) else { return };
-        tracing::info!(version = topology.directory().version, "adopting a directory");
-        self.topology = topology.clone();
-        self.send_to_links(PeerFrame::Directory(topology.signed().clone()));
-        self.informed_relays = self.peers.keys().copied().collect();
-        for (id, connection) in self.peers.clone() {
-            if topology.directory().find_relay(&id).is_none() {
-                self.begin_close(connection, "the relay has left the directory");
-            }
-        }
-        for shard in 0..self.context.shard_count {
-            self.send_to_shard(shard, ShardInput::Topology(topology.clone()));
-        }
-        self.send_to_holder(HolderInput::Topology(topology.clone()));
-        self.messages.push(Message::Topology(topology));
-        self.update_home_partitions(now);
-        self.are_routes_stale = true;
     }
 }
 

@@ -2,6 +2,7 @@
 //! not delay established connections.
 
 use std::collections::BTreeSet;
+use std::fmt::Display;
 use std::io::{self, ErrorKind};
 use std::net::SocketAddr;
 use std::sync::Arc;
@@ -10,8 +11,8 @@ use std::time::Duration;
 
 use hoska_wire::tls::{self, DEVICE_PROTOCOL};
 use hoska_wire::{RelayId, tcp};
-use rustls::ServerConfig;
 use rustls::server::Acceptor;
+use rustls::{AlertDescription, ServerConfig};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::runtime::{Handle, Runtime};
 use tokio::sync::mpsc;
@@ -139,11 +140,8 @@ impl Connector {
         let mut protocols = start.client_hello().alpn().into_iter().flatten();
         let is_other_version =
             |name: &&[u8]| name.starts_with(PEER_PROTOCOL_PREFIX) && *name != PEER_PROTOCOL;
-        if let Some(name) = protocols.find(is_other_version)
-            && (self.context.metrics.incompatible_links.inc() + 1).is_power_of_two()
-        {
-            let (actual, expected) = (name.escape_ascii(), PEER_PROTOCOL.escape_ascii());
-            tracing::warn!(%actual, %expected, "refused a relay with another protocol version; upgrade all relays");
+        if let Some(name) = protocols.find(is_other_version) {
+            self.report_incompatible_link(name.escape_ascii());
         }
         drop(protocols);
         let mut next_byte = [0];
@@ -173,6 +171,13 @@ impl Connector {
         Ok(())
     }
 
+    fn report_incompatible_link(&self, actual: impl Display) {
+        if (self.context.metrics.incompatible_links.inc() + 1).is_power_of_two() {
+            let expected = PEER_PROTOCOL.escape_ascii();
+            tracing::warn!(%actual, %expected, "refused a relay with another protocol version; upgrade all relays");
+        }
+    }
+
     /// Dials the relays that the router asks for, each at most once at a time.
     pub async fn dial_relays(self, mut requests: mpsc::Receiver<RelayId>) {
         let (mut dials, mut dialed) = (JoinSet::new(), BTreeSet::new());
@@ -196,8 +201,12 @@ impl Connector {
     async fn dial_relay(self, id: RelayId) -> io::Result<()> {
         let topology = self.mailboxes.topology.borrow().clone();
         let relay = topology.directory().find_relay(&id).ok_or(ErrorKind::NotFound)?;
-        let (socket, session) =
-            connect_to_relay(relay, PEER_PROTOCOL, &self.context.key).await?.into_inner();
+        let stream = connect_to_relay(relay, PEER_PROTOCOL, &self.context.key).await;
+        let cause = stream.as_ref().err().and_then(|error| error.get_ref()?.downcast_ref());
+        if let Some(rustls::Error::AlertReceived(AlertDescription::NoApplicationProtocol)) = cause {
+            self.report_incompatible_link(format_args!("another at {}", relay.address));
+        }
+        let (socket, session) = stream?.into_inner();
         self.mailboxes.router.send(Command::Adopt(TlsStream::new(socket, session)?));
         Ok(())
     }

@@ -17,6 +17,7 @@ use std::io;
 use std::net::SocketAddr;
 use std::num::NonZeroUsize;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
 use hoska_wire::RelayId;
 use rustix::process::{Resource, Rlimit};
@@ -81,7 +82,8 @@ pub async fn serve(
     shutdown: impl Future<Output = ()>,
 ) -> Result<(), ServeError> {
     let key = files::read_key(&config.key_file)?;
-    let topology = Arc::new(load_topology(&config)?);
+    let (topology, is_saved) = load_topology(&config)?;
+    let topology = Arc::new(topology);
     if topology.directory().find_relay(&key.public_key()).is_none() {
         return Err(ServeError::NotInDirectory(key.public_key()));
     }
@@ -90,6 +92,9 @@ pub async fn serve(
     let shard_count =
         config.shard_count.map_or(core_count.min(MAX_DEFAULT_SHARD_COUNT), NonZeroUsize::get);
     let context = Context::new(key, config.limits, shard_count.min(MAX_SHARD_COUNT));
+    if !is_saved && topology.directory().relays.len() > 1 {
+        context.is_directory_confirmed.store(false, Ordering::Relaxed);
+    }
 
     let arguments = (context.clone(), topology.clone(), config.data_dir.clone());
     let recovery = tokio::task::spawn_blocking(move || {
@@ -131,12 +136,22 @@ pub async fn serve(
     result.and(threads.stop().await)
 }
 
-/// Returns the newer of the configured directory and the saved one.
-fn load_topology(config: &RelayConfig) -> Result<Topology, FileError> {
+/// Returns the saved directory, or the configured one if that descends from it or none is saved.
+/// Also returns whether one is saved.
+fn load_topology(config: &RelayConfig) -> Result<(Topology, bool), FileError> {
     let topology = Topology::new(config.operator_key, files::read_json(&config.directory_file)?)
         .map_err(|_| FileError::invalid(&config.directory_file, "operator_key did not sign it"))?;
-    let saved = files::read_json(&config.data_dir.join(SAVED_DIRECTORY_FILE));
-    Ok(saved.ok().and_then(|saved| topology.try_update(saved)).unwrap_or(topology))
+    let path = config.data_dir.join(SAVED_DIRECTORY_FILE);
+    let saved = files::read_json(&path).and_then(|saved| {
+        Topology::new(config.operator_key, saved).map_err(|error| FileError::invalid(&path, error))
+    });
+    if let Some(error) = saved.as_ref().err().filter(|_| path.exists()) {
+        tracing::warn!(%error, "ignoring the saved directory");
+    }
+    Ok(match saved.ok() {
+        Some(saved) => (saved.try_update(topology.signed().clone()).unwrap_or(saved), true),
+        None => (topology, false),
+    })
 }
 
 /// Raises the limit on open files, and lowers `max_connections` to fit it. Returns the number of

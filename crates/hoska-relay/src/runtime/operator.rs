@@ -3,6 +3,7 @@
 use std::io;
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use axum::http::{StatusCode, header};
@@ -11,12 +12,12 @@ use hoska_wire::signature::Signature;
 use hoska_wire::{SignedDirectory, tls};
 use tokio::io::AsyncReadExt;
 use tokio::net::{TcpListener, TcpStream};
-use tokio::time::{interval, sleep};
+use tokio::time::{interval, sleep, timeout};
 use tokio_rustls::server::TlsStream;
 
 use super::connect::Connector;
 use super::event_loop::Command;
-use crate::admin::AdminResponse;
+use crate::admin::{AdminRequest, AdminResponse};
 use crate::context::Context;
 use crate::files;
 use crate::message::RouterInput;
@@ -38,8 +39,9 @@ impl Connector {
             return tokio::io::copy(&mut stream, &mut tokio::io::sink()).await.map(drop);
         }
         let response = match read_frame(&mut stream).await? {
-            Some(directory) => self.adopt_directory(directory).await,
-            None => AdminResponse::Status(self.context.get_status()),
+            AdminRequest::Status => AdminResponse::Status(self.context.get_status()),
+            AdminRequest::Publish(directory) => self.adopt_directory(directory).await,
+            AdminRequest::Directory => AdminResponse::Directory(topology.signed().clone()),
         };
         write_frame(&mut stream, &response).await
     }
@@ -50,10 +52,8 @@ impl Connector {
         let mut version = current.directory().version;
         if directory != *current.signed() {
             match current.try_update(directory.clone()) {
-                Some(newer) if newer.has_revocations_of(&current) => {
-                    version = newer.directory().version
-                }
-                _ => return AdminResponse::DirectoryConflict { version },
+                Some(newer) => version = newer.directory().version,
+                None => return AdminResponse::DirectoryConflict { version },
             }
             self.submit_directory(directory);
         }
@@ -85,13 +85,27 @@ impl Connector {
     /// Saves each newer directory, so that a restart does not forget revocations or relays.
     pub async fn save_directories(self, path: PathBuf) {
         let mut topologies = self.mailboxes.topology.subscribe();
-        topologies.mark_changed();
-        while topologies.changed().await.is_ok() {
+        let (mut saved_version, mut has_failed) = (None, false);
+        loop {
             let (path, topology) = (path.clone(), topologies.borrow_and_update().clone());
-            let write =
-                tokio::task::spawn_blocking(move || files::write_json(&path, topology.signed()));
-            if let Ok(Err(error)) = write.await {
-                tracing::warn!(%error, "cannot save the directory");
+            let version = Some(topology.directory().version);
+            // A saved directory counts as confirmed at the next start.
+            if version != saved_version
+                && self.context.is_directory_confirmed.load(Ordering::Relaxed)
+            {
+                let write = tokio::task::spawn_blocking(move || {
+                    files::write_json(&path, topology.signed())
+                });
+                match write.await {
+                    Ok(Ok(())) => (saved_version, has_failed) = (version, false),
+                    Ok(Err(error)) if !std::mem::replace(&mut has_failed, true) => {
+                        tracing::warn!(%error, "cannot save the directory; retrying every second");
+                    }
+                    _ => {}
+                }
+            }
+            if let Ok(Err(_)) = timeout(RELOAD_INTERVAL, topologies.changed()).await {
+                return;
             }
         }
     }

@@ -13,6 +13,7 @@ mod session;
 
 use std::collections::HashMap;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use hoska_wire::frame::{Refusal, RelayFrame};
@@ -48,6 +49,7 @@ pub(crate) struct Shard {
     context: Arc<Context>,
     index: usize,
     topology: Arc<Topology>,
+    is_directory_confirmed: bool,
     unreachable_relays: Vec<RelayId>,
     sessions: ConnectionTable<Session>,
     topics: HashMap<Topic, TopicState>,
@@ -75,6 +77,7 @@ impl Shard {
     pub fn new(context: Arc<Context>, index: usize, topology: Arc<Topology>, now: Time) -> Self {
         let max_delay = Duration::from_millis(context.limits.max_coalescing_delay_ms.into());
         Self {
+            is_directory_confirmed: context.is_directory_confirmed.load(Ordering::Relaxed),
             context,
             index,
             topology,
@@ -159,6 +162,7 @@ impl Endpoint for Shard {
                 self.finish_query(connection, frame, released_cost, now);
             }
             ShardInput::Topology(topology) => self.adopt_topology(topology, now),
+            ShardInput::DirectoryConfirmed => self.is_directory_confirmed = true,
             ShardInput::Unreachable(relays) => {
                 self.send_to_all(&RelayFrame::Unreachable(relays.clone()), now);
                 self.unreachable_relays = relays;

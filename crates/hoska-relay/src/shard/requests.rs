@@ -190,6 +190,9 @@ impl Shard {
         if !self.topology.is_authorized(&session.requests.client_key, signature) {
             return Err(Refusal::Unauthorized);
         }
+        if !self.is_directory_confirmed {
+            return Err(UNAVAILABLE);
+        }
         let limit = self.context.limits.max_connections_per_credential;
         let quota = self.context.quotas.acquire(session.requests.client_key, limit);
         session.requests.quota = quota.ok_or(TOO_MANY_CONNECTIONS)?;

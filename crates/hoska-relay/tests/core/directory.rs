@@ -1,7 +1,8 @@
 //! Adding, draining and replacing relays while devices publish.
 
 use hoska_relay::Limits;
-use hoska_wire::EventId;
+use hoska_wire::signature::PublicKey;
+use hoska_wire::{Directory, EventId};
 
 use crate::cluster::{Cluster, DeviceIndex};
 use crate::support::Group;
@@ -117,4 +118,91 @@ fn destroyed_relay_is_replaced_and_one_that_was_down_learns_the_directory() {
     load.publish_rounds(&mut cluster, 10);
     load.check_delivery(&mut cluster);
     assert_eq!(cluster.get_status(3).directory_version, cluster.directory.version);
+}
+
+fn add_revocations(directory: &mut Directory, count: u32) {
+    let start = directory.revoked_credentials.len() as u32;
+    let to_key = |index: u32| PublicKey(*blake3::hash(&index.to_be_bytes()).as_bytes());
+    directory.revoked_credentials.extend((start..start + count).map(to_key));
+}
+
+#[test]
+fn directory_from_an_outdated_copy_is_not_adopted_from_the_operator_or_a_relay() {
+    let changes: [fn(&mut Directory); 2] = [
+        |directory| add_revocations(directory, 1),
+        |directory| directory.retention_seconds = Some(1 << 30),
+    ];
+    for change in changes {
+        let mut cluster = Cluster::start(3);
+        let outdated_copy = cluster.directory.clone();
+        cluster.kill_relay(2);
+        cluster.publish_directory(0, change);
+        cluster.run_seconds(1);
+        let version = std::mem::replace(&mut cluster.directory, outdated_copy).version;
+        cluster.last_signed = cluster.directory.clone();
+        cluster.restart_relay(2);
+        for relay in [2, 2, 0] {
+            cluster.publish_directory(relay, |_| {});
+        }
+        cluster.run_seconds(3);
+        assert_eq!([0, 1].map(|index| cluster.get_status(index).directory_version), [version; 2]);
+    }
+}
+
+#[test]
+fn relay_that_has_lost_the_directory_with_its_disk_is_dialed_by_those_that_it_does_not_know() {
+    let mut cluster = Cluster::start(2);
+    let survivor = usize::from(cluster.get_id(1) < cluster.get_id(0));
+    let first_topology = cluster.nodes[survivor].options.topology.clone();
+    cluster.add_relays(5, Limits::default());
+    cluster.run_seconds(3);
+    let (id, retired_id) = (cluster.get_id(survivor), cluster.get_id(1 - survivor));
+    cluster.publish_directory(survivor, |directory| {
+        directory.relays.retain(|relay| relay.id >= id && relay.id != retired_id)
+    });
+    cluster.run_seconds(1);
+    for index in 0..7 {
+        if index == survivor || cluster.directory.find_relay(&cluster.get_id(index)).is_none() {
+            cluster.kill_relay(index);
+        }
+    }
+    cluster.nodes[survivor].options.topology = first_topology;
+    cluster.restart_relay(survivor);
+    cluster.wait_until("it is ready", |cluster| cluster.get_status(survivor).is_ready);
+    assert_eq!(cluster.get_status(survivor).directory_version, cluster.directory.version);
+}
+
+#[test]
+fn removed_relays_that_return_learn_of_their_removal_and_save_nothing() {
+    let mut cluster = Cluster::start(5);
+    let group = cluster.create_group(1);
+    (3..5).for_each(|index| cluster.kill_relay(index));
+    cluster.publish_directory(0, |directory| {
+        directory.relays.truncate(3);
+        add_revocations(directory, 1000);
+    });
+    cluster.run_seconds(1);
+    (3..5).for_each(|index| cluster.restart_relay(index));
+    cluster.run_seconds(3);
+    for status in [3, 4].map(|index| cluster.get_status(index)) {
+        assert_eq!((status.directory_version, status.is_ready), (cluster.directory.version, false));
+    }
+    assert!(cluster.publish_events(3, &group.control_events).receipts.is_empty());
+}
+
+#[test]
+fn long_directory_delays_no_link_and_reaches_relays_over_slow_ones() {
+    let mut cluster = Cluster::start(3);
+    cluster.publish_directory(0, |directory| add_revocations(directory, 29_000));
+    cluster.run_seconds(6);
+    // 400 kbit/s
+    cluster.link_capacity = Some(500);
+    cluster.kill_relay(2);
+    cluster.publish_directory(0, |directory| add_revocations(directory, 1000));
+    cluster.restart_relay(2);
+    cluster.add_relays(1, Limits::default());
+    cluster.wait_until("every relay is linked and ready", |cluster| {
+        let mut statuses = (0..4).map(|index| cluster.get_status(index));
+        statuses.all(|status| status.is_ready && status.connected_relay_count == 3)
+    });
 }

@@ -125,13 +125,22 @@ impl UpCommand {
 
 impl StatusCommand {
     fn run(self, output: Output) -> Result<(), Error> {
-        let network = match self.network {
+        let mut network = match self.network {
             Some(path) => read_network_file(&path)?,
             None => Operator::open(&self.data_dir.unwrap_or_default())?.get_network(),
         };
-        let reports = request_from_relays(&network, admin::get_status)?;
+        let mut reports = request_from_relays(&network, admin::get_status)?;
+        let has_outdated_file = fetch_newer_directory(&mut network, &reports)?;
+        if has_outdated_file {
+            reports = request_from_relays(&network, admin::get_status)?;
+        }
         print_reports(&reports, output)?;
         let version = network.verify_directory().map_err(Error::invalid_argument)?.version;
+        if has_outdated_file {
+            output.print_note(format!(
+                "The relays have directory version {version}, which is newer than the file's."
+            ));
+        }
         if reports
             .iter()
             .flat_map(|report| &report.status)
@@ -149,6 +158,30 @@ impl StatusCommand {
         }
         Ok(())
     }
+}
+
+/// Replaces the directory of `network` with the newest that a relay of `reports` uses, since that
+/// may list further relays. Returns whether there is one.
+fn fetch_newer_directory(network: &mut Network, reports: &[RelayReport]) -> Result<bool, Error> {
+    let versions = reports
+        .iter()
+        .filter_map(|report| Some((report.status.as_ref()?.directory_version, report)));
+    let newest = versions.max_by_key(|(version, _)| *version);
+    let Some((_, report)) =
+        newest.filter(|(version, _)| *version > network.directory.get_version())
+    else {
+        return Ok(false);
+    };
+    let directory = build_runtime()?
+        .block_on(admin::get_directory(network, &report.entry))
+        .map_err(|error| Error::new(ErrorCode::Unavailable, describe_error(&error)))?;
+    let newer = Network { directory, ..network.clone() };
+    if !newer.has_newer_directory(network) {
+        let message = format!("relay at {} has sent an invalid directory", report.entry.address);
+        return Err(Error::new(ErrorCode::Unavailable, message));
+    }
+    *network = newer;
+    Ok(true)
 }
 
 /// Sends `request` to all relays of `network` concurrently.

@@ -142,6 +142,20 @@ fn publish_fails_until_every_relay_confirms_the_directory() {
     run_command(&root, &publish).expect_success();
 }
 
+#[test]
+fn status_includes_the_relays_that_an_outdated_network_file_lacks() {
+    let fixture = Fixture::start(3);
+    let (root, old_file) = (fixture.get_path("network"), fixture.get_path("monitor.json"));
+    write_json(&old_file, &fixture.cluster.operator.get_network()).unwrap();
+    let address = hoska_relay::ports::reserve_loopback_address().unwrap().to_string();
+    run_operator_command(&root, &["network", "add-relay", &address]);
+    let has_adopted =
+        || fixture.cluster.get_relay_status(0).is_ok_and(|status| status.directory_version == 2);
+    wait_until("a relay has adopted the directory", has_adopted);
+    run_command(&root, &["cluster", "status", "--network", format_path(&old_file)])
+        .expect_failure(6, "of 4 relays are ready");
+}
+
 fn issue_credential(root: &Path, name: &str) {
     let path = root.join(name).with_extension("json");
     run_operator_command(root, &["network", "issue-credential", "--output", format_path(&path)]);

@@ -12,7 +12,7 @@ use hoska_relay::{Connection, Limits, Relay, RelayOptions, Time, Topology};
 use hoska_wire::frame::{DeviceFrame, PROTOCOL_VERSION};
 use hoska_wire::placement::{get_partition, rank_relays};
 use hoska_wire::signature::SigningKey;
-use hoska_wire::{Credential, Directory, EventId, RelayEntry, RelayId, Topic};
+use hoska_wire::{Credential, Directory, EventId, RelayEntry, RelayId, SignedDirectory, Topic};
 
 use crate::device::Device;
 
@@ -49,6 +49,8 @@ pub struct Cluster {
     pub nodes: Vec<Node>,
     pub devices: Vec<Device>,
     pub directory: Directory,
+    /// What the next directory descends from. Tests edit `directory` before they add relays.
+    pub last_signed: Directory,
     /// Nothing passes from the first relay to the second.
     pub cuts: BTreeSet<(RelayIndex, RelayIndex)>,
     /// The socket from the first relay to the second accepts no output.
@@ -77,7 +79,8 @@ impl Cluster {
             now: Time::ZERO,
             nodes: Vec::new(),
             devices: Vec::new(),
-            directory: Directory { version: 1, ..Directory::default() },
+            directory: Directory::default(),
+            last_signed: Directory::default(),
             cuts: BTreeSet::new(),
             blocked_links: BTreeSet::new(),
             link_capacity: None,
@@ -93,14 +96,13 @@ impl Cluster {
     /// Starts relays with a directory that lists them, which the others do not have yet.
     pub fn add_relays(&mut self, count: usize, limits: Limits) {
         let indexes = self.nodes.len()..self.nodes.len() + count;
-        self.directory.version += 1;
         self.directory.relays.extend(indexes.clone().map(|index| RelayEntry {
             id: derive_key(index as u8).public_key(),
             address: String::new(),
             zone: String::new(),
             is_draining: false,
         }));
-        let signed = self.directory.clone().sign(&self.operator_key);
+        let signed = self.sign_directory();
         let topology = Arc::new(Topology::new(self.operator_key.public_key(), signed).unwrap());
         for index in indexes {
             let options = RelayOptions {
@@ -124,9 +126,14 @@ impl Cluster {
     /// Signs a changed directory and gives it to one relay.
     pub fn publish_directory(&mut self, index: RelayIndex, change: impl FnOnce(&mut Directory)) {
         change(&mut self.directory);
-        self.directory.version += 1;
-        let signed = self.directory.clone().sign(&self.operator_key);
+        let signed = self.sign_directory();
         self.nodes[index].relay.as_mut().unwrap().publish_directory(signed, self.now);
+    }
+
+    fn sign_directory(&mut self) -> SignedDirectory {
+        self.directory = self.last_signed.build_successor(self.directory.clone());
+        self.last_signed = self.directory.clone();
+        self.directory.clone().sign(&self.operator_key)
     }
 
     pub fn get_id(&self, index: RelayIndex) -> RelayId {

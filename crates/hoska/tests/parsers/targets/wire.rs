@@ -51,6 +51,7 @@ fn build_network() -> Network {
             relays,
             revoked_credentials,
             retention_seconds: Some(1),
+            history: Vec::new(),
         }
         .sign(&operator),
         credential: Credential::issue(&operator, client),
