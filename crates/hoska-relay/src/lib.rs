@@ -33,6 +33,7 @@ mod relay;
 mod router;
 mod runtime;
 mod shard;
+mod shares;
 pub mod storage;
 mod store;
 mod topology;

@@ -14,6 +14,7 @@ use hoska_wire::{
 use crate::endpoint::{ConnectionKey, Time};
 use crate::fragments::UploadKey;
 use crate::protocol::{PeerFrame, PeerRequestId, PullRequest, ReplicationFrame};
+use crate::shares::Requester;
 use crate::store::ScrubCursor;
 use crate::topology::{ActiveStandIns, Topology};
 
@@ -85,6 +86,7 @@ pub(crate) enum RouterInput {
     ReadDone {
         peer: Peer,
         frame: PeerFrame,
+        requester: Requester,
         cost: usize,
     },
     Committed {
@@ -120,6 +122,7 @@ pub(crate) struct DevicePublish {
 
 pub(crate) struct DeviceQuery {
     pub client: Client,
+    pub requester: Requester,
     pub request_id: RequestId,
     pub topic: Topic,
     pub wrap_hint: WrapHint,
@@ -160,6 +163,7 @@ pub(crate) enum ShardInput {
     /// The only response to a query.
     QueryResponse {
         connection: ConnectionKey,
+        requester: Requester,
         frame: RelayFrame,
         released_cost: usize,
     },
@@ -205,6 +209,7 @@ pub(crate) enum HolderInput {
 pub(crate) enum ReadJob {
     Query {
         request: PeerRequest,
+        requester: Requester,
         wrap_hint: WrapHint,
         query: Query,
         is_complete: bool,
@@ -212,4 +217,15 @@ pub(crate) enum ReadJob {
     Pull(PeerRequest, PullRequest),
     /// One step of the scrub, which also reads these damaged events again.
     Scrub(Vec<(Topic, EventId)>),
+}
+
+impl ReadJob {
+    /// Returns the credential or relay on whose behalf the job runs, or `None` for this relay itself.
+    pub fn get_requester(&self) -> Option<Requester> {
+        match self {
+            Self::Query { requester, .. } => Some(*requester),
+            Self::Pull(request, _) => Some((&request.peer.id).into()),
+            Self::Scrub(_) => None,
+        }
+    }
 }

@@ -9,6 +9,7 @@ use hoska_wire::{Class, Digest, Envelope, Epoch, EventId, Fingerprint, Topic, Wr
 use serde::{Deserialize, Serialize};
 
 use crate::fragments::UploadKey;
+use crate::shares::Requester;
 use crate::store::{Bucket, ExpiryFilter, Listing};
 use crate::topology::PartitionSet;
 
@@ -47,6 +48,7 @@ pub(crate) enum PeerFrame {
         topic: Topic,
         wrap_hint: WrapHint,
         query: Query,
+        requester: Requester,
     },
     Broadcast {
         topic: Topic,

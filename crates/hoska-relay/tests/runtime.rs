@@ -276,6 +276,24 @@ async fn excess_handshakes_are_closed_at_once_and_the_relay_recovers() {
 }
 
 #[tokio::test]
+async fn idle_connections_give_way_to_an_operator() {
+    let root = tempfile::tempdir().unwrap();
+    let operator = create_network(root.path(), 1);
+    let mut config = load_config(&operator, 0);
+    config.limits.max_connections = 1;
+    let (address, relay) = (config.listen_address, RunningRelay::start(config));
+    wait_until_ready(&operator).await;
+    let mut sockets = Vec::new();
+    for _ in 0..100 {
+        sockets.push(TcpStream::connect(address).await.unwrap());
+    }
+    wait_until_ready(&operator).await;
+    // Their own timeout would have closed them together.
+    assert_eq!(sockets[50].try_read(&mut [0]).unwrap_err().kind(), ErrorKind::WouldBlock);
+    relay.stop().await.unwrap();
+}
+
+#[tokio::test]
 async fn second_relay_on_one_store_is_refused() {
     let cluster = Cluster::start().await;
     let error = RunningRelay::start(load_config(&cluster.operator, 0)).stop().await.unwrap_err();

@@ -2,6 +2,8 @@
 
 mod page;
 
+use std::collections::BTreeSet;
+
 use hoska_wire::query::{Answer, Difference, MAX_LISTED_IDS, MAX_PAGE_BYTES, Query, Range};
 use hoska_wire::{Class, Digest, Epoch, EventId, Fingerprint, Topic, WrapHint, reconcile};
 
@@ -17,7 +19,7 @@ const MAX_LISTED_BUCKETS: usize = 512;
 /// Performs `job` and appends its results to `messages`.
 pub(crate) fn run_job(store: &Store, job: ReadJob, messages: &mut Vec<Message>) -> Result<()> {
     let damaged_events = match job {
-        ReadJob::Query { request, wrap_hint, query, is_complete } => {
+        ReadJob::Query { request, requester, wrap_hint, query, is_complete } => {
             let PeerRequest { peer, request_id, topic } = request;
             let mut reader = Reader::new(store, topic);
             let answer = reader.answer_query(&query, wrap_hint)?;
@@ -26,15 +28,15 @@ pub(crate) fn run_job(store: &Store, job: ReadJob, messages: &mut Vec<Message>) 
             let horizon = store.get_horizon(&topic)?;
             let result = Ok(HolderAnswer { is_complete, horizon, answer });
             let (frame, cost) = (PeerFrame::Answer { request_id, result }, get_query_cost(&query));
-            messages.push(Message::Router(RouterInput::ReadDone { peer, frame, cost }));
+            messages.push(Message::Router(RouterInput::ReadDone { peer, frame, requester, cost }));
             reader.damaged_events
         }
         ReadJob::Pull(PeerRequest { peer, request_id, topic }, pull) => {
             let mut reader = Reader::new(store, topic);
             let result = Ok(reader.answer_pull(&pull)?);
             let frame = PeerFrame::Replication(ReplicationFrame::Pulled { request_id, result });
-            let cost = get_pull_cost(&pull);
-            messages.push(Message::Router(RouterInput::ReadDone { peer, frame, cost }));
+            let (requester, cost) = ((&peer.id).into(), get_pull_cost(&pull));
+            messages.push(Message::Router(RouterInput::ReadDone { peer, frame, requester, cost }));
             reader.damaged_events
         }
         ReadJob::Scrub(damaged_events) => {
@@ -123,8 +125,13 @@ impl<'a> Reader<'a> {
                 digests[class as usize] = self.list_digests(Range { class, first, last })?;
             }
         }
+        let mut scanned_buckets = BTreeSet::new();
         let compare_range = |&(range @ Range { class, .. }, fingerprint): &(Range, Fingerprint)| {
-            let sum_prefix = |epoch, count| self.sum_prefix(Bucket { class, epoch }, count);
+            // Overlapping ranges would multiply the work. Without the prefix they count as diverged.
+            let sum_prefix = |epoch, count| match scanned_buckets.insert(Bucket { class, epoch }) {
+                true => self.sum_prefix(Bucket { class, epoch }, count),
+                false => Ok(Digest::default()),
+            };
             reconcile::compare_range(range, fingerprint, &digests[class as usize], sum_prefix)
         };
         ranges.iter().map(compare_range).collect()

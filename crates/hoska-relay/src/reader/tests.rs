@@ -49,3 +49,12 @@ fn prefix_of_any_length_has_the_digest_of_its_listed_ids() {
         assert_eq!(actual, expected, "count {count}");
     }
 }
+
+#[test]
+fn comparison_scans_an_epoch_for_only_one_of_its_ranges() {
+    let store = Store::new(Arc::new(crate::storage::MemoryStorage::default()));
+    let prefix: Digest = store_epoch(&store).into_iter().take(EVENT_COUNT / 2).sum();
+    let range = (Range { class: BUCKET.class, first: 0, last: 1 }, prefix.to_fingerprint());
+    let differences = Reader::new(&store, TOPIC).compare_ranges(&[range; 2]).unwrap();
+    assert!(matches!(differences[..], [Difference::Behind { .. }, Difference::Diverged(_)]));
+}

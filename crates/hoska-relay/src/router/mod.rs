@@ -192,8 +192,14 @@ impl Router {
             PeerFrame::Publish { request_id, topic, class, envelopes } => {
                 self.serve_publish(PeerRequest { peer, request_id, topic }, class, &envelopes);
             }
-            PeerFrame::Query { request_id, topic, wrap_hint, query } => {
-                self.serve_query(PeerRequest { peer, request_id, topic }, wrap_hint, query, now);
+            PeerFrame::Query { request_id, topic, wrap_hint, query, requester } => {
+                self.serve_query(
+                    PeerRequest { peer, request_id, topic },
+                    requester,
+                    wrap_hint,
+                    query,
+                    now,
+                );
             }
             PeerFrame::Broadcast { topic, payload } => {
                 self.send_to_subscribers(&topic, PeerFrame::PushBroadcast { topic, payload });
@@ -251,7 +257,8 @@ impl Endpoint for Router {
                 self.finish_shard_probe(shard, write_lag, now);
             }
             RouterInput::Send(peer, frame) => self.send_frame(peer, frame),
-            RouterInput::ReadDone { peer, frame, cost } => {
+            RouterInput::ReadDone { peer, frame, requester, cost } => {
+                self.serving.reads.release(requester, cost);
                 self.finish_read(peer, frame, cost, now);
             }
             RouterInput::Committed { pushes, digest_changes } => {

@@ -51,14 +51,14 @@ impl Router {
     pub(super) fn advance_pulls(&mut self, peer: Peer, now: Time) {
         let backlog_length = self.get_backlog_length(peer);
         while !self.is_congested(peer, now)
-            && self.serving.can_admit_read()
+            && self.serving.reads.can_admit((&peer.id).into())
             && let Some(pulls) = self.serving.pulls.get_mut(&peer)
             && backlog_length + pulls.read_cost < MAX_BACKLOG_LENGTH
             && let Some((request, pull)) = pulls.queues.iter_mut().find_map(VecDeque::pop_front)
         {
             let cost = get_pull_cost(&pull);
             pulls.read_cost += cost;
-            self.serving.read_cost += cost;
+            self.serving.reads.add((&peer.id).into(), cost);
             self.messages.push(Message::Reader(ReadJob::Pull(request, pull)));
         }
     }

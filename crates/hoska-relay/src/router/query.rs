@@ -110,7 +110,7 @@ impl Router {
         holder: Peer,
         now: Time,
     ) {
-        let DeviceQuery { topic, wrap_hint, .. } = query.request;
+        let DeviceQuery { topic, wrap_hint, requester, .. } = query.request;
         if let Query::Compare(_) = query.request.query {
             self.complete_comparison(&query.request, holder);
         }
@@ -119,7 +119,10 @@ impl Router {
         query.pending_holders.push(holder);
         query.forwarded_at = now;
         let query = query.request.query.clone();
-        self.send_frame(holder, PeerFrame::Query { request_id, topic, wrap_hint, query });
+        self.send_frame(
+            holder,
+            PeerFrame::Query { request_id, topic, wrap_hint, query, requester },
+        );
     }
 
     fn choose_holder(&self, query: &PendingQuery, now: Time) -> Option<Peer> {
@@ -164,7 +167,12 @@ impl Router {
             Err(refusal) => RelayFrame::Refused { request_id, refusal },
         };
         let (connection, released_cost) = (request.client.connection, request.cost);
-        let input = ShardInput::QueryResponse { connection, frame, released_cost };
+        let input = ShardInput::QueryResponse {
+            connection,
+            requester: request.requester,
+            frame,
+            released_cost,
+        };
         self.send_to_shard(request.client.shard, input);
     }
 }

@@ -18,6 +18,7 @@ use crate::endpoint::Time;
 use crate::message::{HolderInput, Message, Peer, PeerRequest, ReadJob};
 use crate::protocol::PeerFrame;
 use crate::refusal::OVERLOADED;
+use crate::shares::{Requester, Shares};
 
 /// The most memory that the answers of queued reads may need.
 const MAX_READ_COST: usize = 64 << 20;
@@ -26,7 +27,7 @@ const MAX_READ_COST: usize = 64 << 20;
 pub(super) struct Serving {
     topics: HashMap<Topic, ServedTopic>,
     admission: Admission<HOLDER_CAPACITY>,
-    pub read_cost: usize,
+    pub reads: Shares<MAX_READ_COST>,
     pub pulls: BTreeMap<Peer, PullQueue>,
 }
 
@@ -51,10 +52,6 @@ impl Serving {
     pub fn remove_edge(&mut self, edge: Peer) {
         self.topics.retain(|_, served| remove_edge(&mut served.edges, edge));
         self.pulls.remove(&edge);
-    }
-
-    pub fn can_admit_read(&self) -> bool {
-        self.read_cost < MAX_READ_COST
     }
 
     pub fn release_publish(&mut self, topic: &Topic, cost: usize) {
@@ -148,20 +145,21 @@ impl Router {
     pub(super) fn serve_query(
         &mut self,
         request @ PeerRequest { peer, request_id, topic }: PeerRequest,
+        requester: Requester,
         wrap_hint: WrapHint,
         query: Query,
         now: Time,
     ) {
         // Most comparisons have short answers, which do not wait for the backlog.
         let has_capacity = matches!(query, Query::Compare(_)) || !self.is_congested(peer, now);
-        if has_capacity && self.serving.can_admit_read() {
-            self.serving.read_cost += get_query_cost(&query);
+        if has_capacity && self.serving.reads.can_admit(requester) {
+            self.serving.reads.add(requester, get_query_cost(&query));
             // After a pause of the process, a query can precede the tick that notices silent links.
             if now >= self.next_tick {
                 self.update_completeness(now);
             }
             let is_complete = self.state.complete.contains(get_partition(&topic));
-            let job = ReadJob::Query { request, wrap_hint, query, is_complete };
+            let job = ReadJob::Query { request, requester, wrap_hint, query, is_complete };
             self.messages.push(Message::Reader(job));
         } else {
             self.send_frame(peer, PeerFrame::Answer { request_id, result: Err(OVERLOADED) });
@@ -170,7 +168,6 @@ impl Router {
 
     /// Sends the result of a read. A burst of queries can fill the link after they were admitted.
     pub(super) fn finish_read(&mut self, peer: Peer, mut frame: PeerFrame, cost: usize, now: Time) {
-        self.serving.read_cost -= cost;
         if let PeerFrame::Answer { result, .. } = &mut frame
             && !result.as_ref().is_ok_and(|it| matches!(it.answer, Answer::Compare(_)))
             && self.is_congested(peer, now)

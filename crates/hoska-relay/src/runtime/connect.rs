@@ -11,6 +11,7 @@ use std::time::Duration;
 
 use hoska_wire::tls::{self, DEVICE_PROTOCOL};
 use hoska_wire::{RelayId, tcp};
+use parking_lot::Mutex;
 use rustls::server::Acceptor;
 use rustls::{AlertDescription, ServerConfig};
 use tokio::net::{TcpListener, TcpStream};
@@ -23,6 +24,7 @@ use tokio_rustls::LazyConfigAcceptor;
 use super::dispatch::Mailboxes;
 use super::event_loop::Command;
 use super::handshake_queue::{HandshakeQueue, Permit};
+use super::handshake_table::{HandshakeId, HandshakeTable};
 use super::stream::TlsStream;
 use super::{RESERVED_HANDSHAKES, ServeError};
 use crate::admin::ADMIN_PROTOCOL;
@@ -32,7 +34,7 @@ use crate::transport::connect_to_relay;
 
 /// Long enough for the queue of a storm, or for a 2G link that loses packets.
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(15);
-/// The most handshakes that wait or run. Further connections are closed at once.
+/// The most handshakes that wait or run. A further connection replaces one, or is closed at once.
 const MAX_HANDSHAKE_COUNT: usize = 16_384;
 const LISTEN_QUEUE_LENGTH: i32 = 16_384;
 const DIAL_TIMEOUT: Duration = Duration::from_secs(2);
@@ -77,6 +79,7 @@ pub(super) fn bind_listener(
 struct ListenerState {
     config: Arc<ServerConfig>,
     queue: HandshakeQueue,
+    handshakes: Mutex<HandshakeTable>,
     device_count: AtomicUsize,
 }
 
@@ -92,47 +95,59 @@ impl Connector {
         let state = Arc::new(ListenerState {
             config: tls::build_server_config(&self.context.key, &protocols),
             queue: HandshakeQueue::new(self.context.shard_count),
+            handshakes: Mutex::default(),
             device_count: AtomicUsize::new(0),
         });
         let max_count =
             MAX_HANDSHAKE_COUNT.min(self.context.limits.max_connections + RESERVED_HANDSHAKES);
-        let mut handshakes = JoinSet::new();
-        loop {
+        let mut tasks = JoinSet::new();
+        for id in 0.. {
             let accepted = tokio::select! {
                 biased;
-                Some(_) = handshakes.join_next() => continue,
+                Some(_) = tasks.join_next() => continue,
                 accepted = listener.accept() => accepted,
             };
             let connection_count = self.context.metrics.device_connections.get() as usize;
             let max_handshakes =
                 (socket_limit.saturating_sub(connection_count)).clamp(1, max_count);
-            match accepted {
-                Ok(_) if handshakes.len() >= max_handshakes => {
-                    let count = self.context.metrics.shed_connections.inc() + 1;
-                    if count.is_power_of_two() {
-                        tracing::warn!(count, "too many handshakes; closed a new connection");
-                    }
-                }
-                Ok((socket, _)) => {
-                    let handshake = self.clone().accept_connection(socket, state.clone());
-                    handshakes.spawn(async {
-                        if let Ok(Err(error)) = timeout(HANDSHAKE_TIMEOUT, handshake).await {
-                            tracing::debug!(%error, "handshake failed");
-                        }
-                    });
-                }
+            let (socket, address) = match accepted {
+                Ok(accepted) => accepted,
                 Err(error) => {
                     tracing::warn!(%error, "cannot accept a connection");
                     sleep(ACCEPT_RETRY_DELAY).await;
+                    continue;
+                }
+            };
+            let mut handshakes = state.handshakes.lock();
+            if handshakes.len() >= max_handshakes {
+                let count = self.context.metrics.shed_connections.inc() + 1;
+                if count.is_power_of_two() {
+                    tracing::warn!(count, "too many handshakes; closed a connection");
+                }
+                // An evicted handshake keeps its descriptor until its task has ended.
+                if tasks.len() >= max_handshakes + RESERVED_HANDSHAKES
+                    || !handshakes.evict_for(address.ip())
+                {
+                    continue;
                 }
             }
+            let (connector, state) = (self.clone(), state.clone());
+            let task = tasks.spawn(async move {
+                let handshake = connector.accept_connection(socket, id, &state);
+                if let Ok(Err(error)) = timeout(HANDSHAKE_TIMEOUT, handshake).await {
+                    tracing::debug!(%error, "handshake failed");
+                }
+                state.handshakes.lock().remove(id);
+            });
+            handshakes.insert(id, address.ip(), task);
         }
     }
 
     async fn accept_connection(
         self,
         socket: TcpStream,
-        state: Arc<ListenerState>,
+        id: HandshakeId,
+        state: &ListenerState,
     ) -> io::Result<()> {
         let start = LazyConfigAcceptor::new(Acceptor::default(), socket).await?;
         let is_device = (start.client_hello().alpn())
@@ -145,6 +160,7 @@ impl Connector {
         }
         drop(protocols);
         let mut next_byte = [0];
+        state.handshakes.lock().set_waiting(id, false);
         let permit = tokio::select! {
             biased;
             Ok(0) | Err(_) = start.io.peek(&mut next_byte) => return Err(ErrorKind::UnexpectedEof.into()),
@@ -152,6 +168,7 @@ impl Connector {
             permit = async { Permit::EXEMPT }, if !is_device => permit,
             permit = state.queue.acquire_permit() => permit,
         };
+        state.handshakes.lock().set_waiting(id, true);
         self.context.metrics.handshakes.inc();
         let stream = permit.run_handshake(start.into_stream(state.config.clone())).await?;
         let protocol = stream.get_ref().1.alpn_protocol();

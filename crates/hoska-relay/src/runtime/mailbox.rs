@@ -81,7 +81,7 @@ impl<T> PollMailbox<T> {
     }
 }
 
-/// A queue for threads that wait on nothing else.
+/// A queue for a thread that waits on nothing else.
 pub(super) struct BlockingMailbox<T> {
     /// `None` once closed.
     messages: Mutex<Option<VecDeque<T>>>,
@@ -94,18 +94,13 @@ impl<T> BlockingMailbox<T> {
     }
 
     pub fn send(&self, messages: impl ExactSizeIterator<Item = T>) {
-        let count = messages.len();
-        if count == 0 {
+        if messages.len() == 0 {
             return;
         }
         if let Some(queue) = &mut *self.messages.lock() {
             queue.extend(messages);
         }
-        if count == 1 {
-            self.is_nonempty.notify_one();
-        } else {
-            self.is_nonempty.notify_all();
-        }
+        self.is_nonempty.notify_one();
     }
 
     /// Waits up to `timeout` and returns up to `max_count` messages, or `None` once closed.

@@ -1,7 +1,7 @@
 //! Starts and stops the threads of a relay's components.
 
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use hoska_wire::RelayId;
 use tokio::sync::{mpsc, oneshot, watch};
@@ -11,6 +11,7 @@ use super::ServeError;
 use super::dispatch::{Dispatcher, Mailboxes};
 use super::event_loop::{self, Command, EventLoop};
 use super::mailbox::BlockingMailbox;
+use super::read_queue::{READER_COUNT, ReadQueue};
 use super::uplink::Uplink;
 use crate::context::Context;
 use crate::endpoint::Time;
@@ -21,8 +22,6 @@ use crate::shard::Shard;
 use crate::store::Store;
 use crate::topology::Topology;
 
-/// Readers mostly wait for the disk, so their number does not depend on the cores.
-const READER_COUNT: usize = 4;
 /// The most inputs between two runs of the holder's timers.
 const HOLDER_BATCH_LENGTH: usize = 4096;
 
@@ -53,7 +52,7 @@ impl Threads {
             router: router_poll.1.clone(),
             shards: shard_polls.iter().map(|(_, mailbox)| mailbox.clone()).collect(),
             holder: BlockingMailbox::new(),
-            readers: BlockingMailbox::new(),
+            readers: ReadQueue::default(),
             topology: watch::Sender::new(topology.clone()),
             dials,
         });
@@ -152,8 +151,10 @@ fn run_holder(mut holder: Holder, mut dispatcher: Dispatcher) -> Result<(), Serv
 
 fn run_reader(store: &Store, mut dispatcher: Dispatcher) -> Result<(), ServeError> {
     let mut messages = Vec::new();
-    while let Some(jobs) = dispatcher.mailboxes().readers.receive(1, Duration::from_secs(3600)) {
-        jobs.into_iter().try_for_each(|job| reader::run_job(store, job, &mut messages))?;
+    while let Some(result) =
+        dispatcher.mailboxes().readers.run_next(|job| reader::run_job(store, job, &mut messages))
+    {
+        result?;
         dispatcher.dispatch(&mut messages);
     }
     Ok(())

@@ -27,6 +27,9 @@ const COALESCING_LENGTH: usize = 32 << 10;
 /// The broadcasts per second and topic that are passed on while the uplink is congested.
 const CONGESTED_BROADCAST_RATE: NonZeroU32 = NonZeroU32::MIN;
 
+/// For one connection. Every delivery and removal of a topic takes time for each of its handles.
+const MAX_HANDLES_PER_TOPIC: usize = 4;
+
 /// The subscribers of one topic within a shard.
 #[derive(Debug, Default)]
 pub(super) struct TopicState {
@@ -83,18 +86,29 @@ impl Shard {
         let limit = self.context.limits.max_subscriptions;
         let is_new =
             |entry: &&Subscription| !session.requests.subscriptions.contains_key(&entry.handle);
-        let count =
-            session.requests.subscriptions.len() + subscriptions.iter().filter(is_new).count();
+        let added_count = subscriptions.iter().filter(is_new).count();
+        let count = session.requests.subscriptions.len() + added_count;
         if count > limit || subscriptions.len() > limit {
             return Err(to_limit_error("subscription list", count.max(subscriptions.len()), limit));
         }
+        let is_followed = |entry: &&Subscription| self.topics.contains_key(&entry.topic);
+        let new_topic_count =
+            subscriptions.len() - subscriptions.iter().filter(is_followed).count();
+        let limits = &self.context.limits;
+        session.requests.quota.lock().admit_subscriptions(
+            added_count,
+            new_topic_count,
+            limits,
+            now,
+        )?;
+        let previous_count = session.requests.subscriptions.len();
         session.outbox.restart_front_coding();
         if !session.outbox.is_empty() {
             // A standby that becomes active needs its announcements now.
             self.scheduler.write_now(connection, &mut session.write_state, now);
         }
         let (mut new_topics, mut replaced_topics) = (Vec::new(), Vec::new());
-        let mut changed_handles = BTreeSet::new();
+        let (mut changed_handles, mut result) = (BTreeSet::new(), Ok(()));
         for Subscription { handle, topic, wrap_hint } in subscriptions {
             if let Some(replaced) = session.requests.subscriptions.insert(handle, topic)
                 && let Some(state) = self.topics.get_mut(&replaced)
@@ -114,7 +128,14 @@ impl Shard {
                 SubscriptionMode::Audit => &mut state.auditors,
             };
             subscribers.push(Subscriber { connection, handle, wrap_hint, generation: None });
+            let count = subscribers.iter().filter(|entry| entry.connection == connection).count();
+            if count > MAX_HANDLES_PER_TOPIC {
+                result = Err(to_limit_error("a topic's handle list", count, MAX_HANDLES_PER_TOPIC));
+                break;
+            }
         }
+        session.requests.quota.lock().subscription_count +=
+            session.requests.subscriptions.len() - previous_count;
         // A device ignores what a demoted edge delivers, and compares again.
         if mode == SubscriptionMode::Audit && self.live_delay.is_some() {
             session.outbox.discard_live(&changed_handles);
@@ -122,7 +143,7 @@ impl Shard {
         // It also ignores the answers to the queries of its previous role.
         if !changed_handles.is_empty() {
             let (request_ids, length) = session.outbox.discard_backlog();
-            self.query_memory -= length;
+            self.query_memory.release(session.get_requester(), length);
             request_ids
                 .into_iter()
                 .for_each(|id| self.refuse_request(connection, id, OVERLOADED, now));
@@ -132,7 +153,7 @@ impl Shard {
             self.send_to_router(RouterInput::Subscribe { shard: self.index, topics: new_topics });
         }
         self.remove_unused_topics(replaced_topics);
-        Ok(())
+        result
     }
 
     pub(super) fn remove_subscriptions(&mut self, connection: ConnectionKey, handles: Vec<Handle>) {
@@ -146,6 +167,7 @@ impl Shard {
                 topics.push(topic);
             }
         }
+        session.requests.quota.lock().subscription_count -= topics.len();
         self.remove_unused_topics(topics);
     }
 

@@ -9,7 +9,7 @@ use hoska_wire::query::Answer;
 use hoska_wire::{RelayId, codec};
 
 use super::Shard;
-use super::queries::{MAX_QUERY_MEMORY, QUERY_WINDOW};
+use super::queries::QUERY_WINDOW;
 use crate::endpoint::{ConnectionKey, Time};
 use crate::message::{Client, RouterInput};
 use crate::refusal::UNAVAILABLE;
@@ -80,13 +80,14 @@ impl Shard {
     ) {
         let Some(session) = self.sessions.get_mut(connection) else { return };
         if session.outbox.answers_length() > 2 * QUERY_WINDOW
-            || self.query_memory > MAX_QUERY_MEMORY
+            || !self.query_memory.can_admit(session.get_requester())
         {
             let frame = RelayFrame::Fragment(Fragment { manifest, offset, bytes: Bytes::new() });
             return self.send_response(connection, &frame, now);
         }
         let fragment = self.context.fragments.get_download(manifest, offset, length);
-        self.query_memory += session.outbox.push_answer(&RelayFrame::Fragment(fragment));
+        let length = session.outbox.push_answer(&RelayFrame::Fragment(fragment));
+        self.query_memory.add(session.get_requester(), length);
         self.scheduler.write_now(connection, &mut session.write_state, now);
     }
 

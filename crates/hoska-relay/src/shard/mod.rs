@@ -1,5 +1,6 @@
 //! A share of an edge's device connections. Shards share only quotas and fragments, so each runs on a thread.
 
+mod capacity;
 mod fan_out;
 mod fragments;
 mod outbox;
@@ -20,8 +21,10 @@ use hoska_wire::frame::{Refusal, RelayFrame};
 use hoska_wire::signature::PublicKey;
 use hoska_wire::{RelayId, ShortId, Topic};
 
+use self::capacity::Candidates;
 use self::fan_out::TopicState;
 use self::page_queue::PageQueue;
+use self::queries::MAX_QUERY_MEMORY;
 pub(crate) use self::quota::Quotas;
 use self::scheduler::{Scheduler, WriteState};
 use self::session::{Phase, Session};
@@ -32,6 +35,7 @@ use crate::endpoint::{
 };
 use crate::message::{Message, RouterInput, ShardInput};
 use crate::recent_map::RecentMap;
+use crate::shares::Shares;
 use crate::topology::Topology;
 
 /// A topic is announced at most once in this many ticks, and each connection is written twice as
@@ -59,7 +63,8 @@ pub(crate) struct Shard {
     unannounced_topics: Vec<Topic>,
     scheduler: Scheduler,
     /// The bytes reserved for queries in flight, and held by answers that wait for a socket.
-    query_memory: usize,
+    query_memory: Shares<MAX_QUERY_MEMORY>,
+    candidates: Candidates,
     page_queue: PageQueue,
     /// See [`UplinkDelays::live`].
     live_delay: Option<Duration>,
@@ -87,7 +92,8 @@ impl Shard {
             publishers: RecentMap::default(),
             unannounced_topics: Vec::new(),
             scheduler: Scheduler::new(max_delay),
-            query_memory: 0,
+            query_memory: Shares::default(),
+            candidates: Candidates::default(),
             page_queue: PageQueue::default(),
             live_delay: None,
             last_tick: now,
@@ -105,8 +111,9 @@ impl Shard {
 
     fn remove_session(&mut self, connection: ConnectionKey) {
         self.clear_subscriptions(connection);
+        self.candidates.remove(connection);
         if let Some(session) = self.sessions.remove(connection) {
-            self.query_memory -= session.outbox.answers_length();
+            self.query_memory.release(session.get_requester(), session.outbox.answers_length());
             session.requests.quota.lock().publish_cost -= session.requests.publish_cost;
             self.context.metrics.device_connections.dec();
         }
@@ -158,7 +165,8 @@ impl Endpoint for Shard {
             ShardInput::PublishResponse { connection, frame, released_cost } => {
                 self.forward_publish_response(connection, &frame, released_cost, now);
             }
-            ShardInput::QueryResponse { connection, frame, released_cost } => {
+            ShardInput::QueryResponse { connection, requester, frame, released_cost } => {
+                self.query_memory.release(requester, released_cost);
                 self.finish_query(connection, frame, released_cost, now);
             }
             ShardInput::Topology(topology) => self.adopt_topology(topology, now),
@@ -177,10 +185,7 @@ impl Endpoint for Shard {
 
     fn open(&mut self, client_key: PublicKey, now: Time) -> ConnectionKey {
         let connection = self.sessions.insert(Session::new(client_key, now));
-        let previous_count = self.context.metrics.device_connections.inc() as usize;
-        if previous_count >= self.context.limits.max_connections {
-            self.begin_close(connection, TOO_MANY_CONNECTIONS, now);
-        }
+        self.admit_connection(connection, now);
         connection
     }
 
@@ -224,6 +229,7 @@ impl Endpoint for Shard {
             self.context.quotas.remove_idle(now);
         }
         self.advance_page_queue(now);
+        self.close_excess_connections(now);
         self.sweep_sessions(now);
     }
 

@@ -52,7 +52,8 @@ impl Shard {
         };
         tracing::debug!(%refusal, "closing a device connection");
         self.context.metrics.count_refusal(&refusal);
-        self.query_memory -= session.outbox.answers_length();
+        self.candidates.remove(connection);
+        self.query_memory.release(session.get_requester(), session.outbox.answers_length());
         session.outbox.discard_events();
         session.outbox.push_response(&RelayFrame::Close(refusal));
         session.phase = Phase::Closing;
@@ -126,7 +127,8 @@ impl Shard {
             self.context.metrics.resyncs.inc_by(skipped_count as u64);
         }
         if outbox.answers_length() < answers_length {
-            self.query_memory -= answers_length - outbox.answers_length();
+            let length = answers_length - outbox.answers_length();
+            self.query_memory.release(session.get_requester(), length);
             self.dispatch_queries(connection, now);
         }
     }

@@ -147,6 +147,7 @@ mod tests {
         let client = Client { shard: 0, connection: ConnectionTable::default().insert(()) };
         for (request_id, credential) in (0..).zip([0, 0, 0, 0, 0, 1]) {
             let query = DeviceQuery {
+                requester: (&hoska_wire::signature::PublicKey([0; 32])).into(),
                 known_version: 0,
                 client,
                 request_id,

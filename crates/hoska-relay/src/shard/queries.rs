@@ -42,7 +42,7 @@ impl Shard {
             let is_congested = self.page_queue.is_active();
             let is_page = !matches!(query.query, Query::Compare(_));
             if let Query::Read { max_bytes, .. } | Query::Fetch { max_bytes, .. } = &mut query.query
-                && (is_congested || self.query_memory > MAX_QUERY_MEMORY / 2)
+                && (is_congested || self.query_memory.get_total() > MAX_QUERY_MEMORY / 2)
             {
                 *max_bytes = REDUCED_PAGE_BYTES.min(*max_bytes);
             }
@@ -75,10 +75,10 @@ impl Shard {
 
     /// Returns `query` if there is no memory for its answer.
     fn forward_query(&mut self, query: DeviceQuery) -> Option<DeviceQuery> {
-        if self.query_memory > MAX_QUERY_MEMORY {
+        if !self.query_memory.can_admit(query.requester) {
             return Some(query);
         }
-        self.query_memory += query.cost;
+        self.query_memory.add(query.requester, query.cost);
         self.send_to_router(RouterInput::Query(query));
         None
     }
@@ -97,7 +97,6 @@ impl Shard {
         released_cost: usize,
         now: Time,
     ) {
-        self.query_memory -= released_cost;
         // The cost is the query's `max_bytes` and a margin.
         self.offer_long_page(&mut frame, released_cost.max(MAX_INLINE_LENGTH));
         let session = self.sessions.get_mut(connection);
@@ -106,7 +105,8 @@ impl Shard {
         };
         session.requests.query_cost -= released_cost;
         if let RelayFrame::Answer { .. } | RelayFrame::OfferAnswer { .. } = frame {
-            self.query_memory += session.outbox.push_answer(&frame);
+            let length = session.outbox.push_answer(&frame);
+            self.query_memory.add(session.get_requester(), length);
             self.scheduler.write_now(connection, &mut session.write_state, now);
         } else {
             self.page_queue.is_holder_congested |=

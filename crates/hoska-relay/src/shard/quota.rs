@@ -1,12 +1,16 @@
 //! What each credential has used, over all its connections to this relay.
 
 use std::collections::HashMap;
+use std::num::NonZeroU32;
 use std::sync::Arc;
+use std::time::Duration;
 
 use hoska_wire::frame::Refusal;
 use hoska_wire::signature::PublicKey;
 use parking_lot::Mutex;
 
+use super::TOO_MANY_CONNECTIONS;
+use crate::config::Limits;
 use crate::endpoint::Time;
 use crate::rate_limit::RateLimit;
 use crate::refusal::OVERLOADED;
@@ -14,8 +18,18 @@ use crate::refusal::OVERLOADED;
 /// The most cost of one credential's publishes that have no outcome yet.
 const MAX_PUBLISH_COST: usize = 16 << 20;
 
+/// A credential may have this many subscriptions for each connection that it is allowed, and at
+/// least those of a device with an edge, a standby and listeners at their limits.
+const SUBSCRIPTIONS_PER_CONNECTION: usize = 256;
+const FULL_CONNECTION_COUNT: usize = 8;
+/// A credential may make the relay follow this many further topics per second for each connection
+/// that it is allowed, and at least those of one full connection. Each costs work at every holder.
+const NEW_TOPICS_PER_CONNECTION: usize = 16;
+
 #[derive(Debug, Default)]
 pub(super) struct Quota {
+    new_topics: RateLimit,
+    pub subscription_count: usize,
     pub events: RateLimit,
     pub bytes: RateLimit,
     pub broadcasts: RateLimit,
@@ -26,13 +40,42 @@ pub(super) struct Quota {
 }
 
 impl Quota {
-    pub fn check_publish(&self, now: Time) -> Result<(), Refusal> {
-        let delay = self.events.get_delay(now).max(self.bytes.get_delay(now));
-        if !delay.is_zero() {
-            return Err(Refusal::Overloaded { retry_after_ms: delay.as_millis() as u32 + 1 });
+    /// Charges `new_topic_count`, unless that or `added_count` further subscriptions exceed the quota.
+    pub fn admit_subscriptions(
+        &mut self,
+        added_count: usize,
+        new_topic_count: usize,
+        limits: &Limits,
+        now: Time,
+    ) -> Result<(), Refusal> {
+        let compute_limit = |per_connection: usize, full_count: usize| {
+            let shared_limit = per_connection.saturating_mul(limits.max_connections_per_credential);
+            shared_limit.max(full_count.saturating_mul(limits.max_subscriptions))
+        };
+        let max_count = compute_limit(SUBSCRIPTIONS_PER_CONNECTION, FULL_CONNECTION_COUNT);
+        if self.subscription_count + added_count > max_count {
+            return Err(TOO_MANY_CONNECTIONS);
         }
+        if new_topic_count > 0 {
+            check_delay(self.new_topics.get_delay(now))?;
+            let rate = u32::try_from(compute_limit(NEW_TOPICS_PER_CONNECTION, 1)).ok();
+            let rate = rate.and_then(NonZeroU32::new).unwrap_or(NonZeroU32::MAX);
+            self.new_topics.consume(new_topic_count, rate, now);
+        }
+        Ok(())
+    }
+
+    pub fn check_publish(&self, now: Time) -> Result<(), Refusal> {
+        check_delay(self.events.get_delay(now).max(self.bytes.get_delay(now)))?;
         if self.publish_cost > MAX_PUBLISH_COST { Err(OVERLOADED) } else { Ok(()) }
     }
+}
+
+fn check_delay(delay: Duration) -> Result<(), Refusal> {
+    if delay.is_zero() {
+        return Ok(());
+    }
+    Err(Refusal::Overloaded { retry_after_ms: delay.as_millis() as u32 + 1 })
 }
 
 /// Each authorized connection holds one reference.
@@ -57,7 +100,9 @@ impl Quotas {
     pub(super) fn remove_idle(&self, now: Time) {
         let is_idle = |quota: &Quota| {
             quota.page_rank <= now
-                && [quota.events, quota.bytes, quota.broadcasts].iter().all(|it| it.is_idle(now))
+                && [quota.events, quota.bytes, quota.broadcasts, quota.new_topics]
+                    .iter()
+                    .all(|it| it.is_idle(now))
         };
         self.0.lock().retain(|_, quota| Arc::strong_count(quota) > 1 || !is_idle(&quota.lock()));
     }

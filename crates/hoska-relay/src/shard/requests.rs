@@ -82,6 +82,7 @@ impl Shard {
                 return Err(Refusal::Invalid("repeated Hello".into()));
             }
             (_, DeviceFrame::Subscribe { mode, subscriptions }) => {
+                self.record_role(connection, mode, now)?;
                 self.add_subscriptions(connection, mode, subscriptions, now)?;
             }
             (_, DeviceFrame::Unsubscribe(handles)) => {
@@ -97,6 +98,7 @@ impl Shard {
             (_, DeviceFrame::Query { request_id, topic, wrap_hint, holder, query }) => {
                 let query = DeviceQuery {
                     client,
+                    requester: session.get_requester(),
                     request_id,
                     topic,
                     wrap_hint,
@@ -119,6 +121,7 @@ impl Shard {
                 let ranges = ranges.into_iter().map(|(range, own)| (range, own.unwrap_or(empty)));
                 let query = DeviceQuery {
                     client,
+                    requester: session.get_requester(),
                     request_id,
                     topic,
                     // The answer has no key events.
@@ -197,6 +200,7 @@ impl Shard {
         let quota = self.context.quotas.acquire(session.requests.client_key, limit);
         session.requests.quota = quota.ok_or(TOO_MANY_CONNECTIONS)?;
         session.phase = Phase::Authorized;
+        self.candidates.record_hello(connection);
         Ok(())
     }
 

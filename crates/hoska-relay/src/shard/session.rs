@@ -15,6 +15,7 @@ use super::{ANNOUNCE_TICKS, Shard};
 use crate::endpoint::{TICK_INTERVAL, Time};
 use crate::message::DeviceQuery;
 use crate::refusal::{OVERLOADED, UNAVAILABLE};
+use crate::shares::Requester;
 
 const HELLO_TIMEOUT: Duration = Duration::from_secs(15);
 /// Until a device asks for heartbeats, they only serve to make TCP notice that it is gone.
@@ -90,6 +91,10 @@ impl Session {
             last_write: now,
             requests,
         }
+    }
+
+    pub fn get_requester(&self) -> Requester {
+        (&self.requests.client_key).into()
     }
 
     fn is_idle(&self) -> bool {

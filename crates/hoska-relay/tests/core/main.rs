@@ -10,6 +10,7 @@ mod delivery;
 mod device;
 mod directory;
 mod failures;
+mod fairness;
 mod fragments;
 mod joins;
 mod overload;
