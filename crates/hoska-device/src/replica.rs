@@ -240,6 +240,9 @@ pub trait Replica {
     /// or `None` if nothing is missing. It does no I/O.
     fn get_request_delay(&self) -> Option<Duration>;
 
+    /// Makes [`Self::poll_requests`] ask relays and members for those of `ids` that are missing.
+    fn request_events(&mut self, topic: Topic, ids: &[EventId]) -> Result<(), Error>;
+
     /// Advances the connected-time clock by `elapsed`, expires orphans and returns a bounded
     /// number of due requests. Time without a connection must not be included in `elapsed`.
     fn poll_requests(&mut self, elapsed: Duration) -> Result<Vec<Request>, Error>;

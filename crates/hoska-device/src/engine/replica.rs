@@ -227,6 +227,14 @@ impl Replica for Engine {
         delays.into_iter().flatten().min().map(|delay| delay.max(MIN_POLL_INTERVAL))
     }
 
+    fn request_events(&mut self, topic: Topic, ids: &[EventId]) -> Result<(), Error> {
+        self.transact(|transaction| {
+            Ok(ids
+                .iter()
+                .try_for_each(|id| transaction.gate.request(*id, topic, Duration::ZERO))?)
+        })
+    }
+
     fn poll_requests(&mut self, elapsed: Duration) -> Result<Vec<Request>, Error> {
         let rotation_delay = self.memory.rotation_delay.map(|delay| delay.saturating_sub(elapsed));
         let requests = self.transact(|transaction| {

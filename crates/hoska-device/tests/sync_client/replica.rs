@@ -313,6 +313,11 @@ impl Replica for MemoryReplica {
         (!self.requests.is_empty()).then_some(Duration::ZERO).or(self.backoff)
     }
 
+    fn request_events(&mut self, topic: Topic, ids: &[EventId]) -> Result<(), Error> {
+        self.requests.push(Request::Fetch { topic, ids: ids.to_vec(), attempt: 0 });
+        Ok(())
+    }
+
     fn poll_requests(&mut self, elapsed: Duration) -> Result<Vec<Request>, Error> {
         self.backoff = self.backoff.and_then(|backoff| backoff.checked_sub(elapsed));
         Ok(std::mem::take(&mut self.requests))

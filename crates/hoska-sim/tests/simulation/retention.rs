@@ -78,6 +78,25 @@ fn reply_brings_back_its_expired_parent() {
 }
 
 #[test]
+fn reply_of_a_joiner_that_lacks_the_top_of_an_expired_thread_is_saved_and_delivered() {
+    let mut run = Run::start(3, 2);
+    run.apply(Step::SetRetention(RETENTION_SECONDS));
+    // Relays compact their logs only if much has expired.
+    run.send_many(0, MESSAGE_COUNT);
+    let first = run.send(0);
+    let second = run.reply(0, first);
+    run.wait(1000);
+    run.grant(0, 2);
+    let third = run.reply(0, second);
+    run.wait_until(|run| run.is_applied(2, third));
+    run.rotate(0);
+    run.wait(u64::from(RETENTION_SECONDS) * 1300);
+    assert_eq!(count_stored(&run, &(first..third + 1)), 0);
+    let reply = run.reply(2, third);
+    run.wait_until(|run| run.is_applied(0, reply) && count_stored(run, &(first..reply + 1)) == 4);
+}
+
+#[test]
 fn imported_message_under_an_expired_key_is_uploaded() {
     let (mut run, _) = expire_messages();
     let late = run.send(2);

@@ -33,6 +33,10 @@ impl Publisher {
         self.add_ancestors(replica, topic, &mut envelopes, ancestor_count)?;
         self.insert_batches(topic, key.lane, key.depth - 1, relay, envelopes);
 
+        if !is_repair {
+            self.request_absent_parents(replica, key, missing_ids)?;
+        }
+
         // A holder stops at the first event that it cannot store. The later ones must not wait with
         // that event, because its dependency may in turn depend on them.
         let blocked_ids = self.find_dependents(key, missing_ids.iter().copied());
@@ -52,6 +56,26 @@ impl Publisher {
             }
         }
         Ok(())
+    }
+
+    /// A device lacks the parent of a message that it may not read. If relays have deleted that too,
+    /// only another member can supply it.
+    fn request_absent_parents(
+        &self,
+        replica: &mut impl Replica,
+        key: BatchKey,
+        missing_ids: &[EventId],
+    ) -> Result<(), Error> {
+        let Some(batch) = self.table.get(key) else { return Ok(()) };
+        let dependencies =
+            batch.envelopes.iter().flat_map(|event| event.header().iter_dependencies());
+        let is_absent = |id: &EventId| missing_ids.contains(id) && !self.table.contains_event(id);
+        let absent_ids = Vec::from_iter(dependencies.filter(is_absent));
+        if absent_ids.is_empty() {
+            Ok(())
+        } else {
+            replica.request_events(batch.topic, &absent_ids)
+        }
     }
 
     /// Appends about `ancestor_count` of the nearest ancestors of `envelopes`.
