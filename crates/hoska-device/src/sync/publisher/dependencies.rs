@@ -33,7 +33,8 @@ impl Publisher {
         self.add_ancestors(replica, topic, &mut envelopes, ancestor_count)?;
         self.insert_batches(topic, key.lane, key.depth - 1, relay, envelopes);
 
-        if !is_repair {
+        // The ancestors that are supplied for an own event count as repairs too.
+        if !is_repair || key.depth < 0 {
             self.request_absent_parents(replica, key, missing_ids)?;
         }
 
