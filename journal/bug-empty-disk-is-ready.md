@@ -39,8 +39,7 @@ what a peer that never answers can occupy.
 - With two relays down, no home is complete, and a restarted relay is not ready until one returns or is removed.
 - A relay that disappears during its first scan blocks the receiver until it returns or is removed.
 - A relay is not ready while it processes the scan of a peer that has restarted, which takes milliseconds if nothing differs.
-- An event that a peer offers and cannot read does not block readiness, or one bad sector would do so forever. That peer shows `damaged_events`
-  and under-replicated partitions, and the runbook waits for both.
+- The first version let an event that a peer offers and cannot read count as copied. That was [a bug](bug-unread-log-counts-as-replicated.md).
 
 ## Tests
 

@@ -25,7 +25,7 @@ pub struct RelayStatus {
     pub id: RelayId,
     /// The version of the directory in use.
     pub directory_version: u64,
-    /// True if the relay has caught up and can reach enough relays to save events.
+    /// True if the relay has caught up, has no damaged event and can reach enough relays to save events.
     pub is_ready: bool,
     /// True if the directory lists the relay as draining.
     pub is_draining: bool,

@@ -76,7 +76,7 @@ define_metrics! {
     repaired_events: Counter = Counter::default(),
     /// Events that were deleted at the end of the retention period.
     expired_events: Counter = Counter::default(),
-    /// Stored events that fail their checksum and have not been replaced yet.
+    /// Stored events, and parts of the log, that are corrupt or unreadable and not replaced yet.
     damaged_events: Gauge = Gauge::default(),
     /// Stored events.
     stored_events: Gauge = Gauge::default(),
@@ -84,7 +84,7 @@ define_metrics! {
     stored_bytes: Gauge = Gauge::default(),
     /// 1 while the relay refuses new events for lack of space.
     full: Gauge = Gauge::default(),
-    /// 1 while the relay has caught up and can reach enough relays to save events.
+    /// 1 while the relay has caught up, has no damaged event and can reach enough relays to save events.
     ready: Gauge = Gauge::default(),
     /// 1 while the directory lists the relay as draining.
     draining: Gauge = Gauge::default(),

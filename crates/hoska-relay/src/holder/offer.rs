@@ -3,7 +3,7 @@
 //! A new link or directory starts a scan of all topics, since the peer may have lost its disk.
 //! After that only changed buckets are offered, so idle topics cost nothing. Stand-ins and former
 //! homes offer like any other relay, which is all that handover takes. While no home of a partition
-//! is reachable, its stand-ins get offers too, so that each has what any relay of their side stores.
+//! is reachable and has space, its stand-ins get offers too, so that each has what any relay of their side stores.
 //!
 //! Only the sender knows what it has not offered yet, so it reports to each peer which partitions
 //! that peer has copied. The peer's completeness follows from these reports.
@@ -296,8 +296,13 @@ impl Holder {
     ) -> Result<()> {
         let Some(offers) = self.peers.get_mut(&peer.id) else { return Ok(()) };
         let has_failures = !failed_topics.is_empty();
-        offers.add_topics(failed_topics.into_iter().take(MAX_OFFER_ITEMS));
-        let interrupted = interrupted_topics.into_iter().map(Change::for_topic);
+        offers.add_topics(failed_topics.iter().copied().take(MAX_OFFER_ITEMS));
+        // A record that this relay cannot read may become readable, and may be the only copy.
+        let damaged = &self.writer.store().damaged;
+        let unread_topics =
+            failed_topics.into_iter().filter(|topic| damaged.contains_topic(*topic));
+        let interrupted =
+            interrupted_topics.into_iter().chain(unread_topics).map(Change::for_topic);
         offers.awaited_changes.extend(interrupted.filter(|key| offers.changes.contains_key(key)));
         let mut is_offer_due = false;
         match lane {

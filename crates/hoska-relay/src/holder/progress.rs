@@ -11,6 +11,8 @@ use crate::topology::{PartitionSet, iter_partitions};
 
 pub(super) struct Progress {
     nonempty: PartitionSet,
+    /// An unread part of the log may have the only copy of an event of any partition.
+    pub has_unread_range: bool,
     is_stale: bool,
 }
 
@@ -22,7 +24,7 @@ impl Progress {
                 nonempty.insert(partition);
             }
         }
-        Ok(Self { nonempty, is_stale: true })
+        Ok(Self { nonempty, has_unread_range: false, is_stale: true })
     }
 
     pub fn has_events(&self, partition: Partition) -> bool {
@@ -70,6 +72,8 @@ impl Holder {
                 && (unconfirmed.contains(partition)
                     || !self.topology.get_homes(partition).iter().all(has_confirmed))
         };
-        iter_partitions().filter(is_under_replicated).count()
+        iter_partitions()
+            .filter(|partition| self.progress.has_unread_range || is_under_replicated(partition))
+            .count()
     }
 }

@@ -89,6 +89,7 @@ impl Holder {
         let mut requested_ids = std::mem::take(&mut self.repairs.missing_wraps);
         // An unread part of the log may have any number of events.
         let mut damaged_count = self.writer.list_unread_ranges()?.len() as i64;
+        self.progress.has_unread_range = damaged_count > 0;
         for (topic, id) in damaged.list_events() {
             let has_expired = self.writer.find_entry(&topic, id)?.is_none();
             if has_expired {

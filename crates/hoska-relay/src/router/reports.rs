@@ -78,8 +78,14 @@ impl Router {
     pub(super) fn report_active_stand_ins(&mut self) {
         let mut active_stand_ins = ActiveStandIns::new();
         for (partition, route) in iter_partitions().zip(&self.routes) {
-            if !route.reaches_home() {
-                for holder in route.holders().iter().filter(|holder| holder.role == Role::StandIn) {
+            // Full homes cannot take what other stand-ins have saved, and devices do not ask those.
+            let (id, reaches_home) = (self.context.id, route.reaches_home());
+            if reaches_home && (route.has_writable_home() || self.topology.is_home(&id, partition))
+            {
+                continue;
+            }
+            for holder in route.holders().iter().filter(|holder| holder.role == Role::StandIn) {
+                if !reaches_home || holder.peer.id != id {
                     active_stand_ins.entry(holder.peer.id).or_default().insert(partition);
                 }
             }
@@ -97,6 +103,7 @@ impl Router {
             route.reaches_home() && route.count_writable_holders() >= min_holder_count
         };
         let is_ready = self.state.is_available
+            && metrics.damaged_events.get() == 0
             && self.completeness.is_caught_up()
             && self.routes.iter().all(can_save);
         let directory = self.topology.directory();

@@ -50,6 +50,11 @@ impl Route {
         self.holders.iter().filter(|holder| holder.is_responsive && !holder.is_full).count()
     }
 
+    pub fn has_writable_home(&self) -> bool {
+        let mut homes = self.holders.iter().filter(|holder| holder.role != Role::StandIn);
+        homes.any(|home| home.is_responsive && !home.is_full)
+    }
+
     pub fn reaches_home(&self) -> bool {
         self.holders.iter().any(|holder| holder.role != Role::StandIn && holder.is_responsive)
     }

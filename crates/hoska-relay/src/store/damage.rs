@@ -35,6 +35,10 @@ impl DamagedEvents {
         self.0.lock().contains_key(&(topic, id))
     }
 
+    pub fn contains_topic(&self, topic: Topic) -> bool {
+        self.0.lock().range(to_key_range(topic)).next().is_some()
+    }
+
     pub fn list_events(&self) -> Vec<(Topic, EventId)> {
         self.0.lock().keys().copied().collect()
     }

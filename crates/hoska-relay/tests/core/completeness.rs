@@ -182,3 +182,20 @@ fn stand_in_saves_a_reply_to_a_thread_that_exceeds_the_memory_of_a_pull() {
     cluster.run_seconds(3);
     assert_eq!(cluster.save_events(ranking[2], &reply), [ranking[2], ranking[3]].into());
 }
+
+#[test]
+fn event_on_distant_stand_ins_reaches_those_in_use_while_the_homes_are_full() {
+    let mut cluster = Cluster::start(7);
+    let group = cluster.create_group(1);
+    let ranking = cluster.rank_relays(group.topic);
+    fill_disks(&mut cluster, &ranking[..3]);
+    ranking[3..5].iter().for_each(|index| cluster.kill_relay(*index));
+    cluster.run_seconds(2);
+    let message = [group.create_message()];
+    cluster.save_events(ranking[0], &[&group.control_events[..], &message].concat());
+    ranking[3..5].iter().for_each(|index| cluster.restart_relay(*index));
+    cluster.run_seconds(3);
+    let device = cluster.connect_device(ranking[0]);
+    cluster.devices[device].follow_topic(group.topic);
+    cluster.wait_for_event(device, &message[0]);
+}

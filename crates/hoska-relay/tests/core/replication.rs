@@ -131,6 +131,8 @@ fn part_of_the_log_that_recovery_cannot_read_is_indexed_later() {
         cluster.restart_relay(0);
         cluster.run_seconds(3);
         assert_eq!(cluster.get_status(1).event_count, 0);
+        let status = cluster.get_status(0);
+        assert!(!status.is_ready && status.under_replicated_partition_count > 0);
         storage.fail_reads_at(u64::MAX);
         if is_restarted {
             cluster.restart_relay(0);
@@ -149,6 +151,7 @@ fn unreadable_record_hides_no_other_and_returns_when_it_is_readable() {
     cluster.restart_relay(0);
     cluster.run_seconds(3);
     assert_eq!(cluster.get_status(1).event_count, 301);
+    assert!((0..3).all(|index| !cluster.get_status(index).is_ready));
     (1..3).for_each(|index| cluster.kill_relay(index));
     let list_ids = |cluster: &mut Cluster| {
         let query = Query::List { class: Class::Message, epoch: 1, skip: 0 };
