@@ -4,6 +4,7 @@ import runpy
 import subprocess
 import sys
 from types import SimpleNamespace
+from typing import Any
 from unittest.mock import AsyncMock
 
 import hoska
@@ -64,7 +65,8 @@ class ExamplesTest(NetworkTestCase):
             return not (await bot.get_group(old_id)).summary.is_member
 
         await wait_until(has_left)
-        await bot.delete_conversation(old_id)
+        deletion: Any = hoska.Deletion.CONVERSATION(old_id)
+        await bot.delete_content(deletion)
         group_id = await create_group(amina, bot)
         await bot.shutdown()
         await amina.send_message(group_id, hoska.NewMessage(text="!ping"))
