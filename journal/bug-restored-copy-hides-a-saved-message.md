@@ -17,5 +17,9 @@ The table `draft_copies` is ordered by the selection rule, so an author who send
 A mistake on the way: the first commit recorded a copy's mark only on its arrival, because the file with the marks was being changed
 by someone else. The simulator's convergence check found the disagreement within minutes. That check now expects the new rule.
 
+A second tester (a model) found that the feed still called the unmarked copy a duplicate if the marked one had arrived first, so bots
+never got the message; the first unmarked copy is no longer a duplicate. It also found that an upgraded store kept what it had hidden
+under the old rule. Opening a store now compares those copies again.
+
 Tests: `restores::cancelled_draft_does_not_hide_the_message_that_has_reused_its_key` and
 `restores::copy_that_is_marked_after_a_removal_does_not_hide_the_saved_one`.

@@ -87,14 +87,9 @@ pub enum Error {
     Corrupt(String),
     /// A stored event no longer matches its ID. The device requests it from relays and members.
     #[error(
-        "the stored copy of event {event_id} is damaged; it is fetched again when the device is connected"
+        "the stored copy of event {0} is damaged; it is fetched again when the device is connected"
     )]
-    DamagedEvent {
-        /// Its group.
-        group_id: crate::model::GroupId,
-        /// The event.
-        event_id: crate::model::EventId,
-    },
+    DamagedEvent(crate::model::EventId),
     /// SQLite failed, for example because the disk is full.
     #[error("device store failed: {0}")]
     Store(#[from] rusqlite::Error),

@@ -6,7 +6,7 @@
 //! that transaction is lost, admitting the envelopes again reproduces it.
 
 use hoska_gate::Gate;
-use hoska_wire::{Class, Envelope, EventId, Topic};
+use hoska_wire::{Class, Envelope, EventId};
 use rusqlite::Connection;
 
 use super::Engine;
@@ -123,15 +123,15 @@ impl Engine {
         {
             tracing::debug!(%error, "cannot free the space of a refused transaction");
         }
-        if let Err(Error::DamagedEvent { group_id, event_id }) = result {
-            self.request_damaged(group_id, event_id)?;
+        if let Err(Error::DamagedEvent(id)) = result {
+            self.request_damaged(&[id])?;
         }
         result
     }
 
     /// The operation that has found the damage is rolled back, so the request needs a transaction.
-    fn request_damaged(&mut self, topic: Topic, id: EventId) -> Result<(), Error> {
-        self.transact(move |transaction| transaction.request_damaged(topic, id))
+    pub(crate) fn request_damaged(&mut self, ids: &[EventId]) -> Result<(), Error> {
+        self.transact(|transaction| ids.iter().try_for_each(|&id| transaction.request_damaged(id)))
     }
 
     /// A refused transaction may have spilled pages into the WAL, which keeps their space.
@@ -151,7 +151,7 @@ impl Engine {
         operation: impl FnOnce(&mut Transaction<'_>) -> Result<T, Error>,
     ) -> Result<T, Error> {
         let mut transaction =
-            Transaction::new(self.gate.begin(&self.connection)?, &mut self.memory);
+            Transaction::new(self.gate.begin(&self.connection)?, &mut self.memory, &self.network);
         let change_count = self.connection.total_changes();
         let value = operation(&mut transaction)?;
         transaction.commit(|priority| {

@@ -1,10 +1,11 @@
 //! One atomic operation on the store, with the caches that last as long as it does.
 
+use std::cell::OnceCell;
 use std::collections::BTreeSet;
 
 use hoska_gate::Batch;
 use hoska_group::Author;
-use hoska_wire::Topic;
+use hoska_wire::{Network, RelayId, Topic};
 
 use super::inbound::{AcknowledgmentQueue, Block, Verifier};
 use super::memory::Memory;
@@ -32,6 +33,8 @@ impl Facet {
 pub struct Transaction<'a> {
     pub gate: Batch<'a>,
     pub memory: &'a mut Memory,
+    network: &'a Network,
+    listed_relays: OnceCell<BTreeSet<RelayId>>,
     /// How much of a full disk's reserve the transaction may use.
     pub priority: Priority,
     pub buckets: RowCache<Bucket>,
@@ -48,11 +51,13 @@ pub struct Transaction<'a> {
 }
 
 impl<'a> Transaction<'a> {
-    pub fn new(gate: Batch<'a>, memory: &'a mut Memory) -> Self {
+    pub fn new(gate: Batch<'a>, memory: &'a mut Memory, network: &'a Network) -> Self {
         memory.advance_clock();
         Self {
             gate,
             memory,
+            network,
+            listed_relays: OnceCell::new(),
             priority: Priority::Essential,
             buckets: RowCache::default(),
             chains: RowCache::default(),
@@ -65,6 +70,14 @@ impl<'a> Transaction<'a> {
         }
     }
 
+    /// Returns the relays of the current directory, whose receipts alone count.
+    pub fn get_listed_relays(&self) -> &BTreeSet<RelayId> {
+        self.listed_relays.get_or_init(|| {
+            let relays = self.network.verify_directory().into_iter().flat_map(|it| &it.relays);
+            relays.map(|relay| relay.id).collect()
+        })
+    }
+
     /// Writes everything that was deferred, and commits unless `check` then fails.
     pub fn commit(
         mut self,
@@ -74,6 +87,7 @@ impl<'a> Transaction<'a> {
         self.update_late_marks()?;
         self.send_acknowledgments()?;
         self.schedule_due_rotations()?;
+        self.save_waiting_operations()?;
         self.buckets.flush(&self.gate)?;
         self.chains.flush(&self.gate)?;
         self.draft_blocks.flush(&self.gate)?;

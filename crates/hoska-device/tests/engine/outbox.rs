@@ -4,6 +4,7 @@ use hoska_wire::Class;
 use hoska_wire::frame::Refusal;
 use hoska_wire::signature::PublicKey;
 
+use crate::saving::{report_receipts, set_relays};
 use crate::support::{Peer, build_message};
 
 #[test]
@@ -68,8 +69,10 @@ fn send_that_a_restored_device_repeats_shows_once() {
 #[test]
 fn operation_is_saved_by_two_distinct_relays_across_a_restart() {
     let mut alice = Peer::create_user("alice");
+    set_relays(&mut alice, &[1, 2, 3]);
     let group = alice.create_group_with(&mut []);
     alice.mark_synced(group);
+    report_receipts(&mut alice, Class::Control, 100, &[1, 2]);
     let operation_id = alice.queue_draft(group, build_message("text"));
     let report = |peer: &mut Peer, relay, refusal| {
         let positions = vec![peer.list_uploads(Class::Message, 0, 10, 1).unwrap()[0].position];

@@ -131,6 +131,8 @@ fn copy_that_is_marked_after_a_removal_does_not_hide_the_saved_one() {
     for peer in [&mut alice, &mut carol] {
         assert_eq!(peer.get_texts(group), ["status", "evacuate"]);
         assert!(peer.get_late_texts(group).is_empty());
+        let id = peer.get_messages(group)[1].event_id;
+        assert_eq!(peer.count_feed_entries(|it| it.event_id == id && it.is_duplicate), 0);
         assert_eq!(peer.get_group_summary(group).unwrap().urgent_count, 1);
     }
 }

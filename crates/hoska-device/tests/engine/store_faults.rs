@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use hoska_device::model::*;
 use hoska_device::replica::{Replica, Request};
-use hoska_wire::Envelope;
+use hoska_wire::{Class, Envelope};
 
 use crate::support::{Peer, build_message, withhold};
 
@@ -107,4 +107,25 @@ fn control_event_with_a_flipped_bit_is_fetched_again() {
     bob.get_group(group).unwrap_err();
     answer_requests(&mut bob, &mut alice);
     assert_eq!(bob.get_texts(group), ["text"]);
+}
+
+#[test]
+fn damaged_upload_shows_an_error_and_is_published_after_its_repair() {
+    let mut alice = Peer::create_user("alice");
+    let group = alice.create_group_with(&mut []);
+    let operation_id = alice.queue_draft(group, build_message("damaged"));
+    let later_id = alice.send_text(group, "later");
+    let event_id = alice.get_operation(operation_id).unwrap().event_id.unwrap();
+    let (_, intact) = withhold(alice.export(), event_id);
+    let mut alice = flip_bit(alice, &intact, 0);
+    let upload = alice.list_uploads(Class::Message, 0, 1, 1).unwrap().remove(0);
+    assert_eq!(upload.envelope.id(), later_id);
+    assert!(alice.get_operation(operation_id).unwrap().error.unwrap().contains("damaged"));
+
+    alice.deliver(vec![intact.clone()]);
+    assert_eq!(
+        alice.list_uploads(Class::Message, upload.position, 1, 1).unwrap()[0].envelope,
+        intact
+    );
+    assert_eq!(alice.count_feed_entries(|entry| entry.change == Change::Flagged), 1);
 }

@@ -425,3 +425,15 @@ fn each_import_is_confirmed_as_soon_as_the_first() {
         world.run_until(PROMISE, |world| world.get_connectivity(courier).is_caught_up);
     }
 }
+
+#[test]
+fn every_receipt_of_a_chunk_is_reported() {
+    let (mut world, mut history) = (World::new(3), History::new(1, 1));
+    let sender = world.add_sender(&history);
+    world.get_replica(sender).receipt_counts.clear();
+    let chunks = Vec::from_iter((0..200).map(|_| history.add_message(Class::Bulk, None)));
+    world.get_replica(sender).queue_uploads(&chunks);
+    world.run_for(PROMISE);
+    let counts = Vec::from_iter(world.devices[sender].replica.receipt_counts.values().copied());
+    assert_eq!(counts, [3; 200]);
+}

@@ -25,6 +25,8 @@ pub struct MemoryReplica {
     pub unsaved: BTreeMap<UploadPosition, Envelope>,
     pub last_refusal: Option<Refusal>,
     pub refused_positions: BTreeSet<UploadPosition>,
+    /// The most receipts that a report has had for each upload.
+    pub receipt_counts: BTreeMap<UploadPosition, usize>,
     pub synced_topics: BTreeSet<Topic>,
     pub sync_times: BTreeMap<Topic, SyncTime>,
     pub are_relays_unreachable: bool,
@@ -55,6 +57,7 @@ impl MemoryReplica {
             unsaved: BTreeMap::new(),
             last_refusal: None,
             refused_positions: BTreeSet::new(),
+            receipt_counts: BTreeMap::new(),
             synced_topics: BTreeSet::new(),
             sync_times: BTreeMap::new(),
             are_relays_unreachable: false,
@@ -300,6 +303,10 @@ impl Replica for MemoryReplica {
             self.refused_positions
                 .extend(report.positions.iter().filter(|_| report.refusal.is_some()));
             self.last_refusal = report.refusal.clone().or(self.last_refusal.take());
+            for &position in &report.positions {
+                let count = self.receipt_counts.entry(position).or_default();
+                *count = report.relays.len().max(*count);
+            }
             if report.relays.len() >= 2 {
                 for position in &report.positions {
                     self.unsaved.remove(position);

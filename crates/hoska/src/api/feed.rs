@@ -101,7 +101,10 @@ fn read_items(
         let group_id =
             entry.group_id.filter(|_| includes_messages && is_message && !entry.is_duplicate);
         let message = match group_id.map(|id| engine.get_message(id, entry.event_id)) {
-            Some(Err(hoska_device::Error::NotFound { .. })) => None,
+            // A `flagged` entry follows the repair of a damaged message, which may never happen.
+            Some(Err(
+                hoska_device::Error::NotFound { .. } | hoska_device::Error::DamagedEvent(_),
+            )) => None,
             result => result.transpose()?,
         };
         text_length += message.as_ref().and_then(|it| it.text.as_ref()).map_or(0, String::len);

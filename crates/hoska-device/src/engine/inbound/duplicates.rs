@@ -13,7 +13,7 @@ use hoska_wire::{EventId, Topic, codec};
 use crate::Error;
 use crate::engine::store::draft_identity::DraftIdentity;
 use crate::engine::store::query_decoded;
-use crate::engine::store::records::StoredMessage;
+use crate::engine::store::records::{StoredMessage, parse_envelope};
 use crate::engine::store::row_cache::CachedRow;
 use crate::engine::transaction::Transaction;
 use crate::model::Sequence;
@@ -106,6 +106,21 @@ impl Transaction<'_> {
         previous.map_or(Ok(()), |previous| self.show_first_copy(topic, draft, previous))
     }
 
+    /// Compares the contents of the copies that a store version before 4 has hidden.
+    pub fn reevaluate_hidden_copies(&mut self) -> Result<(), Error> {
+        let query =
+            "SELECT id FROM hidden_duplicates WHERE id NOT IN (SELECT id FROM draft_copies)";
+        for id in self.gate.query_all(query, [], |row| row.get(0).map(EventId))? {
+            let Some(payload) = self.gate.find_payload(id)? else { continue };
+            let topic = parse_envelope(id, payload)?.topic();
+            self.set_copy_hidden(topic, id, false)?;
+            if let Some(message) = self.find_message(topic, id)? {
+                self.add_later_copy(&message)?;
+            }
+        }
+        Ok(())
+    }
+
     /// Lists the applied copies of a draft that the user has not deleted, the shown one first.
     pub fn list_copies(&mut self, draft: &DraftIdentity<'_>) -> Result<Vec<StoredMessage>, Error> {
         let Some(first) = self.find_first_message(draft)? else { return Ok(Vec::new()) };
@@ -121,12 +136,19 @@ impl Transaction<'_> {
     }
 
     /// Lists the feed sequences above `after` and up to `last` that apply a draft again, ascending.
+    /// The first unmarked copy does not count, because readers skip the marked ones before it.
     pub fn list_duplicate_entries(
         &self,
         after: Sequence,
         last: Sequence,
     ) -> Result<Vec<Sequence>, Error> {
-        let query = "SELECT sequence FROM duplicate_entries WHERE sequence > ? AND sequence <= ? ORDER BY 1";
+        let query =
+            "SELECT sequence FROM duplicate_entries AS entry WHERE sequence > ? AND sequence <= ?
+            AND NOT EXISTS (SELECT 1 FROM gate_log JOIN draft_copies AS copy USING (id)
+                WHERE sequence = entry.sequence AND NOT is_marked AND NOT EXISTS
+                (SELECT 1 FROM draft_copies JOIN gate_log USING (id) WHERE draft = copy.draft
+                 AND is_marked = 0 AND change < 3 AND sequence < entry.sequence))
+            ORDER BY 1";
         Ok(self.gate.query_all(query, [after, last], |row| row.get(0))?)
     }
 

@@ -17,6 +17,7 @@ impl Transaction<'_> {
 
     /// Evaluates what an earlier release has held, ignored or rejected because it did not know it.
     pub fn reevaluate_after_upgrade(&mut self) -> Result<(), Error> {
+        self.reevaluate_hidden_copies()?;
         let query = "SELECT level FROM extension_level";
         let level = self.gate.query_optional(query, [], |row| row.get::<_, u32>(0))?;
         if level.is_some_and(|level| level >= EXTENSION_LEVEL) {

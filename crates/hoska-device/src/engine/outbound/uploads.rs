@@ -2,21 +2,22 @@
 
 use std::collections::BTreeSet;
 
-use const_format::formatcp;
 use hoska_group::rebuild_wraps;
 use hoska_wire::frame::Refusal;
 use hoska_wire::placement::SAVED_RECEIPT_COUNT;
-use hoska_wire::{Class, Envelope, EventId, RelayId, codec};
+use hoska_wire::{Class, Envelope, EventId, RelayId, Seal, Topic, codec};
 
 use crate::Error;
+use crate::engine::store::damage::parse_intact;
 use crate::engine::store::decode;
-use crate::engine::store::operations::{SAVED, SEALED};
 use crate::engine::transaction::Transaction;
 use crate::model::OperationId;
 use crate::replica::{Upload, UploadPosition, UploadReport};
 
 /// A position has the class above this many bits, so that each class is one range of the table.
 const NUMBER_BIT_COUNT: u32 = 56;
+const DAMAGED_UPLOAD: &str =
+    "its stored copy is damaged; send it again unless a relay or member supplies an intact one";
 
 fn get_first_position(class: Class) -> UploadPosition {
     (class as u64) << NUMBER_BIT_COUNT
@@ -46,12 +47,15 @@ impl Transaction<'_> {
         envelope: &Envelope,
         operation: Option<i64>,
     ) -> Result<(), Error> {
-        self.insert_upload(envelope, true, operation)
+        let header = envelope.header();
+        let is_group_event =
+            header.class == Class::Control && !matches!(header.seal, Seal::Inbox { .. });
+        self.insert_upload(envelope, true, operation, is_group_event.then_some(envelope.topic()))
     }
 
     /// Queues a stored event that relays have lost, unless the user has deleted it.
     pub fn queue_lost_upload(&mut self, envelope: &Envelope) -> Result<(), Error> {
-        if envelope.is_pruned() { Ok(()) } else { self.insert_upload(envelope, false, None) }
+        if envelope.is_pruned() { Ok(()) } else { self.insert_upload(envelope, false, None, None) }
     }
 
     pub fn is_upload_queued(&self, id: EventId) -> Result<bool, Error> {
@@ -66,19 +70,29 @@ impl Transaction<'_> {
         max_bytes: usize,
     ) -> Result<Vec<Upload>, Error> {
         let rows: Vec<(UploadPosition, [u8; 32])> = self.gate.query_all(
-            "SELECT position, id FROM uploads WHERE position > ? AND position <= ? ORDER BY position LIMIT ?",
+            "SELECT position, id FROM uploads WHERE position > ? AND position <= ? AND NOT has_receipts
+             ORDER BY position LIMIT ?",
             (after.max(get_first_position(class)), get_last_position(class), max_count.min(i32::MAX as usize)),
             |row| row.try_into(),
         )?;
         let (mut uploads, mut byte_count) = (Vec::new(), 0);
+        let last_position = rows.last().map(|(position, _)| *position);
         for (position, id) in rows {
-            let Some(envelope) = self.find_envelope(EventId(id))? else { continue };
+            let Some(payload) = self.gate.find_payload(EventId(id))? else { continue };
+            let Some(envelope) = parse_intact(EventId(id), payload) else {
+                self.report_damaged_upload(position, EventId(id))?;
+                continue;
+            };
             let envelope = self.complete_wraps(envelope)?;
             byte_count += envelope.bytes().len();
             if byte_count > max_bytes && !uploads.is_empty() {
                 break;
             }
             uploads.push(Upload { position, envelope });
+        }
+        // An empty result would end the class.
+        if let Some(last_position) = last_position.filter(|_| uploads.is_empty()) {
+            return self.list_uploads(class, last_position, max_count, max_bytes);
         }
         Ok(uploads)
     }
@@ -94,35 +108,76 @@ impl Transaction<'_> {
             }
             _ => drop(self.memory.blocking_uploads.remove(&position)),
         }
+        let refusal = report.refusal.as_ref().map(ToString::to_string);
         let query = "SELECT operation, relays FROM uploads WHERE position = ?";
         let row: Option<(Option<i64>, Option<Vec<u8>>)> =
             self.gate.query_optional(query, [position], |row| row.try_into())?;
         let Some((operation, stored_relays)) = row else { return Ok(()) };
-        let mut relays: BTreeSet<RelayId> =
-            stored_relays.as_deref().map(decode).transpose()?.unwrap_or_default();
-        relays.extend(&report.relays);
-        let encoded_relays = codec::encode(&relays);
-        let is_saved = relays.len() >= SAVED_RECEIPT_COUNT;
-        if is_saved {
+        let mut reported_relays = BTreeSet::from_iter(report.relays.iter().copied());
+        let has_publisher_finished = reported_relays.len() >= SAVED_RECEIPT_COUNT;
+        reported_relays.retain(|relay| self.get_listed_relays().contains(relay));
+        let relays = &self.decode_receipts(stored_relays.as_deref())? | &reported_relays;
+        let has_receipts = relays.len() >= SAVED_RECEIPT_COUNT;
+        if has_receipts && operation.is_none() {
             self.gate.execute("DELETE FROM uploads WHERE position = ?", [position])?;
-        } else if stored_relays.as_ref() != Some(&encoded_relays) {
+            return Ok(());
+        }
+        self.gate.execute(
+            "UPDATE uploads SET relays = ?2, has_receipts = ?3
+             WHERE position = ?1 AND (relays, has_receipts) IS NOT (?2, ?3)",
+            (position, codec::encode(&relays), has_receipts),
+        )?;
+        if let Some(operation) = operation {
+            // A relay that has one event of a file is not listed, because it may lack the others.
             self.gate.execute(
-                "UPDATE uploads SET relays = ? WHERE position = ?",
-                (&encoded_relays, position),
+                "UPDATE operations SET error = CASE WHEN ?4 THEN NULL ELSE ifnull(?5, error) END,
+                 relays = (SELECT ?3 WHERE NOT EXISTS
+                     (SELECT 1 FROM uploads WHERE operation = ?1 AND position != ?2))
+                 WHERE position = ?1",
+                (operation, position, codec::encode(&relays), has_receipts, refusal),
             )?;
         }
-        let Some(operation) = operation else { return Ok(()) };
-        // An operation with a file is saved only when all its chunks are.
-        self.gate.execute(
-            formatcp!(
-                "UPDATE operations SET relays = ?2,
-                 error = CASE WHEN ?3 THEN NULL ELSE ifnull(?4, error) END,
-                 state = CASE WHEN EXISTS (SELECT 1 FROM uploads WHERE operation = ?1)
-                 THEN {SEALED} ELSE {SAVED} END WHERE position = ?1"
-            ),
-            (operation, encoded_relays, is_saved, report.refusal.as_ref().map(ToString::to_string)),
-        )?;
-        Ok(())
+        match operation {
+            Some(operation) if has_receipts => {
+                let is_pair = reported_relays.len() >= SAVED_RECEIPT_COUNT;
+                self.update_saved_state(operation, if is_pair { reported_relays } else { relays })
+            }
+            // The publisher has counted the receipt of a relay that has left the directory since.
+            _ if has_publisher_finished => self.repeat_upload(position),
+            _ => Ok(()),
+        }
+    }
+
+    /// Returns the relays of the current directory among the stored `receipts` of an upload.
+    pub fn decode_receipts(&self, receipts: Option<&[u8]>) -> Result<BTreeSet<RelayId>, Error> {
+        let relays: BTreeSet<RelayId> = receipts.map(decode).transpose()?.unwrap_or_default();
+        Ok(&relays & self.get_listed_relays())
+    }
+
+    /// Moves an upload to the end of its class, so that it is published again. It keeps its receipts.
+    pub fn repeat_upload(&mut self, position: UploadPosition) -> Result<(), Error> {
+        let row = (self.allocate_position(position), position);
+        let update = "UPDATE uploads SET position = ?, has_receipts = 0 WHERE position = ?";
+        Ok(self.gate.execute(update, row).map(drop)?)
+    }
+
+    /// Publishes the uploads of the event `id` again, which was skipped while it was damaged.
+    pub fn resume_uploads(&mut self, id: EventId) -> Result<(), Error> {
+        let query = "SELECT position FROM uploads WHERE id = ? AND NOT has_receipts";
+        let positions = self.gate.query_all(query, [id.0], |row| row.get(0))?;
+        positions.into_iter().try_for_each(|position| self.repeat_upload(position))
+    }
+
+    /// No relay would sign for it under its ID. One may have it from before the damage.
+    fn report_damaged_upload(
+        &mut self,
+        position: UploadPosition,
+        id: EventId,
+    ) -> Result<(), Error> {
+        let update = "UPDATE operations SET error = ?1 WHERE error IS NOT ?1
+                      AND position = (SELECT operation FROM uploads WHERE position = ?2)";
+        self.gate.execute(update, (DAMAGED_UPLOAD, position))?;
+        self.request_damaged(id)
     }
 
     /// Returns the refusal that pauses the class of an upload of `operation_id`. The publisher retries
@@ -165,12 +220,20 @@ impl Transaction<'_> {
         envelope: &Envelope,
         is_own: bool,
         operation: Option<i64>,
+        required_by: Option<Topic>,
     ) -> Result<(), Error> {
-        self.memory.last_upload_number += 1;
-        let position = get_first_position(envelope.header().class) | self.memory.last_upload_number;
-        let insert = "INSERT INTO uploads VALUES (?, ?, ?, ?, NULL)";
-        self.gate.execute(insert, (position, envelope.id().0, is_own, operation))?;
-        self.memory.changes.has_new_uploads = true;
+        let position = self.allocate_position(get_first_position(envelope.header().class));
+        self.gate.execute(
+            "INSERT INTO uploads (position, id, is_own, operation, required_by) VALUES (?, ?, ?, ?, ?)",
+            (position, envelope.id().0, is_own, operation, required_by.map(|topic| topic.0)),
+        )?;
         Ok(())
+    }
+
+    /// Returns the next position in the class of `position`.
+    fn allocate_position(&mut self, position: UploadPosition) -> UploadPosition {
+        self.memory.last_upload_number += 1;
+        self.memory.changes.has_new_uploads = true;
+        position >> NUMBER_BIT_COUNT << NUMBER_BIT_COUNT | self.memory.last_upload_number
     }
 }

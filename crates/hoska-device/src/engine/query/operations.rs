@@ -1,6 +1,7 @@
 //! The progress of sends, and the drafts of those that are not sealed.
 
 use const_format::formatcp;
+use hoska_wire::placement::SAVED_RECEIPT_COUNT;
 use hoska_wire::{EventId, Topic};
 use rusqlite::Params;
 
@@ -12,6 +13,9 @@ use crate::engine::store::decode;
 use crate::engine::store::operations::{IS_UNSAVED, decode_state};
 use crate::engine::transaction::Transaction;
 use crate::model::{GroupId, NewFile, Operation, OperationId, OperationState};
+
+const AWAITS_UPLOADS: &str =
+    "the group's membership changes or invitations from this device are not on two relays yet";
 
 impl Engine {
     /// Returns a send.
@@ -113,7 +117,11 @@ impl Transaction<'_> {
         for operation in &mut operations {
             if operation.state == OperationState::Sealed && operation.error.is_none() {
                 let refusal = self.find_blocking_refusal(operation.operation_id)?;
-                operation.error = refusal.map(ToString::to_string).map(crate::text::describe_error);
+                let has_receipts = operation.relays.len() >= SAVED_RECEIPT_COUNT;
+                operation.error = match refusal {
+                    _ if has_receipts => Some(AWAITS_UPLOADS.to_owned()),
+                    refusal => refusal.map(ToString::to_string).map(crate::text::describe_error),
+                };
             }
         }
         // A block can begin or end after a draft is queued.

@@ -126,8 +126,8 @@ impl Transaction<'_> {
             let Annotation::Control { control_key } = decode(&entry.annotation)? else {
                 return Err(build_error());
             };
-            let envelope = parse_intact(entry.id, entry.payload)
-                .ok_or(Error::DamagedEvent { group_id: topic, event_id: entry.id })?;
+            let envelope =
+                parse_intact(entry.id, entry.payload).ok_or(Error::DamagedEvent(entry.id))?;
             ControlEvent::open(&envelope, &control_key)
                 .and_then(|event| match &mut group {
                     Some(group) => group.restore(&event),

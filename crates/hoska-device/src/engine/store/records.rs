@@ -41,7 +41,7 @@ pub struct StoredMessage {
 }
 
 pub fn parse_envelope(id: EventId, payload: Bytes) -> Result<Envelope, Error> {
-    Envelope::parse_stored(id, payload).map_err(Error::from_corruption)
+    Envelope::parse_stored(id, payload).map_err(|_| Error::DamagedEvent(id))
 }
 
 impl Transaction<'_> {
@@ -58,7 +58,7 @@ impl Transaction<'_> {
         id: EventId,
     ) -> Result<Option<StoredMessage>, Error> {
         match self.open_stored_message(topic, id) {
-            Err(error @ Error::Corrupt(_)) => Err(self.diagnose_event(topic, id, error)),
+            Err(error @ Error::Corrupt(_)) => Err(self.diagnose_event(id, error)),
             result => result,
         }
     }
@@ -80,7 +80,7 @@ impl Transaction<'_> {
             envelope.topic() == topic && !envelope.is_pruned(),
         ) else {
             return match is_damaged(id, envelope.bytes().clone()) {
-                true => Err(Error::DamagedEvent { group_id: topic, event_id: id }),
+                true => Err(Error::DamagedEvent(id)),
                 false => Ok(None),
             };
         };

@@ -4,6 +4,7 @@ mod batch;
 mod dependencies;
 mod dispatch;
 mod held_imports;
+mod late_receipts;
 mod repair;
 mod responses;
 mod retries;
@@ -19,6 +20,7 @@ use rand::rngs::StdRng;
 
 use self::batch::{Batch, BatchKey, Lane, Part, split_envelopes};
 use self::held_imports::HeldImports;
+use self::late_receipts::LateReceipts;
 use self::repair::Bucket;
 pub(super) use self::repair::Repair;
 use self::table::BatchTable;
@@ -49,6 +51,7 @@ pub(super) struct Publisher {
     cursors: [QueueCursor; 4],
     repairs: BTreeMap<Bucket, Repair>,
     held_imports: HeldImports,
+    late_receipts: LateReceipts,
     /// Refusals for missing dependencies, which need the replica.
     missing_dependencies: Vec<(BatchKey, Vec<EventId>)>,
     /// The bytes of key events that this dispatch has loaded for repairs and dependencies.
@@ -80,6 +83,7 @@ impl Publisher {
             cursors: [QueueCursor { after: 0, has_more: true }; 4],
             repairs: BTreeMap::new(),
             held_imports: HeldImports::default(),
+            late_receipts: LateReceipts::default(),
             missing_dependencies: Vec::new(),
             loaded_key_length: 0,
             resume_time: None,

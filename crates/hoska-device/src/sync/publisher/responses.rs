@@ -2,12 +2,12 @@
 
 use std::time::Duration;
 
-use hoska_wire::Envelope;
 use hoska_wire::frame::{Receipt, Refusal};
 use hoska_wire::placement::SAVED_RECEIPT_COUNT;
+use hoska_wire::{Class, Envelope};
 
 use super::Publisher;
-use super::batch::BatchState;
+use super::batch::{BatchState, Lane};
 use super::dispatch::PROBE_DELAY;
 use super::retries::RETRY_BACKOFF;
 use crate::sync::backoff::draw_retry_delay;
@@ -33,7 +33,10 @@ impl Publisher {
         let Some(relay) = links.get(request.0).map(|link| link.relay) else { return Vec::new() };
         self.failed_connections.remove(&request.0);
         let Some((key, batch)) = self.table.find_request(request) else {
-            // Another request has saved the batch.
+            // The batch has two receipts already.
+            if links.is_listed(&receipt.relay) {
+                self.reports.extend(self.late_receipts.take_report(request, &receipt));
+            }
             self.complete_request(request, now);
             return Vec::new();
         };
@@ -50,7 +53,12 @@ impl Publisher {
             self.reports.extend(batch.take_report(None));
         }
         if is_saved {
-            self.table.remove(key);
+            // The message of a file is published while its chunks are.
+            let has_chunks = self.table.get_retained_length(Lane::Bulk) > 0
+                || self.cursors[Class::Bulk as usize].has_more;
+            if let Some(batch) = self.table.remove(key).filter(|it| has_chunks && !it.is_repair()) {
+                self.late_receipts.insert(batch);
+            }
             self.complete_request(request, now);
         } else {
             // One receipt frees the window, so that a slow second holder does not delay the deliveries.

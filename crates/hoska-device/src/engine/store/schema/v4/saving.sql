@@ -14,3 +14,17 @@ CREATE TABLE draft_copies (
     id        BLOB NOT NULL UNIQUE,
     PRIMARY KEY (draft, is_marked, epoch, counter, id)
 ) STRICT, WITHOUT ROWID;
+
+-- An upload of an operation keeps its row, with its receipts, until the operation is saved.
+ALTER TABLE uploads ADD COLUMN has_receipts INTEGER NOT NULL DEFAULT 0;  -- so it is not published
+DROP INDEX uploads_by_operation;
+CREATE INDEX uploads_by_operation ON uploads (operation, has_receipts) WHERE operation IS NOT NULL;
+
+-- The group whose messages need this control event or invitation. Earlier versions did not record
+-- it, so their uploads of the class Control have the empty value, which matches every group.
+ALTER TABLE uploads ADD COLUMN required_by BLOB;
+UPDATE uploads SET required_by = x'' WHERE is_own AND position >> 56 = 0;
+CREATE INDEX uploads_by_group ON uploads (required_by) WHERE required_by IS NOT NULL;
+
+-- The groups with an operation that has its receipts and waits for such an upload.
+CREATE TABLE groups_awaiting_uploads (topic BLOB PRIMARY KEY) STRICT, WITHOUT ROWID;

@@ -1,0 +1,110 @@
+//! Decides when an operation is saved. See `journal/bug-file-is-saved-on-no-two-relays.md`.
+//!
+//! The same two relays of the current directory must have signed for its message and for every
+//! chunk. The device's control events and invitations of the group must be saved too, because a
+//! recipient finds the message only through them.
+
+use std::cmp::Reverse;
+use std::collections::BTreeSet;
+
+use const_format::formatcp;
+use hoska_wire::placement::SAVED_RECEIPT_COUNT;
+use hoska_wire::{RelayId, Topic, codec};
+
+use crate::Error;
+use crate::engine::store::operations::{IS_UNSAVED, SAVED, SEALED};
+use crate::engine::transaction::Transaction;
+use crate::replica::UploadPosition;
+
+/// The uploads of an operation, each with the relays that have signed for it.
+type Receipts = Vec<(UploadPosition, BTreeSet<RelayId>)>;
+
+impl Transaction<'_> {
+    /// Saves the operation at the position `operation` if nothing remains to be uploaded for it. If
+    /// no two relays have all its events, it repeats those that two of `latest_signers` lack.
+    pub fn update_saved_state(
+        &mut self,
+        operation: i64,
+        latest_signers: BTreeSet<RelayId>,
+    ) -> Result<(), Error> {
+        let query = "SELECT topic FROM operations WHERE position = ?1 AND NOT EXISTS
+                     (SELECT 1 FROM uploads WHERE operation = ?1 AND has_receipts = 0)";
+        let topic = self.gate.query_optional(query, [operation], |row| row.get(0).map(Topic))?;
+        let Some(topic) = topic else { return Ok(()) };
+        let receipts = self.list_receipts(operation)?;
+        let signers = receipts.iter().map(|(_, relays)| relays.clone());
+        let relays = signers.reduce(|left, right| &left & &right).unwrap_or_default();
+        if relays.len() < SAVED_RECEIPT_COUNT {
+            return self.repeat_missing_uploads(&receipts, latest_signers);
+        }
+        let state = if self.has_required_uploads(topic)? {
+            let insert = "INSERT OR IGNORE INTO groups_awaiting_uploads VALUES (?)";
+            self.gate.execute(insert, [topic.0])?;
+            SEALED
+        } else {
+            self.gate.execute("DELETE FROM uploads WHERE operation = ?", [operation])?;
+            SAVED
+        };
+        let update = "UPDATE operations SET state = ?, relays = ?, error = NULL WHERE position = ?";
+        Ok(self.gate.execute(update, (state, codec::encode(&relays), operation)).map(drop)?)
+    }
+
+    /// Saves the operations that have waited for control events or invitations which are now saved
+    /// or discarded.
+    pub fn save_waiting_operations(&mut self) -> Result<(), Error> {
+        let query = "SELECT topic FROM groups_awaiting_uploads";
+        for topic in self.gate.query_all(query, [], |row| row.get(0).map(Topic))? {
+            if self.has_required_uploads(topic)? {
+                continue;
+            }
+            self.gate.execute("DELETE FROM groups_awaiting_uploads WHERE topic = ?", [topic.0])?;
+            let query = formatcp!(
+                "SELECT position FROM operations WHERE topic = ? AND {IS_UNSAVED} AND state = {SEALED}"
+            );
+            for operation in self.gate.query_all(query, [topic.0], |row| row.get(0))? {
+                self.update_saved_state(operation, BTreeSet::new())?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns whether this device has an unsaved control event or invitation of the group.
+    fn has_required_uploads(&self, topic: Topic) -> Result<bool, Error> {
+        let query = "SELECT 1 FROM uploads WHERE required_by = ?1
+                     UNION ALL SELECT 1 FROM uploads WHERE required_by = x''
+                     UNION ALL SELECT 1 FROM queued_invitations WHERE topic = ?1
+                     UNION ALL SELECT 1 FROM withheld_invitations WHERE topic = ?1";
+        Ok(self.gate.has_row(query, [topic.0])?)
+    }
+
+    fn list_receipts(&self, operation: i64) -> Result<Receipts, Error> {
+        let query = "SELECT position, relays FROM uploads WHERE operation = ? ORDER BY position";
+        let rows: Vec<(_, Option<Vec<u8>>)> =
+            self.gate.query_all(query, [operation], |row| row.try_into())?;
+        let decode_row = |(position, relays): (_, Option<Vec<u8>>)| {
+            Ok((position, self.decode_receipts(relays.as_deref())?))
+        };
+        rows.into_iter().map(decode_row).collect()
+    }
+
+    /// The relays that have signed last are the likeliest to take the rest. Without two of them,
+    /// every upload is repeated.
+    fn repeat_missing_uploads(
+        &mut self,
+        receipts: &Receipts,
+        latest_signers: BTreeSet<RelayId>,
+    ) -> Result<(), Error> {
+        let mut targets = Vec::from_iter(latest_signers);
+        targets.sort_by_cached_key(|target| {
+            Reverse(receipts.iter().filter(|(_, relays)| relays.contains(target)).count())
+        });
+        targets.truncate(SAVED_RECEIPT_COUNT);
+        for (position, relays) in receipts {
+            if targets.iter().filter(|target| relays.contains(target)).count() < SAVED_RECEIPT_COUNT
+            {
+                self.repeat_upload(*position)?;
+            }
+        }
+        Ok(())
+    }
+}

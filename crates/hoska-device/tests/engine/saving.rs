@@ -1,0 +1,125 @@
+//! When receipts make an operation saved.
+
+use hoska_device::DeletionCursor;
+use hoska_device::model::*;
+use hoska_device::replica::{Replica, UploadReport};
+use hoska_wire::signature::{PublicKey, SigningKey};
+use hoska_wire::{Class, Directory, Network, RelayEntry};
+
+use crate::support::{Peer, build_message, build_network};
+
+/// Gives `peer` a newer directory with the relays whose keys are filled with `numbers`.
+pub fn set_relays(peer: &mut Peer, numbers: &[u8]) {
+    let build_entry = |&number: &u8| RelayEntry {
+        id: PublicKey([number; 32]),
+        address: format!("relay{number}.invalid:1"),
+        zone: String::new(),
+        is_draining: false,
+    };
+    let directory = Directory {
+        version: peer.get_network().verify_directory().unwrap().version + 1,
+        relays: numbers.iter().map(build_entry).collect(),
+        ..Directory::default()
+    };
+    let directory = directory.sign(&SigningKey::from_seed(&[1; 32]));
+    peer.set_network(Network { directory, ..build_network() }).unwrap();
+}
+
+/// Reports the receipts of `relays` for the first `max_count` uploads of `class`, and returns their number.
+pub fn report_receipts(peer: &mut Peer, class: Class, max_count: usize, relays: &[u8]) -> usize {
+    let uploads = peer.list_uploads(class, 0, max_count, usize::MAX).unwrap();
+    let positions = uploads.iter().map(|upload| upload.position).collect();
+    let relays = relays.iter().map(|&number| PublicKey([number; 32])).collect();
+    peer.record_uploads(&[UploadReport { positions, relays, refusal: None }]).unwrap();
+    uploads.len()
+}
+
+/// Returns a device whose group is saved and synced.
+fn create_sender() -> (Peer, GroupId) {
+    let mut alice = Peer::create_user("alice");
+    set_relays(&mut alice, &[1, 2, 3, 4]);
+    let group = alice.create_group_with(&mut []);
+    alice.finish_sync(group);
+    report_receipts(&mut alice, Class::Control, 100, &[1, 2]);
+    (alice, group)
+}
+
+/// Sends a file of four chunks.
+fn send_file(peer: &mut Peer, group: GroupId) -> OperationId {
+    let bytes = vec![7; 64 << 10].into();
+    let file = NewFile { name: "map".into(), media_type: "text/plain".into(), bytes };
+    peer.send_file(group, build_message("map"), file).unwrap()
+}
+
+fn get_progress(peer: &mut Peer, id: OperationId) -> (OperationState, Vec<u8>) {
+    let operation = peer.get_operation(id).unwrap();
+    (operation.state, operation.relays.iter().map(|relay| relay.0[0]).collect())
+}
+
+#[test]
+fn file_is_saved_only_when_the_same_two_relays_have_all_its_events() {
+    let (mut alice, group) = create_sender();
+    let id = send_file(&mut alice, group);
+    report_receipts(&mut alice, Class::Message, 1, &[1, 2]);
+    report_receipts(&mut alice, Class::Bulk, 1, &[1, 2, 3]);
+    report_receipts(&mut alice, Class::Bulk, 1, &[1, 2]);
+    report_receipts(&mut alice, Class::Bulk, 2, &[1, 3]);
+    assert_eq!(get_progress(&mut alice, id), (OperationState::Sealed, vec![]));
+
+    let mut alice = alice.restart("restarted");
+    assert_eq!(report_receipts(&mut alice, Class::Message, 100, &[1, 3]), 1);
+    assert_eq!(report_receipts(&mut alice, Class::Bulk, 100, &[1, 3]), 1);
+    assert_eq!(get_progress(&mut alice, id), (OperationState::Saved, vec![1, 3]));
+    assert_eq!(alice.get_status().unwrap().unsaved, 0);
+}
+
+#[test]
+fn receipt_of_a_relay_that_has_left_the_directory_does_not_count() {
+    // The receipt is in the store, or also in the publisher, which then stops at the second.
+    for later_receipts in [&[2][..], &[1, 2]] {
+        let (mut alice, group) = create_sender();
+        let id = alice.queue_draft(group, build_message("text"));
+        let position = alice.list_uploads(Class::Message, 0, 1, 1).unwrap()[0].position;
+        report_receipts(&mut alice, Class::Message, 1, &[1]);
+        set_relays(&mut alice, &[2, 3, 4]);
+        report_receipts(&mut alice, Class::Message, 1, later_receipts);
+        assert_eq!(get_progress(&mut alice, id), (OperationState::Sealed, vec![2]));
+        let repeated = alice.list_uploads(Class::Message, position, 1, 1).unwrap();
+        assert_eq!(repeated.len(), later_receipts.len() - 1);
+        report_receipts(&mut alice, Class::Message, 1, &[3]);
+        assert_eq!(get_progress(&mut alice, id), (OperationState::Saved, vec![2, 3]));
+    }
+}
+
+#[test]
+fn message_is_saved_only_after_the_invitations_of_its_group() {
+    let [mut alice, mut bob] = ["alice", "bob"].map(Peer::create_user);
+    set_relays(&mut alice, &[1, 2, 3]);
+    let group = alice.create_group_with(&mut [&mut bob]);
+    let id = alice.queue_draft(group, build_message("text"));
+    alice.export();
+    for class in Class::ALL {
+        report_receipts(&mut alice, class, 100, &[1, 2]);
+    }
+    assert_eq!(get_progress(&mut alice, id).0, OperationState::Sealed);
+    assert!(alice.get_operation(id).unwrap().error.unwrap().contains("invitations"));
+
+    let mut alice = alice.restart("restarted");
+    alice.finish_sync(group);
+    report_receipts(&mut alice, Class::Control, 100, &[1, 3]);
+    assert_eq!(get_progress(&mut alice, id), (OperationState::Saved, vec![1, 2]));
+}
+
+#[test]
+fn partly_uploaded_file_is_not_deleted() {
+    let (mut alice, group_id) = create_sender();
+    let id = send_file(&mut alice, group_id);
+    report_receipts(&mut alice, Class::Bulk, 2, &[1, 2]);
+    let mut next = Some(DeletionCursor::default());
+    while let Some(cursor) = next {
+        next = alice.run_deletion_step(Deletion::Files { group_id }, true, cursor).unwrap();
+    }
+    let event_id = alice.get_operation(id).unwrap().event_id.unwrap();
+    let content = alice.read_attachment(group_id, event_id).unwrap();
+    assert!(matches!(content, AttachmentContent::Complete(_)));
+}
