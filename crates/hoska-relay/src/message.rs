@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use hoska_wire::directory_transfer::DirectoryPage;
 use hoska_wire::frame::{EnvelopeBatch, Holder, HolderVersion, RelayFrame, RequestId};
 use hoska_wire::query::Query;
 use hoska_wire::{
@@ -74,6 +75,8 @@ pub(crate) enum RouterInput {
         topic: Topic,
         payload: Bytes,
     },
+    /// A directory with all revocations that this relay lacks.
+    DeviceDirectory(DirectoryPage),
     /// `write_lag` is how long the oldest due write has waited.
     ShardProbed {
         shard: usize,

@@ -4,7 +4,8 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::digest::Fingerprint;
-use crate::directory::{RelayId, SignedDirectory};
+use crate::directory::RelayId;
+use crate::directory_transfer::DirectoryPage;
 use crate::envelope::Epoch;
 use crate::fragment::{Fragment, Manifest};
 pub use crate::front_coding::{
@@ -17,7 +18,7 @@ use crate::signature::Signature;
 
 /// The version of these frames. `Hello` and `Close` keep their encodings in every version, so that
 /// a mismatch is reported.
-pub const PROTOCOL_VERSION: u32 = 3;
+pub const PROTOCOL_VERSION: u32 = 4;
 /// The largest payload of a broadcast.
 pub const MAX_BROADCAST_LENGTH: usize = 8 << 10;
 
@@ -91,7 +92,7 @@ pub enum DeviceFrame {
         idle_interval_ms: u32,
     },
     /// Answers [`RelayFrame::DirectoryRequest`].
-    Directory(SignedDirectory),
+    Directory(DirectoryPage),
     /// Extends an upload. The response is [`RelayFrame::Uploaded`].
     Fragment(Fragment),
     /// Continues an upload of an earlier connection. The response is [`RelayFrame::Uploaded`].
@@ -135,6 +136,8 @@ pub enum DeviceFrame {
     /// Names events that the device is publishing on another connection. For a few seconds, the relay
     /// announces them instead of delivering them, as it does with those of this connection.
     SkipEvents(Vec<ShortId>),
+    /// Asks for the page of the relay's directory that starts at this revocation.
+    DirectoryRequest(u32),
 }
 
 /// A frame from a relay to a device.
@@ -142,8 +145,8 @@ pub enum DeviceFrame {
 pub enum RelayFrame {
     /// The response to [`DeviceFrame::Hello`].
     Welcome,
-    /// A newer directory.
-    Directory(SignedDirectory),
+    /// Announces a newer directory, or answers [`DeviceFrame::DirectoryRequest`].
+    Directory(DirectoryPage),
     /// A new event, relative to the previous one delivered on `handle`.
     Deliver {
         /// The subscription.
@@ -196,8 +199,9 @@ pub enum RelayFrame {
     /// The relays to which this one has no link. It is sent after [`RelayFrame::Welcome`] unless
     /// empty, and after each change.
     Unreachable(Vec<RelayId>),
-    /// The device's `Hello` has named a newer directory than this relay has.
-    DirectoryRequest,
+    /// The device's `Hello` has named a newer directory than this relay has. It lacks the
+    /// revocations from this index on.
+    DirectoryRequest(u32),
     /// Like [`Self::Heartbeat`], and the next one follows after the idle interval.
     Idle,
     /// Holders store other events than those that the subscription has named. The device compares

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use bytes::BytesMut;
 use hoska_wire::codec::{self, DecodeError};
+use hoska_wire::directory_transfer::DirectoryAssembler;
 use hoska_wire::frame::{DeviceFrame, RelayFrame, RequestId};
 use hoska_wire::{RelayEntry, RelayId};
 
@@ -73,6 +74,8 @@ pub(super) struct Link {
     pub has_overlapped_edge: bool,
     /// Only the first request is answered.
     pub has_requested_directory: bool,
+    /// Each relay has its own, so that a dishonest one cannot spoil the pages of another.
+    pub directory_assembler: DirectoryAssembler,
     /// Frames that have not been passed to the transport.
     output: Vec<u8>,
     /// The writes that precede `output`.
@@ -113,6 +116,7 @@ impl Link {
             unreachable_relays: Vec::new(),
             has_overlapped_edge: false,
             has_requested_directory: false,
+            directory_assembler: DirectoryAssembler::default(),
             output: Vec::new(),
             writes: Vec::new(),
             intervals: Default::default(),

@@ -1,6 +1,7 @@
 //! Devices that synchronize with each other and not with relays.
 
 use hoska_device::model::{AttachmentContent, NewFile, NewMessage, Order, Role};
+use hoska_device::replica::Replica;
 use hoska_device::{Device, DeviceOptions, Engine, LanOptions, StartError};
 
 use crate::fixture::*;
@@ -101,6 +102,22 @@ async fn device_of_another_network_is_not_a_peer() {
 
     assert_eq!(ana.get_connectivity().lan_peer_count, 1);
     assert!(stranger.call(Engine::list_groups).await.unwrap().is_empty());
+}
+
+#[tokio::test]
+async fn connected_device_drops_a_peer_whose_credential_is_revoked() {
+    let mut fixture = Fixture::new();
+    fixture.start_relays();
+    let ana = fixture.start_device("ana", build_options(false, &[]));
+    let ben = fixture.start_device("ben", build_options(true, &[&ana]));
+    wait_until(async || {
+        let connectivity = ana.get_connectivity();
+        connectivity.lan_peer_count == 1 && connectivity.is_caught_up
+    })
+    .await;
+    let get_key = |engine: &mut Engine| Ok(engine.get_network().credential.key.public_key());
+    fixture.operator.revoke_credential(ben.call(get_key).await.unwrap()).unwrap();
+    wait_until(async || ana.get_connectivity().lan_peer_count == 0).await;
 }
 
 #[tokio::test]

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
 use hoska_wire::SignedDirectory;
-use hoska_wire::directory_transfer::{Assembly, DirectoryPage};
+use hoska_wire::directory_transfer::{Assembly, DirectoryAssembler, DirectoryPage};
 
 use super::Router;
 use crate::endpoint::{ConnectionKey, Time};
@@ -63,6 +63,16 @@ impl Router {
         }
         if version <= self.topology.directory().version {
             self.confirm_directory();
+        }
+    }
+
+    pub(super) fn receive_device_directory(&mut self, page: DirectoryPage, now: Time) {
+        let (own, operator_key) = (self.topology.signed(), self.topology.operator_key());
+        if page.get_version() > own.get_version()
+            && let Assembly::Complete(signed) =
+                DirectoryAssembler::default().add_page(page, own, operator_key)
+        {
+            self.update_directory(signed, now);
         }
     }
 

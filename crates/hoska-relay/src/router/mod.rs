@@ -270,6 +270,7 @@ impl Endpoint for Router {
             RouterInput::Full(is_full) => self.set_state(HolderState { is_full, ..self.state }),
             RouterInput::Ingested { topic, cost } => self.serving.release_publish(&topic, cost),
             RouterInput::HolderProbed => self.probes.finish_holder_probe(),
+            RouterInput::DeviceDirectory(page) => self.receive_device_directory(page, now),
             RouterInput::Directory(signed) => self.update_directory(signed, now),
         }
         self.finish_step(now);

@@ -137,11 +137,8 @@ impl Shard {
                 self.begin_close(connection, Refusal::Unauthorized, now);
             }
         }
-        // Devices have no use for revocations, which can be long.
-        let (new, old) = (topology.directory(), self.topology.directory());
-        if new.relays != old.relays || new.retention_seconds != old.retention_seconds {
-            self.send_to_all(&RelayFrame::Directory(topology.signed().clone()), now);
-        }
+        // Devices need the revocations too, for their LAN peers.
+        self.send_to_all(&RelayFrame::Directory(topology.signed().build_announcement()), now);
         self.topology = topology;
     }
 }

@@ -66,11 +66,12 @@ impl Shard {
                 self.send_response(connection, &RelayFrame::Welcome, now);
                 self.send_response(connection, &RelayFrame::Clock(now.as_millis() as u32), now);
                 if directory_version < self.topology.directory().version {
-                    let frame = RelayFrame::Directory(self.topology.signed().clone());
+                    let frame = RelayFrame::Directory(self.topology.signed().build_announcement());
                     self.send_response(connection, &frame, now);
                 }
                 if directory_version > self.topology.directory().version {
-                    self.send_response(connection, &RelayFrame::DirectoryRequest, now);
+                    let first_index = self.topology.signed().count_revocations();
+                    self.send_response(connection, &RelayFrame::DirectoryRequest(first_index), now);
                 }
                 if !self.unreachable_relays.is_empty() {
                     let frame = RelayFrame::Unreachable(self.unreachable_relays.clone());
@@ -142,12 +143,16 @@ impl Shard {
                     self.send_to_router(RouterInput::Broadcast { topic, payload });
                 }
             }
-            (_, DeviceFrame::Directory(signed)) => {
+            (_, DeviceFrame::Directory(page)) => {
                 // One per connection, because the router verifies its signature.
                 if std::mem::replace(&mut session.requests.has_sent_directory, true) {
                     return Err(Refusal::Invalid("repeated Directory".into()));
                 }
-                self.send_to_router(RouterInput::Directory(signed));
+                self.send_to_router(RouterInput::DeviceDirectory(page));
+            }
+            (_, DeviceFrame::DirectoryRequest(first_index)) => {
+                let frame = RelayFrame::Directory(self.topology.signed().build_page(first_index));
+                self.send_response(connection, &frame, now);
             }
             (_, DeviceFrame::Heartbeat { interval_ms, idle_interval_ms }) => {
                 session.heartbeat_intervals = [interval_ms, idle_interval_ms].map(|interval_ms| {

@@ -35,7 +35,7 @@ fn revocation_closes_connections_at_every_relay_and_survives_a_restart() {
     cluster.run_seconds(1);
     assert_eq!(cluster.devices[revoked].close_reason, Some(Refusal::Unauthorized));
     assert!(cluster.is_connected(other));
-    assert_eq!(cluster.devices[other].directory_count, 0, "a revocation is not sent to devices");
+    assert_eq!(cluster.devices[other].directory, cluster.directory);
     cluster.restart_relay(2);
     let again = cluster.connect_with_credential(2, &credential);
     cluster.run_steps(2);

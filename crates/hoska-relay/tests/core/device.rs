@@ -4,6 +4,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::{Bytes, BytesMut};
+use hoska_wire::directory_transfer::{Assembly, DirectoryAssembler};
 use hoska_wire::fragment::{Fragment, MAX_FRAGMENT_LENGTH, Manifest};
 use hoska_wire::frame::{
     DeviceFrame, FrontCoded, Handle, Holder, HolderVersion, Refusal, RelayFrame, RequestId,
@@ -55,6 +56,7 @@ pub struct Device {
     offers: BTreeMap<Manifest, (RelayFrame, Vec<u8>)>,
     /// The published events, whose announcements count as their deliveries.
     own_events: BTreeMap<ShortId, Envelope>,
+    assembler: DirectoryAssembler,
     input: BytesMut,
     /// The topic of each handle, and its previous envelope.
     subscriptions: Vec<(Topic, Bytes)>,
@@ -174,12 +176,21 @@ impl Device {
 
     fn handle_frame(&mut self, frame: RelayFrame) {
         match frame {
-            RelayFrame::Welcome | RelayFrame::DirectoryRequest | RelayFrame::Clock(_) => {}
+            RelayFrame::Welcome | RelayFrame::DirectoryRequest(_) | RelayFrame::Clock(_) => {}
             RelayFrame::Unreachable(relays) => self.unreachable_relays = relays,
-            RelayFrame::Directory(signed) => {
-                self.directory =
-                    signed.verify(&derive_key(OPERATOR_SEED).public_key()).unwrap().clone();
-                self.directory_count += 1;
+            RelayFrame::Directory(page) => {
+                let key = derive_key(OPERATOR_SEED);
+                let own = self.directory.clone().sign(&key);
+                match self.assembler.add_page(page, &own, &key.public_key()) {
+                    Assembly::Complete(signed) => {
+                        self.directory = signed.verify(&key.public_key()).unwrap().clone();
+                        self.directory_count += 1;
+                    }
+                    Assembly::Request(index) => {
+                        self.send_frame(&DeviceFrame::DirectoryRequest(index))
+                    }
+                    result => assert_eq!(result, Assembly::Pending),
+                }
             }
             RelayFrame::Deliver { handle, envelope } => {
                 let (topic, previous) = &mut self.subscriptions[handle as usize];

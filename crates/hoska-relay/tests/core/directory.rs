@@ -206,3 +206,17 @@ fn long_directory_delays_no_link_and_reaches_relays_over_slow_ones() {
         statuses.all(|status| status.is_ready && status.connected_relay_count == 3)
     });
 }
+
+#[test]
+fn device_gets_only_the_revocations_that_it_lacks() {
+    let mut cluster = Cluster::start(3);
+    cluster.publish_directory(0, |directory| add_revocations(directory, 29_000));
+    let device = cluster.connect_device(0);
+    cluster.publish_directory(0, |directory| {
+        directory.retention_seconds = Some(1 << 30);
+        add_revocations(directory, 200);
+    });
+    cluster.run_seconds(1);
+    assert_eq!(cluster.devices[device].directory, cluster.directory);
+    assert!(cluster.devices[device].received_length < 10_000);
+}

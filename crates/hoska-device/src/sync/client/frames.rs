@@ -30,20 +30,20 @@ impl Client {
             (RelayFrame::Unreachable(relays), _) => {
                 self.links.handle_unreachable(connection, relays, now)
             }
-            (RelayFrame::DirectoryRequest, _) => {
+            (RelayFrame::DirectoryRequest(first_index), _) => {
                 if let Some(link) = self.links.get_mut(connection)
                     && !std::mem::replace(&mut link.has_requested_directory, true)
                 {
-                    self.directory_requests.push(connection);
+                    self.directory_requests.push((connection, first_index));
                 }
             }
             (RelayFrame::Close(refusal), _) => {
                 self.links.handle_close_frame(connection, &refusal, now)
             }
-            (RelayFrame::Directory(directory), _)
-                if self.directories.len() < MAX_PENDING_NOTICES =>
+            (RelayFrame::Directory(page), _)
+                if self.directory_pages.len() < MAX_PENDING_NOTICES =>
             {
-                self.directories.push(directory);
+                self.directory_pages.push((connection, page));
             }
             (RelayFrame::Receipt { request_id, receipt }, _) => {
                 let key = (connection, request_id);

@@ -1,6 +1,7 @@
 //! The sync client: connects the links, the sessions, the publisher and the replica.
 
 mod catch_up;
+mod directories;
 mod frames;
 mod gaps;
 mod preconditions;
@@ -12,7 +13,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bytes::Bytes;
-use hoska_wire::frame::DeviceFrame;
+use hoska_wire::directory_transfer::DirectoryPage;
 use hoska_wire::{Class, Envelope, SignedDirectory, Topic};
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
@@ -65,8 +66,11 @@ pub struct Client {
     /// Input that waits for the next step.
     arrivals: Vec<Envelope>,
     broadcasts: Vec<(ConnectionId, Topic, Bytes)>,
+    directory_pages: Vec<(ConnectionId, DirectoryPage)>,
+    /// Complete directories that the replica has not stored yet.
     directories: Vec<SignedDirectory>,
-    directory_requests: Vec<ConnectionId>,
+    /// Each with the first revocation that the relay lacks.
+    directory_requests: Vec<(ConnectionId, u32)>,
     has_new_interests: bool,
     /// Connected time that the replica has not been told of.
     unreported_time: Duration,
@@ -104,6 +108,7 @@ impl Client {
             waits: Waits::default(),
             arrivals: Vec::new(),
             broadcasts: Vec::new(),
+            directory_pages: Vec::new(),
             directories: Vec::new(),
             directory_requests: Vec::new(),
             has_new_interests: true,
@@ -251,14 +256,7 @@ impl Client {
         if self.store_retry_time.is_some() {
             return Ok(());
         }
-        while let Some(directory) = self.directories.last() {
-            if replica.update_directory(directory.clone())? {
-                self.links.adopt_directory(replica.get_network());
-                self.reconciler.set_directory(self.links.directory().clone());
-                self.history.invalidate_outages();
-            }
-            self.directories.pop();
-        }
+        self.update_directory(replica)?;
         for (connection, topic, payload) in std::mem::take(&mut self.broadcasts) {
             let is_from_edge = Some(connection) == self.links.edge();
             if !self.history.handle_broadcast(
@@ -323,11 +321,7 @@ impl Client {
             .dispatch_queries(&mut (&mut self.links, &self.subscriptions, &self.sessions), now);
         let request_delay = self.get_request_delay();
         self.downloads.advance(&mut self.links, request_delay, now);
-        for connection in self.directory_requests.drain(..) {
-            if let Some(link) = self.links.get_mut(connection) {
-                link.send(&DeviceFrame::Directory(replica.get_network().directory.clone()));
-            }
-        }
+        self.answer_directory_requests(replica);
         self.links.flush(transport, now);
     }
 

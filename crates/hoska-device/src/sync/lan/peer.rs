@@ -69,6 +69,8 @@ impl QuerySink for Output {
 
 pub(super) struct Peer {
     pub is_authorized: bool,
+    /// The last version of the directory that does not revoke the peer.
+    checked_version: Option<u64>,
     /// The start of the latest round of each topic's control events.
     pub synced_topics: BTreeMap<Topic, SyncTime>,
     /// The topics whose next round drafts wait for, and until when.
@@ -117,6 +119,7 @@ impl Peer {
         reconciler.set_routes(&[route], Duration::ZERO, Time::ZERO);
         Self {
             is_authorized: false,
+            checked_version: None,
             synced_topics: BTreeMap::new(),
             answer_deadlines: BTreeMap::new(),
             has_new_topics: true,
@@ -161,6 +164,9 @@ impl Peer {
         interests: &[TopicInterest],
         now: Time,
     ) -> Result<Vec<u8>, PeerError> {
+        if self.is_authorized {
+            self.check_revocations(replica.get_network())?;
+        }
         while let Some(payload) = codec::split_frame(&mut self.input)? {
             self.handle_frame(codec::decode(&payload)?, replica.get_network(), now)?;
         }
@@ -194,6 +200,18 @@ impl Peer {
         Ok(std::mem::take(&mut self.output.bytes))
     }
 
+    /// Checks the peer's credential once against each version of the directory.
+    fn check_revocations(&mut self, network: &Network) -> Result<(), PeerError> {
+        let version = Some(network.directory.get_version());
+        let is_admitted =
+            |directory: &Directory| !directory.revoked_credentials.contains(&self.identity.key);
+        if self.checked_version != version && !network.verify_directory().is_ok_and(is_admitted) {
+            return Err(PeerError::Unauthorized);
+        }
+        self.checked_version = version;
+        Ok(())
+    }
+
     fn handle_frame(
         &mut self,
         frame: PeerFrame,
@@ -204,14 +222,13 @@ impl Peer {
             // Each one costs two signature checks on the writer's thread.
             PeerFrame::Hello { .. } if self.is_authorized => return Err(PeerError::RepeatedHello),
             PeerFrame::Hello { credential_signature } => {
-                let key = &self.identity.key;
-                let is_admitted =
-                    |directory: &Directory| !directory.revoked_credentials.contains(key);
-                if Credential::verify(&network.operator_key, key, &credential_signature).is_err()
-                    || !network.verify_directory().is_ok_and(is_admitted)
-                {
-                    return Err(PeerError::Unauthorized);
-                }
+                Credential::verify(
+                    &network.operator_key,
+                    &self.identity.key,
+                    &credential_signature,
+                )
+                .map_err(|_| PeerError::Unauthorized)?;
+                self.check_revocations(network)?;
                 self.is_authorized = true;
             }
             _ if !self.is_authorized => return Err(PeerError::Unauthorized),

@@ -89,7 +89,7 @@ pub(super) fn list_frames() -> Vec<Vec<u8>> {
     ];
     let answer = Answer::Read { envelopes, next: Some((1, 2)) };
     let relay_frames = [
-        RelayFrame::Directory(network.directory),
+        RelayFrame::Directory(network.directory.build_announcement()),
         RelayFrame::Deliver { handle: 1, envelope: FrontCoded::compress(b"ab", &"abc".into()) },
         RelayFrame::Answer { request_id: 1, holder: None, is_complete: true, horizon: 1, answer },
         RelayFrame::Close(Refusal::Invalid("reason".into())),
