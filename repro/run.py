@@ -19,6 +19,8 @@ from pathlib import Path
 DIRECTORY = Path(__file__).resolve().parent
 PASSES, FAILS = "passes", "FAILS"
 VERDICTS = {0: PASSES, 1: FAILS, 2: "SET-UP FAILED"}
+# Scripts reuse the ports of the processes that they restart, which a concurrent one could take.
+NAMESPACE_PREFIX = ["unshare", "--net", "sh", "-c", 'ip link set lo up || exit 2; exec "$@"', "sh"]
 BROKEN_SCRIPT_PATTERN = re.compile(r"^(Import|ModuleNotFound|Name|Reference|Syntax)Error", re.M)
 
 
@@ -33,7 +35,7 @@ def run_script(path: Path, is_control: bool, timeout_s: float) -> tuple[str, str
     """Return the verdict and the output."""
     command = [sys.executable, "-B", str(path)] if path.suffix == ".py" else ["node", str(path)]
     with subprocess.Popen(
-        command + (["--control"] if is_control else []),
+        NAMESPACE_PREFIX + command + (["--control"] if is_control else []),
         stdin=subprocess.DEVNULL,
         stdout=subprocess.PIPE,
         stderr=subprocess.STDOUT,
@@ -56,18 +58,17 @@ def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("patterns", nargs="*", default=[""])
     parser.add_argument("--control", action="store_true", help="leave each trigger out")
-    parser.add_argument("--ci", action="store_true", help="skip the scripts listed as `manual`")
+    parser.add_argument("--ci", action="store_true", help="run only the scripts in the lists")
     parser.add_argument("--jobs", type=int, default=1)
     parser.add_argument("--timeout", type=float, default=900, help="seconds per script")
     arguments = parser.parse_args()
     scripts = list_scripts()
     expectations = tomllib.loads((DIRECTORY / "expectations.toml").read_text())
-    if unknown := [
-        name for names in expectations.values() for name in names if name not in scripts
-    ]:
+    listed_names = {name for names in expectations.values() for name in names}
+    if unknown := listed_names - scripts.keys():
         parser.error(f"expectations.toml lists unknown scripts: {unknown}")
     names = [name for name in scripts if any(pattern in name for pattern in arguments.patterns)]
-    names = [name for name in names if not (arguments.ci and name in expectations["manual"])]
+    names = [name for name in names if name in listed_names or not arguments.ci]
     if not names:
         parser.error(f"no script matches {arguments.patterns}")
 

@@ -161,9 +161,16 @@ class History:
     def get_outages(self, store):
         """Return the intervals in which `store` could not exchange events with every relay."""
         intervals = [
-            (f["start"], f["end"]) for f in self.record["faults"] if f["nodes"] == [store["device"]]
+            (f["start"], f["end"]) for f in self.record["faults"] if store["device"] in f["nodes"]
         ]
         return [*intervals, (0, store["start"]), (store.get("end", 1e18), 1e18)]
+
+    def may_be_expired(self, send):
+        """R12 lets relays delete what they stored before the retention period passed."""
+        return any(
+            f["kind"] == "relay-retention" and send["time"] < f["end"]
+            for f in self.record["faults"]
+        )
 
     def format_time(self, instant):
         return f"{instant - self.record['start']:.1f}"
@@ -392,7 +399,7 @@ def check_no_loss(history):
             ):
                 continue
             history.statistics["final message checks"] += 1
-            if send["marker"] not in shown:
+            if send["marker"] not in shown and not history.may_be_expired(send):
                 if send["marker"] in readers[store["user"]]:
                     lost["that a device of its user has"].append(event_id)
                 elif (
@@ -410,6 +417,165 @@ def check_no_loss(history):
                 f"{dict(states)}: {history.describe_event(event_ids[0])} .. "
                 f"{history.describe_event(event_ids[-1])}"
             )
+
+
+def list_missing_messages(history, store, group_id):
+    """List the messages of `group_id` that any final store shows and that `store` may read and
+    lacks.
+    """
+    shown = {m["marker"] for m in store["snapshot"]["groups"][group_id]["messages"]}
+    views = (s["snapshot"]["groups"].get(group_id, {}) for s in history.final_stores)
+    lacking = {
+        m["marker"]: m["event_id"]
+        for v in views
+        for m in v.get("messages", ())
+        if m["marker"] not in shown
+    }
+    # Entitlement belongs to the user, so what one of its devices has shown is due to the others.
+    sibling_ids = {
+        e["event_id"]
+        for s in history.stores
+        if s["user"] == store["user"]
+        for e in s["feed"]
+        if e.get("message")
+    }
+    known_ids = (i for i in lacking.values() if i in history.messages)
+    return [
+        i
+        for i in known_ids
+        if i in sibling_ids or history.get_entitlement(store["user_id"], i) == "yes"
+    ]
+
+
+@register_rule("B1 C2 C3 S7 S10 S16")
+def check_agreement(history):
+    """Attributes every message that some device shows and an entitled member lacks, saved or
+    not.
+    """
+    for store, group_id, group in history.get_member_views():
+        if store.get("is_witness") and history.record.get("survivors"):
+            continue
+        history.statistics["agreement checks"] += len(group["messages"])
+        missing = list_missing_messages(history, store, group_id)
+        lost = [
+            i
+            for i in missing
+            if not history.may_be_expired(history.sends[history.messages[i]["marker"]])
+        ]
+        history.statistics["missing after retention"] += len(missing) - len(lost)
+        if lost:
+            states = dict(row[1:] for row in store["snapshot"]["feed"])
+            yield (
+                f"{store['name']} in {group_id[:6]} lacks {len(lost)} messages, states "
+                f"{dict(Counter(states.get(i) for i in lost))}: "
+                f"{history.describe_event(lost[0])}"
+            )
+
+
+@register_rule("B1 B2")
+def check_former_members(history):
+    """A live device of a former member has the entitled messages that were saved before any
+    exclusion.
+    """
+    for store in (s for s in history.final_stores if not s["snapshot"]["identity"]["is_revoked"]):
+        for group_id, group in store["snapshot"]["groups"].items():
+            if group["membership"] not in ("removed", "dropped"):
+                continue
+            calls = [
+                c
+                for c in history.calls
+                if c["action"] in ENDINGS
+                and (c["group_id"], c["target"]) == (group_id, store["user_id"])
+            ]
+            end_time, shown = (
+                min((c["time"] for c in calls), default=0),
+                {m["marker"] for m in group["messages"]},
+            )
+            lost = []
+            for send, event_id, saved_time in history.get_saved_sends():
+                if (
+                    send["group_id"] == group_id
+                    and store["start"] < saved_time < end_time
+                    and not history.may_be_expired(send)
+                ) and (
+                    event_id in history.events
+                    and history.get_entitlement(store["user_id"], event_id) == "yes"
+                ):
+                    history.statistics["former member checks"] += 1
+                    lost += [event_id] * (send["marker"] not in shown)
+            if lost:
+                states = dict(row[1:] for row in store["snapshot"]["feed"])
+                yield (
+                    f"{store['name']} ({store['origin']}) in {group_id[:6]} lacks {len(lost)} "
+                    f"messages from before {history.format_time(end_time)}, states "
+                    f"{dict(Counter(states.get(i) for i in lost))}: "
+                    f"{history.describe_event(lost[0])}"
+                )
+
+
+@register_rule("R12 A23")
+def check_missed_count(history):
+    for store, group_id, group in history.get_member_views():
+        if store.get("is_witness") and history.record.get("survivors"):
+            continue
+        missing = list_missing_messages(history, store, group_id)
+        expired_count = sum(
+            history.may_be_expired(history.sends[history.messages[i]["marker"]]) for i in missing
+        )
+        shown = {m["marker"] for m in group["messages"]}
+        unknown_count = sum(
+            m["group_id"] == group_id
+            and m["marker"] not in shown
+            and history.get_entitlement(store["user_id"], i) != "no"
+            for i, m in history.messages.items()
+        )
+        if not expired_count <= group["missed_count"] <= unknown_count:
+            yield (
+                f"{store['name']} in {group_id[:6]} has missed_count {group['missed_count']}; "
+                f"expected {expired_count} to {unknown_count}"
+            )
+
+
+@register_rule("S9 S10 B7")
+def check_lan_deadline(history):
+    """While relays are cut off, a message that one LAN peer shows reaches the other within 10 s."""
+    links = {frozenset(link) for link in history.record.get("lan_links", ())}
+    for island in (f for f in history.record["faults"] if f["kind"] == "island"):
+        for source, target in itertools.permutations(history.stores, 2):
+            if frozenset((source["device"], target["device"])) not in links:
+                continue
+            names, late = ([source["device"]], [target["device"]]), defaultdict(list)
+            outages = [
+                (f["start"], f["end"]) for f in history.record["faults"] if f["nodes"] in names
+            ]
+            outages += [
+                i for s in (source, target) for i in ((0, s["start"]), (s.get("end", 1e18), 1e18))
+            ]
+            for entry in (
+                e
+                for e in source["feed"]
+                if e.get("message") and island["start"] < e["time"] < island["end"] - DEADLINE_S
+            ):
+                event_id, group_id = entry["event_id"], entry["group_id"]
+                if (
+                    history.get_exclusion_times(target, group_id)
+                    or history.get_entitlement(target["user_id"], event_id) != "yes"
+                ):
+                    continue
+                history.statistics["LAN deliveries"] += 1
+                end = min(
+                    island["end"],
+                    history.applied[target["index"]].get(event_id, {}).get("time", 1e18),
+                )
+                if get_longest_gap(entry["time"], end, outages)[0] > DEADLINE_S:
+                    late[group_id].append(entry)
+            for group_id, entries in late.items():
+                reply_count = sum(bool(e["message"]["parent"]) for e in entries)
+                yield (
+                    f"{source['name']} to {target['name']} in {group_id[:6]}: {len(entries)} "
+                    f"late, {reply_count} replies: "
+                    f"{history.describe_event(entries[0]['event_id'])}"
+                )
 
 
 @register_rule("B1 M3")
@@ -564,6 +730,14 @@ def check_reconnection(history):
                 for s in history.stores
                 if ending in history.applied[s["index"]]
             )
+            # M2 needs a saved removal. One that spreads among LAN peers is saved when their island
+            # ends.
+            island_ends = [
+                f["end"]
+                for f in faults
+                if f["kind"] == "island" and f["start"] < times[0] < f["end"]
+            ]
+            times = [max([instant, *(end + 3 for end in island_ends)]) for instant in times]
             grants = [
                 g
                 for g in history.get_changes(group_id, user_id, "grant")
@@ -1012,9 +1186,8 @@ def check_downloads(history):
     for download in history.record["downloads"]:
         history.statistics["downloads"] += 1
         send = history.sends[download["marker"]]
-        if download["hash"] != send["file_hash"] and (
-            download["hash"] or download["timeout_s"] >= DEADLINE_S
-        ):
+        is_due = download["timeout_s"] >= DEADLINE_S and not history.may_be_expired(send)
+        if download["hash"] != send["file_hash"] and (download["hash"] or is_due):
             yield (
                 f"{history.stores[download['store']]['name']} got {download} for a send on "
                 f"{history.stores[send['store']]['name']} at "
@@ -1065,7 +1238,8 @@ def check_deadline(history):
             )
             if entry and is_member and store is not sender and not store.get("is_witness"):
                 history.statistics["deliveries"] += 1
-                if entry["time"] - start > DEADLINE_S:
+                is_expired = history.may_be_expired(send) and not history.may_be_expired(entry)
+                if entry["time"] - start > DEADLINE_S and not is_expired:
                     grant_times = [
                         history.first_applied[i]
                         for i in history.get_changes(
@@ -1151,7 +1325,8 @@ def check_responses(history):
         ):
             yield f"{call}"
     for send in history.sends.values():
-        if send.get("refusal", [403])[0] not in (403, 404, 409, 507):
+        status, text = send.get("refusal", (403, ""))
+        if status not in (403, 404, 409, 507) or "send rule" in text:
             yield f"{send['marker']} on {history.stores[send['store']]['name']}: {send['refusal']}"
 
 
@@ -1194,7 +1369,25 @@ def corrupt_record(history, rule):
         send["states"][-1][3] = send["states"][-1][3][:1]
     elif rule == "quiescence":
         group["operations"].append({"state": "sealed", "error": None, "relays": []})
-    elif rule == "no_loss":
+    elif rule == "former_members":
+        history.record["calls"].append(
+            {
+                "action": "remove",
+                "store": 0,
+                "status": 200,
+                "time": 1e17,
+                "group_id": group_id,
+                "target": store["user_id"],
+            }
+        )
+        group |= {"membership": "removed", "messages": []}
+    elif rule == "missed_count":
+        group["missed_count"] += 10**6
+    elif rule == "lan_deadline":
+        history.record["lan_links"], history.record["calls"] = [[store["device"], "copy"]], []
+        history.record["faults"] = [{"kind": "island", "nodes": [], "start": 0, "end": 1e17}]
+        history.stores.append(dict(store, index=len(history.stores), device="copy", feed=[]))
+    elif rule in ("no_loss", "agreement"):
         group["messages"] = [m for m in group["messages"] if m["event_id"] != entry["event_id"]]
     elif rule == "entitlement":
         next(
@@ -1319,6 +1512,12 @@ def main():
     print(
         f"{statistics['sends saved']} saved sends, {statistics['deliveries']} deliveries, "
         f"{len(history.record['faults'])} faults, {len(history.record['calls'])} calls"
+    )
+    statistics["restarts with pending events"] = sum(
+        c["pending"] > 0 for c in history.record.get("cascades", ())
+    )
+    statistics["most held events"] = max(
+        (c["held"] for c in history.record.get("cascades", ())), default=0
     )
     if arguments.statistics:
         print(

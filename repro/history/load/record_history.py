@@ -7,6 +7,8 @@ its own feed.
 """
 
 import argparse
+import base64
+import glob
 import hashlib
 import itertools
 import json
@@ -23,6 +25,7 @@ from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
 
+from relay_clock import RelayClock
 from support import (
     ContractError,
     HttpError,
@@ -46,6 +49,7 @@ RELAY_FAULTS = (
     "kill term pause wipe rollback full full_all overload partition one_way isolate kill_all "
     "kill_two slow replace"
 )
+LAN_PORT = 7450
 now = time.monotonic
 
 
@@ -72,6 +76,8 @@ class Recorder:
             key: []
             for key in ("stores", "sends", "faults", "calls", "exits", "errors", "downloads")
         }
+        self.record |= {"lan_links": [], "low_power_devices": [], "cascades": []}
+        self.lan_devices = []
         self.record["arguments"] = {key: str(value) for key, value in vars(arguments).items()}
 
     def create_random(self, purpose):
@@ -103,10 +109,32 @@ class Recorder:
         )
         device.is_witness, device.group_ids = False, set()
         user["devices"].append(device)
+        self.configure_device(device)
         self.begin_store(device, "init")
         self.start_device(device)
         self.devices.append(device)
         return device
+
+    def configure_device(self, device):
+        """Draw the LAN peers, the power mode and the wall clock offset of `device`."""
+        generator, arguments = self.create_random(f"options {device.name}"), self.arguments
+        variables, options = [], []
+        if generator.random() < arguments.lan_ratio and device.name != "u0d1":  # The witness.
+            options += ["--lan-listen", f"0.0.0.0:{LAN_PORT}"]
+            peer_count = min(arguments.lan_degree, len(self.lan_devices))
+            for peer in generator.sample(self.lan_devices, peer_count):
+                options += ["--lan-peer", f"{peer.host.address}:{LAN_PORT}"]
+                self.record["lan_links"].append([device.name, peer.name])
+            self.lan_devices.append(device)
+        if generator.random() < arguments.low_power_ratio:
+            options.append("--low-power")
+            self.record["low_power_devices"].append(device.name)
+        if arguments.clock_skew:
+            offset_s = generator.randint(-arguments.clock_skew, arguments.clock_skew)
+            library = glob.glob("/usr/lib/*/faketime/libfaketimeMT.so.1")[0]
+            variables = [f"LD_PRELOAD={library}", f"FAKETIME={offset_s:+}", "DONT_FAKE_MONOTONIC=1"]
+        script = 'exec "$@" ' + " ".join(options)
+        device.command_prefix = ["env", *variables, "sh", "-c", script, "sh"]
 
     def begin_store(self, device, origin):
         device.store = {
@@ -122,7 +150,7 @@ class Recorder:
     def start_device(self, device, offline=False):
         if getattr(device, "follower", None):
             device.follower.join()
-        device.start(offline)
+        device.start(offline, device.command_prefix)
         device.follower = self.start_thread(
             self.follow_feed, device, device.store, device.recent_messages
         )
@@ -167,7 +195,11 @@ class Recorder:
 
     def start_network(self):
         generator = self.create_random("setup")
+        if self.arguments.retention:
+            self.install_relay_clock()
         self.network = Network(self.environment, self.arguments.relays)
+        if self.arguments.retention:
+            self.network.change_directory("set-retention", "--days", 30)
         for index in range(self.arguments.users):
             user = {"index": index, "devices": []}
             self.users.append(user)
@@ -191,6 +223,25 @@ class Recorder:
         self.witness.lock.acquire()
         self.witness.is_available = False
         self.witness.stop()
+
+    def install_relay_clock(self):
+        self.relay_clock, start_process = (
+            RelayClock(self.environment),
+            self.environment.start_process,
+        )
+
+        def start_with_clock(command, log_path):
+            prefix = self.relay_clock.command_prefix * (command[1] == "relay")
+            return start_process([*prefix, *command], log_path)
+
+        self.environment.start_process = start_with_clock
+
+    def expire_messages(self):
+        """Advance the running time of all relays by 31 days in the middle of the run."""
+        self.sleep_during_run(self.arguments.seconds / 2)
+        with self.record_fault("relay-retention", *self.network.relays):
+            self.relay_clock.advance_hours(31 * 24)
+            time.sleep(2)
 
     def link_device(self, actor):
         device = self.create_device(actor.user, link=True)
@@ -378,10 +429,20 @@ class Recorder:
         identity = actor.get_identity()
         if not identity["user_id"]:
             return False
-        if action in LOCAL_ACTIONS.split():
+        if action in (*LOCAL_ACTIONS.split(), "storm"):
             return self.perform_local_action(generator, action, actor, group_id)
         if identity["is_revoked"]:
             return False
+        if action == "revive":
+            devices = actor.request_json("GET", "/v1/devices")["devices"]
+            kept_ids = [d["device_id"] for d in devices if d["device_id"] != actor.device_id]
+            if user["index"] == 0 or all(d["is_live"] for d in devices):
+                return False
+            body = {"recovery_key": user["recovery_key"], "kept_device_ids": kept_ids}
+            self.call_api(
+                actor, "reset", "POST", "/v1/devices/reset", body, kept=kept_ids, target_device=None
+            )
+            return user["contacts"].append(actor.get_identity()["contact"])
         if action in ("link", "recover", "revoke", "reset"):
             if user["index"] == 0 or (
                 action in ("link", "recover") and len(self.devices) >= self.arguments.max_devices
@@ -562,6 +623,18 @@ class Recorder:
                     "POST", f"{base}/messages/batch", {"messages": [send["body"] for send in sends]}
                 )
             self.pending_sends.update({send["marker"]: (actor, send) for send in sends})
+        elif action == "storm":
+            sends = [
+                self.create_send(generator, actor, group_id)
+                for _ in range(self.arguments.storm_size)
+            ]
+            for send in sends:
+                send["was_unknown"] = True
+            body = {"messages": [send["body"] for send in sends]}
+            response = actor.request_json("POST", f"{base}/messages/batch", body)
+            for send, operation_id in zip(sends, response["operation_ids"], strict=False):
+                send |= {"operation_ids": [operation_id], "accepted_time": now()}
+            self.pending_sends.update({send["marker"]: (actor, send) for send in sends[::-100]})
         elif action == "cancel":
             queued = [
                 s
@@ -706,6 +779,12 @@ class Recorder:
                 self.sleep_during_run(duration_s)
                 device.is_available = False
                 device.process.kill()
+            elif kind == "kill_loop":
+                self.sleep_during_run(duration_s)
+                self.kill_repeatedly(generator, device, offline=False)
+            elif kind == "cascade":
+                self.sleep_during_run(duration_s)
+                self.interrupt_cascade(generator, device)
             elif kind == "full":
                 self.fill_device_disk(device, backup_directory, duration_s)
             else:
@@ -724,6 +803,49 @@ class Recorder:
                 time.sleep(0.2)
                 self.begin_store(device, kind)
             self.start_device(device)
+
+    def kill_repeatedly(self, generator, device, offline):
+        for _ in range(8):
+            self.start_device(device, offline)
+            device.is_available = False
+            self.record["cascades"].append(device.get_status() | {"store": device.store["index"]})
+            time.sleep(generator.uniform(0, 0.12))
+            device.process.kill()
+
+    def interrupt_cascade(self, generator, device):
+        """Import another device's export without its control events, then those, and kill
+        `device`.
+        """
+        sources = [d for d in self.devices if d.is_available and d.group_ids & device.group_ids]
+        if not sources:
+            return
+        source, lines = generator.choice(sources), []
+        call = {"action": "export", "store": source.store["index"], "time": now(), "status": None}
+        self.record["calls"].append(call)
+        with suppress(ContractError):
+            lines = source.export_lines()
+        generator.shuffle(lines)
+        is_control = [
+            base64.b64decode(json.loads(line)["envelope"][:48])[33] == 0 for line in lines
+        ]
+        self.start_device(device, offline=True)
+        device.is_available = False
+        device.import_lines(
+            [line for line, flag in zip(lines, is_control, strict=False) if not flag]
+        )
+        self.record["cascades"].append(device.get_status() | {"store": device.store["index"]})
+
+        def import_control_events():
+            with suppress(ContractError, ValueError):
+                device.import_lines(
+                    [line for line, flag in zip(lines, is_control, strict=False) if flag]
+                )
+
+        thread = self.start_thread(import_control_events)
+        time.sleep(generator.uniform(0.02, 0.4))
+        device.process.kill()
+        thread.join()
+        self.kill_repeatedly(generator, device, offline=generator.random() < 0.5)
 
     def fill_device_disk(self, device, spare_directory, duration_s):
         directory = device.data_directory
@@ -779,6 +901,12 @@ class Recorder:
     def inject_relay_fault(self, generator, kind, duration_s):
         if kind == "replace":
             return self.replace_relay(generator.choice(self.network.relays))
+        if kind == "lan_island":
+            with self.record_fault("island", *self.lan_devices):
+                pairs = [(a, b) for a in self.lan_devices for b in self.network.relays]
+                heal = self.network.block_packets(pairs + [(b, a) for a, b in pairs])
+                self.sleep_during_run(duration_s + 10)
+                return heal()
         relays = generator.sample(self.network.relays, len(self.network.relays))
         targets = {
             "kill_all": relays,
@@ -878,6 +1006,9 @@ class Recorder:
         threads += [
             self.start_thread(self.inject_device_faults, i)
             for i in range(self.arguments.device_fault_threads)
+        ]
+        threads += [
+            self.start_thread(self.expire_messages) for _ in range(self.arguments.retention)
         ]
         for index in range(3):
             actions, interval_s = self.arguments.actions.split(), 3 * self.arguments.action_interval
@@ -1016,6 +1147,8 @@ def parse_arguments():
         "max_fault_seconds": 14,
         "concurrent_faults": "",
     }  # Only partition, one_way and isolate may be concurrent.
+    defaults |= {"lan_ratio": 0.0, "lan_degree": 2, "low_power_ratio": 0.0, "clock_skew": 0}
+    defaults |= {"retention": 0, "storm_size": 3000}
     for name, value in defaults.items():
         parser.add_argument("--" + name.replace("_", "-"), type=type(value), default=value)
     parser.add_argument(
