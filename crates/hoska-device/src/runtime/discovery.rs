@@ -1,6 +1,6 @@
 //! Finds other devices on the local network with multicast DNS (RFC 6762 and RFC 6763).
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::net::{SocketAddr, SocketAddrV4};
 use std::task::{Context, Poll};
 
@@ -20,8 +20,7 @@ pub(super) struct Discovery {
     daemon: ServiceDaemon,
     own_name: String,
     events: mpsc::Receiver<ServiceEvent>,
-    /// The addresses that are dialed, by service name.
-    services: BTreeMap<String, Vec<String>>,
+    services: Services,
 }
 
 impl Discovery {
@@ -34,7 +33,7 @@ impl Discovery {
         let (sender, events) = mpsc::channel(MAX_SERVICE_COUNT);
         let own_name = service.get_fullname().to_owned();
         let discovery =
-            Self { daemon: ServiceDaemon::new()?, own_name, events, services: BTreeMap::new() };
+            Self { daemon: ServiceDaemon::new()?, own_name, events, services: Services::default() };
 
         let daemon = &discovery.daemon;
         // Link-local IPv6 addresses need a scope, which `host:port` cannot carry.
@@ -53,7 +52,7 @@ impl Discovery {
         Ok(discovery)
     }
 
-    /// Makes `peers` dial the devices that have appeared, and stop dialing those that have gone.
+    /// Makes `peers` dial the devices that have appeared.
     pub fn poll_events(&mut self, context: &mut Context<'_>, peers: &mut Peers) {
         while let Poll::Ready(Some(event)) = self.events.poll_recv(context) {
             match event {
@@ -63,25 +62,55 @@ impl Discovery {
                     let addresses = hosts.into_iter().take(MAX_ADDRESSES_PER_SERVICE);
                     let addresses =
                         addresses.map(|host| SocketAddrV4::new(host, service.port).to_string());
-                    self.replace_addresses(service.fullname.clone(), addresses.collect(), peers);
+                    let (name, addresses) = (service.fullname.clone(), Vec::from_iter(addresses));
+                    if !addresses.is_empty() {
+                        self.update_services(peers, |it| it.insert_service(name, addresses));
+                    }
                 }
-                ServiceEvent::ServiceRemoved(_, name) => {
-                    self.replace_addresses(name, Vec::new(), peers)
-                }
+                ServiceEvent::ServiceRemoved(_, name) => self.services.expire_service(name),
                 _ => {}
             }
         }
     }
 
-    fn replace_addresses(&mut self, name: String, addresses: Vec<String>, peers: &mut Peers) {
-        for old in self.services.remove(&name).iter().flatten().filter(|it| !addresses.contains(it))
-        {
-            peers.remove_address(old);
+    fn update_services(&mut self, peers: &mut Peers, update: impl FnOnce(&mut Services)) {
+        let old_addresses = self.services.list_addresses();
+        update(&mut self.services);
+        let addresses = self.services.list_addresses();
+        old_addresses.difference(&addresses).for_each(|address| peers.remove_address(address));
+        addresses.into_iter().for_each(|address| peers.add_address(address));
+    }
+}
+
+/// The services that are dialed. Records expire during an outage, and nothing announces them when
+/// it ends, so an expired service stays until a new one needs its entry.
+#[derive(Default)]
+struct Services {
+    /// Two names can have the same address, as after a restart.
+    addresses: BTreeMap<String, Vec<String>>,
+    /// Oldest first.
+    expired_names: VecDeque<String>,
+}
+
+impl Services {
+    fn insert_service(&mut self, name: String, addresses: Vec<String>) {
+        self.expired_names.retain(|other| *other != name);
+        self.addresses.remove(&name);
+        if self.addresses.len() == MAX_SERVICE_COUNT {
+            let Some(oldest) = self.expired_names.pop_front() else { return };
+            self.addresses.remove(&oldest);
         }
-        if !addresses.is_empty() && self.services.len() < MAX_SERVICE_COUNT {
-            addresses.iter().for_each(|address| peers.add_address(address.clone()));
-            self.services.insert(name, addresses);
+        self.addresses.insert(name, addresses);
+    }
+
+    fn expire_service(&mut self, name: String) {
+        if self.addresses.contains_key(&name) && !self.expired_names.contains(&name) {
+            self.expired_names.push_back(name);
         }
+    }
+
+    fn list_addresses(&self) -> BTreeSet<String> {
+        self.addresses.values().flatten().cloned().collect()
     }
 }
 
@@ -90,5 +119,24 @@ impl Drop for Discovery {
         if let Err(error) = self.daemon.shutdown() {
             tracing::warn!(%error, "cannot stop the mDNS thread");
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn address_is_dialed_until_new_services_displace_all_of_its_names() {
+        let (mut services, address) = (Services::default(), "192.0.2.1:7450".to_owned());
+        for name in ["before restart", "after restart"] {
+            services.insert_service(name.to_owned(), vec![address.clone()]);
+            services.expire_service(name.to_owned());
+        }
+        for index in 0..=MAX_SERVICE_COUNT {
+            assert_eq!(services.list_addresses().contains(&address), index < MAX_SERVICE_COUNT);
+            services.insert_service(index.to_string(), vec![format!("192.0.2.2:{index}")]);
+        }
+        assert_eq!(services.list_addresses().len(), MAX_SERVICE_COUNT);
     }
 }

@@ -4,6 +4,7 @@
 //! calls [`Client::step`] after that, after any other use of the replica, and at
 //! [`Client::get_deadline`]. Time and randomness are arguments, so a seed reproduces a run.
 
+mod arrivals;
 mod backoff;
 mod client;
 mod confirmations;

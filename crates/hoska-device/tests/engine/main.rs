@@ -9,6 +9,7 @@ mod devices;
 mod exclusions;
 mod imports;
 mod joining;
+mod lan;
 mod late_messages;
 mod live_commits;
 mod messages;

@@ -14,11 +14,12 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use hoska_wire::directory_transfer::DirectoryPage;
-use hoska_wire::{Class, Envelope, SignedDirectory, Topic};
+use hoska_wire::{Envelope, SignedDirectory, Topic};
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 
 use self::sealing::Outage;
+use super::arrivals::commit_essential;
 use super::backoff::{Backoff, RecentCount};
 use super::confirmations::Confirmations;
 use super::downloads::Downloads;
@@ -33,8 +34,8 @@ use super::streams::Streams;
 use super::subscriptions::Subscriptions;
 use super::waits::Waits;
 use super::{ConnectionId, Connectivity, STORE_RETRY_DELAY, Time, Transport};
+use crate::Error;
 use crate::replica::Replica;
-use crate::{Error, ErrorCategory};
 
 /// Leaves time to catch up within ten seconds after space is freed.
 const STORAGE_FULL_BACKOFF: Backoff =
@@ -223,13 +224,15 @@ impl Client {
         let is_connected = !self.links.is_stalled(self.last_step_time.unwrap_or_default());
         let [edge, standby] = [self.links.edge(), self.links.standby()]
             .map(|connection| self.links.get(connection.filter(|_| is_connected)?));
+        let backlog_remaining = self.reconciler.count_remaining_events();
         Connectivity {
             edge: edge.map(|link| link.relay),
             standby: standby.map(|link| link.relay),
             round_trip_ms: edge.map(|link| link.round_trip.as_millis() as u64),
-            is_caught_up: self.is_caught_up,
+            // The round of an incomplete holder can end while that of another still downloads.
+            is_caught_up: self.is_caught_up && backlog_remaining == 0,
             is_low_power: self.links.is_low_power,
-            backlog_remaining: self.reconciler.count_remaining_events(),
+            backlog_remaining,
             backlog_downloaded: self.reconciler.downloaded_count,
             failover_count: self.links.failover_count,
             received_bytes: self.received_bytes,
@@ -286,14 +289,9 @@ impl Client {
         arrivals: Vec<Envelope>,
         now: Time,
     ) -> Result<(), Error> {
-        let essential = arrivals.iter().filter(|envelope| envelope.header().class < Class::Message);
-        let essential_ids = Vec::from_iter(essential.map(|envelope| envelope.id().to_short()));
-        let Err(error) = replica.receive(arrivals) else { return Ok(()) };
-        if error.category() != ErrorCategory::StorageFull
-            || !replica.filter_unknown(essential_ids)?.is_empty()
-        {
-            return Err(error);
-        }
+        let Some(error) = commit_essential(replica, arrivals, Replica::receive)? else {
+            return Ok(());
+        };
         self.record_store_error(&error);
         let delay =
             STORAGE_FULL_BACKOFF.draw_delay(self.storage_full_count.get(now), &mut self.rng);

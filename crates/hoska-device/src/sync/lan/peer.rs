@@ -17,6 +17,7 @@ use super::requests::Requests;
 use super::responder::answer_query;
 use crate::Error;
 use crate::replica::{PeerReplica, SyncTime, TopicInterest, TopicMode};
+use crate::sync::arrivals::commit_essential;
 use crate::sync::freshness::REFRESH_AGE;
 use crate::sync::path::{Path, Route};
 use crate::sync::reconciler::{QuerySink, Reconciler, Report, Response};
@@ -33,6 +34,8 @@ const HEARTBEAT_INTERVAL: Duration = Duration::from_secs(3);
 const CHANGE_INTERVAL: Duration = Duration::from_millis(200);
 /// How long drafts wait for a peer that supplies nothing, if another has answered.
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(3);
+/// Separates the downloads of messages that a full store refuses.
+const STORAGE_FULL_DELAY: Duration = Duration::from_secs(5);
 /// Each peer has a reconciler of its own, with this one connection.
 const CONNECTION: ConnectionId = ConnectionId(0);
 
@@ -80,6 +83,8 @@ pub(super) struct Peer {
     pub has_new_events: bool,
     identity: PeerIdentity,
     is_dialer: bool,
+    /// Whether the peer has reported new events since the last pass over the topics began.
+    has_peer_changed: bool,
     input: BytesMut,
     output: Output,
     own_tags: Option<Vec<TopicTag>>,
@@ -126,6 +131,7 @@ impl Peer {
             has_new_events: false,
             identity,
             is_dialer,
+            has_peer_changed: false,
             input: BytesMut::new(),
             output,
             own_tags: None,
@@ -256,11 +262,7 @@ impl Peer {
                 let refusal = Refusal::Unavailable { retry_after_ms: 0 };
                 self.reconciler.handle_refusal((CONNECTION, request_id), &refusal, now);
             }
-            PeerFrame::Changed => {
-                for TopicInterest { topic, .. } in &self.downloaded {
-                    self.reconciler.compare_topic(*topic, CONNECTION);
-                }
-            }
+            PeerFrame::Changed => self.has_peer_changed = true,
             PeerFrame::Heartbeat => {}
         }
         Ok(())
@@ -295,11 +297,23 @@ impl Peer {
     fn download(&mut self, replica: &mut impl PeerReplica, now: Time) -> Result<(), Error> {
         if !self.arrivals.is_empty() {
             self.reconciler.check_pages(replica, now)?;
-            replica.receive_from_peer(std::mem::take(&mut self.arrivals))?;
-            self.requests.expedite(now);
+            let arrivals = std::mem::take(&mut self.arrivals);
+            if commit_essential(replica, arrivals, PeerReplica::receive_from_peer)?.is_some() {
+                self.reconciler.suspend_messages(now + STORAGE_FULL_DELAY);
+                self.requests.suspend(now + STORAGE_FULL_DELAY);
+            } else {
+                self.requests.expedite(now);
+            }
         }
         self.requests.advance(replica, &mut self.reconciler, &self.downloaded, now)?;
-        for report in self.reconciler.advance(replica, &mut self.output, |_| false, now)? {
+        let reports = self.reconciler.advance(replica, &mut self.output, |_| false, now)?;
+        // Each pass starts at the first topic, so an earlier start would never reach the last ones.
+        if !self.reconciler.has_due_rounds(now) && std::mem::take(&mut self.has_peer_changed) {
+            for TopicInterest { topic, .. } in &self.downloaded {
+                self.reconciler.compare_topic(*topic, CONNECTION);
+            }
+        }
+        for report in reports {
             if let Report::Finished { topic, class: Class::Control, confirmation_time, .. } = report
                 && self.downloaded.iter().any(|interest| interest.topic == topic)
             {

@@ -33,6 +33,10 @@ impl Requests {
         self.due_time = self.due_time.map(|time| time.min(now + PAGE_INTERVAL));
     }
 
+    pub fn suspend(&mut self, resume_time: Time) {
+        self.due_time = Some(resume_time);
+    }
+
     /// Fetches those of the next page of missing events that belong to the shared `interests`.
     pub fn advance(
         &mut self,

@@ -325,6 +325,11 @@ impl Reconciler {
         !self.queue.is_empty() || self.table.is_delayed()
     }
 
+    /// Returns whether a comparison that is due has found no room.
+    pub fn has_due_rounds(&self, now: Time) -> bool {
+        self.wakeups.values().any(|time| *time <= now)
+    }
+
     pub fn is_caught_up(&self) -> bool {
         self.unsettled.is_empty()
     }
