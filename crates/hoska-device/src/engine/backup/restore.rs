@@ -79,7 +79,7 @@ fn open_checked_store(staging: &Path, source: &Path) -> Result<Engine, Error> {
     let result = Engine::open(staging, Environment::default())
         .and_then(|engine| check_integrity(&engine.connection).map(|()| engine));
     result.map_err(|error| match error {
-        Error::Corrupt(_) | Error::StoreMissing(_) | Error::Store(_)
+        Error::Corrupt(_) | Error::DamagedEvent(_) | Error::StoreMissing(_) | Error::Store(_)
             if error.category() != ErrorCategory::StorageFull =>
         {
             tracing::info!(%error, "the check of the backup failed");
