@@ -64,8 +64,11 @@ impl<'a> Coverage<'a> {
             self.log.is_reset(link) || logs.any(|(_, log)| self.log.is_entry_in(link, log))
         };
         let entries = self.log.list_exclusions(&self.table, author.device, is_counted).into_iter();
+        // Release 0.1.0 could void only grants, so its heads do not list other changes.
+        let needs_head = ledger.changes[change].granted_role.is_some();
         entries
             .filter(|&(index, is_direct)| !self.is_covered(change, index, is_direct))
+            .filter(|&(index, _)| needs_head || !self.precedes_carriers(change, index))
             .map(|(index, _)| ledger.describe_entry(&self.log, index, self.past))
             .collect()
     }
@@ -81,7 +84,12 @@ impl<'a> Coverage<'a> {
         if self.log.find_cutoffs(index, self.ledger.group).is_some() {
             return is_direct && self.heads.get(&index).into_iter().flatten().any(follows);
         }
-        self.ledger.describe_entry(&self.log, index, self.past).carriers.iter().all(follows)
+        self.precedes_carriers(change, index)
+    }
+
+    fn precedes_carriers(&self, change: ChangeIndex, index: usize) -> bool {
+        let carriers = self.ledger.describe_entry(&self.log, index, self.past).carriers;
+        carriers.iter().all(|&carrier| self.ledger.precedes(change, carrier))
     }
 }
 

@@ -217,3 +217,24 @@ fn member_cannot_inflate_the_roster_with_concurrent_links() {
     assert_eq!(alice.group().find_cutoffs(surplus[0]), [Cutoff::default()]);
     alice.remove(&bob).unwrap();
 }
+
+#[test]
+fn revocation_with_heads_keeps_the_removals_that_precede_it() {
+    let [mut laptop, mut phone, bob] = create_admin_with_phone();
+    phone.remove(&bob).unwrap();
+    laptop.pull(&phone);
+    laptop.revoke(&phone);
+    laptop.rotate_key();
+    assert_eq!(laptop.list_member_names(), ["alice"]);
+    assert_eq!(laptop.group().list_dropped_users(), []);
+}
+
+#[test]
+fn revocation_with_heads_voids_a_concurrent_removal() {
+    let [mut laptop, mut phone, bob] = create_admin_with_phone();
+    laptop.revoke(&phone);
+    laptop.rotate_key();
+    phone.remove(&bob).unwrap();
+    laptop.pull(&phone);
+    assert_eq!(laptop.group().list_dropped_users().len(), 1);
+}
