@@ -11,6 +11,7 @@ mod progress;
 mod pull;
 mod pull_work;
 mod repair;
+mod replaced_keys;
 mod retention;
 mod space;
 mod staging;

@@ -1,7 +1,7 @@
 //! Deletes the messages and chunks that have outlived the directory's retention period.
 //!
 //! A periodic sweep visits every topic and then compacts the log, in steps between commits. A bucket
-//! expires once its newest event and the key that replaced its epoch are both older than the period.
+//! expires once its newest event and the keys that replaced those of its epoch are older than the period.
 //! Control events remain, and so does a message while a stored one replies to it.
 
 use std::time::Duration;
@@ -209,7 +209,9 @@ impl Holder {
             let bounds = [1, end_epoch - 1].map(|epoch| Bucket { class, epoch });
             for (bucket, digest) in self.writer.store().list_buckets(&topic, bounds, usize::MAX)? {
                 let cursor = EventCursor { topic, bucket, position: digest.count - 1 };
-                if self.is_stored_before(cursor, cutoff)? {
+                if self.is_stored_before(cursor, cutoff)?
+                    && (!is_home || self.is_epoch_replaced(topic, bucket.epoch, cutoff)?)
+                {
                     if is_home {
                         self.writer.mark_expired(&topic, bucket.epoch)?;
                     }

@@ -17,7 +17,7 @@ use std::ops::ControlFlow;
 use std::sync::Arc;
 
 use hoska_wire::placement::Partition;
-use hoska_wire::{Class, Digest, Epoch, EventId, ShortId, Topic};
+use hoska_wire::{Class, Digest, Epoch, EventId, KeyPrefix, ShortId, Topic};
 
 pub(crate) use deletion::Compaction;
 pub(crate) use listing::{ExpiryFilter, Listing};
@@ -131,6 +131,22 @@ impl Store {
             rows.extend(self.find_row(&key)?.filter(|row: &EventRow| row.id == id));
         }
         Ok(rows)
+    }
+
+    /// Returns true if a message or chunk is stored under the key `key_id`.
+    pub fn has_messages(&self, topic: &Topic, key_id: EventId) -> Result<bool> {
+        let bounds = [0, u8::MAX].map(|filler| {
+            let mut id = ShortId([filler; size_of::<ShortId>()]);
+            id.0[..size_of::<KeyPrefix>()].copy_from_slice(&key_id.key_prefix().0);
+            schema::encode_id_key(topic, id)
+        });
+        let mut has_messages = false;
+        let accept = |_, entries: &Vec<IdEntry>| {
+            has_messages = entries.iter().any(|entry| entry.bucket.class != Class::Control);
+            !has_messages
+        };
+        self.collect_rows(bounds, |_| Some(()), accept)?;
+        Ok(has_messages)
     }
 
     /// Returns the time of the last commit.

@@ -93,6 +93,24 @@ fn replaced_epochs_expire_after_the_period_and_their_space_is_freed() {
 }
 
 #[test]
+fn deeper_keys_of_another_branch_do_not_expire_the_current_epoch() {
+    let mut cluster = Cluster::start(3);
+    enable_retention(&mut cluster);
+    let (mut group, mut fork) = (cluster.create_group(1), Group::new(1));
+    save_epoch(&mut cluster, &mut group);
+    let current = group.create_messages(3);
+    let fork_keys = [(); 3].map(|()| fork.rotate_key());
+    cluster.save_events(0, &[&current[..], &fork_keys].concat());
+    advance_days(&mut cluster, 31);
+    check_stored(&mut cluster, &[0, 1, 2], &group, &[&current[..], &fork_keys].concat());
+    assert_eq!(list_expired(&mut cluster, 0, &group).0, 2);
+    // The fork's key of that epoch has no messages, so it needs no replacement.
+    cluster.save_events(0, &[group.rotate_key()]);
+    advance_days(&mut cluster, 31);
+    check_stored(&mut cluster, &[0, 1, 2], &group, &fork_keys);
+}
+
+#[test]
 fn message_stays_for_as_long_as_a_stored_reply_depends_on_it() {
     let mut cluster = Cluster::start(3);
     enable_retention(&mut cluster);
