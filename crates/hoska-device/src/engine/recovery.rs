@@ -23,13 +23,21 @@ impl Transaction<'_> {
         self.send_notice(&recipient, &Notice::KeyShare { group: group.id(), keys })
     }
 
-    /// Records a migrated group in the user's own recovery inbox, once.
+    /// Records a migrated group in the user's own recovery inbox, once. An admin does so for every
+    /// member, whose devices may be lost before their upgrade, or join only after it.
     pub fn record_migrated_group(&mut self, topic: Topic) -> Result<(), Error> {
         let update =
             "UPDATE groups SET needs_recovery_entry = 0 WHERE topic = ? AND needs_recovery_entry";
         if self.memory.is_synced(topic) && self.gate.execute(update, [topic.0])? > 0 {
             let (signer, group) = (self.get_signer()?, self.get_joined_group(topic)?);
             self.record_in_recovery_inbox(&group, &signer.contact.log)?;
+            let user = signer.contact.log.user_id();
+            if group.is_admin(user) {
+                let view = group.get_current_view();
+                for member in view.members.iter().filter(|member| member.user != user) {
+                    self.record_in_recovery_inbox(&group, &member.log)?;
+                }
+            }
         }
         Ok(())
     }

@@ -95,3 +95,24 @@ fn concurrently_linked_devices_read_each_other_without_an_older_device() {
         assert_eq!(texts, ["first", "second"]);
     }
 }
+
+#[test]
+fn migrated_admin_records_the_group_for_a_member_that_has_never_joined() {
+    let (mut phone, recovery_key) = Peer::create_recoverable_user("alice");
+    let mut admin = Peer::create_user("bob");
+    let group = admin.create_group_with(&mut [&mut phone]);
+    // Release 0.1.0 wrote to no recovery inbox.
+    let mut notices = admin.export();
+    notices.retain(|envelope| envelope.topic() != group);
+    let directory = admin.close();
+    let connection = rusqlite::Connection::open(directory.path().join("device.db")).unwrap();
+    connection.execute("UPDATE groups SET needs_recovery_entry = 1", []).unwrap();
+    drop(connection);
+    let mut admin = Peer::open(directory, "migrated");
+    admin.finish_sync(group);
+    let mut envelopes = admin.export();
+    envelopes.retain(|envelope| notices.iter().all(|notice| notice.id() != envelope.id()));
+    let mut recovered = Peer::recover("alice", &recovery_key);
+    recovered.deliver(envelopes);
+    assert_eq!(recovered.list_groups().unwrap().len(), 1);
+}
