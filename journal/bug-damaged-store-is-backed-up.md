@@ -17,6 +17,10 @@ own VFS defers that close while another connection holds a lock; opening the fil
 | K15: anyone with a contact can encrypt a store to the recovery key | The store's verified log must be of the key's user. A forger's device is not in that log, so it is not live. |
 | K14: a passphrase backup after a reset or recovery has the recovery key | It is refused until the sync that erases the key. A backup to the recovery key is allowed, because only that key opens it, and a user without relays must be able to make one. |
 
+Two regressions followed. One damaged event failed every backup, because nothing requested it
+(`operator/backup_never_fetches_a_damaged_event`); the check now requests up to 1,024 of them, so a later backup succeeds. An event that
+nobody else has still fails every backup. And `restore` gave the wrong error if opening the store found the damage before the check did.
+
 Cost: a backup and a restore each read the store twice more.
 
 Tests: `backups::*` in the runtime tests.

@@ -38,7 +38,9 @@ a download tries the manifests of up to eight hidden copies too.
 ## Cost
 
 One more hash of each sent file. An adopted file is uploaded again in full. A file that an earlier release has sealed cannot be
-reproduced, so it is not adopted.
+reproduced, so it is not adopted. At first it was then sealed again, and a later member read it: a regression that an independent
+tester (a model) found with `operator/upgraded_restore_sends_a_file_again_to_a_joiner`. That draft now
+[fails and keeps its file](bug-restore-sends-a-cancelled-draft.md).
 
 ## Tests
 

@@ -27,7 +27,7 @@ pub(crate) struct Counters {
     pub rejected: u64,
     pub held: u64,
     pub expired: u64,
-    /// Feed entries that are not an outcome.
+    /// Sequences that are skipped, or whose entries are not an outcome.
     pub notes: u64,
     /// Rows of `gate_conditions`, satisfied ones included.
     pub conditions: u64,

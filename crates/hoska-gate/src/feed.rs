@@ -33,7 +33,7 @@ pub enum Change {
 /// An entry of the feed.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Entry {
-    /// Starts at 1 and has no gaps.
+    /// Starts at 1, and has a gap only after [`crate::Gate::set_min_sequence`].
     pub sequence: u64,
     /// What happened.
     pub change: Change,
@@ -207,11 +207,16 @@ impl Batch<'_> {
         position: Option<i64>,
         payload: &[u8],
     ) -> Result<(), Error> {
-        self.counters.last_sequence += 1;
+        let skipped_count = self.gate.min_sequence.saturating_sub(self.counters.last_sequence + 1);
+        self.counters.notes += skipped_count;
+        self.counters.last_sequence += skipped_count + 1;
+        // Without a sequence, SQLite appends the row and needs no search.
+        let sequence = (skipped_count > 0).then_some(self.counters.last_sequence);
+        let payload = position.is_none().then_some(payload);
         // OR ROLLBACK spares SQLite the statement journal that undoing one insert would need.
         self.execute(
-            "INSERT OR ROLLBACK INTO gate_log VALUES (NULL, ?, ?, ?, ?, ?)",
-            (change as u8, id.0, annotation, position, position.is_none().then_some(payload)),
+            "INSERT OR ROLLBACK INTO gate_log VALUES (?, ?, ?, ?, ?, ?)",
+            (sequence, change as u8, id.0, annotation, position, payload),
         )?;
         Ok(())
     }

@@ -185,6 +185,7 @@ pub struct Gate {
     limits: Limits,
     counters: Counters,
     outcomes: OutcomeCache,
+    min_sequence: u64,
 }
 
 impl Gate {
@@ -194,7 +195,19 @@ impl Gate {
             limits,
             counters: Counters::load(connection)?,
             outcomes: OutcomeCache::default(),
+            min_sequence: 0,
         })
+    }
+
+    /// Reads the state again after the caller has rolled back batches that were committed.
+    pub fn reload(&mut self, connection: &Connection) -> Result<(), Error> {
+        *self = Self { min_sequence: self.min_sequence, ..Self::open(connection, self.limits)? };
+        Ok(())
+    }
+
+    /// Makes the feed skip the unused sequences below `min_sequence`. The gate does not store it.
+    pub fn set_min_sequence(&mut self, min_sequence: u64) {
+        self.min_sequence = min_sequence;
     }
 
     /// Starts a transaction, which is nested if `connection` is in one. The caller's own writes

@@ -63,23 +63,23 @@ pub async fn run(Options { messages, cores }: &Options, directory: &Path) -> Res
 
 /// Times the device from before it connects until it has caught up and applied everything.
 pub(super) async fn measure(store_directory: &Path, message_count: u32) -> Result<Timing> {
-    let engine = Engine::open(store_directory, Environment::default())?;
-    let min_sequence = engine.get_feed_sequence() + u64::from(message_count);
+    let mut engine = Engine::open(store_directory, Environment::default())?;
+    let min_applied_count = engine.get_status()?.applied + u64::from(message_count);
     let start = Instant::now();
     let device = Device::start(engine, DeviceOptions::default())?;
     let mut feed = device.watch_feed();
-    let (mut sequence, mut last_commit) = (0, start);
+    let mut last_commit = start;
     // The feed also has key events, so its length alone does not tell that nothing remains.
-    while sequence < min_sequence
-        || !device.get_connectivity().is_caught_up
+    while !device.get_connectivity().is_caught_up
         || device.call(|engine| Ok(engine.has_pending_work())).await?
         || feed.has_changed()?
+        || device.call(Engine::get_status).await?.applied < min_applied_count
     {
         if tokio::time::timeout(Duration::from_millis(20), feed.changed()).await.is_ok() {
-            (sequence, last_commit) = (*feed.borrow_and_update(), Instant::now());
+            last_commit = Instant::now();
         }
         let is_advancing = last_commit.elapsed() < STALL_TIMEOUT;
-        anyhow::ensure!(is_advancing, "stalled at {sequence}: {:?}", device.get_connectivity());
+        anyhow::ensure!(is_advancing, "the catch-up has stalled: {:?}", device.get_connectivity());
     }
     let timing = Timing::new(last_commit - start)?;
     device.call(move |engine| Ok(verify_history(engine, message_count))).await??;

@@ -5,7 +5,6 @@
 //! messages the transaction stays open, and only their envelopes are synced, to the redo log. If
 //! that transaction is lost, admitting the envelopes again reproduces it.
 
-use hoska_gate::Gate;
 use hoska_wire::{Class, Envelope, EventId};
 use rusqlite::Connection;
 
@@ -152,6 +151,7 @@ impl Engine {
     ) -> Result<T, Error> {
         let mut transaction =
             Transaction::new(self.gate.begin(&self.connection)?, &mut self.memory, &self.network);
+        transaction.is_space_short = self.reserve.space.is_short();
         let change_count = self.connection.total_changes();
         let value = operation(&mut transaction)?;
         transaction.commit(|priority| {
@@ -203,7 +203,7 @@ impl Engine {
     }
 
     fn replay_records(&mut self) -> Result<(), Error> {
-        self.gate = Gate::open(&self.connection, self.memory.environment.limits)?;
+        self.gate.reload(&self.connection)?;
         // Beside an older backup, a record can have a message that still needs its acknowledgment.
         self.run_in_savepoint(true, |transaction| transaction.load_upload_number())?;
         for envelopes in self.redo_log.list_records(self.get_feed_sequence())? {

@@ -67,7 +67,7 @@ pub use self::storage::{DeletionCursor, UsageScan};
 use self::store::database::{self, Workload};
 use self::store::decode;
 use self::store::redo_log::RedoLog;
-use self::store::reserve::Reserve;
+use self::store::reserve::{Priority, Reserve};
 use crate::model::Sequence;
 use crate::{Error, ErrorCategory};
 
@@ -284,7 +284,10 @@ impl Engine {
             small_transaction_count: 0,
             memory: Memory::new(environment, secrets, decode(&contact)?),
         };
+        engine.detect_copy()?;
         engine.transact(|transaction| {
+            // A full device must open.
+            transaction.priority = Priority::Deletion;
             transaction.load_upload_number()?;
             transaction.mark_migrated_urgent_messages()?;
             transaction.load_blocked_groups()?;

@@ -37,6 +37,8 @@ pub struct Transaction<'a> {
     listed_relays: OnceCell<BTreeSet<RelayId>>,
     /// How much of a full disk's reserve the transaction may use.
     pub priority: Priority,
+    /// Whether a large batch may not fit on the disk.
+    pub is_space_short: bool,
     pub buckets: RowCache<Bucket>,
     pub chains: RowCache<ChainEnds>,
     pub draft_blocks: RowCache<Block>,
@@ -59,6 +61,7 @@ impl<'a> Transaction<'a> {
             network,
             listed_relays: OnceCell::new(),
             priority: Priority::Essential,
+            is_space_short: false,
             buckets: RowCache::default(),
             chains: RowCache::default(),
             draft_blocks: RowCache::default(),

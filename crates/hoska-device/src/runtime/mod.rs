@@ -172,10 +172,19 @@ impl Device {
         directory: PathBuf,
         passphrase: Option<String>,
     ) -> Result<(), Error> {
-        let recipient = self.call(|engine| engine.select_backup_recipient(passphrase)).await?;
-        let snapshot = self.call(Engine::take_snapshot).await?;
+        let start = |engine: &mut Engine| {
+            Ok((engine.select_backup_recipient(passphrase)?, engine.take_snapshot()?))
+        };
+        let (recipient, snapshot) = self.call(start).await?;
         let (device, runtime) = (self.clone(), tokio::runtime::Handle::current());
         let task = tokio::task::spawn_blocking(move || {
+            // The user would otherwise replace a good backup with one that does not restore.
+            let damaged_ids = snapshot.check_integrity()?;
+            if let Some(&id) = damaged_ids.first() {
+                runtime
+                    .block_on(device.call(move |engine| engine.request_damaged(&damaged_ids)))?;
+                return Err(Error::DamagedEvent(id));
+            }
             write_backup(&recipient, &directory, |offset| {
                 let snapshot = snapshot.clone();
                 runtime.block_on(device.call(move |engine| engine.read_snapshot(&snapshot, offset)))

@@ -49,8 +49,7 @@ fn send_that_a_restored_device_repeats_shows_once() {
     bob.queue_draft(group, build_message("queued"));
     let mut restored_bob = bob.restore_backup("restored");
     for peer in [&mut bob, &mut restored_bob] {
-        peer.mark_synced(group);
-        peer.finish_work();
+        peer.finish_sync(group);
         let keyed = NewMessage { idempotency_key: Some("key".into()), ..build_message("keyed") };
         assert_eq!(peer.queue_draft(group, keyed.clone()), peer.queue_draft(group, keyed));
     }

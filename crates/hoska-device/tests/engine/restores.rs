@@ -136,3 +136,97 @@ fn copy_that_is_marked_after_a_removal_does_not_hide_the_saved_one() {
         assert_eq!(peer.get_group_summary(group).unwrap().urgent_count, 1);
     }
 }
+
+/// Returns an admin, a member with a draft, a copy of the member's store, the group and the draft.
+fn copy_with_draft() -> ([Peer; 3], GroupId, OperationId) {
+    let [mut alice, mut bob] = ["alice", "bob"].map(Peer::create_user);
+    let group = alice.create_group_with(&mut [&mut bob]);
+    let id = bob.queue_draft(group, build_message("draft"));
+    let restored = bob.restore_backup("restored");
+    ([alice, bob, restored], group, id)
+}
+
+fn get_state(peer: &mut Peer, id: OperationId) -> OperationState {
+    peer.get_operation(id).unwrap().state
+}
+
+#[test]
+fn restored_draft_waits_for_the_history_and_blocks_no_later_send() {
+    let ([_, _, mut restored], group, id) = copy_with_draft();
+    restored.mark_synced(group);
+    restored.finish_work();
+    let later_id = restored.queue_draft(group, build_message("in a partition"));
+    assert_eq!(get_state(&mut restored, later_id), OperationState::Sealed);
+    let operation = restored.get_operation(id).unwrap();
+    assert!(operation.state == OperationState::Queued && operation.error.is_some());
+
+    let mut restored = restored.restart("restarted");
+    restored.finish_sync(group);
+    assert_eq!(restored.get_texts(group), ["in a partition", "draft"]);
+}
+
+#[test]
+fn restored_draft_fails_if_the_original_has_sent_anything_in_any_group() {
+    for is_other_group in [false, true] {
+        let ([mut alice, mut bob, mut restored], group, id) = copy_with_draft();
+        bob.discard_operation(id).unwrap();
+        let other = if is_other_group { alice.create_group_with(&mut [&mut bob]) } else { group };
+        restored.pull(&mut alice);
+        if is_other_group {
+            restored.finish_sync(group);
+        }
+        bob.send_text(other, "correction");
+        restored.pull(&mut bob);
+        restored.finish_sync(other);
+        let operation = restored.get_operation(id).unwrap();
+        assert_eq!(
+            (operation.state, operation.text.unwrap()),
+            (OperationState::Failed, "draft".into())
+        );
+    }
+}
+
+#[test]
+fn restored_draft_is_not_sealed_for_a_later_member() {
+    let ([mut alice, _, mut restored], group, id) = copy_with_draft();
+    alice.add_members(group, &[Peer::create_user("carol").get_contact()], Role::Member).unwrap();
+    restored.pull(&mut alice);
+    restored.finish_sync(group);
+    assert_eq!(get_state(&mut restored, id), OperationState::Failed);
+}
+
+#[test]
+fn restored_draft_that_has_failed_is_completed_by_its_message() {
+    let ([mut alice, mut bob, mut restored], group, id) = copy_with_draft();
+    alice.remove(group, &mut bob);
+    restored.pull(&mut alice);
+    assert_eq!(get_state(&mut restored, id), OperationState::Failed);
+    restored.pull(&mut bob);
+    assert_eq!(restored.get_operation(id).unwrap(), bob.get_operation(id).unwrap());
+}
+
+#[test]
+fn copied_directory_refuses_a_reset_and_fails_its_queued_additions() {
+    let (mut phone, recovery_key) = Peer::create_recoverable_user("alice");
+    let group = phone.create_group_with(&mut []);
+    phone.queue_draft(group, build_message("draft"));
+    phone.add_members(group, &[Peer::create_user("carol").get_contact()], Role::Member).unwrap();
+    let mut copy = phone.restore_backup("copy");
+    assert!(copy.get_group(group).unwrap().queued_changes[0].error.is_some());
+    copy.reset_devices(&recovery_key, &[]).unwrap_err();
+    phone.restart("restarted").reset_devices(&recovery_key, &[]).unwrap();
+}
+
+#[test]
+fn sequence_of_the_original_skips_no_event_of_a_restored_store() {
+    let ([_, mut bob, restored], group, _) = copy_with_draft();
+    bob.send_messages(group, vec![build_message("lost"); 20]).unwrap();
+    bob.export();
+    let mut restored = restored.restart("restarted");
+    let applied_count = restored.get_status().unwrap().applied;
+    restored.send_messages(group, vec![build_message("new"); 29]).unwrap();
+    let mut cursor = restored.start_export(bob.get_feed_sequence()).unwrap();
+    assert_eq!(restored.read_export(&mut cursor).unwrap().len(), 30);
+    assert_eq!(restored.read_feed(bob.get_feed_sequence(), 100).unwrap().len(), 30);
+    assert_eq!(restored.restart("again").get_status().unwrap().applied, applied_count + 30);
+}

@@ -106,7 +106,9 @@ fn message_is_saved_only_after_the_invitations_of_its_group() {
 
     let mut alice = alice.restart("restarted");
     alice.finish_sync(group);
-    report_receipts(&mut alice, Class::Control, 100, &[1, 3]);
+    report_receipts(&mut alice, Class::Control, 100, &[1]);
+    assert_eq!(get_progress(&mut alice, id).0, OperationState::Sealed);
+    report_receipts(&mut alice, Class::Control, 100, &[3]);
     assert_eq!(get_progress(&mut alice, id), (OperationState::Saved, vec![1, 2]));
 }
 

@@ -7,6 +7,7 @@ use std::path::Path;
 
 use age_core::primitives::bech32_encode;
 use bech32::Hrp;
+use hoska_device::replica::PeerReplica;
 use hoska_device::{Device, DeviceOptions, Engine, Environment, Error};
 use hoska_group::Contact;
 
@@ -53,7 +54,10 @@ async fn damaged_store_is_refused_by_backup_and_by_restore() {
     file.write_all_at(&[!needle[0]], offset as u64).unwrap();
 
     let device = start_offline(Engine::open(&store, Environment::default()).unwrap());
-    assert!(matches!(device.create_backup(backup.clone(), None).await, Err(Error::Corrupt(_))));
+    let result = device.create_backup(backup.clone(), None).await;
+    let Err(Error::DamagedEvent(id)) = result else { panic!("the result is {result:?}") };
+    let list = |engine: &mut Engine| engine.list_missing_events(&mut Default::default(), 1);
+    assert_eq!(device.call(list).await.unwrap()[0].1, id);
     device.shutdown().await;
     encrypt_store(&store, &contact, &backup);
     let result = Engine::restore_backup(&backup, &restored, |_| Ok(recovery_key));

@@ -10,9 +10,12 @@ use rusqlite::{Connection, OpenFlags};
 use crate::Error;
 use crate::engine::store::damage::is_damaged;
 
+/// A later check finds the rest.
+const MAX_DAMAGED_COUNT: usize = 1024;
+
 /// Checks the database file at `path`, which must not change meanwhile, through a connection of its
 /// own. That ignores the WAL and takes no lock, and SQLite keeps the locks of the engine's.
-pub(super) fn check_snapshot(path: &Path) -> Result<(), Error> {
+pub(super) fn check_snapshot(path: &Path) -> Result<Vec<EventId>, Error> {
     let path = path::absolute(path).map_err(|source| Error::from_io(path, source))?;
     let mut uri = String::from("file:");
     path.as_os_str().as_bytes().iter().for_each(|byte| _ = write!(uri, "%{byte:02x}"));
@@ -20,13 +23,15 @@ pub(super) fn check_snapshot(path: &Path) -> Result<(), Error> {
     check_integrity(&Connection::open_with_flags(uri + "?immutable=1", flags)?)
 }
 
-/// Checks the database's structure, and each settled or held event against its ID.
-pub(super) fn check_integrity(connection: &Connection) -> Result<(), Error> {
+/// Fails if the database's structure is damaged, and lists the first settled or held events that do
+/// not match their IDs.
+pub(super) fn check_integrity(connection: &Connection) -> Result<Vec<EventId>, Error> {
     let verdict: String =
         connection.pragma_query_value(None, "integrity_check", |row| row.get(0))?;
     if verdict != "ok" {
         return Err(Error::Corrupt(verdict));
     }
+    let mut damaged_ids = Vec::new();
     // The changes 3 and 4 are notes, which have no event.
     let mut statement = connection.prepare(
         "SELECT id, payload FROM gate_entries WHERE change NOT IN (3, 4)
@@ -36,9 +41,9 @@ pub(super) fn check_integrity(connection: &Connection) -> Result<(), Error> {
         statement.query_map([], |row| Ok((EventId(row.get(0)?), row.get::<_, Vec<u8>>(1)?)))?
     {
         let (id, payload) = row?;
-        if is_damaged(id, payload.into()) {
-            return Err(Error::Corrupt(format!("event {id} does not match its ID")));
+        if damaged_ids.len() < MAX_DAMAGED_COUNT && is_damaged(id, payload.into()) {
+            damaged_ids.push(id);
         }
     }
-    Ok(())
+    Ok(damaged_ids)
 }

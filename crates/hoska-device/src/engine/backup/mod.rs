@@ -3,6 +3,7 @@
 //! In WAL mode, only a checkpoint writes to the database file. After one checkpoint, and for as
 //! long as further ones are suspended, that file is therefore a consistent snapshot.
 
+mod copies;
 mod encryption;
 mod integrity;
 mod restore;
@@ -12,7 +13,9 @@ use std::io::{self, Read, Seek, SeekFrom, Write};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use self::encryption::BackupRecipient;
+use hoska_wire::EventId;
+
+pub(crate) use self::encryption::BackupRecipient;
 pub use self::encryption::BackupSecret;
 use super::Engine;
 use super::store::database::{self, FILE_NAME};
@@ -37,13 +40,16 @@ pub(super) struct BackupSource {
 /// Keeps the database file unchanged until its last clone is dropped.
 #[derive(Clone)]
 pub(crate) struct Snapshot {
+    path: PathBuf,
     _lease: Arc<()>,
 }
 
-/// The database file that a backup copies, and what it is encrypted to.
-pub(crate) struct BackupPlan {
-    source: PathBuf,
-    recipient: BackupRecipient,
+impl Snapshot {
+    /// Reads the whole snapshot without the engine. It fails if the database is damaged, and lists
+    /// damaged events.
+    pub fn check_integrity(&self) -> Result<Vec<EventId>, Error> {
+        integrity::check_snapshot(&self.path)
+    }
 }
 
 impl BackupSource {
@@ -78,11 +84,11 @@ impl Engine {
     pub(crate) fn select_backup_recipient(
         &self,
         passphrase: Option<String>,
-    ) -> Result<BackupPlan, Error> {
+    ) -> Result<BackupRecipient, Error> {
         let query =
             "SELECT EXISTS (SELECT 1 FROM reset_secret UNION ALL SELECT 1 FROM recovery_secret)";
         let has_recovery_key = self.connection.query_row(query, [], |row| row.get(0))?;
-        let recipient = match (passphrase, &self.memory.contact) {
+        match (passphrase, &self.memory.contact) {
             // The passphrase would reveal a key that cannot be revoked.
             (Some(_), _) if has_recovery_key => Err(Error::NotPermitted(HAS_RECOVERY_KEY.into())),
             (Some(passphrase), _) => BackupRecipient::from_passphrase(passphrase),
@@ -91,8 +97,7 @@ impl Engine {
                 let reason = "it is required, because an unlinked device has no recovery key";
                 Err(Error::from_argument("passphrase", reason))
             }
-        };
-        Ok(BackupPlan { source: self.backup_source.path.clone(), recipient: recipient? })
+        }
     }
 
     pub(crate) fn take_snapshot(&mut self) -> Result<Snapshot, Error> {
@@ -101,7 +106,8 @@ impl Engine {
         }
         self.commit_deferred()?;
         self.truncate_wal()?;
-        let snapshot = Snapshot { _lease: Arc::clone(&self.backup_source.lease) };
+        let BackupSource { path, lease, .. } = &self.backup_source;
+        let snapshot = Snapshot { path: path.clone(), _lease: Arc::clone(lease) };
         self.tune_store(0)?;
         Ok(snapshot)
     }
@@ -115,7 +121,7 @@ impl Engine {
 
 /// Encrypts the chunks of a snapshot into a file in `directory`.
 pub(crate) fn write_backup(
-    BackupPlan { source, recipient }: &BackupPlan,
+    recipient: &BackupRecipient,
     directory: &Path,
     mut read_chunk: impl FnMut(u64) -> Result<Vec<u8>, Error>,
 ) -> Result<(), Error> {
@@ -125,8 +131,6 @@ pub(crate) fn write_backup(
     if path.exists() {
         return Err(Error::BackupExists(directory.to_owned()));
     }
-    // The user would otherwise replace a good backup with one that does not restore.
-    integrity::check_snapshot(source)?;
     let convert_error = |source| Error::from_io(directory, source);
     database::create_directory(directory).map_err(convert_error)?;
     let mut writer = VerifiedFile::create(&path)

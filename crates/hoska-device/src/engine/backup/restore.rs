@@ -35,11 +35,7 @@ impl Engine {
             true => stage_archive(&archive, store.path(), read_secret)?,
             false => stage_plaintext(backup, store.path())?,
         };
-        engine.transact(|transaction| {
-            transaction.record_restoration()?;
-            transaction.fail_restored_grants()?;
-            transaction.record_restored_drafts()
-        })?;
+        engine.record_restore()?;
         store.commit(engine)
     }
 }
@@ -76,8 +72,12 @@ fn stage_plaintext(backup: &Path, staging: &Path) -> Result<Engine, Error> {
 
 /// Encryption does not reveal damage that the store had before its backup at `source` was written.
 fn open_checked_store(staging: &Path, source: &Path) -> Result<Engine, Error> {
-    let result = Engine::open(staging, Environment::default())
-        .and_then(|engine| check_integrity(&engine.connection).map(|()| engine));
+    let result = Engine::open(staging, Environment::default()).and_then(|engine| {
+        match check_integrity(&engine.connection)?.first() {
+            Some(&id) => Err(Error::DamagedEvent(id)),
+            None => Ok(engine),
+        }
+    });
     result.map_err(|error| match error {
         Error::Corrupt(_) | Error::DamagedEvent(_) | Error::StoreMissing(_) | Error::Store(_)
             if error.category() != ErrorCategory::StorageFull =>

@@ -46,12 +46,21 @@ impl Transaction<'_> {
     }
 
     pub(super) fn apply_verified_messages(&mut self) -> Result<(), Error> {
+        let own_device = self.memory.secrets.id();
         while let Some((messages, verdicts)) = self.verifier.take_verdicts() {
             for (Unverified { candidate, envelope, key }, verdict) in
                 messages.into_iter().zip(verdicts)
             {
                 match verdict {
-                    Ok(message) => self.apply_message(candidate, &envelope, &key, &message)?,
+                    Ok(message) => {
+                        self.apply_message(candidate, &envelope, &key, &message)?;
+                        let author = key.view.get_author(message.author_index);
+                        if author.is_some_and(|it| it.author.device == own_device)
+                            && envelope.header().class != Class::Bulk
+                        {
+                            self.receive_own_message(envelope.topic(), &message)?;
+                        }
+                    }
                     Err(rejection) => self.gate.reject(candidate, &rejection.to_string())?,
                 }
             }

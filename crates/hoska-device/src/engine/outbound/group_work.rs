@@ -15,6 +15,8 @@ use crate::model::{Membership, OperationId};
 /// The drafts that one transaction of pending work seals.
 const MAX_SEALED_COUNT: usize = 2048;
 const MAX_SEALED_BYTES: usize = 4 << 20;
+/// A batch of this size fits into the reserve of a full disk, and frees the pages for the next.
+const MAX_RESERVED_BYTES: usize = 64 << 10;
 /// How often deferred work checks whether the expired events of its group have returned.
 const REFETCH_POLL_INTERVAL: Duration = Duration::from_millis(100);
 
@@ -26,11 +28,6 @@ impl Transaction<'_> {
             Some(topic) if self.gate.is_refetching(topic)? => {
                 self.memory.groups_with_work.remove(&topic);
                 self.limit_work_delay(REFETCH_POLL_INTERVAL);
-                Ok(())
-            }
-            Some(topic) if self.awaits_sent_drafts(topic)? => {
-                self.memory.groups_with_work.remove(&topic);
-                self.memory.groups_awaiting_history.insert(topic);
                 Ok(())
             }
             Some(topic) => self.run_group_work_step(topic),
@@ -65,6 +62,7 @@ impl Transaction<'_> {
         if self.memory.is_synced(topic) || !self.is_live_in(topic)? {
             self.release_invitations(topic)?;
         }
+        self.review_restored_drafts(topic)?;
         if self.find_blocker(topic)?.is_none() {
             self.seal_outbox(topic)?;
         }
@@ -80,7 +78,7 @@ impl Transaction<'_> {
             "SELECT topic FROM groups WHERE needs_rotation OR needs_recovery_entry OR EXISTS
              (SELECT 1 FROM operations WHERE topic = groups.topic AND {IS_QUEUED})
              OR topic IN (SELECT topic FROM queued_changes WHERE error IS NULL)
-             OR topic IN (SELECT topic FROM queued_invitations)
+             OR topic IN (SELECT topic FROM queued_invitations UNION SELECT topic FROM restored_outboxes)
              OR topic IN (SELECT topic FROM queued_keyrings UNION SELECT topic FROM unsynced_leaves)"
         );
         self.memory
@@ -95,6 +93,7 @@ impl Transaction<'_> {
             "UPDATE operations SET state = {FAILED}, error = ? WHERE topic = ? AND {IS_QUEUED}"
         );
         self.gate.execute(update, (cause, topic.0))?;
+        self.fail_restored_drafts(topic, cause)?;
         if self.get_membership(topic)? == Membership::Removed {
             self.cancel_queued_leaves(topic)?;
         }
@@ -109,7 +108,6 @@ impl Transaction<'_> {
         Ok(self.memory.is_synced(topic)
             && self.gate.get_counts().pending == 0
             && !self.gate.is_refetching(topic)?
-            && !self.awaits_sent_drafts(topic)?
             && self.find_blocker(topic)?.is_none())
     }
 
@@ -125,6 +123,7 @@ impl Transaction<'_> {
     pub(super) fn seal_outbox(&mut self, topic: Topic) -> Result<(), Error> {
         let mut sealer = Sealer::new(topic);
         let change_position = self.find_first_change_position(topic)?;
+        let max_bytes = if self.is_space_short { MAX_RESERVED_BYTES } else { MAX_SEALED_BYTES };
         let mut byte_count = 0;
         for _ in 0..MAX_SEALED_COUNT {
             let query = formatcp!(
@@ -137,10 +136,7 @@ impl Transaction<'_> {
             if change_position.is_some_and(|position| position < next_position) {
                 return self.seal_first_change(topic);
             }
-            if next.is_none() {
-                return self.forget_restored_drafts(topic);
-            }
-            let Some((position, id, draft)) = next.filter(|_| byte_count < MAX_SEALED_BYTES) else {
+            let Some((position, id, draft)) = next.filter(|_| byte_count < max_bytes) else {
                 break;
             };
             byte_count += draft.len();

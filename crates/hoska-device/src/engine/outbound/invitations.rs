@@ -96,6 +96,6 @@ impl Transaction<'_> {
         if self.gate.has_row(query, (invitation.id().0, topic.0))? {
             return Ok(());
         }
-        self.queue_own_upload(invitation, None)
+        self.queue_invitation_upload(topic, invitation)
     }
 }

@@ -53,6 +53,15 @@ impl Transaction<'_> {
         self.insert_upload(envelope, true, operation, is_group_event.then_some(envelope.topic()))
     }
 
+    /// Queues this device's invitation to the group `topic`.
+    pub fn queue_invitation_upload(
+        &mut self,
+        topic: Topic,
+        invitation: &Envelope,
+    ) -> Result<(), Error> {
+        self.insert_upload(invitation, true, None, Some(topic))
+    }
+
     /// Queues a stored event that relays have lost, unless the user has deleted it.
     pub fn queue_lost_upload(&mut self, envelope: &Envelope) -> Result<(), Error> {
         if envelope.is_pruned() { Ok(()) } else { self.insert_upload(envelope, false, None, None) }

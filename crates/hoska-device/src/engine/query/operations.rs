@@ -1,6 +1,7 @@
 //! The progress of sends, and the drafts of those that are not sealed.
 
 use const_format::formatcp;
+use hoska_group::SyncProgress;
 use hoska_wire::placement::SAVED_RECEIPT_COUNT;
 use hoska_wire::{EventId, Topic};
 use rusqlite::Params;
@@ -10,10 +11,12 @@ use crate::Error;
 use crate::engine::Engine;
 use crate::engine::outbound::Draft;
 use crate::engine::store::decode;
-use crate::engine::store::operations::{IS_UNSAVED, decode_state};
+use crate::engine::store::operations::{IS_UNSAVED, RESTORED, decode_state};
 use crate::engine::transaction::Transaction;
 use crate::model::{GroupId, NewFile, Operation, OperationId, OperationState};
 
+const AWAITS_HISTORY: &str =
+    "it is from a backup or a copy, and waits until two relays show whether it was sent already";
 const AWAITS_UPLOADS: &str =
     "the group's membership changes or invitations from this device are not on two relays yet";
 
@@ -83,13 +86,20 @@ impl Transaction<'_> {
         parameters: impl Params,
     ) -> Result<Vec<Operation>, Error> {
         let operations = self.gate.query_all(query, parameters, |row| {
+            let group_id = Topic(row.get("topic")?);
+            let is_synced = self.memory.get_sync_progress(group_id) != SyncProgress::FilesOnly;
+            let error = match row.get("state")? {
+                // Until then it waits for a connection, like any draft.
+                RESTORED if is_synced => Some(AWAITS_HISTORY.to_owned()),
+                _ => row.get::<_, Option<String>>("error")?.map(crate::text::describe_error),
+            };
             let operation = Operation {
                 operation_id: OperationId(row.get("id")?),
-                group_id: Topic(row.get("topic")?),
+                group_id,
                 state: decode_state(row.get("state")?),
                 event_id: row.get::<_, Option<_>>("event_id")?.map(EventId),
                 relays: Vec::new(),
-                error: row.get::<_, Option<String>>("error")?.map(crate::text::describe_error),
+                error,
                 text: None,
                 parent: None,
                 urgent: false,

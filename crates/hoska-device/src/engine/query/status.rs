@@ -7,7 +7,7 @@ use hoska_wire::EventId;
 use super::check_limit;
 use crate::Error;
 use crate::engine::Engine;
-use crate::engine::store::operations::IS_QUEUED;
+use crate::engine::store::operations::{IS_UNSAVED, QUEUED};
 use crate::engine::transaction::Facet;
 use crate::model::{EventState, Missing, MissingReason, Status};
 
@@ -27,11 +27,11 @@ impl Engine {
     /// Returns the counts of events by state and of outstanding work.
     pub fn get_status(&mut self) -> Result<Status, Error> {
         let query = formatcp!(
-            "SELECT (SELECT count(*) FROM uploads WHERE is_own)
+            "SELECT (SELECT count(*) FROM uploads WHERE is_own AND NOT has_receipts)
              + (SELECT count(*) FROM (SELECT id FROM withheld_invitations UNION SELECT id FROM queued_invitations))
              + (SELECT count(*) FROM queued_changes WHERE error IS NULL)
              + (SELECT count(*) FROM groups JOIN reviews USING (topic) WHERE is_local AND needs_rotation)
-             + (SELECT count(*) FROM operations WHERE {IS_QUEUED})"
+             + (SELECT count(*) FROM operations WHERE {IS_UNSAVED} AND state <= {QUEUED})"
         );
         let (carried_counts, unsaved_imports, saved_imports) = self.transact(|transaction| {
             Ok((

@@ -74,6 +74,11 @@ impl Space {
         self.free_size < self.get_protected_size() + 2 * self.checkpoint_size
     }
 
+    /// Returns whether the largest batch of drafts may not fit into the WAL and the database file.
+    pub fn is_short(&self) -> bool {
+        !self.has_free_size(3 * MAX_SEALED_SIZE)
+    }
+
     /// Returns whether the next checkpoint may need the reserve.
     pub fn needs_checkpoint_space(&self) -> bool {
         self.checkpoint_size > 0 && self.is_low()

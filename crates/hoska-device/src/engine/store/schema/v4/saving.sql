@@ -28,3 +28,16 @@ CREATE INDEX uploads_by_group ON uploads (required_by) WHERE required_by IS NOT 
 
 -- The groups with an operation that has its receipts and waits for such an upload.
 CREATE TABLE groups_awaiting_uploads (topic BLOB PRIMARY KEY) STRICT, WITHOUT ROWID;
+
+-- A draft of a restored store has the state -1 until it is adopted, released or failed, and its group
+-- has a row in restored_outboxes meanwhile; see outbound/restored_drafts.rs.
+ALTER TABLE restored_outboxes ADD COLUMN members BLOB;  -- at the restore; unknown before version 4
+ALTER TABLE restored_outboxes ADD COLUMN epoch INTEGER NOT NULL DEFAULT 0;  -- likewise
+ALTER TABLE restored_outboxes ADD COLUMN has_later_messages INTEGER NOT NULL DEFAULT 0;
+UPDATE operations SET state = -1
+WHERE state < 3 AND state = 0 AND topic IN (SELECT topic FROM restored_outboxes);
+
+-- The file in which this store was last opened, and the lowest sequence of a new feed entry; see
+-- backup/copies.rs.
+CREATE TABLE store_file (inode INTEGER, created_ns INTEGER, min_sequence INTEGER NOT NULL) STRICT;
+INSERT INTO store_file VALUES (NULL, NULL, 0);
