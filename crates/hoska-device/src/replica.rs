@@ -203,8 +203,8 @@ pub trait Replica {
     /// Returns those of `ids` that the device has in no state.
     fn filter_unknown(&mut self, ids: Vec<ShortId>) -> Result<Vec<ShortId>, Error>;
 
-    /// Lists the held key events that the device cannot open. A copy from another source may have its
-    /// wrap, which no digest covers.
+    /// Lists the key events whose control key or secret held events wait for. A copy from another
+    /// source may have the device's wrap, which no digest covers.
     fn list_unopened_keys(&mut self, topic: Topic) -> Result<Vec<EventId>, Error>;
 
     /// Returns the presence of each of `ids`, without loading the events.

@@ -160,7 +160,9 @@ impl Replica for Engine {
 
     fn list_unopened_keys(&mut self, topic: Topic) -> Result<Vec<EventId>, Error> {
         self.transact(|transaction| {
-            Ok(transaction.gate.list_facet_roots(topic, Facet::CONTROL_KEY)?)
+            let mut ids = transaction.gate.list_facet_roots(topic, Facet::CONTROL_KEY)?;
+            ids.extend(transaction.gate.list_facet_roots(topic, Facet::SECRET)?);
+            Ok(ids)
         })
     }
 

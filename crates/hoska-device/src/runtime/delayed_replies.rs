@@ -13,7 +13,7 @@ use crate::Engine;
 use crate::sync::Time;
 
 /// A comparison takes less, even over 2G.
-const MAX_DELAY: Duration = Duration::from_secs(2);
+const MAX_DELAY: Duration = Duration::from_secs(1);
 /// Further replies are not delayed.
 const MAX_REPLY_COUNT: usize = 1024;
 
@@ -21,12 +21,18 @@ const MAX_REPLY_COUNT: usize = 1024;
 pub(super) struct DelayedReplies {
     /// In the order of their calls, each with its deadline and the groups that it waits for.
     replies: Vec<(Time, BTreeSet<Topic>, Reply)>,
+    /// The groups of a reply that has timed out. While they wait, no other reply does, so that the
+    /// timeouts of consecutive calls do not add up.
+    overdue_topics: BTreeSet<Topic>,
 }
 
 impl DelayedReplies {
     /// Sends `reply` now or later. `topics` are the result of [`Engine::take_outdated_topics`].
     pub fn add_reply(&mut self, engine: &Engine, reply: Reply, topics: BTreeSet<Topic>, now: Time) {
-        if self.replies.len() < MAX_REPLY_COUNT && is_waiting(engine, &topics) {
+        if self.replies.len() < MAX_REPLY_COUNT
+            && self.overdue_topics.is_empty()
+            && is_waiting(engine, &topics)
+        {
             self.replies.push((now + MAX_DELAY, topics, reply));
         } else {
             reply();
@@ -37,7 +43,11 @@ impl DelayedReplies {
         let due = self.replies.extract_if(.., |(deadline, topics, _)| {
             now >= *deadline || !is_waiting(engine, topics)
         });
-        due.for_each(|(.., reply)| reply());
+        for (_, mut topics, reply) in due {
+            self.overdue_topics.append(&mut topics);
+            reply();
+        }
+        self.overdue_topics.retain(|topic| engine.expects_work_soon(*topic));
     }
 
     pub fn get_deadline(&self) -> Option<Time> {

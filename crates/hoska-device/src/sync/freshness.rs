@@ -10,6 +10,7 @@ use std::time::Duration;
 use hoska_wire::{Class, Topic};
 
 use super::Time;
+use super::link::MIN_TIMEOUT;
 use super::links::Links;
 use super::path::Path;
 use super::reconciler::Reconciler;
@@ -21,6 +22,9 @@ pub(super) const REFRESH_AGE: Duration = MAX_SYNC_AGE.checked_div(2).unwrap();
 /// How long a relay that keeps its connection alive may leave a comparison unanswered, before the
 /// others stand in for it.
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(30);
+
+/// A relay that owes a frame and has sent no byte for this long counts as unreachable.
+const PROGRESS_TIMEOUT: Duration = Duration::from_secs(3);
 
 #[derive(Default)]
 pub(super) struct Freshness {
@@ -41,6 +45,7 @@ pub(super) struct Freshness {
 struct Refresh {
     /// The earliest start of a round that counts.
     min_time: SyncTime,
+    start_time: Time,
     deadline: Time,
 }
 
@@ -105,7 +110,7 @@ impl Freshness {
             if self.sync_times.get(&topic).is_some_and(|time| *time >= min_time) {
                 continue;
             }
-            let new_refresh = Refresh { min_time, deadline: now + ANSWER_TIMEOUT };
+            let new_refresh = Refresh { min_time, start_time: now, deadline: now + ANSWER_TIMEOUT };
             let refresh = self.refreshes.entry(topic).or_insert(new_refresh);
             reconciler.discard_control_rounds(topic, refresh.min_time);
             let is_downloading = reconciler.is_downloading(topic, Class::Control);
@@ -115,7 +120,7 @@ impl Freshness {
                 let paths = reconciler.list_uncompared_paths(topic);
                 self.timed_out_paths.extend(paths.into_iter().map(|path| (topic, path)));
                 self.is_unanswered |= reconciler.list_latest_rounds(topic).is_empty();
-                *refresh = Refresh { min_time, deadline: now + ANSWER_TIMEOUT };
+                *refresh = Refresh { min_time, start_time: now, deadline: now + ANSWER_TIMEOUT };
                 reconciler.discard_control_rounds(topic, min_time);
             }
             let Some(fallback) = self.fallbacks.get(&topic) else { continue };
@@ -133,10 +138,45 @@ impl Freshness {
         reconciler.set_exhaustive_topics(exhaustive_topics);
     }
 
+    /// Compares the groups that are in use before they expire, so that their next send need not wait.
+    pub fn renew_topics(
+        &self,
+        replica: &mut impl Replica,
+        reconciler: &mut Reconciler,
+        is_in_use: impl Fn(Topic) -> bool,
+    ) {
+        let (time, inbox) = (replica.read_clock(), replica.get_inbox());
+        let min_time = time.saturating_sub(REFRESH_AGE);
+        for (&topic, &sync_time) in &self.sync_times {
+            if topic != inbox && sync_time + MAX_SYNC_AGE > time && is_in_use(topic) {
+                // A refresh has its own bound, which does not move.
+                for topic in
+                    [topic, inbox].into_iter().filter(|it| !self.refreshes.contains_key(it))
+                {
+                    if self.sync_times.get(&topic).is_some_and(|time| *time < min_time) {
+                        reconciler.discard_control_rounds(topic, min_time);
+                    }
+                }
+            }
+        }
+    }
+
+    /// Returns since when drafts have been waiting for rounds.
+    pub fn get_request_time(&self) -> Option<Time> {
+        self.refreshes.values().map(|refresh| refresh.start_time).min()
+    }
+
+    /// Returns whether drafts have waited so long that a further relay may confirm their group sooner.
+    pub fn is_delayed(&self, now: Time) -> bool {
+        self.get_request_time().is_some_and(|time| now >= time + MIN_TIMEOUT)
+    }
+
     pub fn get_deadline(&self, now: Time) -> Option<Time> {
         let times = self.refreshes.iter().flat_map(|(topic, refresh)| {
             let fallback = self.fallbacks.get(topic).into_iter();
-            fallback.flat_map(|it| [it.start_time, it.end_time]).chain([refresh.deadline])
+            fallback
+                .flat_map(|it| [it.start_time, it.end_time])
+                .chain([refresh.start_time + PROGRESS_TIMEOUT, refresh.deadline])
         });
         times.filter(|time| *time > now).min()
     }
@@ -150,10 +190,16 @@ impl Freshness {
         now: Time,
     ) -> Option<SyncTime> {
         let latest_rounds = reconciler.list_latest_rounds(topic);
-        // A silent connection has no paths. Its answer may be queued, or else it is closed soon.
-        let has_all_connections = links.iter_silent(now).all(|id| latest_rounds.contains_key(&id));
-        let has_all_paths = (reconciler.list_uncompared_paths(topic).into_iter())
-            .all(|path| self.timed_out_paths.contains(&(topic, path)));
+        let has_had_time = now >= self.refreshes.get(&topic)?.start_time + PROGRESS_TIMEOUT;
+        let answering = Vec::from_iter(links.iter_answering(now.saturating_sub(PROGRESS_TIMEOUT)));
+        // A late connection has no paths, but its answer may be queued.
+        let has_all_connections = answering.iter().all(|id| {
+            latest_rounds.contains_key(id) || links.get(*id).is_some_and(|it| it.is_responsive(now))
+        });
+        let has_all_paths = reconciler.list_uncompared_paths(topic).into_iter().all(|path| {
+            self.timed_out_paths.contains(&(topic, path))
+                || (has_had_time && !answering.contains(&path.connection))
+        });
         latest_rounds.into_values().min().filter(|_| has_all_connections && has_all_paths)
     }
 

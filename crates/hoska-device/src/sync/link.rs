@@ -304,6 +304,12 @@ impl Link {
         self.phase == Phase::Welcomed && self.last_progress > time
     }
 
+    /// Returns whether the relay has sent `Welcome`, and owes no frame that was due by `time`.
+    pub fn is_answering(&self, time: Time) -> bool {
+        self.phase == Phase::Welcomed
+            && self.get_heartbeat_time().min(self.request_time.unwrap_or(Time::MAX)) > time
+    }
+
     /// Returns whether a request sent now can be expected to be answered.
     pub fn is_responsive(&self, now: Time) -> bool {
         self.is_established() && now < self.get_silence_time()

@@ -85,10 +85,6 @@ impl Subscriptions {
         self.interests.get(&topic).is_some_and(|interest| interest.has_imports)
     }
 
-    pub fn list_topics(&self) -> Vec<Topic> {
-        self.interests.keys().copied().collect()
-    }
-
     pub fn find_topic(&self, handle: Handle) -> Option<Topic> {
         self.topics.get(handle as usize).copied()
     }

@@ -144,8 +144,8 @@ pub(super) struct WorkTable<T> {
     window: Window,
     path_windows: BTreeMap<Path, Window>,
     requests: BTreeMap<RequestKey, Request<T>>,
-    /// A refusal for overload pauses its connection for some priorities.
-    pauses: BTreeMap<(ConnectionId, Priority), Time>,
+    /// A refusal for overload pauses its path for some priorities.
+    pauses: BTreeMap<(Path, Priority), Time>,
     /// Those of the latest requests.
     recent_connections: VecDeque<ConnectionId>,
     /// Items whose requests are unlikely to be answered soon.
@@ -272,7 +272,8 @@ impl<T: Clone> WorkTable<T> {
         let is_blocking = |request: &Request<T>| {
             request.path == path && request.priority <= priority && request.is_late()
         };
-        !self.pauses.contains_key(&(path.connection, priority))
+        let paths = [path, Path::to_relay(path.connection, path.relay)];
+        !paths.iter().any(|path| self.pauses.contains_key(&(*path, priority)))
             && !self.iter_on(path.connection).any(is_blocking)
     }
 
@@ -464,10 +465,13 @@ impl<T: Clone> WorkTable<T> {
     }
 
     /// Reacts to a refusal of `request` for overload, from its priority down to `last_priority`.
+    /// Only a refusal that no other relay can have caused pauses the whole connection.
     pub fn pause(&mut self, request: &Request<T>, last_priority: Priority, end_time: Time) {
-        self.window.record_congestion(request.snapshots[0]);
+        if request.path.holder == request.path.relay {
+            self.window.record_congestion(request.snapshots[0]);
+        }
         for priority in request.priority..=last_priority {
-            self.pauses.insert((request.path.connection, priority), end_time);
+            self.pauses.insert((request.path, priority), end_time);
         }
     }
 
@@ -479,7 +483,7 @@ impl<T: Clone> WorkTable<T> {
         }
         self.release_requests(|request| !is_open(request.path.connection));
         self.requests.retain(|(connection, _), _| is_open(*connection));
-        self.pauses.retain(|(connection, _), _| is_open(*connection));
+        self.pauses.retain(|(path, _), _| is_open(path.connection));
         self.path_windows.retain(|path, _| is_open(path.connection));
         if self.path_windows.is_empty() {
             let Limits { min_window, initial_window, max_window, .. } = self.limits;

@@ -13,4 +13,5 @@ mod overload;
 mod publishing;
 mod reconnect;
 mod replica;
+mod sealing;
 mod world;

@@ -9,7 +9,7 @@ use hoska_device::replica::TopicMode;
 use hoska_device::sync::{Client, ConnectionId, Connectivity, Time, Transport};
 use hoska_relay::storage::MemoryStorage;
 use hoska_relay::{Action, Connection, Limits, OutputState, Relay, RelayOptions, Topology};
-use hoska_wire::frame::{DeviceFrame, RelayFrame};
+use hoska_wire::frame::{DeviceFrame, Refusal, RelayFrame, to_relay_prefix};
 use hoska_wire::network::NETWORK_FORMAT_VERSION;
 use hoska_wire::placement::{get_partition, rank_relays};
 use hoska_wire::query::{Answer, Query};
@@ -121,6 +121,8 @@ pub struct World {
     pub traffic: Traffic,
     /// How long busy edges hold back each query that is not a comparison.
     pub page_delay: Duration,
+    /// Refuses every comparison that another relay forwards, for five seconds.
+    pub overloaded_holder: Option<usize>,
     /// What new devices start with.
     network: Network,
     operator_key: SigningKey,
@@ -156,6 +158,7 @@ impl World {
             relays: Vec::new(),
             traffic: BTreeMap::new(),
             page_delay: Duration::ZERO,
+            overloaded_holder: None,
             network,
             operator_key,
             directory,
@@ -460,6 +463,15 @@ impl World {
                     codec::write_frame(&frame, &mut bytes);
                     let event = Event::Bytes(Endpoint::Relay(relay, accepted), bytes);
                     self.schedule(self.now + self.page_delay, event);
+                } else if let DeviceFrame::Compare { request_id, holder, .. } = frame
+                    && let Some(overloaded) = self.overloaded_holder.filter(|it| *it != relay)
+                    && holder == to_relay_prefix(&self.relays[overloaded].key.public_key())
+                {
+                    let refusal = Refusal::Overloaded { retry_after_ms: 5000 };
+                    let mut bytes = Vec::new();
+                    codec::write_frame(&RelayFrame::Refused { request_id, refusal }, &mut bytes);
+                    count_traffic(&mut self.traffic, "Overloaded", bytes.len());
+                    self.transmit(index, Endpoint::Device(index, connection), &bytes, self.now);
                 } else if !(self.relays[relay].ignore)(&frame) {
                     codec::write_frame(&frame, &mut output);
                 }

@@ -62,3 +62,20 @@ fn relay_that_strips_the_wrap_of_the_key_above_a_removal_causes_no_leak() {
         check_drafts_use_the_new_key(&mut run, step);
     }
 }
+
+#[test]
+fn edge_that_strips_wraps_hides_no_key_from_a_connected_device() {
+    for (seed, relay) in (0..6).zip((0..RELAY_COUNT).cycle()) {
+        for reader in SENDERS {
+            let mut run = start_run(seed, relay);
+            // No other member may answer a request for the key.
+            run.set_offline(&Vec::from_iter((1..8).filter(|device| *device != reader)), true);
+            run.apply(Step::SetMisbehavior(Some(Misbehavior::StripWraps)));
+            run.rotate(0);
+            let message = run.send_sealed(0);
+            run.wait(200);
+            run.set_offline(&[0], true);
+            run.wait_until(|run| run.is_applied(reader, message));
+        }
+    }
+}

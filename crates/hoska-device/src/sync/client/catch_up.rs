@@ -61,7 +61,7 @@ impl Client {
                     self.confirmations.record_round(replica, key, is_confirmed, timeout, now);
                     if class == Class::Control {
                         let (key, timeout) =
-                            ((topic, path), timeout + self.estimate_subscription_time());
+                            ((topic, path), timeout + self.estimate_subscription_time(now));
                         self.freshness.record_round(replica, key, confirmation_time, timeout, now);
                     }
                 }

@@ -185,7 +185,9 @@ impl Client {
         if let Err(error) = self.publisher.commit_reports(replica, is_receiving, now) {
             self.record_store_error(&error);
         }
-        let is_work_waiting = self.reconciler.is_saturated() || self.publisher.is_saturated();
+        let is_work_waiting = self.reconciler.is_saturated()
+            || self.publisher.is_saturated()
+            || self.freshness.is_delayed(now);
         self.links.update_demand(self.subscriptions.iter_subscribed(), is_work_waiting, now);
         self.advance_waits(now);
     }

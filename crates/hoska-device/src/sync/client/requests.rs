@@ -1,10 +1,11 @@
 //! Requests what held events wait for.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use hoska_group::RequestKind;
 use hoska_wire::frame::DeviceFrame;
-use hoska_wire::{Class, EventId};
+use hoska_wire::{Class, EventId, Topic};
 use rand::RngExt;
 
 use super::Client;
@@ -33,7 +34,9 @@ impl Client {
             return Ok(());
         };
         if self.unreported_time >= delay {
+            let mut topics_lacking_keys = BTreeSet::new();
             for request in replica.poll_requests(self.unreported_time)? {
+                topics_lacking_keys.extend(find_repeated_key_request(&request));
                 if !self.is_premature(&request)
                     && let Some(request) = self.remove_unanswered_ids(request)
                 {
@@ -41,6 +44,9 @@ impl Client {
                 }
             }
             self.unreported_time = Duration::ZERO;
+            for topic in topics_lacking_keys {
+                self.reconciler.request_wraps(replica, topic)?;
+            }
         }
         let delay = get_poll_delay(replica);
         self.request_time = delay.map(|delay| now + delay.saturating_sub(self.unreported_time));
@@ -104,6 +110,13 @@ impl Client {
     pub(super) fn is_responsive(&self, connection: ConnectionId, now: Time) -> bool {
         self.links.get(connection).is_some_and(|link| link.is_responsive(now))
     }
+}
+
+/// Returns the topic of a request for keys that a fetch has not opened.
+fn find_repeated_key_request(request: &Request) -> Option<Topic> {
+    let Request::Broadcast { topic, payload } = request else { return None };
+    let request = hoska_group::Request::decode(payload).ok()?;
+    (request.kind == RequestKind::Keys && request.attempt > 0).then_some(*topic)
 }
 
 fn get_poll_delay(replica: &impl Replica) -> Option<Duration> {

@@ -5,9 +5,10 @@ use hoska_wire::frame::SubscriptionMode;
 use super::Client;
 use crate::Error;
 use crate::replica::Replica;
-use crate::sync::Time;
 use crate::sync::reconciler::SYNCED_CLASSES;
 use crate::sync::session::Session;
+use crate::sync::subscriptions::InterestChange;
+use crate::sync::{ConnectionId, Time};
 
 impl Client {
     pub(super) fn collect_changes(&mut self, replica: &mut impl Replica) {
@@ -80,20 +81,45 @@ impl Client {
         let routes = self.links.list_routes(|id| self.publisher.is_backed_up(id), now);
         self.sessions.retain(|id, _| routes.iter().any(|route| route.connection == *id));
         self.reconciler.set_routes(&routes, self.get_request_delay(), now);
+        let mut new_roles = Vec::new();
         for connection in routes.iter().map(|route| route.connection) {
             let is_edge = Some(connection) == edge;
             let mode = if is_edge { SubscriptionMode::Deliver } else { SubscriptionMode::Audit };
-            if self.sessions.get(&connection).is_some_and(|session| session.mode == mode) {
-                continue;
+            if self.sessions.get(&connection).is_none_or(|session| session.mode != mode) {
+                self.sessions.entry(connection).or_insert_with(|| Session::new(mode)).mode = mode;
+                self.streams.cancel_checks(|_, other| other == connection);
+                new_roles.push((connection, mode));
             }
-            self.sessions.entry(connection).or_insert_with(|| Session::new(mode)).mode = mode;
-            let frames =
-                self.subscriptions.build_frames(&self.subscriptions.list_as_changes(), mode);
+        }
+        if new_roles.is_empty() {
+            return;
+        }
+        // The comparisons that drafts wait for precede the other subscriptions, which take seconds on 2G.
+        let (preferred, others): (Vec<_>, Vec<_>) =
+            self.subscriptions.list_as_changes().into_iter().partition(|(_, new)| {
+                new.as_ref().is_some_and(|new| self.reconciler.is_preferred(new.topic))
+            });
+        if !preferred.is_empty() {
+            self.subscribe_topics(&new_roles, &preferred);
+            let sink = &mut (&mut self.links, &self.subscriptions, &self.sessions);
+            if let Err(error) = self.reconciler.start_preferred_rounds(replica, sink, now) {
+                self.restart_downloads(replica, &error, now);
+            }
+        }
+        self.subscribe_topics(&new_roles, &others);
+    }
+
+    fn subscribe_topics(
+        &mut self,
+        roles: &[(ConnectionId, SubscriptionMode)],
+        changes: &[InterestChange],
+    ) {
+        for &(connection, mode) in roles {
+            let frames = self.subscriptions.build_frames(changes, mode);
             frames.iter().for_each(|frame| self.links.send(connection, frame));
-            for topic in self.subscriptions.list_topics() {
-                self.restart_stream(connection, topic);
+            for interest in changes.iter().filter_map(|(_, new)| new.as_ref()) {
+                self.restart_stream(connection, interest.topic);
             }
-            self.streams.cancel_checks(|_, other| other == connection);
         }
     }
 }

@@ -101,16 +101,20 @@ impl Links {
         self.subscribed.iter().skip(1).copied()
     }
 
-    /// Iterates over the subscribed connections that have been welcomed and are late with a frame.
-    pub fn iter_silent(&self, now: Time) -> impl Iterator<Item = ConnectionId> {
-        self.iter_subscribed()
-            .filter(move |(_, link)| link.phase == Phase::Welcomed && !link.is_responsive(now))
-            .map(|(connection, _)| connection)
+    /// Iterates over the subscribed connections whose relays owe no frame that was due by `time`.
+    pub fn iter_answering(&self, time: Time) -> impl Iterator<Item = ConnectionId> {
+        let links = self.iter_subscribed().filter(move |(_, link)| link.is_answering(time));
+        links.map(|(connection, _)| connection)
     }
 
-    /// Counts the subscribed connections whose round trip suggests 2G.
-    pub fn count_slow_connections(&self) -> u32 {
-        self.iter_subscribed().filter(|(_, link)| !link.is_fast()).count() as u32
+    /// Iterates over the start times of the subscribed connections whose round trip suggests 2G.
+    pub fn iter_slow_start_times(&self) -> impl Iterator<Item = Time> {
+        self.iter_subscribed().filter(|(_, link)| !link.is_fast()).map(|(_, link)| link.started_at)
+    }
+
+    /// Returns whether a relay has accepted a connection and not yet completed its handshake.
+    pub fn has_accepted_attempt(&self) -> bool {
+        self.links.values().any(|link| link.phase == Phase::Accepted)
     }
 
     /// Iterates over the edge and the auditors.

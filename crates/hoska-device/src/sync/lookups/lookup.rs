@@ -28,6 +28,8 @@ struct Read {
     relay: RelayId,
     /// The current holder is last.
     holders: Vec<RelayId>,
+    /// The first other relay that has refused for overload.
+    overloaded_holder: Option<RelayId>,
     /// The current holder's position.
     skip: u64,
     state: ReadState,
@@ -60,7 +62,10 @@ impl Lookup {
         for (&relay, &connection) in connections {
             if self.reads.values().all(|read| read.relay != relay) {
                 let state = ReadState::NeedsHolder;
-                self.reads.insert(connection, Read { relay, holders: Vec::new(), skip: 0, state });
+                self.reads.insert(
+                    connection,
+                    Read { relay, holders: Vec::new(), overloaded_holder: None, skip: 0, state },
+                );
             }
         }
     }
@@ -118,9 +123,21 @@ impl Lookup {
                     _ => ReadState::NeedsHolder,
                 }
             }
-            Response::Overloaded => ReadState::NeedsPage,
-            Response::Answer { .. } | Response::Refused => ReadState::NeedsHolder,
+            Response::Overloaded if read.is_relay_overloaded() => ReadState::NeedsPage,
+            // The holder is asked once more, after the others.
+            Response::Overloaded if read.overloaded_holder.is_none() => {
+                read.overloaded_holder = read.holders.pop();
+                ReadState::NeedsHolder
+            }
+            Response::Answer { .. } | Response::Overloaded | Response::Refused => {
+                ReadState::NeedsHolder
+            }
         };
+    }
+
+    /// Returns whether a refusal of the query in flight would be due to the relay of `connection`.
+    pub fn is_relay_overloaded(&self, connection: ConnectionId) -> bool {
+        self.reads.get(&connection).is_some_and(Read::is_relay_overloaded)
     }
 
     pub fn count_ended_reads(&self) -> usize {
@@ -166,12 +183,26 @@ impl Lookup {
             .filter(|(_, holder)| !link.unreachable_relays.contains(holder))
             .take(HOME_COUNT)
             .filter(|(_, holder)| !read.holders.contains(holder))
-            .min_by_key(|(rank, id)| (*rank >= HOME_COUNT, is_shared(id), *id != read.relay));
+            .min_by_key(|(rank, id)| {
+                (
+                    Some(*id) == read.overloaded_holder,
+                    *rank >= HOME_COUNT,
+                    is_shared(id),
+                    *id != read.relay,
+                )
+            });
         best.map(|(_, holder)| holder)
     }
 }
 
 impl Read {
+    /// One faulty holder can cause neither the relay's own refusal nor that of a second holder.
+    fn is_relay_overloaded(&self) -> bool {
+        self.holders.last().is_some_and(|holder| {
+            *holder == self.relay || self.overloaded_holder.is_some_and(|first| first != *holder)
+        })
+    }
+
     fn has_ended(&self) -> bool {
         matches!(self.state, ReadState::Complete | ReadState::Exhausted)
     }

@@ -97,7 +97,11 @@ impl Lookups {
                 Response::Answer { answer, is_complete }
             }
             RelayFrame::Refused { refusal: Refusal::Overloaded { retry_after_ms }, .. } => {
-                route.paused_until = Some(now + draw_retry_delay(retry_after_ms, &mut self.rng));
+                let lookup = self.running.get(&user);
+                if lookup.is_some_and(|lookup| lookup.is_relay_overloaded(connection)) {
+                    let delay = draw_retry_delay(retry_after_ms, &mut self.rng);
+                    route.paused_until = Some(now + delay);
+                }
                 Response::Overloaded
             }
             _ => Response::Refused,

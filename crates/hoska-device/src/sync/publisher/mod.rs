@@ -111,6 +111,10 @@ impl Publisher {
         self.table.is_active() && (has_backlog || self.table.has_active_batch(topic))
     }
 
+    pub fn has_active_batch(&self, topic: Topic) -> bool {
+        self.table.has_active_batch(topic)
+    }
+
     /// Returns whether a publish is overdue or refused, or has found no path with room.
     pub fn is_saturated(&self) -> bool {
         self.cursors.iter().any(|cursor| cursor.has_more)

@@ -66,8 +66,10 @@ impl Reconciler {
     fn must_wait(&self, task: &Task) -> bool {
         let own = task.round.zip(self.find_round(task.topic, task.round));
         own.is_some_and(|((class, path), own)| {
+            // Drafts wait for two rounds, so the lists of one slow path must not delay the others.
+            let is_awaited = class == Class::Control && self.is_preferred(task.topic);
             self.iter_pending(task.topic, class).any(|other| {
-                let is_ahead = other.has_differences() && !own.has_differences();
+                let is_ahead = !is_awaited && other.has_differences() && !own.has_differences();
                 other.path != path && (is_ahead || other.is_downloading())
             })
         })

@@ -1,13 +1,15 @@
-//! Repeats the rounds of control events whose outcomes are too old to seal on.
+//! Repeats the rounds of control events whose outcomes are too old to seal on, or precede a key
+//! that the device cannot open.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use hoska_wire::{Class, Topic};
 
-use super::Reconciler;
-use crate::replica::SyncTime;
-use crate::sync::ConnectionId;
+use super::{QuerySink, Reconciler};
+use crate::Error;
+use crate::replica::{Replica, SyncTime};
 use crate::sync::path::Path;
+use crate::sync::{ConnectionId, Time};
 
 impl Reconciler {
     /// Forgets the ended rounds that started before `min_time`, so that new ones replace them.
@@ -17,6 +19,39 @@ impl Reconciler {
         if state.is_some_and(|state| state[Class::Control].plan.discard_outcomes(min_time)) {
             self.wake_topic(topic);
         }
+    }
+
+    /// Repeats the finished rounds that have not asked their holders for every unopened key. Any copy
+    /// satisfies a plain fetch, so one relay could answer each with a copy that lacks the wrap.
+    pub fn request_wraps(&mut self, replica: &mut impl Replica, topic: Topic) -> Result<(), Error> {
+        let Some(state) = self.topics.get_mut(&topic) else { return Ok(()) };
+        let (ids, control) = (replica.list_unopened_keys(topic)?, &mut state[Class::Control]);
+        let lacks_request = |path: &Path| {
+            let fetched_keys = control.fetched_keys.get(path);
+            ids.iter().any(|id| !fetched_keys.is_some_and(|keys| keys.contains(id)))
+        };
+        let paths = control.plan.iter_start_times().map(|(path, _)| path).filter(lacks_request);
+        let connections = BTreeSet::from_iter(paths.map(|path| path.connection));
+        if !connections.is_empty() {
+            control.plan.invalidate(|connection| connections.contains(&connection));
+            self.wake_topic(topic);
+        }
+        Ok(())
+    }
+
+    /// Returns whether drafts wait for the control events of `topic`.
+    pub fn is_preferred(&self, topic: Topic) -> bool {
+        self.preferred_topics.contains(&topic)
+    }
+
+    /// Starts the due rounds of those topics alone. They upload nothing.
+    pub fn start_preferred_rounds(
+        &mut self,
+        replica: &mut impl Replica,
+        sink: &mut impl QuerySink,
+        now: Time,
+    ) -> Result<(), Error> {
+        self.start_rounds(replica, sink, &|_| true, 0, now)
     }
 
     /// Compares the control events of `topics` on all paths at once.

@@ -276,23 +276,22 @@ impl Reconciler {
         let Some(Round { requested_keys, .. }) = round else { return Ok(()) };
         if class == Class::Control && is_downloaded {
             let unopened_keys = BTreeSet::from_iter(replica.list_unopened_keys(topic)?);
-            let new_keys = unopened_keys.difference(fetched_keys.entry(path).or_default());
-            let ids = new_keys
-                .filter(|id| requested_keys.len() < MAX_LISTED_IDS && requested_keys.insert(**id));
-            let ids = Vec::from_iter(ids.map(EventId::to_short));
+            let fetched_keys = fetched_keys.entry(path).or_default();
+            // A key that has opened can reveal further ones. Forged keys open nothing, so they cannot
+            // prolong the round.
+            let has_progress =
+                requested_keys.is_empty() || !requested_keys.is_subset(&unopened_keys);
+            fetched_keys.append(requested_keys);
+            fetched_keys.retain(|id| unopened_keys.contains(id));
+            requested_keys.extend(unopened_keys.difference(fetched_keys).filter(|_| has_progress));
+            let ids = Vec::from_iter(requested_keys.iter().map(EventId::to_short));
             if !ids.is_empty() {
-                let work = Work::FetchWraps(ids);
-                self.enqueue_task(Task {
-                    id: 0,
-                    topic,
-                    wrap_hint,
-                    round: Some(key),
-                    rank: 0,
-                    work,
-                });
+                for ids in ids.chunks(MAX_LISTED_IDS) {
+                    let (round, work) = (Some(key), Work::FetchWraps(ids.to_vec()));
+                    self.enqueue_task(Task { id: 0, topic, wrap_hint, round, rank: 0, work });
+                }
                 return Ok(());
             }
-            fetched_keys.insert(path, unopened_keys);
         }
         let Some(mut round) = state[class].rounds.remove(&path) else { return Ok(()) };
         if !round.is_exact
@@ -322,6 +321,10 @@ impl Reconciler {
             self.unsettled.remove(&(topic, class));
         }
         self.reports.push(Report::Finished { topic, class, path, confirmation_time });
+        // A missing secret shows only once a message waits for it.
+        if class != Class::Control && round.has_differences() {
+            self.request_wraps(replica, topic)?;
+        }
         Ok(())
     }
 

@@ -37,7 +37,7 @@ pub(super) struct Round {
     pub first_current_id: TaskId,
     /// Other paths that have failed to supply a page.
     pub excluded_paths: Vec<Path>,
-    /// The key events whose wraps it has requested.
+    /// The key events whose wraps it is fetching.
     pub requested_keys: BTreeSet<EventId>,
     /// The pages of reads that have brought nothing new.
     pub known_page_count: u32,

@@ -1,0 +1,186 @@
+//! When a device may seal: never while it lacks a control event that was saved before a gap, or more
+//! than ten seconds ago.
+
+use std::time::Duration;
+
+use hoska_device::replica::{MAX_SYNC_AGE, Replica, TopicMode};
+use hoska_wire::Topic;
+use hoska_wire::frame::DeviceFrame;
+
+use crate::faulty_relays::omit_live_events;
+use crate::history::History;
+use crate::world::{LinkProfile, PROMISE, World};
+
+/// Applies the engine's rule.
+fn can_seal(world: &World, device: usize, topic: Topic) -> bool {
+    let replica = &world.devices[device].replica;
+    [topic, replica.get_inbox()].iter().all(|topic| {
+        replica.synced_topics.contains(topic)
+            && replica.sync_times.get(topic).is_some_and(|time| world.now <= *time + MAX_SYNC_AGE)
+    })
+}
+
+/// Adds a draft, and returns the time until it is sealed.
+fn seal_draft(world: &mut World, device: usize, topic: Topic, timeout: Duration) -> Duration {
+    world.get_replica(device).groups_with_drafts.insert(topic);
+    let elapsed = world.run_until(timeout, |world| can_seal(world, device, topic));
+    world.get_replica(device).groups_with_drafts.remove(&topic);
+    elapsed
+}
+
+/// Adds a device that follows its inbox, has `history`, and is in `group_count` other groups.
+fn add_author(
+    world: &mut World,
+    profile: LinkProfile,
+    history: &History,
+    group_count: u64,
+) -> usize {
+    let mut topics = Vec::from_iter((0..group_count).map(|seed| History::new(100 + seed, 0).topic));
+    topics.push(history.topic);
+    let device = world.add_device(profile, &topics);
+    let replica = world.get_replica(device);
+    replica.set_topic(replica.get_inbox(), TopicMode::Subscribed);
+    replica.store_events(&history.events);
+    device
+}
+
+/// Saves a new control event.
+fn save_removal(world: &mut World, admin: usize, history: &mut History) {
+    history.rotate_key();
+    world.get_replica(admin).queue_uploads(&history.events[history.events.len() - 1..]);
+    world.wait_until_saved(admin, PROMISE);
+}
+
+fn start_world(profile: LinkProfile, group_count: u64) -> (World, History, [usize; 2]) {
+    let (mut world, history) = (World::new(3), History::new(1, 10));
+    let admin = world.add_sender(&history);
+    let author = add_author(&mut world, profile, &history, group_count);
+    world.run_for(6 * PROMISE);
+    (world, history, [admin, author])
+}
+
+#[test]
+fn first_draft_of_an_idle_device_costs_one_round_trip() {
+    for profile in [LinkProfile::REFERENCE, LinkProfile::SLOW] {
+        let (mut world, history, [_, author]) = start_world(profile, 0);
+        assert!(!can_seal(&world, author, history.topic));
+        let before = world.get_connectivity(author);
+        let elapsed = seal_draft(&mut world, author, history.topic, PROMISE);
+        let after = world.get_connectivity(author);
+        let lengths =
+            [after.sent_bytes - before.sent_bytes, after.received_bytes - before.received_bytes];
+        println!("{profile:?}: {elapsed:?}, bytes up and down: {lengths:?}");
+        assert!(elapsed < 2 * profile.round_trip, "{elapsed:?}");
+    }
+}
+
+#[test]
+fn connection_that_resumes_is_compared_before_a_draft_is_sealed() {
+    for stall_seconds in 3..20 {
+        let (mut world, mut history, [admin, author]) = start_world(LinkProfile::SLOW, 0);
+        seal_draft(&mut world, author, history.topic, PROMISE);
+        let stall = Duration::from_secs(stall_seconds);
+        let end_time = world.now + stall;
+        world.stall_link(author, stall);
+        world.get_replica(admin).queue_uploads(&history.add_messages(20));
+        world.run_for(Duration::from_secs(2));
+        save_removal(&mut world, admin, &mut history);
+        world.run_for(end_time - world.now);
+        let elapsed = seal_draft(&mut world, author, history.topic, PROMISE);
+        println!("{stall:?}: {elapsed:?}");
+        let removal = &history.events[history.events.len() - 1..];
+        assert!(world.devices[author].replica.has_events(removal), "{stall:?}");
+    }
+}
+
+#[test]
+fn removal_that_no_live_stream_has_named_binds_after_ten_seconds() {
+    for is_low_power in [false, true] {
+        let (mut world, mut history, [admin, author]) = start_world(LinkProfile::REFERENCE, 0);
+        world.set_low_power(author, is_low_power);
+        world.relays.iter_mut().for_each(omit_live_events);
+        seal_draft(&mut world, author, history.topic, PROMISE);
+        save_removal(&mut world, admin, &mut history);
+        world.run_for(PROMISE);
+        seal_draft(&mut world, author, history.topic, PROMISE);
+        assert!(world.devices[author].replica.has_events(&history.events));
+    }
+}
+
+#[test]
+fn relay_that_answers_only_heartbeats_is_waited_for_until_its_timeout() {
+    let (mut world, history) = (World::new(2), History::new(1, 10));
+    world.add_sender(&history);
+    world.relays[1].ignore =
+        |frame| matches!(frame, DeviceFrame::Query { .. } | DeviceFrame::Compare { .. });
+    let author = add_author(&mut world, LinkProfile::REFERENCE, &history, 0);
+    let elapsed = seal_draft(&mut world, author, history.topic, 4 * PROMISE);
+    assert!(elapsed >= 3 * PROMISE, "{elapsed:?}");
+    world.run_for(2 * PROMISE);
+    seal_draft(&mut world, author, history.topic, Duration::from_secs(1));
+}
+
+#[test]
+fn side_of_a_partition_seals_once_every_path_has_answered() {
+    let (mut world, history, [_, author]) = start_world(LinkProfile::REFERENCE, 0);
+    let edge = world.find_edge(author);
+    (0..3).for_each(|relay| world.relays[relay].is_silent = relay != edge);
+    let first = seal_draft(&mut world, author, history.topic, PROMISE);
+    world.run_for(3 * PROMISE);
+    let later = seal_draft(&mut world, author, history.topic, Duration::from_secs(1));
+    println!("first draft: {first:?}, later ones: {later:?}");
+}
+
+#[test]
+fn silent_edge_delays_a_draft_by_seconds_with_many_groups_on_2g() {
+    let (mut world, history, [_, author]) = start_world(LinkProfile::SLOW, 400);
+    let edge = world.find_edge(author);
+    world.relays[edge].is_silent = true;
+    let elapsed = seal_draft(&mut world, author, history.topic, 3 * PROMISE);
+    println!("{elapsed:?}");
+    assert!(elapsed < Duration::from_secs(8), "{elapsed:?}");
+}
+
+#[test]
+fn peers_stand_in_only_after_relays_were_unreachable_for_a_while() {
+    let (mut world, _, [_, author]) = start_world(LinkProfile::SLOW, 300);
+    let is_unreachable = |world: &World| world.devices[author].replica.are_relays_unreachable;
+    assert!(!is_unreachable(&world));
+    world.relays.iter_mut().for_each(|relay| relay.is_silent = true);
+    world.run_until(PROMISE, |world| world.devices[author].replica.synced_topics.is_empty());
+    assert_eq!(world.run_until(PROMISE, is_unreachable).as_secs_f64().round(), 6.0);
+    world.relays.iter_mut().for_each(|relay| relay.is_silent = false);
+    world.run_until(PROMISE, |world| !is_unreachable(world));
+}
+
+#[test]
+fn peers_do_not_stand_in_while_a_late_handshake_advances() {
+    let (mut world, history) = (World::new(3), History::new(1, 10));
+    for relay in &mut world.relays {
+        (relay.is_silent, relay.handshake_cost) = (true, Duration::from_secs(3));
+    }
+    let author = add_author(&mut world, LinkProfile::REFERENCE, &history, 0);
+    world.run_for(Duration::from_secs(4));
+    world.relays.iter_mut().for_each(|relay| relay.is_silent = false);
+    world.run_until(PROMISE, |world| {
+        assert!(!world.devices[author].replica.are_relays_unreachable);
+        world.get_connectivity(author).edge.is_some()
+    });
+}
+
+#[test]
+fn overloaded_holder_pauses_no_other_path() {
+    let mut world = World::new(8);
+    let histories = Vec::from_iter((1..=20).map(|seed| History::new(seed, 20)));
+    histories.iter().for_each(|history| _ = world.add_sender(history));
+    let topics = Vec::from_iter(histories.iter().map(|history| history.topic));
+    let device = world.add_device(LinkProfile::REFERENCE, &topics);
+    world.overloaded_holder = Some(world.rank_holders(topics[0])[0]);
+    world.traffic.clear();
+    let elapsed = world.run_until(3 * PROMISE, |world| {
+        let replica = &world.devices[device].replica;
+        topics.iter().all(|topic| replica.confirmed_topics.contains(topic))
+    });
+    assert!(world.traffic.contains_key("Overloaded"));
+    assert!(elapsed < Duration::from_secs(4), "{elapsed:?}");
+}
