@@ -8,6 +8,7 @@ use std::time::Duration;
 use bytes::Bytes;
 pub use hoska_gate::MissingCursor;
 use hoska_group::{RevocationInbox, UserId, UserLog};
+use hoska_wire::expiry::{ExpiredEpoch, Tombstone};
 use hoska_wire::frame::Refusal;
 use hoska_wire::{
     Class, Digest, Envelope, Epoch, EventId, Network, RelayId, ShortId, SignedDirectory, Topic,
@@ -15,6 +16,9 @@ use hoska_wire::{
 };
 
 use crate::Error;
+
+/// The most tombstones of one topic that a device downloads and stores. Beyond them it relies on counts.
+pub(crate) const MAX_TOMBSTONE_COUNT: u64 = 1 << 20;
 
 /// A reading of [`Replica::read_clock`].
 pub type SyncTime = Duration;
@@ -166,6 +170,21 @@ pub trait Replica {
 
     /// Records how many messages each epoch had when a relay deleted them.
     fn record_expired(&mut self, topic: Topic, counts: &[(Epoch, u32)]) -> Result<(), Error>;
+
+    /// Returns those of `epochs` whose tombstones the device has yet to list.
+    fn filter_unlisted_epochs(
+        &mut self,
+        topic: Topic,
+        epochs: &[ExpiredEpoch],
+    ) -> Result<Vec<ExpiredEpoch>, Error>;
+
+    /// Stores a `page` of tombstones, which completes those of `listed_epochs`.
+    fn record_tombstones(
+        &mut self,
+        topic: Topic,
+        page: &[Tombstone],
+        listed_epochs: &[ExpiredEpoch],
+    ) -> Result<(), Error>;
 
     /// Records whether the topic's control events have been downloaded and are followed. It is false
     /// when the engine opens.

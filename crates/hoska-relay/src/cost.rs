@@ -21,7 +21,10 @@ pub(crate) fn get_query_cost(query: &Query) -> usize {
         Query::Read { max_bytes, .. } | Query::Fetch { max_bytes, .. } => {
             COST_PER_READ + max_bytes.min(MAX_PAGE_BYTES) as usize
         }
-        Query::Compare(_) | Query::List { .. } | Query::ListExpired { .. } => COST_PER_READ,
+        Query::Compare(_)
+        | Query::List { .. }
+        | Query::ListExpired { .. }
+        | Query::ListTombstones(_) => COST_PER_READ,
     }
 }
 
@@ -29,6 +32,9 @@ pub(crate) fn get_query_cost(query: &Query) -> usize {
 pub(crate) fn get_pull_cost(request: &PullRequest) -> usize {
     match request {
         PullRequest::Events(_) => MAX_PAGE_BYTES as usize,
-        PullRequest::Buckets(_) | PullRequest::Ids(..) => COST_PER_READ,
+        PullRequest::Buckets(_)
+        | PullRequest::Ids(..)
+        | PullRequest::ExpiredEpochs(_)
+        | PullRequest::Tombstones(_) => COST_PER_READ,
     }
 }

@@ -2,6 +2,7 @@
 
 use bytes::Bytes;
 use hoska_wire::directory_transfer::DirectoryPage;
+use hoska_wire::expiry::{ExpiredEpoch, Tombstone, TombstoneRange};
 use hoska_wire::frame::{EnvelopeBatch, Receipt, Refusal};
 use hoska_wire::placement::Partition;
 use hoska_wire::query::{Answer, Query};
@@ -194,6 +195,8 @@ pub(crate) struct OfferItem {
     pub fingerprint: Fingerprint,
     /// In a scan, the epoch below which the topic's messages have expired. Otherwise 0.
     pub horizon: Epoch,
+    /// For a whole topic in which anything has expired, the fingerprint of its tombstones.
+    pub tombstones: Option<Fingerprint>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -204,6 +207,9 @@ pub(crate) enum PullRequest {
     Ids(Listing, ExpiryFilter),
     /// Envelopes with all their wraps.
     Events(Vec<EventId>),
+    /// The expired epochs from this one on.
+    ExpiredEpochs(Epoch),
+    Tombstones(TombstoneRange),
 }
 
 impl PullRequest {
@@ -218,6 +224,8 @@ pub(crate) enum PullResponse {
     Buckets { buckets: Vec<(Bucket, Fingerprint)>, next: Option<Bucket> },
     Ids { ids: Vec<EventId>, next: Option<Listing> },
     Events { envelopes: EnvelopeBatch, searched_count: u32 },
+    ExpiredEpochs(Vec<ExpiredEpoch>),
+    Tombstones(Vec<Tombstone>),
 }
 
 /// Parses the events of a publish, which must belong to one topic.

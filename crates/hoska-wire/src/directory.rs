@@ -15,6 +15,10 @@ const FIELDS: [&str; 4] = ["format_version", "directory", "signature", "history"
 const SETTINGS_CONTEXT: &str = "hoska v2 directory settings";
 const DIRECTORY_CONTEXT: &str = "hoska v1 relay directory";
 
+/// The `retention_seconds` of a network that no longer limits retention. Unlike `None`, it tells
+/// devices that messages may have expired.
+pub const UNLIMITED_RETENTION_SECONDS: u32 = u32::MAX;
+
 /// A relay is identified by the key with which it authenticates connections and signs receipts.
 pub type RelayId = PublicKey;
 
@@ -40,7 +44,7 @@ pub struct Directory {
     pub relays: Vec<RelayEntry>,
     /// The public keys of revoked credentials.
     pub revoked_credentials: Vec<PublicKey>,
-    /// How long relays keep messages and attachments. With `None` they delete nothing.
+    /// How long relays keep messages and attachments. With `None` they have never deleted any.
     pub retention_seconds: Option<u32>,
     /// The earlier relays and retention periods, oldest first. [`SignedDirectory`] encodes them.
     #[serde(skip)]
@@ -71,7 +75,10 @@ impl Directory {
     }
 
     /// Returns the next version of this directory, with the changes that `next` has.
-    pub fn build_successor(&self, next: Self) -> Self {
+    pub fn build_successor(&self, mut next: Self) -> Self {
+        if self.retention_seconds.is_some() {
+            next.retention_seconds.get_or_insert(UNLIMITED_RETENTION_SECONDS);
+        }
         let mut history = self.history.clone();
         if self.version > 0 && !self.has_settings_of(&next) {
             history.push(PastSettings { version: self.version, hash: self.hash_settings() });

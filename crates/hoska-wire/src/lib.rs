@@ -8,6 +8,7 @@ pub mod digest;
 pub mod directory;
 pub mod directory_transfer;
 pub mod envelope;
+pub mod expiry;
 pub mod fragment;
 pub mod frame;
 mod front_coding;

@@ -4,12 +4,13 @@ use serde::{Deserialize, Serialize};
 
 use crate::digest::Fingerprint;
 use crate::envelope::{Class, Epoch};
+use crate::expiry::{ExpiredEpoch, Tombstone, TombstoneRange};
 use crate::front_coding::EnvelopeBatch;
 use crate::id::ShortId;
 
 /// The most ranges in one [`Query::Compare`].
 pub const MAX_COMPARE_RANGES: usize = 256;
-/// The most IDs in one [`Query::Fetch`], [`Answer::List`] or [`Answer::ListExpired`].
+/// The most IDs in one [`Query::Fetch`], and the most entries in the answer to a list.
 pub const MAX_LISTED_IDS: usize = 4096;
 /// The largest `max_bytes` that a holder honors. A page always has room for one envelope.
 pub const MAX_PAGE_BYTES: u32 = 512 << 10;
@@ -62,6 +63,8 @@ pub enum Query {
         /// The lowest epoch to list.
         first: Epoch,
     },
+    /// Lists the events that have expired.
+    ListTombstones(TombstoneRange),
 }
 
 /// How a holder's events in one range differ from the requester's.
@@ -114,6 +117,8 @@ pub enum Answer {
         /// The number of IDs that were looked up before the page was full.
         searched_count: u32,
     },
-    /// Up to [`MAX_LISTED_IDS`] ascending epochs, each with the number of messages that it had.
-    ListExpired(Vec<(Epoch, u32)>),
+    /// Up to [`MAX_LISTED_IDS`] ascending epochs.
+    ListExpired(Vec<ExpiredEpoch>),
+    /// Up to [`MAX_LISTED_IDS`] ascending tombstones; fewer at the end of the range.
+    ListTombstones(Vec<Tombstone>),
 }

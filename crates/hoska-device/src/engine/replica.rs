@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use hoska_gate::{MissingCursor, Outcome, State};
 use hoska_group::{RecoveryInbox, RevocationInbox, UserLog};
+use hoska_wire::expiry::{ExpiredEpoch, Tombstone};
 use hoska_wire::{
     Class, Digest, Envelope, Epoch, EventId, Network, ShortId, SignedDirectory, Topic,
 };
@@ -58,6 +59,24 @@ impl Replica for Engine {
                 transaction.gate.query_optional(query, [topic.0], |row| row.get(0))?;
             Ok(first_epoch.unwrap_or(Epoch::MAX))
         })
+    }
+
+    fn filter_unlisted_epochs(
+        &mut self,
+        topic: Topic,
+        epochs: &[ExpiredEpoch],
+    ) -> Result<Vec<ExpiredEpoch>, Error> {
+        let epochs = if self.has_retention() { epochs } else { &[] };
+        self.transact(|transaction| transaction.filter_unlisted_epochs(topic, epochs))
+    }
+
+    fn record_tombstones(
+        &mut self,
+        topic: Topic,
+        page: &[Tombstone],
+        listed_epochs: &[ExpiredEpoch],
+    ) -> Result<(), Error> {
+        self.transact(|transaction| transaction.record_tombstones(topic, page, listed_epochs))
     }
 
     fn record_expired(&mut self, topic: Topic, counts: &[(Epoch, u32)]) -> Result<(), Error> {

@@ -10,6 +10,7 @@ use hoska_device::replica::{
 };
 use hoska_device::sync::Time;
 use hoska_group::{RevocationInbox, UserLog};
+use hoska_wire::expiry::{ExpiredEpoch, Tombstone};
 use hoska_wire::frame::Refusal;
 use hoska_wire::{
     Class, Digest, Envelope, Epoch, EventId, Network, ShortId, SignedDirectory, Topic, WrapHint,
@@ -183,6 +184,23 @@ impl Replica for MemoryReplica {
 
     fn get_first_imported_epoch(&mut self, _topic: Topic) -> Result<Epoch, Error> {
         Ok(0)
+    }
+
+    fn filter_unlisted_epochs(
+        &mut self,
+        _topic: Topic,
+        epochs: &[ExpiredEpoch],
+    ) -> Result<Vec<ExpiredEpoch>, Error> {
+        Ok(epochs.to_vec())
+    }
+
+    fn record_tombstones(
+        &mut self,
+        _topic: Topic,
+        _page: &[Tombstone],
+        _listed_epochs: &[ExpiredEpoch],
+    ) -> Result<(), Error> {
+        Ok(())
     }
 
     fn record_expired(&mut self, _topic: Topic, _counts: &[(Epoch, u32)]) -> Result<(), Error> {

@@ -62,8 +62,16 @@ impl Holder {
             if item.horizon > 0 {
                 self.writer.add_horizon_claim(&item.topic, peer.id, item.horizon)?;
             }
-            let digest = self.writer.store().get_digest(item.topic, item.bucket)?;
-            if digest.to_fingerprint() != item.fingerprint {
+            let store = self.writer.store();
+            let has_other_expiries = match item.tombstones {
+                Some(tombstones) => {
+                    tombstones != store.get_tombstone_fingerprint(&item.topic, None)?
+                        || item.horizon > store.get_horizon(&item.topic)?
+                }
+                None => false,
+            };
+            let digest = store.get_digest(item.topic, item.bucket)?;
+            if has_other_expiries || digest.to_fingerprint() != item.fingerprint {
                 offer.queued.push_back(item);
             }
         }

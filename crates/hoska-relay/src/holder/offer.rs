@@ -223,7 +223,9 @@ impl Holder {
         let store = self.writer.store();
         let to_item = |&(Change { topic, bucket }, skip): &(Change, u64)| {
             let fingerprint = store.get_digest(topic, bucket)?.to_fingerprint();
-            Ok(OfferItem { topic, bucket, skip, fingerprint, horizon: 0 })
+            let tombstones =
+                if bucket.is_none() { store.find_expiry_fingerprint(&topic)? } else { None };
+            Ok(OfferItem { topic, bucket, skip, fingerprint, horizon: 0, tombstones })
         };
         let items = offers.outstanding_changes.iter().map(to_item).collect::<Result<_>>()?;
         let peer = offers.peer;
@@ -276,7 +278,15 @@ impl Holder {
             for (topic, digest) in topics {
                 let fingerprint = digest.to_fingerprint();
                 let horizon = self.writer.store().get_horizon(&topic)?;
-                items.push(OfferItem { topic, bucket: None, skip: 0, fingerprint, horizon });
+                let tombstones = self.writer.store().find_expiry_fingerprint(&topic)?;
+                items.push(OfferItem {
+                    topic,
+                    bucket: None,
+                    skip: 0,
+                    fingerprint,
+                    horizon,
+                    tombstones,
+                });
             }
             cursor = next;
         }

@@ -250,6 +250,19 @@ impl Holder {
                 pull.work.bucket_range = next.filter(|next| *next > first).map(|next| [next, last]);
                 pull.work.buckets = buckets.into();
             }
+            (Some(PullResponse::ExpiredEpochs(epochs)), None, None)
+                if pull.work.first_expired_epoch.is_some() && !self.is_full() =>
+            {
+                pull.work.add_expired_epochs(&mut self.writer, pull.topic, &epochs)?;
+            }
+            (Some(PullResponse::Tombstones(page)), None, None) if !self.is_full() => {
+                let range = pull.work.tombstone_range.filter(|range| range.is_valid_page(&page));
+                let Some(range) = range else {
+                    return self.finish_pull(&pull, Outcome::Interrupted);
+                };
+                pull.work.tombstone_range = range.skip_page(&page);
+                page.into_iter().try_for_each(|it| self.writer.add_tombstone(&pull.topic, it))?;
+            }
             _ => return self.finish_pull(&pull, Outcome::Interrupted),
         }
         // The pull may rely on events that are only staged.

@@ -1,11 +1,13 @@
 //! What a pull has left to request.
 //!
 //! A pull narrows from a range of buckets to the buckets that differ, to their IDs, to the missing
-//! events.
+//! events. It copies tombstones last, so that they cover what the peer has deleted meanwhile.
 
 use std::collections::{HashSet, VecDeque};
 
-use hoska_wire::{EventId, Fingerprint, Topic};
+use hoska_wire::expiry::{ExpiredEpoch, TombstoneRange};
+use hoska_wire::query::MAX_LISTED_IDS;
+use hoska_wire::{Epoch, EventId, Fingerprint, Topic};
 
 use crate::protocol::{MAX_REQUESTED_IDS, OfferItem, PullRequest};
 use crate::storage::Result;
@@ -18,6 +20,8 @@ pub(super) struct PullWork {
     pub listing: Option<Listing>,
     pub buckets: VecDeque<(Bucket, Fingerprint)>,
     pub bucket_range: Option<[Bucket; 2]>,
+    pub tombstone_range: Option<TombstoneRange>,
+    pub first_expired_epoch: Option<Epoch>,
 }
 
 impl PullWork {
@@ -31,7 +35,10 @@ impl PullWork {
     }
 
     pub fn for_offer(item: &OfferItem) -> Self {
-        let Some(bucket) = item.bucket else { return Self::for_buckets(Bucket::LAST) };
+        let Some(bucket) = item.bucket else {
+            let first_expired_epoch = item.tombstones.map(|_| 0);
+            return Self { first_expired_epoch, ..Self::for_buckets(Bucket::LAST) };
+        };
         let listing = Listing { first: bucket, skip: item.skip, last: bucket };
         Self { listing: Some(listing), ..Self::default() }
     }
@@ -51,7 +58,32 @@ impl PullWork {
             self.listing = self.take_differing_buckets(store, topic)?;
         }
         let request = self.listing.map(|listing| PullRequest::Ids(listing, filter));
-        Ok(request.or(self.bucket_range.map(PullRequest::Buckets)))
+        Ok(request
+            .or(self.bucket_range.map(PullRequest::Buckets))
+            .or(self.tombstone_range.map(PullRequest::Tombstones))
+            .or(self.first_expired_epoch.map(PullRequest::ExpiredEpochs)))
+    }
+
+    /// Adopts the counts of `epochs`, which is the peer's page, and queues the tombstones that differ.
+    pub fn add_expired_epochs(
+        &mut self,
+        writer: &mut StoreWriter,
+        topic: Topic,
+        epochs: &[ExpiredEpoch],
+    ) -> Result<()> {
+        let next = epochs.get(MAX_LISTED_IDS - 1).and_then(|last| last.epoch.checked_add(1));
+        self.first_expired_epoch = next.filter(|_| next > self.first_expired_epoch);
+        let mut differing = Vec::new();
+        for &entry in epochs.iter().take(MAX_LISTED_IDS) {
+            writer.raise_expired_count(&topic, entry.epoch, entry.message_count)?;
+            if entry.tombstones
+                != writer.store().get_tombstone_fingerprint(&topic, Some(entry.epoch))?
+            {
+                differing.push(entry);
+            }
+        }
+        self.tombstone_range = TombstoneRange::from_epochs(&differing);
+        Ok(())
     }
 
     /// Queues the events that this relay lacks among `ids`, which is the peer's page of `listing`.

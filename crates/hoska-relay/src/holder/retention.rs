@@ -6,6 +6,7 @@
 
 use std::time::Duration;
 
+use hoska_wire::expiry::Tombstone;
 use hoska_wire::placement::{PARTITION_COUNT, SAVED_RECEIPT_COUNT, get_partition};
 use hoska_wire::{Class, Envelope, Epoch, RelayId, Topic};
 
@@ -181,6 +182,13 @@ impl Holder {
                     && !self.writer.has_replies(&cursor.topic, row.id.to_short())?
                 {
                     self.writer.delete_event(cursor, &row)?;
+                    // Other relays delete only their copies of what the homes store.
+                    if self.topology.is_home(&self.context.id, get_partition(&cursor.topic)) {
+                        let Bucket { class, epoch } = cursor.bucket;
+                        let (is_chunk, id) = (class == Class::Bulk, row.id.to_short());
+                        self.writer
+                            .add_tombstone(&cursor.topic, Tombstone { epoch, is_chunk, id })?;
+                    }
                     self.context.metrics.expired_events.inc();
                 }
                 let position = cursor.position.checked_sub(1);

@@ -81,7 +81,10 @@ impl<'a> Reader<'a> {
                 Answer::List { skipped, ids: ids.iter().map(EventId::to_short).collect() }
             }
             Query::ListExpired { first } => {
-                Answer::ListExpired(self.store.list_expired(&self.topic, first, MAX_LISTED_IDS)?)
+                Answer::ListExpired(self.store.list_expired(&self.topic, first)?)
+            }
+            Query::ListTombstones(range) => {
+                Answer::ListTombstones(self.store.list_tombstones(&self.topic, range)?)
             }
             Query::Fetch { ref ids, max_bytes } => {
                 let mut page = Page::new(Some(wrap_hint), max_bytes);
@@ -104,6 +107,12 @@ impl<'a> Reader<'a> {
             PullRequest::Ids(listing, filter) => {
                 let (ids, next) = self.store.list_page(self.topic, listing, filter)?;
                 PullResponse::Ids { ids, next }
+            }
+            PullRequest::ExpiredEpochs(first) => {
+                PullResponse::ExpiredEpochs(self.store.list_expired(&self.topic, first)?)
+            }
+            PullRequest::Tombstones(range) => {
+                PullResponse::Tombstones(self.store.list_tombstones(&self.topic, range)?)
             }
             PullRequest::Events(ref ids) => {
                 let mut page = Page::new(None, MAX_PAGE_BYTES);

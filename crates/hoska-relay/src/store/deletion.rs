@@ -86,10 +86,7 @@ impl StoreWriter {
             message_count += self.get_row::<Digest>(&key)?.count;
         }
         let message_count = u32::try_from(message_count).unwrap_or(u32::MAX);
-        let key = schema::encode_expired_key(topic, epoch);
-        if message_count > self.get_row(&key)? {
-            self.put_row(key, &message_count);
-        }
+        self.raise_expired_count(topic, epoch, message_count)?;
         let key = schema::encode_horizon_key(topic);
         let horizon: Horizon = self.get_row(&key)?;
         if horizon.own <= epoch {

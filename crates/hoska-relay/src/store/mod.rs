@@ -10,6 +10,7 @@ mod schema;
 mod scrub;
 #[cfg(test)]
 mod tests;
+mod tombstones;
 mod unread;
 mod writer;
 
@@ -163,17 +164,6 @@ impl Store {
     /// Returns the epoch below which this store has deleted messages of `topic`.
     pub fn get_own_horizon(&self, topic: &Topic) -> Result<Epoch> {
         Ok(self.get_row::<Horizon>(&schema::encode_horizon_key(topic))?.own)
-    }
-
-    /// Lists up to `limit` expired epochs from `first` on, with the number of messages that each had.
-    pub fn list_expired(
-        &self,
-        topic: &Topic,
-        first: Epoch,
-        limit: usize,
-    ) -> Result<Vec<(Epoch, u32)>> {
-        let bounds = [first, Epoch::MAX].map(|epoch| schema::encode_expired_key(topic, epoch));
-        self.collect_rows(bounds, schema::decode_expired_key, |count, _| count < limit)
     }
 
     fn get_row<T: Row + Default>(&self, key: &[u8]) -> Result<T> {

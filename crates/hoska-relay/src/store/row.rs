@@ -6,7 +6,7 @@ use hoska_wire::{Digest, codec};
 use serde::de::DeserializeOwned;
 
 use super::ScrubCursor;
-use super::schema::{Checkpoint, EventRow, Horizon, IdEntry, UnreadRange};
+use super::schema::{Checkpoint, EventRow, Horizon, IdEntry, TombstoneSummary, UnreadRange};
 
 /// Above every count, position and offset that a store can reach.
 const MAX_NUMBER: u64 = 1 << 60;
@@ -60,6 +60,10 @@ impl Row for u64 {
 }
 
 impl Row for u32 {}
+
+impl Row for bool {}
+
+impl Row for TombstoneSummary {}
 
 impl Row for Horizon {}
 

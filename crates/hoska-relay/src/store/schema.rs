@@ -11,10 +11,13 @@
 //! | `r`, topic, short ID | the number of stored replies to that message |
 //! | `h`, topic | [`Horizon`] |
 //! | `u`, offset | [`UnreadRange`] |
-//! | `x`, topic, epoch | the number of messages that the epoch had when it expired |
+//! | `x`, topic, epoch | a lower bound of the number of messages of an expired epoch |
+//! | `y`, topic, optional epoch | [`TombstoneSummary`] |
+//! | `z`, topic, [`Tombstone`] | true |
 
+use hoska_wire::expiry::Tombstone;
 use hoska_wire::placement::{Partition, get_partition};
-use hoska_wire::{Class, Envelope, Epoch, EventId, RelayId, ShortId, Topic};
+use hoska_wire::{Class, Digest, Envelope, Epoch, EventId, RelayId, ShortId, Topic};
 use serde::{Deserialize, Serialize};
 
 use super::record::Location;
@@ -68,6 +71,15 @@ pub(crate) struct UnreadRange {
     pub start: u64,
     pub end: u64,
     pub failed_at: StoreTime,
+}
+
+/// The tombstones of an epoch or a topic.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub(super) struct TombstoneSummary {
+    /// The digest of their short IDs, padded with zeros.
+    pub digest: Digest,
+    /// The number of those that are not chunks.
+    pub message_count: u32,
 }
 
 /// The epoch below which a topic's messages have expired.
@@ -189,4 +201,23 @@ pub(super) fn encode_expired_key(topic: &Topic, epoch: Epoch) -> Vec<u8> {
 
 pub(super) fn decode_expired_key(key: &[u8]) -> Option<Epoch> {
     key.last_chunk().copied().map(Epoch::from_be_bytes)
+}
+
+pub(super) fn encode_summary_key(topic: &Topic, epoch: Option<Epoch>) -> Vec<u8> {
+    let mut key = [b"y", &topic.0[..]].concat();
+    key.extend(epoch.into_iter().flat_map(Epoch::to_be_bytes));
+    key
+}
+
+pub(super) fn encode_tombstone_key(
+    topic: &Topic,
+    Tombstone { epoch, is_chunk, id }: Tombstone,
+) -> Vec<u8> {
+    [b"z", &topic.0[..], &epoch.to_be_bytes(), &[u8::from(is_chunk)], &id.0].concat()
+}
+
+pub(super) fn decode_tombstone_key(key: &[u8]) -> Option<Tombstone> {
+    let (rest, id) = key.split_last_chunk()?;
+    let (&is_chunk, rest) = rest.split_last()?;
+    Some(Tombstone { epoch: decode_expired_key(rest)?, is_chunk: is_chunk != 0, id: ShortId(*id) })
 }

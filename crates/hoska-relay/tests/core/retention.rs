@@ -6,7 +6,7 @@ use std::time::Duration;
 use hoska_relay::Limits;
 use hoska_relay::storage::{MemoryStorage, Storage};
 use hoska_wire::frame::Holder;
-use hoska_wire::query::{Answer, Query};
+use hoska_wire::query::{Answer, MAX_LISTED_IDS, Query};
 use hoska_wire::{Class, Envelope, Epoch};
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
@@ -49,10 +49,13 @@ fn check_stored(cluster: &mut Cluster, relays: &[usize], group: &Group, messages
     }
 }
 
-fn list_expired(cluster: &mut Cluster, relay: usize, group: &Group) -> (Epoch, Answer) {
+fn list_expired(cluster: &mut Cluster, relay: usize, group: &Group) -> (Epoch, Vec<(Epoch, u32)>) {
     let holder = Holder::Exactly(cluster.get_id(relay));
     let outcome = cluster.run_query(relay, group.topic, holder, Query::ListExpired { first: 0 });
-    (outcome.horizon, outcome.answer.clone().unwrap())
+    let Answer::ListExpired(epochs) = outcome.answer.clone().unwrap() else {
+        panic!("expected Answer::ListExpired")
+    };
+    (outcome.horizon, epochs.iter().map(|entry| (entry.epoch, entry.message_count)).collect())
 }
 
 #[test]
@@ -87,7 +90,7 @@ fn replaced_epochs_expire_after_the_period_and_their_space_is_freed() {
     cluster.restart_relay(1);
     cluster.run_seconds(3);
     check_stored(&mut cluster, &[0, 1, 2], &group, &current);
-    assert_eq!(list_expired(&mut cluster, 0, &group), (2, Answer::ListExpired(vec![(1, 101)])));
+    assert_eq!(list_expired(&mut cluster, 0, &group), (2, vec![(1, 101)]));
     let storage = &cluster.nodes[0].storage;
     assert!(storage.get_log_length() - storage.get_log_start() < initial_bytes / 10);
 }
@@ -178,6 +181,28 @@ fn empty_disk_adopts_the_horizon_of_two_homes_but_not_of_one() {
     cluster.restart_relay(1);
     cluster.run_seconds(3);
     assert_eq!(list_expired(&mut cluster, 2, &group).0, 2);
+}
+
+#[test]
+fn empty_disk_copies_several_pages_of_tombstones_and_counts_no_message_twice() {
+    let mut cluster = Cluster::start(3);
+    enable_retention(&mut cluster);
+    let mut group = cluster.create_group(1);
+    let late = group.create_message();
+    let messages = Vec::from_iter((0..MAX_LISTED_IDS + 100).map(|_| group.create_message()));
+    for batch in messages.chunks(200) {
+        cluster.save_events(0, batch);
+        cluster.run_seconds(1);
+    }
+    cluster.save_events(0, &[group.rotate_key()]);
+    advance_days(&mut cluster, 32);
+    for relay in 0..3 {
+        cluster.restart_with_storage(relay, MemoryStorage::default());
+        cluster.run_seconds(3);
+    }
+    cluster.save_events(0, &[&messages[..100], &[late]].concat());
+    advance_days(&mut cluster, 32);
+    assert_eq!(list_expired(&mut cluster, 0, &group), (2, vec![(1, messages.len() as u32 + 1)]));
 }
 
 #[test]

@@ -27,6 +27,16 @@ fn expire_messages() -> (Run, Range<usize>) {
     (run, messages)
 }
 
+/// Lets an export of the offline device 2 seal a message under an expired key, and connects the device.
+fn publish_late_message(run: &mut Run) -> Range<usize> {
+    let late = run.send_many(2, 1);
+    run.export_missing(2, 1);
+    run.set_offline(&[2], false);
+    run.wait(3000);
+    assert_eq!(count_stored(run, &late), 1);
+    late
+}
+
 fn count_stored(run: &Run, messages: &Range<usize>) -> usize {
     let relays = run.rank_relays(0);
     messages.clone().filter(|&message| relays.iter().any(|&it| run.is_stored(message, it))).count()
@@ -137,4 +147,23 @@ fn removal_by_an_admin_that_has_missed_expired_messages_marks_only_later_ones() 
     let marks = Vec::from_iter(run.list_messages(2).iter().map(|message| message.after_removal));
     assert_eq!(marks.iter().filter(|&&is_marked| is_marked).count(), 1, "{marks:?}");
     assert_eq!(marks.len(), 7);
+}
+
+#[test]
+fn own_late_message_does_not_reduce_the_missed_count() {
+    let (mut run, _) = expire_messages();
+    publish_late_message(&mut run);
+    assert_eq!(count_missed(&mut run, 2), MESSAGE_COUNT);
+}
+
+#[test]
+fn missed_count_survives_the_replacement_of_every_disk() {
+    let (mut run, _) = expire_messages();
+    for home in run.rank_relays(0).into_iter().take(3) {
+        run.apply(Step::WipeRelay(home));
+        run.wait(15_000);
+    }
+    run.set_offline(&[2], false);
+    run.wait(3000);
+    assert_eq!(count_missed(&mut run, 2), MESSAGE_COUNT);
 }

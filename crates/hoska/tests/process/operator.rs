@@ -67,7 +67,7 @@ fn network_commands_sign_new_directory_versions() {
 
     let too_short = ["network", "set-retention", "--days", "29", "--data-dir", format_path(root)];
     run_command(root, &too_short).expect_failure(2, "29 days is outside the range 30");
-    for (option, expected) in [("--days=30", Some(2_592_000)), ("--unlimited", None)] {
+    for (option, expected) in [("--days=30", Some(2_592_000)), ("--unlimited", Some(u32::MAX))] {
         run_operator_command(root, &["network", "set-retention", option]);
         assert_eq!(Operator::open(root).unwrap().directory().retention_seconds, expected);
     }

@@ -12,12 +12,24 @@ use crate::model::{AttachmentContent, GroupId, MAX_ATTACHMENT_SIZE};
 
 impl Engine {
     /// Returns the file of a message. If chunks are missing, it requests them durably instead.
+    /// It also requests those that relays have deleted, which a member may supply, but then fails.
     pub fn read_attachment(
         &mut self,
         group_id: GroupId,
         event_id: EventId,
     ) -> Result<AttachmentContent, Error> {
-        self.transact(|transaction| transaction.read_attachment(group_id, event_id))
+        let content =
+            self.transact(|transaction| transaction.read_attachment(group_id, event_id))?;
+        if matches!(content, AttachmentContent::Partial { .. })
+            && self.transact(|transaction| transaction.is_attachment_expired(group_id, event_id))?
+        {
+            let reason = format!(
+                "relays have deleted the file of message {event_id} after their retention period; \
+                 import an export from a member that has it"
+            );
+            return Err(Error::from_argument("attachment", reason));
+        }
+        Ok(content)
     }
 }
 
@@ -59,6 +71,16 @@ impl Transaction<'_> {
             downloads.iter().map(|(missing_ids, count)| (count - missing_ids.len(), *count));
         let (received_count, chunk_count) = progress.max().unwrap_or_default();
         Ok(AttachmentContent::Partial { received_count, chunk_count })
+    }
+
+    /// Returns true if each manifest of the message `id` lacks a chunk that relays have deleted.
+    fn is_attachment_expired(&mut self, topic: Topic, id: EventId) -> Result<bool, Error> {
+        for manifest in self.list_manifests(topic, id)? {
+            if !self.has_expired_chunk(topic, &self.list_missing_chunks(id, &manifest)?)? {
+                return Ok(false);
+            }
+        }
+        Ok(true)
     }
 
     fn list_missing_chunks(

@@ -4,17 +4,34 @@ use std::collections::BTreeMap;
 
 use const_format::formatcp;
 use hoska_gate::State;
-use hoska_wire::{Class, Envelope, Epoch, Topic};
+use hoska_wire::expiry::{ExpiredEpoch, Tombstone};
+use hoska_wire::{Class, Envelope, Epoch, EventId, Topic};
 
 use crate::Error;
 use crate::engine::Engine;
 use crate::engine::transaction::Transaction;
+use crate::replica::MAX_TOMBSTONE_COUNT;
 
-/// For each epoch of the topic `?1`, how many expired messages of the classes `?2` and `?3` are missing.
-const MISSED_COUNTS: &str = "SELECT topic, epoch, max(0, message_count - (
-        SELECT coalesce(sum(event_count), 0) FROM buckets
-        WHERE topic = ?1 AND class IN (?2, ?3) AND epoch = expired_epochs.epoch
-    )) AS missed_count FROM expired_epochs WHERE topic = ?1";
+/// True if the device has the event that `short_id` abbreviates.
+const IS_OBTAINED: &str = formatcp!(
+    "(short_id IS (SELECT substr(id, 1, {SHORT_ID_LENGTH}) FROM gate_log
+                   WHERE id >= short_id AND change < 3 ORDER BY id LIMIT 1)
+      OR short_id IS (SELECT iif(is_expired, NULL, substr(id, 1, {SHORT_ID_LENGTH})) FROM gate_held
+                      WHERE id >= short_id ORDER BY id LIMIT 1))"
+);
+const SHORT_ID_LENGTH: usize = size_of::<hoska_wire::ShortId>();
+
+/// For each known epoch of the topic `?1`, how many expired messages of the classes `?2` and `?3` are
+/// missing. The difference of the counts is a lower bound, which needs no tombstones.
+const MISSED_COUNTS: &str = formatcp!(
+    "SELECT topic, epoch, iif(stored_count = 0, message_count, max(message_count - stored_count, (
+         SELECT count(*) FROM tombstones
+         WHERE topic = ?1 AND is_chunk = 0 AND epoch = counts.epoch AND NOT {IS_OBTAINED}
+     ))) AS missed_count FROM (
+         SELECT topic, epoch, message_count, sum(event_count * (class IN (?2, ?3))) AS stored_count
+         FROM buckets JOIN expired_epochs USING (topic, epoch) WHERE topic = ?1 GROUP BY epoch
+     ) AS counts"
+);
 
 impl Engine {
     pub(in crate::engine) fn has_retention(&self) -> bool {
@@ -23,15 +40,65 @@ impl Engine {
 }
 
 impl Transaction<'_> {
-    /// Stores a relay's counts. Ignoring unknown epochs bounds what a dishonest relay can add.
+    /// Stores a relay's counts.
     pub fn record_expired(&self, topic: Topic, counts: &[(Epoch, u32)]) -> Result<(), Error> {
-        let upsert = "INSERT INTO expired_epochs SELECT topic, epoch, ?3 FROM buckets
-                      WHERE topic = ?1 AND class = ?4 AND epoch = ?2
+        let upsert = "INSERT INTO expired_epochs VALUES (?1, ?2, ?3)
                       ON CONFLICT DO UPDATE SET message_count = ?3 WHERE message_count < ?3";
         for &(epoch, message_count) in counts {
-            self.gate.execute(upsert, (topic.0, epoch, message_count, Class::Control as u8))?;
+            self.gate.execute(upsert, (topic.0, epoch, message_count))?;
         }
         Ok(())
+    }
+
+    pub fn filter_unlisted_epochs(
+        &self,
+        topic: Topic,
+        epochs: &[ExpiredEpoch],
+    ) -> Result<Vec<ExpiredEpoch>, Error> {
+        let query = "SELECT 1 FROM listed_epochs WHERE topic = ? AND epoch = ? AND hash = ?";
+        let mut unlisted = Vec::new();
+        for entry in epochs.iter().filter(|entry| entry.tombstones.count > 0) {
+            if !self.gate.has_row(query, (topic.0, entry.epoch, entry.tombstones.hash))? {
+                unlisted.push(*entry);
+            }
+        }
+        Ok(unlisted)
+    }
+
+    /// Keeps the tombstones of stored chunks too, because the user can delete their content.
+    pub fn record_tombstones(
+        &self,
+        topic: Topic,
+        page: &[Tombstone],
+        listed_epochs: &[ExpiredEpoch],
+    ) -> Result<(), Error> {
+        let query = "SELECT count(*) FROM tombstones WHERE topic = ?";
+        let row_count: Option<u64> =
+            self.gate.query_optional(query, [topic.0], |row| row.get(0))?;
+        let free_count = MAX_TOMBSTONE_COUNT.saturating_sub(row_count.unwrap_or(0));
+        let insert = formatcp!(
+            "INSERT OR IGNORE INTO tombstones SELECT ?1, ?2, ?3, short_id FROM (SELECT ?4 AS short_id)
+             WHERE ?2 OR NOT {IS_OBTAINED}"
+        );
+        for &Tombstone { epoch, is_chunk, id } in page.iter().take(free_count as usize) {
+            self.gate.execute(insert, (topic.0, is_chunk, epoch, id.0))?;
+        }
+        for entry in listed_epochs {
+            let row = (topic.0, entry.epoch, entry.tombstones.hash);
+            self.gate.execute("REPLACE INTO listed_epochs VALUES (?, ?, ?)", row)?;
+        }
+        Ok(())
+    }
+
+    /// Returns true if relays have deleted any of `chunk_ids`.
+    pub fn has_expired_chunk(&self, topic: Topic, chunk_ids: &[EventId]) -> Result<bool, Error> {
+        let query = "SELECT 1 FROM tombstones WHERE topic = ? AND is_chunk = 1 AND short_id = ?";
+        for id in chunk_ids {
+            if self.gate.has_row(query, (topic.0, id.to_short().0))? {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 
     /// Counts the expired messages that the device has not obtained from any source.

@@ -96,6 +96,7 @@ pub(super) fn answer_query(
             Answer::Fetch { envelopes: page.envelopes.into_iter().collect(), searched_count }
         }
         Query::ListExpired { .. } => Answer::ListExpired(Vec::new()),
+        Query::ListTombstones(_) => Answer::ListTombstones(Vec::new()),
         Query::Compare(_) | Query::Fetch { .. } => return Ok(None),
     }))
 }

@@ -110,8 +110,11 @@ impl Reconciler {
                 self.follow_listed_read(replica, &parent, read, ids)?;
                 true
             }
-            (Work::ListExpired(range), Answer::ListExpired(counts)) => {
-                self.follow_expired(replica, &parent, *range, counts)?
+            (Work::ListExpired(range), Answer::ListExpired(epochs)) => {
+                self.follow_expired(replica, &parent, *range, epochs)?
+            }
+            (Work::ListTombstones(listing), Answer::ListTombstones(page)) => {
+                self.follow_tombstones(replica, &parent, listing, &page)?
             }
             _ => false,
         };

@@ -1,13 +1,18 @@
 //! Handles holders that have deleted old messages: those are not uploaded again, and the replica
-//! learns how many there were.
+//! learns which they were.
 
+use hoska_wire::expiry::{ExpiredEpoch, Tombstone, TombstoneRange};
 use hoska_wire::query::{MAX_LISTED_IDS, Range};
 use hoska_wire::{Class, Epoch};
 
 use super::Reconciler;
-use super::task::{Task, Work};
+use super::task::{Task, TombstoneListing, Work};
 use crate::Error;
-use crate::replica::Replica;
+use crate::replica::{MAX_TOMBSTONE_COUNT, Replica};
+
+/// Keys are downloaded concurrently, so this many epochs beyond the last known one are recorded. The
+/// limit keeps a holder from making the list endless.
+const MAX_UNKNOWN_EPOCH_COUNT: Epoch = 16_384;
 
 impl Reconciler {
     /// Records what an answer to `task` states about its holder. Its round does not upload below
@@ -58,24 +63,73 @@ impl Reconciler {
         replica: &mut impl Replica,
         parent: &Task,
         range: Range,
-        mut counts: Vec<(Epoch, u32)>,
+        mut epochs: Vec<ExpiredEpoch>,
     ) -> Result<bool, Error> {
-        if counts.len() > MAX_LISTED_IDS || !counts.is_sorted_by(|left, right| left.0 < right.0) {
+        if epochs.len() > MAX_LISTED_IDS
+            || !epochs.is_sorted_by(|left, right| left.epoch < right.epoch)
+        {
             return Ok(false);
         }
-        // Only epochs with a known key count, so a holder cannot make the list endless.
         let keys = replica.list_digests(parent.topic, Class::Control)?;
-        let last = range.last.min(keys.last().map_or(0, |(epoch, _)| *epoch));
-        counts.retain(|(epoch, _)| (range.first..=last).contains(epoch));
-        let Some(&(last_listed, _)) = counts.last() else { return Ok(true) };
+        let last_known = keys.last().map_or(0, |(epoch, _)| *epoch);
+        let last = range.last.min(last_known.saturating_add(MAX_UNKNOWN_EPOCH_COUNT));
+        epochs.retain(|entry| (range.first..=last).contains(&entry.epoch));
+        let Some(last_listed) = epochs.last().map(|entry| entry.epoch) else { return Ok(true) };
+        let counts = Vec::from_iter(epochs.iter().map(|entry| (entry.epoch, entry.message_count)));
         replica.record_expired(parent.topic, &counts)?;
-        let first = last_listed + 1;
-        if let Some(state) = self.topics.get_mut(&parent.topic) {
-            state.listed_horizon = first;
-        }
-        if counts.len() == MAX_LISTED_IDS {
-            self.enqueue_task(parent.derive(Work::ListExpired(Range { first, ..range })));
+        let last = if epochs.len() == MAX_LISTED_IDS { range.last } else { last_listed };
+        let next_epochs = Range { first: last_listed + 1, last, ..range };
+        let unlisted = replica.filter_unlisted_epochs(parent.topic, &epochs)?;
+        match TombstoneRange::from_epochs(&unlisted) {
+            Some(range) => {
+                epochs
+                    .retain(|entry| (range.first.epoch..=range.last_epoch).contains(&entry.epoch));
+                let total_count =
+                    epochs.iter().map(|entry| entry.tombstones.count).fold(0, u64::saturating_add);
+                let remaining_count = total_count.min(MAX_TOMBSTONE_COUNT);
+                let listing =
+                    TombstoneListing { range, remaining_count, epochs: unlisted, next_epochs };
+                self.enqueue_task(parent.derive(Work::ListTombstones(listing)));
+            }
+            None => self.continue_expired(parent, next_epochs),
         }
         Ok(true)
+    }
+
+    /// Returns false if no correct holder gives this answer.
+    pub(super) fn follow_tombstones(
+        &mut self,
+        replica: &mut impl Replica,
+        parent: &Task,
+        listing: &TombstoneListing,
+        page: &[Tombstone],
+    ) -> Result<bool, Error> {
+        if !listing.range.is_valid_page(page) {
+            return Ok(false);
+        }
+        let remaining_count = listing.remaining_count.checked_sub(MAX_LISTED_IDS as u64 - 1);
+        if let Some((range, remaining_count)) = listing.range.skip_page(page).zip(remaining_count) {
+            replica.record_tombstones(parent.topic, page, &[])?;
+            let listing = TombstoneListing { range, remaining_count, ..listing.clone() };
+            self.enqueue_task(parent.derive(Work::ListTombstones(listing)));
+        } else {
+            replica.record_tombstones(parent.topic, page, &listing.epochs)?;
+            self.continue_expired(parent, listing.next_epochs);
+        }
+        Ok(true)
+    }
+
+    /// Records that the epochs before `remaining` are listed, and lists `remaining` unless it is empty.
+    fn continue_expired(&mut self, parent: &Task, remaining: Range) {
+        // An incomplete holder may still be copying tombstones.
+        let round = self.find_round(parent.topic, parent.round);
+        if round.is_some_and(|round| round.is_holder_complete)
+            && let Some(state) = self.topics.get_mut(&parent.topic)
+        {
+            state.listed_horizon = remaining.first;
+        }
+        if remaining.first <= remaining.last {
+            self.enqueue_task(parent.derive(Work::ListExpired(remaining)));
+        }
     }
 }

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use hoska_wire::expiry::{ExpiredEpoch, TombstoneRange};
 use hoska_wire::query::{MAX_LISTED_IDS, MAX_PAGE_BYTES, Query, Range};
 use hoska_wire::{Class, Digest, Epoch, EventId, Fingerprint, RelayId, ShortId, Topic, WrapHint};
 
@@ -54,6 +55,7 @@ pub(super) enum Work {
     Compare(Vec<(Range, Fingerprint)>),
     List(Listing),
     ListExpired(Range),
+    ListTombstones(TombstoneListing),
     Read(Read),
     Fetch(Fetch),
     /// Asks the round's own holder for key events whose stored copies lack the device's wrap.
@@ -87,6 +89,17 @@ pub(super) struct Listing {
     pub digest: Digest,
     /// The device's events that the holder has not listed so far.
     pub unlisted: BTreeMap<ShortId, EventId>,
+}
+
+/// A download of the tombstones that one page of expired epochs has announced.
+#[derive(Clone)]
+pub(super) struct TombstoneListing {
+    pub range: TombstoneRange,
+    pub remaining_count: u64,
+    /// The epochs that are recorded as listed at the end.
+    pub epochs: Vec<ExpiredEpoch>,
+    /// The expired epochs after that page.
+    pub next_epochs: Range,
 }
 
 /// A download of particular events.
@@ -172,7 +185,7 @@ impl Task {
             Work::Read(read) => read.expected_count,
             Work::Fetch(fetch) => fetch.ids.len() as u64,
             Work::FetchWraps(ids) => ids.len() as u64,
-            Work::Compare(_) | Work::List(_) | Work::ListExpired(_) => 0,
+            Work::Compare(_) | Work::List(_) | Work::ListExpired(_) | Work::ListTombstones(_) => 0,
         }
     }
 
@@ -183,7 +196,8 @@ impl Task {
         QUERY_OVERHEAD
             + match &self.work {
                 Work::Compare(ranges) => COMPARISON_LENGTH * ranges.len(),
-                Work::ListExpired(range) => get_list_length((range.last - range.first).into()),
+                Work::ListExpired(range) => 2 * get_list_length((range.last - range.first).into()),
+                Work::ListTombstones(listing) => get_list_length(listing.remaining_count),
                 Work::List(list) => get_list_length(list.expected_count.saturating_sub(list.skip)),
                 Work::Read(read) if read.is_listed => get_list_length(read.expected_count),
                 Work::Read(_) | Work::Fetch(_) | Work::FetchWraps(_) => {
@@ -258,6 +272,7 @@ impl Task {
             }
             &Work::List(Listing { class, epoch, skip, .. }) => Query::List { class, epoch, skip },
             Work::ListExpired(range) => Query::ListExpired { first: range.first },
+            Work::ListTombstones(listing) => Query::ListTombstones(listing.range),
             Work::Fetch(Fetch { ids, .. }) | Work::FetchWraps(ids) => {
                 Query::Fetch { ids: ids.clone(), max_bytes }
             }

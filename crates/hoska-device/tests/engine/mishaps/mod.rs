@@ -3,6 +3,7 @@
 mod admins;
 mod concurrent_joiners;
 mod decisions;
+mod expired_messages;
 mod incomplete_cutoffs;
 mod lost_phones;
 mod notices;

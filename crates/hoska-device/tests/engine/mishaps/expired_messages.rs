@@ -1,0 +1,82 @@
+//! Devices that lack what relays have deleted after their retention period.
+
+use hoska_device::replica::Replica;
+use hoska_wire::expiry::Tombstone;
+use hoska_wire::signature::SigningKey;
+use hoska_wire::{Class, Directory, Envelope, Network};
+
+use super::*;
+use crate::support::build_network;
+
+/// Gives `peer` the directory that results from setting each of `periods` in turn.
+fn set_retention(peer: &mut Peer, periods: &[Option<u32>]) {
+    let mut directory = Directory { version: 1, ..Directory::default() };
+    for &retention_seconds in periods {
+        directory = directory.build_successor(Directory { retention_seconds, ..directory.clone() });
+    }
+    let directory = directory.sign(&SigningKey::from_seed(&[1; 32]));
+    peer.set_network(Network { directory, ..build_network() }).unwrap();
+}
+
+/// Deletes the events of `class`, which have one epoch, and reports that to `peer`.
+fn expire_events(relay: &mut Relay, group: GroupId, class: Class, peer: &mut Peer) {
+    let is_chunk = class == Class::Bulk;
+    let expired = relay.envelopes.extract_if(.., |envelope| envelope.header().class == class);
+    let to_tombstone =
+        |it: Envelope| Tombstone { epoch: it.header().epoch, is_chunk, id: it.id().to_short() };
+    let tombstones = Vec::from_iter(expired.map(to_tombstone));
+    let message_count = if is_chunk { 0 } else { tombstones.len() as u32 };
+    peer.record_expired(group, &[(tombstones[0].epoch, message_count)]).unwrap();
+    peer.record_tombstones(group, &tombstones, &[]).unwrap();
+}
+
+#[test]
+fn removal_after_retention_has_become_unlimited_marks_no_expired_message() {
+    let relay = &mut Relay::default();
+    let [mut alice, mut bob, mut carol] = ["alice", "bob", "carol"].map(Peer::create_user);
+    let group = create_group(relay, &mut alice, &mut [&mut bob, &mut carol]);
+    save_text(relay, group, &mut bob, "saved");
+    relay.connect(&mut [&mut carol]);
+    set_retention(&mut alice, &[Some(1), None]);
+    expire_events(relay, group, Class::Message, &mut alice);
+    alice.remove(group, &mut bob);
+    relay.connect(&mut [&mut alice, &mut carol]);
+    assert_eq!(carol.get_late_texts(group), NO_TEXTS);
+}
+
+#[test]
+fn removal_by_an_admin_with_a_late_message_marks_no_expired_message() {
+    let relay = &mut Relay::default();
+    let [mut alice, mut bob, mut carol] = ["alice", "bob", "carol"].map(Peer::create_user);
+    let group = create_group(relay, &mut alice, &mut [&mut bob, &mut carol]);
+    save_text(relay, group, &mut bob, "saved");
+    relay.connect(&mut [&mut carol]);
+    set_retention(&mut alice, &[Some(1)]);
+    expire_events(relay, group, Class::Message, &mut alice);
+    save_text(relay, group, &mut alice, "late");
+    alice.remove(group, &mut bob);
+    relay.connect(&mut [&mut alice, &mut carol]);
+    assert_eq!(carol.get_late_texts(group), NO_TEXTS);
+    assert_eq!(alice.get_group(group).unwrap().missed_count, 1);
+}
+
+#[test]
+fn expired_file_is_an_error_until_its_chunks_arrive() {
+    let relay = &mut Relay::default();
+    let [mut alice, mut bob] = ["alice", "bob"].map(Peer::create_user);
+    let group = create_group(relay, &mut alice, &mut [&mut bob]);
+    let bytes = vec![7; 40_000];
+    let file =
+        NewFile { name: "map".into(), media_type: "image/png".into(), bytes: bytes.clone().into() };
+    alice.send_file(group, build_message("caption"), file).unwrap();
+    relay.envelopes = alice.export();
+    set_retention(&mut bob, &[Some(1)]);
+    expire_events(relay, group, Class::Bulk, &mut bob);
+    bob.deliver(relay.envelopes.clone());
+    let id = bob.get_messages(group)[0].event_id;
+    let error = bob.read_attachment(group, id).unwrap_err();
+    assert!(error.to_string().contains("retention period"), "{error}");
+    assert!(bob.get_request_delay().is_some());
+    bob.import(alice.export()).unwrap();
+    assert_eq!(bob.read_attachment(group, id).unwrap(), AttachmentContent::Complete(bytes));
+}

@@ -1,0 +1,90 @@
+//! Records which events have expired. A count cannot tell a device which of its own events it includes.
+
+use hoska_wire::expiry::{ExpiredEpoch, Tombstone, TombstoneRange};
+use hoska_wire::query::MAX_LISTED_IDS;
+use hoska_wire::{Epoch, EventId, Fingerprint, ShortId, Topic};
+
+use super::schema::{self, TombstoneSummary};
+use super::{Store, StoreWriter};
+use crate::storage::Result;
+
+impl Store {
+    /// Lists one page of the expired epochs from `first` on.
+    pub fn list_expired(&self, topic: &Topic, first: Epoch) -> Result<Vec<ExpiredEpoch>> {
+        let bounds = [first, Epoch::MAX].map(|epoch| schema::encode_expired_key(topic, epoch));
+        let counts: Vec<(Epoch, u32)> =
+            self.collect_rows(bounds, schema::decode_expired_key, |count, _| {
+                count < MAX_LISTED_IDS
+            })?;
+        let to_entry = |(epoch, message_count)| {
+            let tombstones = self.get_tombstone_fingerprint(topic, Some(epoch))?;
+            Ok(ExpiredEpoch { epoch, message_count, tombstones })
+        };
+        counts.into_iter().map(to_entry).collect()
+    }
+
+    /// Returns the fingerprint of the tombstones of one epoch, or of the whole topic.
+    pub fn get_tombstone_fingerprint(
+        &self,
+        topic: &Topic,
+        epoch: Option<Epoch>,
+    ) -> Result<Fingerprint> {
+        let summary: TombstoneSummary = self.get_row(&schema::encode_summary_key(topic, epoch))?;
+        Ok(summary.digest.to_fingerprint())
+    }
+
+    /// Returns the fingerprint of the tombstones of `topic`, or `None` if nothing of it has expired.
+    pub fn find_expiry_fingerprint(&self, topic: &Topic) -> Result<Option<Fingerprint>> {
+        let fingerprint = self.get_tombstone_fingerprint(topic, None)?;
+        Ok((fingerprint.count > 0 || self.get_horizon(topic)? > 0).then_some(fingerprint))
+    }
+
+    /// Lists the first page of `range`.
+    pub fn list_tombstones(&self, topic: &Topic, range: TombstoneRange) -> Result<Vec<Tombstone>> {
+        let id = ShortId([u8::MAX; size_of::<ShortId>()]);
+        let last = Tombstone { epoch: range.last_epoch, is_chunk: true, id };
+        let bounds = [range.first, last].map(|bound| schema::encode_tombstone_key(topic, bound));
+        let rows: Vec<(Tombstone, bool)> =
+            self.collect_rows(bounds, schema::decode_tombstone_key, |count, _| {
+                count < MAX_LISTED_IDS
+            })?;
+        Ok(rows.into_iter().map(|(tombstone, _)| tombstone).collect())
+    }
+}
+
+impl StoreWriter {
+    /// Stages `tombstone` unless it is known: an event can be uploaded again and expire twice.
+    pub fn add_tombstone(&mut self, topic: &Topic, tombstone: Tombstone) -> Result<()> {
+        let key = schema::encode_tombstone_key(topic, tombstone);
+        if self.get_row::<bool>(&key)? {
+            return Ok(());
+        }
+        self.put_row(key, &true);
+        for epoch in [None, Some(tombstone.epoch)] {
+            let key = schema::encode_summary_key(topic, epoch);
+            let mut summary: TombstoneSummary = self.get_row(&key)?;
+            summary.digest += EventId::bound_prefix(&tombstone.id.0).0;
+            summary.message_count =
+                summary.message_count.saturating_add(u32::from(!tombstone.is_chunk));
+            self.put_row(key, &summary);
+            if let Some(epoch) = epoch {
+                self.raise_expired_count(topic, epoch, summary.message_count)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Lists `epoch` as expired with at least `message_count` messages.
+    pub fn raise_expired_count(
+        &mut self,
+        topic: &Topic,
+        epoch: Epoch,
+        message_count: u32,
+    ) -> Result<()> {
+        let key = schema::encode_expired_key(topic, epoch);
+        if self.find_row::<u32>(&key)? < Some(message_count) {
+            self.put_row(key, &message_count);
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,36 @@
+# `missed_count` was too low, and removals then marked saved messages
+
+Row N15, rank 2, and three new finds, of which one has rank 1. Status: fixed.
+
+Found by independent testers (models) of the relays and of the operator's tools. A device reported 0 missed messages after the homes' disks
+were replaced, if it had late messages of its own in the epoch, or if late messages had expired after the rest of their epoch. Its
+removal of a member then marked that member's saved messages as `after_removal`.
+
+## Cause
+
+A relay kept one count per expired epoch, and never copied it. The device subtracted all its own messages of the epoch, although a
+count does not say which of them it includes.
+
+## Fix
+
+A home keeps a tombstone, the short ID, of each event that it deletes (`store/tombstones.rs`). Scans copy tombstones and counts to other
+homes. Sets merge by union, so an event that expires twice counts once. A device lists an epoch's tombstones when their fingerprint
+changes, and counts those that it lacks. The list is part of the round that precedes a cutoff. It also records epochs whose keys it has yet
+to download, which it used to discard.
+
+Summing the counts of successive sweeps would count twice what members upload again. Subtracting only what the device had before the
+expiry would keep an import from lowering the count.
+
+## Cost
+
+One index row per expired event, for good. A device downloads about 14 bytes per expired event of its epochs, and stores at most 2^20
+tombstones per group. A dishonest relay could overstate the count before, and can now also pass false tombstones to other homes.
+
+## What remains
+
+Events that earlier releases deleted have only the old count, which is a lower bound. Tombstones are in the index, so they are lost if
+all three homes lose or rebuild theirs together.
+
+Tests: `own_late_message_does_not_reduce_the_missed_count`, `missed_count_survives_the_replacement_of_every_disk`,
+`removal_by_an_admin_with_a_late_message_marks_no_expired_message`, `empty_disk_copies_several_pages_of_tombstones_and_counts_no_message_twice`, and the
+scripts `operator/*missed_count*`, `operator/expired_late_messages_are_not_counted` and `relay/new_disks_lose_the_missed_count`.
