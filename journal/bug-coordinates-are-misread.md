@@ -10,7 +10,8 @@ dropped as invisible, the first comma was always decimal, and a final mark was a
 
 **Fix.** `normalize_characters` keeps superscripts, fractions and circled numbers, in names and numbers too; `⁰` is a
 degree sign. A soft hyphen is an error. Each comma is also tried as the separator, and a second reading is an error. A
-`geo:` URI has no decimal comma. A final `'` or `"` goes only with an opening one.
+`geo:` URI has no decimal comma, and no number has four integer digits, as NMEA's degrees with minutes do. A final `'`
+or `"` goes only with an opening one.
 
 **Rejected and left.** Refusing three groups of digits with two commas misses `N10,20 30E`, which trying each comma
 finds.

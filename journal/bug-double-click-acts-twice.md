@@ -8,9 +8,9 @@ confirmed "Delete anyway".
 
 **Cause.** The first click moved another row, or opened another dialog, under the pointer.
 
-**Fix.** `suspendClicks` makes the buttons of rows, cards and confirmations ignore the pointer while a row's action
-runs, and for 500 ms after it or after a dialog opens or closes. `createButton` and `openDialog` call it, so no screen
-has code of its own.
+**Fix.** `suspendClicks` makes the buttons of rows, cards and confirmations ignore the pointer while a row's action runs
+(for at most 5 s, after a tester noted that a dead request disabled them for good), and for 500 ms after it or after a
+dialog opens or closes. `createButton` and `openDialog` call it, so no screen has code of its own.
 
 **Rejected and left.** `event.detail` does not count taps reliably. Dropping clicks in a listener would be invisible to
 test drivers, which wait for `pointer-events`. A row that moves for another reason, such as an arriving message, can

@@ -12,13 +12,13 @@ from a sound chunk of nominal size to the next chunk. Unknown formats passed as 
 **Fix.** A TIFF file with nonzero bytes that no directory references is refused. Fifteen boxes can start a movie. The
 length of uncompressed sound comes from its sample description, or the file is refused. Transport streams are recognized
 by their sync bytes at any offset, and are refused, like program streams, ASF, FLV, MXF, Ogg video, Photoshop, OpenEXR,
-JPEG XR, more raw formats and HEIF with JPEG items. `udta`, `meta` and `uuid` are also erased inside `minf`, `stbl` and
-fragments.
+JPEG XR, more raw formats, Motion JPEG with Exif data and HEIF with JPEG items. `udta`, `meta` and `uuid` are also
+erased inside `minf`, `stbl` and fragments.
 
 **Rejected and left.** Erasing unreferenced TIFF data would destroy formats that keep pixels there, such as microscope
-stacks. The Exif data in the frames of Motion JPEG, and data between the samples of a fragmented MP4, are not examined.
+stacks. Data between the samples of a fragmented MP4 is not examined.
 
 **Cost.** More files need `--keep-metadata`, among them TIFF files with a tool's private data.
 
-**Tests.** Five tests in `tests/photos/main.rs`; `repro/clients/edited_tiff_*`, `quicktime_video_*` and
+**Tests.** Seven tests in `tests/photos/main.rs`; `repro/clients/edited_tiff_*`, `quicktime_video_*` and
 `dashcam_position_*`.

@@ -9,12 +9,12 @@ direct conversation "Carol". `send Dana` was `saved` in a conversation that Dana
 
 **Fix.** Group names, ID prefixes and the names of the members of all current groups are matched together, and two
 targets are an error that lists them. A member without a direct conversation counts too: otherwise Eve could still
-capture `send Carol` whenever the sender only shares a group with Carol. A blank query matches nothing. `hoska send`
-refuses a direct conversation without a peer.
+capture `send Carol` whenever the sender only shares a group with Carol. A blank query matches nothing. `hoska send` and
+the web client refuse a direct conversation without a peer.
 
 **Rejected and left.** Ignoring the names of direct conversations would break `group create Ops CONTACT --direct`
-followed by `send Ops`. If the sender knows nobody named Carol, a group of that name is still selected. The API and the
-web client still accept a send to an abandoned conversation, whose header shows one member.
+followed by `send Ops`. If the sender knows nobody named Carol, a group of that name is still selected. The API, which
+takes an ID, still accepts a send to an abandoned conversation.
 
 **Cost.** A name or a prefix costs one `GET /v1/groups/{id}` per current group (not measured); a whole ID costs none. A
 member can make a name ambiguous, which is a visible refusal.

@@ -5,6 +5,7 @@ use std::ops::Range;
 
 use super::Reader;
 use super::boxes::{MediaBox, find_box, list_boxes, strip_top_level};
+use super::tiff::EXIF_IDENTIFIER;
 
 /// The handler types of video, sound, image sequences and their alpha or depth planes.
 const MEDIA_HANDLERS: [&[u8]; 4] = [b"vide", b"soun", b"pict", b"auxv"];
@@ -51,7 +52,14 @@ pub(super) fn strip_video(bytes: &[u8]) -> Option<Vec<u8>> {
         // Samples in any other box would be erased with it.
         let index = data_boxes.partition_point(|it| it.content.end < range.end);
         data_boxes.get(index).filter(|it| it.content.start <= range.start)?;
-        media_data.get_mut(range.clone())?.copy_from_slice(&bytes[range]);
+        // Each frame of Motion JPEG is a JPEG file, which can have its own metadata.
+        let samples = &bytes[range.clone()];
+        if samples.starts_with(b"\xff\xd8\xff")
+            && samples.windows(EXIF_IDENTIFIER.len()).any(|window| window == EXIF_IDENTIFIER)
+        {
+            return None;
+        }
+        media_data[range].copy_from_slice(samples);
     }
     for MediaBox { content, .. } in data_boxes {
         output[content.clone()].copy_from_slice(&media_data[content.clone()]);

@@ -9,6 +9,7 @@ use crate::Error;
 use crate::model::Location;
 
 const MAX_LENGTH: usize = 256;
+const MAX_INTEGER_LENGTH: usize = 3;
 const UNIT_MARKS: [char; 3] = ['°', '\'', '"'];
 const EXPECTATION: &str = "expected two decimal numbers, such as -19.8333, 34.85, or two angles \
                            with hemispheres, such as 19°50' S 34°51' E";
@@ -140,6 +141,10 @@ fn split_tokens(text: &str) -> Option<Vec<Token>> {
         match first {
             '0'..='9' => {
                 length = measure_run(rest, is_digit);
+                // NMEA's 0023.5 is 0 degrees and 23.5 minutes.
+                if length > MAX_INTEGER_LENGTH {
+                    return None;
+                }
                 let fraction = rest[length..].strip_prefix(decimal_separator).unwrap_or_default();
                 let has_fraction = fraction.starts_with(is_digit);
                 if has_fraction {
@@ -316,6 +321,7 @@ mod tests {
             "90.41, 23.81",
             "23.81, 190.41",
             "nan, inf",
+            "0023.5N 00032.4E",
             "-1,36,82",
             "9,38,75",
             "N10,20 30E",

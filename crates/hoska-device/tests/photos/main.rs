@@ -159,6 +159,14 @@ fn quicktime_file_is_stripped_whichever_box_is_first() {
 }
 
 #[test]
+fn motion_jpeg_with_exif_data_is_refused() {
+    let mut file = read_fixture("video.mov");
+    let start = file.windows(4).position(|window| window == b"mdat").unwrap() + 4;
+    file[start..start + 12].copy_from_slice(b"\xff\xd8\xff\xe1\0\x08Exif\0\0");
+    assert!(strip_metadata(&file).is_err());
+}
+
+#[test]
 fn record_after_uncompressed_sound_is_removed() {
     let build_table = |name, fields: &[u32]| {
         build_box(name, &[&[0; 4], &Vec::from_iter(fields.iter().flat_map(|it| it.to_be_bytes()))])

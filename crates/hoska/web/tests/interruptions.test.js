@@ -312,3 +312,25 @@ testEachScreen("many new groups are read with few pending requests", async (fixt
   );
   assert((await counter.evaluate(({ maxCount }) => maxCount)) <= 6);
 });
+
+testEachScreen("a direct conversation that the peer has left takes no message", async (fixture) => {
+  const [amina, bao] = await fixture.startOfflineDevices(["Amina", "Bao"]);
+  const groupId = await amina.createGroup("Direct", [bao], true);
+  await bao.importFrom(amina);
+  const page = await openConversationPage(fixture, amina, "Bao");
+  await findComposerInput(page).waitFor();
+  await bao.removeMember(groupId, bao);
+  await amina.importFrom(bao);
+  await findComposerInput(page).waitFor({ state: "hidden" });
+  await page.getByRole("main").getByText("The other person has left").waitFor();
+});
+
+testEachScreen("a request that never ends does not disable the other rows", async (fixture) => {
+  const { amina, groupId } = await fixture.startGroup();
+  await amina.sendTexts(groupId, ["First", "Second"]);
+  const page = await openConversationPage(fixture, amina);
+  await delayRequests(page, "DELETE", "/operations/");
+  await findRow(page, "Second").getByRole("button", { name: "Cancel" }).click();
+  await findRow(page, "First").getByRole("button", { name: "Edit" }).click();
+  await findRow(page, "First").waitFor({ state: "detached" });
+});

@@ -36,8 +36,8 @@ export function openLocationDialog(api, current, onChoose) {
     status.textContent = "Locating…";
     navigator.geolocation.getCurrentPosition(
       ({ coords: { latitude, longitude, accuracy } }) => {
-        // The user has typed coordinates instead of waiting.
-        if (input.value !== typed) return;
+        // The user has typed coordinates, or closed the dialog, instead of waiting.
+        if (input.value !== typed || !input.isConnected) return;
         const position = { latitude, longitude, accuracy_meters: Math.ceil(accuracy) };
         input.value = formatPosition(position);
         dispatchInput(input);

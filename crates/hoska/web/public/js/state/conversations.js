@@ -23,6 +23,7 @@ import { isNewer } from "./history.js";
  * @property {boolean} isDirect
  * @property {boolean} isMember Whether this device takes part.
  * @property {boolean} isClosed
+ * @property {boolean} isAbandoned Whether the other user has left a direct conversation.
  * @property {boolean} canSend
  * @property {GroupSummary["membership"]} membership
  * @property {number} unreadCount
@@ -53,6 +54,7 @@ export function buildConversations(groups, ownUserId) {
   const conversations = [...merged.values()].map((groups) => {
     const [primary] = groups;
     const peer = findPeer(primary);
+    const isAbandoned = primary.direct && !peer;
     const lastMessages = groups.map((group) => group.lastMessage);
     return {
       id: primary.group_id,
@@ -61,7 +63,8 @@ export function buildConversations(groups, ownUserId) {
       isDirect: primary.direct,
       isMember: primary.is_member,
       isClosed: primary.is_closed,
-      canSend: primary.is_member && !primary.is_closed,
+      isAbandoned,
+      canSend: primary.is_member && !primary.is_closed && !isAbandoned,
       membership: primary.membership,
       unreadCount: groups.reduce((sum, group) => sum + group.unread_count, 0),
       urgentCount: groups.reduce((sum, group) => sum + group.urgent_count, 0),

@@ -25,7 +25,7 @@ const HELD_TEXTS = {
 
 /**
  * Why this device cannot send to a conversation: a summary and an explanation.
- * @type {Record<Exclude<GroupSummary["membership"], "member"> | "closed", [string, string]>}
+ * @type {Record<Exclude<GroupSummary["membership"], "member"> | "closed" | "abandoned", [string, string]>}
  */
 export const MEMBERSHIP_TEXTS = {
   removed: [
@@ -37,6 +37,7 @@ export const MEMBERSHIP_TEXTS = {
     "When an admin confirms it, you get what you have missed, and your queued messages leave.",
   ],
   closed: ["This group is closed", "You keep these messages. Nobody can send new ones."],
+  abandoned: ["The other person has left", "Start a new conversation to write to them."],
   device_revoked: [
     "This device cannot send",
     "It was revoked. Your other devices are not affected.",
@@ -52,9 +53,10 @@ export const MEMBERSHIP_TEXTS = {
  * @param {Conversation} conversation
  * @returns {keyof typeof MEMBERSHIP_TEXTS | null}
  */
-export function findSendRefusal({ membership, isClosed }) {
+export function findSendRefusal({ membership, isClosed, isAbandoned }) {
   if (isClosed && ["member", "dropped"].includes(membership)) return "closed";
-  return membership === "member" ? null : membership;
+  if (membership !== "member") return membership;
+  return isAbandoned ? "abandoned" : null;
 }
 
 /**

@@ -3,8 +3,12 @@
  * has moved under the pointer, or of a dialog which has opened there. `base.css` lists the buttons.
  */
 
+import { sleep } from "../tasks.js";
+
 /** The longest default interval of a double click among operating systems. */
 const DOUBLE_CLICK_INTERVAL_MS = 500;
+/** A request that never ends must not disable the buttons for good. */
+const MAX_SUSPENSION_MS = 5000;
 
 let pendingCount = 0;
 
@@ -13,11 +17,16 @@ let pendingCount = 0;
  * @param {unknown} [action]
  */
 export function suspendClicks(action) {
-  const addCount = (/** @type {number} */ change) => {
-    pendingCount += change;
-    document.body.classList.toggle("is-settling", pendingCount > 0);
-  };
-  addCount(1);
-  const resumeClicks = () => setTimeout(() => addCount(-1), DOUBLE_CLICK_INTERVAL_MS);
-  Promise.allSettled([action]).then(resumeClicks);
+  const settlement = Promise.allSettled([action]);
+  suspendUntil(Promise.race([settlement, sleep(MAX_SUSPENSION_MS)]));
+  settlement.then(() => suspendUntil(sleep(DOUBLE_CLICK_INTERVAL_MS)));
+}
+
+/** @param {Promise<unknown>} end */
+async function suspendUntil(end) {
+  pendingCount += 1;
+  document.body.classList.add("is-settling");
+  await end;
+  pendingCount -= 1;
+  document.body.classList.toggle("is-settling", pendingCount > 0);
 }
