@@ -35,9 +35,8 @@ def run_test(environment: Environment, is_control: bool) -> tuple[bool, str]:
         RemoteDevice(cluster.create_device("alice"), link).start(),
     )
     body = {"name": "group", "contacts": [alice.get_identity()["contact"]]}
-    group_id = next(
-        bob.request_json("POST", "/v1/groups", body)["group_id"] for _ in range(GROUP_COUNT)
-    )
+    groups = [bob.request_json("POST", "/v1/groups", body) for _ in range(GROUP_COUNT)]
+    group_id = groups[0]["group_id"]
     wait_until(
         lambda: len(alice.get_group_names()) == GROUP_COUNT,
         "alice has joined every group",

@@ -39,8 +39,7 @@ impl Device {
         let engine = Engine::open(Path::new(directory), Environment::default())?;
         let options =
             DeviceOptions { offline, lan: lan.unwrap_or_default(), ..DeviceOptions::default() };
-        let device = hoska_device::Device::start(engine, options);
-        device.map(Self).map_err(|error| HoskaError::Internal(error.to_string()))
+        Ok(Self(hoska_device::Device::start(engine, options)?))
     }
 
     /// Completes the queued calls, closes the connections and unlocks the store.

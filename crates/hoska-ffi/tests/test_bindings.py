@@ -2,6 +2,7 @@
 
 import asyncio
 import random
+import socket
 
 import hoska
 
@@ -123,6 +124,11 @@ class BindingsTest(NetworkTestCase):
             self.open_device("Amina")
         with self.assertRaisesRegex(HoskaError.InvalidArgument, "network"):
             hoska.create_user(str(self.root / "Bao"), "{}", "Bao")
+        await amina.shutdown()
+        with socket.create_server(("127.0.0.1", 0)) as listener:
+            lan = hoska.LanOptions(listen_address=f"127.0.0.1:{listener.getsockname()[1]}")
+            with self.assertRaisesRegex(HoskaError.Conflict, "cannot listen"):
+                self.open_device("Amina", offline=True, lan=lan)
 
     async def test_waiting_for_the_feed_ends_at_cancellation_and_at_shutdown(self) -> None:
         amina = self.create_device("Amina", offline=True)

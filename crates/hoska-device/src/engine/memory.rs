@@ -3,6 +3,7 @@
 use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::num::NonZeroUsize;
+use std::ops::Bound;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -42,6 +43,8 @@ pub struct Memory {
     pub log_delegates: BTreeSet<(Topic, DeviceId)>,
     /// Groups that may have drafts to seal or a rotation to make once they are synced.
     pub groups_with_work: BTreeSet<Topic>,
+    /// The cursor of the round robin over `groups_with_work`. A failed transaction advances it too.
+    pub last_work_topic: Option<Topic>,
     /// Groups whose review continues once they are in `confirmed_topics`.
     pub groups_awaiting_history: BTreeSet<Topic>,
     /// Groups with a grant of this device for which no lookup has ended.
@@ -89,6 +92,7 @@ impl Memory {
             revocation_order: RevocationOrder::default(),
             log_delegates: BTreeSet::new(),
             groups_with_work: BTreeSet::new(),
+            last_work_topic: None,
             groups_awaiting_history: BTreeSet::new(),
             groups_awaiting_lookups: BTreeSet::new(),
             synced_topics: BTreeSet::new(),
@@ -161,6 +165,15 @@ impl Memory {
             self.outdated_topics.borrow_mut().insert(topic);
         }
         is_synced
+    }
+
+    /// Returns the next synced group of `groups_with_work`, in turn.
+    pub fn select_group_for_work(&mut self) -> Option<Topic> {
+        let start = self.last_work_topic.map_or(Bound::Unbounded, Bound::Excluded);
+        let later_groups = self.groups_with_work.range((start, Bound::Unbounded));
+        let mut groups = later_groups.chain(&self.groups_with_work).copied();
+        self.last_work_topic = groups.find(|&topic| self.is_synced(topic));
+        self.last_work_topic
     }
 
     /// Returns whether the device has caught up with `topic`, so that new work would soon be synced.

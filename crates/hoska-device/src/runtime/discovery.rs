@@ -10,8 +10,11 @@ use tokio::sync::mpsc;
 use crate::sync::lan::Peers;
 
 const SERVICE_TYPE: &str = "_hoska._tcp.local.";
-/// Announcements are unauthenticated, so they may cause only this many dials.
-const MAX_SERVICE_COUNT: usize = 32;
+/// Bounds the memory that unauthenticated announcements take. [`Peers`] bounds their dials.
+const MAX_SERVICE_COUNT: usize = 1024;
+/// From this many expired services on, each new one displaces the oldest of them.
+const EXPIRED_SERVICE_COUNT: usize = 32;
+const EVENT_QUEUE_LENGTH: usize = 32;
 const MAX_ADDRESSES_PER_SERVICE: usize = 2;
 
 /// Announces this device under a random name, and dials the devices whose names sort after it, so
@@ -30,7 +33,7 @@ impl Discovery {
         let host = format!("{name}.local.");
         let service =
             ServiceInfo::new(SERVICE_TYPE, &name, &host, (), listen_address.port(), None)?;
-        let (sender, events) = mpsc::channel(MAX_SERVICE_COUNT);
+        let (sender, events) = mpsc::channel(EVENT_QUEUE_LENGTH);
         let own_name = service.get_fullname().to_owned();
         let discovery =
             Self { daemon: ServiceDaemon::new()?, own_name, events, services: Services::default() };
@@ -95,8 +98,9 @@ struct Services {
 impl Services {
     fn insert_service(&mut self, name: String, addresses: Vec<String>) {
         self.expired_names.retain(|other| *other != name);
-        self.addresses.remove(&name);
-        if self.addresses.len() == MAX_SERVICE_COUNT {
+        let is_full = self.addresses.len() == MAX_SERVICE_COUNT
+            || self.expired_names.len() >= EXPIRED_SERVICE_COUNT;
+        if is_full && !self.addresses.contains_key(&name) {
             let Some(oldest) = self.expired_names.pop_front() else { return };
             self.addresses.remove(&oldest);
         }

@@ -1,5 +1,6 @@
 //! Two devices on a LAN, on a virtual clock.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use hoska_device::sync::lan::{PeerIdentity, Peers};
@@ -14,10 +15,13 @@ const STEP_INTERVAL: Duration = Duration::from_millis(10);
 struct Socket {
     output: Vec<u8>,
     is_closed: bool,
+    dials: Vec<(ConnectionId, String)>,
 }
 
 impl Transport<str> for Socket {
-    fn connect(&mut self, _: ConnectionId, _: &str) {}
+    fn connect(&mut self, connection: ConnectionId, address: &str) {
+        self.dials.push((connection, address.to_owned()));
+    }
 
     fn send(&mut self, _: ConnectionId, bytes: &[u8]) {
         self.output.extend(bytes);
@@ -93,4 +97,30 @@ fn traffic_in_one_group_does_not_starve_the_others() {
         lan.step([&mut alice, &mut bob]);
     }
     assert_eq!(bob.get_texts(groups[79]), ["quiet group"]);
+}
+
+#[test]
+fn peers_beyond_the_limits_are_dialed_and_accepted_in_turn() {
+    let [mut alice, mut bob] = ["alice", "bob"].map(Peer::create_user);
+    let mut lan = Lan::connect([&mut alice, &mut bob]);
+    lan.step([&mut alice, &mut bob]);
+    let hello = &lan.sides[1].1.output;
+    let identity =
+        PeerIdentity { key: build_network().credential.key.public_key(), binding: [0; 32] };
+    let (mut peers, mut socket) = (Peers::new(0), Socket::default());
+    (0..300).for_each(|index| peers.add_address(index.to_string()));
+    peers.step(&mut *alice, &mut socket, Time::ZERO);
+    assert_eq!(socket.dials.len(), 64);
+    assert!(peers.get_deadline() > Some(Time::ZERO));
+
+    for index in 0..300 {
+        let accepted = peers.accept_connection(Time::ZERO).unwrap();
+        for connection in [socket.dials[index].0, accepted] {
+            peers.handle_connected(connection, identity, &*alice);
+            peers.handle_bytes(connection, hello, Time::ZERO);
+        }
+        peers.step(&mut *alice, &mut socket, Time::ZERO);
+    }
+    let addresses = BTreeSet::from_iter(socket.dials.into_iter().map(|(_, address)| address));
+    assert_eq!((addresses.len(), peers.count_peers()), (300, 256));
 }

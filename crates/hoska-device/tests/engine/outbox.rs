@@ -149,3 +149,20 @@ fn copies_of_a_device_with_the_same_random_numbers_do_not_hide_each_others_draft
     }
     assert_eq!(bob.get_texts(group).len(), 2);
 }
+
+#[test]
+fn backlog_of_one_group_does_not_delay_the_draft_of_another() {
+    let mut alice = Peer::create_user("alice");
+    let mut groups = [0, 1].map(|_| alice.create_group_with(&mut []));
+    groups.sort();
+    let mut alice = alice.restart("restarted");
+    let backlog =
+        Vec::from_iter((0..4100).map(|_| alice.queue_draft(groups[0], build_message("backlog"))));
+    let other_id = alice.queue_draft(groups[1], build_message("other"));
+    groups.into_iter().for_each(|group| alice.mark_synced(group));
+    for _ in 0..2 {
+        alice.run_pending_work().unwrap();
+    }
+    let states = [other_id, backlog[4099]].map(|id| alice.get_operation(id).unwrap().state);
+    assert_eq!(states, [OperationState::Sealed, OperationState::Queued]);
+}

@@ -73,16 +73,26 @@ fn member_and_device_that_come_and_go_while_a_sender_is_offline_read_nothing_of_
 
 #[test]
 fn removed_admin_cannot_admit_another_user_and_one_regrant_undoes_its_removal() {
+    check_changes_by_removed_admin(1000);
+}
+
+#[test]
+fn removed_admin_cannot_admit_another_user_before_the_remover_has_synced() {
+    check_changes_by_removed_admin(0);
+}
+
+fn check_changes_by_removed_admin(delay_ms: u64) {
     let mut run = Run::start(4, 3);
     run.promote(1);
     run.set_offline(&[1], true);
     run.remove(0, 1);
     // Until device 0 has synced and ratified, it cannot tell a backdated grant from a saved one.
-    run.wait(1000);
+    run.wait(delay_ms);
     run.grant(1, 3);
     run.remove(1, 2);
     run.set_offline(&[1], false);
     run.wait(3000);
+    assert!(run.filter_members(0, 3..4).is_empty(), "the removed admin's grantee is a member");
     assert_eq!(run.filter_members(0, 0..4), [0]);
 
     run.grant(0, 2);

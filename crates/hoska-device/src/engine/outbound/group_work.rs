@@ -23,8 +23,7 @@ const REFETCH_POLL_INTERVAL: Duration = Duration::from_millis(100);
 impl Transaction<'_> {
     /// Seals a bounded batch of drafts and makes a due rotation, in one group that is synced.
     pub fn run_group_work(&mut self) -> Result<(), Error> {
-        let mut groups = self.memory.groups_with_work.iter().copied();
-        match groups.find(|&topic| self.memory.is_synced(topic)) {
+        match self.memory.select_group_for_work() {
             Some(topic) if self.gate.is_refetching(topic)? => {
                 self.memory.groups_with_work.remove(&topic);
                 self.limit_work_delay(REFETCH_POLL_INTERVAL);

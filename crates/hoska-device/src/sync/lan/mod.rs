@@ -23,8 +23,10 @@ use crate::replica::{PeerReplica, Replica, TopicInterest, TopicMode};
 /// The ALPN name of the protocol between devices.
 pub const LAN_PROTOCOL: &[u8] = b"hoska-lan/2";
 
-/// The most connections, handshakes included, above which no more are accepted.
-const MAX_CONNECTIONS: usize = 64;
+/// The most dialed, and the most accepted, connections that have not shown a credential.
+const MAX_HANDSHAKE_COUNT: usize = 64;
+/// A further peer displaces the oldest connection, whose peer returns in the same way.
+const MAX_PEER_COUNT: usize = 256;
 /// Ends a silent connection, and one that has not shown a credential.
 const TIMEOUT: Duration = Duration::from_secs(10);
 const REDIAL_BACKOFF: Backoff =
@@ -44,6 +46,12 @@ struct Connection {
     address: Option<String>,
     timeout: Time,
     peer: Option<Peer>,
+}
+
+impl Connection {
+    fn is_authorized(&self) -> bool {
+        self.peer.as_ref().is_some_and(|peer| peer.is_authorized)
+    }
 }
 
 struct Dial {
@@ -86,9 +94,9 @@ impl Peers {
         self.dials.remove(address);
     }
 
-    /// Registers an incoming connection, unless there are too many.
+    /// Registers an incoming connection, unless too many handshakes are running.
     pub fn accept_connection(&mut self, now: Time) -> Option<ConnectionId> {
-        (self.connections.len() < MAX_CONNECTIONS).then(|| self.insert_connection(None, now))
+        (self.count_free_handshakes(false) > 0).then(|| self.insert_connection(None, now))
     }
 
     /// Reports that the handshake of a dialed or accepted connection has completed.
@@ -138,7 +146,8 @@ impl Peers {
 
     /// Returns the latest time for the next [`Peers::step`], or `None` if only input needs one.
     pub fn get_deadline(&self) -> Option<Time> {
-        (self.dials.values().filter_map(|dial| dial.time))
+        let can_dial = self.count_free_handshakes(true) > 0;
+        (self.dials.values().filter_map(|dial| dial.time.filter(|_| can_dial)))
             .chain(self.connections.values().map(|connection| connection.timeout))
             .chain(self.iter_peers().map(Peer::get_deadline))
             .min()
@@ -151,12 +160,7 @@ impl Peers {
         transport: &mut impl Transport<str>,
         now: Time,
     ) {
-        let due = self.dials.iter_mut().filter_map(|(address, dial)| {
-            dial.time.take_if(|time| *time <= now).map(|_| address.clone())
-        });
-        for address in due.collect::<Vec<_>>() {
-            transport.connect(self.insert_connection(Some(address.clone()), now), &address);
-        }
+        self.start_dials(transport, now);
         self.follow_revision(replica);
         self.step_peers(replica, transport, now);
         // What this step has committed may concern the other peers, or add a group.
@@ -171,6 +175,29 @@ impl Peers {
         }
         let sync_times = sync_times.into_iter().filter_map(|(topic, time)| Some((topic, time?)));
         replica.set_peer_synced_topics(sync_times.collect());
+    }
+
+    fn count_free_handshakes(&self, is_dialer: bool) -> usize {
+        let handshakes = self.connections.values().filter(|connection| {
+            connection.address.is_some() == is_dialer && !connection.is_authorized()
+        });
+        MAX_HANDSHAKE_COUNT.saturating_sub(handshakes.count())
+    }
+
+    /// Addresses that have failed least go first, so dead ones do not delay a new peer.
+    fn start_dials(&mut self, transport: &mut impl Transport<str>, now: Time) {
+        let free_count = self.count_free_handshakes(true);
+        let mut due = Vec::from_iter(
+            self.dials.iter_mut().filter(|(_, dial)| dial.time.is_some_and(|time| time <= now)),
+        );
+        due.sort_by_key(|(_, dial)| (dial.failure_count, dial.time));
+        let addresses = due.into_iter().take(free_count).map(|(address, dial)| {
+            dial.time = None;
+            address.clone()
+        });
+        for address in Vec::from_iter(addresses) {
+            transport.connect(self.insert_connection(Some(address.clone()), now), &address);
+        }
     }
 
     fn step_peers(
@@ -188,6 +215,8 @@ impl Peers {
                 _ => {}
             }
         }
+        let peers = self.connections.iter().rev().filter(|(_, it)| it.is_authorized());
+        failures.extend(peers.skip(MAX_PEER_COUNT).map(|(&id, _)| (id, "displaced".to_owned())));
         for (connection, reason) in failures {
             transport.close(connection);
             self.handle_closed(connection, &reason, now);
