@@ -1,12 +1,13 @@
-//! Two devices on a LAN, on a virtual clock.
+//! Devices on a LAN, on a virtual clock.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use hoska_device::model::{AttachmentContent, NewFile};
 use hoska_device::sync::lan::{PeerIdentity, Peers};
 use hoska_device::sync::{ConnectionId, Time, Transport};
 
-use crate::support::{Peer, build_network};
+use crate::support::{Peer, build_message, build_network};
 
 /// The time from one step of both devices to the next, and so the delay in each direction.
 const STEP_INTERVAL: Duration = Duration::from_millis(10);
@@ -123,4 +124,59 @@ fn peers_beyond_the_limits_are_dialed_and_accepted_in_turn() {
     }
     let addresses = BTreeSet::from_iter(socket.dials.into_iter().map(|(_, address)| address));
     assert_eq!((addresses.len(), peers.count_peers()), (300, 256));
+}
+
+/// The output of a device in a chain, by connection: 0 leads to its predecessor, and 1 to its successor.
+#[derive(Default)]
+struct ChainSockets(BTreeMap<u64, Vec<u8>>);
+
+impl Transport<str> for ChainSockets {
+    fn connect(&mut self, _: ConnectionId, _: &str) {}
+
+    fn send(&mut self, connection: ConnectionId, bytes: &[u8]) {
+        self.0.entry(connection.0).or_default().extend(bytes);
+    }
+
+    fn close(&mut self, _: ConnectionId) {}
+}
+
+#[test]
+fn file_crosses_members_that_have_not_opened_it() {
+    let mut devices = ["alice", "bob", "carol", "dave"].map(Peer::create_user);
+    let [alice, bob, carol, dave] = &mut devices;
+    let group = alice.create_group_with(&mut [bob, carol, dave]);
+    let bytes = bytes::Bytes::from(vec![7; 40_000]);
+    let file =
+        NewFile { name: "map".into(), media_type: "text/plain".into(), bytes: bytes.clone() };
+    alice.send_file(group, build_message("map"), file).unwrap();
+    alice.mark_synced(group);
+    alice.finish_work();
+    let identity =
+        PeerIdentity { key: build_network().credential.key.public_key(), binding: [0; 32] };
+    let mut chain = devices.each_mut().map(|device| {
+        let mut peers = Peers::new(0);
+        peers.accept_connection(Time::ZERO).unwrap();
+        peers.add_address("successor".to_owned());
+        peers.step(&mut **device, &mut ChainSockets::default(), Time::ZERO);
+        (0..2).for_each(|id| peers.handle_connected(ConnectionId(id), identity, &**device));
+        peers
+    });
+    let mut content = None;
+    for step_index in 0..900 {
+        let now = Time::ZERO + step_index * STEP_INTERVAL;
+        for (index, device) in devices.iter_mut().enumerate() {
+            let mut sockets = ChainSockets::default();
+            chain[index].step(&mut **device, &mut sockets, now);
+            device.finish_work();
+            for (id, bytes) in sockets.0 {
+                let neighbor_index = if id == 0 { index.wrapping_sub(1) } else { index + 1 };
+                if let Some(neighbor) = chain.get_mut(neighbor_index) {
+                    neighbor.handle_bytes(ConnectionId(1 - id), &bytes, now);
+                }
+            }
+        }
+        let message = devices[3].get_messages(group).pop();
+        content = message.map(|it| devices[3].read_attachment(group, it.event_id).unwrap());
+    }
+    assert_eq!(content, Some(AttachmentContent::Complete(bytes.into())));
 }

@@ -1,9 +1,9 @@
 //! The frames between two devices. Both sides send all of them.
 
-use hoska_wire::Topic;
 use hoska_wire::frame::RequestId;
 use hoska_wire::query::{Answer, Query};
 use hoska_wire::signature::Signature;
+use hoska_wire::{ShortId, Topic};
 use serde::{Deserialize, Serialize};
 
 /// Proves that the sender knows a topic, without revealing it to a receiver that does not.
@@ -33,6 +33,17 @@ pub(super) enum PeerFrame {
     /// The sender has new events, so the receiver compares again.
     Changed,
     Heartbeat,
+    Missing(MissingEvents),
+}
+
+/// Events that the sender lacks. The receiver fetches them from its other peers, so that the
+/// sender's next fetch finds them.
+#[derive(Serialize, Deserialize)]
+pub(super) struct MissingEvents {
+    pub topic: Topic,
+    pub ids: Vec<ShortId>,
+    /// How many devices have forwarded the request.
+    pub hop_count: u8,
 }
 
 /// A tag is valid on one connection and in one direction, so it can be neither relayed nor echoed.

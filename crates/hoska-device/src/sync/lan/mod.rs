@@ -12,21 +12,25 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use hoska_wire::signature::PublicKey;
-use rand::SeedableRng;
 use rand::rngs::StdRng;
+use rand::seq::IndexedMutRandom;
+use rand::{RngExt, SeedableRng};
 
+use self::frame::{MissingEvents, PeerFrame};
 use self::peer::Peer;
 use super::backoff::Backoff;
 use super::{ConnectionId, Time, Transport};
 use crate::replica::{PeerReplica, Replica, TopicInterest, TopicMode};
 
 /// The ALPN name of the protocol between devices.
-pub const LAN_PROTOCOL: &[u8] = b"hoska-lan/2";
+pub const LAN_PROTOCOL: &[u8] = b"hoska-lan/3";
 
 /// The most dialed, and the most accepted, connections that have not shown a credential.
 const MAX_HANDSHAKE_COUNT: usize = 64;
 /// A further peer displaces the oldest connection, whose peer returns in the same way.
 const MAX_PEER_COUNT: usize = 256;
+/// The most devices that fetch events for one request of a peer.
+const MAX_HOP_COUNT: u8 = 4;
 /// Ends a silent connection, and one that has not shown a credential.
 const TIMEOUT: Duration = Duration::from_secs(10);
 const REDIAL_BACKOFF: Backoff =
@@ -164,7 +168,7 @@ impl Peers {
         self.follow_revision(replica);
         self.step_peers(replica, transport, now);
         // What this step has committed may concern the other peers, or add a group.
-        if self.follow_revision(replica) {
+        if self.forward_requests() | self.follow_revision(replica) {
             self.step_peers(replica, transport, now);
         }
         // Any peer may have a removal, so a topic is as current as with the slowest.
@@ -175,6 +179,37 @@ impl Peers {
         }
         let sync_times = sync_times.into_iter().filter_map(|(topic, time)| Some((topic, time?)));
         replica.set_peer_synced_topics(sync_times.collect());
+    }
+
+    /// Sends each request for missing events on a random walk through the peers of its topic, so
+    /// that it reaches devices without a direct connection and does not flood a mesh. Returns whether
+    /// there was any.
+    fn forward_requests(&mut self) -> bool {
+        let mut requests = Vec::new();
+        for (&id, connection) in &mut self.connections {
+            let Some(peer) = &mut connection.peer else { continue };
+            requests.extend(peer.own_requests.drain(..).map(|request| (None, request)));
+            requests.extend(peer.peer_requests.drain(..).map(|request| (Some(id), request)));
+        }
+        let has_requests = !requests.is_empty();
+        for (source, request) in requests {
+            let others = self.connections.iter_mut().filter(|(id, _)| Some(**id) != source);
+            let peers = others.filter_map(|(_, connection)| connection.peer.as_mut());
+            let mut peers = Vec::from_iter(peers.filter(|peer| peer.shares_topic(request.topic)));
+            if source.is_some() {
+                peers.iter_mut().for_each(|peer| peer.fetch_events(&request));
+            } else if peers.is_empty() || self.rng.random_range(0..peers.len()) > 0 {
+                // Every peer's pass yields the same request.
+                continue;
+            }
+            let hop_count = request.hop_count.saturating_add(source.is_some().into());
+            if let Some(peer) =
+                peers.choose_mut(&mut self.rng).filter(|_| hop_count < MAX_HOP_COUNT)
+            {
+                peer.send(&PeerFrame::Missing(MissingEvents { hop_count, ..request }));
+            }
+        }
+        has_requests
     }
 
     fn count_free_handshakes(&self, is_dialer: bool) -> usize {

@@ -5,14 +5,14 @@ use std::time::Duration;
 
 use bytes::BytesMut;
 use hoska_wire::frame::{Refusal, RequestId};
-use hoska_wire::query::Query;
+use hoska_wire::query::{MAX_LISTED_IDS, Query};
 use hoska_wire::{
     Class, Credential, Directory, Envelope, Network, RelayEntry, Topic, WrapHint, codec,
 };
 use rand::rngs::StdRng;
 
 use super::PeerIdentity;
-use super::frame::{PeerFrame, TopicTag, compute_tag};
+use super::frame::{MissingEvents, PeerFrame, TopicTag, compute_tag};
 use super::requests::Requests;
 use super::responder::answer_query;
 use crate::Error;
@@ -81,6 +81,10 @@ pub(super) struct Peer {
     /// Whether the topics of either side have changed since they were matched.
     pub has_new_topics: bool,
     pub has_new_events: bool,
+    /// What the last step has begun to fetch from the peer.
+    pub own_requests: Vec<MissingEvents>,
+    /// What the peer has reported as missing in the last step, and this device lacks too.
+    pub peer_requests: Vec<MissingEvents>,
     identity: PeerIdentity,
     is_dialer: bool,
     /// Whether the peer has reported new events since the last pass over the topics began.
@@ -129,6 +133,8 @@ impl Peer {
             answer_deadlines: BTreeMap::new(),
             has_new_topics: true,
             has_new_events: false,
+            own_requests: Vec::new(),
+            peer_requests: Vec::new(),
             identity,
             is_dialer,
             has_peer_changed: false,
@@ -189,10 +195,16 @@ impl Peer {
         }
         for _ in 0..ANSWERS_PER_STEP {
             let Some((request_id, topic, query)) = self.queries.pop_front() else { break };
-            let is_shared = self.downloaded.iter().any(|interest| interest.topic == topic);
+            let is_shared = self.shares_topic(topic);
             let is_served = topic != inbox && (is_shared || self.their_inbox == Some(topic));
             let answer = if is_served { answer_query(replica, topic, query)? } else { None };
             self.send(&PeerFrame::Answer { request_id, answer });
+        }
+        for mut request in std::mem::take(&mut self.peer_requests) {
+            if self.shares_topic(request.topic) && request.topic != inbox {
+                request.ids = replica.filter_unknown(request.ids)?;
+                self.peer_requests.extend((!request.ids.is_empty()).then_some(request));
+            }
         }
         self.download(replica, now)?;
         if self.has_new_events && now >= self.next_change_time {
@@ -263,7 +275,12 @@ impl Peer {
                 self.reconciler.handle_refusal((CONNECTION, request_id), &refusal, now);
             }
             PeerFrame::Changed => self.has_peer_changed = true,
-            PeerFrame::Heartbeat => {}
+            // The peer repeats its requests, so a surplus can be dropped.
+            PeerFrame::Missing(mut request) if self.peer_requests.len() < MAX_QUERIES => {
+                request.ids.truncate(MAX_LISTED_IDS);
+                self.peer_requests.push(request);
+            }
+            PeerFrame::Heartbeat | PeerFrame::Missing(_) => {}
         }
         Ok(())
     }
@@ -305,7 +322,8 @@ impl Peer {
                 self.requests.expedite(now);
             }
         }
-        self.requests.advance(replica, &mut self.reconciler, &self.downloaded, now)?;
+        self.own_requests =
+            self.requests.advance(replica, &mut self.reconciler, &self.downloaded, now)?;
         let reports = self.reconciler.advance(replica, &mut self.output, |_| false, now)?;
         // Each pass starts at the first topic, so an earlier start would never reach the last ones.
         if !self.reconciler.has_due_rounds(now) && std::mem::take(&mut self.has_peer_changed) {
@@ -331,7 +349,8 @@ impl Peer {
         let subscribed = self.downloaded.iter().filter(|it| it.mode == TopicMode::Subscribed);
         let mut topics = Vec::from_iter(subscribed.map(|interest| interest.topic));
         topics.retain(|topic| groups.contains(topic));
-        topics.extend((!topics.is_empty()).then_some(inbox));
+        // Sealing needs the inbox from every peer, also from one that is not in the group.
+        topics.extend((!groups.is_empty()).then_some(inbox));
         topics.retain(|topic| self.synced_topics.get(topic).is_none_or(|time| *time < min_time));
         let old_deadlines = std::mem::take(&mut self.answer_deadlines);
         for topic in topics {
@@ -350,7 +369,23 @@ impl Peer {
             .map(|topic| (topic, self.synced_topics.get(&topic).copied()))
     }
 
-    fn send(&mut self, frame: &PeerFrame) {
+    pub fn shares_topic(&self, topic: Topic) -> bool {
+        self.downloaded.iter().any(|interest| interest.topic == topic)
+    }
+
+    /// Fetches the events of another peer's `request`.
+    pub fn fetch_events(&mut self, request: &MissingEvents) {
+        if let Some(interest) = self.downloaded.iter().find(|it| it.topic == request.topic) {
+            self.reconciler.fetch_missing(
+                request.topic,
+                interest.wrap_hint,
+                request.ids.clone(),
+                0,
+            );
+        }
+    }
+
+    pub fn send(&mut self, frame: &PeerFrame) {
         codec::write_frame(frame, &mut self.output.bytes);
     }
 }

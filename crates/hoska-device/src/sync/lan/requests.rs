@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use hoska_wire::ShortId;
 
+use super::frame::MissingEvents;
 use crate::Error;
 use crate::replica::{MissingCursor, PeerReplica, TopicInterest};
 use crate::sync::Time;
@@ -37,20 +38,21 @@ impl Requests {
         self.due_time = Some(resume_time);
     }
 
-    /// Fetches those of the next page of missing events that belong to the shared `interests`.
+    /// Fetches and returns those of the next page of missing events that belong to the shared
+    /// `interests`.
     pub fn advance(
         &mut self,
         replica: &mut impl PeerReplica,
         reconciler: &mut Reconciler,
         interests: &[TopicInterest],
         now: Time,
-    ) -> Result<(), Error> {
+    ) -> Result<Vec<MissingEvents>, Error> {
         if replica.get_request_delay().is_none() {
             *self = Self::default();
-            return Ok(());
+            return Ok(Vec::new());
         }
         if now < *self.due_time.get_or_insert(now + PAGE_INTERVAL) {
-            return Ok(());
+            return Ok(Vec::new());
         }
         let events = replica.list_missing_events(&mut self.cursor, PAGE_LENGTH)?;
         self.due_time = Some(now + PAGE_INTERVAL);
@@ -61,11 +63,13 @@ impl Requests {
         for (topic, id) in events {
             ids_by_topic.entry(topic).or_default().push(id.to_short());
         }
+        let mut requests = Vec::new();
         for &TopicInterest { topic, wrap_hint, .. } in interests {
             if let Some(ids) = ids_by_topic.remove(&topic) {
-                reconciler.fetch_missing(topic, wrap_hint, ids, 0);
+                reconciler.fetch_missing(topic, wrap_hint, ids.clone(), 0);
+                requests.push(MissingEvents { topic, ids, hop_count: 0 });
             }
         }
-        Ok(())
+        Ok(requests)
     }
 }
