@@ -11,5 +11,9 @@ and exit with 0.
 **Fix.** The parser prints its errors in the requested form, and refuses such a text. The bindings classify I/O errors
 by their kind. `send` also fails if its idempotency key belongs to a failed send.
 
-**Tests.** `typed_input::text_may_start_with_a_hyphen_and_a_mistyped_option_is_not_sent`,
+**Failed attempt.** The first fix added the conversion for an occupied port, with a unit test, but the constructor did
+not use it. The script showed that.
+
+**Tests.** The bindings' `test_bad_input_raises_a_typed_error`,
+`typed_input::text_may_start_with_a_hyphen_and_a_mistyped_option_is_not_sent`,
 `wrong_path_and_occupied_port_are_not_internal`; `repro/clients/json_option_*` and `bindings_report_*`.
