@@ -60,8 +60,8 @@ pub use message::{
     seal_message, verify_messages,
 };
 pub use notice::{
-    DeviceLabel, MAX_SHARED_KEYS, Notice, NoticeItem, ReceivedNotice, SharedKey, open_notice,
-    seal_notice,
+    DeviceLabel, MAX_SHARED_KEYS, Notice, NoticeItem, ReceivedNotice, RemovalReport, SharedKey,
+    open_notice, seal_notice,
 };
 pub use recovery_inbox::RecoveryInbox;
 pub use request::{MAX_REQUESTED_IDS, Request, RequestKind};

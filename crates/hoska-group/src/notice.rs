@@ -77,6 +77,28 @@ pub enum Notice {
         /// The messages.
         ids: Vec<EventId>,
     },
+    /// Whether the removal or leave of the recipient's user stands.
+    Removal(RemovalReport),
+}
+
+/// A member's view of a former member, who cannot open the events that decide its state.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RemovalReport {
+    /// The group.
+    pub group: Topic,
+    /// The deepest head of the sender's frontier. The report ends when the recipient has applied it.
+    pub head: EventId,
+    /// The number of changes that the sender has applied, which orders reports.
+    pub change_count: u64,
+    /// The events with the user's deepest grants. The report says nothing about any other grant.
+    pub grants: Vec<EventId>,
+    /// Whether the user is dropped instead of removed.
+    pub is_void: bool,
+}
+
+impl RemovalReport {
+    /// The most `grants` that a device sends or stores.
+    pub const MAX_GRANT_COUNT: usize = 16;
 }
 
 /// The payload of a [`Notice::Extension`].
@@ -210,7 +232,8 @@ pub fn open_notice(
         Notice::Invitation { .. }
         | Notice::KeyShare { .. }
         | Notice::Acknowledgment { .. }
-        | Notice::Dropped { .. } => {}
+        | Notice::Dropped { .. }
+        | Notice::Removal(_) => {}
     }
     Ok(received)
 }

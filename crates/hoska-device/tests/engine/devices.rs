@@ -169,3 +169,15 @@ fn forks_of_a_log_that_exceed_its_limit_together_do_not_block_a_removal() {
     alice.remove(group, &mut bob);
     assert_eq!(alice.get_group(group).unwrap().members.len(), 1);
 }
+
+#[test]
+fn link_request_that_another_user_has_used_is_refused() {
+    let [mut alice, mut bob] = ["alice", "bob"].map(Peer::create_user);
+    alice.create_group_with(&mut [&mut bob]);
+    let link_request =
+        Peer::create_unlinked("laptop").get_identity().unwrap().link_request.unwrap();
+    alice.link_device(&link_request).unwrap();
+    bob.pull(&mut alice);
+    assert!(matches!(bob.link_device(&link_request), Err(hoska_device::Error::NotPermitted(_))));
+    assert_eq!(bob.list_devices().unwrap().len(), 1);
+}

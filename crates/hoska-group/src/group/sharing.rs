@@ -4,8 +4,9 @@ use hoska_wire::EventId;
 
 use super::Group;
 use crate::crypto::{Secret, derive_hash};
-use crate::identity::{Author, DeviceKeys};
-use crate::notice::{MAX_SHARED_KEYS, Notice, SharedKey};
+use crate::identity::{Author, DeviceId, DeviceKeys, UserId};
+use crate::membership::KeyView;
+use crate::notice::{MAX_SHARED_KEYS, Notice, RemovalReport, SharedKey};
 use crate::request::Request;
 
 /// From this attempt on every device answers, so a holder that connects late is asked at once.
@@ -42,6 +43,49 @@ impl Group {
         let rank = others.filter(|&other| compute_rank_hash(other) < holder_order).count();
         let slice_count = other_count.ilog2() + 1;
         (rank + 1).ilog2() == request.attempt % slice_count
+    }
+
+    /// Returns the answer to a former member, or `None` if `user` is a member or has no removal or leave.
+    pub fn build_removal_report(&self, user: UserId) -> Option<RemovalReport> {
+        if self.get_current_view().find_member(user).is_some() || self.count_removals(user) == 0 {
+            return None;
+        }
+        let heads = self.get_frontier().heads.iter().map(|&head| &self.dag[head]);
+        Some(RemovalReport {
+            group: self.id,
+            head: heads.map(|node| (node.epoch, node.id)).max()?.1,
+            change_count: self.count_changes() as u64,
+            grants: self.ledger.list_last_grants(user, RemovalReport::MAX_GRANT_COUNT),
+            is_void: self.find_dropped_user(user).is_some(),
+        })
+    }
+
+    /// Returns true if the applied events supersede `report`, which is about `user`.
+    pub fn supersedes_report(&self, user: UserId, report: &RemovalReport) -> bool {
+        self.contains(report.head)
+            || self
+                .ledger
+                .list_last_grants(user, 1)
+                .first()
+                .is_none_or(|id| !report.grants.contains(id))
+    }
+
+    /// Counts the removals and leaves of `user`, void or not.
+    pub fn count_removals(&self, user: UserId) -> usize {
+        self.ledger.count_removals(user)
+    }
+
+    /// Lists the members of `key` as whose device `device` can have got its secret: in a wrap, or in a
+    /// share after a link that the key's view lacks. Further events never shorten the list.
+    pub fn list_device_owners(&self, key: &KeyView, device: DeviceId) -> Vec<UserId> {
+        let owners = key.view.members.iter().filter(|member| {
+            member.log.is_live(device)
+                || self
+                    .ledger
+                    .iter_known_logs(member.user)
+                    .any(|(_, log)| log.is_live(device) && member.log.to_union(log).is_live(device))
+        });
+        owners.map(|member| member.user).collect()
     }
 
     /// Selects the keys among `key_ids` that `recipient` may have, as notices to seal to the

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use hoska_wire::{Epoch, EventId};
 
 use super::Evaluation;
-use super::ledger::{ChangeIndex, RemovalRecord};
+use super::ledger::{ChangeIndex, Ledger, RemovalRecord};
 use super::objection::Origin;
 use crate::control::Role;
 use crate::identity::{Author, Contact, UserId};
@@ -29,6 +29,19 @@ pub struct DroppedUser {
     pub causes: Vec<EventId>,
     /// The changes after which it has missed keys. None precedes `grant`.
     pub(crate) missed_since: Vec<EventId>,
+}
+
+impl Ledger {
+    pub(crate) fn count_removals(&self, user: UserId) -> usize {
+        self.get_record(user).removals.iter().filter(|removal| !removal.is_demotion).count()
+    }
+
+    /// Lists up to `max_count` events that grant `user`, the deepest first.
+    pub(crate) fn list_last_grants(&self, user: UserId, max_count: usize) -> Vec<EventId> {
+        let ranks =
+            BTreeSet::from_iter(self.get_record(user).grants.iter().map(|it| self.get_rank(it)));
+        ranks.into_iter().rev().take(max_count).map(|(_, id, _)| id).collect()
+    }
 }
 
 impl Evaluation<'_> {

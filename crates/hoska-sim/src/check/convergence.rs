@@ -104,8 +104,11 @@ fn check_members(
         .iter()
         .map(|member| (Id(member.user_id.0), member.role == Role::Admin))
         .collect();
-    let expected: Vec<_> =
-        view.members.iter().map(|user| (*user, view.admins.contains(user))).collect();
+    let is_reported_removed =
+        details.summary.membership == Membership::Removed && record.has_removal_report(topic);
+    let members =
+        view.members.iter().filter(|user| !is_reported_removed || **user != record.author.user);
+    let expected: Vec<_> = members.map(|user| (*user, view.admins.contains(user))).collect();
     ensure!(
         shown == expected,
         Convergence,
@@ -125,7 +128,7 @@ fn check_members(
         Membership::Dropped => record.is_dropped(history, topic),
         // A lookup or an introduction can show the revocation, and neither is an applied event.
         Membership::DeviceRevoked => history.was_ever_cut_off(record.author),
-        Membership::Removed => !is_live,
+        Membership::Removed => !is_live || is_reported_removed,
         // A device that a reset has revived must not act on the view from before its exclusion.
         Membership::DevicePending => !is_live || history.was_ever_cut_off(record.author),
     };

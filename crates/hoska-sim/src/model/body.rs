@@ -96,6 +96,8 @@ pub enum Notice {
     DeviceLabels { log: Log, _labels: Vec<(Id, String, u32, Option<u64>)> },
     Dropped { group: Id, cause: Id },
     Extension(NoticeItem),
+    Dismissals { _log: Log, _ids: Vec<Id> },
+    Removal { group: Id, head: Id, _change_count: u64, _grants: Vec<Id>, is_void: bool },
 }
 
 /// The payload of [`Notice::Extension`].

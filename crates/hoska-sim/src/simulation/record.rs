@@ -40,6 +40,8 @@ pub struct Record {
     pub status: Status,
     /// The group and cause of each `Dropped` notice to the device.
     drop_causes: BTreeSet<(Id, Id)>,
+    /// The group and the head of each report that the user is removed.
+    removal_heads: BTreeSet<(Id, Id)>,
     /// By group, the last time at which the user was dropped while the device had drafts.
     pub drop_times: BTreeMap<Id, Duration>,
     /// The calls by which the device has added users.
@@ -78,6 +80,7 @@ impl Record {
             received_ids: BTreeSet::new(),
             status: Status::default(),
             drop_causes: BTreeSet::new(),
+            removal_heads: BTreeSet::new(),
             drop_times: BTreeMap::new(),
             grant_calls: Vec::new(),
         }
@@ -98,6 +101,11 @@ impl Record {
             || self.control_events.get(&topic).is_some_and(|events| {
                 history.evaluate_view(events).dropped_users.contains(&self.author.user)
             })
+    }
+
+    /// Returns whether a member has reported the user's removal from a view that this device lacks.
+    pub fn has_removal_report(&self, topic: Id) -> bool {
+        self.removal_heads.iter().any(|&(group, head)| group == topic && !self.is_applied(head))
     }
 
     pub fn is_applied(&self, id: Id) -> bool {
@@ -136,6 +144,14 @@ impl Record {
                 Body::Notice { recipient, notice: Notice::Dropped { group, cause } } => {
                     let is_recipient = *recipient == self.author.device;
                     self.drop_causes.extend(is_recipient.then_some((*group, *cause)));
+                }
+                Body::Notice {
+                    recipient,
+                    notice: Notice::Removal { group, head, is_void, .. },
+                } => {
+                    let heads =
+                        if *is_void { &mut self.drop_causes } else { &mut self.removal_heads };
+                    heads.extend((*recipient == self.author.device).then_some((*group, *head)));
                 }
                 Body::Notice { notice, .. } => {
                     self.has_user |= matches!(notice, Notice::Link { .. })

@@ -47,6 +47,12 @@ impl Transaction<'_> {
 
     /// Lists the blockers that count, each with the member whose device is its source.
     pub fn list_blockers(&mut self, topic: Topic) -> Result<Vec<(Blocker, UserId)>, Error> {
+        let reported =
+            self.find_reported_membership(topic)?.map(|(_, user)| (Blocker::Dropped, user));
+        Ok(reported.into_iter().chain(self.list_stored_blockers(topic)?).collect())
+    }
+
+    fn list_stored_blockers(&mut self, topic: Topic) -> Result<Vec<(Blocker, UserId)>, Error> {
         let query = "SELECT device, kind, id FROM send_blockers WHERE topic = ? ORDER BY kind";
         let rows: Vec<([u8; 32], u8, [u8; 32])> =
             self.gate.query_all(query, [topic.0], |row| row.try_into())?;
@@ -78,6 +84,9 @@ impl Transaction<'_> {
     }
 
     pub fn check_not_blocked(&mut self, topic: Topic) -> Result<(), Error> {
+        if let Some((membership, _)) = self.find_reported_membership(topic)? {
+            return Err(Error::NotPermitted(membership.describe().into()));
+        }
         self.find_blocker(topic)?
             .map_or(Ok(()), |blocker| Err(Error::NotPermitted(blocker.describe().into())))
     }

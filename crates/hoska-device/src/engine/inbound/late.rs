@@ -99,6 +99,7 @@ impl Transaction<'_> {
             self.gate.execute(insert, (id.0, topic.0, author.user.0, author.device.0))?;
         } else {
             self.gate.execute("DELETE FROM late_messages WHERE id = ?", [id.0])?;
+            self.acknowledge_unmarked_message(topic, id)?;
         }
         if !self.is_hidden_duplicate(id)? {
             self.adjust_unread_count(topic, id, if is_marked { -1 } else { 1 })?;

@@ -100,12 +100,6 @@ impl Transaction<'_> {
         let is_marked = !is_live
             && self.extends_marked_message(&group, author.author, envelope.id(), message)?;
         let is_incoming = self.get_author().is_some_and(|own| own.user != author.author.user);
-        if is_live
-            && is_incoming
-            && (envelope.header().class == Class::Urgent || group.info().is_direct)
-        {
-            self.queue_acknowledgment(group.id(), author, envelope.id());
-        }
         self.record_message(
             ready,
             &group,
@@ -119,7 +113,7 @@ impl Transaction<'_> {
         } else if !is_live {
             self.late_authors.insert((group.id(), author.author));
         }
-        Ok(())
+        self.update_acknowledgments(&group, author, envelope)
     }
 
     fn record_message(

@@ -1,5 +1,6 @@
 //! From an envelope to its outcome. Own events take the same path as received ones.
 
+mod acknowledgments;
 mod blockers;
 mod control;
 mod duplicates;
@@ -7,6 +8,7 @@ mod late;
 mod message;
 mod notice;
 mod reevaluation;
+mod removal_reports;
 mod revival;
 mod standing;
 mod unread;
@@ -14,12 +16,12 @@ mod verifier;
 
 use std::collections::BTreeMap;
 
+pub use acknowledgments::AcknowledgmentQueue;
 pub use blockers::Blocker;
 pub use duplicates::Block;
 use hoska_gate::{Candidate, Event};
 use hoska_group::unwrap_secret;
 use hoska_wire::{Class, Envelope, Seal, Topic};
-pub use notice::AcknowledgmentQueue;
 pub use verifier::Verifier;
 
 use super::store::damage::parse_intact;

@@ -1,24 +1,15 @@
-//! The processor of inbox events, and the acknowledgments that travel in them.
-
-use std::collections::BTreeMap;
+//! The processor of inbox events.
 
 use hoska_gate::{Candidate, Condition};
-use hoska_group::{
-    DeviceId, DeviceKeys, Notice, NoticeItem, ReceivedNotice, Rejection, RosterEntry, open_notice,
-};
+use hoska_group::{Notice, NoticeItem, ReceivedNotice, Rejection, open_notice};
 use hoska_wire::{Class, Envelope, EventId, Topic, codec};
 
 use crate::Error;
-use crate::engine::store::keyring::KeyAccess;
 use crate::engine::store::records::Annotation;
 use crate::engine::transaction::{Facet, Transaction};
 
 /// Anyone can send invitations, and each costs a subscription, so only the newest are kept.
 const MAX_OPEN_INVITATIONS: usize = 4096;
-const MAX_ACKNOWLEDGED_IDS: usize = 4096;
-
-/// The messages to acknowledge, by group and by the device that sent them.
-pub type AcknowledgmentQueue = BTreeMap<(Topic, DeviceId), (DeviceKeys, Vec<EventId>)>;
 
 impl Transaction<'_> {
     pub(super) fn process_notice(
@@ -56,6 +47,7 @@ impl Transaction<'_> {
                 return Ok(self.gate.hold(ready, link)?);
             }
             Notice::Dropped { group, cause } => self.record_drop(group, cause, sender)?,
+            Notice::Removal(report) => self.record_removal_report(sender, report)?,
             Notice::Extension(extension) => match NoticeItem::decode(&extension) {
                 Some(NoticeItem::SiblingSecrets { log, secrets }) if is_linked => {
                     self.receive_sibling_secrets(sender, &log, &secrets)?;
@@ -70,7 +62,8 @@ impl Transaction<'_> {
                 keys.iter().try_for_each(|(key_id, key)| self.add_candidate(*key_id, key))?;
             }
             Notice::Acknowledgment { group, ids } => {
-                ids.into_iter().try_for_each(|id| self.record_acknowledgment(group, id, sender))?;
+                let device = sender.derive_id();
+                ids.into_iter().try_for_each(|id| self.record_acknowledgment(group, id, device))?;
             }
         }
         Ok(self.gate.settle(ready, &codec::encode(&Annotation::Notice))?)
@@ -94,21 +87,6 @@ impl Transaction<'_> {
         Ok(())
     }
 
-    pub(super) fn queue_acknowledgment(&mut self, topic: Topic, author: RosterEntry, id: EventId) {
-        let entry = self.acknowledgments.entry((topic, author.author.device));
-        entry.or_insert((author.keys, Vec::new())).1.push(id);
-    }
-
-    /// An acknowledgment goes to the sender alone, so a message costs one per recipient.
-    pub fn send_acknowledgments(&mut self) -> Result<(), Error> {
-        while let Some(((group, _), (recipient, ids))) = self.acknowledgments.pop_first() {
-            for ids in ids.chunks(MAX_ACKNOWLEDGED_IDS) {
-                self.send_notice(&recipient, &Notice::Acknowledgment { group, ids: ids.to_vec() })?;
-            }
-        }
-        Ok(())
-    }
-
     pub fn open_invitation(&mut self, topic: Topic, key_id: EventId) -> Result<(), Error> {
         if self.gate.find_entry(key_id)?.is_some() {
             return Ok(());
@@ -121,30 +99,6 @@ impl Transaction<'_> {
         )?;
         self.gate.resume_requests(topic)?;
         self.memory.changes.has_new_interests = true;
-        Ok(())
-    }
-
-    /// Counts only a sender that is a live device of a user who may read the message.
-    fn record_acknowledgment(
-        &mut self,
-        topic: Topic,
-        id: EventId,
-        sender: DeviceKeys,
-    ) -> Result<(), Error> {
-        let Some(key_id) = self.find_envelope(id)?.and_then(|found| found.header().key_id()) else {
-            return Ok(());
-        };
-        let (KeyAccess::Readable(key), Some(group)) =
-            (self.get_key_access(topic, key_id)?, self.find_group(topic)?)
-        else {
-            return Ok(());
-        };
-        for entry in group.get_current_view().iter_roster() {
-            if entry.keys == sender && group.is_entitled(entry.author.user, &key.view) {
-                let insert = "INSERT OR IGNORE INTO acknowledgments VALUES (?, ?)";
-                self.gate.execute(insert, (id.0, entry.author.user.0))?;
-            }
-        }
         Ok(())
     }
 }

@@ -29,6 +29,7 @@ impl Transaction<'_> {
             let is_new = self.find_standing(topic)?.is_none();
             self.update_standing(&group)?;
             self.track_late_authors(&group)?;
+            self.resolve_acknowledgments(topic)?;
             if is_new && self.find_standing(topic)?.is_some() {
                 self.list_notices(topic)?
                     .iter()
@@ -124,12 +125,15 @@ impl Transaction<'_> {
                 self.withdraw_drop_notices(group)?;
             }
         }
+        // After a reported removal, a readmission may leave the standing as it was.
+        self.show_readmitted_group(group)?;
         self.store_properties(group)?;
         self.reevaluate_restored_messages(group)?;
         if is_live {
             self.schedule_log_delivery(group)?;
             self.schedule_merge(group)?;
             self.notify_unaware_devices(group)?;
+            self.report_removals(group)?;
             self.schedule_review(group)?;
         } else {
             self.end_review(topic)?;

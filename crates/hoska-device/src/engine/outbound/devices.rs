@@ -21,6 +21,7 @@ impl Engine {
             if log.is_live(device_id) {
                 return Ok(device_id);
             }
+            transaction.check_device_is_unused(device_id)?;
             log.link_device(LogSigner::Device(&signer.secrets), keys).map_err(convert_log_error)?;
             transaction.publish_revocations(&log)?;
             transaction.publish_log(log)?;
@@ -59,6 +60,25 @@ impl Engine {
 }
 
 impl Transaction<'_> {
+    /// Fails if a group has `device` as another user's. It would stay with that user, and get the keys
+    /// of this one.
+    fn check_device_is_unused(&mut self, device: DeviceId) -> Result<(), Error> {
+        let own_user = self.get_user_id()?;
+        for (topic, _) in self.list_standings()? {
+            let Some(group) = self.find_group(topic)? else { continue };
+            let has_device =
+                |user| group.list_linked_devices(user).iter().any(|it| it.id == device);
+            if let Some(user) =
+                group.iter_granted_users().find(|&user| user != own_user && has_device(user))
+            {
+                return Err(Error::NotPermitted(format!(
+                    "device {device} of link_request already belongs to user {user}"
+                )));
+            }
+        }
+        Ok(())
+    }
+
     /// Sends the user's log to its revocation inbox, where admins with an older contact find it.
     pub fn publish_revocations(&mut self, log: &UserLog) -> Result<(), Error> {
         let notice = Notice::UserLog(log.with_sibling_key(&self.memory.secrets));

@@ -1,9 +1,11 @@
-//! Tells users that they are dropped. They may be unable to read the event that has dropped them.
+//! Tells users that they are dropped or removed. They may be unable to read the event that says so.
 //!
 //! A recipient believes only a device that it knows. Those may all be excluded by now, so excluded
 //! devices tell too. Whoever knows of their exclusion ignores them.
 
-use hoska_group::{DroppedUser, Group, Notice, Request, UserLog};
+use std::collections::BTreeMap;
+
+use hoska_group::{DroppedUser, Group, Notice, Request, UserId, UserLog};
 use hoska_wire::{EventId, Topic};
 
 use crate::Error;
@@ -58,6 +60,7 @@ impl Transaction<'_> {
     /// Tells the requester, whose user is dropped or removed, that it has missed a key. It may have
     /// every cause of a drop, and lack only the event that voids their ratification.
     pub fn answer_former_member(&mut self, group: &Group, request: &Request) -> Result<(), Error> {
+        self.report_removal_to_requester(group, request)?;
         let requester = request.requester;
         let dropped = group.find_dropped_user(requester.user);
         let missed_id = request.ids.iter().find(|&&id| group.is_in_frontier(id));
@@ -75,6 +78,66 @@ impl Transaction<'_> {
                     self.notify_revoked_granter(group, dropped, cause)?;
                 }
             }
+        }
+        Ok(())
+    }
+
+    /// Tells a dropped user when it has a new void removal, and when it is removed after all. It can
+    /// open neither the ratification of its removal nor a removal while it is dropped.
+    pub fn report_removals(&mut self, group: &Group) -> Result<(), Error> {
+        let topic = group.id();
+        let query = "SELECT user, removal_count FROM tracked_dropped_users WHERE topic = ?";
+        let rows: Vec<([u8; 32], u32)> =
+            self.gate.query_all(query, [topic.0], |row| row.try_into())?;
+        let mut counts =
+            BTreeMap::from_iter(rows.into_iter().map(|(user, count)| (UserId(user), Some(count))));
+        if group.is_admin(self.get_user_id()?) {
+            for dropped in group.list_dropped_users() {
+                counts.entry(dropped.contact.log.user_id()).or_default();
+            }
+        }
+        for (user, stored_count) in counts {
+            let removal_count = group.count_removals(user) as u32;
+            if group.find_dropped_user(user).is_none() {
+                let delete = "DELETE FROM tracked_dropped_users WHERE topic = ? AND user = ?";
+                self.gate.execute(delete, (topic.0, user.0))?;
+            } else if stored_count == Some(removal_count) {
+                continue;
+            } else {
+                let row = (topic.0, user.0, removal_count);
+                self.gate.execute("REPLACE INTO tracked_dropped_users VALUES (?, ?, ?)", row)?;
+            }
+            if let Some((report, log)) =
+                group.build_removal_report(user).zip(group.get_user_log(user))
+            {
+                let notice = Notice::Removal(report);
+                log.iter_live_devices()
+                    .try_for_each(|device| self.send_notice(&device.keys, &notice))?;
+            }
+        }
+        Ok(())
+    }
+
+    /// A device that is newer than its user's removal is only in the request's introduction.
+    fn report_removal_to_requester(
+        &mut self,
+        group: &Group,
+        request: &Request,
+    ) -> Result<(), Error> {
+        let requester = request.requester;
+        let report = group.build_removal_report(requester.user).filter(|report| !report.is_void);
+        let Some((report, mut log)) = report.zip(group.get_user_log(requester.user)) else {
+            return Ok(());
+        };
+        if let Some(introduction) = group.open_introduction(&request.introduction) {
+            // An error, as for another user's log, leaves `log` unchanged.
+            let _ = log.merge(&introduction);
+        }
+        let now = (self.memory.environment.clock)();
+        if let Some(device) = log.iter_live_devices().find(|device| device.id == requester.device)
+            && self.memory.answer_log.record_answer(now, (requester, report.head, true))
+        {
+            self.send_notice(&device.keys, &Notice::Removal(report))?;
         }
         Ok(())
     }

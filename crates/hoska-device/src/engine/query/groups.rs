@@ -61,7 +61,13 @@ impl Engine {
     pub fn get_group(&mut self, group_id: GroupId) -> Result<GroupDetails, Error> {
         self.transact(|transaction| {
             let group = transaction.get_joined_group(group_id)?;
-            let members = group.get_current_view().members.iter().map(|member| Member {
+            let (summary, own_user) =
+                (transaction.get_summary(group_id)?, transaction.get_user_id()?);
+            // A user that cannot open its removal is still in its own view.
+            let is_removed = summary.membership == Membership::Removed;
+            let members = group.get_current_view().members.iter();
+            let members = members.filter(|member| !is_removed || member.user != own_user);
+            let members = members.map(|member| Member {
                 user_id: member.user,
                 name: member.name.to_string(),
                 role: member.role.into(),
@@ -71,7 +77,7 @@ impl Engine {
             let blockers = transaction.list_blockers(group_id)?.into_iter();
             let blocked_by = BTreeSet::from_iter(blockers.map(|(_, user_id)| user_id));
             Ok(GroupDetails {
-                summary: transaction.get_summary(group_id)?,
+                summary,
                 predecessor: group.info().predecessor,
                 missed_count: transaction.count_missed_messages(group_id)?,
                 members: members.collect(),
@@ -111,6 +117,9 @@ impl Transaction<'_> {
     }
 
     pub fn get_membership(&mut self, topic: Topic) -> Result<Membership, Error> {
+        if let Some((membership, _)) = self.find_reported_membership(topic)? {
+            return Ok(membership);
+        }
         if self.find_blocker(topic)? == Some(Blocker::Dropped) {
             return Ok(Membership::Dropped);
         }

@@ -9,6 +9,7 @@ use super::damage::parse_intact;
 use super::decode;
 use super::records::Annotation;
 use crate::Error;
+use crate::engine::inbound::Blocker;
 use crate::engine::transaction::Transaction;
 use crate::model::Membership;
 
@@ -77,7 +78,7 @@ impl Transaction<'_> {
             (group.id().0, group.get_name(), info.is_direct, standing.first_epoch, standing.last_epoch),
         )?;
         self.memory.changes.has_new_interests = true;
-        self.show_readmitted_group(group)
+        Ok(())
     }
 
     /// Stores what lists show, so that they load no group.
@@ -93,8 +94,9 @@ impl Transaction<'_> {
         let (topic, membership) = (group.id(), self.get_membership(group.id())?);
         let update = "UPDATE groups SET is_pending = ?2, is_dropped = ?3
                       WHERE topic = ?1 AND (is_pending, is_dropped) != (?2, ?3)";
-        let row =
-            (topic.0, membership == Membership::DevicePending, membership == Membership::Dropped);
+        // A report of a removal may be false, so it ends no subscription of a member or dropped user.
+        let is_dropped = self.find_blocker(topic)? == Some(Blocker::Dropped);
+        let row = (topic.0, membership == Membership::DevicePending, is_dropped);
         if self.gate.execute(update, row)? > 0 {
             self.memory.changes.has_new_interests = true;
             self.gate.resume_requests(topic)?;

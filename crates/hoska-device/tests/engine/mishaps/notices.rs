@@ -1,10 +1,12 @@
-//! Users and devices are told when they are no longer live.
+//! Users and devices are told when they are no longer live, and senders who has their messages.
 
+use hoska_device::replica::Replica;
 use hoska_group::{Contact, DeviceSecrets, Notice, seal_notice};
 use rand::SeedableRng;
 use rand::rngs::StdRng;
 
 use super::*;
+use crate::support::withhold;
 
 #[test]
 fn dropped_user_is_told_by_the_file_that_also_has_its_invitation() {
@@ -119,4 +121,165 @@ fn false_notice_that_a_revoked_device_has_passed_on_ends_when_a_reset_keeps_that
     save_text(relay, group, &mut bob, "welcome back");
     relay.connect(&mut [&mut phone]);
     assert_eq!(phone.get_texts(group), ["welcome back"]);
+}
+
+fn send_urgent_text(sender: &mut Peer, group: GroupId) -> EventId {
+    sender.send(group, NewMessage { urgent: true, ..build_message("evacuate") })
+}
+
+fn deliver_inbox(relay: &Relay, peer: &mut Peer) {
+    let inbox = peer.get_inbox();
+    peer.deliver(relay.envelopes.iter().filter(|event| event.topic() == inbox).cloned().collect());
+}
+
+#[test]
+fn acknowledgment_counts_if_it_precedes_the_admission_of_its_device() {
+    let relay = &mut Relay::default();
+    let [mut alice, mut bob] = ["alice", "bob"].map(Peer::create_user);
+    let (mut phone, recovery_key) = Peer::create_recoverable_user("carol");
+    let group = create_group(relay, &mut alice, &mut [&mut bob, &mut phone]);
+    let id = send_urgent_text(&mut alice, group);
+    relay.connect(&mut [&mut alice]);
+    relay.connect(&mut [&mut Peer::recover("carol", &recovery_key), &mut bob]);
+    deliver_inbox(relay, &mut alice);
+    assert_eq!(alice.get_message(group, id).unwrap().acknowledged_by, [bob.get_user_id()]);
+    let mut alice = alice.restart("restarted");
+    relay.connect(&mut [&mut alice]);
+    assert!(alice.get_message(group, id).unwrap().acknowledged_by.contains(&phone.get_user_id()));
+}
+
+#[test]
+fn acknowledgment_counts_if_it_precedes_its_message() {
+    let relay = &mut Relay::default();
+    let [mut alice, mut bob] = ["alice", "bob"].map(Peer::create_user);
+    let mut restored = alice.restore_backup("restored");
+    let group = create_group(relay, &mut alice, &mut [&mut bob]);
+    let id = send_urgent_text(&mut alice, group);
+    relay.connect(&mut [&mut alice, &mut bob]);
+    deliver_inbox(relay, &mut restored);
+    restored.deliver(withhold(relay.envelopes.clone(), id).0);
+    relay.connect(&mut [&mut restored]);
+    assert_eq!(restored.get_message(group, id).unwrap().acknowledged_by, [bob.get_user_id()]);
+}
+
+#[test]
+fn acknowledgment_counts_if_it_follows_the_removal_of_its_user() {
+    let relay = &mut Relay::default();
+    let [mut alice, mut bob] = ["alice", "bob"].map(Peer::create_user);
+    let group = create_group(relay, &mut alice, &mut [&mut bob]);
+    let id = send_urgent_text(&mut alice, group);
+    bob.pull(&mut alice);
+    alice.remove(group, &mut bob);
+    relay.connect(&mut [&mut alice, &mut bob]);
+    assert_eq!(alice.get_message(group, id).unwrap().acknowledged_by, [bob.get_user_id()]);
+}
+
+#[test]
+fn acknowledgment_is_sent_to_an_author_who_has_left() {
+    let relay = &mut Relay::default();
+    let [mut alice, mut bob] = ["alice", "bob"].map(Peer::create_user);
+    let group = create_group(relay, &mut alice, &mut [&mut bob]);
+    let id = send_urgent_text(&mut bob, group);
+    leave_group(&mut bob, group);
+    relay.connect(&mut [&mut bob]);
+    relay.connect(&mut [&mut alice, &mut bob]);
+    assert_eq!(bob.get_message(group, id).unwrap().acknowledged_by, [alice.get_user_id()]);
+}
+
+#[test]
+fn acknowledgment_is_not_sent_for_a_marked_message_or_counted_from_a_stranger() {
+    let relay = &mut Relay::default();
+    let [mut alice, mut bob] = ["alice", "bob"].map(Peer::create_user);
+    let group = create_group(relay, &mut alice, &mut [&mut bob]);
+    alice.remove(group, &mut bob);
+    relay.connect(&mut [&mut alice]);
+    let id = send_urgent_text(&mut bob, group);
+    let contact: Contact = bob.get_contact().parse().unwrap();
+    let (stranger, rng) = (DeviceSecrets::from_seed(&[0; 32]), &mut StdRng::seed_from_u64(0));
+    let notice = Notice::Acknowledgment { group, ids: vec![id] };
+    relay.store(seal_notice(&stranger, &contact.log.devices()[0].keys, &notice, rng).unwrap());
+    relay.connect(&mut [&mut bob, &mut alice]);
+    assert_eq!(alice.get_late_texts(group), ["evacuate"]);
+    assert_eq!(bob.get_message(group, id).unwrap().acknowledged_by, []);
+}
+
+#[test]
+fn acknowledgment_is_sent_when_a_readmission_lifts_the_mark() {
+    let relay = &mut Relay::default();
+    let [mut alice, mut bob] = ["alice", "bob"].map(Peer::create_user);
+    let group = create_group(relay, &mut alice, &mut [&mut bob]);
+    alice.remove(group, &mut bob);
+    relay.connect(&mut [&mut alice]);
+    let id = send_urgent_text(&mut bob, group);
+    relay.connect(&mut [&mut bob, &mut alice]);
+    add_member(relay, group, &mut alice, &mut bob, Role::Member);
+    assert_eq!(alice.get_late_texts(group), NO_TEXTS);
+    assert_eq!(bob.get_message(group, id).unwrap().acknowledged_by, [alice.get_user_id()]);
+}
+
+#[test]
+fn user_is_told_that_the_removal_which_it_has_applied_is_void() {
+    let relay = &mut Relay::default();
+    let [mut alice, mut admin, mut carol] = ["alice", "admin", "carol"].map(Peer::create_user);
+    let group = create_group(relay, &mut alice, &mut [&mut carol]);
+    add_member(relay, group, &mut alice, &mut admin, Role::Admin);
+    for name in ["dave", "erin", "frank"] {
+        add_member(relay, group, &mut alice, &mut Peer::create_user(name), Role::Member);
+    }
+    alice.remove(group, &mut admin);
+    relay.connect(&mut [&mut alice]);
+    admin.remove(group, &mut carol);
+    carol.import(admin.export()).unwrap();
+    relay.connect(&mut [&mut carol]);
+    assert_eq!(get_membership(&mut carol, group), Membership::Removed);
+    relay.connect(&mut [&mut alice]);
+    relay.connect(&mut [&mut carol]);
+    assert_eq!(get_membership(&mut carol, group), Membership::Dropped);
+    assert_eq!(list_admin_names(&mut carol, group), ["alice"]);
+}
+
+#[test]
+fn dropped_user_is_told_of_its_removal_and_can_be_added_again() {
+    let relay = &mut Relay::default();
+    let [mut alice, mut admin, mut carol] = ["alice", "admin", "carol"].map(Peer::create_user);
+    let group = create_group(relay, &mut alice, &mut []);
+    add_member(relay, group, &mut alice, &mut admin, Role::Admin);
+    alice.remove(group, &mut admin);
+    relay.connect(&mut [&mut alice]);
+    admin.add_members(group, &[carol.get_contact()], Role::Member).unwrap();
+    admin.export().into_iter().for_each(|envelope| relay.store(envelope));
+    relay.connect(&mut [&mut alice, &mut carol]);
+    assert_eq!(get_membership(&mut carol, group), Membership::Dropped);
+    let draft = carol.queue_draft(group, build_message("draft"));
+
+    alice.remove(group, &mut carol);
+    relay.connect(&mut [&mut alice]);
+    relay.connect(&mut [&mut carol]);
+    assert_eq!(get_membership(&mut carol, group), Membership::Removed);
+    assert_eq!(carol.get_operation(draft).unwrap().state, OperationState::Failed);
+
+    add_member(relay, group, &mut alice, &mut carol, Role::Member);
+    save_text(relay, group, &mut carol, "back");
+    relay.connect(&mut [&mut alice]);
+    assert_eq!(alice.get_texts(group), ["back"]);
+}
+
+#[test]
+fn recovered_device_is_told_that_its_user_has_left_and_can_be_added_again() {
+    let relay = &mut Relay::default();
+    let [mut alice, mut bob] = ["alice", "bob"].map(Peer::create_user);
+    let (mut phone, recovery_key) = Peer::create_recoverable_user("carol");
+    let group = create_group(relay, &mut alice, &mut [&mut phone]);
+    add_member(relay, group, &mut alice, &mut bob, Role::Member);
+    relay.connect(&mut [&mut phone]);
+    leave_group(&mut phone, group);
+    relay.connect(&mut [&mut phone, &mut alice]);
+    let mut recovered = Peer::recover("carol", &recovery_key);
+    relay.connect(&mut [&mut recovered, &mut alice]);
+    assert_eq!(get_membership(&mut recovered, group), Membership::Removed);
+    assert!(!recovered.get_member_names(group).contains(&"carol".to_owned()));
+
+    add_member(relay, group, &mut alice, &mut phone, Role::Member);
+    relay.connect(&mut [&mut recovered, &mut alice]);
+    assert_eq!(get_membership(&mut recovered, group), Membership::Member);
 }

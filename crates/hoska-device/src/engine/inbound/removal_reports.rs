@@ -1,0 +1,73 @@
+//! What members report about a removal of this user that the device cannot judge by its own events.
+//!
+//! Only the word of a live device counts, so removing a member that lies ends its effect.
+
+use hoska_group::{DeviceId, DeviceKeys, RemovalReport, UserId};
+use hoska_wire::{Topic, codec};
+
+use crate::Error;
+use crate::engine::store::decode;
+use crate::engine::transaction::Transaction;
+use crate::model::Membership;
+
+/// Anyone can send reports, so only the newest from devices that are not known as live are kept.
+const MAX_UNVERIFIED_REPORTS: usize = 4096;
+
+impl Transaction<'_> {
+    /// Stores `report` unless `sender` has sent a later one. It can arrive before its group's events.
+    pub(super) fn record_removal_report(
+        &mut self,
+        sender: DeviceKeys,
+        mut report: RemovalReport,
+    ) -> Result<(), Error> {
+        report.grants.truncate(RemovalReport::MAX_GRANT_COUNT);
+        let is_live = self.find_group(report.group)?.is_some_and(|group| {
+            group.get_current_view().iter_roster().any(|entry| entry.keys == sender)
+        });
+        let (device, change_count) = (sender.derive_id(), report.change_count.to_be_bytes());
+        self.gate.execute(
+            "INSERT INTO removal_reports VALUES (?1, ?2, ?3, ?4, ?5) ON CONFLICT
+             DO UPDATE SET change_count = ?3, report = ?4, was_live = ?5 WHERE change_count < ?3",
+            (report.group.0, device.0, change_count, codec::encode(&report), is_live),
+        )?;
+        self.gate.execute(
+            "DELETE FROM removal_reports
+             WHERE NOT was_live AND rowid <= (SELECT max(rowid) FROM removal_reports) - ?",
+            [MAX_UNVERIFIED_REPORTS],
+        )?;
+        self.changed_groups.extend(is_live.then_some(report.group));
+        Ok(())
+    }
+
+    /// Returns `Removed` or `Dropped`, and the reporting member, if a report overrides the own view.
+    pub fn find_reported_membership(
+        &mut self,
+        topic: Topic,
+    ) -> Result<Option<(Membership, UserId)>, Error> {
+        let query = "SELECT device, report FROM removal_reports WHERE topic = ?";
+        let rows: Vec<([u8; 32], Vec<u8>)> =
+            self.gate.query_all(query, [topic.0], |row| row.try_into())?;
+        let own = self.get_author().filter(|_| !rows.is_empty() && !self.memory.is_revoked());
+        let Some(own) = own else { return Ok(None) };
+        let Some(group) = self.find_group(topic)? else { return Ok(None) };
+        let (view, mut latest) = (group.get_current_view(), None);
+        for (device, bytes) in rows {
+            let report: RemovalReport = decode(&bytes)?;
+            if !group.supersedes_report(own.user, &report)
+                && let Some(sender) =
+                    view.iter_roster().find(|it| it.author.device == DeviceId(device))
+            {
+                latest =
+                    latest.max(Some((report.change_count, report.is_void, sender.author.user)));
+            }
+        }
+        Ok(latest.and_then(|(change_count, is_void, sender)| {
+            if !is_void {
+                return Some((Membership::Removed, sender));
+            }
+            let is_newer = change_count > group.count_changes() as u64;
+            (is_newer && view.find_member(own.user).is_none())
+                .then_some((Membership::Dropped, sender))
+        }))
+    }
+}

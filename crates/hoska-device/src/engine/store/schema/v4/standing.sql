@@ -1,0 +1,29 @@
+-- Format version 4: notices that arrive before the events that they refer to.
+
+-- The acknowledgments whose message or device this device does not have yet.
+CREATE TABLE unresolved_acknowledgments (
+    id     BLOB NOT NULL,
+    device BLOB NOT NULL,
+    topic  BLOB NOT NULL,
+    key_id BLOB,  -- NULL while the message is missing
+    UNIQUE (id, device)
+) STRICT;
+CREATE INDEX unresolved_acknowledgments_by_key ON unresolved_acknowledgments (topic, key_id, device);
+
+-- Each device's latest report about a removal of this user.
+CREATE TABLE removal_reports (
+    topic        BLOB NOT NULL,
+    device       BLOB NOT NULL,
+    change_count BLOB NOT NULL,     -- big-endian
+    report       BLOB NOT NULL,
+    was_live     INTEGER NOT NULL,  -- on arrival; the other rows can be anyone's, so they are bounded
+    UNIQUE (topic, device)
+) STRICT;
+
+-- The dropped users to whom this device reports further removals.
+CREATE TABLE tracked_dropped_users (
+    topic         BLOB NOT NULL,
+    user          BLOB NOT NULL,
+    removal_count INTEGER NOT NULL,
+    PRIMARY KEY (topic, user)
+) STRICT, WITHOUT ROWID;

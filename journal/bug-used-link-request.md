@@ -1,0 +1,16 @@
+# A second user could link a used link request
+
+Row N118, rank 2. Status: partly fixed.
+
+**Found by** an independent tester (a model) that followed up earlier leads.
+
+**How it showed.** The second link succeeded. The device stayed with the first user, and got the keys of the second user's groups.
+
+**Cause.** `link_device` checked only the caller's own log.
+
+**Fix.** It refuses a device that any of the caller's groups has under another user. That loads each stored group once per link.
+
+**What remains.** If the two users share no group, or the first link has not arrived, the caller has the same state as for an unused request, and the link
+succeeds. It lists the device and can revoke it. Closing that needs an answer from the device before it gets any key, which a link by file does not have.
+
+**Test.** `link_request_that_another_user_has_used_is_refused` in `engine/devices.rs`.
