@@ -9,6 +9,7 @@ mod history;
 mod idle;
 mod listeners;
 mod long_events;
+mod orphans;
 mod overload;
 mod publishing;
 mod reconnect;

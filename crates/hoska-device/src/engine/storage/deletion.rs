@@ -169,6 +169,7 @@ impl Transaction<'_> {
             }
         }
         self.gate.shrink_entries(&entries)?;
+        self.discount_imports(topic, entries.len())?;
         Ok(!entries.is_empty())
     }
 
@@ -190,6 +191,7 @@ impl Transaction<'_> {
             entries.retain(|entry| !unsaved_ids.contains(&entry.id));
         }
         self.gate.shrink_entries(&entries)?;
+        self.discount_imports(topic, entries.len())?;
         Ok(Some(cursor))
     }
 

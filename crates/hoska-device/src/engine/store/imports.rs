@@ -62,6 +62,13 @@ impl Transaction<'_> {
         self.forget_imports(topic)
     }
 
+    /// Keeps `count` deleted events of `topic` from being counted as saved with its other imports.
+    pub fn discount_imports(&mut self, topic: Topic, count: usize) -> Result<(), Error> {
+        let update =
+            "UPDATE carried_topics SET event_count = max(event_count - ?, 1) WHERE topic = ?";
+        Ok(self.gate.execute(update, (count, topic.0)).map(drop)?)
+    }
+
     /// Stops uploading the imported events of `topic`.
     pub fn forget_imports(&mut self, topic: Topic) -> Result<(), Error> {
         self.gate.execute("DELETE FROM carried_topics WHERE topic = ?", [topic.0])?;

@@ -28,6 +28,10 @@ impl Client {
         }
         for topic in changes.imported_topics {
             self.reconciler.record_import(topic);
+            self.publisher.record_import(topic);
+        }
+        for topic in self.publisher.take_unblocked_topics() {
+            self.reconciler.record_import(topic);
         }
     }
 

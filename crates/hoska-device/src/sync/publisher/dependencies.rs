@@ -8,7 +8,6 @@ use super::batch::{Batch, BatchKey};
 use super::{MAX_BATCH_COUNT, Publisher};
 use crate::Error;
 use crate::replica::Replica;
-use crate::sync::Time;
 
 /// The most ancestors that one refusal makes the device load.
 const MAX_ANCESTOR_COUNT: usize = 64;
@@ -22,11 +21,12 @@ impl Publisher {
         replica: &mut impl Replica,
         key: BatchKey,
         missing_ids: &[EventId],
-        now: Time,
     ) -> Result<(), Error> {
         let Some(batch) = self.table.get_mut(key) else { return Ok(()) };
         let Batch { topic, length, missing_dependency_refusal_count, .. } = *batch;
         let (is_repair, relay) = (batch.is_repair(), batch.preferred_relay);
+        let header = batch.envelopes.first().map(Envelope::header);
+        let Some(bucket) = header.map(|it| (it.class, topic, it.epoch)) else { return Ok(()) };
         let ancestor_count = count_ancestors(key.depth.unsigned_abs(), !batch.receipts.is_empty());
         let missing_ids = &missing_ids[..missing_ids.len().min(MAX_BATCH_COUNT)];
         let mut envelopes = self.load_unbatched(replica, topic, missing_ids)?;
@@ -49,11 +49,16 @@ impl Publisher {
 
         if is_repair {
             let absent_ids = missing_ids.iter().filter(|id| !self.table.contains_event(id));
-            let orphan_ids = self.find_dependents(key, absent_ids.copied());
+            let absent_ids = BTreeSet::from_iter(absent_ids.copied());
+            for orphan in self.table.get(key).into_iter().flat_map(|batch| &batch.envelopes) {
+                let ids = orphan.header().iter_dependencies().filter(|id| absent_ids.contains(id));
+                ids.for_each(|id| self.held_imports.add_probe(id, orphan));
+            }
+            let orphan_ids = self.find_dependents(key, absent_ids.into_iter());
             if self.table.split_off(key, |id| orphan_ids.contains(id)).is_some()
                 || missing_dependency_refusal_count > TOLERATED_REFUSAL_COUNT
             {
-                self.held_imports.record_refusal(length, now);
+                self.held_imports.record_refusal(bucket, length);
             }
         }
         Ok(())

@@ -56,7 +56,13 @@ pub(super) struct Publisher {
     missing_dependencies: Vec<(BatchKey, Vec<EventId>)>,
     /// The bytes of key events that this dispatch has loaded for repairs and dependencies.
     loaded_key_length: usize,
-    /// When to continue with those, if this dispatch has loaded its share.
+    /// The events of repairs that this dispatch has looked up and not loaded.
+    skipped_count: usize,
+    /// The topic whose repairs have last reached the limit of `skipped_count`. Others precede it.
+    throttled_topic: Option<Topic>,
+    /// The topics whose refused orphans relays would now accept.
+    unblocked_topics: BTreeSet<Topic>,
+    /// When to continue, if this dispatch has loaded or skipped its share.
     resume_time: Option<Time>,
     reports: Vec<UploadReport>,
     first_report_time: Option<Time>,
@@ -86,6 +92,9 @@ impl Publisher {
             late_receipts: LateReceipts::default(),
             missing_dependencies: Vec::new(),
             loaded_key_length: 0,
+            skipped_count: 0,
+            throttled_topic: None,
+            unblocked_topics: BTreeSet::new(),
             resume_time: None,
             reports: Vec::new(),
             first_report_time: None,
@@ -103,6 +112,15 @@ impl Publisher {
 
     pub fn notice_new_uploads(&mut self) {
         self.cursors.iter_mut().for_each(|cursor| cursor.has_more = true);
+    }
+
+    pub fn record_import(&mut self, topic: Topic) {
+        self.held_imports.record_import(topic);
+    }
+
+    /// Returns the topics of which relays have received a dependency that refused imports need.
+    pub fn take_unblocked_topics(&mut self) -> BTreeSet<Topic> {
+        std::mem::take(&mut self.unblocked_topics)
     }
 
     /// Returns whether events of `topic` are being sent, or may be queued behind others.
@@ -157,7 +175,7 @@ impl Publisher {
             self.last_connection = newest;
             self.restart_batches();
         }
-        self.loaded_key_length = 0;
+        (self.loaded_key_length, self.skipped_count) = (0, 0);
         self.held_imports.advance(now);
         let result = self.use_store(now, |publisher| {
             publisher.expire_batches(links, now);
@@ -167,7 +185,7 @@ impl Publisher {
             while publisher.may_load_keys()
                 && let Some((key, ids)) = publisher.missing_dependencies.pop()
             {
-                publisher.supply_dependencies(replica, key, &ids, now)?;
+                publisher.supply_dependencies(replica, key, &ids)?;
             }
             // A repair can wake batches of the lanes before its own.
             let pass_count = if publisher.is_repairing() { 2 } else { 1 };
@@ -175,7 +193,7 @@ impl Publisher {
                 .flatten()
                 .try_for_each(|lane| publisher.fill_lane(replica, links, &paths, lane, now))
         });
-        self.resume_time = (!self.may_load_keys()).then_some(now);
+        self.resume_time = (!self.may_load_repairs()).then_some(now);
         result
     }
 

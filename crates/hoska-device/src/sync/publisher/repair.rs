@@ -1,6 +1,7 @@
 //! Uploads events that are not in the upload queue and that a comparison has found missing.
 
 use std::collections::BTreeSet;
+use std::collections::btree_map::Entry;
 
 use hoska_wire::{Class, Envelope, Epoch, EventId, RelayId, Topic};
 
@@ -14,6 +15,8 @@ const MAX_BULK_COUNT: usize = 8;
 /// Loading a key event recomputes its wraps, at about a microsecond per byte. This much per
 /// dispatch keeps a device in many large groups from blocking its deliveries for seconds.
 const MAX_LOADED_KEY_LENGTH: usize = 128 << 10;
+/// Events that are not uploaded at once fill no window, so this limits their lookups per dispatch.
+const MAX_SKIPPED_COUNT: usize = 8192;
 /// About ten messages. A stand-in takes fewer than eight for new ones, and delivers them again.
 const MIN_BATCH_LENGTH: usize = 4 << 10;
 
@@ -42,6 +45,9 @@ struct RepairPart {
 impl Publisher {
     pub fn queue_repair(&mut self, topic: Topic, class: Class, epoch: Epoch, mut repair: Repair) {
         let bucket = (class, topic, epoch);
+        if repair.ids.is_none() && repair.includes_orphans && self.held_imports.is_listed(bucket) {
+            return;
+        }
         // The queued repair may be for another holder, which lacks other events.
         if let Some(queued) = self.repairs.remove(&bucket) {
             let merge_ids =
@@ -69,7 +75,7 @@ impl Publisher {
 
     /// Adds batches from one queued epoch, and returns false if none is due.
     pub(super) fn load_repair(&mut self, replica: &mut impl Replica) -> Result<bool, Error> {
-        if !self.may_load_keys() {
+        if !self.may_load_repairs() {
             return Ok(false);
         }
         let part = self.take_repair(replica)?.or_else(|| {
@@ -94,16 +100,27 @@ impl Publisher {
 
     /// Removes IDs from the first queued epoch, and returns those to upload now.
     fn take_repair(&mut self, replica: &mut impl Replica) -> Result<Option<RepairPart>, Error> {
-        let Some(mut entry) = self.repairs.first_entry() else { return Ok(None) };
+        let buckets = self.repairs.keys().filter(|bucket| Some(bucket.1) != self.throttled_topic);
+        let bucket = buckets.chain(self.repairs.keys()).next().copied();
+        let Some(Entry::Occupied(mut entry)) = bucket.map(|it| self.repairs.entry(it)) else {
+            self.throttled_topic = None;
+            return Ok(None);
+        };
         let bucket @ (class, topic, epoch) = *entry.key();
         let Repair { includes_orphans, relay, .. } = *entry.get();
+        let is_first_page = entry.get().ids.is_none();
         let ids = match &mut entry.get_mut().ids {
             Some(ids) => ids,
             all => all.insert(replica.list_ids(topic, class, epoch)?),
         };
         let presences = replica.list_presences(&ids[..ids.len().min(get_load_count(class))])?;
-        let mut selected_ids = Vec::new();
-        for (id, presence) in ids.drain(..presences.len()).zip(presences) {
+        let (mut selected_ids, count) = (Vec::new(), presences.len());
+        let is_held =
+            includes_orphans && count > 0 && presences.iter().all(|it| *it == Presence::HeldImport);
+        if is_first_page || !is_held {
+            self.held_imports.set_listed(bucket, is_held);
+        }
+        for (id, presence) in ids.drain(..count).zip(presences) {
             match presence {
                 // A relay that corrupts each uploaded copy would multiply unverified events.
                 Presence::Absent | Presence::HeldFromRelay | Presence::OpaqueFromRelay => {}
@@ -113,6 +130,10 @@ impl Publisher {
         }
         if ids.is_empty() {
             entry.remove();
+        }
+        self.skipped_count += count - selected_ids.len();
+        if self.skipped_count >= MAX_SKIPPED_COUNT {
+            self.throttled_topic = Some(topic);
         }
         Ok(Some(RepairPart { topic, ids: selected_ids, includes_orphans, relay }))
     }
@@ -130,6 +151,10 @@ impl Publisher {
         self.loaded_key_length += keys.map(|envelope| envelope.bytes().len()).sum::<usize>();
         envelopes.retain(|envelope| envelope.topic() == topic);
         Ok(envelopes)
+    }
+
+    pub(super) fn may_load_repairs(&self) -> bool {
+        self.may_load_keys() && self.skipped_count < MAX_SKIPPED_COUNT
     }
 
     pub(super) fn may_load_keys(&self) -> bool {
@@ -169,4 +194,51 @@ fn remove_orphans(replica: &mut impl Replica, envelopes: &mut Vec<Envelope>) -> 
         !envelope.header().iter_dependencies().any(|id| absent_ids.contains(&id))
     });
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use hoska_relay::provision::{Operator, RelaySpec};
+    use hoska_wire::{Header, Seal};
+    use rand::SeedableRng;
+
+    use super::*;
+    use crate::{Engine, Environment};
+
+    #[test]
+    fn orphans_are_listed_in_bounded_steps_and_once_per_pass() {
+        const EPOCH_COUNT: u8 = 20;
+        let [root, store] = [(); 2].map(|()| tempfile::tempdir().unwrap());
+        let relays = ["a.invalid:1", "b.invalid:1", "c.invalid:1"].map(RelaySpec::new);
+        let network = Operator::create(root.path(), &relays).unwrap().issue_credential();
+        let (mut engine, _) =
+            Engine::create_user(store.path(), network, "ana", Environment::default()).unwrap();
+        let (topic, class) = (Topic([1; 32]), Class::Message);
+        for epoch in 1..=EPOCH_COUNT {
+            let seal = Seal::Member { key_id: EventId([epoch; 32]) };
+            let (epoch, dependencies) = (epoch.into(), Vec::new());
+            let header = Header { topic, class, epoch, seal, dependencies, nonce: [0; 24] };
+            let build = |index: u64| Envelope::assemble(&header, &index.to_be_bytes().repeat(8));
+            engine.import((0..500).map(|index| build(index).unwrap()).collect()).unwrap();
+        }
+        let queue_epochs = |publisher: &mut Publisher| {
+            for epoch in 1..=EPOCH_COUNT {
+                let repair = Repair { ids: None, includes_orphans: true, relay: None };
+                publisher.queue_repair(topic, class, epoch.into(), repair);
+            }
+        };
+        let mut publisher = Publisher::new(SeedableRng::seed_from_u64(0));
+        publisher.held_imports.record_refusal((class, topic, 0), 1 << 30);
+        queue_epochs(&mut publisher);
+        for has_remainder in [true, false] {
+            publisher.skipped_count = 0;
+            while publisher.load_repair(&mut engine).unwrap() {}
+            assert_eq!(publisher.is_repairing(), has_remainder);
+        }
+        queue_epochs(&mut publisher);
+        assert!(!publisher.is_repairing());
+        publisher.record_import(topic);
+        queue_epochs(&mut publisher);
+        assert!(publisher.is_repairing());
+    }
 }

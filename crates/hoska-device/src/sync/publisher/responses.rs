@@ -53,6 +53,9 @@ impl Publisher {
             self.reports.extend(batch.take_report(None));
         }
         if is_saved {
+            if self.held_imports.record_saved(topic, &batch.envelopes) {
+                self.unblocked_topics.insert(topic);
+            }
             // The message of a file is published while its chunks are.
             let has_chunks = self.table.get_retained_length(Lane::Bulk) > 0
                 || self.cursors[Class::Bulk as usize].has_more;

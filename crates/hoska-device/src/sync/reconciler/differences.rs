@@ -239,9 +239,12 @@ impl Reconciler {
         let class_state = &mut state[class];
         let Some(round) = class_state.rounds.get_mut(&path) else { return Ok(()) };
         // An import is offered until relays have it, which must not include what cannot be uploaded.
+        // One such epoch decides that for the round, and listing all of them would take seconds.
         if !self.finds_surplus
             || epoch < round.first_uploaded_epoch
-            || (has_imports && !has_uploadable_event(replica, bucket, ids.as_deref())?)
+            || (has_imports
+                && !round.has_surplus
+                && !has_uploadable_event(replica, bucket, ids.as_deref())?)
         {
             return Ok(());
         }
@@ -270,12 +273,13 @@ fn has_uploadable_event(
 ) -> Result<bool, Error> {
     let all_ids = if ids.is_none() { replica.list_ids(topic, class, epoch)? } else { Vec::new() };
     for ids in ids.unwrap_or(&all_ids).chunks(PRESENCE_BATCH_COUNT) {
-        let presences = replica.list_presences(ids)?;
-        if presences
-            .iter()
-            .any(|presence| matches!(presence, Presence::Settled | Presence::HeldImport))
-        {
-            return Ok(true);
+        for (&id, presence) in ids.iter().zip(replica.list_presences(ids)?) {
+            // An event whose content the user has deleted is settled too.
+            if matches!(presence, Presence::Settled | Presence::HeldImport)
+                && !replica.load_envelopes(&[id])?.is_empty()
+            {
+                return Ok(true);
+            }
         }
     }
     Ok(false)
