@@ -263,3 +263,24 @@ fn incremental_export_has_a_file_that_was_deleted_and_downloaded_again() {
     let content = carol.read_attachment(group_id, event_id).unwrap();
     assert!(matches!(content, AttachmentContent::Complete(_)));
 }
+
+#[test]
+fn file_whose_opaque_chunks_were_deleted_is_downloaded_after_a_readmission() {
+    let (mut alice, mut carol, group_id) = drop_user();
+    let id = send_file(&mut alice, group_id);
+    carol.pull(&mut alice);
+    alice.readmit_users(group_id, &[carol.get_user_id()]).unwrap();
+    let (chunks, others): (Vec<_>, Vec<_>) =
+        alice.export().into_iter().partition(|event| event.header().class == Class::Bulk);
+    for envelope in others {
+        carol.deliver(vec![envelope]);
+        if carol.get_event_state(chunks[0].id()).unwrap() == EventState::Opaque {
+            delete_content(&mut carol, Deletion::Files { group_id }, true).unwrap();
+        }
+    }
+    let content = carol.read_attachment(group_id, id).unwrap();
+    assert!(matches!(content, AttachmentContent::Partial { received_count: 0, .. }));
+    carol.deliver(chunks);
+    let content = carol.read_attachment(group_id, id).unwrap();
+    assert!(matches!(content, AttachmentContent::Complete(bytes) if bytes == vec![7; 1 << 20]));
+}

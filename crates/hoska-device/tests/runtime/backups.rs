@@ -99,3 +99,12 @@ fn backup_with_a_long_header_is_refused_before_a_secret_is_read() {
     let result = Engine::restore_backup(&backup, &restored, |_| Err(Error::Stopped));
     assert!(matches!(result, Err(Error::DamagedBackup(_))));
 }
+
+#[tokio::test]
+async fn passphrase_in_another_normalization_form_restores_a_backup() {
+    let fixture = Fixture::new();
+    let [backup, restored] = ["backup", "restored"].map(|name| fixture.get_store_directory(name));
+    let device = start_offline(create_user(&fixture, "ana").0);
+    device.create_backup(backup.clone(), Some("contrase\u{f1}a".into())).await.unwrap();
+    Engine::restore_backup(&backup, &restored, |_| Ok("\u{feff}contrasen\u{303}a".into())).unwrap();
+}

@@ -5,9 +5,11 @@ use std::path::Path;
 
 use age::stream::StreamWriter;
 use age::{DecryptError, Decryptor, Encryptor, scrypt, x25519};
+use age_core::format::{FileKey, Stanza};
 use age_core::primitives::bech32_encode;
 use bech32::Hrp;
 use hoska_group::{UserId, UserLog};
+use icu_normalizer::{ComposingNormalizerBorrowed, DecomposingNormalizerBorrowed};
 use zeroize::Zeroizing;
 
 use crate::Error;
@@ -61,6 +63,43 @@ impl BackupRecipient {
     }
 }
 
+/// The encodings of one typed passphrase, which differ between keyboards and editors.
+struct PassphraseForms(Vec<Zeroizing<String>>);
+
+impl PassphraseForms {
+    fn new(passphrase: &str) -> Self {
+        let text = passphrase.trim_start_matches('\u{feff}').trim();
+        let mut forms = Vec::new();
+        for form in [
+            passphrase.trim().to_owned(),
+            ComposingNormalizerBorrowed::new_nfc().normalize(text).into_owned(),
+            DecomposingNormalizerBorrowed::new_nfd().normalize(text).into_owned(),
+        ]
+        .map(Zeroizing::new)
+        {
+            if !forms.contains(&form) {
+                forms.push(form);
+            }
+        }
+        Self(forms)
+    }
+}
+
+impl age::Identity for PassphraseForms {
+    fn unwrap_stanza(&self, stanza: &Stanza) -> Option<Result<FileKey, DecryptError>> {
+        let mut result = None;
+        for form in &self.0 {
+            let mut identity = scrypt::Identity::new(form.as_str().into());
+            identity.set_max_work_factor(WORK_FACTOR);
+            result = identity.unwrap_stanza(stanza);
+            if !matches!(result, Some(Err(DecryptError::DecryptionFailed))) {
+                break;
+            }
+        }
+        result
+    }
+}
+
 /// Returns the plaintext of the backup at `path`. Reading it fails at damage or truncation. If a
 /// recovery key has opened it, this also returns the user of that key.
 pub(super) fn decrypt_backup(
@@ -79,9 +118,7 @@ pub(super) fn decrypt_backup(
     let decryptor = Decryptor::new_buffered(input).map_err(|error| convert_error(path, error))?;
     let (parameter, identity): (_, Box<dyn age::Identity>) = if decryptor.is_scrypt() {
         let passphrase = Zeroizing::new(read_secret(BackupSecret::Passphrase)?);
-        let mut identity = scrypt::Identity::new(passphrase.trim().into());
-        identity.set_max_work_factor(WORK_FACTOR);
-        ("passphrase", Box::new(identity))
+        ("passphrase", Box::new(PassphraseForms::new(&passphrase)))
     } else {
         let key = parse_recovery_key(&Zeroizing::new(read_secret(BackupSecret::RecoveryKey)?))?;
         owner = Some(key.user_id());

@@ -2,7 +2,7 @@
 
 use hoska_gate::{Candidate, Change, Condition, Entry};
 use hoska_group::{EXTENSION_LEVEL, Group, Rejection};
-use hoska_wire::{EventId, Topic};
+use hoska_wire::{Class, EventId, Topic};
 
 use crate::Error;
 use crate::engine::store::records::parse_envelope;
@@ -64,12 +64,17 @@ impl Transaction<'_> {
         };
         let envelope = parse_envelope(id, entry.payload.clone())?;
         let topic = envelope.topic();
-        if !envelope.is_pruned() && is_selected((topic, envelope.header().key_id())) {
+        // A deleted message never returns, but a deleted file can be downloaded again.
+        let is_deleted = envelope.is_pruned() && envelope.header().class != Class::Bulk;
+        if !is_deleted && is_selected((topic, envelope.header().key_id())) {
             self.gate.reopen(
                 entry,
                 topic,
                 Condition { id: EventId(topic.0), facet: Facet::UPGRADE },
             )?;
+            if envelope.is_pruned() {
+                self.gate.discard_held(id)?;
+            }
         }
         Ok(())
     }

@@ -69,10 +69,23 @@ pub fn set_workload(connection: &Connection, workload: Workload) -> Result<(), E
 pub fn select_journal(connection: &Connection, workload: Workload) -> Result<(), Error> {
     set_journal_mode(connection, "truncate")?;
     if workload == Workload::Append {
-        return Ok(());
+        return sync_journal_entry(connection);
     }
     // After a failed switch, SQLite can report `wal` and use a journal whose deletion it does not sync.
     open_wal(connection).or_else(|error| set_journal_mode(connection, "truncate").and(Err(error)))
+}
+
+/// Makes the new journal's directory entry and the deletion of the WAL durable. SQLite syncs them
+/// too, but discards the result.
+fn sync_journal_entry(connection: &Connection) -> Result<(), Error> {
+    let path = connection.path().filter(|_| sqlite::is_on_disk(connection));
+    let Some(directory) = path.and_then(|path| Path::new(path).parent()) else { return Ok(()) };
+    create_file(&directory.join(JOURNAL_FILE_NAME))?;
+    let file = File::open(directory).map_err(|source| Error::from_io(directory, source))?;
+    file.sync_all().map_err(|source| {
+        let code = rusqlite::ffi::Error::new(rusqlite::ffi::SQLITE_IOERR_FSYNC);
+        rusqlite::Error::SqliteFailure(code, Some(source.to_string())).into()
+    })
 }
 
 fn open_wal(connection: &Connection) -> Result<(), Error> {

@@ -5,11 +5,12 @@
 
 use std::fs::File;
 use std::io;
-use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
+use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 
 use rusqlite::Connection;
 use rustix::fs::{FallocateFlags, fallocate, fstatvfs};
+use rustix::io::Errno;
 
 use super::{database, sqlite};
 use crate::Error;
@@ -308,7 +309,7 @@ fn release_space(file: &File, size: u64) -> io::Result<()> {
 
 /// Leaves [`SLACK_SIZE`] free, unless the file had that space before it was released.
 fn resize_file(file: &File, target_size: u64, previous_size: u64) -> io::Result<()> {
-    let allocate = |size| fallocate(file, FallocateFlags::empty(), 0, size);
+    let allocate = |size| allocate_file(file, size);
     let max_size = get_free_size(file)? + get_allocated_size(file)?;
     // ext4 allocates what it can, which for the superuser is more than the free size. tmpfs
     // allocates all or nothing.
@@ -316,5 +317,17 @@ fn resize_file(file: &File, target_size: u64, previous_size: u64) -> io::Result<
         allocate(target_size + SLACK_SIZE).or_else(|_| allocate(max_size.min(target_size)));
     let size = file.metadata()?.len();
     file.set_len(size.saturating_sub(SLACK_SIZE).max(previous_size).min(size).min(target_size))?;
-    Ok(result?)
+    result
+}
+
+/// Extends `file` to `size` allocated bytes, by writing them on a file system without `fallocate`.
+fn allocate_file(file: &File, size: u64) -> io::Result<()> {
+    match fallocate(file, FallocateFlags::empty(), 0, size) {
+        Err(errno) if [Errno::OPNOTSUPP, Errno::NOTSUP].contains(&errno) => {}
+        result => return Ok(result?),
+    }
+    let zeros = vec![0; SLACK_SIZE as usize];
+    (file.metadata()?.len()..size).step_by(zeros.len()).try_for_each(|offset| {
+        file.write_all_at(&zeros[..SLACK_SIZE.min(size - offset) as usize], offset)
+    })
 }
