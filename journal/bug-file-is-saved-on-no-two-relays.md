@@ -31,6 +31,10 @@ The waiting operations are checked at each commit, not at each place that releas
 change can miss one. Any unsaved invitation of the group counts, not only an earlier one: positions are assigned when an invitation is
 released, so they do not show its age.
 
+The first version counted an invitation only until it entered the upload queue, so on a slow link N29 remained. An independent tester (a model)
+showed that with `history/message_is_saved_while_invitations_are_uploading`. The upload now names its group. Key shares still do not count: a device that
+lacks one requests the keys from any member.
+
 ## Cost
 
 A change of holders during an upload repeats the part before it. The first messages of a new group are `saved` one round trip after
