@@ -1,0 +1,15 @@
+# A sender that cannot reach a removal seals for the removed member
+
+Row K13, rank 1. Status: partly fixed.
+
+**Found by** the design review of the outbox.
+
+**How it showed.** A sender in a partition, on a LAN without relays, or at an export seals under a key that a removed member has.
+
+**Fix.** Slow relays, one faulty relay and LAN peers beside reachable relays no longer cause it:
+[bug-synced-state-survives-a-gap.md](bug-synced-state-survives-a-gap.md).
+
+**What remains.** Two histories give a cut-off sender the same input: a removal was saved where it cannot reach, or none was. The second must
+deliver, so the first leaks. Waiting would end delivery in every partition, on a LAN and by file.
+
+**Tests.** `side_of_a_partition_seals_once_every_path_has_answered` and `peers_stand_in_only_after_relays_were_unreachable_for_a_while` show when it seals.
