@@ -7,7 +7,6 @@ use std::time::Duration;
 use hoska_gate::Condition;
 use hoska_group::{Contact, Group, UserLog};
 use hoska_wire::{EventId, Topic};
-use rand::RngExt;
 
 use crate::Error;
 use crate::engine::store::groups::Standing;
@@ -17,7 +16,7 @@ use crate::model::Membership;
 /// The sibling that changed the log has usually rotated in every group. Its key events get this
 /// long to arrive before this device rotates too.
 const ROTATION_DELAY: Duration = Duration::from_secs(2);
-/// Other users' devices wait longer, by a random part of this much per device in the group. Few of
+/// Other users' devices wait longer, by this much per device before them in the roster. Few of
 /// those that know a revocation then rotate concurrently.
 const ROTATION_JITTER_PER_DEVICE: Duration = Duration::from_millis(100);
 
@@ -172,8 +171,9 @@ impl Transaction<'_> {
         let delay = if group.lacks_log_entries(&self.get_signer()?.contact.log) {
             ROTATION_DELAY
         } else if self.lacks_member_revocation(group)? || group.has_unopened_exclusion() {
-            let device_count = group.get_current_view().iter_roster().len() as u32;
-            let rank = self.memory.environment.rng.random_range(0..=device_count);
+            // The shortest delay is kept, so a rank that each change drew again would approach 0.
+            let own = self.get_signer()?.as_local().to_author();
+            let rank = group.get_current_view().find_index(own).unwrap_or(0) as u32;
             ROTATION_DELAY + ROTATION_JITTER_PER_DEVICE * rank
         } else {
             return Ok(());

@@ -179,6 +179,11 @@ impl Transaction<'_> {
         if group.is_merge_due(self.get_signer()?.as_local()) {
             self.require_rotation(group.id())?;
             self.memory.groups_with_work.insert(group.id());
+            // A merging key is itself the last key of a branch, so each further change would cause
+            // another. One comparison fetches all of them, and the keys of other devices that merge.
+            if self.gate.execute("DELETE FROM merged_groups WHERE topic = ?", [group.id().0])? > 0 {
+                self.request_fresh_sync(group.id());
+            }
         }
         Ok(())
     }
@@ -205,6 +210,9 @@ impl Transaction<'_> {
         let is_merge_due = group.is_merge_due(self.get_signer()?.as_local())
             || (self.memory.is_synced(topic) && group.has_unopened_exclusion());
         drop(group);
+        if is_merge_due {
+            self.gate.execute("INSERT OR IGNORE INTO merged_groups VALUES (?)", [topic.0])?;
+        }
         let result = match is_merge_due || self.is_rotation_due(topic)? {
             true => self.rotate_key(topic, None),
             false => self.rotate_if_logs_are_missing(topic),

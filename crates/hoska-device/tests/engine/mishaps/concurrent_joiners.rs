@@ -186,3 +186,54 @@ fn invitation_of_a_stale_admin_is_uploaded_after_the_key_that_merges_its_branch(
     );
     assert!(new_uploads.iter().any(|event| event.topic() == carol.get_inbox()));
 }
+
+#[test]
+fn burst_of_concurrent_changes_causes_one_repeated_merge() {
+    let relay = &mut Relay::default();
+    let [mut alice, mut bob, mut carol] = ["alice", "bob", "carol"].map(Peer::create_user);
+    let mut targets = ["a", "b", "c", "d", "e", "f"].map(Peer::create_user);
+    let group = create_group(relay, &mut alice, &mut targets.each_mut());
+    add_member(relay, group, &mut alice, &mut bob, Role::Admin);
+    bob.add_members(group, &[carol.get_contact()], Role::Member).unwrap();
+    bob.export();
+    alice.remove(group, &mut targets[0]);
+    bob.pull(&mut alice);
+    bob.mark_synced(group);
+    bob.finish_work();
+
+    let count_keys =
+        |peer: &mut Peer| peer.count_feed_entries(|entry| entry.kind == EventKind::Key);
+    let own_key_count = count_keys(&mut bob) - count_keys(&mut alice);
+    for target in &mut targets[1..] {
+        alice.remove(group, target);
+        bob.pull(&mut alice);
+    }
+    bob.mark_synced(group);
+    bob.finish_work();
+    assert_eq!(count_keys(&mut bob) - count_keys(&mut alice), own_key_count + 1);
+    carol.pull(&mut bob);
+    assert_eq!(carol.get_member_names(group), ["alice", "bob", "carol"]);
+}
+
+#[test]
+fn further_changes_do_not_shorten_the_merge_delay_of_a_member() {
+    let relay = &mut Relay::default();
+    let [mut alice, mut bob] = ["alice", "bob"].map(Peer::create_user);
+    let mut members = ["a", "b", "c", "d", "e", "mallory"].map(Peer::create_user);
+    let group = create_group(relay, &mut alice, &mut members.each_mut());
+    add_member(relay, group, &mut alice, &mut bob, Role::Admin);
+    let [members @ .., mallory] = &mut members;
+    remove_under_new_key(relay, group, &mut alice, mallory);
+    bob.add_members(group, &[Peer::create_user("carol").get_contact()], Role::Member).unwrap();
+    let mut deliver_branches = |bob: &mut Peer| {
+        members.each_mut().map(|member| {
+            member.deliver([relay.envelopes.clone(), bob.export()].concat());
+            member.get_request_delay().unwrap()
+        })
+    };
+    let expected_delays = deliver_branches(&mut bob);
+    for index in 0..8 {
+        bob.rename_group(group, &format!("name {index}")).unwrap();
+        assert_eq!(deliver_branches(&mut bob), expected_delays);
+    }
+}

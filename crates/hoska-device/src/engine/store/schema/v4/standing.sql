@@ -1,4 +1,4 @@
--- Format version 4: notices that arrive before the events that they refer to.
+-- Format version 4: notices and merging keys.
 
 -- The acknowledgments whose message or device this device does not have yet.
 CREATE TABLE unresolved_acknowledgments (
@@ -27,3 +27,6 @@ CREATE TABLE tracked_dropped_users (
     removal_count INTEGER NOT NULL,
     PRIMARY KEY (topic, user)
 ) STRICT, WITHOUT ROWID;
+
+-- The groups in which this device compares with relays before it makes another merging key.
+CREATE TABLE merged_groups (topic BLOB PRIMARY KEY) STRICT, WITHOUT ROWID;
