@@ -16,6 +16,8 @@ A restored draft has a state of its own, outside the outbox. Its message complet
 Once relays have confirmed the history of every group, it returns to the outbox, unless the group has a new member, the device lacks
 some of the group's messages, or the original has sent anything since, in any group. It then fails and keeps its content.
 
+In the first version, a removal from the group whose history was awaited left the drafts of other groups waiting until a restart. It now wakes them.
+
 ## Limits
 
 A cancellation leaves no event. An original that cancelled a draft and was lost without sending anything has the same history as one that

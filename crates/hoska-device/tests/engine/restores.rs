@@ -230,3 +230,15 @@ fn sequence_of_the_original_skips_no_event_of_a_restored_store() {
     assert_eq!(restored.read_feed(bob.get_feed_sequence(), 100).unwrap().len(), 30);
     assert_eq!(restored.restart("again").get_status().unwrap().applied, applied_count + 30);
 }
+
+#[test]
+fn restored_draft_stops_waiting_for_a_group_that_has_removed_the_user() {
+    let ([mut alice, mut bob, mut restored], group, id) = copy_with_draft();
+    let other = alice.create_group_with(&mut [&mut bob]);
+    restored.pull(&mut alice);
+    restored.finish_sync(group);
+    assert_eq!(get_state(&mut restored, id), OperationState::Queued);
+    alice.remove(other, &mut bob);
+    restored.pull(&mut alice);
+    assert_eq!(get_state(&mut restored, id), OperationState::Sealed);
+}

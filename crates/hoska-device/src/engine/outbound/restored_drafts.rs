@@ -57,8 +57,7 @@ impl Transaction<'_> {
     /// Decides about the restored drafts once relays have confirmed the history of every group. An
     /// export or a LAN peer cannot provide that, so they decide about those of `topic` at once.
     pub(super) fn review_restored_drafts(&mut self, topic: Topic) -> Result<(), Error> {
-        let query = "SELECT topic FROM restored_outboxes";
-        let mut topics = self.gate.query_all(query, [], |row| row.get(0).map(Topic))?;
+        let mut topics = self.list_restored_groups()?;
         if self.memory.get_sync_progress(topic) == SyncProgress::FilesOnly {
             topics.retain(|&other| other == topic);
         } else if !topics.is_empty()
@@ -83,7 +82,16 @@ impl Transaction<'_> {
             "UPDATE operations SET state = {FAILED}, error = ? WHERE topic = ? AND {IS_RESTORED}"
         );
         self.gate.execute(update, (format!("{MAY_BE_SENT}: {cause}"), topic.0))?;
-        self.forget_restored_drafts(topic)
+        self.forget_restored_drafts(topic)?;
+        // The others may wait for the history of this group, which the user may have left.
+        let topics = self.list_restored_groups()?;
+        self.memory.groups_with_work.extend(topics);
+        Ok(())
+    }
+
+    fn list_restored_groups(&self) -> Result<Vec<Topic>, Error> {
+        let query = "SELECT topic FROM restored_outboxes";
+        Ok(self.gate.query_all(query, [], |row| row.get(0).map(Topic))?)
     }
 
     fn release_restored_drafts(&mut self, topic: Topic) -> Result<(), Error> {
