@@ -9,7 +9,7 @@ use crate::error::HoskaError;
 impl Device {
     /// Renames a group.
     async fn rename_group(&self, group_id: GroupId, name: String) -> Result<(), HoskaError> {
-        self.call(move |engine| engine.rename_group(group_id, &name)).await
+        Ok(self.0.rename_group(group_id, name).await?)
     }
 
     /// Promotes a member, or demotes a junior admin or this user.

@@ -127,6 +127,27 @@ impl Device {
         self.exclude(move |engine| engine.reset_devices(&recovery_key, &kept)).await
     }
 
+    /// Calls [`Engine::rename_group`] once the group is synced, so that no member whose removal is
+    /// saved can read `name`. It fails if relays are reachable and do not confirm the group in time.
+    pub async fn rename_group(&self, group_id: GroupId, name: String) -> Result<(), Error> {
+        // The reply to each attempt waits up to a second for the comparison that it requests.
+        const MAX_ATTEMPT_COUNT: usize = 6;
+        for attempt_index in 0..MAX_ATTEMPT_COUNT {
+            let name = name.clone();
+            let try_rename = move |engine: &mut Engine| match engine.prepare_rename(group_id)? {
+                true => engine.rename_group(group_id, &name).map(|()| true),
+                false => Ok(false),
+            };
+            if attempt_index > 0 {
+                self.wait_for_precondition(Precondition::CatchUp).await?;
+            }
+            if self.call(try_rename).await? {
+                return Ok(());
+            }
+        }
+        Err(Error::NotPermitted("the group is not synced with relays yet; try again".into()))
+    }
+
     /// Runs a call that removes or demotes a user or revokes a device, and then waits at most five
     /// seconds for the catch-up after which the device decides which of their events stand.
     pub async fn exclude<T: Send + 'static>(

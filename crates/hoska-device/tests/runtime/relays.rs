@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
-use hoska_device::model::{NewGroup, Order};
+use hoska_device::model::{NewGroup, Order, Role};
 use hoska_device::replica::Replica;
 use hoska_device::{
     ConnectFuture, Connector, Device, DeviceOptions, Engine, Environment, Error, TcpConnector,
@@ -191,4 +191,38 @@ async fn revocation_completes_although_no_relay_answers() {
     let device = fixture.start_device("ana", options);
     let sibling_id = link_sibling(&fixture, &device).await.get_identity().unwrap().device_id;
     tokio::time::timeout(TEST_TIMEOUT, device.revoke_device(sibling_id)).await.unwrap().unwrap();
+}
+
+#[tokio::test]
+async fn rename_after_a_restart_is_hidden_from_a_member_whose_removal_is_saved() {
+    let mut fixture = Fixture::new();
+    fixture.start_relays();
+    let [creator, admin, target] = ["creator", "admin", "target"]
+        .map(|name| fixture.start_device(name, DeviceOptions::default()));
+    let restart_device = |name| {
+        let engine = Engine::open(&fixture.get_store_directory(name), Environment::default());
+        Device::start(engine.unwrap(), DeviceOptions::default()).unwrap()
+    };
+    let group = create_group(&creator, &[&target]).await;
+    let get_name = async |device: &Device| {
+        device.call(move |engine| engine.get_group_summary(group)).await.unwrap().name
+    };
+    let contacts = Vec::from_iter(admin.call(Engine::get_identity).await.unwrap().contact);
+    let user = target.call(Engine::get_identity).await.unwrap().user_id.unwrap();
+    creator.add_members(group, contacts, Role::Admin).await.unwrap();
+    send_messages(&creator, group, 1).await;
+    for device in [admin, target] {
+        wait_for_messages(&device, group, 1).await;
+        device.shutdown().await;
+    }
+    creator.exclude(move |engine| engine.remove_member(group, user, None)).await.unwrap();
+    wait_until_saved(&creator).await;
+
+    let admin = restart_device("admin");
+    admin.rename_group(group, "Depot".to_owned()).await.unwrap();
+    wait_until_saved(&admin).await;
+    wait_until(async || get_name(&creator).await == "Depot").await;
+    let target = restart_device("target");
+    wait_until(async || target.get_connectivity().is_caught_up).await;
+    assert_eq!(get_name(&target).await, "Shelter");
 }

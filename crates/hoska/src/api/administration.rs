@@ -55,7 +55,7 @@ async fn rename_group(
     Path(group_id): Path<GroupId>,
     JsonBody(GroupName { name }): JsonBody<GroupName>,
 ) -> Result<NoContent, Error> {
-    device.call(move |engine| engine.rename_group(group_id, &name)).await?;
+    device.rename_group(group_id, name).await?;
     Ok(NoContent)
 }
 
