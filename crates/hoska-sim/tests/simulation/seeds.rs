@@ -6,7 +6,7 @@ use std::{fs, thread};
 use hoska_sim::scenario::{
     FIRST_MISHAP_SEED, FIRST_OVERLOAD_SEED, FIRST_RELAY_FAULT_SEED, Scenario,
 };
-use hoska_sim::{Promise, Summary, Verbosity, run_scenario, run_seed};
+use hoska_sim::{Summary, Verbosity, Violation, run_scenario, run_seed};
 
 /// A change of the product shifts every random draw, so one seed could miss the defect of a scenario.
 const SEED_COUNT: u64 = 4;
@@ -67,44 +67,53 @@ fn seed_and_its_scenario_text_reproduce_the_same_trace() {
 
 #[test]
 fn scenarios_that_have_failed_before_keep_every_promise() {
-    let failures = run_stored_scenarios("regressions", |_| true);
-    assert!(failures.is_empty(), "{failures:#?}");
+    check_stored_scenarios("regressions", false);
 }
 
 #[test]
 fn scenarios_that_are_known_to_be_late_keep_every_other_promise() {
-    let failures = run_stored_scenarios("known-failures", |promise| promise != Promise::TenSeconds);
-    assert!(failures.is_empty(), "{failures:#?}");
+    check_stored_scenarios("known-failures", true);
 }
 
 #[test]
-#[ignore = "these fail; see docs/testing.md"]
-fn scenarios_that_are_known_to_fail_keep_every_promise() {
-    let directory_names = ["known-failures", "open-violations"];
-    let failures = directory_names.map(|name| run_stored_scenarios(name, |_| true)).concat();
+fn open_violations_break_the_promise_that_they_name() {
+    check_stored_scenarios("open-violations", true);
+}
+
+/// Runs each scenario with [`SEED_COUNT`] seeds. If `expects_failure`, some seed must show the
+/// violation that the file names. No seed may show another.
+fn check_stored_scenarios(directory_name: &str, expects_failure: bool) {
+    let directory =
+        Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/simulation").join(directory_name);
+    let mut failures = Vec::new();
+    for path in fs::read_dir(directory).unwrap().map(|entry| entry.unwrap().path()) {
+        let text = fs::read_to_string(&path).unwrap();
+        let expected = text.lines().find_map(|line| line.strip_prefix("# Expected violation: "));
+        assert_eq!(expected.is_some(), expects_failure, "{path:?} expects {expected:?}");
+        let violations = list_violations(&text.parse().unwrap());
+        if expects_failure && violations.is_empty() {
+            failures.push(format!("{path:?} passes; move it to regressions"));
+        }
+        for (seed, violation) in violations {
+            if expected != Some(&format!("{:?}", violation.promise)) {
+                failures.push(format!("{path:?}, seed {seed}: {violation}"));
+            }
+        }
+    }
     assert!(failures.is_empty(), "{failures:#?}");
 }
 
-/// Runs each scenario with [`SEED_COUNT`] seeds, and returns the violations of the selected promises.
-fn run_stored_scenarios(directory_name: &str, is_selected: fn(Promise) -> bool) -> Vec<String> {
-    let directory =
-        Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/simulation").join(directory_name);
-    let list_failures = |seed_offset: u64| {
-        let paths = fs::read_dir(&directory).unwrap().map(|entry| entry.unwrap().path());
-        let failures = paths.filter_map(|path| {
-            let mut scenario: Scenario = fs::read_to_string(&path).unwrap().parse().unwrap();
-            scenario.setup.seed += seed_offset;
-            let violation = run_scenario(&scenario, Verbosity::Silent).err()?;
-            is_selected(violation.promise)
-                .then(|| format!("{}, seed {}: {violation}", path.display(), scenario.setup.seed))
-        });
-        failures.collect::<Vec<_>>()
+fn list_violations(scenario: &Scenario) -> Vec<(u64, Violation)> {
+    let find_violation = |seed_offset: u64| {
+        let mut scenario = scenario.clone();
+        scenario.setup.seed += seed_offset;
+        Some((scenario.setup.seed, run_scenario(&scenario, Verbosity::Silent).err()?))
     };
     thread::scope(|scope| {
         let threads = Vec::from_iter(
-            (0..SEED_COUNT).map(|offset| scope.spawn(move || list_failures(offset))),
+            (0..SEED_COUNT).map(|offset| scope.spawn(move || find_violation(offset))),
         );
-        threads.into_iter().flat_map(|thread| thread.join().unwrap()).collect()
+        threads.into_iter().filter_map(|thread| thread.join().unwrap()).collect()
     })
 }
 
