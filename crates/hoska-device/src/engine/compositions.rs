@@ -1,5 +1,7 @@
 //! Compositions: what the user has entered in a group's composer and not sent yet.
 
+use std::collections::BTreeSet;
+
 use hoska_wire::{EventId, Topic, codec};
 
 use super::outbound::{check_file, check_message};
@@ -46,6 +48,10 @@ impl Engine {
                 check_version(&stored, expected_version)?;
             }
             transaction.store_composition_fields(group_id, fields)?;
+            transaction.end_edit_if_empty(group_id)?;
+            if transaction.find_known_users(group_id)?.is_some() {
+                transaction.store_known_users(group_id)?;
+            }
             transaction.get_composition(group_id)
         })
     }
@@ -80,7 +86,10 @@ impl Engine {
         group_id: GroupId,
         file_id: &str,
     ) -> Result<(), Error> {
-        self.transact(|transaction| transaction.remove_composition_file(group_id, file_id))
+        self.transact(|transaction| {
+            transaction.remove_composition_file(group_id, file_id)?;
+            transaction.end_edit_if_empty(group_id)
+        })
     }
 
     /// Sends `request`, clears the composition's fields and removes the sent files, all atomically.
@@ -112,7 +121,8 @@ impl Engine {
                 return Err(Error::from_argument("group_id", reason));
             }
             fields.location = fields.location.or(location);
-            if transaction.is_same_conversation(topic, source)? {
+            let is_same_conversation = transaction.is_same_conversation(topic, source)?;
+            if is_same_conversation {
                 fields.parent = fields.parent.or(draft.get_parent());
                 fields
                     .excluded_user_ids
@@ -127,6 +137,9 @@ impl Engine {
             fields.text.push_str(&draft.text);
             transaction.delete_operation(operation_id)?;
             transaction.store_composition_fields(topic, &fields)?;
+            if is_same_conversation {
+                transaction.store_known_users(topic)?;
+            }
             draft.file.map(|file| transaction.add_composition_file(topic, file)).transpose()?;
             transaction.get_composition(topic)
         })
@@ -176,6 +189,9 @@ impl Transaction<'_> {
         if let Some(bytes) = excluded_users {
             fields.excluded_user_ids = decode(&bytes)?;
         }
+        let mut added_users = self.list_users_added_during_edit(topic)?;
+        added_users.retain(|user| !fields.excluded_user_ids.contains(user));
+        fields.excluded_user_ids.extend(added_users);
         let query = "SELECT number, name, media_type, length(bytes) FROM composition_files
                      WHERE topic = ? ORDER BY number";
         let files = self.gate.query_all(query, [topic.0], |row| {
@@ -271,7 +287,8 @@ impl Transaction<'_> {
     ) -> Result<Vec<OperationId>, Error> {
         let CompositionSend { fields, file_ids, idempotency_key, group_id, expected_version } =
             request;
-        let CompositionFields { mut text, parent, urgent, location, excluded_user_ids } = fields;
+        let CompositionFields { mut text, parent, urgent, location, mut excluded_user_ids } =
+            fields;
         check_length("excluded_user_ids", excluded_user_ids.len(), MAX_EXCLUDED_USER_COUNT)?;
         check_length("file_ids", file_ids.len(), MAX_COMPOSITION_FILE_COUNT)?;
         let destination = group_id.unwrap_or(topic);
@@ -293,6 +310,7 @@ impl Transaction<'_> {
             _ => {}
         }
         check_version(&self.get_composition(topic)?, expected_version.as_deref())?;
+        excluded_user_ids.extend(self.list_users_added_during_edit(topic)?);
         self.check_not_added(destination, &excluded_user_ids)?;
         let mut sends = Vec::new();
         for (index, file_id) in parts.into_iter().enumerate() {
@@ -308,10 +326,49 @@ impl Transaction<'_> {
             sends.push((message, file));
         }
         self.store_composition_fields(topic, &CompositionFields::default())?;
+        self.end_edit_if_empty(topic)?;
         let last_position = self.get_last_operation_position()?;
         let operation_ids = self.send(destination, sends)?;
         self.move_drafts_ahead(destination, last_position, &excluded_user_ids)?;
         Ok(operation_ids)
+    }
+
+    /// Lists the other users who are members of the group or have a queued addition.
+    fn list_readers(&mut self, topic: Topic) -> Result<BTreeSet<UserId>, Error> {
+        let group = self.get_joined_group(topic)?;
+        let mut users =
+            BTreeSet::from_iter(group.get_current_view().members.iter().map(|it| it.user));
+        let changes = self.describe_queued_changes(topic)?;
+        users.extend(changes.iter().filter(|it| it.error.is_none()).map(|it| it.user_id));
+        users.remove(&self.get_user_id()?);
+        Ok(users)
+    }
+
+    /// Records the readers that the stored `excluded_user_ids` of an edited draft accounts for.
+    fn store_known_users(&mut self, topic: Topic) -> Result<(), Error> {
+        let users = codec::encode(&self.list_readers(topic)?);
+        self.gate.execute("REPLACE INTO edited_drafts VALUES (?, ?)", (topic.0, users))?;
+        Ok(())
+    }
+
+    /// Returns `None` unless the group's composition has an edited draft.
+    fn find_known_users(&self, topic: Topic) -> Result<Option<BTreeSet<UserId>>, Error> {
+        let query = "SELECT known_users FROM edited_drafts WHERE topic = ?";
+        let bytes: Option<Vec<u8>> =
+            self.gate.query_optional(query, [topic.0], |row| row.get(0))?;
+        bytes.map(|bytes| decode(&bytes)).transpose()
+    }
+
+    fn list_users_added_during_edit(&mut self, topic: Topic) -> Result<Vec<UserId>, Error> {
+        let Some(known_users) = self.find_known_users(topic)? else { return Ok(Vec::new()) };
+        Ok(self.list_readers(topic)?.difference(&known_users).copied().collect())
+    }
+
+    fn end_edit_if_empty(&self, topic: Topic) -> Result<(), Error> {
+        if !self.has_composition(topic)? {
+            self.gate.execute("DELETE FROM edited_drafts WHERE topic = ?", [topic.0])?;
+        }
+        Ok(())
     }
 
     /// Fails if one of `users`, other than this user, is a member of the group.

@@ -42,6 +42,18 @@ impl Engine {
 }
 
 impl Transaction<'_> {
+    /// Returns a refusal if the group is a direct conversation in which no other user would read.
+    pub fn find_missing_peer_refusal(
+        &mut self,
+        topic: Topic,
+    ) -> Result<Option<&'static str>, Error> {
+        let group = self.get_joined_group(topic)?;
+        let is_peer_missing = group.info().is_direct
+            && group.get_current_view().members.len() + group.list_dropped_users().len() < 2;
+        Ok(is_peer_missing
+            .then_some("the other user has left this direct conversation; start a new one"))
+    }
+
     /// Both users can create one before either invitation arrives. Both then choose the lowest ID.
     fn find_direct_group(&mut self, peer: UserId) -> Result<Option<Topic>, Error> {
         if peer == self.get_user_id()? {

@@ -38,6 +38,8 @@ const PACKET_LENGTHS: [usize; 3] = [188, 192, 204];
 const SYNC_BYTE: u8 = 0x47;
 const MIN_PACKET_COUNT: usize = 4;
 const MAX_CHECKED_PACKET_COUNT: usize = 16;
+/// Enough for several packets of each elementary stream of a multiplex.
+const MAX_PARSED_HEADER_COUNT: usize = 64;
 
 impl NewFile {
     /// Removes the metadata of a JPEG, PNG, GIF, WebP, HEIF, AVIF, TIFF, DNG, MP4 or QuickTime file.
@@ -113,14 +115,29 @@ fn detect_format(bytes: &[u8]) -> Option<(&'static str, Option<Stripper>)> {
 fn is_transport_stream(bytes: &[u8]) -> bool {
     let has_packets = |packet_length: usize, start: usize| {
         let packets = bytes.get(start..).unwrap_or_default().chunks_exact(packet_length);
-        let packets = packets.take(MAX_CHECKED_PACKET_COUNT);
         packets.len() >= MIN_PACKET_COUNT
-            && packets.clone().all(|packet| packet[0] == SYNC_BYTE)
-            // A uniform area of a bitmap has the same byte everywhere.
-            && packets.clone().any(|packet| packet[1] != SYNC_BYTE)
+            && packets.clone().take(MAX_CHECKED_PACKET_COUNT).all(|packet| packet[0] == SYNC_BYTE)
+            && has_packet_headers(packets.take(MAX_PARSED_HEADER_COUNT))
     };
     PACKET_LENGTHS.into_iter().any(|length| (0..length).any(|start| has_packets(length, start)))
         && str::from_utf8(bytes).is_err()
+}
+
+/// Returns whether over a quarter of `packets` have a reserved packet ID or the next continuity counter
+/// of their ID. Bitmaps and fixed-width tables can repeat the sync byte, but have neither.
+fn has_packet_headers<'a>(packets: impl ExactSizeIterator<Item = &'a [u8]>) -> bool {
+    const PROGRAM_TABLE_ID: u16 = 0;
+    const NULL_PACKET_ID: u16 = 0x1fff;
+    let (packet_count, mut counters) = (packets.len(), std::collections::BTreeMap::new());
+    let valid_packets = packets.filter(|packet| {
+        let packet_id = u16::from_be_bytes([packet[1], packet[2]]) & 0x1fff;
+        let (flags, counter) = (packet[3] >> 4, packet[3] & 0xf);
+        let is_reserved = matches!(packet_id, PROGRAM_TABLE_ID | NULL_PACKET_ID);
+        let has_unscrambled_payload = matches!(flags, 1 | 3);
+        counters.insert(packet_id, (counter + 1) & 0xf) == Some(counter)
+            || is_reserved && has_unscrambled_payload
+    });
+    valid_packets.count() * 4 > packet_count
 }
 
 /// Reads the fields of a big-endian structure in order.

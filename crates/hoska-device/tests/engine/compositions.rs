@@ -202,3 +202,52 @@ fn removed_user_needs_a_readmission_after_the_admin_has_left_that_group() {
     let review = alice.review_contacts(None, parse_contacts(&eve.get_contact()).unwrap()).unwrap();
     assert_eq!(review.people[0].status, InviteeStatus::Removed);
 }
+
+#[test]
+fn edited_draft_stays_ahead_of_an_addition_queued_during_the_edit() {
+    let [mut alice, mut bob] = ["alice", "bob"].map(Peer::create_user);
+    let group = alice.create_group_with(&mut []);
+    alice.queue_draft(group, build_message("first"));
+    let edited = alice.queue_draft(group, build_message("not for bob"));
+    let fields = alice.edit_operation(edited, None).unwrap().fields;
+    alice.add_members(group, &[bob.get_contact()], Role::Member).unwrap();
+    alice.send_composition(group, CompositionSend { fields, ..Default::default() }).unwrap();
+    let fields = CompositionFields { text: "for bob".into(), ..Default::default() };
+    alice.send_composition(group, CompositionSend { fields, ..Default::default() }).unwrap();
+    bob.pull(&mut alice);
+    assert_eq!(bob.get_texts(group), ["for bob"]);
+}
+
+#[test]
+fn edited_draft_needs_consent_for_a_user_who_joined_during_the_edit() {
+    let [mut alice, mut bob] = ["alice", "bob"].map(Peer::create_user);
+    let group = alice.create_group_with(&mut []);
+    let edited = alice.queue_draft(group, build_message("edited"));
+    let fields = alice.edit_operation(edited, None).unwrap().fields;
+    alice.add_members(group, &[bob.get_contact()], Role::Member).unwrap();
+    bob.pull(&mut alice);
+    let error = send_stored_composition(&mut alice, group, "key").unwrap_err();
+    assert!(error.to_string().contains("bob was added"), "{error}");
+    alice.set_composition(group, &fields).unwrap();
+    send_stored_composition(&mut alice, group, "key").unwrap();
+    bob.pull(&mut alice);
+    assert_eq!(bob.get_texts(group), ["edited"]);
+}
+
+#[test]
+fn direct_conversation_without_its_peer_refuses_sends_and_fails_drafts() {
+    let [mut alice, mut bob] = ["alice", "bob"].map(Peer::create_user);
+    let contacts = vec![bob.get_contact()];
+    let request = NewGroup { name: "bob".into(), contacts, direct: true, ..Default::default() };
+    let group = alice.create_group(&request).unwrap();
+    bob.pull(&mut alice);
+    bob.leave_group(group, &LeaveOptions::default()).unwrap();
+    let queued = alice.queue_draft(group, build_message("queued"));
+    alice.pull(&mut bob);
+    let fields = CompositionFields { text: "later".into(), ..Default::default() };
+    let result = alice.send_composition(group, CompositionSend { fields, ..Default::default() });
+    assert!(matches!(result, Err(Error::NotPermitted(_))), "{result:?}");
+    alice.export();
+    assert!(alice.get_texts(group).is_empty());
+    assert!(alice.get_operation(queued).unwrap().error.unwrap().contains("has left"));
+}

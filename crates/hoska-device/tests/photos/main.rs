@@ -114,6 +114,17 @@ fn transport_stream_is_refused_wherever_it_was_cut() {
     }
 }
 
+#[test]
+fn periodic_sync_byte_is_refused_only_with_continuity_counters() {
+    let build_packet =
+        |index: u8| [&[0x47, 1, index % 3, 0x10 | ((index / 3) % 16)][..], &[0xff; 184]].concat();
+    assert!(strip_metadata(&Vec::from_iter((0..90).flat_map(build_packet))).is_err());
+    let build_row = |index| [format!("G-{index:04};{:23}", "").as_bytes(), b"\xe9\n"].concat();
+    for bytes in [[0xc0, 0x80, 0x47].repeat(4000), (0..200).flat_map(build_row).collect()] {
+        assert!(strip_metadata(&bytes).unwrap() == bytes);
+    }
+}
+
 /// Builds a TIFF file with `data` at offset 8, and a directory of one strip and of `entries`.
 fn build_tiff(data: &[u8], strip_length: u32, entries: &[(u16, u32)]) -> Vec<u8> {
     let offset = u32::try_from(8 + data.len()).unwrap().to_le_bytes();

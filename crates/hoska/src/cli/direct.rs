@@ -1,8 +1,8 @@
 //! Direct conversations by the other user. A pair has several groups if both users started one
 //! before either invitation arrived.
 
+use hoska::Error;
 use hoska::client::Client;
-use hoska::{Error, ErrorCode};
 use hoska_device::model::{GroupDetails, GroupId, GroupSummary, Member};
 
 use super::output::{Output, abbreviate_id};
@@ -35,16 +35,6 @@ pub fn note_other_direct_groups(
             other.unread_count,
             abbreviate_id(other.group_id)
         ));
-    }
-    Ok(())
-}
-
-/// Fails if the group is a direct conversation whose other user has left, so nobody would read it.
-pub fn check_peer_is_present(client: &Client, group_id: GroupId) -> Result<(), Error> {
-    let GroupDetails { summary, members, dropped_users, .. } = client.get_group(group_id)?;
-    if summary.direct && summary.is_member && members.len() + dropped_users.len() < 2 {
-        let message = "the other user has left this direct conversation; start a new one";
-        return Err(Error::new(ErrorCode::NotPermitted, message));
     }
     Ok(())
 }

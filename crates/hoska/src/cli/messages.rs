@@ -16,7 +16,7 @@ use hoska_device::model::*;
 
 use super::alerts::{note_alerts, watch_alerts};
 use super::connection::DataDirectory;
-use super::direct::{check_peer_is_present, list_conversation_groups};
+use super::direct::list_conversation_groups;
 use super::files::send_file;
 use super::groups::GroupArgument;
 use super::input::read_bounded;
@@ -75,7 +75,6 @@ impl SendCommand {
             return Err(Error::invalid_argument("TEXT is empty, and there is no file or location"));
         }
         let (connection, group_id) = self.group.connect()?;
-        check_peer_is_present(&connection, group_id)?;
         if self.wait.is_some() {
             connection.require_running_device("--wait")?;
         }

@@ -334,3 +334,13 @@ testEachScreen("a request that never ends does not disable the other rows", asyn
   await findRow(page, "First").getByRole("button", { name: "Edit" }).click();
   await findRow(page, "First").waitFor({ state: "detached" });
 });
+
+testEachScreen("the second click of a double click reaches no checkbox", async (fixture) => {
+  const { amina } = await fixture.startGroup();
+  const page = await openConversationPage(fixture, amina);
+  await clickButton(page, "Members");
+  const addButton = page.getByRole("button", { name: "Add members" });
+  await page.getByRole("button", { name: "Remove" }).first().click({ trial: true });
+  const selector = "[type=checkbox], label:has([type=checkbox])";
+  assert.equal(await isSecondClickAccepted(addButton, selector), false);
+});

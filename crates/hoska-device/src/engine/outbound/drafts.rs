@@ -144,7 +144,7 @@ impl Transaction<'_> {
         if sends.iter().any(|(message, file)| !message.urgent || file.is_some()) {
             self.priority = Priority::Ordinary;
         }
-        let refusal = self.find_send_refusal(topic)?;
+        let refusal = self.find_send_refusal(topic)?.or(self.find_missing_peer_refusal(topic)?);
         let is_urgent = sends.iter().any(|(message, _)| message.urgent);
         let can_seal = self.is_ready_to_seal(topic)?
             && !self.has_outbox_entries(topic)?

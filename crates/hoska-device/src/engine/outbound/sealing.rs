@@ -118,6 +118,9 @@ impl Transaction<'_> {
         let topic = sealer.topic;
         let mut previous = sealer.current.take();
         if previous.is_none() {
+            if let Some(refusal) = self.find_missing_peer_refusal(topic)? {
+                return Err(Error::NotPermitted(refusal.into()));
+            }
             self.rotate_before_message(topic)?;
         }
         let mut key_id = self.apply_send_rule(topic, parent_key, previous.as_ref())?;

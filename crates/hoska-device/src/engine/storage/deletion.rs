@@ -222,6 +222,7 @@ impl Transaction<'_> {
             "DELETE FROM urgent_marks WHERE topic = ?",
             "DELETE FROM compositions WHERE topic = ?",
             "DELETE FROM composition_files WHERE topic = ?",
+            "DELETE FROM edited_drafts WHERE topic = ?",
         ] {
             self.gate.execute(delete, [topic.0])?;
         }
