@@ -53,7 +53,7 @@ pub(super) fn strip_video(bytes: &[u8]) -> Option<Vec<u8>> {
         let index = data_boxes.partition_point(|it| it.content.end < range.end);
         data_boxes.get(index).filter(|it| it.content.start <= range.start)?;
         // Each frame of Motion JPEG is a JPEG file, which can have its own metadata.
-        let samples = &bytes[range.clone()];
+        let samples = bytes.get(range.clone())?;
         if samples.starts_with(b"\xff\xd8\xff")
             && samples.windows(EXIF_IDENTIFIER.len()).any(|window| window == EXIF_IDENTIFIER)
         {
