@@ -22,7 +22,6 @@ const MIGRATIONS: [&[&str]; 4] = [
         include_str!("schema/v4/saving.sql"),
         include_str!("schema/v4/standing.sql"),
         include_str!("schema/v4/storage.sql"),
-        include_str!("schema/v4/sync.sql"),
     ],
 ];
 
