@@ -7,8 +7,8 @@ import { mergeHistories } from "./history.js";
 /** @import {MessageWindow} from "./history.js" */
 
 export class UnreadMessages {
-  /** The unread messages before and after the loaded ones. */
-  #outside = { aboveCount: 0, belowCount: 0 };
+  /** The unread messages before and after the loaded ones, and a sequence that covers the former. */
+  #outside = { aboveCount: 0, belowCount: 0, sequence: 0 };
   /** @type {Set<string>} */
   #loadedIds = new Set();
   /**
@@ -33,7 +33,7 @@ export class UnreadMessages {
    * @param {MessageWindow} window
    */
   async countOutside(groups, { messages, hasOlder, hasNewer }) {
-    const outside = { aboveCount: 0, belowCount: 0 };
+    const outside = { aboveCount: 0, belowCount: 0, sequence: 0 };
     for (const { group_id } of groups) {
       const loaded = messages.filter((message) => message.group_id === group_id);
       const aboveCount = hasOlder ? await this.#api.countUnread(group_id, loaded[0]?.event_id) : 0;
@@ -43,12 +43,14 @@ export class UnreadMessages {
       const totalCount = await this.#api.countUnread(group_id);
       outside.belowCount += Math.max(0, totalCount - aboveCount - loadedCount);
     }
+    // The counts can be newer than the groups' `last_sequence`.
+    if (outside.aboveCount > 0) outside.sequence = (await this.#api.getStatus()).sequence;
     return outside;
   }
 
   /**
    * @param {Message[]} messages The window.
-   * @param {{aboveCount: number, belowCount: number}} outside
+   * @param {{aboveCount: number, belowCount: number, sequence: number}} outside
    */
   setWindow(messages, outside) {
     const unread = messages.filter(
@@ -103,7 +105,7 @@ export class UnreadMessages {
         .find((message) => message.group_id === group_id)?.event_id;
       const max_sequence = messages.reduce(
         (max, { sequence }) => Math.max(max, sequence),
-        last_sequence,
+        Math.max(last_sequence, this.#outside.sequence),
       );
       await this.#api.markRead(group_id, { before, max_sequence });
     }
