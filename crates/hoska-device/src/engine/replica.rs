@@ -239,7 +239,7 @@ impl Replica for Engine {
                     transaction.record_upload(position, report)?;
                 }
             }
-            transaction.look_up_saved_grants()
+            Ok(())
         })
     }
 

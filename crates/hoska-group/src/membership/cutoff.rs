@@ -46,17 +46,10 @@ impl Evaluation<'_> {
         let mut causes = lenient.list_device_cutoffs(author);
         if !is_member {
             causes.extend(lenient.list_removal_cutoffs(author));
-        } else if causes.is_empty() && !lenient.is_linked(author) {
+        } else if causes.is_empty() && lenient.find_live_device(author).is_none() {
             return vec![Cutoff::default()];
         }
         causes.into_iter().flatten().collect()
-    }
-
-    /// Returns true if the device has a link and no revocation. One that is beyond the limit of live
-    /// devices has, and no entry is evidence against its messages.
-    fn is_linked(&mut self, author: Author) -> bool {
-        let log = self.merge_logs(author.user);
-        log.is_some_and(|log| log.find_device(author.device).is_some_and(|it| !it.is_revoked))
     }
 
     /// Returns the cutoffs of each entry that excludes the device since its last link.

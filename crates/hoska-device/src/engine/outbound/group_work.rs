@@ -3,10 +3,8 @@
 use std::time::Duration;
 
 use const_format::formatcp;
-use hoska_group::SyncProgress;
-use hoska_wire::{Topic, codec};
+use hoska_wire::Topic;
 
-use super::queued_changes::QueuedChange;
 use super::sealing::Sealer;
 use crate::Error;
 use crate::engine::store::decode;
@@ -25,9 +23,7 @@ const REFETCH_POLL_INTERVAL: Duration = Duration::from_millis(100);
 impl Transaction<'_> {
     /// Seals a bounded batch of drafts and makes a due rotation, in one group that is synced.
     pub fn run_group_work(&mut self) -> Result<(), Error> {
-        let topic = self.memory.select_group_for_work();
-        topic.map_or(Ok(()), |topic| self.repeat_grant_lookups(topic))?;
-        match topic.filter(|&topic| self.memory.is_synced(topic)) {
+        match self.memory.select_group_for_work() {
             Some(topic) if self.gate.is_refetching(topic)? => {
                 self.memory.groups_with_work.remove(&topic);
                 self.limit_work_delay(REFETCH_POLL_INTERVAL);
@@ -44,10 +40,6 @@ impl Transaction<'_> {
             self.memory.groups_with_work.remove(&topic);
             return self.finish_recovery();
         }
-        if topic == self.memory.get_inbox() {
-            self.memory.groups_with_work.remove(&topic);
-            return self.queue_removals_from_new_groups();
-        }
         if self.memory.is_sibling_inbox(topic) {
             self.memory.groups_with_work.remove(&topic);
             return self.run_sibling_inbox_work(topic);
@@ -56,7 +48,6 @@ impl Transaction<'_> {
         if self.memory.is_synced(topic) {
             self.release_admissions(topic)?;
         }
-        self.run_queued_removals(topic)?;
         self.rotate_if_due(topic)?;
         self.run_review(topic)?;
         self.send_keyrings(topic)?;
@@ -87,15 +78,11 @@ impl Transaction<'_> {
              (SELECT 1 FROM operations WHERE topic = groups.topic AND {IS_QUEUED})
              OR topic IN (SELECT topic FROM queued_changes WHERE error IS NULL)
              OR topic IN (SELECT topic FROM queued_invitations UNION SELECT topic FROM restored_outboxes)
-             OR (last_epoch IS NULL AND topic IN (SELECT topic FROM queued_removals WHERE NOT is_done))
              OR topic IN (SELECT topic FROM queued_keyrings UNION SELECT topic FROM unsynced_leaves)"
         );
         self.memory
             .groups_with_work
             .extend(self.gate.query_all(query, [], |row| row.get(0).map(Topic))?);
-        if self.has_queued_removals(self.memory.get_inbox())? {
-            self.memory.groups_with_work.insert(self.memory.get_inbox());
-        }
         self.load_reviews()
     }
 
@@ -109,35 +96,18 @@ impl Transaction<'_> {
         if self.get_membership(topic)? == Membership::Removed {
             self.cancel_queued_leaves(topic)?;
         }
-        // A member can leave a closed group.
-        let update = "UPDATE queued_changes SET error = ?1 WHERE topic = ?2 AND error IS NULL
-                      AND NOT (change = ?3 AND ?4)";
-        let can_leave = self.is_closed(topic)? && self.is_live_in(topic)?;
-        self.gate
-            .execute(update, (cause, topic.0, codec::encode(&QueuedChange::Leave), can_leave))?;
+        let update = "UPDATE queued_changes SET error = ? WHERE topic = ? AND error IS NULL";
+        self.gate.execute(update, (cause, topic.0))?;
         Ok(())
     }
 
     /// A pending cascade may be about to apply a removal, so it defers sealing too, and so does the
     /// part of it that exceeded the quota of held events.
     pub(super) fn is_ready_to_seal(&mut self, topic: Topic) -> Result<bool, Error> {
-        if self.memory.is_synced(topic) {
-            self.repeat_grant_lookups(topic)?;
-        }
         Ok(self.memory.is_synced(topic)
-            && !self.has_queued_removals(topic)?
             && self.gate.get_counts().pending == 0
             && !self.gate.is_refetching(topic)?
             && self.find_blocker(topic)?.is_none())
-    }
-
-    /// Returns true if the device has caught up with the group, so that a grant or link is judged by
-    /// the closures and exclusions that are saved.
-    pub(super) fn has_current_view(&mut self, topic: Topic) -> Result<bool, Error> {
-        Ok((self.memory.get_sync_progress(topic) > SyncProgress::FilesOnly
-            || self.memory.is_synced(topic))
-            && self.gate.get_counts().pending == 0
-            && !self.gate.is_refetching(topic)?)
     }
 
     pub fn has_outbox_entries(&self, topic: Topic) -> Result<bool, Error> {

@@ -12,15 +12,6 @@ use crate::engine::transaction::{Facet, Transaction};
 use crate::engine::{Engine, parse_recovery_key};
 use crate::model::{GroupId, NewGroup, Role, UserId};
 
-/// When a grant is sealed.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) enum Timing {
-    /// On what the store has now.
-    Immediate,
-    /// Once relays have shown the group's events and the users' revocations.
-    AfterSync,
-}
-
 impl Engine {
     /// Creates a group with this user as its admin, and invites the contacts' devices.
     ///
@@ -56,54 +47,35 @@ impl Engine {
     }
 
     /// Adds members in one event. For a current member, this promotes it or updates its devices. A
-    /// dropped user also gets the messages that it has missed, or the call fails and names the reason.
+    /// dropped user also gets the messages that it has missed.
     ///
     /// Any member may update the devices of current members, because their logs are signed. A group's
     /// only admin can therefore return with the recovery key.
     ///
     /// New members wait until the drafts that the group has now are sealed.
     ///
-    /// Like an export, it knows only the events and revocations in this store.
-    /// [`crate::Device::add_members`] waits for relays.
+    /// It knows only the revocations in this store. [`crate::Device::add_members`] asks relays first.
     pub fn add_members(
         &mut self,
         group_id: GroupId,
         contacts: &[String],
         role: Role,
     ) -> Result<(), Error> {
-        self.request_grant(group_id, &Admission::parse(contacts)?, role, Timing::Immediate)
+        self.admit_members(group_id, &Admission::parse(contacts)?, role)
     }
 
-    /// Like [`Self::add_members`], with parsed contacts. The grant is queued until the group is
-    /// synced and the lookups have ended, or until an export.
+    /// Like [`Self::add_members`], with parsed contacts.
     pub fn admit_members(
         &mut self,
         group_id: GroupId,
         admission: &Admission,
         role: Role,
     ) -> Result<(), Error> {
-        self.request_grant(group_id, admission, role, Timing::AfterSync)
-    }
-
-    /// Returns whether the device has caught up with the group, so that a grant need not wait for that.
-    pub fn is_caught_up(&mut self, group_id: GroupId) -> Result<bool, Error> {
-        self.transact(|transaction| transaction.has_current_view(group_id))
-    }
-
-    fn request_grant(
-        &mut self,
-        group_id: GroupId,
-        admission: &Admission,
-        role: Role,
-        timing: Timing,
-    ) -> Result<(), Error> {
         // The contacts' revocations bind this device even if the grant is refused.
         self.transact(|transaction| {
             admission.iter_logs().try_for_each(|log| transaction.record_revocations(log))
         })?;
-        self.transact(|transaction| {
-            transaction.admit_members(group_id, admission, role.into(), timing)
-        })
+        self.transact(|transaction| transaction.admit_members(group_id, admission, role.into()))
     }
 
     /// Removes a member or a dropped user at once, or leaves after the drafts that the group has now.
@@ -127,6 +99,25 @@ impl Engine {
             }
         })
     }
+
+    /// Removes another user from every group in which this user may, and returns those groups.
+    pub fn remove_user(&mut self, user_id: UserId) -> Result<Vec<GroupId>, Error> {
+        self.transact(|transaction| {
+            if user_id == transaction.get_user_id()? {
+                return Err(Error::from_argument("user_id", "it is the caller's own"));
+            }
+            let mut group_ids = Vec::new();
+            for topic in transaction.list_live_groups()? {
+                match transaction.remove_member(topic, user_id) {
+                    Ok(()) => group_ids.push(topic),
+                    // Permission is checked before the removal writes anything.
+                    Err(Error::NotPermitted(_) | Error::NotFound { .. }) => {}
+                    Err(error) => return Err(error),
+                }
+            }
+            Ok(group_ids)
+        })
+    }
 }
 
 impl Transaction<'_> {
@@ -135,7 +126,6 @@ impl Transaction<'_> {
         topic: GroupId,
         admission: &Admission,
         role: hoska_group::Role,
-        timing: Timing,
     ) -> Result<(), Error> {
         // In the order of the calls, the grant would follow the leave.
         if self.has_queued_leave(topic)? {
@@ -157,58 +147,14 @@ impl Transaction<'_> {
             )));
         }
         drop(group);
-        for user in users() {
-            self.cancel_queued_grants(topic, user, true)?;
-            self.cancel_queued_removal(topic, user)?;
-        }
-        let is_checked = users().all(|user| admission.lookups.contains_key(&user));
-        let needs_relays = timing == Timing::AfterSync
-            && (has_joiner || role == hoska_group::Role::Admin)
-            && !(is_checked && self.has_current_view(topic)?);
-        // A readmission need not wait for drafts, because it restores their interval anyway.
-        let needs_drafts = has_joiner && !admission.is_readmission;
-        if !(needs_relays || (needs_drafts && self.has_unsealed_work(topic)?)) {
+        users().try_for_each(|user| self.cancel_queued_grants(topic, user, true).map(drop))?;
+        if !(has_joiner && self.has_unsealed_work(topic)?) {
             return self.grant(topic, admission, role);
         }
-        self.check_not_blocked(topic)?;
         // The events are discarded. They show that the grant is permitted now.
         let (signer, group) = (self.get_signer()?, self.get_joined_group(topic)?);
         group.grant(signer.as_local(), &contacts, role, &mut self.memory.environment.rng)?;
-        self.check_restorable(topic, admission)?;
-        for inbox in admission.iter_inboxes() {
-            self.track_unsaved_grant(
-                topic,
-                inbox,
-                admission.lookups.get(&inbox.user_id()).copied(),
-            )?;
-        }
-        let change = match admission.is_readmission {
-            true => QueuedChange::Readmission { contacts, role },
-            false => QueuedChange::Grant { contacts, role },
-        };
-        self.queue_change(topic, &change)
-    }
-
-    /// Fails if a grant would end the dropped state of a user without the messages that it has missed.
-    /// They could not be restored afterwards, and only an admin can tell that user from an accomplice.
-    /// It passes for a user whose grant a void removal or leave has ended, who cannot be removed again.
-    fn check_restorable(&mut self, topic: GroupId, admission: &Admission) -> Result<(), Error> {
-        let (signer, group) = (self.get_signer()?, self.get_joined_group(topic)?);
-        let rng = &mut self.memory.environment.rng;
-        for user in admission.iter_logs().map(UserLog::user_id) {
-            if !admission.is_readmission
-                && let Some(dropped) = group.find_dropped_user(user)
-                && !group.is_restored_by_grant(&dropped)
-                && group.remove_unsynced(signer.as_local(), user, rng).is_ok()
-            {
-                return Err(Error::NotPermitted(format!(
-                    "{} is a dropped user; readmit it to give it the messages that it has missed, \
-                     or remove it first to add it without them",
-                    dropped.contact.name
-                )));
-            }
-        }
-        Ok(())
+        self.queue_change(topic, &QueuedChange::Grant { contacts, role })
     }
 
     pub(super) fn grant(
@@ -241,7 +187,6 @@ impl Transaction<'_> {
             result => result?,
         };
         drop(group);
-        self.check_restorable(topic, admission)?;
         self.submit_admission(authored, admission)?;
         let group = self.get_joined_group(topic)?;
         let lacks_role = |&user: &UserId| {
@@ -256,7 +201,7 @@ impl Transaction<'_> {
         }
     }
 
-    pub(super) fn remove_member(&mut self, topic: GroupId, user: UserId) -> Result<(), Error> {
+    fn remove_member(&mut self, topic: GroupId, user: UserId) -> Result<(), Error> {
         let group = self.get_joined_group(topic)?;
         let is_granted = group.get_current_view().find_member(user).is_some()
             || group.find_dropped_user(user).is_some();
@@ -295,9 +240,7 @@ impl Transaction<'_> {
                     .into(),
             ));
         }
-        if !self.has_queued_admin(topic)? {
-            self.get_joined_group(topic)?.check_successor(self.get_user_id()?)?;
-        }
+        self.get_joined_group(topic)?.check_successor(self.get_user_id()?)?;
         self.queue_change(topic, &QueuedChange::Leave)
     }
 

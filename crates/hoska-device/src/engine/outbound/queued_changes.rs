@@ -1,8 +1,8 @@
-//! Grants and leaves that wait for the drafts before them, or for a sync.
+//! Grants and leaves that wait for the drafts before them.
 //!
 //! A grant that overtook a draft would let its user read what was written before it joined, and a
-//! leave would make the draft fail. A sync shows a grant the saved closures, exclusions and revocations,
-//! and an admin's leave whether an admin remains. A removal never waits.
+//! leave would make the draft fail. An admin's leave also waits for a sync, which shows whether an
+//! admin remains. A removal never waits.
 
 use const_format::formatcp;
 use hoska_group::{Contact, Role, UserId};
@@ -27,18 +27,6 @@ const RESTORED: &str = "the addition was restored from a backup; repeat it if it
 pub enum QueuedChange {
     Grant { contacts: Vec<Contact>, role: Role },
     Leave,
-    Readmission { contacts: Vec<Contact>, role: Role },
-}
-
-impl QueuedChange {
-    fn edit_grant(&mut self) -> Option<(&mut Vec<Contact>, Role)> {
-        match self {
-            Self::Grant { contacts, role } | Self::Readmission { contacts, role } => {
-                Some((contacts, *role))
-            }
-            Self::Leave => None,
-        }
-    }
 }
 
 /// A row of `queued_changes`.
@@ -95,8 +83,7 @@ impl Transaction<'_> {
         let mut changes = Vec::new();
         for QueueEntry { change, error, .. } in self.list_queued_changes(topic)? {
             let (contacts, role) = match change {
-                QueuedChange::Grant { contacts, role }
-                | QueuedChange::Readmission { contacts, role } => (contacts, Some(role.into())),
+                QueuedChange::Grant { contacts, role } => (contacts, Some(role.into())),
                 QueuedChange::Leave => (vec![(*self.get_signer()?.contact).clone()], None),
             };
             changes.extend(contacts.into_iter().map(|Contact { name, log }| model::QueuedChange {
@@ -124,8 +111,7 @@ impl Transaction<'_> {
                 continue;
             }
             match entry.change {
-                QueuedChange::Grant { contacts, .. }
-                | QueuedChange::Readmission { contacts, .. } => users.extend(
+                QueuedChange::Grant { contacts, .. } => users.extend(
                     (contacts.iter().map(|contact| contact.log.user_id()))
                         .filter(|&user| group.get_current_view().find_member(user).is_none()),
                 ),
@@ -145,7 +131,7 @@ impl Transaction<'_> {
     ) -> Result<(), Error> {
         let own_user = self.get_user_id()?;
         let has_user = |entry: &QueueEntry| match &entry.change {
-            QueuedChange::Grant { contacts, .. } | QueuedChange::Readmission { contacts, .. } => {
+            QueuedChange::Grant { contacts, .. } => {
                 contacts.iter().any(|contact| users.contains(&contact.log.user_id()))
             }
             QueuedChange::Leave => users.contains(&own_user),
@@ -188,7 +174,7 @@ impl Transaction<'_> {
         let query = "SELECT position, change FROM queued_changes WHERE error IS NULL";
         let rows: Vec<(i64, Vec<u8>)> = self.gate.query_all(query, [], |row| row.try_into())?;
         for (position, change) in rows {
-            if decode::<QueuedChange>(&change)?.edit_grant().is_some() {
+            if let QueuedChange::Grant { .. } = decode(&change)? {
                 let update = "UPDATE queued_changes SET error = ? WHERE position = ?";
                 self.gate.execute(update, (RESTORED, position))?;
             }
@@ -218,11 +204,10 @@ impl Transaction<'_> {
     pub(super) fn seal_first_change(&mut self, topic: Topic) -> Result<(), Error> {
         let mut entries = self.list_queued_changes(topic)?.into_iter();
         let Some(entry) = entries.find(|entry| entry.error.is_none()) else { return Ok(()) };
-        let QueueEntry { position, mut change, heads, .. } = entry;
+        let QueueEntry { position, change, heads, .. } = entry;
         let (group, own_user) = (self.get_joined_group(topic)?, self.get_user_id()?);
-        let is_readmission = matches!(change, QueuedChange::Readmission { .. });
-        let result = match change.edit_grant() {
-            Some((contacts, role)) => {
+        let result = match change {
+            QueuedChange::Grant { mut contacts, role } => {
                 let is_excluded = |contact: &mut Contact| {
                     group.has_exclusion_outside(contact.log.user_id(), role, &heads)
                 };
@@ -235,19 +220,15 @@ impl Transaction<'_> {
                 if contacts.is_empty() {
                     return self.delete_queued_change(position);
                 }
-                let mut admission = Admission::from_contacts(contacts.clone());
-                admission.is_readmission = is_readmission;
-                for user in contacts.iter().map(|contact| contact.log.user_id()) {
-                    admission
-                        .lookups
-                        .extend(self.find_lookup_outcome(topic, user)?.map(|it| (user, it)));
-                }
-                self.replace_change(position, &change)?;
+                let admission = Admission::from_contacts(contacts.clone());
+                self.replace_change(position, &QueuedChange::Grant { contacts, role })?;
                 self.grant(topic, &admission, role)
             }
             // The user has left since the call, and has been granted again.
-            None if group.has_exclusion_outside(own_user, Role::Member, &heads) => Ok(()),
-            None => {
+            QueuedChange::Leave if group.has_exclusion_outside(own_user, Role::Member, &heads) => {
+                Ok(())
+            }
+            QueuedChange::Leave => {
                 drop(group);
                 self.leave(topic, None)
             }
@@ -264,13 +245,6 @@ impl Transaction<'_> {
     pub(super) fn has_queued_leave(&self, topic: Topic) -> Result<bool, Error> {
         let query = "SELECT 1 FROM queued_changes WHERE topic = ? AND change = ? AND error IS NULL";
         Ok(self.gate.has_row(query, (topic.0, codec::encode(&QueuedChange::Leave)))?)
-    }
-
-    /// Returns true if a queued grant gives the admin role.
-    pub(super) fn has_queued_admin(&self, topic: Topic) -> Result<bool, Error> {
-        Ok(self.list_queued_changes(topic)?.into_iter().any(|mut entry| {
-            entry.error.is_none() && matches!(entry.change.edit_grant(), Some((_, Role::Admin)))
-        }))
     }
 
     /// Deletes the group's queued and failed leaves.
@@ -290,7 +264,7 @@ impl Transaction<'_> {
     ) -> Result<bool, Error> {
         let mut has_cancelled = false;
         for mut entry in self.list_queued_changes(topic)? {
-            let Some((contacts, _)) = entry.change.edit_grant() else { continue };
+            let QueuedChange::Grant { contacts, .. } = &mut entry.change else { continue };
             let is_target = |contact: &mut Contact| contact.log.user_id() == user;
             if only_failed && entry.error.is_none()
                 || contacts.extract_if(.., is_target).count() == 0
