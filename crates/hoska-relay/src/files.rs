@@ -2,7 +2,6 @@
 
 use std::fs::{self, File};
 use std::io::{self, Write};
-use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 
 use hoska_wire::signature::SigningKey;
@@ -97,8 +96,7 @@ pub fn write_json(path: &Path, value: &impl Serialize) -> Result<(), FileError> 
 pub(crate) fn create_directory(directory: &Path) -> io::Result<()> {
     let directory = std::path::absolute(directory)?;
     let missing_count = directory.ancestors().take_while(|path| !path.exists()).count();
-    // Whoever can write a directory can replace the keys in it.
-    fs::DirBuilder::new().recursive(true).mode(0o755).create(&directory)?;
+    fs::create_dir_all(&directory)?;
     directory.ancestors().skip(1).take(missing_count).try_for_each(sync_directory)
 }
 
