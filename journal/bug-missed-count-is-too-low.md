@@ -31,6 +31,7 @@ tombstones per group. A dishonest relay could overstate the count before, and ca
 Events that earlier releases deleted have only the old count, which is a lower bound. Tombstones are in the index, so they are lost if
 all three homes lose or rebuild theirs together.
 
-Tests: `own_late_message_does_not_reduce_the_missed_count`, `missed_count_survives_the_replacement_of_every_disk`,
+Tests: `late_message_that_expires_after_its_epoch_is_counted`,
+`own_late_message_does_not_reduce_the_missed_count`, `missed_count_survives_the_replacement_of_every_disk`,
 `removal_by_an_admin_with_a_late_message_marks_no_expired_message`, `empty_disk_copies_several_pages_of_tombstones_and_counts_no_message_twice`, and the
 scripts `operator/*missed_count*`, `operator/expired_late_messages_are_not_counted` and `relay/new_disks_lose_the_missed_count`.

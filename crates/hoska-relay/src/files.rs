@@ -2,6 +2,7 @@
 
 use std::fs::{self, File};
 use std::io::{self, Write};
+use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 
 use hoska_wire::signature::SigningKey;
@@ -96,7 +97,8 @@ pub fn write_json(path: &Path, value: &impl Serialize) -> Result<(), FileError> 
 pub(crate) fn create_directory(directory: &Path) -> io::Result<()> {
     let directory = std::path::absolute(directory)?;
     let missing_count = directory.ancestors().take_while(|path| !path.exists()).count();
-    fs::create_dir_all(&directory)?;
+    // Whoever can write a directory can replace the keys in it.
+    fs::DirBuilder::new().recursive(true).mode(0o755).create(&directory)?;
     directory.ancestors().skip(1).take(missing_count).try_for_each(sync_directory)
 }
 

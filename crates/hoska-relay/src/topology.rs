@@ -44,12 +44,25 @@ impl Topology {
 
     /// Returns the topology of `signed`, if the same operator signed it and it descends from this one.
     pub(crate) fn try_update(&self, signed: SignedDirectory) -> Option<Self> {
+        self.update_if(signed, Directory::descends_from)
+    }
+
+    /// The same for a directory that a relay has checked, whose predecessors this one may have missed.
+    pub(crate) fn try_update_from_peer(&self, signed: SignedDirectory) -> Option<Self> {
+        self.update_if(signed, Directory::may_descend_from)
+    }
+
+    fn update_if(
+        &self,
+        signed: SignedDirectory,
+        is_descendant: fn(&Directory, &Directory) -> bool,
+    ) -> Option<Self> {
         let own_version = self.directory.version;
         if signed.get_version() <= own_version {
             return None;
         }
         let directory = signed.verify(&self.operator_key).ok()?;
-        if !directory.descends_from(&self.directory) {
+        if !is_descendant(directory, &self.directory) {
             let version = directory.version;
             tracing::warn!(version, own_version, "refused a directory that lacks earlier changes");
             return None;
@@ -149,5 +162,22 @@ impl FromIterator<Partition> for PartitionSet {
         let mut set = Self::default();
         partitions.into_iter().for_each(|partition| set.insert(partition));
         set
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use hoska_wire::signature::SigningKey;
+
+    use super::*;
+
+    #[test]
+    fn directory_without_a_history_is_not_replaced_by_one_with_other_settings() {
+        let key = SigningKey::from_seed(&[1; 32]);
+        let own = Directory { version: 3, ..Directory::default() };
+        let outdated = Directory { version: 4, retention_seconds: Some(30), ..own.clone() };
+        let topology = Topology::new(key.public_key(), own.clone().sign(&key)).unwrap();
+        assert!(topology.try_update(outdated.clone().sign(&key)).is_none());
+        assert!(topology.try_update(own.build_successor(outdated).sign(&key)).is_some());
     }
 }

@@ -257,6 +257,26 @@ async fn http_endpoints_report_health_readiness_and_metrics() {
 }
 
 #[tokio::test]
+async fn excess_http_connections_close_the_oldest_ones() {
+    let cluster = Cluster::start().await;
+    let address = load_config(&cluster.operator, 0).metrics_address.unwrap();
+    let mut sockets = Vec::new();
+    for _ in 0..100 {
+        sockets.push(TcpStream::connect(address).await.unwrap());
+    }
+    let mut response = String::new();
+    sockets[99].write_all(b"GET /health HTTP/1.0\r\n\r\n").await.unwrap();
+    sockets[99].read_to_string(&mut response).await.unwrap();
+    assert!(response.starts_with("HTTP/1.0 200"));
+    let read = sockets[0].read_to_string(&mut response);
+    assert_eq!(
+        tokio::time::timeout(std::time::Duration::from_secs(10), read).await.unwrap().unwrap(),
+        0
+    );
+    cluster.stop().await;
+}
+
+#[tokio::test]
 async fn excess_handshakes_are_closed_at_once_and_the_relay_recovers() {
     let root = tempfile::tempdir().unwrap();
     let operator = create_network(root.path(), 1);

@@ -89,8 +89,16 @@ impl Directory {
     /// Returns true if this directory is newer than `previous` and undoes none of its changes, which
     /// one from an outdated copy of the operator's files would.
     pub fn descends_from(&self, previous: &Self) -> bool {
-        // Releases before format 2 changed the settings without a record.
-        let may_precede_history = previous.history.is_empty();
+        self.check_descent(previous, false)
+    }
+
+    /// Like [`Self::descends_from`], but assumes that `previous`, if it has no history, may have missed
+    /// changes of a release before format 2, which left no record.
+    pub fn may_descend_from(&self, previous: &Self) -> bool {
+        self.check_descent(previous, previous.history.is_empty())
+    }
+
+    fn check_descent(&self, previous: &Self, may_precede_history: bool) -> bool {
         let has_settings = match self.history.strip_prefix(&previous.history[..]) {
             None => false,
             Some([]) => self.has_settings_of(previous) || may_precede_history,
@@ -256,8 +264,8 @@ mod tests {
     fn relay_that_has_missed_changes_of_an_earlier_release_can_catch_up() {
         let first = Directory { version: 1, ..Directory::default() };
         let second = Directory { version: 2, retention_seconds: Some(30), ..first.clone() };
-        assert!(second.descends_from(&first));
-        assert!(set_retention(&second, Some(60)).descends_from(&first));
+        assert!(second.may_descend_from(&first) && !second.descends_from(&first));
+        assert!(set_retention(&second, Some(60)).may_descend_from(&first));
     }
 
     #[test]

@@ -97,19 +97,27 @@ impl Holder {
     }
 
     fn stage_publish(&mut self, mut publish: Publish, now: Time) -> Result<()> {
+        // A courier cannot tell that an imported event is invalid, and repeats the same publish. So
+        // the other events are stored, although no receipt covers them.
+        let mut first_refusal = None;
         while let Some(envelope) = publish.unstaged.front() {
             let is_live = !publish.is_backfill || envelope.header().class != Class::Message;
             match self.stage_event(envelope, is_live)? {
                 Staging::New | Staging::Known => {}
+                _ if first_refusal.is_some() => {}
                 Staging::MissingDependency(id) => return self.park_publish(publish, id, now),
+                Staging::Refused(refusal @ Refusal::Invalid(_)) => first_refusal = Some(refusal),
                 Staging::Refused(refusal) => {
-                    self.respond_to_publish(publish.request, Err(refusal));
-                    return Ok(());
+                    first_refusal = Some(refusal);
+                    break;
                 }
             }
             publish.unstaged.pop_front();
         }
-        self.ingest.uncommitted.push(publish);
+        match first_refusal {
+            Some(refusal) => self.respond_to_publish(publish.request, Err(refusal)),
+            None => self.ingest.uncommitted.push(publish),
+        }
         Ok(())
     }
 

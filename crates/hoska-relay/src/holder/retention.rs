@@ -11,6 +11,7 @@ use hoska_wire::placement::{PARTITION_COUNT, SAVED_RECEIPT_COUNT, get_partition}
 use hoska_wire::{Class, Envelope, Epoch, RelayId, Topic};
 
 use super::Holder;
+use super::offer::{Change, merge_change};
 use crate::endpoint::Time;
 use crate::storage::Result;
 use crate::store::{
@@ -188,6 +189,11 @@ impl Holder {
                         let (is_chunk, id) = (class == Class::Bulk, row.id.to_short());
                         self.writer
                             .add_tombstone(&cursor.topic, Tombstone { epoch, is_chunk, id })?;
+                    }
+                    // A late message that takes this position may precede its pending offers.
+                    if self.writer.find_event(cursor)?.is_some_and(|row| row.stored_at >= cutoff) {
+                        let change = Change { topic: cursor.topic, bucket: Some(cursor.bucket) };
+                        merge_change(&mut self.staged_changes, change, cursor.position);
                     }
                     self.context.metrics.expired_events.inc();
                 }

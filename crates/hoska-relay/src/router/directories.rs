@@ -14,7 +14,9 @@ use crate::protocol::PeerFrame;
 impl Router {
     /// Adopts and distributes a directory if it descends from the current one.
     pub(super) fn update_directory(&mut self, signed: SignedDirectory, now: Time) {
-        let Some(topology) = self.topology.try_update(signed).map(Arc::new) else { return };
+        let Some(topology) = self.topology.try_update_from_peer(signed).map(Arc::new) else {
+            return;
+        };
         tracing::info!(version = topology.directory().version, "adopting a directory");
         self.topology = topology.clone();
         self.send_to_links(PeerFrame::Directory(topology.signed().build_announcement()));
@@ -62,6 +64,10 @@ impl Router {
             self.assemble_directory(peer, connection, page, now);
         }
         if version <= self.topology.directory().version {
+            // Another source may have overtaken a transfer on this link.
+            if let Some(link) = self.links.get_mut(connection) {
+                link.assembler = DirectoryAssembler::default();
+            }
             self.confirm_directory();
         }
     }
@@ -71,6 +77,7 @@ impl Router {
         if page.get_version() > own.get_version()
             && let Assembly::Complete(signed) =
                 DirectoryAssembler::default().add_page(page, own, operator_key)
+            && self.topology.try_update(signed.clone()).is_some()
         {
             self.update_directory(signed, now);
         }

@@ -78,14 +78,15 @@ impl Router {
     pub(super) fn report_active_stand_ins(&mut self) {
         let mut active_stand_ins = ActiveStandIns::new();
         for (partition, route) in iter_partitions().zip(&self.routes) {
-            // Full homes cannot take what other stand-ins have saved, and devices do not ask those.
+            // Full homes cannot take what stand-ins outside the route have saved, and devices do not ask those.
             let (id, reaches_home) = (self.context.id, route.reaches_home());
-            if reaches_home && (route.has_writable_home() || self.topology.is_home(&id, partition))
-            {
+            let is_asked = self.topology.is_home(&id, partition)
+                || route.iter_peers().any(|peer| peer.id == id);
+            if reaches_home && (route.has_writable_home() || is_asked) {
                 continue;
             }
             for holder in route.holders().iter().filter(|holder| holder.role == Role::StandIn) {
-                if !reaches_home || holder.peer.id != id {
+                if !holder.is_full {
                     active_stand_ins.entry(holder.peer.id).or_default().insert(partition);
                 }
             }

@@ -7,11 +7,13 @@ use super::Router;
 use super::subscriptions::SubscriptionChanges;
 use crate::endpoint::Time;
 use crate::message::Peer;
+use crate::protocol::HolderState;
 use crate::topology::iter_partitions;
 
 #[derive(Debug, Default)]
 pub(super) struct Route {
     /// The available homes, even silent or full ones, and as many stand-ins as it takes to save an event.
+    /// The full stand-ins before those remain, because they may have saved events earlier.
     holders: Vec<RouteHolder>,
 }
 
@@ -22,7 +24,7 @@ pub(super) struct RouteHolder {
     /// Whether it is one of two homes that this edge hears and that do not hear each other.
     pub lacks_link: bool,
     is_responsive: bool,
-    is_full: bool,
+    pub is_full: bool,
 }
 
 /// In the order in which queries prefer them.
@@ -81,11 +83,17 @@ impl Router {
 
     /// Iterates over the stand-ins of `partition` that can store events, in the order that every edge uses.
     pub(super) fn iter_stand_ins(&self, partition: Partition) -> impl Iterator<Item = Peer> {
+        let stand_ins = self.iter_available_stand_ins(partition);
+        stand_ins.filter(|(_, state)| !state.is_full).map(|(peer, _)| peer)
+    }
+
+    fn iter_available_stand_ins(
+        &self,
+        partition: Partition,
+    ) -> impl Iterator<Item = (Peer, &HolderState)> {
         let stand_ins = if self.is_starting { &[] } else { self.topology.get_stand_ins(partition) };
         let peers = stand_ins.iter().filter_map(|id| self.find_peer(id));
-        peers
-            .filter(|(peer, state)| state.can_store() && self.is_responsive(*peer))
-            .map(|(peer, _)| peer)
+        peers.filter(|(peer, state)| state.is_available && self.is_responsive(*peer))
     }
 
     pub(super) fn is_reachable(&self, id: &RelayId) -> bool {
@@ -117,9 +125,14 @@ impl Router {
         if responsive_count < HOME_COUNT || degraded_count < 2 {
             route.holders.iter_mut().for_each(|home| home.lacks_link = false);
         }
-        let stand_in_count = SAVED_RECEIPT_COUNT.saturating_sub(route.count_writable_holders());
-        let stand_ins = self.iter_stand_ins(partition).take(stand_in_count);
-        route.holders.extend(stand_ins.map(|peer| build_holder(peer, Role::StandIn)));
+        let mut stand_ins = self.iter_available_stand_ins(partition);
+        while route.count_writable_holders() < SAVED_RECEIPT_COUNT
+            && let Some((peer, state)) = stand_ins.next()
+        {
+            route
+                .holders
+                .push(RouteHolder { is_full: state.is_full, ..build_holder(peer, Role::StandIn) });
+        }
         route
     }
 

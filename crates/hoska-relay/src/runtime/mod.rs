@@ -5,6 +5,7 @@ mod dispatch;
 mod event_loop;
 mod handshake_queue;
 mod handshake_table;
+mod http_listener;
 mod mailbox;
 mod operator;
 mod pacer;

@@ -17,6 +17,7 @@ use tokio_rustls::server::TlsStream;
 
 use super::connect::Connector;
 use super::event_loop::Command;
+use super::http_listener::BoundedListener;
 use crate::admin::{AdminRequest, AdminResponse};
 use crate::context::Context;
 use crate::files;
@@ -75,7 +76,12 @@ impl Connector {
             let result = result.map_err(|error| error.to_string());
             if previous.replace(result.clone()).as_ref() != Some(&result) {
                 match result {
-                    Ok(directory) => self.submit_directory(directory),
+                    Ok(directory) => {
+                        let current = self.mailboxes.topology.borrow().clone();
+                        if current.try_update(directory.clone()).is_some() {
+                            self.submit_directory(directory);
+                        }
+                    }
                     Err(error) => tracing::warn!(%error, "cannot reload the directory"),
                 }
             }
@@ -132,7 +138,7 @@ pub(super) async fn serve_http(listener: TcpListener, context: Arc<Context>) {
         .route("/metrics", get(get_metrics))
         .route("/health", get("ok\n"))
         .route("/ready", get(get_readiness));
-    if let Err(error) = axum::serve(listener, routes).await {
+    if let Err(error) = axum::serve(BoundedListener::new(listener), routes).await {
         tracing::error!(%error, "metrics server failed");
     }
 }

@@ -199,3 +199,21 @@ fn event_on_distant_stand_ins_reaches_those_in_use_while_the_homes_are_full() {
     cluster.devices[device].follow_topic(group.topic);
     cluster.wait_for_event(device, &message[0]);
 }
+
+#[test]
+fn event_on_full_stand_ins_is_found_and_is_not_copied_to_the_next_ones() {
+    let mut cluster = Cluster::start(9);
+    let group = cluster.create_group(1);
+    let ranking = cluster.rank_relays(group.topic);
+    fill_disks(&mut cluster, &ranking[..5]);
+    cluster.run_seconds(2);
+    let message = [group.create_message()];
+    cluster.save_events(ranking[0], &[&group.control_events[..], &message].concat());
+    fill_disks(&mut cluster, &ranking[5..7]);
+    cluster.run_seconds(3);
+    assert_eq!(cluster.get_status(ranking[7]).event_count, 0);
+    fill_disks(&mut cluster, &ranking[7..]);
+    let device = cluster.connect_device(ranking[0]);
+    cluster.devices[device].follow_topic(group.topic);
+    cluster.wait_for_event(device, &message[0]);
+}

@@ -220,3 +220,20 @@ fn device_gets_only_the_revocations_that_it_lacks() {
     assert_eq!(cluster.devices[device].directory, cluster.directory);
     assert!(cluster.devices[device].received_length < 10_000);
 }
+
+#[test]
+fn link_passes_directories_after_a_publish_has_overtaken_its_transfer() {
+    for step_count in 0..6 {
+        let mut cluster = Cluster::start(2);
+        cluster.publish_directory(0, |directory| {
+            directory.revoked_credentials.extend((1..=9).map(|byte| PublicKey([byte; 32])));
+        });
+        cluster.run_steps(step_count);
+        cluster.repeat_directory(1);
+        cluster.run_seconds(1);
+        cluster.publish_directory(0, |it| it.revoked_credentials.push(PublicKey([10; 32])));
+        cluster.run_seconds(1);
+        let versions = [0, 1].map(|index| cluster.get_status(index).directory_version);
+        assert_eq!(versions[0], versions[1], "step_count {step_count}");
+    }
+}

@@ -206,6 +206,27 @@ fn empty_disk_copies_several_pages_of_tombstones_and_counts_no_message_twice() {
 }
 
 #[test]
+fn late_message_that_a_sweep_moves_is_offered_to_the_home_that_lacks_it() {
+    let mut cluster = Cluster::start(4);
+    let mut group = cluster.create_group(1);
+    let (ranking, late) = (cluster.rank_relays(group.topic), [group.create_message()]);
+    for _ in 0..15 {
+        cluster.save_events(ranking[0], &group.create_messages(200));
+        cluster.run_seconds(1);
+    }
+    cluster.save_events(ranking[0], &[group.rotate_key()]);
+    cluster.cuts.extend([(ranking[2], ranking[3]), (ranking[3], ranking[2])]);
+    cluster.run_seconds(42);
+    let device = cluster.connect_device(ranking[3]);
+    cluster.publish_directory(ranking[0], |directory| directory.retention_seconds = Some(40));
+    cluster.wait_until("the sweep has started", |it| it.get_status(ranking[0]).event_count < 3000);
+    let request = cluster.devices[device].send_publish(&late);
+    assert!(cluster.wait_for_outcome(device, request).is_saved());
+    cluster.run_seconds(5);
+    assert!(cluster.read_stored_ids(ranking[2], group.topic).contains(&late[0].id()));
+}
+
+#[test]
 fn stand_in_deletes_its_copies_although_it_never_sees_the_next_key() {
     let mut cluster = Cluster::start(4);
     enable_retention(&mut cluster);

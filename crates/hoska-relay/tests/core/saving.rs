@@ -210,3 +210,16 @@ fn query_that_excludes_a_holder_is_answered_by_another() {
         cluster.run_query(0, topic, Holder::Except(first_holder), Query::Compare(Vec::new()));
     assert!(outcome.is_complete && outcome.holder != Some(first_holder));
 }
+
+#[test]
+fn invalid_event_does_not_keep_the_rest_of_its_publish_from_being_stored() {
+    let mut cluster = Cluster::start(3);
+    let group = cluster.create_group(1);
+    let mut header = group.build_header(Class::Message, Vec::new());
+    header.epoch += 1;
+    let (invalid, valid) = (assemble(&header, &[1; 100]), group.create_message());
+    let reply = group.create_reply(Class::Message, &invalid);
+    assert!(cluster.publish_events(0, &[invalid, reply, valid.clone()]).receipts.is_empty());
+    let expected = list_ids(group.control_events.iter().chain([&valid]));
+    assert_eq!(cluster.read_stored_ids(0, group.topic), expected.into_iter().collect());
+}

@@ -226,3 +226,22 @@ fn only_home_delivers_a_reply_although_no_member_can_restore_the_key_of_its_pare
     run.wait_until(|run| run.is_applied(2, reply));
     run.finish();
 }
+
+#[test]
+fn stand_ins_save_a_joiners_reply_if_a_connected_member_has_its_thread() {
+    let setup = hoska_sim::scenario::Setup { relay_count: 5, ..Default::default() };
+    let mut run = Run::start_with(&setup, 3, 2);
+    let first = run.send(0);
+    let second = run.reply(0, first);
+    run.wait(1000);
+    run.grant(0, 2);
+    let third = run.reply(0, second);
+    run.wait_until(|run| run.is_applied(2, third));
+    for home in run.rank_relays(0).into_iter().take(3) {
+        run.apply(Step::Pause(Relay(home)));
+    }
+    run.wait(10_000);
+    let reply = run.reply(2, third);
+    run.wait_until(|run| run.get_operation_state(reply) == OperationState::Saved);
+    run.finish();
+}

@@ -157,6 +157,20 @@ fn own_late_message_does_not_reduce_the_missed_count() {
 }
 
 #[test]
+fn late_message_that_expires_after_its_epoch_is_counted() {
+    let (mut run, _) = expire_messages();
+    run.set_offline(&[1], true);
+    let late = publish_late_message(&mut run);
+    // The ten-second check does not model retention, and expects device 2 to get what it has missed.
+    run.set_offline(&[2], true);
+    run.wait(u64::from(RETENTION_SECONDS) * 1300);
+    run.set_offline(&[1], false);
+    run.wait(3000);
+    assert!(!run.is_applied(1, late.start));
+    assert_eq!(count_missed(&mut run, 1), 1);
+}
+
+#[test]
 fn missed_count_survives_the_replacement_of_every_disk() {
     let (mut run, _) = expire_messages();
     for home in run.rank_relays(0).into_iter().take(3) {

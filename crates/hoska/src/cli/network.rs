@@ -6,6 +6,7 @@ use std::path::{Path, PathBuf};
 use clap::{Args, Subcommand};
 use hoska::arguments::parse_relay_spec;
 use hoska::{Error, ErrorCode};
+use hoska_device::text::is_name_match;
 use hoska_relay::provision::{CredentialRecord, Operator, RelayFiles, RelaySpec};
 use hoska_relay::{admin, files};
 use hoska_wire::RelayId;
@@ -35,7 +36,7 @@ pub enum NetworkCommand {
     RevokeCredential {
         #[command(flatten)]
         root: OperatorDirectory,
-        /// The credential's name, its ID or a prefix of its ID
+        /// The credential's name, its ID or at least the first 12 characters of its ID
         credential: String,
         /// Accept an ID that `list-credentials` lacks, as after restoring the directory from a backup
         #[arg(long)]
@@ -173,6 +174,9 @@ fn print_credentials(operator: &Operator, output: Output) -> Result<(), Error> {
     output.print(&json!({ "credentials": values }), lines)
 }
 
+/// A shorter prefix of a credential's ID can equal a mistyped name, such as a number.
+const MIN_CREDENTIAL_PREFIX_LENGTH: usize = 12;
+
 /// Revoking a mistyped ID would succeed and leave the intended credential valid.
 fn find_credential(
     operator: &Operator,
@@ -182,6 +186,15 @@ fn find_credential(
     let records = operator.list_credentials()?;
     let candidates = records.iter().map(|record| (record.id, record.name.clone()));
     let id = find_unique("credential", query, || Ok(candidates))?;
+    if query.len() < MIN_CREDENTIAL_PREFIX_LENGTH
+        && id.to_string().starts_with(&query.to_ascii_lowercase())
+        && !records.iter().any(|record| is_name_match(query, &record.name))
+    {
+        let message = format!(
+            "no credential has the name {query:?}; an ID needs at least {MIN_CREDENTIAL_PREFIX_LENGTH} characters"
+        );
+        return Err(Error::new(ErrorCode::NotFound, message));
+    }
     if allows_unlisted || records.iter().any(|record| record.id == id) {
         return Ok(id);
     }

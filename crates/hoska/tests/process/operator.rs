@@ -1,6 +1,7 @@
 //! An operator's commands.
 
 use std::fs;
+use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 use std::process::Command;
 
@@ -224,7 +225,7 @@ fn returning_device_reports_the_messages_that_expired() {
     // The operator's command refuses a period that a test can wait for.
     let current = fixture.cluster.operator.directory().clone();
     let directory =
-        Directory { version: current.version + 1, retention_seconds: Some(1), ..current };
+        current.build_successor(Directory { retention_seconds: Some(1), ..current.clone() });
     let signed = directory.sign(&read_key(&fixture.get_path("network/operator.key")).unwrap());
     for relay in &fixture.cluster.relays {
         write_json(&relay.files.config_file.with_file_name("directory.json"), &signed).unwrap();
@@ -251,4 +252,30 @@ fn returning_device_reports_the_messages_that_expired() {
     let read = ["read", "Shelter", "--data-dir", format_path(&bob.data_directory)];
     let notes = run_command(&bob.data_directory, &read).stderr;
     assert!(notes.contains("2 of this group's messages expired"), "{notes}");
+}
+
+#[test]
+fn mistyped_name_revokes_no_credential_whose_id_starts_with_it() {
+    let directory = tempfile::tempdir().unwrap();
+    let root = directory.path();
+    run_operator_command(root, &["network", "create", "a.invalid:1", "b.invalid:1"]);
+    let listed = run_operator_command(root, &["network", "list-credentials"]);
+    let id = listed["credentials"][0]["id"].as_str().unwrap();
+    let revoke = ["network", "revoke-credential", &id[..4], "--data-dir", format_path(root)];
+    run_command(root, &revoke).expect_failure(3, "at least 12");
+    assert_eq!(Operator::open(root).unwrap().directory().revoked_credentials, []);
+    run_operator_command(root, &["network", "revoke-credential", &id[..12]]);
+}
+
+#[test]
+fn only_the_owner_can_write_the_operators_directories_whatever_the_umask() {
+    let directory = tempfile::tempdir().unwrap();
+    let root = directory.path().join("network");
+    let mut command = Command::new("sh");
+    command.args(["-c", r#"umask 0; exec "$0" "$@""#]).arg(get_binary());
+    command.args(["network", "create", "a.invalid:1", "b.invalid:1", "--data-dir"]).arg(&root);
+    assert!(command.output().unwrap().status.success());
+    for path in [root.join("relays"), root] {
+        assert_eq!(fs::metadata(path).unwrap().permissions().mode() & 0o022, 0);
+    }
 }

@@ -32,8 +32,9 @@ impl Client {
         let (Some(index), Some(session)) = (index, self.sessions.get_mut(&connection)) else {
             return;
         };
-        let max_count = HOME_COUNT + SAVED_RECEIPT_COUNT;
         let directory = self.links.directory();
+        // A route has every full stand-in that precedes those with space.
+        let max_count = directory.relays.len().max(HOME_COUNT + SAVED_RECEIPT_COUNT);
         for HolderVersion { version, holders } in versions.into_iter().take(max_count) {
             let ids = holders.iter().take(max_count).map(|prefix| directory.resolve_prefix(prefix));
             // The relay's directory may be newer. The answer to a comparison names the versions again.

@@ -130,6 +130,12 @@ impl Cluster {
         self.nodes[index].relay.as_mut().unwrap().publish_directory(signed, self.now);
     }
 
+    /// Gives the last signed directory to one relay.
+    pub fn repeat_directory(&mut self, index: RelayIndex) {
+        let signed = self.last_signed.clone().sign(&self.operator_key);
+        self.nodes[index].relay.as_mut().unwrap().publish_directory(signed, self.now);
+    }
+
     fn sign_directory(&mut self) -> SignedDirectory {
         self.directory = self.last_signed.build_successor(self.directory.clone());
         self.last_signed = self.directory.clone();
