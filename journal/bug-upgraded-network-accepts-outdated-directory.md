@@ -9,6 +9,10 @@ so that it could catch up with changes of earlier releases. That is the state of
 
 The exception now applies only to directories from other relays. `publish`, files and devices must show the descent.
 
+This fix was reverted once, because the simulator's `seed-1000012285` became 0.24 s late. The simulator's operator only raised
+the version and signed no history, like 0.1.0, so an isolated relay refused the directory that a device brought. It now calls
+`Directory::build_successor`, like the real one. The scenario, its seeds and the checker are unchanged.
+
 Cost: a change that an earlier release signed, and that no relay has received, is refused and must be repeated.
 
 ## What remains

@@ -12,6 +12,7 @@ use rand::rngs::StdRng;
 pub struct Operator {
     /// The next directory. Relays learn it from [`Self::sign_directory`].
     pub directory: Directory,
+    last_signed: Directory,
     key: SigningKey,
     /// Separate from the world's generator, so that issuing a credential shifts no other draw.
     rng: StdRng,
@@ -24,6 +25,7 @@ impl Operator {
         let key = SigningKey::generate(rng);
         Self {
             directory: Directory::default(),
+            last_signed: Directory::default(),
             key,
             rng: StdRng::from_rng(rng),
             client_keys: Vec::new(),
@@ -46,7 +48,8 @@ impl Operator {
 
     /// Signs the directory as a new version.
     pub fn sign_directory(&mut self) -> Arc<Topology> {
-        self.directory.version += 1;
+        self.directory = self.last_signed.build_successor(self.directory.clone());
+        self.last_signed = self.directory.clone();
         let topology = Topology::new(self.key.public_key(), self.directory.clone().sign(&self.key));
         Arc::new(topology.expect("the operator has just signed the directory"))
     }
