@@ -17,8 +17,7 @@ when a mark is lifted. A revoked device gets none. The notice is not held in the
 **Cost.** Up to 65,536 stored rows. A flood from a stranger can displace them, which loses receipts and forges none. A revoked device can acknowledge
 the messages that it could read. Acknowledgments that earlier releases discarded stay lost.
 
-**Other notices.** Invitations, key shares, logs and drop notices were already stored until their events arrive. Two dependencies on order remain,
-both found by reading. Labels, dismissals and secrets are ignored once their sender is revoked, which is intended. A withdrawal of a drop notice is lost if it
-precedes that notice; this takes a forged notice, a revoked device that passes it on, and a reset that revives that device.
+**Other notices.** Invitations, key shares, logs and drop notices were already stored until their events arrive. Labels, dismissals and
+secrets are ignored once their sender is revoked, which is intended. [Withdrawals](bug-withdrawal-precedes-its-notice.md) had the same fault.
 
 **Tests.** The `acknowledgment_*` tests in `mishaps/notices.rs`.

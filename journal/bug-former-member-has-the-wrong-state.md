@@ -1,6 +1,6 @@
 # A former member could not learn its own state
 
-Rows N59, N60 and N61, rank 2. Status: fixed, except for the drafts of N59.
+Rows N59, N60 and N61, rank 2. Status: fixed.
 
 **Found by** two independent testers (models), of membership and of histories.
 
@@ -17,8 +17,10 @@ Any member sends it in answer to a key request, also to a device that is only in
 applied the most changes. A report ends when the recipient applies the sender's head, or a deeper grant than the sender knew, so arrival order does not matter.
 Sharing the control key instead would open the later history to a removed user.
 
-**Cost.** A member can lie, as with a drop notice (K36). The recipient then shows `removed` and names it in `blocked_by`, and its queued drafts fail and keep their
-text. It still receives messages, and removing the liar ends the state. A former member learns the number of changes in the group.
+**Cost.** A member can lie, as with a drop notice (K36); [bug-false-removal-report.md](bug-false-removal-report.md) limits the effect. A former member learns the
+number of changes in the group. A device that was dropped before its removal stays subscribed, because the report may be false.
 
-**What remains.** A draft that is queued when the device applies a void removal still fails, with its text: until a member reports otherwise, the device has
-the same events as after a valid removal. A device that was dropped before its removal stays subscribed, because the report may be false.
+**The drafts of N59.** A draft that is queued when the device applies a void removal fails: until more arrives, the device has the same events as after a valid
+removal. Letting drafts wait instead is N60. So they fail, and are queued again when the user turns out to be dropped, or is a member again without a plain grant. The second
+condition covers a readmission that overtakes the report. A plain grant shows that the removal stood, and old drafts must not be sent months later.
+`failed` is therefore no longer final. Test: `drafts_that_a_void_removal_has_failed_are_sent_after_the_readmission`.

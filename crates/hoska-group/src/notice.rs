@@ -79,6 +79,13 @@ pub enum Notice {
     },
     /// Whether the removal or leave of the recipient's user stands.
     Removal(RemovalReport),
+    /// The sender's [`Notice::Dropped`] with these fields does not count, in either arrival order.
+    Withdrawal {
+        /// The group.
+        group: Topic,
+        /// The cause in that notice.
+        cause: EventId,
+    },
 }
 
 /// A member's view of a former member, who cannot open the events that decide its state.
@@ -233,6 +240,7 @@ pub fn open_notice(
         | Notice::KeyShare { .. }
         | Notice::Acknowledgment { .. }
         | Notice::Dropped { .. }
+        | Notice::Withdrawal { .. }
         | Notice::Removal(_) => {}
     }
     Ok(received)

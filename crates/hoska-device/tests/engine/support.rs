@@ -6,6 +6,7 @@ use std::time::UNIX_EPOCH;
 use hoska_device::model::*;
 use hoska_device::replica::{LookupOutcome, Replica, SyncTime};
 use hoska_device::{Engine, Environment, Limits};
+use hoska_group::{DeviceSecrets, Notice};
 use hoska_wire::network::NETWORK_FORMAT_VERSION;
 use hoska_wire::signature::SigningKey;
 use hoska_wire::{Credential, Directory, Envelope, Network, Topic};
@@ -127,6 +128,21 @@ impl Peer {
 
     pub fn get_device_id(&mut self) -> DeviceId {
         self.get_identity().unwrap().device_id
+    }
+
+    /// Reads this device's private keys from a copy of its store, as a modified client could.
+    pub fn read_secrets(&mut self) -> DeviceSecrets {
+        let directory = self.restore_backup("secrets").close();
+        let store = rusqlite::Connection::open(directory.path().join("device.db")).unwrap();
+        let bytes: Vec<u8> =
+            store.query_row("SELECT secrets FROM profile", [], |row| row.get(0)).unwrap();
+        hoska_wire::codec::decode(&bytes).unwrap()
+    }
+
+    /// Seals an arbitrary `notice` of this device to `recipient`.
+    pub fn seal_notice(&mut self, recipient: &mut Self, notice: &Notice) -> Envelope {
+        let (keys, rng) = (recipient.read_secrets().public_keys(), &mut StdRng::seed_from_u64(0));
+        hoska_group::seal_notice(&self.read_secrets(), &keys, notice, rng).unwrap()
     }
 
     /// Creates a group and delivers it to `members`.

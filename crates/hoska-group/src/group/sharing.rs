@@ -5,7 +5,7 @@ use hoska_wire::EventId;
 use super::Group;
 use crate::crypto::{Secret, derive_hash};
 use crate::identity::{Author, DeviceId, DeviceKeys, UserId};
-use crate::membership::KeyView;
+use crate::membership::{Evaluation, KeyView};
 use crate::notice::{MAX_SHARED_KEYS, Notice, RemovalReport, SharedKey};
 use crate::request::Request;
 
@@ -68,6 +68,18 @@ impl Group {
                 .list_last_grants(user, 1)
                 .first()
                 .is_none_or(|id| !report.grants.contains(id))
+    }
+
+    /// Returns true if `author` could remove `target` in the current view, or is that user.
+    pub fn can_remove(&self, author: UserId, target: UserId) -> bool {
+        let changes = self.collect_changes();
+        let mut evaluation = Evaluation::new(&self.ledger, &changes, &[]);
+        author == target || (!self.info.is_direct && evaluation.can_remove(author, target))
+    }
+
+    /// Counts the grants of `user`, void or not, less its restorations.
+    pub fn count_plain_grants(&self, user: UserId) -> usize {
+        self.ledger.count_plain_grants(user)
     }
 
     /// Counts the removals and leaves of `user`, void or not.

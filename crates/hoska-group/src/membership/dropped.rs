@@ -36,6 +36,11 @@ impl Ledger {
         self.get_record(user).removals.iter().filter(|removal| !removal.is_demotion).count()
     }
 
+    pub(crate) fn count_plain_grants(&self, user: UserId) -> usize {
+        let record = self.get_record(user);
+        record.grants.len().saturating_sub(record.restorations.len())
+    }
+
     /// Lists up to `max_count` events that grant `user`, the deepest first.
     pub(crate) fn list_last_grants(&self, user: UserId, max_count: usize) -> Vec<EventId> {
         let ranks =

@@ -148,6 +148,14 @@ impl<'a> Evaluation<'a> {
         self.check_target(target, &grants, author_rank)
     }
 
+    /// Returns true if `author` is an admin that outranks every live admin grant of `target`.
+    pub(crate) fn can_remove(&mut self, author: UserId, target: UserId) -> bool {
+        let ledger = self.ledger;
+        let [author_rank, target_rank] =
+            [author, target].map(|user| Some(ledger.get_rank(self.find_admin_grant(user)?)));
+        author_rank.is_some_and(|rank| target_rank.is_none_or(|other| rank < other))
+    }
+
     /// Returns the keys of `author` if it is a live device of a member.
     pub(crate) fn find_member_keys(&mut self, author: Author) -> Option<DeviceKeys> {
         self.list_live_grants(author.user).first()?;

@@ -98,6 +98,7 @@ pub enum Notice {
     Extension(NoticeItem),
     Dismissals { _log: Log, _ids: Vec<Id> },
     Removal { group: Id, head: Id, _change_count: u64, _grants: Vec<Id>, is_void: bool },
+    Withdrawal { _group: Id, _cause: Id },
 }
 
 /// The payload of [`Notice::Extension`].

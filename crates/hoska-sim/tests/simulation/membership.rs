@@ -2,7 +2,7 @@
 
 use hoska_device::model::OperationState;
 use hoska_sim::scenario::Node::{Device, Relay};
-use hoska_sim::scenario::{Direction, Step};
+use hoska_sim::scenario::{Direction, Setup, Step};
 
 use crate::support::Run;
 
@@ -180,4 +180,26 @@ fn draft_of_a_member_that_was_removed_meanwhile_fails_with_its_text() {
     run.wait(1000);
     run.finish();
     assert_eq!(run.get_operation_state(draft), OperationState::Failed);
+}
+
+#[test]
+fn removal_in_a_partition_marks_only_what_its_other_side_has_not_saved() {
+    for seed in 0..8 {
+        let mut run = Run::start_with(&Setup { seed, relay_count: 4, ..Setup::default() }, 2, 2);
+        let side = [Relay(0), Relay(1), Device(0)];
+        run.apply(Step::Partition(side.into(), Direction::Both));
+        run.wait(10_000);
+        let saved = run.send(1);
+        run.wait_until(|run| run.get_operation_state(saved) == OperationState::Saved);
+        run.set_offline(&[1], true);
+        run.remove(0, 1);
+        run.wait(5000);
+        run.apply(Step::Heal);
+        run.wait(30_000);
+        run.send(1);
+        run.transfer(1, 0);
+        let marks = Vec::from_iter(run.list_messages(0).iter().map(|it| it.after_removal));
+        assert_eq!(marks, [false, true], "seed {seed}");
+        run.finish();
+    }
 }

@@ -99,7 +99,7 @@ impl Transaction<'_> {
         sender: DeviceKeys,
     ) -> Result<(), Error> {
         let group = self.find_group(topic)?;
-        // The create event drops nobody, so it withdraws the sender's notice.
+        // In the inboxes of earlier builds, the create event withdraws the sender's notice.
         if cause.0 == topic.0 {
             let delete = "DELETE FROM send_blockers WHERE topic = ? AND device = ? AND kind = ?";
             let row = (topic.0, sender.derive_id().0, Blocker::Dropped as u8);
@@ -108,7 +108,10 @@ impl Transaction<'_> {
             }
             return Ok(());
         }
-        if group.as_ref().is_some_and(|group| group.contains(cause)) {
+        let query = "SELECT 1 FROM withdrawn_drops WHERE topic = ? AND device = ? AND cause = ?";
+        if group.as_ref().is_some_and(|group| group.contains(cause))
+            || self.gate.has_row(query, (topic.0, sender.derive_id().0, cause.0))?
+        {
             return Ok(());
         }
         if self.memory.is_revoked() {
@@ -118,6 +121,27 @@ impl Transaction<'_> {
             group.get_current_view().iter_roster().any(|entry| entry.keys == sender)
         });
         self.add_blocker(topic, sender.derive_id(), Blocker::Dropped, cause, is_live)
+    }
+
+    /// Handles a [`hoska_group::Notice::Withdrawal`], which can arrive before the notice that it names.
+    pub(super) fn record_withdrawal(
+        &mut self,
+        topic: Topic,
+        cause: EventId,
+        sender: DeviceKeys,
+    ) -> Result<(), Error> {
+        let row = (topic.0, sender.derive_id().0, cause.0);
+        self.gate.execute("REPLACE INTO withdrawn_drops VALUES (?, ?, ?)", row)?;
+        self.gate.execute(
+            "DELETE FROM withdrawn_drops WHERE rowid <= (SELECT max(rowid) FROM withdrawn_drops) - ?",
+            [MAX_UNVERIFIED_BLOCKERS],
+        )?;
+        let delete =
+            "DELETE FROM send_blockers WHERE topic = ? AND device = ? AND id = ? AND kind = ?";
+        if self.gate.execute(delete, (row.0, row.1, row.2, Blocker::Dropped as u8))? > 0 {
+            self.changed_groups.insert(topic);
+        }
+        Ok(())
     }
 
     /// Blocks the group if a live device has signed the unsupported `envelope`.

@@ -1,12 +1,15 @@
 //! What members report about a removal of this user that the device cannot judge by its own events.
 //!
-//! Only the word of a live device counts, so removing a member that lies ends its effect.
+//! Only the word of a live device counts, so removing a member that lies ends its effect. A removal
+//! fails drafts, so only a member who could have made one is believed. Any other only blocks sealing.
 
-use hoska_group::{DeviceId, DeviceKeys, RemovalReport, UserId};
+use const_format::formatcp;
+use hoska_group::{DeviceId, DeviceKeys, Group, RemovalReport, UserId};
 use hoska_wire::{Topic, codec};
 
 use crate::Error;
 use crate::engine::store::decode;
+use crate::engine::store::operations::{FAILED, IS_QUEUED, QUEUED};
 use crate::engine::transaction::Transaction;
 use crate::model::Membership;
 
@@ -50,24 +53,54 @@ impl Transaction<'_> {
         let own = self.get_author().filter(|_| !rows.is_empty() && !self.memory.is_revoked());
         let Some(own) = own else { return Ok(None) };
         let Some(group) = self.find_group(topic)? else { return Ok(None) };
-        let (view, mut latest) = (group.get_current_view(), None);
+        let (view, mut latest, mut remover) = (group.get_current_view(), None, None);
         for (device, bytes) in rows {
             let report: RemovalReport = decode(&bytes)?;
             if !group.supersedes_report(own.user, &report)
                 && let Some(sender) =
                     view.iter_roster().find(|it| it.author.device == DeviceId(device))
             {
-                latest =
-                    latest.max(Some((report.change_count, report.is_void, sender.author.user)));
+                let sender = sender.author.user;
+                latest = latest.max(Some((report.change_count, report.is_void, sender)));
+                if remover.is_none() && !report.is_void && group.can_remove(sender, own.user) {
+                    remover = Some(sender);
+                }
             }
         }
-        Ok(latest.and_then(|(change_count, is_void, sender)| {
-            if !is_void {
-                return Some((Membership::Removed, sender));
+        let is_member = view.find_member(own.user).is_some();
+        Ok(match (latest, remover) {
+            (None, _) => None,
+            (Some((change_count, true, sender)), _) => {
+                let is_newer = change_count > group.count_changes() as u64;
+                (is_newer && !is_member).then_some((Membership::Dropped, sender))
             }
-            let is_newer = change_count > group.count_changes() as u64;
-            (is_newer && view.find_member(own.user).is_none())
-                .then_some((Membership::Dropped, sender))
-        }))
+            (_, Some(remover)) => Some((Membership::Removed, remover)),
+            (Some((.., sender)), None) if group.is_live(own) => Some((Membership::Dropped, sender)),
+            // A device that the group has never admitted has no drafts or messages to lose.
+            (Some((.., sender)), None) => is_member.then_some((Membership::Removed, sender)),
+        })
+    }
+
+    /// Queues the drafts again that a removal has failed, once it is void or its report has ended.
+    /// Call it before a change of the membership fails any draft.
+    pub(super) fn review_failed_drafts(&mut self, group: &Group) -> Result<(), Error> {
+        let (topic, membership) = (group.id(), self.get_membership(group.id())?);
+        // Only a plain grant shows that the removal has stood. A readmission has a restoration too.
+        let grant_count = group.count_plain_grants(self.get_user_id()?) as u32;
+        if membership == Membership::Removed {
+            let insert = formatcp!(
+                "REPLACE INTO revivable_drafts
+                 SELECT topic, id, ? FROM operations WHERE topic = ? AND {IS_QUEUED}"
+            );
+            self.gate.execute(insert, (grant_count, topic.0))?;
+        } else if matches!(membership, Membership::Member | Membership::Dropped) {
+            let update = formatcp!(
+                "UPDATE operations SET state = {QUEUED}, error = NULL WHERE state = {FAILED}
+                 AND id IN (SELECT id FROM revivable_drafts WHERE topic = ? AND grant_count >= ?)"
+            );
+            self.gate.execute(update, (topic.0, grant_count))?;
+            self.gate.execute("DELETE FROM revivable_drafts WHERE topic = ?", [topic.0])?;
+        }
+        Ok(())
     }
 }

@@ -128,6 +128,7 @@ impl Transaction<'_> {
         self.show_readmitted_group(group)?;
         self.store_properties(group)?;
         self.reevaluate_restored_messages(group)?;
+        self.review_failed_drafts(group)?;
         if is_live {
             self.schedule_log_delivery(group)?;
             self.schedule_merge(group)?;

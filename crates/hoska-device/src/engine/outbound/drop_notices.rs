@@ -197,8 +197,10 @@ impl Transaction<'_> {
             let delete = "DELETE FROM notified_users WHERE topic = ? AND user = ? RETURNING cause";
             let parameters = (topic.0, member.user.0);
             let causes = self.gate.query_all(delete, parameters, |row| row.get(0).map(EventId))?;
-            if causes.into_iter().any(|cause| !group.contains(cause)) {
-                self.send_drop_notices(topic, &member.log, EventId(topic.0))?;
+            for cause in causes.into_iter().filter(|&cause| !group.contains(cause)) {
+                let notice = Notice::Withdrawal { group: topic, cause };
+                let mut devices = member.log.iter_live_devices();
+                devices.try_for_each(|device| self.send_notice(&device.keys, &notice))?;
             }
         }
         Ok(())

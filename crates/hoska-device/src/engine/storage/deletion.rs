@@ -81,15 +81,19 @@ impl Transaction<'_> {
             "SELECT read_sequence FROM deleted_groups JOIN groups USING (topic) WHERE topic = ?";
         let deleted_at = self.gate.query_optional(query, [group.id().0], |row| row.get(0))?;
         let (Some(_), Some(own)) = (deleted_at, self.get_author()) else { return Ok(()) };
+        // A false report of a removal ends without a grant.
+        let mut is_readmitted = self.get_membership(group.id())? == Membership::Member;
         for key_id in group.list_keys() {
-            if self.gate.find_sequence(key_id)? > deleted_at
+            if !is_readmitted
+                && self.gate.find_sequence(key_id)? > deleted_at
                 && let Some(entry) =
                     group.get_key_view(key_id).and_then(|it| it.view.find_entry(own))
-                && self.gate.find_sequence(entry.grant)? > deleted_at
             {
-                self.gate.execute("DELETE FROM deleted_groups WHERE topic = ?", [group.id().0])?;
-                break;
+                is_readmitted = self.gate.find_sequence(entry.grant)? > deleted_at;
             }
+        }
+        if is_readmitted {
+            self.gate.execute("DELETE FROM deleted_groups WHERE topic = ?", [group.id().0])?;
         }
         Ok(())
     }
@@ -141,15 +145,17 @@ impl Transaction<'_> {
         let query = formatcp!(
             "SELECT 1 FROM operations WHERE topic = ? AND {IS_UNSAVED} AND state != {SEALED}"
         );
-        let refusal = if self.get_membership(topic)? != Membership::Removed {
-            "leave the group before deleting it"
-        } else if self.gate.has_row(query, [topic.0])? {
-            "the conversation has messages that were not sent; edit or cancel them first"
-        } else if !is_forced && self.has_composition(topic)? {
-            "the conversation has input that was not sent; clear it, or force the deletion"
-        } else {
-            return Ok(());
-        };
+        // A reported removal may be false. After a leave, the device is not live in either case.
+        let refusal =
+            if self.get_membership(topic)? != Membership::Removed || self.is_live_in(topic)? {
+                "leave the group before deleting it"
+            } else if self.gate.has_row(query, [topic.0])? {
+                "the conversation has messages that were not sent; edit or cancel them first"
+            } else if !is_forced && self.has_composition(topic)? {
+                "the conversation has input that was not sent; clear it, or force the deletion"
+            } else {
+                return Ok(());
+            };
         Err(Error::NotPermitted(refusal.into()))
     }
 

@@ -1,7 +1,8 @@
 //! Users and devices are told when they are no longer live, and senders who has their messages.
 
+use hoska_device::DeletionCursor;
 use hoska_device::replica::Replica;
-use hoska_group::{Contact, DeviceSecrets, Notice, seal_notice};
+use hoska_group::{Contact, DeviceSecrets, Notice, RemovalReport, seal_notice};
 use rand::SeedableRng;
 use rand::rngs::StdRng;
 
@@ -282,4 +283,113 @@ fn recovered_device_is_told_that_its_user_has_left_and_can_be_added_again() {
     add_member(relay, group, &mut alice, &mut phone, Role::Member);
     relay.connect(&mut [&mut recovered, &mut alice]);
     assert_eq!(get_membership(&mut recovered, group), Membership::Member);
+}
+
+/// Returns a report that the user, whom the create event has granted, is removed.
+fn build_false_removal(group: GroupId) -> Notice {
+    let (head, grants) = (EventId([1; 32]), vec![EventId(group.0)]);
+    Notice::Removal(RemovalReport { group, head, change_count: u64::MAX, grants, is_void: false })
+}
+
+fn delete_conversation(peer: &mut Peer, group_id: GroupId) -> Result<(), hoska_device::Error> {
+    let mut next = Some(DeletionCursor::default());
+    while let Some(cursor) = next {
+        next = peer.run_deletion_step(Deletion::Conversation { group_id }, false, cursor)?;
+    }
+    Ok(())
+}
+
+#[test]
+fn false_removal_report_of_a_member_fails_no_draft() {
+    let relay = &mut Relay::default();
+    let [mut alice, mut bob, mut mallory] = ["alice", "bob", "mallory"].map(Peer::create_user);
+    let group = create_group(relay, &mut alice, &mut [&mut bob, &mut mallory]);
+    let draft = bob.queue_draft(group, build_message("draft"));
+    let notice = mallory.seal_notice(&mut bob, &build_false_removal(group));
+    bob.deliver(vec![notice]);
+    assert_ne!(get_membership(&mut bob, group), Membership::Removed);
+    assert_eq!(bob.get_group(group).unwrap().blocked_by, [mallory.get_user_id()]);
+    assert_eq!(bob.get_operation(draft).unwrap().state, OperationState::Queued);
+    assert!(delete_conversation(&mut bob, group).is_err());
+
+    alice.remove(group, &mut mallory);
+    relay.connect(&mut [&mut alice, &mut bob]);
+    assert_eq!(alice.get_texts(group), ["draft"]);
+}
+
+#[test]
+fn reported_removal_of_a_live_device_allows_deletion_only_after_a_leave() {
+    let relay = &mut Relay::default();
+    let [mut alice, mut bob] = ["alice", "bob"].map(Peer::create_user);
+    let group = create_group(relay, &mut alice, &mut [&mut bob]);
+    let notice = alice.seal_notice(&mut bob, &build_false_removal(group));
+    bob.deliver(vec![notice]);
+    assert_eq!(get_membership(&mut bob, group), Membership::Removed);
+    assert!(delete_conversation(&mut bob, group).is_err());
+    leave_group(&mut bob, group);
+    delete_conversation(&mut bob, group).unwrap();
+}
+
+#[test]
+fn drafts_that_a_false_report_of_an_admin_has_failed_are_sent_after_its_removal() {
+    let relay = &mut Relay::default();
+    let [mut alice, mut admin, mut bob] = ["alice", "admin", "bob"].map(Peer::create_user);
+    let group = create_group(relay, &mut alice, &mut [&mut bob]);
+    add_member(relay, group, &mut alice, &mut admin, Role::Admin);
+    relay.connect(&mut [&mut bob]);
+    bob.queue_draft(group, build_message("draft"));
+    let notice = admin.seal_notice(&mut bob, &build_false_removal(group));
+    bob.deliver(vec![notice]);
+    alice.remove(group, &mut admin);
+    relay.connect(&mut [&mut alice, &mut bob]);
+    assert_eq!(alice.get_texts(group), ["draft"]);
+}
+
+#[test]
+fn drafts_that_a_void_removal_has_failed_are_sent_after_the_readmission() {
+    for is_told_first in [true, false] {
+        let relay = &mut Relay::default();
+        let [mut alice, mut admin, mut carol] = ["alice", "admin", "carol"].map(Peer::create_user);
+        let group = create_group(relay, &mut alice, &mut [&mut carol]);
+        add_member(relay, group, &mut alice, &mut admin, Role::Admin);
+        alice.remove(group, &mut admin);
+        relay.connect(&mut [&mut alice]);
+        let draft = carol.queue_draft(group, build_message("draft"));
+        admin.remove(group, &mut carol);
+        carol.pull(&mut admin);
+        assert_eq!(carol.get_operation(draft).unwrap().state, OperationState::Failed);
+        alice.pull(&mut admin);
+        if is_told_first {
+            relay.connect(&mut [&mut alice, &mut carol]);
+            assert_eq!(carol.get_operation(draft).unwrap().state, OperationState::Queued);
+        }
+        alice.readmit_users(group, &[carol.get_user_id()]).unwrap();
+        relay.connect(&mut [&mut alice]);
+        carol.deliver(relay.envelopes.iter().filter(|it| it.topic() == group).cloned().collect());
+        relay.connect(&mut [&mut carol, &mut alice]);
+        assert_eq!(alice.get_texts(group), ["draft"], "is_told_first = {is_told_first}");
+    }
+}
+
+#[test]
+fn withdrawal_counts_if_it_precedes_its_drop_notice() {
+    let relay = &mut Relay::default();
+    let ((mut phone, recovery_key), mut bob) =
+        (Peer::create_recoverable_user("alice"), Peer::create_user("bob"));
+    let group = create_group(relay, &mut bob, &mut [&mut phone]);
+    let mut stolen = link_device(relay, &mut phone, "stolen");
+    stolen.revoke_device(phone.get_device_id()).unwrap();
+    relay.connect(&mut [&mut stolen, &mut bob, &mut phone]);
+    let mut late_bob = bob.restore_backup("late");
+    let notice =
+        stolen.seal_notice(&mut phone, &Notice::Dropped { group, cause: EventId([1; 32]) });
+    phone.deliver(vec![notice]);
+    relay.connect(&mut [&mut phone]);
+    phone.reset_devices(&recovery_key, &[]).unwrap();
+    relay.connect(&mut [&mut phone, &mut bob]);
+
+    let secrets = bob.read_secrets();
+    for e in relay.envelopes.iter().filter(|e| e.topic() == bob.get_inbox()) { eprintln!("{:.150}", format!("{:?}", hoska_group::open_notice(e, &secrets).unwrap().notice)); }
+    relay.envelopes.iter().rev().for_each(|envelope| late_bob.deliver(vec![envelope.clone()]));
+    assert_eq!(get_membership(&mut late_bob, group), Membership::Member);
 }

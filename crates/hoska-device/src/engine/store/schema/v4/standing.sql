@@ -30,3 +30,19 @@ CREATE TABLE tracked_dropped_users (
 
 -- The groups in which this device compares with relays before it makes another merging key.
 CREATE TABLE merged_groups (topic BLOB PRIMARY KEY) STRICT, WITHOUT ROWID;
+
+-- The drafts that have failed because of a removal which may yet turn out to be void.
+CREATE TABLE revivable_drafts (
+    topic       BLOB NOT NULL,
+    id          BLOB NOT NULL,
+    grant_count INTEGER NOT NULL,  -- the user's grants without a restoration, when the draft failed
+    PRIMARY KEY (topic, id)
+) STRICT, WITHOUT ROWID;
+
+-- The drop notices that their senders have withdrawn. A withdrawal can precede its notice.
+CREATE TABLE withdrawn_drops (
+    topic  BLOB NOT NULL,
+    device BLOB NOT NULL,
+    cause  BLOB NOT NULL,
+    UNIQUE (topic, device, cause)
+) STRICT;
