@@ -4,7 +4,7 @@
 
 use std::collections::BTreeMap;
 
-use hoska_group::{ControlKey, DeviceId, DeviceKeys, UserId, authenticate_unsupported};
+use hoska_group::{Author, ControlKey, DeviceId, DeviceKeys, UserId, authenticate_unsupported};
 use hoska_wire::{Envelope, EventId, Topic};
 
 use crate::Error;
@@ -71,6 +71,7 @@ impl Transaction<'_> {
                 users.extend(member.log.iter_revoked_devices().map(|id| (id, member.user)));
             }
         }
+        users.retain(|&device, &mut user| !self.is_excluded_sibling(Author { user, device }));
         let blockers = rows.into_iter().filter_map(|(device, kind, id)| {
             let blocker = if kind == Blocker::Dropped as u8 {
                 Blocker::Dropped
@@ -81,6 +82,12 @@ impl Transaction<'_> {
             Some((blocker, *user))
         });
         Ok(blockers.collect())
+    }
+
+    /// Returns true if the user's own log excludes `author`, which an older view may have as live.
+    pub(super) fn is_excluded_sibling(&self, author: Author) -> bool {
+        let log = self.memory.contact.as_ref().map(|contact| &contact.log);
+        log.is_some_and(|log| log.user_id() == author.user && !log.is_live(author.device))
     }
 
     pub fn check_not_blocked(&mut self, topic: Topic) -> Result<(), Error> {

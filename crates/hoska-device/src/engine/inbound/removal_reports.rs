@@ -59,6 +59,7 @@ impl Transaction<'_> {
             if !group.supersedes_report(own.user, &report)
                 && let Some(sender) =
                     view.iter_roster().find(|it| it.author.device == DeviceId(device))
+                && !self.is_excluded_sibling(sender.author)
             {
                 let sender = sender.author.user;
                 latest = latest.max(Some((report.change_count, report.is_void, sender)));

@@ -106,7 +106,10 @@ impl Transaction<'_> {
     /// no live device or voids the user's grants.
     pub fn delegate_log_delivery(&mut self, topic: Topic) -> Result<bool, Error> {
         let (log, group) = (self.get_signer()?.contact.log.clone(), self.get_joined_group(topic)?);
-        let is_pending = self.get_membership(topic)? == Membership::DevicePending;
+        // No notice changes this, or a false one would keep a reset from the group.
+        let is_pending = !self.is_live_in(topic)?
+            && !self.memory.is_revoked()
+            && group.get_current_view().find_member(log.user_id()).is_some();
         // A readmission would bring back the devices that a dropped user has revoked since.
         let is_stranded = match group.find_dropped_user(log.user_id()) {
             Some(dropped) => log.has_revocation_outside(Some(&dropped.contact.log)),

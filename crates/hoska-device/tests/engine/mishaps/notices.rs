@@ -387,9 +387,34 @@ fn withdrawal_counts_if_it_precedes_its_drop_notice() {
     relay.connect(&mut [&mut phone]);
     phone.reset_devices(&recovery_key, &[]).unwrap();
     relay.connect(&mut [&mut phone, &mut bob]);
+    assert_eq!(get_membership(&mut phone, group), Membership::Member);
 
-    let secrets = bob.read_secrets();
-    for e in relay.envelopes.iter().filter(|e| e.topic() == bob.get_inbox()) { eprintln!("{:.150}", format!("{:?}", hoska_group::open_notice(e, &secrets).unwrap().notice)); }
     relay.envelopes.iter().rev().for_each(|envelope| late_bob.deliver(vec![envelope.clone()]));
     assert_eq!(get_membership(&mut late_bob, group), Membership::Member);
+}
+
+#[test]
+fn false_notices_to_a_revoked_device_do_not_keep_its_reset_from_the_group() {
+    for (is_removal, is_from_thief) in [(false, true), (true, true), (false, false)] {
+        let relay = &mut Relay::default();
+        let (mut phone, recovery_key) = Peer::create_recoverable_user("alice");
+        let [mut bob, mut mallory] = ["bob", "mallory"].map(Peer::create_user);
+        let group = create_group(relay, &mut bob, &mut [&mut phone, &mut mallory]);
+        let mut stolen = link_device(relay, &mut phone, "stolen");
+        stolen.revoke_device(phone.get_device_id()).unwrap();
+        relay.connect(&mut [&mut stolen, &mut bob, &mut phone]);
+        let notice = match is_removal {
+            true => build_false_removal(group),
+            false => Notice::Dropped { group, cause: EventId([1; 32]) },
+        };
+        let sender = if is_from_thief { &mut stolen } else { &mut mallory };
+        let envelope = sender.seal_notice(&mut phone, &notice);
+        phone.deliver(vec![envelope]);
+        phone.reset_devices(&recovery_key, &[]).unwrap();
+        relay.connect(&mut [&mut phone, &mut bob]);
+        save_text(relay, group, &mut bob, "secret");
+        stolen.deliver(relay.envelopes.clone());
+        let texts = [&mut bob, &mut stolen].map(|peer| peer.get_texts(group).len());
+        assert_eq!(texts, [1, 0], "is_removal = {is_removal}, is_from_thief = {is_from_thief}");
+    }
 }
