@@ -27,7 +27,7 @@ pub fn has_slow_disk(relay: &RelayNode) -> bool {
 
 /// Returns whether `relay` has reached its current connection limit.
 pub fn is_refusing_connections(relay: &RelayNode) -> bool {
-    relay.limits.max_connections.is_some() && relay.overload_log.has_refused_connection
+    relay.limits.max_connections.is_some() && !relay.overload_log.refused_devices.is_empty()
 }
 
 /// Lists the sides that have a working relay.

@@ -24,6 +24,8 @@ pub struct Disk {
 pub struct DiskState {
     pub files: BTreeMap<String, File>,
     capacity: Option<usize>,
+    /// Whether a write has exceeded the current `capacity`.
+    is_full: bool,
     /// The number of further changes that succeed. At zero, the process counts as dead.
     remaining_change_count: Option<u32>,
     has_halted: bool,
@@ -72,10 +74,16 @@ impl Disk {
     pub fn set_free_space(&self, free_bytes: Option<usize>) {
         let mut state = self.lock();
         state.capacity = free_bytes.map(|free_bytes| state.count_used_bytes() + free_bytes);
+        state.is_full = false;
     }
 
     pub fn is_limited(&self) -> bool {
         self.lock().capacity.is_some()
+    }
+
+    /// Returns whether a write has failed under the current limit.
+    pub fn is_full(&self) -> bool {
+        self.lock().is_full
     }
 
     /// Makes every write, sync and deletion fail after the next `change_count`, or cancels that.
@@ -128,6 +136,7 @@ impl DiskState {
         let (file, end) = (self.begin_change(name)?, offset + bytes.len());
         let old_length = file.data.len();
         if free_bytes.is_some_and(|free_bytes| end > old_length + free_bytes) {
+            self.is_full = true;
             return Err(DiskError::Full);
         }
         let replaced = file.data[offset.min(old_length)..end.min(old_length)].to_vec();

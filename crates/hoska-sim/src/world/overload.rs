@@ -1,6 +1,6 @@
 //! Records the signs of overload in what a relay sends to devices.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::BytesMut;
 use hoska_wire::frame::{Refusal, RelayFrame};
@@ -14,8 +14,8 @@ pub struct OverloadLog {
     pub refusal_counts: BTreeMap<usize, u64>,
     pub resync_counts: BTreeMap<usize, u64>,
     pub checkpoint_count: u64,
-    /// Whether a connection was refused under the current limits.
-    pub has_refused_connection: bool,
+    /// The devices whose connection was refused under the current limits.
+    pub refused_devices: BTreeSet<usize>,
     /// The most bytes that have waited for one device's full socket.
     pub max_queue_length: usize,
 }
@@ -28,7 +28,8 @@ impl OverloadLog {
                 RelayFrame::Refused { refusal: Refusal::Overloaded { .. }, .. }
                 | RelayFrame::Close(Refusal::Overloaded { .. }) => {
                     *self.refusal_counts.entry(device).or_default() += 1;
-                    self.has_refused_connection |= matches!(frame, RelayFrame::Close(_));
+                    self.refused_devices
+                        .extend(matches!(frame, RelayFrame::Close(_)).then_some(device));
                 }
                 RelayFrame::Skipped(_) => *self.resync_counts.entry(device).or_default() += 1,
                 RelayFrame::Checkpoint { .. } => self.checkpoint_count += 1,

@@ -102,7 +102,7 @@ impl RelayNode {
     /// Changes the configuration, and restarts the relay if it is running.
     pub fn set_limits(&mut self, limits: RelayLimits, network: &mut Network) {
         (self.limits, self.options.limits) = (limits, build_limits(limits));
-        self.overload_log.has_refused_connection = false;
+        self.overload_log.refused_devices.clear();
         let was_running = self.state == ProcessState::Running;
         self.crash(CrashKind::Kill, network);
         if was_running {

@@ -5,7 +5,6 @@ use std::time::Duration;
 use hoska_device::replica::Replica;
 
 use super::start_times::StartTimes;
-use crate::check::reachability::{has_slow_disk, is_refusing_connections};
 use crate::scenario::Node;
 use crate::world::{ProcessState, World};
 
@@ -34,9 +33,7 @@ impl Topology {
         let mut relays = Vec::from_iter(0..world.relays.len());
         relays.retain(|&index| {
             let relay = &world.relays[index];
-            relay.state == ProcessState::Running
-                && relay.misbehavior.is_none()
-                && !has_slow_disk(relay)
+            relay.state == ProcessState::Running && relay.misbehavior.is_none()
         });
         let devices = (0..world.devices.len()).map(Node::Device);
         let mut connections = Vec::new();
@@ -110,14 +107,16 @@ impl Topology {
             return false;
         }
         let Node::Device(device) = node else { return true };
-        let (device, relay_node) = (&mut world.devices[device], &world.relays[relay]);
-        let is_working = device.state == ProcessState::Running
-            && !device.is_offline
-            && !device.disk.is_limited();
+        let relay_node = &world.relays[relay];
+        let is_refused = relay_node.limits.max_connections.is_some()
+            && relay_node.overload_log.refused_devices.contains(&device);
+        let device = &mut world.devices[device];
+        let is_working =
+            device.state == ProcessState::Running && !device.is_offline && !device.disk.is_full();
         // Verifying a directory is slow, and only a relay that was added later can be unknown.
         is_working
             && world.operator.is_in_service(relay_node.id)
-            && !is_refusing_connections(relay_node)
+            && !is_refused
             && (relay < world.setup.relay_count
                 || self.connections.get(&(node, relay)).is_some()
                 || (device.engine().get_network().verify_directory())

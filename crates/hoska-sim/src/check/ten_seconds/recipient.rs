@@ -312,7 +312,9 @@ impl<'a> Recipient<'a> {
 
     /// A scenario that shortens the orphan lifetime tells the device to stop requesting an event.
     fn has_expired(&self, event: &Event) -> bool {
-        self.simulation.limits.orphan_lifetime < Limits::default().orphan_lifetime
+        let lifetime = self.simulation.limits.orphan_lifetime;
+        lifetime < Limits::default().orphan_lifetime
+            && self.simulation.seals[&event.id].time + lifetime <= self.simulation.get_time()
             && (self.get_record().feed.iter())
                 .any(|entry| entry.change == Change::Expired && entry.event_id.0 == event.id.0)
     }

@@ -203,6 +203,29 @@ fn limited_or_full_relays_exempt_nothing_while_another_path_has_capacity() {
 }
 
 #[test]
+fn slow_commits_on_every_relay_exempt_nothing() {
+    let steps = (0..RELAY_COUNT).map(|relay| Step::SetCommitDuration(relay, 250));
+    assert_eq!(measure_timeout(steps.chain([SEND])), DELIVERY_TIMEOUT);
+}
+
+#[test]
+fn disk_limit_that_refuses_no_write_exempts_nothing() {
+    let limit = Step::SetFreeSpace(Device(RECIPIENT), Some(1 << 30));
+    assert_eq!(measure_timeout([limit, SEND]), DELIVERY_TIMEOUT);
+}
+
+#[test]
+fn refusal_of_another_device_exempts_nothing() {
+    let mut simulation = start_stalled_group();
+    for relay in &mut simulation.world.relays {
+        relay.limits.max_connections = Some(1);
+        relay.overload_log.refused_devices.insert(BYSTANDER);
+    }
+    perform_steps(&mut simulation, [SEND, Step::Wait(10_200)]);
+    assert!(simulation.find_late_deliveries().is_some());
+}
+
+#[test]
 fn delivery_that_only_the_link_delays_passes() {
     // Each backlog takes about 14 s.
     for (node, count) in [(Device(SENDER), 36), (Device(RECIPIENT), 180)] {
