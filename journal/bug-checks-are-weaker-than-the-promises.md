@@ -10,8 +10,18 @@ violation, must show it with one of its seeds, and may show no other. The test o
 without the wait that it had gained (K84). That it passes does not fix K11: the remover only decides before the grant
 arrives.
 
-**Not reached.** The exemptions of the simulator (K82), the benchmark (K83) and the black-box check (K85); the loosened
-failover bound (K86) and workloads (K87); scenarios that pass or fail with any change of timing (K88); the weak
+The simulator's deadlines (K82) now run through relays with slow commits. A refusal exempts only the refused device, a
+disk limit only a device whose write has failed, and an expiry only an orphan that has reached its lifetime. We expected
+to need an allowance per commit, but every stored scenario passed without one. Tests of the first three failed on the
+old checker.
+
+Two workloads of K87 are back beside the changed ones. With three relays, a request for a control event adds no query to
+those of the rounds. With all relays slow, a flood delays a quiet group by less than 2 s. The third workload needs a
+message that keeps a single copy for 60 s, which the product no longer allows. The bounds of 160 and 3,500 ms for 100
+quiet topics belong to no promise, and sealing on two paths cannot meet them; that is a recorded cost of promise 5.
+
+**Not reached.** The exemptions of the benchmark (K83) and the black-box check (K85); the loosened
+failover bound (K86); scenarios that pass or fail with any change of timing (K88); the weak
 replacement scenario (K89); and the faults that the simulator lacks (K90). The 661 deliveries that a fleet run of 0.1.0
 missed cannot be attributed afterwards.
 

@@ -122,19 +122,27 @@ fn unanswered_fetch_is_sent_once_on_each_connection_and_starts_at_most_one_trial
 
 #[test]
 fn control_event_is_not_fetched_while_a_round_reads_it() {
-    // A third relay would be dialed for the overdue read, and get a round of its own.
-    let (mut world, history) = (World::new(2), History::new(1, 10));
-    world.add_sender(&history);
-    world.run_for(PROMISE);
-    for relay in &mut world.relays {
-        relay.ignore =
-            |frame| matches!(frame, DeviceFrame::Query { query: Query::Read { .. }, .. });
-    }
-    let joiner = world.add_device(LinkProfile::REFERENCE, &[history.topic]);
-    world.run_for(Duration::from_secs(1));
-    world.traffic.clear();
-    request_event(&mut world, joiner, history.topic, history.events[0].id());
-    assert_eq!(world.traffic.get("Query"), None);
+    let count_queries = |relay_count, is_requested| {
+        let (mut world, history) = (World::new(relay_count), History::new(1, 10));
+        world.add_sender(&history);
+        world.run_for(PROMISE);
+        for relay in &mut world.relays {
+            relay.ignore =
+                |frame| matches!(frame, DeviceFrame::Query { query: Query::Read { .. }, .. });
+        }
+        let joiner = world.add_device(LinkProfile::REFERENCE, &[history.topic]);
+        world.run_for(Duration::from_secs(1));
+        world.traffic.clear();
+        if is_requested {
+            request_event(&mut world, joiner, history.topic, history.events[0].id());
+        } else {
+            world.run_for(Duration::from_millis(3600));
+        }
+        world.traffic.get("Query").copied()
+    };
+    assert_eq!(count_queries(2, true), None);
+    // A third relay is dialed for the overdue read, and gets a round of its own.
+    assert_eq!(count_queries(3, true), count_queries(3, false));
 }
 
 #[test]

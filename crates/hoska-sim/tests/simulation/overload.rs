@@ -102,6 +102,21 @@ fn device_over_its_quota_is_refused_visibly_and_delays_no_other() {
 }
 
 #[test]
+fn hot_group_does_not_delay_a_quiet_group_while_every_relay_commits_slowly() {
+    const FLOODER_COUNT: usize = 14;
+    let mut run = start_groups(FLOODER_COUNT + 2);
+    share_edge(&mut run, FLOODER_COUNT + 2);
+    (0..RELAY_COUNT).for_each(|relay| run.apply(Step::SetCommitDuration(relay, 700)));
+    for _ in 0..70 {
+        (0..FLOODER_COUNT).for_each(|device| _ = run.send(device));
+        run.wait(3);
+    }
+    let delay = measure_delivery(&mut run, FLOODER_COUNT, FLOODER_COUNT + 1, 1, false);
+    assert!(delay < 2 * SECOND, "{delay:?}");
+    assert_eq!(run.count_overload_refusals(FLOODER_COUNT), 0);
+}
+
+#[test]
 fn hot_group_that_fills_an_edge_is_refused_and_a_quiet_group_is_not() {
     const FLOODER_COUNT: usize = 14;
     let mut run = start_groups(FLOODER_COUNT + 2);
