@@ -259,6 +259,39 @@ testEachScreen("Back closes the dialogs of the conversation that it leaves", asy
   await waitUntil("no dialog is open", async () => (await page.locator("dialog").count()) === 0);
 });
 
+testEachScreen("a location dialog that outlasts its conversation names it", async (fixture) => {
+  const { amina, bao } = await fixture.startGroup();
+  await amina.createGroup("Medical", [bao]);
+  const page = await openConversationPage(fixture, amina);
+  await showConversationList(page);
+  await openConversation(page, "Medical");
+  await clickButton(page, "Attach a location");
+  await page.getByLabel("Latitude and longitude").fill("-19.8333, 34.8500");
+  await page.evaluate(() => history.go(-2));
+  await page.getByRole("dialog").getByText("Conversation: Medical").waitFor();
+});
+
+testEachScreen("a former member can clear a reply and delete the conversation", async (fixture) => {
+  const { amina, bao, groupId } = await fixture.startGroup();
+  await amina.sendTexts(groupId, ["Status?"]);
+  await bao.importFrom(amina);
+  const page = await openConversationPage(fixture, bao);
+  await findRow(page, "Status?").getByRole("button", { name: "Reply" }).click();
+  const getParent = async () => (await bao.call("GET", `groups/${groupId}/composition`)).parent;
+  await waitUntil("the device has the reply", getParent);
+  await amina.removeMember(groupId, bao);
+  await bao.importFrom(amina);
+  await page.getByRole("button", { name: "Delete", exact: true }).waitFor();
+  await clickButton(page, "Remove the reply");
+  await waitUntil("the reply is cleared", async () => !(await getParent()));
+  await clickButton(page, "Delete");
+  await page.getByRole("dialog", { name: "Delete Water?" }).waitFor();
+  await clickButton(page, "Delete");
+  // The imported events are on no relay.
+  await clickButton(page, "Delete anyway");
+  await page.getByText("No conversations yet").waitFor();
+});
+
 testEachScreen("an acknowledgment during a refresh is shown", async (fixture) => {
   const { amina, bao, groupId } = await fixture.startGroup();
   const page = await openConversationPage(fixture, amina);
@@ -333,6 +366,33 @@ testEachScreen("a request that never ends does not disable the other rows", asyn
   await findRow(page, "Second").getByRole("button", { name: "Cancel" }).click();
   await findRow(page, "First").getByRole("button", { name: "Edit" }).click();
   await findRow(page, "First").waitFor({ state: "detached" });
+});
+
+testEachScreen("the second click after a jump or a link reaches no draft", async (fixture) => {
+  const { amina, groupId } = await fixture.startGroup();
+  await amina.sendTexts(
+    groupId,
+    [...Array(40).keys()].map((index) => `Draft ${index}`),
+  );
+  const page = await openConversationPage(fixture, amina);
+  const cancelButton = findRow(page, "Draft 39").getByRole("button", { name: "Cancel" });
+  await cancelButton.click({ trial: true });
+  await findRow(page, "Draft 0").scrollIntoViewIfNeeded();
+  const isAcceptedAfterJump = await page
+    .getByRole("button", { name: "Newest message" })
+    .evaluate((element) => {
+      /** @type {HTMLElement} */ (element).click();
+      return [...document.querySelectorAll(".row button")].some(
+        (it) => getComputedStyle(it).pointerEvents !== "none",
+      );
+    });
+  assert.equal(isAcceptedAfterJump, false);
+
+  await cancelButton.click({ trial: true });
+  await page.evaluate(() => (location.hash = ""));
+  await cancelButton.waitFor({ state: "detached" });
+  const link = page.getByRole("link", { name: /Water/ });
+  assert.equal(await isSecondClickAccepted(link, ".row button"), false);
 });
 
 testEachScreen("the second click of a double click reaches no checkbox", async (fixture) => {

@@ -3,19 +3,20 @@
 import { createBox, createElement } from "../dom.js";
 import { formatAccuracy, formatPosition } from "../format.js";
 import { createButton, createField } from "../views/widgets.js";
-import { dispatchInput, openFormDialog } from "./dialog.js";
+import { createGroupLabel, dispatchInput, openFormDialog } from "./dialog.js";
 
-/** @import {Api} from "../api.js" */
 /** @import {Position} from "../model.js" */
+/** @import {Store} from "../state/store.js" */
 
 const POSITION_OPTIONS = { enableHighAccuracy: true, timeout: 30_000 };
 
 /**
- * @param {Api} api
+ * @param {Store} store
+ * @param {string} groupId
  * @param {Position | null} current The location that the message has. A message has at most one.
  * @param {(position: Position) => void} onChoose
  */
-export function openLocationDialog(api, current, onChoose) {
+export function openLocationDialog(store, groupId, current, onChoose) {
   const input = createElement("input", {
     name: "location",
     placeholder: "-19.8333, 34.8500",
@@ -48,10 +49,11 @@ export function openLocationDialog(api, current, onChoose) {
       POSITION_OPTIONS,
     );
   };
-  const submit = async () => onChoose(fix ?? (await api.parsePosition(input.value)));
+  const submit = async () => onChoose(fix ?? (await store.api.parsePosition(input.value)));
   const replacement = current && `This replaces the attached location, ${formatPosition(current)}.`;
   openFormDialog(
     { title: "Attach a location", submitLabel: current ? "Replace" : "Attach", submit },
+    createGroupLabel(store, groupId),
     replacement && createElement("p", {}, replacement),
     createField("Latitude and longitude", input),
     createBox("actions is-leading", createButton("Use my position", locate, { icon: "pin" })),

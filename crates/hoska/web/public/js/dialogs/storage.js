@@ -40,7 +40,8 @@ export async function openStorageDialog(store) {
     const conversation = store.findConversation(group_id);
     if (!conversation) return null;
     const paths = [STORAGE_PATHS.files(group_id)];
-    const fileDeletion = { title: "Delete the files?", text: REDOWNLOAD_TEXT, paths };
+    const title = `Delete the files of ${conversation.title}?`;
+    const fileDeletion = { title, text: REDOWNLOAD_TEXT, paths };
     return renderRow(
       conversation.title,
       `Messages ${formatSize(message_size)} · Files ${formatSize(file_size)}`,

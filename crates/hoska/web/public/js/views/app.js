@@ -5,6 +5,7 @@ import { openOwnContactDialog } from "../dialogs/account.js";
 import { closeUnprotectedDialogs } from "../dialogs/dialog.js";
 import { createBox, createElement, createParagraph } from "../dom.js";
 import { ConversationView } from "./conversation.js";
+import { suspendClicks } from "./double-clicks.js";
 import { MembershipBar } from "./membership-bar.js";
 import { createQrCard } from "./qr-code.js";
 import { readScrollPosition } from "./scroll-position.js";
@@ -48,7 +49,10 @@ export class App {
     this.#welcome = createWelcome(store);
     this.#main.append(this.#welcome);
     store.changeListeners.add(() => this.#update());
-    addEventListener("hashchange", () => this.#update());
+    addEventListener("hashchange", () => {
+      suspendClicks();
+      this.#update();
+    });
     addEventListener("dragover", (event) => hasFiles(event) && event.preventDefault());
     addEventListener("drop", (event) => this.#handleDrop(event));
   }

@@ -66,8 +66,11 @@ export class Composer {
     this.#sendButton.onmousedown = (event) => event.preventDefault();
     const attachFiles = async () => this.attachFiles(await chooseFiles({ multiple: true }));
     const attachLocation = () =>
-      openLocationDialog(store.api, this.#composition.fields.location, (location) =>
-        this.#composition.edit({ location }),
+      openLocationDialog(
+        store,
+        thread.conversation.id,
+        this.#composition.fields.location,
+        (location) => this.#composition.edit({ location }),
       );
     const controls = createBox(
       "composer-controls",
@@ -123,14 +126,14 @@ export class Composer {
   }
 
   update() {
-    const { fields, isEmpty, hasUnsavedInput, pendingSends } = this.#composition;
+    const { fields, isEmpty, isInUse, hasUnsavedInput, pendingSends } = this.#composition;
     const { failure } = this.#store;
     const error =
       this.#composition.error ||
       (failure && hasUnsavedInput ? `Only this tab has your text. ${failure.message}` : "");
     const { canSend } = this.#thread.conversation;
-    // A former member can still copy what it had typed.
-    this.element.hidden = !canSend && isEmpty && pendingSends.length === 0;
+    // A former member can still copy its input, and must clear it to delete the conversation.
+    this.element.hidden = !canSend && !isInUse;
     if (this.#input.value !== fields.text) this.#input.value = fields.text;
     this.#input.placeholder = fields.urgent ? "Urgent message" : "Message";
     this.#fitInput();
@@ -201,7 +204,7 @@ export class Composer {
     };
     const original = composition.findOriginalPhoto(key);
     const chooseOriginal = (/** @type {File} */ photo) =>
-      openOriginalPhotoDialog(photo, (keepsMetadata) =>
+      openOriginalPhotoDialog(this.#store, this.#thread.conversation.id, photo, (keepsMetadata) =>
         composition.attachOriginal(key, photo, keepsMetadata),
       );
     return createBox(

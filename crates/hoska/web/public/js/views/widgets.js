@@ -22,10 +22,8 @@ export function createButton(label, onclick, { icon, className = "button" } = {}
   const properties = { type: /** @type {const} */ ("button"), className };
   const button = createElement("button", properties, icon && createIcon(icon), label);
   button.onclick = async () => {
-    // The action of a row can remove it, which moves its neighbors.
-    const isInRow = !!button.closest("li, .card");
     const action = onclick();
-    if (isInRow) suspendClicks(action);
+    suspendClicks(action);
     await action;
   };
   return button;
