@@ -26,7 +26,10 @@ pub(super) fn strip_video(bytes: &[u8]) -> Option<Vec<u8>> {
     let movie = list_children(bytes, &boxes, &[b"moov"])?;
     if find_box(&movie, b"mvex").is_some() {
         // The samples of a fragmented file are not in the tables.
-        return has_only_media_tracks(bytes, &boxes)?.then_some(output);
+        let mut data_boxes = boxes.iter().filter(|it| &it.name == b"mdat");
+        let is_clean = has_only_media_tracks(bytes, &boxes)?
+            && !data_boxes.any(|it| has_exif_frame(&bytes[it.content.clone()]));
+        return is_clean.then_some(output);
     }
     let has_data_track = !has_only_media_tracks(bytes, &boxes)?;
     let mut chunks = Vec::new();
@@ -52,11 +55,8 @@ pub(super) fn strip_video(bytes: &[u8]) -> Option<Vec<u8>> {
         // Samples in any other box would be erased with it.
         let index = data_boxes.partition_point(|it| it.content.end < range.end);
         data_boxes.get(index).filter(|it| it.content.start <= range.start)?;
-        // Each frame of Motion JPEG is a JPEG file, which can have its own metadata.
         let samples = bytes.get(range.clone())?;
-        if samples.starts_with(b"\xff\xd8\xff")
-            && samples.windows(EXIF_IDENTIFIER.len()).any(|window| window == EXIF_IDENTIFIER)
-        {
+        if has_exif_frame(samples) {
             return None;
         }
         media_data[range].copy_from_slice(samples);
@@ -65,6 +65,13 @@ pub(super) fn strip_video(bytes: &[u8]) -> Option<Vec<u8>> {
         output[content.clone()].copy_from_slice(&media_data[content.clone()]);
     }
     Some(output)
+}
+
+/// Each frame of Motion JPEG is a JPEG file, which can have its own metadata.
+fn has_exif_frame(samples: &[u8]) -> bool {
+    samples.windows(3).position(|window| window == b"\xff\xd8\xff").is_some_and(|start| {
+        samples[start..].windows(EXIF_IDENTIFIER.len()).any(|window| window == EXIF_IDENTIFIER)
+    })
 }
 
 /// Returns whether each track in the top-level `boxes` has one of the [`MEDIA_HANDLERS`].

@@ -178,6 +178,15 @@ fn motion_jpeg_with_exif_data_is_refused() {
 }
 
 #[test]
+fn fragmented_motion_jpeg_with_exif_data_is_refused() {
+    let media = build_box(b"mdia", &[&build_box(b"hdlr", &[&[0; 8], b"vide"])]);
+    let movie = build_box(b"moov", &[&build_box(b"trak", &[&media]), &build_box(b"mvex", &[])]);
+    let build_video = |frame: &[u8]| [&movie[..], &build_box(b"mdat", &[b"sound", frame])].concat();
+    assert!(strip_metadata(&build_video(b"\xff\xd8\xff\xe0\0\x07JFIF\0")).is_ok());
+    assert!(strip_metadata(&build_video(b"\xff\xd8\xff\xe1\0\x08Exif\0\0")).is_err());
+}
+
+#[test]
 fn record_after_uncompressed_sound_is_removed() {
     let build_table = |name, fields: &[u32]| {
         build_box(name, &[&[0; 4], &Vec::from_iter(fields.iter().flat_map(|it| it.to_be_bytes()))])

@@ -93,6 +93,8 @@ fn no_person_is_skipped_or_added_by_a_guess() {
         (format!("Ali,{}\nName,Contact\nZoë,{b}", &a[..150]), "row 1 (Ali) is invalid"),
         (format!("Contact,Next of kin\n{a},{b}"), "row 2 has a contact in column B"),
         (format!("Name,Contact\nBoth,{a} {b}\nZoë,{b}"), "more than one contact"),
+        (format!("Contact\n{a} {}", &b[1..]), "row 2 is invalid in column A"),
+        (format!("Contact,Kin\n{a},{}", &b[1..]), "is invalid in column B"),
         (format!("Contact\n{a}\n{}", "unknown\n".repeat(25)), "and 15 more"),
         ("Name,Phone\nAmina,555".to_owned(), "no cell is a valid contact"),
         ("a\n".repeat(MAX_ROSTER_SIZE / 2), "more than 10000 rows"),

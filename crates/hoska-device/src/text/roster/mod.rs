@@ -7,7 +7,7 @@ mod header;
 
 use std::cmp::Reverse;
 
-use hoska_group::{Contact, ParseTextError};
+use hoska_group::{Contact, ParseTextError, find_contacts};
 
 use self::header::Header;
 use super::is_blank;
@@ -169,13 +169,20 @@ impl Row {
             let other = format_column(other);
             return Err(format!("has a contact in column {other}, but only column {name} is read"));
         }
-        cell.parse().map_err(|error| match error {
+        let contact = cell.parse().map_err(|error| match error {
             _ if is_blank(cell) => format!("has no contact in column {name}"),
             ParseTextError::Prefix(_) => {
                 format!("has \"{}\" instead of a contact in column {name}", join_cells([cell]))
             }
             _ => format!("is invalid in column {name}: {error}"),
-        })
+        })?;
+        // A second contact can have lost its prefix. The shorter codes of URLs are no such contact.
+        for (index, text) in self.iter_cells().filter(|(_, text)| text.len() >= cell.len() / 2) {
+            if let Some(error) = find_contacts(text).find_map(Result::err) {
+                return Err(format!("is invalid in column {}: {error}", format_column(index)));
+            }
+        }
+        Ok(contact)
     }
 
     /// Returns the person's name: the cells under a name's heading, or else the first with a letter.
