@@ -1,6 +1,6 @@
 # Missing events return at 80 per second, and one ancestor at a time
 
-Row N72, rank 2. Status: partly fixed.
+Row N72, rank 2. Status: fixed.
 
 **Found by** independent testers (models) of the device, the clients, the sync client and recorded histories.
 
@@ -11,10 +11,17 @@ Row N72, rank 2. Status: partly fixed.
 **Fix.** A root that is known to exist, because it has become applicable or a caller reads it, has the due time 0. Each poll takes 512 of those beside the
 others, so the limits for orphans are unchanged. The two scripts take 3 and 4 s with their set-up.
 
-**What remains.** A chain is still discovered one generation at a time, with a poll and a round trip each: a long thread, or the 300 control events of a
-group whose carried copy was deleted (46 s). The fix is a `Fetch` that returns ancestors, which changes the protocol. It was not attempted.
+**Cause of the chains.** The gate learns one missing generation at a time, with a poll and a round trip each.
 
-**Cost.** Up to 5,120 requested IDs per second during such a return.
+**Fix of threads.** When a fetched reply is held and its parent is unknown, the client fetches that at once, with four times as many ancestors as the last
+page had. Asking for ancestors from the start would download a known thread for every single missing parent. The urgent reply now passes its script.
 
-**Tests.** `secret_is_requested_after_its_waiters_have_expired_and_8000_return_at_once`. Expected failures:
-`repro/sync/former_courier_joins_slowly_while_caught_up`, `repro/history/urgent_reply_waits_for_each_ancestor_in_turn`.
+**Fix of expired control events.** Their chain runs through keys, which no relay can follow. When one becomes applicable, the device fetches the 512 expired
+control events of the nearest epochs with it. The former courier joins in 0.5 s instead of 46 s. Removing deleted events from the digests would not
+have helped after a real expiry.
+
+**Cost.** Up to 5,120 requested IDs per second during a return, and up to one page of known ancestors per thread. `Fetch` has a further field.
+
+**Tests.** `secret_is_requested_after_its_waiters_have_expired_and_8000_return_at_once`, `expired_control_events_return_together`,
+`thread_above_a_missing_parent_arrives_at_the_rate_of_the_link`. Scripts: `sync/former_courier_joins_slowly_while_caught_up`,
+`history/urgent_reply_waits_for_each_ancestor_in_turn`.

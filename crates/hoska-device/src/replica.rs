@@ -193,6 +193,10 @@ pub trait Replica {
     /// Reads a strictly increasing clock that includes suspensions. It does no I/O.
     fn read_clock(&mut self) -> SyncTime;
 
+    /// Returns the first reading of [`Self::read_clock`] after the latest possible suspension. No
+    /// round that started earlier allows sealing.
+    fn get_resume_time(&self) -> SyncTime;
+
     /// Records that the device has the topic's control events that were saved before `time`. Drafts
     /// are sealed only while their group and the inbox are followed, and the times of both are at
     /// most [`MAX_SYNC_AGE`] old.

@@ -7,7 +7,7 @@ use crate::protocol::PullRequest;
 
 const COST_PER_PUBLISH: usize = 8 << 10;
 const COST_PER_EVENT: usize = 1 << 10;
-const COST_PER_READ: usize = 16 << 10;
+pub(crate) const COST_PER_READ: usize = 16 << 10;
 
 /// Returns the load of one publish. Receipts and indexing make a small one cost far more than its
 /// length.

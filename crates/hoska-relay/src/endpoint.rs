@@ -68,6 +68,9 @@ pub(crate) trait Endpoint {
     /// The messages from other components.
     type Input;
 
+    /// Whether a peer's link may carry as little as 2G does.
+    const HAS_SLOW_PEERS: bool = false;
+
     fn handle_input(&mut self, input: Self::Input, now: Time);
 
     fn open(&mut self, peer_key: PublicKey, now: Time) -> ConnectionKey;
@@ -97,11 +100,12 @@ pub(crate) trait Endpoint {
     /// the endpoint has closed.
     fn poll_output(&mut self, now: Time) -> Option<ConnectionKey>;
 
-    /// Appends about one chunk of the output that is not paced to `buffer`.
+    /// Appends about `max_length` bytes of the output that is not paced to `buffer`.
     fn take_output(
         &mut self,
         connection: ConnectionKey,
         buffer: &mut Vec<u8>,
+        max_length: usize,
         now: Time,
     ) -> OutputState;
 

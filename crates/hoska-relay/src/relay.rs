@@ -249,8 +249,12 @@ impl Relay {
         now: Time,
     ) -> OutputState {
         match connection {
-            Connection::Device(key) => self.shard.take_output(key, buffer, now),
-            Connection::Relay(key) => self.router.take_output(key, buffer, now),
+            Connection::Device(key) => {
+                self.shard.take_output(key, buffer, OUTPUT_CHUNK_LENGTH, now)
+            }
+            Connection::Relay(key) => {
+                self.router.take_output(key, buffer, OUTPUT_CHUNK_LENGTH, now)
+            }
         }
     }
 }
@@ -263,7 +267,7 @@ fn take_chunk(
     now: Time,
 ) -> OutputState {
     let end = buffer.len() + OUTPUT_CHUNK_LENGTH;
-    let state = endpoint.take_output(key, buffer, now);
+    let state = endpoint.take_output(key, buffer, OUTPUT_CHUNK_LENGTH, now);
     if state != OutputState::Drained {
         return state;
     }

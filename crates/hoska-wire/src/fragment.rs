@@ -8,6 +8,8 @@ use crate::define_id;
 
 /// The longest envelope that is always sent in one frame. A chunk of an attachment fits.
 pub const MAX_INLINE_LENGTH: usize = 20 << 10;
+/// An answer offers a longer chunk that exceeds its query's `max_bytes`, because it takes seconds on 2G.
+pub const MAX_INLINE_CHUNK_LENGTH: usize = 8 << 10;
 /// The longest fragment.
 pub const MAX_FRAGMENT_LENGTH: usize = 64 << 10;
 

@@ -138,6 +138,8 @@ pub enum DeviceFrame {
     SkipEvents(Vec<ShortId>),
     /// Asks for the page of the relay's directory that starts at this revocation.
     DirectoryRequest(u32),
+    /// Like [`Self::Subscribe`], for all subscriptions of the connection.
+    SetMode(SubscriptionMode),
 }
 
 /// A frame from a relay to a device.

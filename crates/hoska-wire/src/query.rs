@@ -55,6 +55,8 @@ pub enum Query {
     Fetch {
         /// The events to read.
         ids: Vec<ShortId>,
+        /// The most ancestors of the last one to add, parent first, if it is a reply and they fit.
+        ancestor_count: u16,
         /// The size of the page.
         max_bytes: u32,
     },

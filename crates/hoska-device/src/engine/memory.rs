@@ -19,7 +19,7 @@ use super::repair::AnswerLog;
 use super::revocation_order::RevocationOrder;
 use super::store::keyring::KeyAccess;
 use super::sync_clock::SyncClock;
-use crate::replica::{Changes, MAX_SYNC_AGE, SyncTime, UploadPosition};
+use crate::replica::{Changes, SyncTime, UploadPosition};
 
 /// A group that is not cached is replayed from the store when it is next needed.
 const CACHED_GROUP_COUNT: NonZeroUsize = NonZeroUsize::new(256).unwrap();
@@ -157,7 +157,7 @@ impl Memory {
     /// Returns whether a message sealed now would reflect every reachable removal in `topic`. Work
     /// that waits for it must be in `groups_with_work`, because only those groups are kept synced.
     pub fn is_synced(&self, topic: Topic) -> bool {
-        let min_time = self.sync_clock.get_time().saturating_sub(MAX_SYNC_AGE);
+        let min_time = self.sync_clock.get_min_sync_time();
         let is_synced = (self.follows_relays(topic)
             && self.covers_group(&self.sync_times, topic, min_time))
             || self.has_peer_source(topic, min_time);

@@ -41,6 +41,7 @@ mod sibling_inbox;
 mod staging;
 mod storage;
 mod store;
+mod suspension_monitor;
 mod sync_clock;
 mod transaction;
 mod tuning;

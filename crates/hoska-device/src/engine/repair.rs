@@ -1,11 +1,12 @@
 //! Requests for what held events wait for, and answers to other members' requests.
 
-use std::collections::{BTreeMap, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::time::{Duration, SystemTime};
 
 use hoska_gate::{Condition, Root};
 use hoska_group::{Author, MAX_REQUESTED_IDS, Notice, RequestKind, UserLog};
-use hoska_wire::{EventId, Topic};
+use hoska_wire::envelope::Preamble;
+use hoska_wire::{Class, Epoch, EventId, Topic};
 
 use super::transaction::{Facet, Transaction};
 use crate::Error;
@@ -23,6 +24,11 @@ const CATCH_UP_DELAY: Duration = Duration::from_secs(1);
 const FIRST_INTRODUCTION_ATTEMPT: u32 = 2;
 /// A broadcast has room for this much of an introduction and IDs together.
 const MAX_REQUEST_LENGTH: usize = MAX_REQUESTED_IDS * size_of::<EventId>();
+/// Bound the expired control events that are fetched ahead, and the rows that are read to find them.
+const MAX_PREFETCHED_COUNT: usize = 512;
+const MAX_SCANNED_COUNT: usize = 16 << 10;
+/// Further requested keys are not remembered until their groups are synced. Requests are repeated.
+const MAX_DEFERRED_KEY_COUNT: usize = 4096;
 const ANSWER_WINDOW: Duration = Duration::from_mins(10);
 const MAX_ANSWERS_PER_WINDOW: usize = 65_536;
 
@@ -31,6 +37,8 @@ const MAX_ANSWERS_PER_WINDOW: usize = 65_536;
 pub struct AnswerLog {
     window_start: Option<SystemTime>,
     answers: HashSet<(Author, EventId, bool)>,
+    /// The requested keys that wait until their group is synced.
+    deferred_keys: BTreeSet<(Topic, Author, EventId)>,
 }
 
 impl AnswerLog {
@@ -40,19 +48,25 @@ impl AnswerLog {
 
     /// Returns false if the answer was given already, or if the window's quota is exhausted.
     pub fn record_answer(&mut self, now: SystemTime, answer: (Author, EventId, bool)) -> bool {
+        self.admits_answer(now, &answer) && self.answers.insert(answer)
+    }
+
+    fn admits_answer(&mut self, now: SystemTime, answer: &(Author, EventId, bool)) -> bool {
         let age = self.window_start.and_then(|start| now.duration_since(start).ok());
         if age.is_none_or(|age| age > ANSWER_WINDOW) {
             self.window_start = Some(now);
             self.clear();
         }
-        self.answers.len() < MAX_ANSWERS_PER_WINDOW && self.answers.insert(answer)
+        self.answers.len() < MAX_ANSWERS_PER_WINDOW && !self.answers.contains(answer)
     }
 }
 
 impl Transaction<'_> {
     pub fn poll_requests(&mut self, elapsed: Duration) -> Result<Vec<Request>, Error> {
         let mut batches = BTreeMap::<_, Vec<EventId>>::new();
+        let mut returning_epochs = BTreeMap::new();
         for root in self.gate.poll_roots(elapsed)? {
+            returning_epochs.extend(self.find_returning_epoch(&root)?.map(|it| (root.topic, it)));
             if let Some(kind) = self.classify_root(&root)? {
                 batches
                     .entry((root.topic, kind, root.request_count))
@@ -89,7 +103,48 @@ impl Transaction<'_> {
                 requests.push(Request::Fetch { topic, ids, attempt: request_count });
             }
         }
+        for (topic, epoch) in returning_epochs {
+            let ids = self.list_expired_control_events(topic, epoch)?;
+            requests.push(Request::Fetch { topic, ids, attempt: 0 });
+        }
         Ok(requests)
+    }
+
+    /// Returns the epoch of `root` if it is an expired control event that is first requested again.
+    fn find_returning_epoch(&self, root: &Root) -> Result<Option<Epoch>, Error> {
+        if root.request_count > 0
+            || root.condition.facet != Condition::SETTLED
+            || self.gate.get_counts().expired == 0
+        {
+            return Ok(None);
+        }
+        let event = self.gate.list_expired(&root.condition.id.0, 1)?.pop();
+        Ok(event.and_then(|(id, head)| find_control_epoch(root.topic, id, &head)))
+    }
+
+    /// Lists the expired control events that are nearest to `epoch`. Each may hold the key of another
+    /// or precede it, so they would otherwise return one per round trip.
+    fn list_expired_control_events(
+        &mut self,
+        topic: Topic,
+        epoch: Epoch,
+    ) -> Result<Vec<EventId>, Error> {
+        self.buckets.flush(&self.gate)?;
+        let prefixes: Vec<Vec<u8>> = self.gate.query_all(
+            "SELECT prefix FROM buckets WHERE topic = ?1 AND class = ?2
+             AND epoch BETWEEN ?3 - ?4 AND ?3 + ?4 ORDER BY abs(epoch - ?3) LIMIT ?4",
+            (topic.0, Class::Control as u8, epoch, MAX_PREFETCHED_COUNT),
+            |row| row.get(0),
+        )?;
+        let (mut ids, mut row_budget) = (Vec::new(), MAX_SCANNED_COUNT);
+        for prefix in prefixes {
+            let events = self.gate.list_expired(&prefix, row_budget)?;
+            row_budget -= events.len();
+            let to_id = |(id, head): (_, Vec<u8>)| find_control_epoch(topic, id, &head).map(|_| id);
+            ids.extend(events.into_iter().filter_map(to_id));
+        }
+        ids.truncate(MAX_PREFETCHED_COUNT);
+        Ok(ids)
     }
 
     pub fn answer_request(&mut self, topic: Topic, payload: &[u8]) -> Result<(), Error> {
@@ -112,12 +167,18 @@ impl Transaction<'_> {
                 self.admit_introduced_device(topic, request.requester, &log)
             });
         }
-        let mut key_ids = Vec::new();
+        let mut has_keys = false;
         for id in request.ids {
             match request.kind {
                 RequestKind::Keys if group.contains(id) => {
                     let answer = (request.requester, id, self.find_secret(id)?.is_some());
-                    key_ids.extend(self.memory.answer_log.record_answer(now, answer).then_some(id));
+                    let log = &mut self.memory.answer_log;
+                    if log.deferred_keys.len() < MAX_DEFERRED_KEY_COUNT
+                        && log.admits_answer(now, &answer)
+                    {
+                        log.deferred_keys.insert((topic, request.requester, id));
+                        has_keys = true;
+                    }
                 }
                 RequestKind::Keys => {}
                 RequestKind::LostEvents => {
@@ -138,7 +199,36 @@ impl Transaction<'_> {
                 }
             }
         }
-        self.share_keys(&group, request.requester, &key_ids)
+        if has_keys && !self.share_requested_keys(topic)? {
+            self.memory.groups_with_work.insert(topic);
+        }
+        Ok(())
+    }
+
+    /// Answers the requests for keys and returns true, unless the group is not synced. A saved removal
+    /// or revocation of the requester binds a key share as it does a message.
+    pub fn share_requested_keys(&mut self, topic: Topic) -> Result<bool, Error> {
+        if !self.memory.is_synced(topic) || self.gate.get_counts().pending > 0 {
+            return Ok(false);
+        }
+        let now = (self.memory.environment.clock)();
+        let deferred_keys = &mut self.memory.answer_log.deferred_keys;
+        let mut key_ids = BTreeMap::<Author, Vec<EventId>>::new();
+        for (_, requester, id) in Vec::from_iter(deferred_keys.extract_if(.., |it| it.0 == topic)) {
+            let answer = (requester, id, self.find_secret(id)?.is_some());
+            if self.memory.answer_log.record_answer(now, answer) {
+                key_ids.entry(requester).or_default().push(id);
+            }
+        }
+        for (requester, ids) in key_ids {
+            if let Some(group) = self.find_group(topic)?
+                && self.get_author().is_some_and(|own| group.is_live(own))
+                && group.is_live(requester)
+            {
+                self.share_keys(&group, requester, &ids)?;
+            }
+        }
+        Ok(true)
     }
 
     /// The holder may be unable to open the event that links this device, for want of a key that only
@@ -226,4 +316,10 @@ impl Transaction<'_> {
     fn is_subscribed(&self, topic: Topic) -> Result<bool, Error> {
         Ok(self.is_live_in(topic)? || self.is_pending_in(topic)? || self.has_invitation(topic)?)
     }
+}
+
+/// Returns the epoch of an event that starts with `head`, if it is a control event of `topic`.
+fn find_control_epoch(topic: Topic, id: EventId, head: &[u8]) -> Option<Epoch> {
+    let preamble = Preamble::parse(id, head).ok()?;
+    ((preamble.topic, preamble.class) == (topic, Class::Control)).then_some(preamble.epoch)
 }

@@ -97,6 +97,10 @@ impl Replica for Engine {
         self.memory.advance_clock()
     }
 
+    fn get_resume_time(&self) -> SyncTime {
+        self.memory.sync_clock.get_resume_time()
+    }
+
     fn set_sync_time(&mut self, topic: Topic, time: Option<SyncTime>) {
         match time {
             Some(time) => self.memory.sync_times.insert(topic, time),

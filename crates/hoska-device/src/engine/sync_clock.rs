@@ -5,6 +5,7 @@
 
 use std::time::{Duration, Instant, SystemTime};
 
+use super::suspension_monitor::SuspensionMonitor;
 use crate::replica::{MAX_SYNC_AGE, SyncTime};
 
 /// A device that has just compared a topic reads the clock more often, unless it is suspended.
@@ -16,16 +17,26 @@ pub struct SyncClock {
     wall_time: Option<SystemTime>,
     /// `None` in a simulation, whose only clock is the wall clock.
     instant: Option<Instant>,
+    /// Likewise.
+    monitor: Option<SuspensionMonitor>,
+    resume_time: SyncTime,
 }
 
 impl SyncClock {
     pub fn enable_monotonic_clock(&mut self) {
-        self.instant = Some(Instant::now());
+        (self.instant, self.monitor) = (Some(Instant::now()), Some(SuspensionMonitor::new()));
     }
 
-    /// Returns the latest reading.
-    pub fn get_time(&self) -> SyncTime {
-        self.time
+    /// Returns the first reading after the latest possible suspension.
+    pub fn get_resume_time(&self) -> SyncTime {
+        self.resume_time
+    }
+
+    /// Returns the earliest start of a round that allows sealing at the latest reading. The next
+    /// readings then tell a suspension from a writer that waits or is busy.
+    pub fn get_min_sync_time(&self) -> SyncTime {
+        self.monitor.iter().for_each(SuspensionMonitor::extend_monitoring);
+        self.time.saturating_sub(MAX_SYNC_AGE).max(self.resume_time)
     }
 
     /// Takes a reading, which exceeds all earlier ones. After a possible suspension it exceeds them by
@@ -42,6 +53,28 @@ impl SyncClock {
             interval = MAX_SYNC_AGE;
         }
         self.time += interval + Duration::from_nanos(1);
+        if self.monitor.as_ref().is_some_and(SuspensionMonitor::take_suspension) {
+            self.resume_time = self.time;
+        }
         self.time
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn round_before_an_unmonitored_second_allows_no_sealing() {
+        let mut clock = SyncClock::default();
+        clock.enable_monotonic_clock();
+        let start_time = clock.advance(SystemTime::now());
+        // Without the monitor's thread, a sleep looks as a suspension does with it.
+        std::thread::sleep(Duration::from_secs(1));
+        let resume_time = clock.advance(SystemTime::now());
+        assert!(
+            (start_time + Duration::from_secs(1)..=resume_time)
+                .contains(&clock.get_min_sync_time())
+        );
     }
 }

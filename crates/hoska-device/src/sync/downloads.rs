@@ -3,16 +3,16 @@
 //! A download belongs to the device and not to a connection. Any connection that offers the envelope
 //! continues it, so neither a reconnection nor a hedge repeats its bytes.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use bytes::Bytes;
 use hoska_wire::codec;
 use hoska_wire::envelope::MAX_ENVELOPE_LENGTH;
-use hoska_wire::fragment::{Fragment, MAX_FRAGMENT_LENGTH, MAX_INLINE_LENGTH, Manifest};
+use hoska_wire::fragment::{Fragment, MAX_FRAGMENT_LENGTH, MAX_INLINE_CHUNK_LENGTH, Manifest};
 use hoska_wire::frame::{DeviceFrame, FrontCoded, Refusal, RelayFrame};
 use hoska_wire::query::Answer;
 
-use super::link::Link;
 use super::links::Links;
 use super::path::Path;
 use super::work_table::{FragmentRange, Limits, RequestKey, Transmission, WorkTable};
@@ -21,17 +21,26 @@ use super::{ConnectionId, Time};
 /// Bounds the envelopes that one connection offers, and also the interrupted downloads.
 const MAX_TOTAL_LENGTH: usize = 4 << 20;
 
+/// How long the offers of a finished download, which hedges still bring, are withdrawn.
+const LATE_OFFER_TIME: Duration = Duration::from_secs(5);
+
 /// A frame and the connection that has sent it.
 type Offer = (ConnectionId, RelayFrame);
 
 pub(super) struct Downloads {
     downloads: Vec<Download>,
     work: WorkTable<(RequestKey, FragmentRange)>,
+    /// The latest finished download, and its time.
+    finished: Option<(Manifest, Time)>,
 }
 
 struct Download {
     manifest: Manifest,
     prefix: Vec<u8>,
+    /// The connections that have supplied `prefix`.
+    suppliers: BTreeSet<ConnectionId>,
+    /// Whether it has been corrupt. It then has one supplier at a time, so that a recurrence shows which.
+    has_failed: bool,
     /// Frames without the envelope. The connection of the last one is preferred.
     offers: Vec<Offer>,
     /// The connection that supplies it, and the next byte to request there.
@@ -41,7 +50,7 @@ struct Download {
 impl Downloads {
     pub fn new() -> Self {
         let limits = Limits { max_window: 512 << 10, ..Limits::DOWNLINK };
-        Self { downloads: Vec::new(), work: WorkTable::new(limits) }
+        Self { downloads: Vec::new(), work: WorkTable::new(limits), finished: None }
     }
 
     /// Consumes an offer or a fragment, and returns the frames that are then complete or withdrawn.
@@ -67,8 +76,8 @@ impl Downloads {
                     _ => Vec::new(),
                 }
             }
-            (RelayFrame::Fragment(fragment), Some(link)) => {
-                self.handle_fragment((connection, link), &fragment, now)
+            (RelayFrame::Fragment(fragment), Some(_)) => {
+                self.handle_fragment(links, connection, &fragment, now)
             }
             (frame, _) => vec![(connection, frame)],
         }
@@ -80,6 +89,7 @@ impl Downloads {
 
     /// Requests fragments as far as the windows allow, and forgets the oldest interrupted downloads.
     pub fn advance(&mut self, links: &mut Links, local_delay: Duration, now: Time) {
+        self.finished.take_if(|(_, time)| now >= *time + LATE_OFFER_TIME);
         self.work.latency.local_delay = local_delay;
         self.work.retain_connections(|connection| links.get(connection).is_some());
         let is_responsive = |id| links.get(id).is_some_and(|link| link.is_responsive(now));
@@ -107,14 +117,23 @@ impl Downloads {
             let offers = download.offers.iter().filter(|(connection, _)| *connection == offer.0);
             offers.count() * download.manifest.length as usize
         };
-        if self.downloads.iter().map(count_offered_bytes).sum::<usize>() > MAX_TOTAL_LENGTH
-            || !(MAX_INLINE_LENGTH..=MAX_ENVELOPE_LENGTH).contains(&(manifest.length as usize))
+        if self.finished.is_some_and(|(finished, _)| finished == manifest)
+            || self.downloads.iter().map(count_offered_bytes).sum::<usize>() > MAX_TOTAL_LENGTH
+            || !(MAX_INLINE_CHUNK_LENGTH..=MAX_ENVELOPE_LENGTH)
+                .contains(&(manifest.length as usize))
         {
             return Vec::from_iter(withdraw_offer(offer));
         }
         let index = self.find_download(manifest).unwrap_or_else(|| {
-            let (prefix, offers) = Default::default();
-            self.downloads.push(Download { manifest, prefix, offers, cursor: None });
+            let (prefix, suppliers, has_failed, offers, cursor) = Default::default();
+            self.downloads.push(Download {
+                manifest,
+                prefix,
+                suppliers,
+                has_failed,
+                offers,
+                cursor,
+            });
             self.downloads.len() - 1
         });
         // Only a request of the device moves a download that makes progress.
@@ -126,7 +145,8 @@ impl Downloads {
 
     fn handle_fragment(
         &mut self,
-        (connection, link): (ConnectionId, &mut Link),
+        links: &mut Links,
+        connection: ConnectionId,
         fragment: &Fragment,
         now: Time,
     ) -> Vec<Offer> {
@@ -139,20 +159,36 @@ impl Downloads {
         self.work.complete(key, fragment.bytes.len(), now);
         let Some(index) = self.find_download(manifest) else { return Vec::new() };
         let download = &mut self.downloads[index];
+        if download.has_failed && download.cursor.is_none_or(|(other, _)| other != connection) {
+            return Vec::new();
+        }
+        let previous_length = download.prefix.len();
         fragment.extend_prefix(&mut download.prefix);
+        download.suppliers.extend((download.prefix.len() > previous_length).then_some(connection));
         if download.prefix.len() == manifest.length as usize {
             if Manifest::compute(&download.prefix) == manifest {
                 let Download { prefix, offers, .. } = self.downloads.remove(index);
                 let encoding = Bytes::from(prefix);
+                self.finished = Some((manifest, now));
                 let complete_offer = |(id, frame)| (id, attach_envelope(frame, &encoding));
                 return offers.into_iter().map(complete_offer).collect();
             }
-            download.prefix.clear();
+            let has_one_supplier = download.suppliers.len() == 1;
+            download.has_failed = !has_one_supplier;
+            download.restart();
+            if has_one_supplier {
+                let downloads = self.downloads.iter_mut();
+                downloads
+                    .filter(|it| it.suppliers.contains(&connection))
+                    .for_each(Download::restart);
+                links.reject_relay(connection, "fragments do not match their manifest", now);
+            }
+            return Vec::new();
         }
         if download.prefix.len() < range.end as usize {
             return download.withdraw_offers(connection);
         }
-        link.last_fragment_progress = now;
+        links.get_mut(connection).into_iter().for_each(|link| link.last_fragment_progress = now);
         Vec::new()
     }
 
@@ -173,7 +209,10 @@ impl Download {
             let path = Path::to_relay(connection, links.get(connection)?.relay);
             work.is_usable(path, 0).then_some(path)
         };
-        let path = self.offers.iter().rev().find_map(|offer| find_usable_path(offer.0));
+        let mut connections = self.offers.iter().rev().map(|offer| offer.0);
+        let pinned = self.cursor.map(|(connection, _)| connection).filter(|_| self.has_failed);
+        let path =
+            pinned.and_then(find_usable_path).or_else(|| connections.find_map(find_usable_path));
         // Fragments that are on time arrive before the download moves, so that none is repeated.
         if let Some(previous) = self.cursor.and_then(|cursor| find_usable_path(cursor.0))
             && Some(previous) != path
@@ -187,6 +226,9 @@ impl Download {
             return;
         };
         let cursor = self.cursor.filter(|(connection, _)| *connection == path.connection);
+        if self.has_failed && self.suppliers.iter().any(|other| *other != path.connection) {
+            self.restart();
+        }
         let offset = cursor.map_or(0, |(_, offset)| offset).max(self.prefix.len() as u32);
         let (manifest, mut offset) = (self.manifest, offset);
         while offset < manifest.length && work.has_room(path, 0) {
@@ -201,6 +243,10 @@ impl Download {
             work.insert(request_id, item, sent, now);
         }
         self.cursor = Some((path.connection, offset));
+    }
+
+    fn restart(&mut self) {
+        (self.prefix, self.suppliers, self.cursor) = Default::default();
     }
 
     fn withdraw_offers(&mut self, connection: ConnectionId) -> Vec<Offer> {

@@ -18,13 +18,18 @@ use crate::replica::{MAX_SYNC_AGE, Replica, SyncTime};
 
 /// A topic that drafts wait for is compared again at this age, so that the times for which a group and
 /// the inbox are current overlap.
-pub(super) const REFRESH_AGE: Duration = MAX_SYNC_AGE.checked_div(2).unwrap();
+const REFRESH_AGE: Duration = MAX_SYNC_AGE.checked_div(2).unwrap();
 /// How long a relay that keeps its connection alive may leave a comparison unanswered, before the
 /// others stand in for it.
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// A relay that owes a frame and has sent no byte for this long counts as unreachable.
 const PROGRESS_TIMEOUT: Duration = Duration::from_secs(3);
+
+/// Returns the earliest start of a round that a topic with drafts need not repeat.
+pub(super) fn read_min_start_time(replica: &mut impl Replica) -> SyncTime {
+    replica.read_clock().saturating_sub(REFRESH_AGE).max(replica.get_resume_time())
+}
 
 #[derive(Default)]
 pub(super) struct Freshness {
@@ -55,6 +60,12 @@ struct Fallback {
     start_time: Time,
     /// Until when the device may still reach further relays.
     end_time: Time,
+}
+
+impl Fallback {
+    fn new(timeout: Duration, now: Time) -> Self {
+        Self { start_time: now + timeout / 2, end_time: now + timeout }
+    }
 }
 
 impl Freshness {
@@ -88,9 +99,13 @@ impl Freshness {
             self.fallbacks.remove(&topic);
             self.record_sync_time(replica, topic, time);
         } else {
-            let (start_time, end_time) = (now + fallback_timeout / 2, now + fallback_timeout);
-            self.fallbacks.entry(topic).or_insert(Fallback { start_time, end_time });
+            self.fallbacks.entry(topic).or_insert(Fallback::new(fallback_timeout, now));
         }
+    }
+
+    /// Gives the device another `timeout` to reach further relays.
+    pub fn restart_fallbacks(&mut self, timeout: Duration, now: Time) {
+        self.fallbacks.values_mut().for_each(|fallback| *fallback = Fallback::new(timeout, now));
     }
 
     /// Starts the rounds that `awaited_topics` need, and applies the fallbacks that are complete.
@@ -102,7 +117,7 @@ impl Freshness {
         awaited_topics: &BTreeSet<Topic>,
         now: Time,
     ) {
-        let min_time = replica.read_clock().saturating_sub(REFRESH_AGE).max(self.gap_time);
+        let min_time = read_min_start_time(replica).max(self.gap_time);
         self.refreshes.retain(|topic, _| awaited_topics.contains(topic));
         self.timed_out_paths.retain(|(_, path)| links.get(path.connection).is_some());
         let mut exhaustive_topics = BTreeSet::new();

@@ -28,6 +28,10 @@ const SLOW_ROUND_TRIP: Duration = Duration::from_millis(150);
 /// A write, and so a TLS record, ends with the frame that reaches this length. A relay reads a record
 /// only as a whole, so a window in one record would be answered at once, and the link would idle.
 const RECORD_LENGTH: usize = 1000;
+/// A stream lags if live events precede the response to a ping for this long, and two round trips.
+const MAX_LAG: Duration = Duration::from_millis(1500);
+/// Fewer bytes of them show a stall and no queue.
+const MIN_LAG_LENGTH: usize = 4 << 10;
 /// A drained input buffer above this capacity is freed, so that an idle device stays small.
 const MAX_IDLE_CAPACITY: usize = 16 << 10;
 
@@ -91,6 +95,10 @@ pub(super) struct Link {
     request_time: Option<Time>,
     /// When a heartbeat that was asked for is due, if nothing has arrived since.
     response_time: Option<Time>,
+    /// When a live event last arrived.
+    last_delivery_time: Option<Time>,
+    /// When [`Self::measure_lag`] sent its unanswered ping, and the bytes of live events since then.
+    lag_probe: Option<(Time, usize)>,
     /// The most by which a silence has recently exceeded the heartbeat interval, and when.
     peak_lateness: (Duration, Time),
     input: BytesMut,
@@ -125,6 +133,8 @@ impl Link {
             has_unsent_request: false,
             request_time: None,
             response_time: None,
+            last_delivery_time: None,
+            lag_probe: None,
             peak_lateness: (Duration::ZERO, now),
             input: BytesMut::new(),
             next_request_id: 0,
@@ -211,6 +221,19 @@ impl Link {
         }
     }
 
+    /// Returns whether answers queue behind live events, if `is_needed`. A relay responds to a ping
+    /// before anything that it has not written yet, so neither its load nor a slow holder looks alike.
+    pub fn measure_lag(&mut self, is_needed: bool, now: Time) -> bool {
+        let is_delivering = self.last_delivery_time.is_some_and(|time| now < time + MAX_LAG);
+        if is_needed && is_delivering && self.has_heartbeats() && self.lag_probe.is_none() {
+            self.request_heartbeats(self.intervals, now);
+            self.lag_probe = Some((now, 0));
+        }
+        let timeout = MAX_LAG + 2 * self.get_bounded_round_trip();
+        let is_lagging = |(time, length)| now >= time + timeout && length >= MIN_LAG_LENGTH;
+        is_needed && self.lag_probe.is_some_and(is_lagging)
+    }
+
     fn has_heartbeats(&self) -> bool {
         !self.intervals[0].is_zero()
     }
@@ -247,7 +270,18 @@ impl Link {
         let mut is_large = false;
         while let Some(payload) = codec::split_frame(&mut self.input)? {
             is_large |= payload.len() > MAX_IDLE_CAPACITY;
-            frames.push(codec::decode(&payload)?);
+            let frame = codec::decode(&payload)?;
+            match frame {
+                RelayFrame::Deliver { .. } => {
+                    self.last_delivery_time = Some(now);
+                    self.lag_probe.iter_mut().for_each(|(_, length)| *length += payload.len());
+                }
+                RelayFrame::Heartbeat | RelayFrame::Idle => {
+                    (self.last_delivery_time, self.lag_probe) = (None, None);
+                }
+                _ => {}
+            }
+            frames.push(frame);
         }
         if let Some(frame) = frames.last() {
             self.is_relay_idle = matches!(frame, RelayFrame::Idle);

@@ -1,6 +1,6 @@
 //! The subscriptions of one connection.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use hoska_wire::fragment::MAX_INLINE_LENGTH;
 use hoska_wire::frame::{FrontCoded, Handle, MAX_SHARED_LENGTH, SubscriptionMode};
@@ -11,6 +11,8 @@ const MAX_VERSION_COUNT: usize = 8;
 
 pub(super) struct Session {
     pub mode: SubscriptionMode,
+    /// The topics that are subscribed with their first comparison, whose window then limits both.
+    pub deferred_topics: BTreeSet<Topic>,
     /// The start of the last envelope of each handle. It outlasts a change of mode, so what a former
     /// edge has queued is still used.
     previous_deliveries: BTreeMap<Handle, Vec<u8>>,
@@ -20,7 +22,12 @@ pub(super) struct Session {
 
 impl Session {
     pub fn new(mode: SubscriptionMode) -> Self {
-        Self { mode, previous_deliveries: BTreeMap::new(), versions: BTreeMap::new() }
+        Self {
+            mode,
+            deferred_topics: BTreeSet::new(),
+            previous_deliveries: BTreeMap::new(),
+            versions: BTreeMap::new(),
+        }
     }
 
     /// Returns whether `version` is new.

@@ -56,6 +56,10 @@ impl Subscriptions {
         self.interests.values().map(|interest| (None, Some(interest.clone()))).collect()
     }
 
+    pub fn list_topics(&self) -> Vec<Topic> {
+        self.interests.keys().copied().collect()
+    }
+
     pub fn iter_subscribed(&self) -> impl Iterator<Item = Topic> {
         let interests = self.interests.values();
         interests
@@ -121,8 +125,8 @@ impl Subscriptions {
     }
 }
 
-/// Abbreviates the comparisons of subscribed topics.
-impl QuerySink for (&mut Links, &Subscriptions, &BTreeMap<ConnectionId, Session>) {
+/// Abbreviates the comparisons of subscribed topics, and sends their deferred subscriptions.
+impl QuerySink for (&mut Links, &Subscriptions, &mut BTreeMap<ConnectionId, Session>) {
     fn send_query(
         &mut self,
         path: Path,
@@ -138,6 +142,12 @@ impl QuerySink for (&mut Links, &Subscriptions, &BTreeMap<ConnectionId, Session>
         else {
             return links.send_query(path, topic, wrap_hint, query);
         };
+        if let Some(session) = sessions.get_mut(&path.connection)
+            && session.deferred_topics.remove(&topic)
+        {
+            let subscriptions = vec![Subscription { handle, topic, wrap_hint }];
+            link.send(&DeviceFrame::Subscribe { mode: session.mode, subscriptions });
+        }
         let holder = to_relay_prefix(&path.holder);
         let ranges =
             ranges.iter().map(|&(range, own)| (range, (own.count > 0).then_some(own))).collect();

@@ -152,7 +152,8 @@ pub(super) struct WorkTable<T> {
     released_items: Vec<T>,
     /// When a hedge has last lost, which delays the next one by a timeout.
     lost_hedge_time: Option<Time>,
-    /// When a request was last completed that had found half of the window in use.
+    /// When a request was last completed that had found half of the window in use, or was the first
+    /// since the windows were reset.
     last_busy_time: Option<Time>,
     /// When the link has carried all that is in flight, by the estimate at the latest request or delivery.
     drain_time: Time,
@@ -408,7 +409,8 @@ impl<T: Clone> WorkTable<T> {
         let expected_length = std::mem::take(&mut request.length);
         request.expiry_time = Some(expiry_time);
         let latency = now.saturating_sub(request.sent_at).max(Duration::from_micros(1));
-        if 2 * request.queued_length >= request.snapshots[0].size {
+        // Short requests enlarge the windows too, so their estimates must also expire.
+        if 2 * request.queued_length >= request.snapshots[0].size || self.last_busy_time.is_none() {
             self.last_busy_time = Some(now);
         }
         let Some(path_window) = self.path_windows.get_mut(&request.path) else { return };

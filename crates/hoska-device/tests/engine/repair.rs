@@ -43,6 +43,7 @@ fn member_answers_a_key_request_once_and_a_removed_one_gets_nothing() {
     bob.deliver(envelopes.clone());
     // Without the removal, Carol still believes that she is a member, and asks.
     carol.deliver(envelopes.into_iter().filter(|envelope| !is_control(envelope)).collect());
+    alice.mark_synced(group);
     let queued_count = list_queued(&mut alice, Class::Control).len();
     for peer in [&mut bob, &mut carol] {
         assert_eq!(peer.list_missing(10).unwrap()[0].reason, MissingReason::Key);
@@ -54,6 +55,67 @@ fn member_answers_a_key_request_once_and_a_removed_one_gets_nothing() {
     assert_eq!(Vec::from_iter(answers.iter().map(Envelope::topic)), [bob.get_inbox()]);
     bob.deliver(answers);
     assert_eq!(bob.get_texts(group), ["after the removal"]);
+}
+
+#[test]
+fn key_request_is_answered_only_after_a_sync_that_may_remove_the_requester() {
+    for is_removed in [false, true] {
+        let [mut alice, mut bob, mut carol] = ["alice", "bob", "carol"].map(Peer::create_user);
+        let group = alice.create_group_with(&mut [&mut bob, &mut carol]);
+        alice.add_members(group, &[Peer::create_user("dave").get_contact()], Role::Member).unwrap();
+        alice.mark_synced(group);
+        alice.send_text(group, "text");
+        bob.pull(&mut alice);
+        carol.deliver(strip_wraps(alice.export()));
+        carol.mark_synced(group);
+        let inbox = carol.get_inbox();
+        let count_shares = |bob: &mut Peer| {
+            list_queued(bob, Class::Control).iter().filter(|it| it.topic() == inbox).count()
+        };
+        forward_requests(&mut carol, &mut bob);
+        assert_eq!(count_shares(&mut bob), 0);
+
+        if is_removed {
+            alice.remove(group, &mut carol);
+            bob.pull(&mut alice);
+        }
+        bob.mark_synced(group);
+        bob.finish_work();
+        assert_eq!(count_shares(&mut bob), usize::from(!is_removed));
+    }
+}
+
+#[test]
+fn expired_control_events_return_together() {
+    let [mut alice, mut bob, mut courier] = ["alice", "bob", "courier"].map(Peer::create_user);
+    let group = alice.create_group_with(&mut []);
+    for _ in 0..20 {
+        alice.add_members(group, &[bob.get_contact()], Role::Member).unwrap();
+        alice.finish_sync(group);
+        alice.remove(group, &mut bob);
+    }
+    courier.deliver(alice.export());
+    for _ in 0..100 {
+        courier.poll_requests(Limits::default().orphan_lifetime).unwrap();
+    }
+    assert_eq!(courier.get_status().unwrap().held, 0);
+
+    alice.add_members(group, &[courier.get_contact()], Role::Member).unwrap();
+    alice.finish_sync(group);
+    alice.send_text(group, "welcome");
+    let envelopes = alice.export();
+    let mut unknown = envelopes.clone();
+    unknown.retain(|it| !courier.filter_unknown(vec![it.id().to_short()]).unwrap().is_empty());
+    courier.deliver(unknown);
+    for _ in 0..3 {
+        for request in courier.poll_requests(Duration::from_millis(100)).unwrap() {
+            if let Request::Fetch { ids, .. } = request {
+                let page = envelopes.iter().filter(|envelope| ids.contains(&envelope.id()));
+                courier.deliver(page.cloned().collect());
+            }
+        }
+    }
+    assert_eq!(courier.get_texts(group), ["welcome"]);
 }
 
 #[test]

@@ -68,7 +68,11 @@ impl History {
     }
 
     pub fn add_long_message(&mut self, ciphertext_length: usize) -> Envelope {
-        let header = self.add_message(Class::Message, None).header().clone();
+        self.add_long_event(Class::Message, ciphertext_length)
+    }
+
+    pub fn add_long_event(&mut self, class: Class, ciphertext_length: usize) -> Envelope {
+        let header = self.add_message(class, None).header().clone();
         let envelope = Envelope::assemble(&header, &vec![0; ciphertext_length]).unwrap();
         *self.events.last_mut().unwrap() = envelope.clone();
         envelope

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use hoska_device::replica::Replica;
 use hoska_wire::Class;
 use hoska_wire::frame::RelayFrame;
 
@@ -128,4 +129,26 @@ fn front_coding_continues_across_a_long_event() {
     }
     world.get_replica(fast).queue_uploads(&history.add_messages(2));
     assert!(world.wait_for_history(slow, &history, PROMISE) < Duration::from_millis(500));
+}
+
+#[test]
+fn download_of_chunks_leaves_a_slow_link_to_live_messages() {
+    let (mut world, mut history) = (World::new(3), History::new(1, 10));
+    let mut file_history = History::new(2, 0);
+    let chunks =
+        Vec::from_iter((0..16).map(|_| file_history.add_long_event(Class::Bulk, 16 << 10).id()));
+    let sender = world.add_sender(&history);
+    world.add_sender(&file_history);
+    let member = world.add_member(LinkProfile::new(100, 50, 50), &history);
+    world.get_replica(member).request_events(file_history.topic, &chunks).unwrap();
+    for _ in 0..10 {
+        world.run_for(Duration::from_secs(1));
+        world.get_replica(sender).queue_uploads(&history.add_messages(1));
+        let latency = world.wait_for_history(member, &history, PROMISE);
+        assert!(latency < PROMISE / 3, "{latency:?}");
+    }
+    let has_chunks = |world: &World| {
+        chunks.iter().all(|id| world.devices[member].replica.events.contains_key(id))
+    };
+    world.run_until(3 * PROMISE, has_chunks);
 }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use hoska_device::replica::TopicMode;
+use hoska_device::replica::{Replica, TopicMode};
 use hoska_wire::{Class, Envelope};
 
 use crate::history::History;
@@ -52,4 +52,21 @@ fn orphans_follow_a_dependency_that_another_courier_uploads() {
     carry_events(&mut world, other_courier, &[key]);
     world.wait_for_history(member, &history, PROMISE);
     world.run_until(3 * PROMISE, |world| world.devices[courier].replica.imported_topics.is_empty());
+}
+
+#[test]
+fn thread_above_a_missing_parent_arrives_at_the_rate_of_the_link() {
+    let (mut world, mut history) = (World::new(3), History::new(1, 0));
+    let keys = history.events.clone();
+    let parent =
+        (0..200).fold(None, |parent, _| Some(history.add_message(Class::Message, parent).id()));
+    world.add_sender(&history);
+    // Without a subscription, no round supplies the thread.
+    let device = world.add_device(LinkProfile::SLOW, &[]);
+    world.get_replica(device).store_events(&keys);
+    world.run_for(PROMISE);
+    world.get_replica(device).request_events(history.topic, &[parent.unwrap()]).unwrap();
+    let elapsed = world.wait_for_history(device, &history, PROMISE);
+    println!("{elapsed:?}");
+    assert_eq!(world.devices[device].replica.duplicate_count, 0);
 }

@@ -259,6 +259,22 @@ fn missing_dependencies_are_supplied_to_any_depth() {
 }
 
 #[test]
+fn refusal_that_takes_longer_than_a_hedge_is_acted_on() {
+    let (mut world, mut history) = (World::new(3), History::new(1, 1));
+    let sender = world.add_sender(&history);
+    world.relay_delay = Duration::from_millis(200);
+    for _ in 0..20 {
+        world.get_replica(sender).queue_uploads(&history.add_messages(1));
+        world.wait_until_saved(sender, PROMISE);
+    }
+    let parent = history.add_message(Class::Message, None);
+    let reply = history.add_message(Class::Message, Some(parent.id()));
+    world.get_replica(sender).store_events(&[parent]);
+    world.get_replica(sender).queue_uploads(&[reply]);
+    world.wait_until_saved(sender, PROMISE / 3);
+}
+
+#[test]
 fn members_upload_what_every_relay_lost_except_orphans() {
     let (mut world, mut history) = (World::new(3), History::new(1, 1_100));
     let mut parent = None;

@@ -30,6 +30,7 @@ pub struct MemoryReplica {
     pub receipt_counts: BTreeMap<UploadPosition, usize>,
     pub synced_topics: BTreeSet<Topic>,
     pub sync_times: BTreeMap<Topic, SyncTime>,
+    pub resume_time: SyncTime,
     pub are_relays_unreachable: bool,
     pub confirmed_topics: BTreeSet<Topic>,
     pub groups_with_drafts: BTreeSet<Topic>,
@@ -61,6 +62,7 @@ impl MemoryReplica {
             receipt_counts: BTreeMap::new(),
             synced_topics: BTreeSet::new(),
             sync_times: BTreeMap::new(),
+            resume_time: SyncTime::ZERO,
             are_relays_unreachable: false,
             clock_time: SyncTime::ZERO,
             confirmed_topics: BTreeSet::new(),
@@ -215,6 +217,10 @@ impl Replica for MemoryReplica {
     fn read_clock(&mut self) -> SyncTime {
         self.clock_time = self.now.max(self.clock_time + Duration::from_nanos(1));
         self.clock_time
+    }
+
+    fn get_resume_time(&self) -> SyncTime {
+        self.resume_time
     }
 
     fn set_sync_time(&mut self, topic: Topic, time: Option<SyncTime>) {

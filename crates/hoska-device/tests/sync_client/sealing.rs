@@ -16,7 +16,9 @@ fn can_seal(world: &World, device: usize, topic: Topic) -> bool {
     let replica = &world.devices[device].replica;
     [topic, replica.get_inbox()].iter().all(|topic| {
         replica.synced_topics.contains(topic)
-            && replica.sync_times.get(topic).is_some_and(|time| world.now <= *time + MAX_SYNC_AGE)
+            && replica.sync_times.get(topic).is_some_and(|time| {
+                (replica.resume_time..).contains(time) && world.now <= *time + MAX_SYNC_AGE
+            })
     })
 }
 
@@ -94,6 +96,44 @@ fn connection_that_resumes_is_compared_before_a_draft_is_sealed() {
 }
 
 #[test]
+fn recent_round_is_repeated_after_a_short_suspension() {
+    let (mut world, mut history, [admin, author]) = start_world(LinkProfile::REFERENCE, 0);
+    world.relays.iter_mut().for_each(omit_live_events);
+    seal_draft(&mut world, author, history.topic, PROMISE);
+    save_removal(&mut world, admin, &mut history);
+    world.get_replica(author).resume_time = world.now;
+    seal_draft(&mut world, author, history.topic, Duration::from_secs(1));
+    assert!(world.devices[author].replica.has_events(&history.events));
+}
+
+#[test]
+fn failover_with_2500_groups_on_2g_delivers_in_both_directions() {
+    let (mut world, mut history, [sender, author]) = start_world(LinkProfile::SLOW, 2500);
+    world.run_for(6 * PROMISE);
+    let edge = world.find_edge(author);
+    world.relays[edge].is_silent = true;
+    world.run_for(Duration::from_secs(1));
+    let start_time = world.now;
+    world.get_replica(sender).queue_uploads(&history.add_messages(1));
+    seal_draft(&mut world, author, history.topic, PROMISE);
+    world.get_replica(author).queue_uploads(&history.add_messages(1));
+    for device in [author, sender] {
+        world.wait_for_history(device, &history, PROMISE);
+    }
+    println!("{:?}", world.now - start_time);
+    assert!(world.now < start_time + PROMISE);
+
+    // The new standby has subscribed to every topic once it has compared them all.
+    world.run_for(9 * PROMISE);
+    let edge = world.find_edge(author);
+    omit_live_events(&mut world.relays[edge]);
+    for other in (100..2600).step_by(500).map(|seed| History::new(seed, 1)) {
+        world.get_replica(sender).queue_uploads(&other.events);
+        world.wait_for_history(author, &other, PROMISE);
+    }
+}
+
+#[test]
 fn removal_that_no_live_stream_has_named_binds_after_ten_seconds() {
     for is_low_power in [false, true] {
         let (mut world, mut history, [admin, author]) = start_world(LinkProfile::REFERENCE, 0);
@@ -138,7 +178,7 @@ fn silent_edge_delays_a_draft_by_seconds_with_many_groups_on_2g() {
     world.relays[edge].is_silent = true;
     let elapsed = seal_draft(&mut world, author, history.topic, 3 * PROMISE);
     println!("{elapsed:?}");
-    assert!(elapsed < Duration::from_secs(8), "{elapsed:?}");
+    assert!(elapsed < Duration::from_secs(5), "{elapsed:?}");
 }
 
 #[test]

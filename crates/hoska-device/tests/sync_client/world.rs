@@ -121,6 +121,8 @@ pub struct World {
     pub traffic: Traffic,
     /// How long busy edges hold back each query that is not a comparison.
     pub page_delay: Duration,
+    /// The one-way delay between relays.
+    pub relay_delay: Duration,
     /// Refuses every comparison that another relay forwards, for five seconds.
     pub overloaded_holder: Option<usize>,
     /// What new devices start with.
@@ -158,6 +160,7 @@ impl World {
             relays: Vec::new(),
             traffic: BTreeMap::new(),
             page_delay: Duration::ZERO,
+            relay_delay: RELAY_DELAY,
             overloaded_holder: None,
             network,
             operator_key,
@@ -308,7 +311,7 @@ impl World {
             if let Endpoint::Relay(peer, connection) = endpoint {
                 self.relays[peer].pipes.remove(&connection);
             }
-            self.schedule(self.now + RELAY_DELAY, Event::Closed(endpoint));
+            self.schedule(self.now + self.relay_delay, Event::Closed(endpoint));
         }
     }
 
@@ -555,9 +558,9 @@ impl World {
             }
             Endpoint::Relay(peer, _) => {
                 if self.can_reach([index, peer]) {
-                    self.schedule(self.now + RELAY_DELAY, Event::Bytes(endpoint, bytes));
+                    self.schedule(self.now + self.relay_delay, Event::Bytes(endpoint, bytes));
                 }
-                self.now + RELAY_DELAY
+                self.now + self.relay_delay
             }
         };
         if state == OutputState::Closed {

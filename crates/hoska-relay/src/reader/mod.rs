@@ -86,9 +86,12 @@ impl<'a> Reader<'a> {
             Query::ListTombstones(range) => {
                 Answer::ListTombstones(self.store.list_tombstones(&self.topic, range)?)
             }
-            Query::Fetch { ref ids, max_bytes } => {
+            Query::Fetch { ref ids, ancestor_count, max_bytes } => {
                 let mut page = Page::new(Some(wrap_hint), max_bytes);
                 let searched_count = self.fetch_events(&mut page, ids)?;
+                if let Some(id) = ids.last().filter(|_| searched_count as usize == ids.len()) {
+                    self.fetch_ancestors(&mut page, *id, ancestor_count)?;
+                }
                 Answer::Fetch { envelopes: page.into_batch(), searched_count }
             }
         })

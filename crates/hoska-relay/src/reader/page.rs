@@ -110,6 +110,30 @@ impl Reader<'_> {
         Ok(ids.len() as u32)
     }
 
+    /// Adds up to `max_count` ancestors of `id` to `page`, parent first.
+    pub(super) fn fetch_ancestors(
+        &mut self,
+        page: &mut Page,
+        id: ShortId,
+        max_count: u16,
+    ) -> Result<()> {
+        if max_count == 0 {
+            return Ok(());
+        }
+        let find_row = |id| self.store.find_events(&self.topic, id).map(|mut rows| rows.pop());
+        let (mut accept, mut rows) = (page.limit_rows(), Vec::new());
+        let mut parent = find_row(id)?.and_then(|row| row.parent);
+        while rows.len() < max_count.into()
+            && let Some(row) = parent.map_or(Ok(None), find_row)?
+            && accept(rows.len(), &row)
+        {
+            parent = row.parent;
+            rows.push(row);
+        }
+        self.fill_page(page, &rows);
+        Ok(())
+    }
+
     /// Adds the envelopes of `rows` to `page`, and returns how many rows it consumed.
     fn fill_page(&mut self, page: &mut Page, rows: &[EventRow]) -> usize {
         for (index, (row, bytes)) in rows.iter().zip(self.store.read_envelopes(rows)).enumerate() {

@@ -11,7 +11,7 @@ use hoska_wire::{RelayId, SignedDirectory};
 use super::Router;
 use super::completeness::GAP_TIMEOUT;
 use super::link_output::LinkOutput;
-use crate::endpoint::{ConnectionKey, OUTPUT_CHUNK_LENGTH, OutputState, Time, Traffic};
+use crate::endpoint::{ConnectionKey, OutputState, Time, Traffic};
 use crate::message::{HolderInput, Message, Peer};
 use crate::protocol::{HolderState, MAX_PEER_FRAME_LENGTH, PeerFrame};
 use crate::refusal::OVERLOADED;
@@ -98,12 +98,18 @@ impl Link {
     }
 
     /// Appends a chunk of the output that does not wait for the uplink to `buffer`.
-    pub fn take_output(&mut self, buffer: &mut Vec<u8>, is_paced: bool, now: Time) -> OutputState {
+    pub fn take_output(
+        &mut self,
+        buffer: &mut Vec<u8>,
+        max_length: usize,
+        is_paced: bool,
+        now: Time,
+    ) -> OutputState {
         let start = buffer.len();
         if is_paced {
             self.output.take_expedited_responses(buffer);
         } else {
-            self.output.take_frames(Traffic::Live, buffer, OUTPUT_CHUNK_LENGTH);
+            self.output.take_frames(Traffic::Live, buffer, max_length);
         }
         if buffer.len() > start {
             self.last_sent = now;

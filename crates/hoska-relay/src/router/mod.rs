@@ -345,10 +345,13 @@ impl Endpoint for Router {
         &mut self,
         connection: ConnectionKey,
         buffer: &mut Vec<u8>,
+        max_length: usize,
         now: Time,
     ) -> OutputState {
         match self.links.get_mut(connection) {
-            Some(link) if !link.is_closing() => link.take_output(buffer, self.is_live_paced, now),
+            Some(link) if !link.is_closing() => {
+                link.take_output(buffer, max_length, self.is_live_paced, now)
+            }
             _ => {
                 self.links.remove(connection);
                 OutputState::Closed

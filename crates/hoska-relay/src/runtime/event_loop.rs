@@ -10,6 +10,7 @@ use mio::{Events, Interest, Poll, Token, Waker};
 use super::dispatch::Dispatcher;
 use super::mailbox::PollMailbox;
 use super::pacer::Pacer;
+use super::send_limit::{MAX_UNSENT_LENGTH, SendLimit};
 use super::stream::TlsStream;
 use crate::endpoint::{ConnectionKey, Endpoint, OutputState, Time};
 
@@ -65,6 +66,7 @@ pub(super) struct Socket {
     /// The stream holds encrypted output that the socket has not accepted. The endpoint is asked
     /// for more once it has.
     pub is_blocked: bool,
+    pub send_limit: SendLimit,
 }
 
 impl<E: Endpoint> EventLoop<E> {
@@ -158,6 +160,7 @@ impl<E: Endpoint> EventLoop<E> {
             is_queued_for_read: true,
             is_read_closed: false,
             is_blocked: false,
+            send_limit: SendLimit::default(),
         });
         self.readable.push_back(key);
     }
@@ -180,6 +183,7 @@ impl<E: Endpoint> EventLoop<E> {
                 Err(error) => return self.close_failed_socket(key, &error, now),
             }
             if !socket.is_blocked {
+                socket.send_limit.record_drain(now);
                 self.writable.push_back(key);
             }
         }
@@ -213,7 +217,8 @@ impl<E: Endpoint> EventLoop<E> {
             return;
         }
         self.write_buffer.clear();
-        let state = self.endpoint.take_output(key, &mut self.write_buffer, now);
+        let max_length = socket.send_limit.get_chunk_length();
+        let state = self.endpoint.take_output(key, &mut self.write_buffer, max_length, now);
         self.record_unpaced_write(key, now);
         self.send_buffer(key, state, now);
     }
@@ -221,8 +226,14 @@ impl<E: Endpoint> EventLoop<E> {
     /// Sends `write_buffer`, and queues the socket for the output that remains.
     pub fn send_buffer(&mut self, key: ConnectionKey, state: OutputState, now: Time) {
         let Some(socket) = find_socket(&mut self.sockets, key) else { return };
-        match (socket.stream.write(&self.write_buffer).and_then(|()| socket.stream.flush()), state)
-        {
+        let Socket { stream, send_limit, .. } = socket;
+        let max_length =
+            if E::HAS_SLOW_PEERS { send_limit.get_unsent_length() } else { MAX_UNSENT_LENGTH };
+        let result = (stream.limit_unsent_bytes(max_length))
+            .and_then(|()| stream.write(&self.write_buffer))
+            .and_then(|()| stream.flush());
+        send_limit.record_write(E::HAS_SLOW_PEERS && matches!(result, Ok(false)), now);
+        match (result, state) {
             (Err(error), _) => self.close_failed_socket(key, &error, now),
             (_, OutputState::Closed) => {
                 if let Some(socket) = self.sockets[key.index as usize].take() {

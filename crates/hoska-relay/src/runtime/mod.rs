@@ -10,6 +10,7 @@ mod mailbox;
 mod operator;
 mod pacer;
 mod read_queue;
+mod send_limit;
 mod stream;
 mod tcp_state;
 mod threads;

@@ -187,6 +187,7 @@ impl<E: Endpoint> EventLoop<E> {
             return;
         }
         self.write_buffer.clear();
+        let max_length = max_length.min(socket.send_limit.get_chunk_length());
         self.endpoint.take_paced_output(key, traffic, &mut self.write_buffer, max_length, now);
         self.pacers[traffic as usize].count_write(self.write_buffer.len());
         state.inspect(|state| self.record_write(traffic, key, *state));

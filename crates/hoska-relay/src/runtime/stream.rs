@@ -5,9 +5,6 @@ use std::io::{self, BufRead, ErrorKind, IoSlice, Write};
 use hoska_wire::signature::PublicKey;
 use mio::net::TcpStream;
 
-/// Unsent bytes in the kernel cannot be passed by live frames, so few are let in.
-#[cfg(target_os = "linux")]
-const MAX_UNSENT_BYTES: u32 = 128 << 10;
 /// Ends a connection whose peer acknowledges nothing, and so frees the output that waits for it.
 #[cfg(target_os = "linux")]
 const STALL_TIMEOUT: std::time::Duration = std::time::Duration::from_secs(60);
@@ -16,6 +13,7 @@ pub(super) struct TlsStream {
     pub socket: TcpStream,
     pub peer_key: PublicKey,
     session: Box<rustls::Connection>,
+    max_unsent_length: usize,
 }
 
 impl TlsStream {
@@ -31,10 +29,18 @@ impl TlsStream {
         session.set_buffer_limit(None);
         socket.set_nodelay(true)?;
         #[cfg(target_os = "linux")]
-        socket2::SockRef::from(&socket).set_tcp_notsent_lowat(MAX_UNSENT_BYTES)?;
-        #[cfg(target_os = "linux")]
         socket2::SockRef::from(&socket).set_tcp_user_timeout(Some(STALL_TIMEOUT))?;
-        Ok(Self { socket: TcpStream::from_std(socket.into_std()?), peer_key, session })
+        let socket = TcpStream::from_std(socket.into_std()?);
+        Ok(Self { socket, peer_key, session, max_unsent_length: usize::MAX })
+    }
+
+    /// Makes the socket full while the kernel has `max_length` bytes that it has not sent.
+    pub fn limit_unsent_bytes(&mut self, max_length: usize) -> io::Result<()> {
+        if std::mem::replace(&mut self.max_unsent_length, max_length) != max_length {
+            #[cfg(target_os = "linux")]
+            socket2::SockRef::from(&self.socket).set_tcp_notsent_lowat(max_length as u32)?;
+        }
+        Ok(())
     }
 
     /// Passes the plaintext of one read of the socket to `consume`. Returns false once the socket

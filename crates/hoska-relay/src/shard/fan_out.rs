@@ -156,6 +156,18 @@ impl Shard {
         result
     }
 
+    pub(super) fn list_subscriptions(&self, connection: ConnectionKey) -> Vec<Subscription> {
+        let Some(session) = self.sessions.get(connection) else { return Vec::new() };
+        let find_subscription = |(&handle, &topic)| {
+            let TopicState { recipients, auditors, .. } = self.topics.get(&topic)?;
+            let is_match =
+                |entry: &&Subscriber| (entry.connection, entry.handle) == (connection, handle);
+            let wrap_hint = recipients.iter().chain(auditors).find(is_match)?.wrap_hint;
+            Some(Subscription { handle, topic, wrap_hint })
+        };
+        session.requests.subscriptions.iter().filter_map(find_subscription).collect()
+    }
+
     pub(super) fn remove_subscriptions(&mut self, connection: ConnectionKey, handles: Vec<Handle>) {
         let Some(session) = self.sessions.get_mut(connection) else { return };
         let mut topics = Vec::new();

@@ -2,14 +2,15 @@
 //! state for them.
 
 use bytes::Bytes;
-use hoska_wire::envelope::MAX_ENVELOPE_LENGTH;
-use hoska_wire::fragment::{Fragment, Manifest};
+use hoska_wire::envelope::{MAX_ENVELOPE_LENGTH, Preamble};
+use hoska_wire::fragment::{Fragment, MAX_INLINE_CHUNK_LENGTH, MAX_INLINE_LENGTH, Manifest};
 use hoska_wire::frame::{EnvelopeBatch, Refusal, RelayFrame, RequestId};
 use hoska_wire::query::Answer;
-use hoska_wire::{RelayId, codec};
+use hoska_wire::{Class, EventId, RelayId, codec};
 
 use super::Shard;
 use super::queries::QUERY_WINDOW;
+use crate::cost::COST_PER_READ;
 use crate::endpoint::{ConnectionKey, Time};
 use crate::message::{Client, RouterInput};
 use crate::refusal::UNAVAILABLE;
@@ -91,13 +92,20 @@ impl Shard {
         self.scheduler.write_now(connection, &mut session.write_state, now);
     }
 
-    /// Replaces a page that consists of one envelope above `max_length` with an offer of it.
-    pub(super) fn offer_long_page(&self, frame: &mut RelayFrame, max_length: usize) {
+    /// Replaces a page that consists of one long envelope with an offer of it. `query_cost` is the
+    /// query's `max_bytes` and a margin, which a chunk does not get.
+    pub(super) fn offer_long_page(&self, frame: &mut RelayFrame, query_cost: usize) {
+        let is_long = |bytes: &[u8]| match Preamble::parse(EventId([0; 32]), bytes) {
+            Ok(Preamble { class: Class::Bulk, .. }) => {
+                bytes.len() > query_cost.saturating_sub(COST_PER_READ).max(MAX_INLINE_CHUNK_LENGTH)
+            }
+            _ => bytes.len() > query_cost.max(MAX_INLINE_LENGTH),
+        };
         if let RelayFrame::Answer {
             answer: Answer::Read { envelopes, .. } | Answer::Fetch { envelopes, .. },
             ..
         } = frame
-            && let Some(encoding) = envelopes.as_single().filter(|bytes| bytes.len() > max_length)
+            && let Some(encoding) = envelopes.as_single().filter(|bytes| is_long(bytes))
         {
             let manifest = self.context.fragments.add_download(encoding);
             *envelopes = EnvelopeBatch::default();

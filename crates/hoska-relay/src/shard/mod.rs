@@ -146,6 +146,8 @@ impl Shard {
 impl Endpoint for Shard {
     type Input = ShardInput;
 
+    const HAS_SLOW_PEERS: bool = true;
+
     fn handle_input(&mut self, input: ShardInput, now: Time) {
         match input {
             ShardInput::Deliver { envelope, arrived_at } => {
@@ -253,9 +255,10 @@ impl Endpoint for Shard {
         &mut self,
         connection: ConnectionKey,
         buffer: &mut Vec<u8>,
+        max_length: usize,
         now: Time,
     ) -> OutputState {
-        self.take_unpaced_frames(connection, buffer, now)
+        self.take_unpaced_frames(connection, buffer, max_length, now)
     }
 
     fn has_paced_output(&self, connection: ConnectionKey, traffic: Traffic) -> bool {

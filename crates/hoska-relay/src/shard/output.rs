@@ -8,7 +8,7 @@ use super::Shard;
 use super::outbox::Outbox;
 use super::scheduler::WriteState;
 use super::session::Phase;
-use crate::endpoint::{ConnectionKey, OUTPUT_CHUNK_LENGTH, OutputState, Time, Traffic};
+use crate::endpoint::{ConnectionKey, OutputState, Time, Traffic};
 use crate::refusal::OVERLOADED;
 
 /// A device that sends requests without reading this many bytes of responses is disconnected.
@@ -68,12 +68,13 @@ impl Shard {
         &mut self,
         connection: ConnectionKey,
         buffer: &mut Vec<u8>,
+        max_length: usize,
         now: Time,
     ) -> OutputState {
         let is_paced = self.live_delay.is_some();
         self.drain_outbox(connection, buffer, now, |outbox, buffer| {
             if !is_paced {
-                outbox.take_live(buffer, OUTPUT_CHUNK_LENGTH);
+                outbox.take_live(buffer, max_length);
             } else if outbox.has_expedited_response() {
                 outbox.take_responses(buffer);
             }

@@ -154,7 +154,7 @@ mod tests {
                 topic: Topic([0; 32]),
                 wrap_hint: WrapHint([0; 4]),
                 holder: Holder::Any,
-                query: Query::Fetch { ids: Vec::new(), max_bytes: 0 },
+                query: Query::Fetch { ids: Vec::new(), ancestor_count: 0, max_bytes: 0 },
                 cost: 16 << 10,
             };
             let rank = assign_rank(&mut quotas[credential], &query, Time::ZERO);

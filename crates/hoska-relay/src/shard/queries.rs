@@ -1,6 +1,5 @@
 //! Forwards a device's queries as its connection, the shard's memory and the uplink have room.
 
-use hoska_wire::fragment::MAX_INLINE_LENGTH;
 use hoska_wire::frame::{Refusal, RelayFrame};
 use hoska_wire::query::{MAX_COMPARE_RANGES, MAX_LISTED_IDS, Query};
 
@@ -97,8 +96,7 @@ impl Shard {
         released_cost: usize,
         now: Time,
     ) {
-        // The cost is the query's `max_bytes` and a margin.
-        self.offer_long_page(&mut frame, released_cost.max(MAX_INLINE_LENGTH));
+        self.offer_long_page(&mut frame, released_cost);
         let session = self.sessions.get_mut(connection);
         let Some(session) = session.filter(|session| session.phase != Phase::Closing) else {
             return;

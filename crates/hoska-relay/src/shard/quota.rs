@@ -71,7 +71,7 @@ impl Quota {
     }
 }
 
-fn check_delay(delay: Duration) -> Result<(), Refusal> {
+pub(super) fn check_delay(delay: Duration) -> Result<(), Refusal> {
     if delay.is_zero() {
         return Ok(());
     }

@@ -86,6 +86,11 @@ impl Shard {
                 self.record_role(connection, mode, now)?;
                 self.add_subscriptions(connection, mode, subscriptions, now)?;
             }
+            (_, DeviceFrame::SetMode(mode)) => {
+                session.requests.admit_mode_change(self.context.limits.max_subscriptions, now)?;
+                self.record_role(connection, mode, now)?;
+                self.add_subscriptions(connection, mode, self.list_subscriptions(connection), now)?;
+            }
             (_, DeviceFrame::Unsubscribe(handles)) => {
                 self.remove_subscriptions(connection, handles)
             }

@@ -1,19 +1,21 @@
 //! The state of one device connection, and its timers.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::num::NonZeroU32;
 use std::time::Duration;
 
 use bytes::BytesMut;
 use hoska_wire::Topic;
-use hoska_wire::frame::{Handle, RelayFrame};
+use hoska_wire::frame::{Handle, Refusal, RelayFrame};
 use hoska_wire::signature::PublicKey;
 
 use super::outbox::Outbox;
-use super::quota::SharedQuota;
+use super::quota::{SharedQuota, check_delay};
 use super::scheduler::WriteState;
 use super::{ANNOUNCE_TICKS, Shard};
 use crate::endpoint::{TICK_INTERVAL, Time};
 use crate::message::DeviceQuery;
+use crate::rate_limit::RateLimit;
 use crate::refusal::{OVERLOADED, UNAVAILABLE};
 use crate::shares::Requester;
 
@@ -56,6 +58,8 @@ pub(super) struct RequestState {
     pub subscriptions: BTreeMap<Handle, Topic>,
     /// When a subscription last changed its mode. The device then abandons its earlier queries.
     pub resubscribed_at: Time,
+    /// Limits the subscriptions that `SetMode` changes, because its length does not.
+    mode_changes: RateLimit,
     /// That of the credential, once the connection is authorized.
     pub quota: SharedQuota,
     /// This connection's part of the quota's `publish_cost`.
@@ -67,6 +71,16 @@ pub(super) struct RequestState {
     pub queued_queries_length: usize,
 }
 
+impl RequestState {
+    /// Charges a change of all subscriptions, of which `max_rate` per second are allowed.
+    pub fn admit_mode_change(&mut self, max_rate: usize, now: Time) -> Result<(), Refusal> {
+        check_delay(self.mode_changes.get_delay(now))?;
+        let rate = u32::try_from(max_rate).ok().and_then(NonZeroU32::new);
+        self.mode_changes.consume(self.subscriptions.len(), rate.unwrap_or(NonZeroU32::MAX), now);
+        Ok(())
+    }
+}
+
 impl Session {
     pub fn new(client_key: PublicKey, now: Time) -> Self {
         let requests = Box::new(RequestState {
@@ -76,6 +90,7 @@ impl Session {
             next_read: now,
             subscriptions: BTreeMap::new(),
             resubscribed_at: now,
+            mode_changes: RateLimit::default(),
             quota: SharedQuota::default(),
             publish_cost: 0,
             query_cost: 0,

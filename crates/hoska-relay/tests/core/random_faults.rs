@@ -206,7 +206,11 @@ fn mutated_requests_never_stop_a_relay() {
                 epoch: 1,
                 skip: u64::MAX >> rng.random_range(0..64),
             },
-            Query::Fetch { ids: vec![group.get_key_id().to_short(); 3], max_bytes: 0 },
+            Query::Fetch {
+                ids: vec![group.get_key_id().to_short(); 3],
+                ancestor_count: 2,
+                max_bytes: 0,
+            },
         ];
         match rng.random_range(0..7) {
             0 => _ = device.send_publish(&[group.rotate_key()]),

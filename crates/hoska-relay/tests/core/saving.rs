@@ -198,7 +198,11 @@ fn compare_list_and_fetch_describe_the_same_events() {
     );
 
     let envelopes = messages[7..9].iter().map(|message| message.bytes().clone()).collect();
-    let query = Query::Fetch { ids: [&[ShortId([9; 12])], &ids[..]].concat(), max_bytes: 1000 };
+    let query = Query::Fetch {
+        ids: [&[ShortId([9; 12])], &ids[..]].concat(),
+        ancestor_count: 0,
+        max_bytes: 1000,
+    };
     assert_eq!(run_query(query), Answer::Fetch { envelopes, searched_count: 3 });
 }
 

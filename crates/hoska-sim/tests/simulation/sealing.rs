@@ -1,6 +1,9 @@
 //! A removal that is saved before a sender reconnects binds its drafts, while one relay is faulty.
 
-use hoska_sim::scenario::{CrashKind, Misbehavior, Node, Setup, Step};
+use std::num::NonZeroU32;
+use std::time::Duration;
+
+use hoska_sim::scenario::{CrashKind, LinkProfile, Misbehavior, Node, Setup, Step};
 
 use crate::support::Run;
 
@@ -77,5 +80,26 @@ fn edge_that_strips_wraps_hides_no_key_from_a_connected_device() {
             run.set_offline(&[0], true);
             run.wait_until(|run| run.is_applied(reader, message));
         }
+    }
+}
+
+#[test]
+fn draft_is_sealed_while_live_events_exceed_the_downlink() {
+    for relay_count in 2..=3 {
+        let mut run = Run::start_with(&Setup { relay_count, ..Setup::default() }, 2, 2);
+        run.wait(20_000);
+        let rate = NonZeroU32::new(6250).unwrap();
+        let profile = LinkProfile {
+            downlink_bytes_per_second: rate,
+            uplink_bytes_per_second: rate,
+            delay_ms: 50,
+        };
+        run.apply(Step::SetLink(Node::Device(1), Some(profile)));
+        // The edge's socket then holds 16 s of the link.
+        run.flood(0, 100, 900);
+        run.wait(1000);
+        let message = run.send(1);
+        let elapsed = run.wait_until(|run| run.is_applied(0, message));
+        assert!(elapsed < Duration::from_secs(5), "{elapsed:?}");
     }
 }

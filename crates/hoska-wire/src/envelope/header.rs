@@ -173,6 +173,11 @@ impl Header {
     pub fn iter_dependencies(&self) -> impl Iterator<Item = EventId> + '_ {
         self.key_id().into_iter().chain(self.dependencies.iter().copied())
     }
+
+    /// Returns the message that this one replies to.
+    pub fn get_parent(&self) -> Option<EventId> {
+        self.dependencies.first().copied().filter(|_| self.class != Class::Control)
+    }
 }
 
 /// The type of an event, as far as its header tells.

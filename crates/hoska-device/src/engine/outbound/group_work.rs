@@ -57,6 +57,7 @@ impl Transaction<'_> {
         if self.gate.get_counts().pending > 0 {
             return Ok(());
         }
+        self.share_requested_keys(topic)?;
         // An export merges only the branches that this device has, so it releases none.
         if self.memory.is_synced(topic) || !self.is_live_in(topic)? {
             self.release_invitations(topic)?;

@@ -23,7 +23,7 @@ impl Client {
             true => self.publisher.is_repairing_topic(topic),
             false => self.publisher.is_publishing(topic),
         };
-        let sink = &mut (&mut self.links, &self.subscriptions, &self.sessions);
+        let sink = &mut (&mut self.links, &self.subscriptions, &mut self.sessions);
         for report in self.reconciler.advance(replica, sink, is_publishing, now)? {
             self.handle_report(replica, report, now)?;
         }

@@ -1,6 +1,7 @@
 //! The sync client: connects the links, the sessions, the publisher and the replica.
 
 mod catch_up;
+mod congestion;
 mod directories;
 mod frames;
 mod gaps;
@@ -58,6 +59,8 @@ pub struct Client {
     confirmations: Confirmations,
     freshness: Freshness,
     outage: Option<Outage>,
+    /// Until when at most the edge only announces events, and only control events are downloaded.
+    pause_end_time: Option<Time>,
     publisher: Publisher,
     downloads: Downloads,
     streams: Streams,
@@ -101,6 +104,7 @@ impl Client {
             confirmations: Confirmations::default(),
             freshness: Freshness::default(),
             outage: None,
+            pause_end_time: None,
             publisher: Publisher::new(StdRng::from_rng(&mut rng)),
             downloads: Downloads::new(),
             streams: Streams::default(),
@@ -171,6 +175,7 @@ impl Client {
             self.unreported_time += elapsed;
         }
         self.store_retry_time = self.store_retry_time.filter(|time| *time > now);
+        self.relieve_downlink(now);
         self.links.advance(now);
         self.follow_outage(replica, now);
         let is_receiving = !self.arrivals.is_empty();
@@ -211,6 +216,7 @@ impl Client {
             self.publisher.get_deadline(),
             self.downloads.get_deadline(),
             self.waits.get_deadline(),
+            self.get_pause_end_time(now),
             self.outage
                 .map(|outage| outage.deadline)
                 .filter(|time| *time > now && !self.links.is_offline),
@@ -318,7 +324,7 @@ impl Client {
             self.record_store_error(&error);
         }
         self.reconciler
-            .dispatch_queries(&mut (&mut self.links, &self.subscriptions, &self.sessions), now);
+            .dispatch_queries(&mut (&mut self.links, &self.subscriptions, &mut self.sessions), now);
         let request_delay = self.get_request_delay();
         self.downloads.advance(&mut self.links, request_delay, now);
         self.answer_directory_requests(replica);

@@ -80,12 +80,12 @@ impl Client {
         self.freshness.renew_topics(replica, &mut self.reconciler, is_publishing);
     }
 
-    /// Returns how much longer the subscriptions of new connections may occupy a slow uplink, and so
-    /// keep relays from answering.
+    /// Returns how much longer the subscriptions of a new edge may occupy a slow uplink, and so keep
+    /// relays from answering.
     pub(super) fn estimate_subscription_time(&self, now: Time) -> Duration {
-        let start_times = Vec::from_iter(self.links.iter_slow_start_times());
-        let duration = self.subscriptions.estimate_slow_transfer_time() * start_times.len() as u32;
-        let end_time = start_times.into_iter().max().unwrap_or_default() + duration;
-        end_time.saturating_sub(now)
+        let edge = self.links.edge().and_then(|id| self.links.get(id));
+        let duration = self.subscriptions.estimate_slow_transfer_time();
+        let end_time = edge.filter(|link| !link.is_fast()).map(|link| link.started_at + duration);
+        end_time.unwrap_or_default().saturating_sub(now)
     }
 }

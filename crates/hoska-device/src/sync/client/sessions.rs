@@ -1,6 +1,7 @@
 //! Keeps the subscriptions in step with the roles of the connections and with the replica's topics.
 
-use hoska_wire::frame::SubscriptionMode;
+use hoska_wire::Topic;
+use hoska_wire::frame::{DeviceFrame, SubscriptionMode};
 
 use super::Client;
 use crate::Error;
@@ -9,6 +10,10 @@ use crate::sync::reconciler::SYNCED_CLASSES;
 use crate::sync::session::Session;
 use crate::sync::subscriptions::InterestChange;
 use crate::sync::{ConnectionId, Time};
+
+/// The subscriptions of a new auditor that leave at once, which is one packet. More would keep the
+/// edge's publishes and comparisons from a 2G uplink for seconds.
+const MAX_IMMEDIATE_AUDIT_COUNT: usize = 32;
 
 impl Client {
     pub(super) fn collect_changes(&mut self, replica: &mut impl Replica) {
@@ -85,17 +90,27 @@ impl Client {
         let routes = self.links.list_routes(|id| self.publisher.is_backed_up(id), now);
         self.sessions.retain(|id, _| routes.iter().any(|route| route.connection == *id));
         self.reconciler.set_routes(&routes, self.get_request_delay(), now);
-        let mut new_roles = Vec::new();
+        let mut new_connections = Vec::new();
         for connection in routes.iter().map(|route| route.connection) {
-            let is_edge = Some(connection) == edge;
+            let is_edge = Some(connection) == edge && self.pause_end_time.is_none();
             let mode = if is_edge { SubscriptionMode::Deliver } else { SubscriptionMode::Audit };
-            if self.sessions.get(&connection).is_none_or(|session| session.mode != mode) {
-                self.sessions.entry(connection).or_insert_with(|| Session::new(mode)).mode = mode;
-                self.streams.cancel_checks(|_, other| other == connection);
-                new_roles.push((connection, mode));
+            match self.sessions.get_mut(&connection) {
+                Some(session) if session.mode == mode => continue,
+                Some(session) => {
+                    session.mode = mode;
+                    self.links.send(connection, &DeviceFrame::SetMode(mode));
+                    for topic in self.subscriptions.list_topics() {
+                        self.restart_stream(connection, topic);
+                    }
+                }
+                None => {
+                    self.sessions.insert(connection, Session::new(mode));
+                    new_connections.push(connection);
+                }
             }
+            self.streams.cancel_checks(|_, other| other == connection);
         }
-        if new_roles.is_empty() {
+        if new_connections.is_empty() {
             return;
         }
         // The comparisons that drafts wait for precede the other subscriptions, which take seconds on 2G.
@@ -104,26 +119,31 @@ impl Client {
                 new.as_ref().is_some_and(|new| self.reconciler.is_preferred(new.topic))
             });
         if !preferred.is_empty() {
-            self.subscribe_topics(&new_roles, &preferred);
-            let sink = &mut (&mut self.links, &self.subscriptions, &self.sessions);
+            self.subscribe_topics(&new_connections, &preferred);
+            let sink = &mut (&mut self.links, &self.subscriptions, &mut self.sessions);
             if let Err(error) = self.reconciler.start_preferred_rounds(replica, sink, now) {
                 self.restart_downloads(replica, &error, now);
             }
         }
-        self.subscribe_topics(&new_roles, &others);
+        self.subscribe_topics(&new_connections, &others);
     }
 
-    fn subscribe_topics(
-        &mut self,
-        roles: &[(ConnectionId, SubscriptionMode)],
-        changes: &[InterestChange],
-    ) {
-        for &(connection, mode) in roles {
-            let frames = self.subscriptions.build_frames(changes, mode);
+    fn subscribe_topics(&mut self, connections: &[ConnectionId], changes: &[InterestChange]) {
+        for &connection in connections {
+            let Some(session) = self.sessions.get_mut(&connection) else { continue };
+            let immediate_count = match session.mode {
+                SubscriptionMode::Deliver => changes.len(),
+                SubscriptionMode::Audit => changes.len().min(MAX_IMMEDIATE_AUDIT_COUNT),
+            };
+            let (immediate, deferred) = changes.split_at(immediate_count);
+            session.deferred_topics.extend(iter_new_topics(deferred));
+            let frames = self.subscriptions.build_frames(immediate, session.mode);
             frames.iter().for_each(|frame| self.links.send(connection, frame));
-            for interest in changes.iter().filter_map(|(_, new)| new.as_ref()) {
-                self.restart_stream(connection, interest.topic);
-            }
+            iter_new_topics(changes).for_each(|topic| self.restart_stream(connection, topic));
         }
     }
+}
+
+fn iter_new_topics(changes: &[InterestChange]) -> impl Iterator<Item = Topic> {
+    changes.iter().filter_map(|(_, new)| Some(new.as_ref()?.topic))
 }

@@ -18,7 +18,7 @@ use super::responder::answer_query;
 use crate::Error;
 use crate::replica::{PeerReplica, SyncTime, TopicInterest, TopicMode};
 use crate::sync::arrivals::commit_essential;
-use crate::sync::freshness::REFRESH_AGE;
+use crate::sync::freshness::read_min_start_time;
 use crate::sync::path::{Path, Route};
 use crate::sync::reconciler::{QuerySink, Reconciler, Report, Response};
 use crate::sync::{ConnectionId, Time};
@@ -344,7 +344,7 @@ impl Peer {
 
     /// Compares the groups with drafts again, and the inbox, once their rounds are old.
     fn refresh_awaited_topics(&mut self, replica: &mut impl PeerReplica, now: Time) {
-        let min_time = replica.read_clock().saturating_sub(REFRESH_AGE);
+        let min_time = read_min_start_time(replica);
         let (inbox, groups) = (replica.get_inbox(), replica.get_groups_with_drafts());
         let subscribed = self.downloaded.iter().filter(|it| it.mode == TopicMode::Subscribed);
         let mut topics = Vec::from_iter(subscribed.map(|interest| interest.topic));

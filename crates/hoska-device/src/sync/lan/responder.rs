@@ -50,6 +50,23 @@ impl Page {
         }
         Ok(None)
     }
+
+    /// Adds up to `max_count` ancestors of `id`, parent first.
+    fn add_ancestors(
+        &mut self,
+        replica: &mut impl PeerReplica,
+        mut id: EventId,
+        max_count: u16,
+    ) -> Result<(), Error> {
+        for _ in 0..max_count {
+            let child = replica.load_envelopes(&[id])?.pop().filter(|it| it.topic() == self.topic);
+            match child.and_then(|child| child.header().get_parent()) {
+                Some(parent) if self.fill(replica, &[parent])?.is_none() => id = parent,
+                _ => break,
+            }
+        }
+        Ok(())
+    }
 }
 
 /// Returns `None` for a query that exceeds a limit.
@@ -84,14 +101,18 @@ pub(super) fn answer_query(
             let ids = ids.iter().skip(skip as usize).take(MAX_LISTED_IDS);
             Answer::List { skipped, ids: ids.map(EventId::to_short).collect() }
         }
-        Query::Fetch { ids, max_bytes } if ids.len() <= MAX_LISTED_IDS => {
+        Query::Fetch { ids, ancestor_count, max_bytes } if ids.len() <= MAX_LISTED_IDS => {
             let (mut page, mut searched_count) = (Page::new(topic, max_bytes), 0);
-            for id in ids {
-                let matches = replica.expand_id(id)?;
+            let mut matches = Vec::new();
+            for &id in &ids {
+                matches = replica.expand_id(id)?;
                 if page.fill(replica, &matches)?.is_some() {
                     break;
                 }
                 searched_count += 1;
+            }
+            if let Some(id) = matches.pop().filter(|_| searched_count as usize == ids.len()) {
+                page.add_ancestors(replica, id, ancestor_count)?;
             }
             Answer::Fetch { envelopes: page.envelopes.into_iter().collect(), searched_count }
         }

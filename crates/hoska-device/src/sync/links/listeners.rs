@@ -133,7 +133,7 @@ impl Links {
         let Some(link) = self.links.get_mut(&connection) else { return };
         link.last_use_time = now;
         let path = Path { connection, relay: link.relay, holder: link.relay };
-        let query = Query::Fetch { ids: Vec::new(), max_bytes: 0 };
+        let query = Query::Fetch { ids: Vec::new(), ancestor_count: 0, max_bytes: 0 };
         self.send_query(path, Topic([0; 32]), WrapHint([0; 4]), query);
     }
 

@@ -171,6 +171,11 @@ impl Links {
         self.fail_link_for(connection, reason, None, now);
     }
 
+    /// Like [`Self::fail_link`], for a relay that is faulty, so that another one replaces it.
+    pub fn reject_relay(&mut self, connection: ConnectionId, reason: &str, now: Time) {
+        self.fail_link_for(connection, reason, Some(u32::MAX), now);
+    }
+
     /// Closes every connection without blaming its relay.
     pub fn close_all(&mut self) {
         while let Some(&connection) = self.links.keys().next() {
@@ -307,7 +312,7 @@ impl Links {
     }
 
     /// The later subscribed connections move up, so each takes the role of its predecessor.
-    fn remove_link(&mut self, connection: ConnectionId) {
+    pub fn remove_link(&mut self, connection: ConnectionId) {
         self.links.remove(&connection);
         self.subscribed.retain(|other| *other != connection);
         self.closed.push(connection);

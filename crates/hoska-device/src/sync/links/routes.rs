@@ -107,11 +107,6 @@ impl Links {
         links.map(|(connection, _)| connection)
     }
 
-    /// Iterates over the start times of the subscribed connections whose round trip suggests 2G.
-    pub fn iter_slow_start_times(&self) -> impl Iterator<Item = Time> {
-        self.iter_subscribed().filter(|(_, link)| !link.is_fast()).map(|(_, link)| link.started_at)
-    }
-
     /// Returns whether a relay has accepted a connection and not yet completed its handshake.
     pub fn has_accepted_attempt(&self) -> bool {
         self.links.values().any(|link| link.phase == Phase::Accepted)

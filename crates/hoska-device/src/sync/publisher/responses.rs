@@ -99,7 +99,17 @@ impl Publisher {
             self.work.pause(&ended, ended.priority, end_time);
         }
         let is_latest = self.table.find_attempt(ended.item).is_some();
-        let Some(batch) = self.table.get_mut(key).filter(|_| is_latest) else { return };
+        let Some(batch) = self.table.get_mut(key) else { return };
+        if !is_latest {
+            if batch.state.get_attempt().is_none() || matches!(refusal, Refusal::Overloaded { .. })
+            {
+                return;
+            }
+            // The hedge gets one chance. If refusals take longer than the timeout, each is superseded.
+            if batch.last_refusal.is_none() {
+                return self.reports.extend(batch.take_report(Some(refusal)));
+            }
+        }
         let topic = batch.topic;
         let count_homes = || links.list_reachable_homes(request.0, topic).len();
         let is_repeated = matches!(batch.last_refusal, Some(Refusal::Overloaded { .. }));

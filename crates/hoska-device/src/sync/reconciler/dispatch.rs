@@ -49,7 +49,7 @@ impl Reconciler {
                 break;
             } else if is_preferred != (priority == 0) {
                 continue;
-            } else if !self.has_any_room(priority) {
+            } else if !self.has_any_room(priority) || (self.is_paused && key.0 > Class::Control) {
                 break;
             }
             let Some(task) = self.queue.remove(&key).filter(|task| self.is_open(task)) else {

@@ -3,10 +3,12 @@
 use std::collections::BTreeSet;
 
 use hoska_wire::placement::{HOME_COUNT, get_partition, rank_relays};
-use hoska_wire::{Envelope, ShortId, Topic, WrapHint};
+use hoska_wire::{Envelope, EventId, ShortId, Topic, WrapHint};
 
 use super::Reconciler;
 use super::task::{Fetch, PACKET_LENGTH, Task, Work};
+use crate::Error;
+use crate::replica::{Presence, Replica};
 use crate::sync::path::Path;
 use crate::sync::{ConnectionId, Time};
 
@@ -16,6 +18,20 @@ const MAX_QUEUED_FETCHES: usize = 4096;
 const MAX_LIVE_ARRIVALS: usize = 256;
 /// While the link may be full, each budget lets one byte in this many be downloaded twice.
 const BYTES_PER_DUPLICATE: usize = 16;
+
+/// Each fetch of a thread asks for this many times the events of the previous one. The last one
+/// overshoots into events that the device has.
+const THREAD_GROWTH_FACTOR: usize = 4;
+
+/// The oldest reply that a fetch has supplied.
+pub(super) struct ThreadTop {
+    topic: Topic,
+    wrap_hint: WrapHint,
+    id: EventId,
+    parent: EventId,
+    /// For the fetch of `parent`.
+    ancestor_count: u16,
+}
 
 /// Limits the fetches of announced events that may only be queued at the edge. One request for a
 /// whole window is in flight, because only a full window shows whether the announcer is faster.
@@ -51,6 +67,37 @@ impl Reconciler {
         if !self.start_fetch(topic, state.interest.wrap_hint, fetch) {
             self.compare_topic(topic, announcer);
         }
+    }
+
+    /// Notes the last event of `page`, the answer to a single `fetch`, if it is a reply.
+    pub(super) fn record_thread(&mut self, task: &Task, fetch: &Fetch, page: &[Envelope]) {
+        if let Some(last) = page.last().filter(|_| task.round.is_none())
+            && let Some(parent) = last.header().get_parent()
+        {
+            let length = page.len().min(1 + usize::from(fetch.ancestor_count));
+            let ancestor_count = u16::try_from(length * THREAD_GROWTH_FACTOR).unwrap_or(u16::MAX);
+            let (topic, wrap_hint, id) = (task.topic, task.wrap_hint, last.id());
+            self.thread_tops.push(ThreadTop { topic, wrap_hint, id, parent, ancestor_count });
+        }
+    }
+
+    /// Fetches the unknown parents of fetched replies that are held, with their ancestors. The replica
+    /// would discover and request those one at a time.
+    pub(super) fn continue_threads(&mut self, replica: &mut impl Replica) -> Result<(), Error> {
+        for top in std::mem::take(&mut self.thread_tops) {
+            let ThreadTop { topic, wrap_hint, id, parent, ancestor_count } = top;
+            if let [Presence::HeldFromRelay | Presence::HeldImport] =
+                replica.list_presences(&[id])?[..]
+            {
+                let ids = replica.filter_unknown(vec![parent.to_short()])?;
+                self.start_fetch(
+                    topic,
+                    wrap_hint,
+                    Fetch { ids, ancestor_count, ..Fetch::default() },
+                );
+            }
+        }
+        Ok(())
     }
 
     /// Lists the events of the topic's unfinished fetches that no path has denied or refused.

@@ -29,7 +29,7 @@ use hoska_wire::{Class, Directory, Epoch, EventId, Topic, WrapHint};
 use rand::RngExt;
 use rand::rngs::StdRng;
 
-use self::fetches::DuplicateBudget;
+use self::fetches::{DuplicateBudget, ThreadTop};
 use self::plan::RoundRequest;
 use self::responses::PageSample;
 use self::rounds::CONFIRMATION_PRIORITY;
@@ -86,6 +86,8 @@ pub(super) struct Reconciler {
     pub downloaded_count: u64,
     /// False if the holder downloads for itself, so that what it lacks is ignored.
     pub finds_surplus: bool,
+    /// Whether only comparisons and control events are requested.
+    pub is_paused: bool,
     topology: Topology,
     topics: BTreeMap<Topic, TopicState>,
     /// The classes that the edge may have skipped events of, until a round succeeds.
@@ -106,6 +108,7 @@ pub(super) struct Reconciler {
     table: WorkTable<Task>,
     duplicate_budgets: [DuplicateBudget; 2],
     page_samples: Vec<PageSample>,
+    thread_tops: Vec<ThreadTop>,
     /// Comparisons and lists of one class each, which need the replica.
     deferred: Vec<(Task, Path, Response)>,
     /// The rounds whose last task has finished.
@@ -125,6 +128,7 @@ impl Reconciler {
         Self {
             downloaded_count: 0,
             finds_surplus: true,
+            is_paused: false,
             topology: Topology::new(directory, rng.random()),
             topics: BTreeMap::new(),
             unsettled: BTreeSet::new(),
@@ -138,6 +142,7 @@ impl Reconciler {
             table: WorkTable::new(Limits { max_request_count, ..Limits::DOWNLINK }),
             duplicate_budgets: Default::default(),
             page_samples: Vec::new(),
+            thread_tops: Vec::new(),
             deferred: Vec::new(),
             idle_rounds: Vec::new(),
             reports: Vec::new(),
@@ -370,6 +375,7 @@ impl Reconciler {
         self.preferred_topics = groups.iter().copied().chain(inbox).collect();
         self.run_backstop(now);
         self.process_deferred(replica, now)?;
+        self.continue_threads(replica)?;
         self.needs_advance = false;
         let is_responsive =
             |id| self.topology.find_route(id).is_some_and(|route| route.is_responsive);

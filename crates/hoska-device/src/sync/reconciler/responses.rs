@@ -83,6 +83,7 @@ impl Reconciler {
                 {
                     self.reports.push(Report::Recovered(path.connection));
                 }
+                self.record_thread(&task, fetch, &envelopes);
                 // A negative answer completes nothing: the next path is asked.
                 let mut missing = fetch.select_ids(missing_ids);
                 missing.tried_paths.push(path);
@@ -241,7 +242,14 @@ fn parse_page(task: &Task, answer: Answer) -> Option<Page> {
                 .filter(|(searched, _)| !searched.is_empty())?;
             // A corrupt copy has another ID, so it is dropped and its event stays missing.
             let mut missing: BTreeSet<ShortId> = searched.iter().copied().collect();
-            envelopes.retain(|envelope| missing.remove(&envelope.id().to_short()));
+            let (mut parent, has_ancestors) =
+                (None, matches!(&task.work, Work::Fetch(fetch) if fetch.ancestor_count > 0));
+            envelopes.retain(|envelope| {
+                let is_requested =
+                    missing.remove(&envelope.id().to_short()) || parent == Some(envelope.id());
+                parent = envelope.header().get_parent().filter(|_| is_requested && has_ancestors);
+                is_requested
+            });
             let (missing_ids, unsearched_ids) = (Vec::from_iter(missing), unsearched.to_vec());
             Some(Page { envelopes, remainder: Remainder::Fetch { missing_ids, unsearched_ids } })
         }

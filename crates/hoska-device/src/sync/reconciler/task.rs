@@ -106,6 +106,8 @@ pub(super) struct TombstoneListing {
 #[derive(Clone, Default)]
 pub(super) struct Fetch {
     pub ids: Vec<ShortId>,
+    /// How many ancestors of the last one to download with it.
+    pub ancestor_count: u16,
     /// Those of `ids` that have been committed since the query was sent.
     pub committed_ids: Vec<ShortId>,
     /// The paths that have not supplied them.
@@ -183,7 +185,7 @@ impl Task {
     pub fn count_events(&self) -> u64 {
         match &self.work {
             Work::Read(read) => read.expected_count,
-            Work::Fetch(fetch) => fetch.ids.len() as u64,
+            Work::Fetch(fetch) => fetch.ids.len() as u64 + u64::from(fetch.ancestor_count),
             Work::FetchWraps(ids) => ids.len() as u64,
             Work::Compare(_) | Work::List(_) | Work::ListExpired(_) | Work::ListTombstones(_) => 0,
         }
@@ -273,8 +275,11 @@ impl Task {
             &Work::List(Listing { class, epoch, skip, .. }) => Query::List { class, epoch, skip },
             Work::ListExpired(range) => Query::ListExpired { first: range.first },
             Work::ListTombstones(listing) => Query::ListTombstones(listing.range),
-            Work::Fetch(Fetch { ids, .. }) | Work::FetchWraps(ids) => {
-                Query::Fetch { ids: ids.clone(), max_bytes }
+            &Work::Fetch(Fetch { ref ids, ancestor_count, .. }) => {
+                Query::Fetch { ids: ids.clone(), ancestor_count, max_bytes }
+            }
+            Work::FetchWraps(ids) => {
+                Query::Fetch { ids: ids.clone(), ancestor_count: 0, max_bytes }
             }
         }
     }

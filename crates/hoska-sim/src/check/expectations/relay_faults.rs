@@ -7,9 +7,15 @@ use crate::check::reachability::{has_slow_disk, is_refusing_connections};
 use crate::scenario::{Node, Step};
 use crate::world::{ProcessState, World};
 
-/// When each relay was last faulty.
 #[derive(Default)]
-pub struct RelayFaults(BTreeMap<usize, Duration>);
+pub struct RelayFaults {
+    /// When each relay was last faulty.
+    fault_times: BTreeMap<usize, Duration>,
+    /// When a partition was last in force.
+    partition_time: Option<Duration>,
+    /// When a device and a relay last failed to reach each other.
+    separation_times: BTreeMap<(usize, usize), Duration>,
+}
 
 impl RelayFaults {
     pub fn record_step(&mut self, world: &World, step: &Step) {
@@ -23,19 +29,46 @@ impl RelayFaults {
             _ => None,
         };
         let relays = (0..world.relays.len()).filter(|&index| is_faulty(world, index));
-        self.0.extend(relays.chain(relay).map(|relay| (relay, world.network.now)));
+        let now = world.network.now;
+        self.fault_times.extend(relays.chain(relay).map(|relay| (relay, now)));
+        self.partition_time = world.network.partition.as_ref().map(|_| now).or(self.partition_time);
+        for device in 0..world.devices.len() {
+            let relays = (0..world.relays.len()).filter(|&it| is_separated(world, device, it));
+            self.separation_times.extend(relays.map(|relay| ((device, relay), now)));
+        }
     }
 
     /// Returns whether at most one relay has been faulty from `start_time` until now.
     pub fn is_tolerated_since(&self, world: &World, start_time: Duration) -> bool {
-        let was_faulty = |&relay: &usize| {
-            is_faulty(world, relay) || self.0.get(&relay).is_some_and(|&time| time >= start_time)
-        };
-        (0..world.relays.len()).filter(was_faulty).count() <= 1
+        let relays = 0..world.relays.len();
+        relays.filter(|&relay| self.was_faulty_since(world, relay, start_time)).count() <= 1
+    }
+
+    pub fn was_faulty_since(&self, world: &World, relay: usize, start_time: Duration) -> bool {
+        is_faulty(world, relay) || self.fault_times.get(&relay) >= Some(&start_time)
+    }
+
+    pub fn was_partitioned_since(&self, world: &World, start_time: Duration) -> bool {
+        world.network.partition.is_some() || self.partition_time >= Some(start_time)
+    }
+
+    /// Returns whether `device` and `relay` have reached each other from `start_time` until now.
+    pub fn was_reachable_since(
+        &self,
+        world: &World,
+        (device, relay): (usize, usize),
+        start_time: Duration,
+    ) -> bool {
+        !is_separated(world, device, relay)
+            && self.separation_times.get(&(device, relay)) < Some(&start_time)
     }
 }
 
-/// A partition makes every relay faulty for the nodes on its other side.
+fn is_separated(world: &World, device: usize, relay: usize) -> bool {
+    let (device, relay) = (Node::Device(device), Node::Relay(relay));
+    !world.network.is_reachable(device, relay) || !world.network.is_reachable(relay, device)
+}
+
 fn is_faulty(world: &World, index: usize) -> bool {
     let (relay, node, network) = (&world.relays[index], Node::Relay(index), &world.network);
     let is_cut_off = network.cut.as_ref().is_some_and(|(cut_node, peers)| match cut_node {
@@ -46,7 +79,6 @@ fn is_faulty(world: &World, index: usize) -> bool {
         && world.operator.directory.find_relay(&relay.id).is_some();
     is_stopped
         || is_cut_off
-        || network.partition.is_some()
         || network.links.contains_key(&node)
         || relay.misbehavior.is_some()
         || relay.has_discarded

@@ -2,6 +2,9 @@
 
 use std::cmp::Ordering;
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use hoska_device::replica::Replica;
 
 use super::calls::{get_author, iter_grants, list_saved_events};
 use crate::Simulation;
@@ -11,34 +14,64 @@ use crate::model::{Author, Body, Event, Id, Log};
 
 #[derive(Default)]
 pub struct Reconnections {
-    /// By device, the control events that were saved when it last reconnected.
-    saved_ids: BTreeMap<usize, Vec<Id>>,
+    /// The latest one of each device.
+    latest: BTreeMap<usize, Reconnection>,
     /// By message, the control events that bind it.
     bindings: BTreeMap<Id, Vec<Id>>,
 }
 
+struct Reconnection {
+    time: Duration,
+    /// The control events that were saved by then, each with those of its holders that the device knew.
+    saved_events: Vec<(Id, Vec<usize>)>,
+}
+
 /// Call it when `device`, which is stopped or offline, is about to connect.
 pub fn record_reconnection(simulation: &mut Simulation, device: usize) {
+    let network = simulation.engine(device).get_network();
+    let directory = network.verify_directory().cloned().unwrap_or_default();
+    let list_holders = |id| {
+        let relays = simulation.world.relays.iter().enumerate();
+        let known_relays = relays.filter(|(_, relay)| directory.find_relay(&relay.id).is_some());
+        let indexes = known_relays.map(|(index, _)| index);
+        (id, indexes.filter(|&index| simulation.deadlines.is_stored(index, id)).collect())
+    };
     let is_control = |&id: &Id| {
         simulation
             .history
             .find_event(id)
             .is_some_and(|event| matches!(event.body, Body::Control(_)))
     };
-    let ids = list_saved_events(simulation).into_iter().filter(is_control).collect();
-    simulation.expectations.reconnections.saved_ids.insert(device, ids);
+    let ids = list_saved_events(simulation).into_iter().filter(is_control);
+    let (time, saved_events) = (simulation.get_time(), ids.map(list_holders).collect());
+    simulation
+        .expectations
+        .reconnections
+        .latest
+        .insert(device, Reconnection { time, saved_events });
 }
 
 /// Records which control events bind the message `id`, which `device` has just sealed.
 pub fn record_message(simulation: &mut Simulation, device: usize, id: Id) {
     let Simulation { expectations, world, seals, .. } = simulation;
-    let saved_ids = expectations.reconnections.saved_ids.get(&device);
-    let Some(saved_ids) = saved_ids.filter(|_| expectations.exporting_device != Some(device))
+    let reconnection = expectations.reconnections.latest.get(&device);
+    let Some(Reconnection { time, saved_events }) =
+        reconnection.filter(|_| expectations.exporting_device != Some(device))
     else {
         return;
     };
-    let is_binding = |id: &Id| expectations.relay_faults.is_tolerated_since(world, seals[id].time);
-    let ids = saved_ids.iter().copied().filter(is_binding).collect();
+    let faults = &expectations.relay_faults;
+    // In a partition, an event binds the devices that reach a working relay which has it.
+    let is_binding = |(id, holders): &&(Id, Vec<usize>)| {
+        let seal_time = seals[id].time;
+        let is_source = |&relay: &usize| {
+            !faults.was_faulty_since(world, relay, seal_time)
+                && faults.was_reachable_since(world, (device, relay), *time)
+        };
+        faults.is_tolerated_since(world, seal_time)
+            && (!faults.was_partitioned_since(world, seal_time) || holders.iter().any(is_source))
+    };
+    let ids = saved_events.iter().filter(is_binding).map(|(id, _)| *id).collect();
     expectations.reconnections.bindings.insert(id, ids);
 }
 

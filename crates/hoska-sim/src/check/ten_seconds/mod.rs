@@ -37,8 +37,11 @@ pub const DELIVERY_TIMEOUT: Duration = Duration::from_secs(10);
 /// Between steps, changes of reachability are noticed within this time.
 const UPDATE_INTERVAL: Duration = Duration::from_millis(100);
 
+/// A replay prints the deliveries that are closer to their deadlines.
+const MIN_SLACK: Duration = Duration::from_secs(3);
+
 /// Something that a device has to obtain or produce.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 enum Item {
     Event(Id),
     /// The secret of a key event that has no wrap for the device.
@@ -50,7 +53,7 @@ enum Item {
 }
 
 /// Ordered by `time`.
-#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 struct Deadline {
     time: Duration,
     start_time: Duration,
@@ -102,6 +105,11 @@ impl Deadlines {
             }
             _ => {}
         }
+    }
+
+    /// Returns whether the log of `relay` has an intact record of `id`.
+    pub fn is_stored(&self, relay: usize, id: Id) -> bool {
+        self.relay_contents.get_store_time(relay, id).is_some()
     }
 
     pub fn mark_stale(&mut self) {
@@ -179,7 +187,12 @@ fn check_open_deadlines(simulation: &mut Simulation) {
             }
             simulation.deadlines.late_deliveries.insert((device, item), delivery);
         }
-        if completion_time.is_some() {
+        if let Some(time) = completion_time {
+            if time + MIN_SLACK > deadline.time {
+                simulation.world.trace.print(time, || {
+                    format!("device {device} has little slack for {item:?}: {deadline:.1?}")
+                });
+            }
             let has_backlog = deadline.time > deadline.start_time + DELIVERY_TIMEOUT;
             simulation.summary.count("deadlines checked", 1);
             simulation.summary.count("deadlines extended by a backlog", has_backlog.into());

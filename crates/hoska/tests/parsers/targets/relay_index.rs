@@ -72,6 +72,7 @@ fn build_requests(events: &[Envelope]) -> Vec<DeviceFrame> {
         Query::Read { range: ranges[1], skip: 0, end: None, max_bytes: u32::MAX },
         Query::List { class: Class::Message, epoch: 1, skip: 0 },
         Query::Fetch {
+            ancestor_count: 8,
             ids: events.iter().map(|event| event.id().to_short()).collect(),
             max_bytes: u32::MAX,
         },
