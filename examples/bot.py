@@ -18,6 +18,7 @@ import hoska
 
 COMMAND = "!ping"
 POSITION_FILE = "bot-position"
+RETRY_INTERVAL_SECONDS = 1
 
 
 def load_position(path: Path) -> int:
@@ -28,26 +29,32 @@ def load_position(path: Path) -> int:
         return 0
 
 
-async def answer_entry(device: hoska.Device, entry: hoska.FeedEntry) -> None:
-    """Replies to the message of `entry` if it is the command."""
+async def answer_entry(device: hoska.Device, entry: hoska.FeedEntry) -> bool:
+    """Replies to the message of `entry` if it is the command. Returns False to request a retry."""
     # A `flagged` entry can lift the mark of a message that was skipped.
     is_new = entry.change in (hoska.Change.APPLIED, hoska.Change.FLAGGED) and not entry.is_duplicate
     if not is_new or entry.kind != hoska.EventKind.MESSAGE or entry.group_id is None:
-        return
+        return True
     try:
         message = await device.get_message(entry.group_id, entry.event_id)
     except hoska.HoskaError.NotFound:  # type: ignore[attr-defined]
-        return  # The user has deleted the conversation, whose feed entries remain.
+        return True  # The user has deleted the conversation, whose feed entries remain.
     if message.after_removal or (message.text or "").strip().lower() != COMMAND:
-        return
+        return True
     answer = hoska.NewMessage(
         text=f"pong, {message.author_name}",
         parent=message.event_id,
         idempotency_key=f"answer {message.event_id}",
     )
-    # The bot may have been removed from the group since the command arrived.
-    with contextlib.suppress(hoska.HoskaError.NotPermitted):  # type: ignore[attr-defined]
+    try:
         await device.send_message(entry.group_id, answer)
+    except hoska.HoskaError.StorageFull:  # type: ignore[attr-defined]
+        return False
+    except hoska.HoskaError.NotPermitted:  # type: ignore[attr-defined]
+        # A removal or closure is final. A pending device can send once it has joined.
+        summary = (await device.get_group(entry.group_id)).summary
+        return summary.membership != hoska.Membership.DEVICE_PENDING
+    return True
 
 
 async def run_bot(data_directory: Path) -> None:
@@ -56,12 +63,16 @@ async def run_bot(data_directory: Path) -> None:
     print("Invite this contact:", (await device.get_identity()).contact, flush=True)
     position_file = data_directory / POSITION_FILE
     position = load_position(position_file)
+    unanswered: list[hoska.FeedEntry] = []
     while True:
-        entries = await device.wait_for_feed(position)
-        for entry in entries:
-            await answer_entry(device, entry)
-        position = entries[-1].sequence
-        position_file.write_text(str(position))
+        timeout = RETRY_INTERVAL_SECONDS if unanswered else None
+        with contextlib.suppress(TimeoutError):
+            unanswered += await asyncio.wait_for(device.wait_for_feed(position), timeout)
+        position = max(position, unanswered[-1].sequence)
+        unanswered = [entry for entry in unanswered if not await answer_entry(device, entry)]
+        # On a full disk the position stays behind, which only repeats entries.
+        with contextlib.suppress(OSError):
+            position_file.write_text(str(unanswered[0].sequence - 1 if unanswered else position))
 
 
 if __name__ == "__main__":

@@ -1,8 +1,13 @@
 # The browser's history can keep the API token
 
-Row K20, local security. Status: not reached.
+Row K20, local security. Status: fixed.
 
-Known from [the web client's security table](../docs/web.md#security). The link is valid until the device restarts.
+Known from the web client's security table. The link was valid until the device restarted.
 
-**Cause.** The link has the token itself, and a page cannot delete a visit from the browser's history. A fix would put a
-single-use code in the link, which needs a new route. There is no test.
+**Cause.** The link had the token itself, and a page cannot delete a visit from the browser's history.
+
+**Fix.** A link has a nonce and its MAC under the token. `POST /token` exchanges it once. `hoska web` needs no request to create one.
+
+**Cost.** Each tab needs its own link. A link that was never opened stays valid until the device stops.
+
+**Tests.** `web_link_opens_the_client_and_stays_out_of_the_log`, "a link opens the client once".

@@ -2,6 +2,7 @@
 
 use std::path::Path;
 
+use hoska_device::text::is_blank;
 use hoska_device::{Engine, Environment};
 use hoska_wire::Network;
 
@@ -11,6 +12,7 @@ use crate::error::HoskaError;
 /// `network` is the content of the operator's network file.
 #[uniffi::export]
 fn create_user(directory: &str, network: &str, name: &str) -> Result<String, HoskaError> {
+    check_name(name)?;
     let (directory, network) = (Path::new(directory), parse_network(network)?);
     Ok(Engine::create_user(directory, network, name, Environment::default())?.1)
 }
@@ -32,6 +34,7 @@ fn recover_user(
     recovery_key: &str,
     previous_contact: Option<String>,
 ) -> Result<(), HoskaError> {
+    check_name(name)?;
     let (directory, network) = (Path::new(directory), parse_network(network)?);
     Engine::recover_user(
         directory,
@@ -51,7 +54,14 @@ fn set_network(directory: &str, network: &str) -> Result<(), HoskaError> {
     Ok(engine.set_network(parse_network(network)?)?)
 }
 
+fn check_name(name: &str) -> Result<(), HoskaError> {
+    match is_blank(name) {
+        true => Err(HoskaError::InvalidArgument("name must not be blank".into())),
+        false => Ok(()),
+    }
+}
+
 fn parse_network(json: &str) -> Result<Network, HoskaError> {
-    Network::from_json(json.as_bytes())
+    Network::from_json(json.trim_start_matches('\u{feff}').as_bytes())
         .map_err(|error| HoskaError::InvalidArgument(format!("invalid network: {error}")))
 }

@@ -1,11 +1,12 @@
 """The programs in examples/."""
 
+import asyncio
 import runpy
 import subprocess
 import sys
 from types import SimpleNamespace
 from typing import Any
-from unittest.mock import AsyncMock
+from unittest.mock import AsyncMock, patch
 
 import hoska
 
@@ -85,6 +86,44 @@ class ExamplesTest(NetworkTestCase):
         )
         await runpy.run_path(str(REPOSITORY / "examples/bot.py"))["answer_entry"](device, entry)
         self.assertEqual(device.send_message.call_args.args[1].idempotency_key, "answer 1")
+
+    async def test_bot_repeats_an_answer_that_was_refused_for_now(self) -> None:
+        command = SimpleNamespace(event_id="1", text="!ping", author_name="A", after_removal=False)
+        entry = SimpleNamespace(
+            change=hoska.Change.APPLIED,
+            kind=hoska.EventKind.MESSAGE,
+            is_duplicate=False,
+            group_id="2",
+            event_id="1",
+            sequence=7,
+        )
+        errors: Any = hoska.HoskaError
+        batches = [[entry]]
+
+        async def wait_for_feed(_position: int) -> object:
+            return batches.pop() if batches else await asyncio.Future()
+
+        summary = SimpleNamespace(membership=hoska.Membership.DEVICE_PENDING)
+        device = AsyncMock(wait_for_feed=wait_for_feed)
+        device.get_message.return_value = command
+        device.get_group.return_value = SimpleNamespace(summary=summary)
+        device.send_message.side_effect = [errors.StorageFull(""), errors.NotPermitted(""), None]
+        run_bot = runpy.run_path(str(REPOSITORY / "examples/bot.py"))["run_bot"]
+        position_file = self.root / "bot-position"
+
+        async def has_advanced() -> bool:
+            return position_file.exists() and position_file.read_text() == "7"
+
+        with patch("hoska.Device", return_value=device), patch("builtins.print"):
+            task = asyncio.create_task(run_bot(self.root))
+            await wait_until(has_advanced)
+            task.cancel()
+        self.assertEqual(device.send_message.call_count, 3)
+
+    def test_blank_user_name_is_refused(self) -> None:
+        errors: Any = hoska.HoskaError
+        with self.assertRaisesRegex(errors.InvalidArgument, "blank"):
+            hoska.create_user(str(self.root / "blank"), self.network_file.read_text(), " ")
 
     def test_rust_example_delivers_its_message(self) -> None:
         command = [BUILD_DIRECTORY / "examples/embed", self.network_file]

@@ -43,10 +43,10 @@ impl Endpoint {
         }
     }
 
-    /// Returns the link that opens the web client. The token is in the fragment, which a browser
-    /// never sends.
+    /// Returns a new link that opens the web client once. A browser's history keeps the link, so it
+    /// has a code that the page exchanges for the token.
     pub fn get_web_link(&self) -> String {
-        format!("{}/#token={}", self.url, self.token)
+        format!("{}/#code={}", self.url, crate::api::create_link_code(&self.token))
     }
 
     /// Atomically writes the file, with mode 0600. Call it only with the store open, so that a

@@ -24,6 +24,9 @@ pub(super) fn strip_video(bytes: &[u8]) -> Option<Vec<u8>> {
     let (boxes, mut output) = (list_boxes(bytes, 0..bytes.len())?, bytes.to_vec());
     strip_top_level(bytes, &boxes, &mut output)?;
     let movie = list_children(bytes, &boxes, &[b"moov"])?;
+    for track in movie.iter().filter(|child| &child.name == b"trak") {
+        erase_maker_names(bytes, &list_boxes(bytes, track.content.clone())?, &mut output)?;
+    }
     if find_box(&movie, b"mvex").is_some() {
         // The samples of a fragmented file are not in the tables.
         let mut data_boxes = boxes.iter().filter(|it| &it.name == b"mdat");
@@ -65,6 +68,21 @@ pub(super) fn strip_video(bytes: &[u8]) -> Option<Vec<u8>> {
         output[content.clone()].copy_from_slice(&media_data[content.clone()]);
     }
     Some(output)
+}
+
+/// Cameras write their make into the names of a track's handler and of its video compressor.
+fn erase_maker_names(bytes: &[u8], track: &[MediaBox], output: &mut [u8]) -> Option<()> {
+    let media = list_children(bytes, track, &[b"mdia"])?;
+    // The manufacturer, flags and name follow the handler type.
+    output[find_box(&media, b"hdlr")?.content.clone()].get_mut(12..)?.fill(0);
+    if read_handler(bytes, track)? == b"vide" && find_box(&media, b"minf").is_some() {
+        let tables = list_children(bytes, &media, &[b"minf", b"stbl"])?;
+        let descriptions = &find_box(&tables, b"stsd")?.content;
+        for entry in list_boxes(bytes, descriptions.start + 8..descriptions.end)? {
+            output[entry.content].get_mut(42..74)?.fill(0);
+        }
+    }
+    Some(())
 }
 
 /// Each frame of Motion JPEG is a JPEG file, which can have its own metadata.

@@ -67,6 +67,16 @@ fn video_of_a_motion_photo_is_removed() {
 }
 
 #[test]
+fn video_loses_the_names_of_its_handler_and_compressor() {
+    for (box_name, offset) in [(b"hdlr", 28), (b"stsd", 63)] {
+        let mut file = read_fixture("video.mp4");
+        let start = file.windows(4).position(|window| window == box_name).unwrap() + offset;
+        file[start..start + 6].copy_from_slice(b"SECRET");
+        assert!(!has_metadata(&strip_metadata(&file).unwrap()));
+    }
+}
+
+#[test]
 fn other_files_are_unchanged() {
     for bytes in
         [&b""[..], b"SECRET", b"RIFF\0\0\0\0WAVESECRET", b"The wide river", b"The ftypisom"]

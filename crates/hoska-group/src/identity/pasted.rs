@@ -11,6 +11,7 @@ use icu_properties::props::{
 };
 use zeroize::Zeroizing;
 
+use super::log::MAX_LOG_SIZE;
 use super::text::{CHECKSUM_CONTEXT, CHECKSUM_LENGTH, CONTACT_PREFIX};
 use super::{Contact, ParseTextError};
 
@@ -23,6 +24,9 @@ const DASH_WIDTHS: [(usize, usize); 4] = [(1, 2), (2, 3), (2, 2), (1, 1)];
 const MIN_ENCODED_WORD_LENGTH: usize = 16;
 /// Longer than the IDs in a URL, and far shorter than a contact.
 const MIN_ENCODED_RUN_LENGTH: usize = 64;
+
+/// Above the Base64 length of a contact with the largest log. It bounds the search for a checksum.
+const MAX_TOKEN_LENGTH: usize = 2 * MAX_LOG_SIZE;
 
 const RECOVERY_KEY_DIGIT_COUNT: usize = 74;
 /// Fits the whole output of the command that printed the key.
@@ -157,6 +161,7 @@ fn find_starts(prefix: &str, symbols: &[Symbol]) -> Vec<usize> {
 
 /// Like [`decode_symbols`], with each reading of the dashes in `token`.
 fn decode_token(token: &[Symbol]) -> Option<(Payload, usize)> {
+    let token = &token[..token.len().min(MAX_TOKEN_LENGTH)];
     let has_dash = token.iter().any(|symbol| matches!(symbol.character, EN_DASH | EM_DASH));
     let readings = if has_dash { &DASH_WIDTHS } else { &DASH_WIDTHS[..1] };
     readings.iter().find_map(|&widths| decode_symbols(token, widths))
@@ -259,6 +264,17 @@ mod tests {
         let mut bytes = URL_SAFE_NO_PAD.decode(body).unwrap();
         bytes.extend(&blake3::derive_key(CHECKSUM_CONTEXT, &bytes)[..CHECKSUM_LENGTH]);
         (format!("{PREFIX}{}", URL_SAFE_NO_PAD.encode(&bytes)), Zeroizing::new(bytes))
+    }
+
+    #[test]
+    fn search_for_a_checksum_ends_after_the_longest_token() {
+        let is_found = |size| {
+            let mut bytes = vec![0; size];
+            bytes.extend(&blake3::derive_key(CHECKSUM_CONTEXT, &bytes)[..CHECKSUM_LENGTH]);
+            find(&format!("{PREFIX}{}", URL_SAFE_NO_PAD.encode(bytes))).is_ok()
+        };
+        assert!(is_found(MAX_LOG_SIZE + 4096));
+        assert!(!is_found(2 * MAX_LOG_SIZE));
     }
 
     fn find(text: &str) -> Result<Payload, ParseTextError> {

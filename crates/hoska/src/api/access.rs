@@ -45,7 +45,7 @@ pub(crate) fn has_token(headers: &HeaderMap, expected_token: &str) -> bool {
     token.as_bytes().ct_eq(expected_token.as_bytes()).into()
 }
 
-fn get_bearer_token(headers: &HeaderMap) -> Option<&str> {
+pub(super) fn get_bearer_token(headers: &HeaderMap) -> Option<&str> {
     let (scheme, token) = headers.get(header::AUTHORIZATION)?.to_str().ok()?.split_once(' ')?;
     scheme.eq_ignore_ascii_case("Bearer").then_some(token.trim_start())
 }

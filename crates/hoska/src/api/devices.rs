@@ -12,7 +12,7 @@ use utoipa_axum::routes;
 
 use super::Routes;
 use super::extract::{JsonBody, Limit, Path};
-use crate::Error;
+use crate::{Error, ErrorCode};
 
 /// The devices of a user.
 #[derive(Debug, Serialize, Deserialize, ToSchema)]
@@ -132,8 +132,7 @@ async fn revoke_device(
     State(device): State<Device>,
     Path(device_id): Path<DeviceId>,
 ) -> Result<NoContent, Error> {
-    device.revoke_device(device_id).await?;
-    Ok(NoContent)
+    run_detached(async move { device.revoke_device(device_id).await }).await
 }
 
 /// Excludes every device of the user except this one and the kept ones, whatever a stolen one does.
@@ -142,7 +141,14 @@ async fn reset_devices(
     State(device): State<Device>,
     JsonBody(DeviceReset { recovery_key, kept_device_ids }): JsonBody<DeviceReset>,
 ) -> Result<NoContent, Error> {
-    device.reset_devices(recovery_key, kept_device_ids).await?;
+    run_detached(async move { device.reset_devices(recovery_key, kept_device_ids).await }).await
+}
+
+/// An exclusion of devices first waits for relays, and must not be lost if its client disconnects.
+async fn run_detached(
+    exclusion: impl Future<Output = Result<(), hoska_device::Error>> + Send + 'static,
+) -> Result<NoContent, Error> {
+    tokio::spawn(exclusion).await.map_err(|error| Error::new(ErrorCode::Internal, error))??;
     Ok(NoContent)
 }
 

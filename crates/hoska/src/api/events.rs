@@ -19,6 +19,13 @@ pub struct MissingList {
     pub missing: Vec<Missing>,
 }
 
+/// The expired events that the device did not merely carry.
+#[derive(Debug, Serialize, Deserialize, ToSchema)]
+pub struct ExpiredEvents {
+    /// Their number.
+    pub count: u64,
+}
+
 /// A received event.
 #[derive(Debug, Serialize, Deserialize, ToSchema)]
 pub struct EventStatus {
@@ -32,6 +39,7 @@ pub(super) fn build_routes() -> Routes {
     Routes::new()
         .routes(routes!(get_status))
         .routes(routes!(list_missing))
+        .routes(routes!(count_own_expired))
         .routes(routes!(get_event_state))
 }
 
@@ -49,6 +57,12 @@ async fn list_missing(
 ) -> Result<Json<MissingList>, Error> {
     let missing = device.call(move |engine| engine.list_missing(limit.get_list_length())).await?;
     Ok(Json(MissingList { missing }))
+}
+
+/// Counts the expired events of the groups that the device is in.
+#[utoipa::path(get, path = "/v1/held/expired", responses((status = OK, body = ExpiredEvents)))]
+async fn count_own_expired(State(device): State<Device>) -> Result<Json<ExpiredEvents>, Error> {
+    Ok(Json(ExpiredEvents { count: device.call(Engine::count_own_expired).await? }))
 }
 
 /// Returns the state of a received event.

@@ -54,6 +54,14 @@ struct CaptionSize {
     text_size: usize,
 }
 
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+struct DownloadOptions {
+    /// Requests no missing chunks.
+    #[serde(default)]
+    only_stored: bool,
+}
+
 /// An attachment that is being fetched.
 #[derive(Debug, Serialize, Deserialize, ToSchema)]
 pub struct DownloadProgress {
@@ -122,7 +130,7 @@ async fn send_file(
 #[utoipa::path(
     get,
     path = "/v1/groups/{group_id}/messages/{event_id}/attachment",
-    params(("group_id" = GroupId, Path), ("event_id" = EventId, Path)),
+    params(("group_id" = GroupId, Path), ("event_id" = EventId, Path), DownloadOptions),
     responses(
         (status = OK, body = inline(FileBytes), content_type = "application/octet-stream"),
         (status = ACCEPTED, body = DownloadProgress)
@@ -131,8 +139,10 @@ async fn send_file(
 async fn read_attachment(
     State(device): State<Device>,
     Path((group_id, event_id)): Path<(GroupId, EventId)>,
+    Query(DownloadOptions { only_stored }): Query<DownloadOptions>,
 ) -> Result<Response, Error> {
-    Ok(match device.call(move |engine| engine.read_attachment(group_id, event_id)).await? {
+    let read = if only_stored { Engine::read_stored_attachment } else { Engine::read_attachment };
+    Ok(match device.call(move |engine| read(engine, group_id, event_id)).await? {
         AttachmentContent::Complete(bytes) => FileBytes(bytes).into_response(),
         AttachmentContent::Partial { received_count, chunk_count } => {
             let progress = DownloadProgress { received_count, chunk_count };

@@ -11,6 +11,7 @@ mod extract;
 pub mod feed;
 pub mod files;
 pub mod groups;
+mod link_codes;
 pub mod messages;
 mod openapi;
 pub mod operations;
@@ -33,6 +34,7 @@ use utoipa_axum::router::OpenApiRouter;
 
 pub(crate) use self::access::has_token;
 pub use self::extract::{MAX_BATCH_BODY_SIZE, MAX_BODY_SIZE};
+pub(crate) use self::link_codes::create_link_code;
 pub use self::openapi::build_openapi_document;
 use crate::{Error, ErrorCode};
 
@@ -46,6 +48,7 @@ pub fn build_router(device: Device, token: &str) -> Router {
         .route_layer(from_fn(body_budget::reserve_body_memory))
         .route_layer(from_fn_with_state(Arc::from(token), access::require_token))
         .merge(crate::web::build_routes().method_not_allowed_fallback(reject_method))
+        .merge(link_codes::build_routes(token).method_not_allowed_fallback(reject_method))
         .fallback(reject_path)
         .layer(from_fn(access::require_local_origin))
         .with_state(device)

@@ -74,7 +74,7 @@ impl DeviceCommand {
             let device = Device::start(engine, options)?;
             let published_endpoint = server.endpoint().publish(directory)?;
             tracing::info!(url = server.endpoint().url, "device is ready");
-            // The link has the token, which must not end up in a log file.
+            // The link yields the token, and must not end up in a log file.
             if io::stdout().is_terminal() {
                 print_lines([format!("Web client: {}", server.endpoint().get_web_link())])?;
             } else {

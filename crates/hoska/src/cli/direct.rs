@@ -1,9 +1,9 @@
 //! Direct conversations by the other user. A pair has several groups if both users started one
 //! before either invitation arrived.
 
-use hoska::Error;
 use hoska::client::Client;
-use hoska_device::model::{GroupDetails, GroupId, GroupSummary, Member};
+use hoska::{Error, ErrorCode};
+use hoska_device::model::{EventId, GroupDetails, GroupId, GroupSummary, Member, Message};
 
 use super::output::{Output, abbreviate_id};
 
@@ -46,6 +46,31 @@ pub fn list_conversation_groups(client: &Client, group_id: GroupId) -> Result<Ve
         group_ids.extend(list_other_groups(client, &group)?.iter().map(|(it, _)| it.group_id));
     }
     Ok(group_ids)
+}
+
+/// Returns the one of `group_ids` that has the message `event_id`, or else the first.
+pub fn select_group(
+    client: &Client,
+    group_ids: &[GroupId],
+    event_id: Option<EventId>,
+) -> Result<GroupId, Error> {
+    let Some(event_id) = event_id else { return Ok(group_ids[0]) };
+    for &group_id in &group_ids[1..] {
+        match client.get_message(group_id, event_id) {
+            Err(error) if error.code == ErrorCode::NotFound => {}
+            result => return result.map(|_| group_id),
+        }
+    }
+    Ok(group_ids[0])
+}
+
+/// Compares messages of different groups. What this device sent follows what it had received by
+/// then and precedes the rest, whatever the other user's clock shows.
+pub fn is_newer(message: &Message, other: &Message) -> bool {
+    match message.operation_id.or(other.operation_id) {
+        Some(_) => message.sequence > other.sequence,
+        None => (message.sent_at_ms, message.sequence) > (other.sent_at_ms, other.sequence),
+    }
 }
 
 fn list_other_groups(

@@ -12,6 +12,7 @@ use hoska_device::model::*;
 use serde_json::json;
 
 use super::destination::Destination;
+use super::direct::select_group;
 use super::groups::GroupArgument;
 use super::input::read_file;
 use super::output::Output;
@@ -32,7 +33,8 @@ pub struct DownloadCommand {
 impl DownloadCommand {
     pub fn run(self, output: Output) -> Result<(), Error> {
         let destination = Destination::new(&self.file, false)?;
-        let (connection, group_id) = self.group.connect()?;
+        let (connection, group_ids) = self.group.connect_conversation()?;
+        let group_id = select_group(&connection, &group_ids, Some(self.event_id))?;
         let progress = output.start_progress(None, "Downloading: {wide_bar} {percent}%");
         let timeout = Duration::from_secs(self.timeout.into());
         let bytes = wait_until("the file has arrived", timeout, || {

@@ -11,9 +11,10 @@ use hoska_device::model::*;
 
 use super::alerts::note_alerts;
 use super::connection::{Connection, DataDirectory};
+use super::direct::note_other_direct_groups;
 use super::input::read_recovery_key;
 use super::invitees::{Invitees, Report};
-use super::lookup::{find_group, find_member, find_unique, find_user};
+use super::lookup::{find_conversation, find_group, find_member, find_unique, find_user};
 use super::output::{Output, abbreviate_id, format_variant};
 
 #[derive(Subcommand)]
@@ -157,6 +158,7 @@ impl GroupCommand {
             }
             Self::Show(group) => {
                 let (connection, group_id) = group.connect()?;
+                note_other_direct_groups(&connection, &connection.get_group(group_id)?, output)?;
                 print_group(&connection, group_id, output)
             }
             Self::Add { group, invitees, admin } => {
@@ -218,11 +220,14 @@ impl GroupCommand {
             Self::Close(group) => group.apply_change(output, Client::close_group),
             Self::Leave { group, successor, close, recovery_key } => {
                 let recovery_key = recovery_key.then(|| read_recovery_key(output)).transpose()?;
-                group.apply_change(output, |client, group_id| {
-                    let successor =
-                        successor.map(|query| find_member(client, group_id, &query)).transpose()?;
-                    client.leave_group(group_id, &LeaveOptions { successor, close, recovery_key })
-                })
+                let (connection, group_ids) = group.connect_conversation()?;
+                let successor =
+                    successor.map(|query| find_member(&connection, group_ids[0], &query));
+                let options =
+                    LeaveOptions { successor: successor.transpose()?, close, recovery_key };
+                group_ids.iter().try_for_each(|&id| connection.leave_group(id, &options))?;
+                connection.note_pending_upload(output);
+                print_group(&connection, group_ids[0], output)
             }
         }
     }
@@ -235,13 +240,27 @@ impl GroupArgument {
         Ok((connection, group_id))
     }
 
+    /// Like [`Self::connect`], but a name selects all groups of a direct conversation. New messages
+    /// go to the first.
+    pub fn connect_conversation(&self) -> Result<(Connection, Vec<GroupId>), Error> {
+        let connection = self.data_directory.connect()?;
+        let group_ids = find_conversation(&connection, &self.group)?;
+        Ok((connection, group_ids))
+    }
+
     /// Calls `change`, and prints the group's new state.
     fn apply_change(
         &self,
         output: Output,
         change: impl FnOnce(&Client, GroupId) -> Result<(), Error>,
     ) -> Result<(), Error> {
-        let (connection, group_id) = self.connect()?;
+        let (connection, group_ids) = self.connect_conversation()?;
+        let [group_id] = group_ids[..] else {
+            let ids = Vec::from_iter(group_ids.iter().map(GroupId::to_string)).join(", ");
+            let message =
+                format!("\"{}\" has several groups; use one of the IDs {ids}", self.group);
+            return Err(Error::invalid_argument(message));
+        };
         change(&connection, group_id)?;
         connection.note_pending_upload(output);
         print_group(&connection, group_id, output)

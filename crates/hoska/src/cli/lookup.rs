@@ -9,6 +9,7 @@ use hoska::{Error, ErrorCode};
 use hoska_device::model::{GroupDetails, GroupId, UserId};
 use hoska_device::text::{fold_case, is_blank, is_name_match, list_unquoted_forms, parse_value};
 
+use super::direct::list_conversation_groups;
 use super::output::abbreviate_id;
 
 const MIN_PREFIX_LENGTH: usize = 4;
@@ -78,6 +79,15 @@ pub fn find_group(client: &Client, query: &str) -> Result<GroupId, Error> {
             Err(Error::new(ErrorCode::NotFound, message))
         }
     }
+}
+
+/// Like [`find_group`], but a name also selects the other groups of a direct conversation.
+pub fn find_conversation(client: &Client, query: &str) -> Result<Vec<GroupId>, Error> {
+    let group_id = find_group(client, query)?;
+    if parse_value::<GroupId>(query).is_ok() || is_id_prefix(query, group_id) {
+        return Ok(vec![group_id]);
+    }
+    list_conversation_groups(client, group_id)
 }
 
 fn describe_direct_group(peer_id: UserId, peer_name: &str) -> String {

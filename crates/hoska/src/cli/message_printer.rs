@@ -1,6 +1,6 @@
 //! Formats messages for `hoska read` and `hoska follow`.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 
 use hoska::client::Client;
 use hoska::{Error, ErrorCode};
@@ -23,7 +23,7 @@ pub struct MessagePrinter<'a> {
 
 struct Names {
     group: String,
-    members: HashMap<UserId, String>,
+    members: HashSet<UserId>,
 }
 
 #[derive(Serialize)]
@@ -62,7 +62,7 @@ impl<'a> MessagePrinter<'a> {
     fn format(&mut self, group_id: GroupId, message: &Message) -> Result<Vec<String>, Error> {
         if !self.names.contains_key(&group_id) {
             let GroupDetails { summary, members, .. } = self.client.get_group(group_id)?;
-            let members = members.into_iter().map(|member| (member.user_id, member.name)).collect();
+            let members = members.into_iter().map(|member| member.user_id).collect();
             self.names.insert(group_id, Names { group: summary.name, members });
         }
         let names = &self.names[&group_id];
@@ -70,8 +70,11 @@ impl<'a> MessagePrinter<'a> {
             "{}  {} {}",
             format_time(&self.time_zone, message.sent_at_ms),
             abbreviate_id(message.author_user_id),
-            names.members.get(&message.author_user_id).map_or("(former member)", String::as_str),
+            message.author_name,
         );
+        if !names.members.contains(&message.author_user_id) {
+            heading += " (former member)";
+        }
         if self.shows_group {
             heading += &format!(" in {}", names.group);
         }

@@ -16,7 +16,7 @@ use hoska_device::model::*;
 
 use super::alerts::{note_alerts, watch_alerts};
 use super::connection::DataDirectory;
-use super::direct::list_conversation_groups;
+use super::direct::{list_conversation_groups, select_group};
 use super::files::send_file;
 use super::groups::GroupArgument;
 use super::input::read_bounded;
@@ -74,7 +74,8 @@ impl SendCommand {
         if text.is_empty() && self.file.is_none() && self.location.is_none() {
             return Err(Error::invalid_argument("TEXT is empty, and there is no file or location"));
         }
-        let (connection, group_id) = self.group.connect()?;
+        let (connection, group_ids) = self.group.connect_conversation()?;
+        let group_id = select_group(&connection, &group_ids, self.parent)?;
         if self.wait.is_some() {
             connection.require_running_device("--wait")?;
         }

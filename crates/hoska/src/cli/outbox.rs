@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use clap::Args;
 use hoska::Error;
 use hoska::api::operations::OperationList;
-use hoska_device::model::{Operation, OperationId};
+use hoska_device::model::{MAX_PAGE_LENGTH, Operation, OperationId};
 
 use super::connection::DataDirectory;
 use super::destination::Destination;
@@ -44,7 +44,11 @@ impl OutboxCommand {
         let (connection, group_id) = self.group.connect()?;
         let mut list = OperationList { operations: Vec::new() };
         for group_id in list_conversation_groups(&connection, group_id)? {
-            list.operations.extend(connection.list_unsaved_operations(group_id)?);
+            let operations = connection.list_unsaved_operations(group_id)?;
+            if operations.len() == MAX_PAGE_LENGTH {
+                output.print_note(format!("Only the oldest {MAX_PAGE_LENGTH} sends are listed."));
+            }
+            list.operations.extend(operations);
         }
         output.print(&list, list.operations.iter().map(format_operation))
     }

@@ -12,7 +12,7 @@ use hoska_device::model::*;
 
 use super::alerts::note_alerts;
 use super::connection::DataDirectory;
-use super::direct::{list_conversation_groups, note_other_direct_groups};
+use super::direct::{is_newer, list_conversation_groups, note_other_direct_groups, select_group};
 use super::groups::{GroupArgument, note_missed_messages};
 use super::lookup::find_group;
 use super::message_printer::MessagePrinter;
@@ -61,46 +61,102 @@ pub struct DismissCommand {
 
 impl ReadCommand {
     pub fn run(self, output: Output) -> Result<(), Error> {
-        let (connection, group_id) = self.group.connect()?;
-        let group = connection.get_group(group_id)?;
-        note_missed_messages(&group, output);
+        let (connection, group_ids) = self.group.connect_conversation()?;
+        for &group_id in &group_ids {
+            let group = connection.get_group(group_id)?;
+            note_missed_messages(&group, output);
+            if group_ids.len() == 1 {
+                note_other_direct_groups(&connection, &group, output)?;
+            }
+        }
         let mut printer = MessagePrinter::new(&connection, output);
-        let mut print_page = |messages: &[Message]| {
+        let mut print_page = |group_id, messages: &[Message]| {
             printer.print(group_id, messages)?;
             if self.mark_read { mark_page_read(&connection, group_id, messages) } else { Ok(()) }
         };
-        let query =
-            MessageQuery { from: self.from, unread: self.unread, ..MessageQuery::default() };
-        if self.all {
+        if let (true, &[group_id]) = (self.all, &group_ids[..]) {
+            let query =
+                MessageQuery { from: self.from, unread: self.unread, ..MessageQuery::default() };
             let (client, (sender, receiver)) = (Client::clone(&connection), mpsc::sync_channel(0));
             // The device decrypts the next page while this thread prints.
             thread::scope(|scope| {
                 scope.spawn(move || {
                     client.iter_message_pages(group_id, query).all(|page| sender.send(page).is_ok())
                 });
-                receiver.into_iter().try_for_each(|page| print_page(&page?))
+                receiver.into_iter().try_for_each(|page| print_page(group_id, &page?))
             })?;
-        } else if self.unread || self.from.is_some() {
-            print_page(&read_messages(&connection, group_id, query, self.limit)?)?;
         } else {
-            let query = MessageQuery { order: Order::Descending, ..query };
-            let mut messages = read_messages(&connection, group_id, query, self.limit)?;
-            // A program that asks for JSON relies on the limit, and has `hoska urgent`.
-            if !output.is_json() {
-                append_unread_urgent(&connection, group_id, &mut messages)?;
+            let entries = self.read_conversation(&connection, &group_ids, output)?;
+            for run in entries.chunk_by(|first, second| first.group_id == second.group_id) {
+                let messages = Vec::from_iter(run.iter().map(|entry| entry.message.clone()));
+                print_page(run[0].group_id, &messages)?;
             }
-            messages.reverse();
-            print_page(&messages)?;
         }
         if self.mark_read {
-            let count = connection.count_unread(group_id, None)?.count;
+            let counts = group_ids.iter().map(|&id| Ok(connection.count_unread(id, None)?.count));
+            let count = counts.sum::<Result<u64, Error>>()?;
             if count > 0 {
                 output.print_note(format!("Still unread: {count}. Print them with --unread."));
             }
         }
-        note_other_direct_groups(&connection, &group, output)?;
         note_alerts(&connection.list_groups()?, output);
         note_urgent_marks(&connection, output)
+    }
+
+    /// Returns the selected messages of `group_ids`, oldest first. Each group keeps its order.
+    fn read_conversation(
+        &self,
+        client: &Client,
+        group_ids: &[GroupId],
+        output: Output,
+    ) -> Result<Vec<GroupMessage>, Error> {
+        let is_descending = !(self.all || self.unread || self.from.is_some());
+        let order = if is_descending { Order::Descending } else { Order::Ascending };
+        let limit = if self.all { usize::MAX } else { self.limit };
+        let start_group_id = select_group(client, group_ids, self.from)?;
+        let start = self.from.filter(|_| group_ids.len() > 1);
+        let start = start.map(|id| client.get_message(start_group_id, id)).transpose()?;
+        let mut queues = Vec::new();
+        for &group_id in group_ids {
+            let from = self.from.filter(|_| group_id == start_group_id);
+            let query = MessageQuery { from, order, unread: self.unread, cursor: None };
+            // No query can start at a message of another group.
+            let start = start.as_ref().filter(|_| from.is_none());
+            let messages = match start.is_some() || self.all {
+                true => client
+                    .iter_message_pages(group_id, query)
+                    .collect::<Result<Vec<_>, _>>()?
+                    .concat(),
+                false => read_messages(client, group_id, query, limit)?,
+            };
+            let messages = messages
+                .into_iter()
+                .skip_while(move |it| start.is_some_and(|start| is_newer(start, it)));
+            queues.push(messages.map(move |message| GroupMessage { group_id, message }).peekable());
+        }
+        let mut entries = Vec::new();
+        while entries.len() < limit {
+            let heads = queues
+                .iter_mut()
+                .enumerate()
+                .filter_map(|(index, it)| Some((index, &it.peek()?.message)));
+            let next =
+                heads.reduce(
+                    |best, other| {
+                        if is_newer(other.1, best.1) == is_descending { other } else { best }
+                    },
+                );
+            let Some((index, _)) = next else { break };
+            entries.extend(queues[index].next());
+        }
+        if is_descending {
+            // A program that asks for JSON relies on the limit, and has `hoska urgent`.
+            for &group_id in group_ids.iter().filter(|_| !output.is_json()) {
+                append_unread_urgent(client, group_id, &mut entries)?;
+            }
+            entries.reverse();
+        }
+        Ok(entries)
     }
 }
 
@@ -191,13 +247,12 @@ pub fn note_urgent_marks(client: &Client, output: Output) -> Result<(), Error> {
 fn append_unread_urgent(
     client: &Client,
     group_id: GroupId,
-    newest: &mut Vec<Message>,
+    newest: &mut Vec<GroupMessage>,
 ) -> Result<(), Error> {
-    for GroupMessage { message, .. } in
-        client.list_urgent_messages(Some(group_id), MAX_PAGE_LENGTH)?.messages
-    {
-        if message.is_unread && newest.iter().all(|listed| listed.event_id != message.event_id) {
-            newest.push(message);
+    for entry in client.list_urgent_messages(Some(group_id), MAX_PAGE_LENGTH)?.messages {
+        let Message { is_unread, event_id, .. } = entry.message;
+        if is_unread && newest.iter().all(|listed| listed.message.event_id != event_id) {
+            newest.push(entry);
         }
     }
     Ok(())

@@ -53,7 +53,11 @@ impl StatusCommand {
         ];
         let import_lines = [
             (carried, "Carrying:  ", "of the held events, for groups that you are not in"),
-            (unsaved_imports, "Imported:  ", "events are not on two relays yet; keep their file"),
+            (
+                unsaved_imports,
+                "Imported:  ",
+                "events are not on two relays yet; keep any file that they came from",
+            ),
             (saved_imports, "Uploaded:  ", "imported events are on two relays"),
         ];
         let import_lines = import_lines.into_iter().filter(|(count, ..)| *count > 0);
@@ -79,6 +83,9 @@ impl HeldCommand {
         let missing = self.data_directory.connect()?.list_missing(self.limit)?;
         if missing.is_empty() {
             output.print_note("Nothing is missing.");
+        }
+        if missing.len() == self.limit {
+            output.print_note("The list ends at --limit, so there may be further causes.");
         }
         let list = MissingList { missing };
         output.print(&list, list.missing.iter().map(format_missing))

@@ -8,6 +8,7 @@ use hoska_device::model::{Deletion, EventId, GroupUsage, Membership, StorageUsag
 use indicatif::HumanBytes;
 
 use super::connection::DataDirectory;
+use super::direct::select_group;
 use super::groups::GroupArgument;
 use super::output::{Output, abbreviate_id};
 
@@ -49,8 +50,9 @@ pub struct DeletionOptions {
 
 impl StorageCommand {
     pub fn run(self, output: Output) -> Result<(), Error> {
-        let delete = |client: &Client, deletion, options: DeletionOptions| {
-            let freed_size = client.delete_content(deletion, options.force)?;
+        let delete = |client: &Client, deletions: Vec<Deletion>, options: DeletionOptions| {
+            let sizes = deletions.into_iter().map(|it| client.delete_content(it, options.force));
+            let freed_size = sizes.sum::<Result<u64, _>>()?;
             output.print(&FreedSpace { freed_size }, [format!("Freed {}", HumanBytes(freed_size))])
         };
         match self {
@@ -59,19 +61,22 @@ impl StorageCommand {
                 output.print(&usage, format_usage(&usage))
             }
             Self::DeleteFiles { group, event_id, options } => {
-                let (connection, group_id) = group.connect()?;
-                let deletion = match event_id {
-                    Some(event_id) => Deletion::File { group_id, event_id },
-                    None => Deletion::Files { group_id },
+                let (connection, group_ids) = group.connect_conversation()?;
+                let group_id = select_group(&connection, &group_ids, event_id)?;
+                let deletions = match event_id {
+                    Some(event_id) => vec![Deletion::File { group_id, event_id }],
+                    None => {
+                        group_ids.into_iter().map(|group_id| Deletion::Files { group_id }).collect()
+                    }
                 };
-                delete(&connection, deletion, options)
+                delete(&connection, deletions, options)
             }
             Self::DeleteConversation { group, options } => {
                 let (connection, group_id) = group.connect()?;
-                delete(&connection, Deletion::Conversation { group_id }, options)
+                delete(&connection, vec![Deletion::Conversation { group_id }], options)
             }
             Self::DeleteCarried { data_directory, options } => {
-                delete(&*data_directory.connect()?, Deletion::Carried, options)
+                delete(&*data_directory.connect()?, vec![Deletion::Carried], options)
             }
         }
     }

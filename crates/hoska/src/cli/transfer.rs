@@ -13,6 +13,7 @@ use hoska_device::transfer::decode_line;
 use hoska_device::{BackupSecret, Engine};
 use serde_json::json;
 
+use super::alerts::note_alerts;
 use super::connection::DataDirectory;
 use super::destination::{Destination, STANDARD_STREAM};
 use super::input::read_recovery_key;
@@ -75,6 +76,8 @@ impl ExportCommand {
         let reader = progress.wrap_read(export.reader);
         let event_count = destination.write_with(|writer| copy_events(reader, writer))?;
         drop(progress);
+        // The drafts of such groups are not in the file.
+        note_alerts(&connection.list_groups()?, output);
         let summary = format!("Exported {event_count} events. Continue with --after {sequence}.");
         if destination.is_stdout() {
             output.print_note(summary);

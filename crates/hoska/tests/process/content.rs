@@ -142,9 +142,23 @@ fn web_link_opens_the_client_and_stays_out_of_the_log() {
     let alice = fixture.start_user("alice", OFFLINE);
     let endpoint = alice.endpoint();
     let link = run_command(&alice.data_directory, &["web"]).expect_success();
-    assert_eq!(link, format!("{}/#token={}\n", endpoint.url, endpoint.token));
+    let code = link.trim().strip_prefix(&format!("{}/#code=", endpoint.url)).unwrap();
+    assert!(!link.contains(&endpoint.token));
+    let redeem_code = |code: &str| {
+        let request = ureq::post(format!("{}/token", endpoint.url)).config().proxy(None).build();
+        let response = request.header("authorization", format!("Bearer {code}")).send_empty();
+        response.ok().map(|mut response| response.body_mut().read_to_string().unwrap())
+    };
+    for invalid_code in
+        ["", &code[..32], &code[..94], &format!("{}{}", "0".repeat(32), &code[32..])]
+    {
+        assert_eq!(redeem_code(invalid_code), None);
+    }
+    assert_eq!(redeem_code(code).as_ref(), Some(&endpoint.token));
+    assert_eq!(redeem_code(code), None);
+    assert_eq!(redeem_code(&code.to_uppercase()), None);
     let log = fs::read_to_string(alice.data_directory.join("device.log")).unwrap();
-    assert!(!log.contains(&endpoint.token));
+    assert!(!log.contains(&endpoint.token) && !log.contains(code));
 
     let response = ureq::get(&endpoint.url).config().proxy(None).build().call().unwrap();
     let policy = response.headers()["content-security-policy"].to_str().unwrap();

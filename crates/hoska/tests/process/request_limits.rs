@@ -11,7 +11,7 @@ use hoska::endpoint::Endpoint;
 use hoska::process::ChildProcess;
 
 use crate::cli::create_store;
-use crate::support::{DeviceExt, Fixture, OFFLINE, TIMEOUT, get_binary};
+use crate::support::{DeviceExt, Fixture, OFFLINE, ONLINE, TIMEOUT, get_binary, wait_until};
 
 fn connect(device: &Client) -> BufReader<TcpStream> {
     let stream = TcpStream::connect(device.endpoint().url.trim_start_matches("http://")).unwrap();
@@ -144,4 +144,25 @@ fn connections_without_the_token_are_closed_and_do_not_block_the_api() {
     expect_status(&mut authenticated);
     let log = std::fs::read_to_string(directory.join("device.log")).unwrap();
     assert!(!log.contains("Too many open files"), "{log}");
+}
+
+#[test]
+fn revocation_takes_effect_although_its_client_disconnects() {
+    let mut fixture = Fixture::start(2);
+    let mut laptop = fixture.start_user("laptop", ONLINE);
+    let phone_id = fixture.link_sibling(&laptop, "phone").get_identity().unwrap().device_id;
+    fixture.kill_relays(&[0, 1]);
+    laptop.process.kill().unwrap();
+    laptop.restart(ONLINE).unwrap();
+    let mut stream = connect(&laptop).into_inner();
+    let headers = format!("Host: localhost\r\nAuthorization: Bearer {}", laptop.endpoint().token);
+    write!(stream, "DELETE /v1/devices/{phone_id} HTTP/1.1\r\n{headers}\r\n\r\n").unwrap();
+    // The device reads the request before it answers those of later connections.
+    for _ in 0..10 {
+        Client::new(laptop.endpoint().clone()).get_status().unwrap();
+    }
+    drop(stream);
+    wait_until("the phone is revoked", || {
+        laptop.list_devices().unwrap().iter().all(|it| it.device_id != phone_id || !it.is_live)
+    });
 }

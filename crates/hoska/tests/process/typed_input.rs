@@ -8,7 +8,9 @@ use std::net::TcpListener;
 use std::os::unix::ffi::OsStrExt;
 use std::process::Command;
 
-use hoska_device::model::{AttachmentContent, MAX_TEXT_LENGTH, NewGroup, NewMessage, Order};
+use hoska_device::model::{
+    AttachmentContent, MAX_TEXT_LENGTH, Message, NewGroup, NewMessage, Order,
+};
 
 use crate::cli::create_store;
 use crate::support::command::{build_command, format_path, run_command, run_json, run_with_input};
@@ -174,14 +176,30 @@ fn direct_conversation_that_both_users_started_is_found_by_name_and_hides_no_mes
     group_ids.sort();
     run_json(&alice.data_directory, &["send", "Bob", "reply"]);
     bob.wait_for_text(group_ids[0], "reply");
-    let outcome = run_command(&bob.data_directory, &["read", "Alice"]);
+    let outcome = run_command(&bob.data_directory, &["read", &group_ids[0].to_string()]);
     let expected = format!("hoska read {:.12}", group_ids[1].to_string());
     assert!(outcome.stdout.contains("reply") && outcome.stderr.contains(&expected), "{outcome:?}");
+    let read_texts = |options: &[&str]| {
+        let arguments = [&["--json", "read", "Alice"], options].concat();
+        let stdout = run_command(&bob.data_directory, &arguments).expect_success();
+        let messages = stdout.lines().map(|line| serde_json::from_str::<Message>(line).unwrap());
+        Vec::from_iter(messages.map(|message| message.text.unwrap()))
+    };
+    for options in [&[][..], &["--all"]] {
+        assert_eq!(read_texts(options), ["hello", "hello", "reply"]);
+    }
 
     run_json(&alice.data_directory, &["send", &group_ids[1].to_string(), "dam", "--urgent"]);
     bob.wait_for_text(group_ids[1], "dam");
     assert_eq!(run_json(&bob.data_directory, &["urgent", "Alice"])["text"], "dam");
     alice.send_text(group_ids[0], "end");
+    bob.wait_for_text(group_ids[0], "end");
+    assert_eq!(read_texts(&["--limit", "2"]), ["dam", "end"]);
+    assert_eq!(read_texts(&["--unread"]), ["hello", "reply", "dam", "end"]);
+    let dam_id = bob.list_all_messages(group_ids[1]).unwrap().pop().unwrap().event_id.to_string();
+    assert_eq!(read_texts(&["--from", &dam_id]), ["dam", "end"]);
+    run_json(&bob.data_directory, &["send", "Alice", "seen", "--parent", &dam_id]);
+    alice.wait_for_text(group_ids[1], "seen");
     let arguments = ["follow", "Alice", "--after", "0"];
     let mut follower = build_command(&bob.data_directory, &arguments).spawn().unwrap();
     let lines = BufReader::new(follower.stdout.take().unwrap()).lines().map(Result::unwrap);
@@ -189,6 +207,13 @@ fn direct_conversation_that_both_users_started_is_found_by_name_and_hides_no_mes
     follower.kill().unwrap();
     follower.wait().unwrap();
     assert!(lines.iter().any(|line| line.trim() == "dam"), "{lines:?}");
+
+    run_command(&bob.data_directory, &["group", "close", "Alice"])
+        .expect_failure(2, "several groups");
+    run_json(&bob.data_directory, &["group", "leave", "Alice"]);
+    wait_until("bob has left both groups", || {
+        bob.list_groups().unwrap().iter().all(|group| !group.is_member)
+    });
 }
 
 #[test]

@@ -297,3 +297,16 @@ testEachScreen("fast typing loses no key, and a second tab shares the input", as
   await clickButton(otherPage, "Send");
   await waitForText(page, "");
 });
+
+testEachScreen("pasted cells attach no picture of themselves", async (fixture) => {
+  const { bao } = await fixture.startGroup();
+  const page = await openConversationPage(fixture, bao);
+  await findComposerInput(page).evaluate((input) => {
+    const pastes = { "cells.txt": ["text/plain", "text/html", "Files"], "copy.txt": ["Files"] };
+    for (const [name, types] of Object.entries(pastes)) {
+      const clipboardData = { types, files: [new File(["content"], name)] };
+      input.dispatchEvent(Object.assign(new Event("paste"), { clipboardData }));
+    }
+  });
+  await waitForCards(page, ["copy.txt"]);
+});

@@ -2,10 +2,13 @@
 
 import assert from "node:assert/strict";
 import {
+  buildFile,
+  chooseFile,
   clickButton,
   delayRequests,
   findComposerInput,
   findRow,
+  listComposerCards,
   openConversation,
   openConversationPage,
   sendText,
@@ -155,7 +158,7 @@ testEachScreen("text survives a restart on the same port", async (fixture) => {
   await bao.restart({ isOffline: true, keepsPort: true });
   await page.getByText("Open the current link").waitFor();
   await page.getByText("North 42").waitFor();
-  await page.evaluate((token) => void (location.hash = `token=${token}`), bao.token);
+  await page.evaluate((link) => void (location.href = link), await bao.createLink());
   await waitForStoredText(bao, groupId, "North 42");
   assert.equal(await findComposerInput(page).inputValue(), "North 42");
 });
@@ -403,4 +406,88 @@ testEachScreen("the second click of a double click reaches no checkbox", async (
   await page.getByRole("button", { name: "Remove" }).first().click({ trial: true });
   const selector = "[type=checkbox], label:has([type=checkbox])";
   assert.equal(await isSecondClickAccepted(addButton, selector), false);
+});
+
+testEachScreen("a link opens the client once", async (fixture) => {
+  const { bao } = await fixture.startGroup();
+  const link = await bao.createLink();
+  for (const text of ["Water", "Open the current link"]) {
+    const page = await fixture.openPage(bao);
+    await page.getByRole("link", { name: "Water" }).waitFor();
+    await page.evaluate(() => sessionStorage.clear());
+    await page.goto("about:blank");
+    await page.goto(link);
+    await page.getByText(text).first().waitFor();
+  }
+  assert(!link.includes(bao.token));
+});
+
+testEachScreen("only two tabs keep a connection, and the others get the feed", async (fixture) => {
+  const { bao, groupId } = await fixture.startGroup();
+  const page = await fixture.openPage(bao);
+  await page.evaluate(() => {
+    for (const name of ["feed 1", "feed 2"]) {
+      navigator.locks.request(name, { steal: true }, () => new Promise(() => {}));
+    }
+    const { fetch } = window;
+    window.fetch = (url, options) => {
+      if (`${url}`.includes("feed?") && `${url}`.includes("limit")) document.body.id = "polling";
+      return fetch(url, options);
+    };
+  });
+  await page.locator("#polling").waitFor();
+  await openConversation(page, "Water");
+  await bao.sendTexts(groupId, ["From the command line"]);
+  await bao.exportLines();
+  await findRow(page, "From the command line").getByText("Sending").waitFor();
+});
+
+testEachScreen("messages to an unreachable device stay apart and unchanged", async (fixture) => {
+  const { bao, groupId } = await fixture.startGroup();
+  const page = await openConversationPage(fixture, bao);
+  const gate = await page.evaluateHandle(() => {
+    const [{ fetch }, gate] = [window, { isOpen: false }];
+    window.fetch = (url, options) =>
+      gate.isOpen || !`${url}`.includes("/composition")
+        ? fetch(url, options)
+        : Promise.reject(new TypeError("the connection was refused"));
+    return gate;
+  });
+  const texts = ["  one\n  1 ", "two"];
+  for (const [index, text] of texts.entries()) {
+    await findComposerInput(page).fill(text);
+    if (index === 0) await page.getByText("Only this tab has your text").waitFor();
+    await clickButton(page, "Send");
+    await page.getByText("Waiting for the device").nth(index).waitFor();
+  }
+  await gate.evaluate((gate) => void (gate.isOpen = true));
+  await waitUntil("both are queued", async () => (await listOperations(bao, groupId)).length === 2);
+  assert.deepEqual(
+    (await listOperations(bao, groupId)).map(({ text }) => text),
+    texts,
+  );
+});
+
+testEachScreen("a file whose response was lost is listed once", async (fixture) => {
+  const { bao } = await fixture.startGroup();
+  const page = await openConversationPage(fixture, bao);
+  await loseNextResponse(page, "POST", "/composition/files");
+  await chooseFile(page, "Attach photos or files", buildFile("a.txt"));
+  await page.locator(".composer .card:not(.is-failed)").getByRole("button").waitFor();
+  assert.equal((await listComposerCards(page)).length, 1);
+});
+
+testEachScreen("a roster's statuses are read again when it is submitted", async (fixture) => {
+  const { amina, bao, groupId } = await fixture.startGroup();
+  const [dana] = await fixture.startOfflineDevices(["Dana"]);
+  const identities = await Promise.all([bao, dana].map((device) => device.getIdentity()));
+  const page = await openConversationPage(fixture, amina);
+  await clickButton(page, "Members");
+  await clickButton(page, "Add members");
+  const rows = identities.map(({ contact }) => contact).join("\n");
+  await chooseFile(page, "CSV roster", buildFile("roster.csv", rows));
+  await page.getByText("1 person to add, 1 already in").waitFor();
+  await amina.removeMember(groupId, bao);
+  await clickButton(page, "Add");
+  await page.getByText("Someone in the list was removed earlier").waitFor();
 });

@@ -5,11 +5,13 @@ import { test } from "node:test";
 import { splitNumbers } from "../public/js/bidi.js";
 import { formatDay, formatError, formatPosition, formatUserName } from "../public/js/format.js";
 import { mergeFields } from "../public/js/state/composition.js";
+import { buildConversations } from "../public/js/state/conversations.js";
 import { WINDOW_RADIUS, mergeHistories, readWindow } from "../public/js/state/history.js";
 import { describeExpired, describeHeld, describeMissed } from "../public/js/state/notices.js";
 import { coalesceRuns, mapConcurrently } from "../public/js/tasks.js";
 
 /** @import {Message} from "../public/js/model.js" */
+/** @import {Group} from "../public/js/state/conversations.js" */
 /** @import {Health} from "../public/js/state/store.js" */
 
 /** @param {number} position Both the message's position in the display order and its time. */
@@ -129,7 +131,7 @@ test("notices count held messages by reason, and expired ones", () => {
   const [notice] = describeHeld([5, 7].map((waiting_count) => ({ ...root, waiting_count })));
   assert.equal(notice.title, "12 messages are waiting for a key");
   assert.match(notice.detail, /Requested 3 times/);
-  const health = /** @type {Health} */ ({ status: { expired: 1 } });
+  const health = /** @type {Health} */ ({ expiredCount: 1 });
   assert.equal(describeExpired(health)[0].title, "1 message expired while waiting");
   assert.deepEqual(describeMissed([{ missed_count: 0 }]), []);
   assert.match(describeMissed([{ missed_count: 2 }, { missed_count: 1 }])[0].title, / 3 messages /);
@@ -160,6 +162,7 @@ test("only long numbers are isolated", () => {
   ]);
   assert.deepEqual(listNumbers("3 4 5, 10-20, 1000 - 2000\n3000"), []);
   assert.deepEqual(listNumbers("عند N 33.51380 E 36.27650 AB1234567"), []);
+  assert.deepEqual(listNumbers("عند 33.5138 36.2765"), []);
 });
 
 test("the user's and the device's edits of a composition both stay", () => {
@@ -186,4 +189,13 @@ test("an error is a sentence without system codes or whole IDs", () => {
 
 test("a timestamp past the range of Date is formatted", () => {
   assert.doesNotThrow(() => formatDay(2 ** 64));
+});
+
+test("a dropped peer has not left its direct conversation", () => {
+  const isAbandoned = (/** @type {number} */ dropped_count) => {
+    const members = [{ user_id: "own" }];
+    const group = /** @type {Group} */ ({ direct: true, members, dropped_count });
+    return buildConversations([group], "own")[0].isAbandoned;
+  };
+  assert.deepEqual([0, 1].map(isAbandoned), [true, false]);
 });

@@ -167,6 +167,7 @@ testEachScreen("the keyboard alone opens a conversation and replies", async (fix
   }
   await page.getByText("Queued").waitFor();
   await bao.exportLines();
+  await findRow(page, "a b").getByText("Sending").waitFor();
   await findRow(page, "a b").getByText("First").waitFor();
   assert.deepEqual(await listTexts(page), ["First", "Second", "a\nb"]);
 });

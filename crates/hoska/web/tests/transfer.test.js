@@ -15,6 +15,7 @@ import {
   showConversationList,
 } from "./support/actions.js";
 import { testEachScreen } from "./support/fixture.js";
+import { waitUntil } from "./support/processes.js";
 
 /** @import {Page} from "playwright-core" */
 
@@ -69,6 +70,12 @@ testEachScreen(
     await page.getByText("The last import was uploaded").click();
     await page.getByRole("dialog").getByText("imported events were uploaded").waitFor();
     assert.equal(await page.getByText("waiting for").count(), 0);
+
+    await carrier.call("DELETE", "storage/carried");
+    assert((await carrier.call("GET", "status")).expired > 0);
+    await page.reload();
+    await page.getByText("Up to date").waitFor();
+    assert.equal(await page.getByText("expired while waiting").count(), 0);
   },
 );
 
@@ -135,3 +142,40 @@ testEachScreen(
     await page.getByRole("dialog", { name: "Storage" }).getByText("Water").waitFor();
   },
 );
+
+testEachScreen("an own photo that was deleted is not downloaded unasked", async (fixture) => {
+  const [amina, bao] = await Promise.all(["Amina", "Bao"].map((name) => fixture.startDevice(name)));
+  const groupId = await amina.createGroup("Water", [bao]);
+  const page = await openConversationPage(fixture, amina);
+  const photo = new Blob([
+    new Uint8Array(await drawPhoto(page, { width: 400, type: "image/png" })),
+  ]);
+  await amina.call(
+    "POST",
+    `groups/${groupId}/files?name=a.png&media_type=image/png&text=Dam`,
+    photo,
+  );
+  await findRow(page, "Dam").getByRole("img", { name: "a.png" }).waitFor();
+  await findRow(page, "Dam").getByText("Saved").waitFor();
+  await amina.call("DELETE", `groups/${groupId}/files`);
+  await page.reload();
+  const button = findRow(page, "Dam").getByRole("button", { name: "Download" });
+  await button.waitFor();
+  assert.equal((await amina.call("GET", "storage")).groups[0].file_size, 0);
+  await button.click();
+  await findRow(page, "Dam").getByRole("img", { name: "a.png" }).waitFor();
+});
+
+testEachScreen("a direct message is Delivered without a relay", async (fixture) => {
+  const [amina, bao] = await fixture.startOfflineDevices(["Amina", "Bao"]);
+  const groupId = await amina.createGroup("Direct", [bao], true);
+  await amina.sendTexts(groupId, ["Come to the gate"]);
+  await bao.importFrom(amina);
+  await waitUntil("Bao's acknowledgment has arrived", async () => {
+    await amina.importFrom(bao);
+    return (await amina.listMessages(groupId))[0].acknowledged_by.length > 0;
+  });
+  const row = findRow(await openConversationPage(fixture, amina, "Bao"), "Come to the gate");
+  await row.getByText("Delivered").waitFor();
+  await row.getByText("Sending").waitFor();
+});

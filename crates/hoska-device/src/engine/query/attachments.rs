@@ -19,7 +19,7 @@ impl Engine {
         event_id: EventId,
     ) -> Result<AttachmentContent, Error> {
         let content =
-            self.transact(|transaction| transaction.read_attachment(group_id, event_id))?;
+            self.transact(|transaction| transaction.read_attachment(group_id, event_id, true))?;
         if matches!(content, AttachmentContent::Partial { .. })
             && self.transact(|transaction| transaction.is_attachment_expired(group_id, event_id))?
         {
@@ -30,6 +30,15 @@ impl Engine {
             return Err(Error::from_argument("attachment", reason));
         }
         Ok(content)
+    }
+
+    /// Returns a message's file if the device has all of its chunks. It requests nothing.
+    pub fn read_stored_attachment(
+        &mut self,
+        group_id: GroupId,
+        event_id: EventId,
+    ) -> Result<AttachmentContent, Error> {
+        self.transact(|transaction| transaction.read_attachment(group_id, event_id, false))
     }
 }
 
@@ -50,7 +59,12 @@ impl Transaction<'_> {
         Ok(manifests)
     }
 
-    fn read_attachment(&mut self, topic: Topic, id: EventId) -> Result<AttachmentContent, Error> {
+    fn read_attachment(
+        &mut self,
+        topic: Topic,
+        id: EventId,
+        requests_chunks: bool,
+    ) -> Result<AttachmentContent, Error> {
         let mut downloads = Vec::new();
         for manifest in self.list_manifests(topic, id)? {
             match self.list_missing_chunks(id, &manifest)? {
@@ -60,7 +74,9 @@ impl Transaction<'_> {
                 missing_ids => downloads.push((missing_ids, manifest.chunks.len())),
             }
         }
-        for &chunk_id in downloads.iter().flat_map(|(missing_ids, _)| missing_ids) {
+        for &chunk_id in
+            downloads.iter().filter(|_| requests_chunks).flat_map(|(missing_ids, _)| missing_ids)
+        {
             if self.is_pruned(chunk_id)? {
                 self.gate.request_payload(chunk_id, topic)?;
             } else {

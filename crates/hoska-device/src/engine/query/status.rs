@@ -2,7 +2,7 @@
 
 use const_format::formatcp;
 use hoska_gate::{Condition, Outcome, State};
-use hoska_wire::EventId;
+use hoska_wire::{EventId, Topic};
 
 use super::check_limit;
 use crate::Error;
@@ -54,6 +54,19 @@ impl Engine {
             unsaved_imports,
             saved_imports,
             is_storage_full: self.reserve.is_full(&self.connection)?,
+        })
+    }
+
+    /// Counts the expired events of the inbox and of the groups that the device is in or waits for.
+    /// Unlike [`Self::get_status`], it reads every held and expired row.
+    pub fn count_own_expired(&mut self) -> Result<u64, Error> {
+        self.transact(|transaction| {
+            let query = "SELECT topic, count(*) FROM gate_held WHERE is_expired GROUP BY topic";
+            let counts: Vec<(_, u64)> =
+                transaction.gate.query_all(query, [], |row| row.try_into())?;
+            let own_topics = transaction.list_own_topics()?;
+            let own_counts = counts.iter().filter(|(topic, _)| own_topics.contains(&Topic(*topic)));
+            Ok(own_counts.map(|(_, count)| count).sum())
         })
     }
 

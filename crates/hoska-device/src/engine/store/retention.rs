@@ -101,11 +101,28 @@ impl Transaction<'_> {
         Ok(false)
     }
 
-    /// Counts the expired messages that the device has not obtained from any source.
-    pub fn count_missed_messages(&self, topic: Topic) -> Result<u64, Error> {
-        let query = formatcp!("SELECT sum(missed_count) FROM ({MISSED_COUNTS}) GROUP BY topic");
+    /// Counts the expired messages that the device has not obtained from any source. It omits the
+    /// epochs in which the user may read under none of the keys.
+    pub fn count_missed_messages(&mut self, topic: Topic) -> Result<u64, Error> {
+        let query =
+            formatcp!("SELECT epoch, missed_count FROM ({MISSED_COUNTS}) WHERE missed_count > 0");
         let parameters = (topic.0, Class::Urgent as u8, Class::Message as u8);
-        Ok(self.gate.query_optional(query, parameters, |row| row.get(0))?.unwrap_or(0))
+        let rows: Vec<(Epoch, u64)> =
+            self.gate.query_all(query, parameters, |row| row.try_into())?;
+        if rows.is_empty() {
+            return Ok(0);
+        }
+        let (group, user) = (self.get_joined_group(topic)?, self.get_user_id()?);
+        let (counts, mut entitlements) = (BTreeMap::from_iter(rows), BTreeMap::new());
+        for key_id in group.list_keys() {
+            if let Some(epoch) = group.get_epoch(key_id).filter(|it| counts.contains_key(it))
+                && let Some(key) = group.get_key_view(key_id)
+            {
+                *entitlements.entry(epoch).or_insert(false) |= group.is_entitled(user, &key);
+            }
+        }
+        let counts = counts.iter().filter(|(epoch, _)| entitlements.get(epoch) != Some(&false));
+        Ok(counts.map(|(_, count)| count).sum())
     }
 
     /// Returns the highest epoch that has such a message.

@@ -80,3 +80,22 @@ fn expired_file_is_an_error_until_its_chunks_arrive() {
     bob.import(alice.export()).unwrap();
     assert_eq!(bob.read_attachment(group, id).unwrap(), AttachmentContent::Complete(bytes));
 }
+
+#[test]
+fn missed_count_omits_the_messages_of_an_absence() {
+    let relay = &mut Relay::default();
+    let [mut alice, mut bob] = ["alice", "bob"].map(Peer::create_user);
+    let group = create_group(relay, &mut alice, &mut [&mut bob]);
+    set_retention(&mut bob, &[Some(1)]);
+    alice.remove(group, &mut bob);
+    relay.connect(&mut [&mut alice, &mut bob]);
+    save_text(relay, group, &mut alice, "absent");
+    expire_events(relay, group, Class::Message, &mut bob);
+    alice.add_members(group, &[bob.get_contact()], Role::Member).unwrap();
+    relay.connect(&mut [&mut alice, &mut bob]);
+    save_text(relay, group, &mut alice, "missed");
+    expire_events(relay, group, Class::Message, &mut bob);
+    relay.connect(&mut [&mut bob]);
+    let details = bob.get_group(group).unwrap();
+    assert_eq!((details.summary.is_member, details.missed_count), (true, 1));
+}

@@ -4,6 +4,7 @@
 
 /** Bounds the requests that are repeated anyway, so that a dead connection blocks no later one. */
 const REQUEST_TIMEOUT_MS = 30_000;
+export const MAX_MISSING_COUNT = 1000;
 
 /** A request that the device refused, or that did not reach it. */
 export class ApiError extends Error {
@@ -36,6 +37,21 @@ export function isOutcomeUnknown(error) {
 
 export function createTimeoutError() {
   return new ApiError("unresponsive", "Hoska is not responding.");
+}
+
+/**
+ * Returns the token, or null if the code is invalid or used, or the device does not answer.
+ * @param {string} code
+ */
+export function redeemLinkCode(code) {
+  const headers = { Authorization: `Bearer ${encodeURIComponent(code)}` };
+  return fetch("/token", {
+    method: "POST",
+    headers,
+    signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS),
+  })
+    .then((response) => (response.ok ? response.text() : null))
+    .catch(() => null);
 }
 
 /** What `deleteStoredData` can delete. */
@@ -77,7 +93,12 @@ export class Api {
 
   /** @returns {Promise<Model.Missing[]>} */
   async listMissing() {
-    return (await this.#requestJson("GET", "held?limit=1000")).missing;
+    return (await this.#requestJson("GET", `held?limit=${MAX_MISSING_COUNT}`)).missing;
+  }
+
+  /** @returns {Promise<number>} The expired events that the device did not merely carry. */
+  async countOwnExpired() {
+    return (await this.#requestJson("GET", "held/expired")).count;
   }
 
   /** @returns {Promise<Model.LinkedDevice[]>} */
@@ -200,7 +221,7 @@ export class Api {
    * @param {{event_ids: string[]} | {before?: string, max_sequence: number}} selection
    */
   async markRead(groupId, selection) {
-    await this.#request("POST", `groups/${groupId}/read`, selection);
+    await this.#requestJson("POST", `groups/${groupId}/read`, selection, { hasTimeout: true });
   }
 
   /**
@@ -310,10 +331,12 @@ export class Api {
 
   /**
    * @param {Model.Message} message
+   * @param {boolean} isOnlyStored Starts no download.
    * @returns {Promise<ArrayBuffer | Model.DownloadProgress>}
    */
-  async readAttachment({ group_id, event_id }) {
-    const path = `groups/${group_id}/messages/${event_id}/attachment`;
+  async readAttachment({ group_id, event_id }, isOnlyStored) {
+    const query = formatQuery({ only_stored: isOnlyStored });
+    const path = `groups/${group_id}/messages/${event_id}/attachment?${query}`;
     const response = await this.#request("GET", path);
     return response.status === 202 ? response.json() : response.arrayBuffer();
   }
@@ -424,6 +447,14 @@ export class Api {
   }
 
   /**
+   * @param {number} after
+   * @returns {Promise<Model.FeedEntry[]>} Empty at the end of the feed.
+   */
+  async readFeed(after) {
+    return (await this.#requestJson("GET", `feed?after=${after}&limit=1000`)).entries;
+  }
+
+  /**
    * Yields batches of feed entries until the device stops. It parses the stream itself because
    * `EventSource` cannot send the token in a header.
    * @param {number} after
@@ -431,11 +462,18 @@ export class Api {
    */
   async *followFeed(after) {
     const headers = { Accept: "text/event-stream" };
-    const { body } = await this.#request("GET", `feed?after=${after}`, undefined, { headers });
+    const controller = new AbortController();
+    // The device sends a comment every 15 s, so only a dead connection is silent for longer.
+    const startTimer = () => setTimeout(() => controller.abort(), REQUEST_TIMEOUT_MS);
+    let timer = startTimer();
+    const options = { headers, signal: controller.signal };
+    const { body } = await this.#request("GET", `feed?after=${after}`, undefined, options);
     if (!body) return;
     const reader = body.pipeThrough(new TextDecoderStream()).getReader();
     let partialLine = "";
     for (let chunk = await reader.read(); !chunk.done; chunk = await reader.read()) {
+      clearTimeout(timer);
+      timer = startTimer();
       const lines = (partialLine + chunk.value).split("\n");
       partialLine = lines.pop() ?? "";
       const dataLines = lines.filter((line) => line.startsWith("data:"));

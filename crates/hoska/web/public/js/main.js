@@ -1,6 +1,6 @@
 /** @file Takes the token from the link, and starts the client. */
 
-import { Api } from "./api.js";
+import { Api, redeemLinkCode } from "./api.js";
 import { hasProtectedDialog } from "./dialogs/dialog.js";
 import { Store } from "./state/store.js";
 import { App } from "./views/app.js";
@@ -8,28 +8,42 @@ import { showError } from "./views/toast.js";
 
 const TOKEN_KEY = "token";
 
-function readLinkToken() {
-  return new URLSearchParams(location.hash.slice(1)).get(TOKEN_KEY);
+/** Returns the fragment of a link, which has a single-use code or the token itself. */
+function readLink() {
+  const parameters = new URLSearchParams(location.hash.slice(1));
+  return parameters.has("code") || parameters.has(TOKEN_KEY) ? parameters : null;
 }
 
-// Session storage keeps the token across a reload, but out of the address bar and of other tabs.
-const linkToken = readLinkToken();
-if (linkToken !== null) {
-  sessionStorage.setItem(TOKEN_KEY, linkToken);
+/**
+ * Session storage keeps the token across a reload, but out of the address bar and of other tabs.
+ * @param {URLSearchParams} link
+ */
+async function storeToken(link) {
+  const token = link.get(TOKEN_KEY) ?? (await redeemLinkCode(link.get("code") ?? ""));
+  if (token !== null) sessionStorage.setItem(TOKEN_KEY, token);
+}
+
+function loadToken() {
+  return encodeURIComponent(sessionStorage.getItem(TOKEN_KEY) ?? "");
+}
+
+const firstLink = readLink();
+if (firstLink) {
+  await storeToken(firstLink);
   history.replaceState(null, "", "/");
 }
 addEventListener("unhandledrejection", (event) => showError(event.reason));
 
-const store = new Store(new Api(encodeURIComponent(sessionStorage.getItem(TOKEN_KEY) ?? "")));
+const store = new Store(new Api(loadToken()));
 // The link of a device that has restarted on the same port differs only in its fragment.
-addEventListener("hashchange", ({ oldURL }) => {
-  const token = readLinkToken();
-  if (token === null) return;
+addEventListener("hashchange", async ({ oldURL }) => {
+  const link = readLink();
+  if (!link) return;
   if (!store.hasUnsavedInput) return location.reload();
   // A reload would discard the input that only this tab has.
-  sessionStorage.setItem(TOKEN_KEY, token);
   history.replaceState(null, "", oldURL);
-  store.api.setToken(encodeURIComponent(token));
+  await storeToken(link);
+  store.api.setToken(loadToken());
   store.reload();
 });
 addEventListener("beforeunload", (event) => {

@@ -89,6 +89,13 @@ export class Device {
     Object.assign(this, endpoint);
   }
 
+  /** Returns a link with a single-use code. */
+  async createLink() {
+    return (
+      await promisify(execFile)(BINARY, ["web", "--data-dir", this.#directory])
+    ).stdout.trim();
+  }
+
   /** Writes a backup, and returns the function that replaces the store with it, offline. */
   async createBackup() {
     const [directory, passphrase] = [`${this.#directory}-backup`, "a passphrase for the test"];

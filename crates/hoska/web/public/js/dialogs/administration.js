@@ -1,7 +1,7 @@
 /** @file Renames, closes and leaves a group, and changes roles. */
 
 import { createElement } from "../dom.js";
-import { abbreviateId } from "../format.js";
+import { abbreviateId, formatUserName } from "../format.js";
 import { createField } from "../views/widgets.js";
 import { createGroupLabel, openConfirmation, openFormDialog } from "./dialog.js";
 
@@ -46,7 +46,8 @@ export function confirmClosure(store, groupId) {
 export function confirmRoleChange(store, groupId, { user_id, name, role }) {
   const isAdmin = role === "admin";
   const submit = () => store.api.setRole(groupId, user_id, isAdmin ? "member" : "admin");
-  const title = `Make ${name} ${isAdmin ? "a member" : "an admin"}?`;
+  const label = formatUserName(user_id, name, store.findConversation(groupId)?.members ?? []);
+  const title = `Make ${label} ${isAdmin ? "a member" : "an admin"}?`;
   openFormDialog(
     { title, submitLabel: isAdmin ? "Make member" : "Make admin", isDestructive: isAdmin, submit },
     createGroupLabel(store, groupId),

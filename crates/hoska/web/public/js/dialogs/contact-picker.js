@@ -107,6 +107,7 @@ export class ContactPicker {
   async collectContacts({ includesMembers = false } = {}) {
     const shownIds = this.#listLeftOutIds();
     await this.#requestParse();
+    await this.#queue.run(() => this.#updateRosters());
     if (this.#rosters.some(({ error }) => error))
       throw new Error("Remove the roster that has errors");
     if (this.#pasted.error) throw new Error("Correct or delete the pasted text");
@@ -172,6 +173,16 @@ export class ContactPicker {
     const ticked = this.#choices.filter(({ checkbox }) => checkbox.checked);
     const texts = [ticked.map(({ user }) => user.contact).join("\n"), this.#input.value];
     [this.#selected, this.#pasted] = await Promise.all(texts.map((text) => this.#parse(text)));
+    this.#render();
+  }
+
+  /** A person may have been removed or added since the file was read. */
+  async #updateRosters() {
+    for (const roster of this.#rosters.filter(({ people }) => people.length > 0)) {
+      const text = roster.people.map(({ contact }) => contact).join("\n");
+      const { people } = await this.#api.parseContacts(text, this.#groupId);
+      roster.people = roster.people.map((it, index) => ({ ...it, status: people[index].status }));
+    }
     this.#render();
   }
 

@@ -1,7 +1,7 @@
 /** @file Lists, adds and removes the members of a conversation. */
 
 import { KeyedList, createBox, createElement, createText } from "../dom.js";
-import { abbreviateId } from "../format.js";
+import { abbreviateId, formatUserName } from "../format.js";
 import {
   createAvatar,
   createButton,
@@ -144,8 +144,9 @@ function openAdditionDialog(store, groupId) {
 function confirmRemoval(store, groupId, { user_id, name }) {
   const submit = () => store.api.removeMember(groupId, user_id);
   const text = "They keep the messages that they have, and cannot read new ones.";
+  const label = formatUserName(user_id, name, store.findConversation(groupId)?.members ?? []);
   openConfirmation(
-    { title: `Remove ${name}?`, text, submitLabel: "Remove", submit },
+    { title: `Remove ${label}?`, text, submitLabel: "Remove", submit },
     createGroupLabel(store, groupId),
   );
 }

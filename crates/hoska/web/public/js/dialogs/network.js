@@ -107,7 +107,13 @@ function createTransferSection(store, runInDialog) {
       saveFile(events, `hoska-${new Date().toISOString().slice(0, 10)}.ndjson`);
       const detail =
         "The browser saves it. Copy it to the stick, and eject that before you pull it.";
-      return { key, tone: "good", title: `Exported ${formatSize(events.size)}`, detail };
+      const title = `Exported ${formatSize(events.size)}`;
+      const groups = store.conversations.flatMap((conversation) => conversation.groups);
+      if (groups.some((it) => !it.is_closed && (it.membership === "dropped" || it.needs_upgrade))) {
+        const remark = "It lacks your queued messages where they are not going out.";
+        return { key, tone: "warning", title, detail: `${remark} ${detail}` };
+      }
+      return { key, tone: "good", title, detail };
     });
   const importEvents = async () => {
     const [file] = await chooseFiles();

@@ -11,7 +11,8 @@ import { TaskQueue, coalesceRuns, sleep } from "../tasks.js";
 
 /**
  * A file that the device does not have: it is being stored, or `error` says why it was refused.
- * @typedef {{key: string, file: File, error?: string}} Upload
+ * `unconfirmedName` is the name under which the device may have stored it despite the error.
+ * @typedef {{key: string, file: File, error?: string, unconfirmedName?: string}} Upload
  */
 
 /**
@@ -132,12 +133,15 @@ export class Composition {
     this.#uploads.push(upload);
     this.onChange();
     return this.#queue.run(async () => {
+      let sentFile = file;
       try {
-        const fileId = await this.#storeFile((await reducePhoto(file)) ?? file, file, false);
+        sentFile = (await reducePhoto(file)) ?? file;
+        const fileId = await this.#storeFile(sentFile, file, false);
         this.pendingSends.find(({ fileKeys }) => fileKeys.has(upload.key))?.fileKeys.add(fileId);
         this.#uploads = this.#uploads.filter((other) => other !== upload);
       } catch (error) {
         upload.error = formatError(error);
+        if (isOutcomeUnknown(error)) upload.unconfirmedName = sentFile.name;
       }
       this.onChange();
     });
@@ -249,10 +253,10 @@ export class Composition {
       if (this.#uploads.some((upload) => fileKeys.has(upload.key))) {
         throw new Error("Remove the file that could not be attached");
       }
-      await this.#confirmSave();
+      await this.#repeatUntilSaved();
       await this.#repeatUntilAnswered({
         ...fields,
-        text: fields.text.trim(),
+        text: fields.text.trim() ? fields.text : "",
         file_ids: this.#files.map(({ file_id }) => file_id).filter((id) => fileKeys.has(id)),
         group_id: await findDestination(fields.parent),
         idempotency_key: key,
@@ -271,6 +275,18 @@ export class Composition {
     this.#storedFields = EMPTY_FIELDS;
     this.#setFiles(this.#files.filter(({ file_id }) => !fileKeys.has(file_id)));
     return true;
+  }
+
+  /** A send waits for an unreachable device, because returned text would join the next keys. */
+  async #repeatUntilSaved() {
+    for (;;) {
+      try {
+        return await this.#confirmSave();
+      } catch (error) {
+        if (!isOutcomeUnknown(error)) throw error;
+        await sleep(RETRY_INTERVAL_MS);
+      }
+    }
   }
 
   /**
@@ -352,6 +368,12 @@ export class Composition {
     this.fields = mergeFields(this.#storedFields, this.fields, storedFields);
     this.#storedFields = storedFields;
     this.#storedVersion = version;
+    for (const { file_id, name } of files) {
+      const upload = this.#uploads.find(({ unconfirmedName }) => unconfirmedName === name);
+      if (!upload || this.#files.some((known) => known.file_id === file_id)) continue;
+      this.#uploads = this.#uploads.filter((other) => other !== upload);
+      this.#originals.set(file_id, upload.file);
+    }
     this.#setFiles(files);
   }
 

@@ -54,7 +54,7 @@ export function buildConversations(groups, ownUserId) {
   const conversations = [...merged.values()].map((groups) => {
     const [primary] = groups;
     const peer = findPeer(primary);
-    const isAbandoned = primary.direct && !peer;
+    const isAbandoned = primary.direct && !peer && primary.dropped_count === 0;
     const lastMessages = groups.map((group) => group.lastMessage);
     return {
       id: primary.group_id,

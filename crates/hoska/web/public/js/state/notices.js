@@ -136,8 +136,8 @@ export function describeHeld(missing) {
  * @returns {Notice[]}
  */
 export function describeExpired(health) {
-  if (!health?.status.expired) return [];
-  const title = `${formatCount(health.status.expired, "message")} expired while waiting`;
+  if (!health?.expiredCount) return [];
+  const title = `${formatCount(health.expiredCount, "message")} expired while waiting`;
   const detail = "They are fetched again if what they need ever arrives.";
   return [{ key: "expired", tone: "warning", title, detail }];
 }
@@ -160,7 +160,7 @@ export function describeMissed(groups) {
  */
 export function describeStorage(health) {
   if (!health?.status.is_storage_full) return [];
-  const detail = "Urgent messages still arrive. Others wait until you free space.";
+  const detail = "Urgent messages still arrive. Others may wait until you free space.";
   return [{ key: "storage", tone: "danger", title: "This device is full", detail }];
 }
 
@@ -173,7 +173,8 @@ export function describeImports(health) {
   const { unsaved_imports = 0, saved_imports = 0 } = health?.status ?? {};
   if (unsaved_imports > 0) {
     const count = formatCount(unsaved_imports, "imported event is", "imported events are");
-    const detail = "This device may have the only copy. Keep the file until they are uploaded.";
+    const detail =
+      "This device may have the only copy. They came from a nearby device or a file; keep any such file.";
     return [{ key: "imports", tone: "warning", title: `${count} not yet on two relays`, detail }];
   }
   if (saved_imports === 0) return [];

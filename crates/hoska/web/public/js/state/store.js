@@ -1,6 +1,6 @@
 /** @file The state of the device as a whole, kept current from the feed and by polling. */
 
-import { ApiError, createTimeoutError } from "../api.js";
+import { ApiError, MAX_MISSING_COUNT, createTimeoutError } from "../api.js";
 import { coalesceRuns, mapConcurrently, sleep } from "../tasks.js";
 import { Composition } from "./composition.js";
 import { buildConversations } from "./conversations.js";
@@ -16,9 +16,11 @@ const MIN_REFRESH_INTERVAL_MS = 100;
 const STALL_TIMEOUT_MS = 6000;
 /** Browsers have six connections per origin, and fail requests when too many wait for one. */
 const MAX_CONCURRENT_READS = 3;
+/** The other tabs poll the feed, so that streams never take all of the browser's connections. */
+const STREAM_LOCK_NAMES = ["feed 1", "feed 2"];
 const FORMER_MEMBERSHIPS = ["removed", "device_revoked"];
 
-/** @typedef {{connectivity: Model.Connectivity, status: Model.Status, missing: Model.Missing[]}} Health */
+/** @typedef {{connectivity: Model.Connectivity, status: Model.Status, missing: Model.Missing[], expiredCount: number}} Health */
 
 export class Store {
   /** @type {Model.Identity | null} */
@@ -55,6 +57,8 @@ export class Store {
    */
   #compositions = new Map();
   #isFollowingFeed = false;
+  /** The device scans for `count`, so it is read only when `key` changes. */
+  #expired = { key: "", count: 0 };
   /** @type {ReturnType<typeof setTimeout> | undefined} */
   #stallTimer;
 
@@ -151,7 +155,9 @@ export class Store {
         ({ is_carried, group_id }) =>
           !is_carried && !FORMER_MEMBERSHIPS.includes(this.#groups.get(group_id)?.membership ?? ""),
       );
-      this.health = { connectivity, status, missing };
+      if (roots.length === MAX_MISSING_COUNT) missing.push(...describeUnlisted(status, roots));
+      const expiredCount = await this.#countExpired(status);
+      this.health = { connectivity, status, missing, expiredCount };
       this.failure = null;
       for (const composition of this.#compositions.values()) {
         if (composition.hasUnsavedInput) composition.synchronize();
@@ -164,6 +170,14 @@ export class Store {
       clearTimeout(this.#stallTimer);
     }
     this.changeListeners.forEach((listener) => listener());
+  }
+
+  /** @param {Model.Status} status */
+  async #countExpired({ expired }) {
+    if (expired === 0) return 0;
+    const key = [expired, ...[...this.#groups.values()].map((it) => it.membership).sort()].join();
+    if (key !== this.#expired.key) this.#expired = { key, count: await this.api.countOwnExpired() };
+    return this.#expired.count;
   }
 
   async #readGroups() {
@@ -203,12 +217,21 @@ export class Store {
   /** @param {number} after */
   async #followFeed(after) {
     this.#isFollowingFeed = true;
-    for (let sequence = after; ; await sleep(POLL_INTERVAL_MS)) {
+    let sequence = after;
+    const handleBatch = (/** @type {Model.FeedEntry[]} */ entries) => {
+      sequence = entries.at(-1)?.sequence ?? sequence;
+      if (entries.length > 0) this.#handleEntries(entries);
+      return entries.length > 0;
+    };
+    const streamFeed = async (/** @type {Lock | null} */ lock) => {
+      if (lock) for await (const entries of this.api.followFeed(sequence)) handleBatch(entries);
+    };
+    for (; ; await sleep(POLL_INTERVAL_MS)) {
       try {
-        for await (const entries of this.api.followFeed(sequence)) {
-          sequence = entries[entries.length - 1].sequence;
-          this.#handleEntries(entries);
+        for (const name of STREAM_LOCK_NAMES) {
+          await navigator.locks.request(name, { ifAvailable: true }, streamFeed);
         }
+        while (handleBatch(await this.api.readFeed(sequence)));
       } catch {
         // Polling reports that the device is unreachable.
       }
@@ -224,4 +247,17 @@ export class Store {
     this.feedListeners.forEach((listener) => listener(entries));
     this.reload();
   }
+}
+
+/**
+ * Returns an entry for the held events of the user's groups whose roots are beyond the limit.
+ * @param {Model.Status} status
+ * @param {Model.Missing[]} roots
+ * @returns {Model.Missing[]}
+ */
+function describeUnlisted({ held, carried }, roots) {
+  const listedCount = roots.reduce((sum, it) => sum + (it.is_carried ? 0 : it.waiting_count), 0);
+  const waiting_count = held - carried - listedCount;
+  if (waiting_count <= 0) return [];
+  return [{ ...roots[0], reason: "event", waiting_count, request_count: 0, is_carried: false }];
 }

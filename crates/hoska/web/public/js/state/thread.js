@@ -160,7 +160,10 @@ export class Thread {
   /** @param {number} start The index of the first message on the screen. */
   async dismissUnreadAbove(start) {
     const [{ groups }, { messages }] = [this.conversation, this.window];
-    await this.#queue.run(() => this.#unread.dismissAbove(groups, messages, start));
+    const { countedSequence } = this.#unread;
+    await this.#queue.run(() =>
+      this.#unread.dismissAbove(groups, messages, start, countedSequence),
+    );
     await this.#store.reload();
   }
 
@@ -258,7 +261,13 @@ export class Thread {
 
   /** @param {string} eventId */
   async #loadParent(eventId) {
-    this.#parents.set(eventId, await this.findMessage(eventId));
+    try {
+      this.#parents.set(eventId, await this.findMessage(eventId));
+    } catch (error) {
+      // The next refresh requests it again.
+      this.#parents.delete(eventId);
+      throw error;
+    }
     this.#onChange(null);
   }
 }

@@ -27,6 +27,11 @@ export class UnreadMessages {
     return this.#seenMessages.size > 0;
   }
 
+  /** Covers the unread messages that have been counted above the window. */
+  get countedSequence() {
+    return this.#outside.sequence;
+  }
+
   /**
    * Counts the unread messages outside a window.
    * @param {GroupSummary[]} groups
@@ -97,15 +102,16 @@ export class UnreadMessages {
    * @param {GroupSummary[]} groups
    * @param {Message[]} messages The window.
    * @param {number} start
+   * @param {number} countedSequence
    */
-  async dismissAbove(groups, messages, start) {
+  async dismissAbove(groups, messages, start, countedSequence) {
     for (const { group_id, last_sequence } of groups) {
       const before = messages
         .slice(start)
         .find((message) => message.group_id === group_id)?.event_id;
       const max_sequence = messages.reduce(
         (max, { sequence }) => Math.max(max, sequence),
-        Math.max(last_sequence, this.#outside.sequence),
+        Math.max(last_sequence, countedSequence),
       );
       await this.#api.markRead(group_id, { before, max_sequence });
     }

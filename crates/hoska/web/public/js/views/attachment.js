@@ -42,17 +42,17 @@ export class Downloads {
 
   /**
    * @param {Message} message
-   * @param {boolean} isLocal Whether the file is on this device, so that showing it costs nothing.
+   * @param {boolean} isOwn Whether this device has sent it. It shows such a photo if it still has it.
    */
-  getDownload(message, isLocal) {
+  getDownload(message, isOwn) {
     const isPhoto = isRasterImage(message.attachment?.media_type ?? "");
-    if (isLocal && isPhoto && !this.#downloads.has(message.event_id)) this.#fetch(message);
+    if (isOwn && isPhoto && !this.#downloads.has(message.event_id)) this.#fetch(message, true);
     return this.#downloads.get(message.event_id) ?? null;
   }
 
   /** @param {Message} message */
   start(message) {
-    this.#fetch(message);
+    this.#fetch(message, false);
     this.#onChange();
   }
 
@@ -67,25 +67,28 @@ export class Downloads {
     this.#onChange();
   }
 
-  /** @param {Message} message */
-  async #fetch(message) {
+  /**
+   * @param {Message} message
+   * @param {boolean} isOnlyStored
+   */
+  async #fetch(message, isOnlyStored) {
     const { event_id, attachment } = message;
     this.#downloads.set(event_id, { progress: 0 });
     for (;;) {
-      const result = await this.#api.readAttachment(message).catch(formatError);
+      const result = await this.#api.readAttachment(message, isOnlyStored).catch(formatError);
       if (this.#isClosed) return;
-      /** @type {Download} */
-      let download;
+      /** @type {Download | null} */
+      let download = null;
       if (typeof result === "string") {
         download = { error: result };
       } else if (result instanceof ArrayBuffer) {
         download = { url: createInertUrl(result, attachment?.media_type ?? "") };
-      } else {
+      } else if (!isOnlyStored) {
         download = { progress: result.received_count / result.chunk_count };
       }
       this.#downloads.set(event_id, download);
       this.#onChange();
-      if (!("progress" in download)) return;
+      if (!download || !("progress" in download)) return;
       await sleep(POLL_INTERVAL_MS);
     }
   }

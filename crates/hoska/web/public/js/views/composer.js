@@ -60,7 +60,13 @@ export class Composer {
 
     this.#input.oninput = () => this.#composition.edit({ text: this.#input.value });
     this.#input.onkeydown = (event) => this.#handleKey(event);
-    this.#input.onpaste = (event) => this.attachFiles([...(event.clipboardData?.files ?? [])]);
+    this.#input.onpaste = ({ clipboardData }) => {
+      // A spreadsheet or word processor adds a picture of the copied text.
+      const isRichText = ["text/plain", "text/html"].every((it) =>
+        clipboardData?.types.includes(it),
+      );
+      if (!isRichText) this.attachFiles([...(clipboardData?.files ?? [])]);
+    };
     this.#sendButton.classList.add("send-button");
     // Moving the focus would close the on-screen keyboard after every message.
     this.#sendButton.onmousedown = (event) => event.preventDefault();

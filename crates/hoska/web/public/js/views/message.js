@@ -161,8 +161,7 @@ function renderLocation(position) {
  * @param {RowActions} actions
  */
 function renderFooter({ message, progress, receipts }, actions) {
-  const isDelivered =
-    !receipts && progress?.state === "saved" && message.acknowledged_by.length > 0;
+  const isDelivered = !receipts && !!progress && message.acknowledged_by.length > 0;
   return createBox(
     "footer",
     receipts &&
@@ -172,7 +171,9 @@ function renderFooter({ message, progress, receipts }, actions) {
         { icon: "checks", className: "link-button" },
       ),
     createElement("time", {}, formatTime(message.sent_at_ms)),
-    progress && renderState(isDelivered ? "delivered" : progress.state),
+    isDelivered && renderState("delivered"),
+    // A LAN or a file delivers a message that no relay has.
+    progress && !(isDelivered && progress.state === "saved") && renderState(progress.state),
   );
 }
 
