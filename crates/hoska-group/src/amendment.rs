@@ -60,10 +60,16 @@ pub(crate) enum Amendment {
     RatifyMessages {
         user: UserId,
     },
+    /// The provisional `Cutoff` of `user` before it in this event also covers the messages that claim
+    /// to have been written before this time. Its author cannot know whether those were saved.
+    CutoffTime {
+        user: UserId,
+        unix_seconds: u64,
+    },
 }
 
 impl Amendment {
     pub(crate) fn to_extension(&self) -> Extension {
-        Extension::encode(self, !matches!(self, Self::Rename { .. }))
+        Extension::encode(self, !matches!(self, Self::Rename { .. } | Self::CutoffTime { .. }))
     }
 }

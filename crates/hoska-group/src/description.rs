@@ -58,7 +58,7 @@ impl ControlEvent {
             Operation::Amend { .. } => {
                 let amendments = self.list_amendments().into_iter();
                 let mut actions =
-                    Vec::from_iter(amendments.map(|item| describe_amendment(item, author)));
+                    Vec::from_iter(amendments.filter_map(|item| describe_amendment(item, author)));
                 actions.dedup();
                 actions
             }
@@ -70,8 +70,9 @@ fn describe_grant((contact, role): (&Contact, Role)) -> Action {
     Action::Grant { user: contact.log.user_id(), name: contact.name.clone(), role }
 }
 
-fn describe_amendment(amendment: Amendment, author: UserId) -> Action {
-    match amendment {
+fn describe_amendment(amendment: Amendment, author: UserId) -> Option<Action> {
+    Some(match amendment {
+        Amendment::CutoffTime { .. } => return None,
         Amendment::Remove { user } => Action::Remove(user),
         Amendment::Leave { .. } => Action::Leave(author),
         Amendment::Demote { user } => Action::Demote(user),
@@ -81,5 +82,5 @@ fn describe_amendment(amendment: Amendment, author: UserId) -> Action {
         Amendment::Rename { name } => Action::Rename(name),
         Amendment::Close => Action::Close,
         Amendment::Succeed { name } => Action::Grant { user: author, name, role: Role::Admin },
-    }
+    })
 }

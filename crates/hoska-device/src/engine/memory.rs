@@ -47,6 +47,8 @@ pub struct Memory {
     pub last_work_topic: Option<Topic>,
     /// Groups whose review continues once they are in `confirmed_topics`.
     pub groups_awaiting_history: BTreeSet<Topic>,
+    /// When their reviews make provisional cutoffs instead.
+    pub history_deadlines: BTreeMap<Topic, SyncTime>,
     /// Groups with a grant of this device for which no lookup has ended.
     pub groups_awaiting_lookups: BTreeSet<Topic>,
     pub synced_topics: BTreeSet<Topic>,
@@ -94,6 +96,7 @@ impl Memory {
             groups_with_work: BTreeSet::new(),
             last_work_topic: None,
             groups_awaiting_history: BTreeSet::new(),
+            history_deadlines: BTreeMap::new(),
             groups_awaiting_lookups: BTreeSet::new(),
             synced_topics: BTreeSet::new(),
             confirmed_topics: BTreeSet::new(),

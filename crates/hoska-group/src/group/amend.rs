@@ -23,6 +23,8 @@ pub struct DecisionOptions<'a> {
     pub unreadable_keys: &'a [Envelope],
     /// Other users' logs. The devices that they exclude get no key when their user is readmitted.
     pub logs: &'a [UserLog],
+    /// For the targets of provisional cutoffs, since when their messages are late, in Unix seconds.
+    pub exclusion_times: &'a [(UserId, u64)],
 }
 
 impl Group {
@@ -199,7 +201,7 @@ impl Group {
         options: DecisionOptions,
         rng: &mut (impl CryptoRng + ?Sized),
     ) -> Result<Authored, AuthorError> {
-        let DecisionOptions { distrusted, unreadable_keys, logs } = options;
+        let DecisionOptions { distrusted, unreadable_keys, logs, exclusion_times } = options;
         let decider = local.to_author();
         let unread_keys = self.list_unread_keys(decider, unreadable_keys);
         let mut total_length = 0;
@@ -220,13 +222,18 @@ impl Group {
         }
         let append_decisions = |transaction: &mut Transaction<'_, _>| {
             let key_id = transaction.prepare_membership_key(&plan.required)?;
-            let amendments = transaction.group.list_decision_items(
+            let mut amendments = transaction.group.list_decision_items(
                 &unread_keys.ids,
                 &plan,
                 decisions.clone(),
                 progress,
                 key_id,
             );
+            for &(user, unix_seconds) in exclusion_times {
+                if decisions.iter().any(|(it, _)| it.user == user && !it.cut_off.is_empty()) {
+                    amendments.push(Amendment::CutoffTime { user, unix_seconds });
+                }
+            }
             transaction.append_under(key_id, |authority| build_amendment(authority, &amendments))
         };
         let mut transaction = Transaction::new(self.clone(), local, &mut *rng);

@@ -20,6 +20,12 @@ pub struct Cutoff {
     pub exempt_below_epoch: Epoch,
     /// So are the messages under these later keys, to which the remover was not entitled either.
     pub exempt_keys: Vec<EventId>,
+    /// So are those whose `sent_at_seconds` is lower. It is 0 unless the cutoff is provisional.
+    pub exempt_before_seconds: u64,
+    /// Whether its author has decided without the messages that relays have.
+    pub is_provisional: bool,
+    /// Whether an exclusion of its author objects to it.
+    pub is_void: bool,
 }
 
 impl Evaluation<'_> {
@@ -49,7 +55,12 @@ impl Evaluation<'_> {
         } else if causes.is_empty() && lenient.find_live_device(author).is_none() {
             return vec![Cutoff::default()];
         }
-        causes.into_iter().flatten().collect()
+        // Nobody need replace the provisional cutoff of an excluded device, and a final one knows better.
+        let mut cutoffs = Vec::from_iter(causes.into_iter().flatten());
+        if cutoffs.iter().any(|cutoff| !cutoff.is_provisional && !cutoff.is_void) {
+            cutoffs.retain(|cutoff| !cutoff.is_provisional || !cutoff.is_void);
+        }
+        cutoffs
     }
 
     /// Returns the cutoffs of each entry that excludes the device since its last link.
@@ -114,6 +125,9 @@ impl Evaluation<'_> {
         cutoffs
             .map(|cutoff| Cutoff {
                 exempt_keys: cutoff.unread_keys.clone(),
+                exempt_before_seconds: cutoff.unix_seconds,
+                is_provisional: !cutoff.is_final,
+                is_void: self.is_void(cutoff.change),
                 ..self.build_cutoff(cutoff.change, &cutoff.last_seen, author)
             })
             .collect()
@@ -124,7 +138,7 @@ impl Evaluation<'_> {
         let decider = self.ledger.changes[change].author.user;
         let exempt_below_epoch =
             if last_seen.is_empty() { self.find_admission_epoch(decider, change) } else { 0 };
-        Cutoff { last_seen, exempt_below_epoch, exempt_keys: Vec::new() }
+        Cutoff { last_seen, exempt_below_epoch, ..Cutoff::default() }
     }
 
     /// Returns the first epoch after the earliest grant of `user` that is not ended. A void one

@@ -30,6 +30,9 @@ pub struct Decision {
     pub user: UserId,
     /// Whether the deciding user has made one of them. Others give it time to decide first.
     pub is_own: bool,
+    /// Whether an exclusion that it cuts off has no ratification yet. A provisional cutoff then marks
+    /// the messages of the users whom the target has added concurrently.
+    pub lacks_ratification: bool,
     pub(crate) ratified: Vec<ExclusionId>,
     pub(crate) cut_off: Vec<ExclusionId>,
     /// Whether the ratification accepts an admin grant that it is too junior to revive.
@@ -80,6 +83,7 @@ impl<'a> Evaluation<'a> {
             let mut decision = Decision {
                 user,
                 is_own: false,
+                lacks_ratification: false,
                 ratified: Vec::new(),
                 cut_off: Vec::new(),
                 has_senior_grant: false,
@@ -105,6 +109,7 @@ impl<'a> Evaluation<'a> {
                 let needs_cutoff = self.awaits_cutoff(&exclusion, progress);
                 decision.ratified.extend(needs_ratification.then_some(exclusion.id));
                 decision.cut_off.extend(needs_cutoff.then_some(exclusion.id));
+                decision.lacks_ratification |= needs_cutoff && self.awaits_ratification(&exclusion);
                 decision.is_own |=
                     (needs_ratification || needs_cutoff) && exclusion.get_author() == decider;
             }

@@ -95,6 +95,8 @@ pub(super) struct CutoffRecord {
     pub(super) last_seen: Vec<LastSeen>,
     pub(super) is_final: bool,
     pub(super) unread_keys: Vec<EventId>,
+    /// The value of its `CutoffTime`, or 0.
+    pub(super) unix_seconds: u64,
 }
 
 static EMPTY_RECORD: UserRecord = UserRecord {

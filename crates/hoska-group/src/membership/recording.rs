@@ -31,8 +31,10 @@ impl Ledger {
             Operation::Grant { grants, .. } => grants.iter().map(|(_, role)| *role).max(),
             _ => is_succession.then_some(Role::Admin),
         };
-        let is_cutoff = !amendments.is_empty()
-            && amendments.iter().all(|item| matches!(item, Amendment::Cutoff { .. }));
+        let is_cutoff = amendments.iter().any(|item| matches!(item, Amendment::Cutoff { .. }))
+            && amendments.iter().all(|item| {
+                matches!(item, Amendment::Cutoff { .. } | Amendment::CutoffTime { .. })
+            });
         let (index, id, epoch) = (self.changes.len(), event.id(), event.envelope.header().epoch);
         let changes = Arc::new(past.with_index(index));
         self.change_indices.insert(id, index);
@@ -116,8 +118,21 @@ impl Ledger {
                 self.edit_record(user).message_ratifications.push(change);
             }
             Amendment::Cutoff { user, exclusions, last_seen, is_final, unread_keys } => {
-                let cutoff = CutoffRecord { change, exclusions, last_seen, is_final, unread_keys };
+                let cutoff = CutoffRecord {
+                    change,
+                    exclusions,
+                    last_seen,
+                    is_final,
+                    unread_keys,
+                    unix_seconds: 0,
+                };
                 self.edit_record(user).cutoffs.push(cutoff);
+            }
+            Amendment::CutoffTime { user, unix_seconds } => {
+                let cutoff = self.users.get_mut(&user).and_then(|record| record.cutoffs.last_mut());
+                if let Some(cutoff) = cutoff.filter(|it| it.change == change && !it.is_final) {
+                    cutoff.unix_seconds = unix_seconds;
+                }
             }
             Amendment::Restore { user, since } => {
                 let since = select_changes(since);

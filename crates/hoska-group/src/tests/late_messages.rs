@@ -4,11 +4,7 @@ use super::{Device, create_members, promote};
 use crate::*;
 
 fn cover_last_message(device: &Device) -> Cutoff {
-    Cutoff {
-        last_seen: vec![device.last_message.unwrap()],
-        exempt_below_epoch: 0,
-        exempt_keys: Vec::new(),
-    }
+    Cutoff { last_seen: vec![device.last_message.unwrap()], ..Cutoff::default() }
 }
 
 #[test]
@@ -57,7 +53,7 @@ fn late_joining_admin_does_not_mark_history_that_it_cannot_read() {
     let exempt_below_epoch = message.header().epoch + 1;
     assert_eq!(
         carol.group().find_cutoffs(bob.author()),
-        [Cutoff { last_seen: vec![], exempt_below_epoch, exempt_keys: Vec::new() }]
+        [Cutoff { last_seen: vec![], exempt_below_epoch, ..Cutoff::default() }]
     );
 }
 
@@ -100,11 +96,7 @@ fn removals_that_end_each_others_regrants_still_cover_the_history() {
         admin.grant(&carol, Role::Member).unwrap();
     }
     alice.pull(&bob);
-    let expected = Cutoff {
-        last_seen: Vec::from_iter(carol.last_message),
-        exempt_below_epoch: 0,
-        exempt_keys: Vec::new(),
-    };
+    let expected = Cutoff { last_seen: Vec::from_iter(carol.last_message), ..Cutoff::default() };
     assert_eq!(alice.group().find_cutoffs(carol.author()), [expected.clone(), expected]);
 }
 

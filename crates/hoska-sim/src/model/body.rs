@@ -64,6 +64,10 @@ pub enum Amendment {
     RatifyMessages {
         user: Id,
     },
+    CutoffTime {
+        user: Id,
+        unix_seconds: u64,
+    },
 }
 
 #[derive(Clone, Debug, Deserialize)]
@@ -119,6 +123,7 @@ pub enum SharedKey {
 pub struct Message {
     pub counter: u32,
     pub sequence: u64,
+    pub sent_at: u64,
     pub previous: Option<Id>,
     pub operation_id: Option<[u8; 16]>,
     pub text: String,
@@ -152,7 +157,9 @@ impl<'de> Deserialize<'de> for Amendment {
         let (is_critical, payload) = <(bool, &[u8])>::deserialize(deserializer)?;
         Self::deserialize(&mut postcard::Deserializer::from_bytes(payload))
             .ok()
-            .filter(|item| is_critical != matches!(item, Self::Rename { .. }))
+            .filter(|item| {
+                is_critical != matches!(item, Self::Rename { .. } | Self::CutoffTime { .. })
+            })
             .ok_or_else(|| D::Error::custom("an amendment has an invalid payload or is_critical"))
     }
 }
@@ -173,13 +180,14 @@ impl Notice {
 
 impl Message {
     pub fn parse(body: &[u8]) -> Option<Self> {
-        let ((_author_index, counter, sequence, _sent_at, flags), mut rest) =
+        let ((_author_index, counter, sequence, sent_at, flags), mut rest) =
             postcard::take_from_bytes::<(u32, u32, u64, u64, u32)>(body).ok()?;
         let previous = if flags & 1 == 0 { None } else { Some(Id(take(&mut rest)?)) };
         let operation_id = if flags & 2 == 0 { None } else { Some(take(&mut rest)?) };
         Some(Self {
             counter,
             sequence,
+            sent_at,
             previous,
             operation_id,
             text: str::from_utf8(rest).ok()?.to_owned(),

@@ -6,15 +6,31 @@ use super::body::{Amendment, LastSeen, Role};
 use super::objections::{Counted, Objection};
 use super::{Author, Body, Event, EventSet, History, Id, Log, View};
 
-/// The `last_seen` and `unread_keys` of a cutoff, or `None` for one that covers nothing.
-type Cutoff<'a> = Option<(&'a [LastSeen], &'a [Id])>;
+/// `None` covers nothing.
+type Cutoff<'a> = Option<Item<'a>>;
 
-/// A `Cutoff` amendment.
+/// A `Cutoff` amendment with its `CutoffTime`, or the `last_seen` of a removal or leave.
 struct Item<'a> {
-    event: Id,
+    /// The event of an amendment.
+    event: Option<Id>,
     last_seen: &'a [LastSeen],
     is_final: bool,
     unread_keys: &'a [Id],
+    unix_seconds: u64,
+}
+
+impl Item<'_> {
+    fn is_void(&self, void_events: &EventSet) -> bool {
+        self.event.is_some_and(|event| void_events.contains(&event))
+    }
+}
+
+/// Omits the void provisional cutoffs if there is a final one that is not void.
+fn omit_abandoned<'a>(mut cutoffs: Vec<Cutoff<'a>>, void_events: &EventSet) -> Vec<Cutoff<'a>> {
+    if cutoffs.iter().flatten().any(|item| item.is_final && !item.is_void(void_events)) {
+        cutoffs.retain(|it| it.as_ref().is_none_or(|it| it.is_final || !it.is_void(void_events)));
+    }
+    cutoffs
 }
 
 impl History {
@@ -28,10 +44,16 @@ impl History {
     ) -> BTreeMap<Id, bool> {
         let cutoffs = self.list_cutoffs(author, events);
         let derive_mark = |&id: &Id| {
-            let key = self.find_event(id).and_then(|event| event.key);
+            let event = self.find_event(id);
+            let key = event.and_then(|event| event.key);
+            let is_before = |time| {
+                matches!(event, Some(Event { body: Body::Message { message, .. }, .. })
+                    if message.sent_at < time)
+            };
             let coverage = Vec::from_iter(cutoffs.iter().map(|cutoff| match cutoff {
-                Some((_, keys)) if key.is_some_and(|key| keys.contains(&key)) => Some(true),
-                Some((last_seen, _)) => {
+                Some(item) if key.is_some_and(|key| item.unread_keys.contains(&key)) => Some(true),
+                Some(item) if is_before(item.unix_seconds) => Some(true),
+                Some(Item { last_seen, .. }) => {
                     self.is_covered(id, author.device, last_seen, events, links)
                 }
                 None => Some(false),
@@ -57,10 +79,10 @@ impl History {
         }
         let list_open_cutoffs = |exclusion, carriers: &[Id]| {
             let mut items = self.list_items(user, exclusion, carriers, events);
-            if items.iter().any(|item| item.is_final && !void_events.contains(&item.event)) {
+            if items.iter().any(|item| item.is_final && !item.is_void(&void_events)) {
                 items.retain(|item| item.is_final);
             }
-            items.into_iter().map(|item| Some((item.last_seen, item.unread_keys)))
+            items.into_iter().map(Some)
         };
 
         let grants = view.iter_grants(user).filter(|(id, _)| !void_events.contains(id));
@@ -79,7 +101,7 @@ impl History {
         }
 
         if grants.iter().any(|(_, grant)| grant.removals.is_empty()) {
-            return cutoffs;
+            return omit_abandoned(cutoffs, &void_events);
         }
         cutoffs.extend(grants.is_empty().then_some(None));
         let removals = EventSet::from_iter(grants.iter().flat_map(|(_, it)| it.removals.clone()));
@@ -95,10 +117,16 @@ impl History {
         for removal in last_removals {
             match self.get_control(removal).find_last_seen(user) {
                 None => cutoffs.extend(list_open_cutoffs(removal, &[removal])),
-                Some(last_seen) => cutoffs.push(Some((last_seen, &[]))),
+                Some(last_seen) => cutoffs.push(Some(Item {
+                    event: None,
+                    last_seen,
+                    is_final: true,
+                    unread_keys: &[],
+                    unix_seconds: 0,
+                })),
             }
         }
-        cutoffs
+        omit_abandoned(cutoffs, &void_events)
     }
 
     /// Lists the events that stay void if the objections of undecided exclusions are ignored. That
@@ -190,7 +218,15 @@ impl History {
                     && exclusions.contains(&exclusion)
                     && carriers.iter().any(|&carrier| self.precedes(carrier, event)) =>
             {
-                Some(Item { event, last_seen, is_final: *is_final, unread_keys })
+                let mut items = self.get_control(event).operation.list_amendments().iter();
+                let time = items.find_map(|item| match *item {
+                    Amendment::CutoffTime { user: target, unix_seconds } if target == user => {
+                        Some(unix_seconds)
+                    }
+                    _ => None,
+                });
+                let (is_final, unix_seconds) = (*is_final, time.filter(|_| !is_final).unwrap_or(0));
+                Some(Item { event: Some(event), last_seen, is_final, unread_keys, unix_seconds })
             }
             _ => None,
         });

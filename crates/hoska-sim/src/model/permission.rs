@@ -38,7 +38,7 @@ impl History {
                     && iter_unended(user).next().is_some()
                     && iter_unended(user).all(is_junior)
             }
-            Amendment::Leave { .. } => true,
+            Amendment::Leave { .. } | Amendment::CutoffTime { .. } => true,
             Amendment::Demote { user } => {
                 is_admin
                     && !is_direct

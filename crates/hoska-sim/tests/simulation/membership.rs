@@ -2,7 +2,7 @@
 
 use hoska_device::model::OperationState;
 use hoska_sim::scenario::Node::{Device, Relay};
-use hoska_sim::scenario::{Direction, Setup, Step};
+use hoska_sim::scenario::{CrashKind, Direction, Setup, Step};
 
 use crate::support::Run;
 
@@ -202,4 +202,21 @@ fn removal_in_a_partition_marks_only_what_its_other_side_has_not_saved() {
         assert_eq!(marks, [false, true], "seed {seed}");
         run.finish();
     }
+}
+
+#[test]
+fn removal_marks_later_messages_while_two_relays_are_down() {
+    let mut run = Run::start_with(&Setup { relay_count: 6, ..Setup::default() }, 3, 3);
+    run.set_offline(&[1], true);
+    (0..2).for_each(|relay| run.apply(Step::Crash(Relay(relay), CrashKind::Kill)));
+    run.wait(8000);
+    run.send(1);
+    run.remove(0, 1);
+    run.wait(20_000);
+    run.send(1);
+    let envelopes = run.export_events(1).unwrap();
+    run.import(2, &envelopes);
+    let marks = Vec::from_iter(run.list_messages(2).iter().map(|it| it.after_removal));
+    assert_eq!(marks, [false, true]);
+    run.finish();
 }

@@ -32,7 +32,10 @@ impl Transaction<'_> {
     ) -> Result<bool, Error> {
         let Some(previous) = get_previous_link(message) else { return Ok(false) };
         let ends = self.edit_chain(group.id(), author)?;
-        let is_listed = |cutoff: &Cutoff| cutoff.last_seen.iter().any(|seen| seen.id == id);
+        let is_listed = |cutoff: &Cutoff| {
+            cutoff.last_seen.iter().any(|seen| seen.id == id)
+                || message.sent_at_seconds < cutoff.exempt_before_seconds
+        };
         Ok(ends.tips.contains(&previous)
             && !ends.gaps.contains(&(message.sequence, id))
             && previous.1.key_prefix() == id.key_prefix()
@@ -150,6 +153,7 @@ impl Transaction<'_> {
                 continue;
             }
             let is_exempt = epoch < cutoff.exempt_below_epoch
+                || message.body.sent_at_seconds < cutoff.exempt_before_seconds
                 || bounds.iter().any(may_precede)
                 || cutoff.exempt_keys.contains(&message.key.view.id);
             if reach == Reach::Uncovered && !is_exempt {

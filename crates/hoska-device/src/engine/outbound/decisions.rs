@@ -36,6 +36,37 @@ impl Transaction<'_> {
         Ok(())
     }
 
+    /// Gives the ratified exclusions a provisional cutoff, while relays cannot confirm the history.
+    pub(super) fn cut_off_without_history(&mut self, topic: Topic) -> Result<(), Error> {
+        // As for a final cutoff, a sync divides the messages. That also tolerates small clock errors.
+        self.gate.execute("DELETE FROM exclusion_times WHERE topic = ?", [topic.0])?;
+        let mut due = self.list_due_decisions(topic, SyncProgress::FilesOnly)?;
+        due.retain(|decision| !decision.lacks_ratification);
+        if due.is_empty() {
+            return Ok(());
+        }
+        self.rotate_before_membership_event(topic)?;
+        self.author_decisions(topic, &due, SyncProgress::FilesOnly)
+    }
+
+    /// Records that this device excludes `user`, or some of its devices, now.
+    pub(super) fn record_exclusion_time(
+        &mut self,
+        topic: Topic,
+        user: UserId,
+    ) -> Result<(), Error> {
+        let row = (topic.0, user.0, self.memory.environment.get_unix_seconds().to_be_bytes());
+        self.gate.execute("REPLACE INTO exclusion_times VALUES (?, ?, ?)", row)?;
+        Ok(())
+    }
+
+    /// Returns the current time for another device's exclusion, of which only that is an upper bound.
+    fn get_exclusion_time(&mut self, topic: Topic, user: UserId) -> Result<u64, Error> {
+        let query = "SELECT unix_seconds FROM exclusion_times WHERE topic = ? AND user = ?";
+        let time = self.gate.query_optional(query, (topic.0, user.0), |row| row.get(0))?;
+        Ok(time.map_or_else(|| self.memory.environment.get_unix_seconds(), u64::from_be_bytes))
+    }
+
     /// A ratification can revive an admin whose own exclusion then needs one, and an event has room
     /// for only so many cutoffs, so this repeats until nothing new is due.
     fn ratify_and_cut_off(&mut self, topic: Topic, progress: SyncProgress) -> Result<(), Error> {
@@ -75,8 +106,12 @@ impl Transaction<'_> {
         due: &[Decision],
         progress: SyncProgress,
     ) -> Result<(), Error> {
-        let mut decisions = Vec::new();
+        let (mut decisions, mut exclusion_times) = (Vec::new(), Vec::new());
         for decision in due {
+            if progress == SyncProgress::FilesOnly {
+                exclusion_times
+                    .push((decision.user, self.get_exclusion_time(topic, decision.user)?));
+            }
             decisions.push((decision.clone(), self.list_covered_messages(topic, decision.user)?));
         }
         let (distrusted, unreadable_keys) =
@@ -87,6 +122,7 @@ impl Transaction<'_> {
             distrusted: &distrusted,
             unreadable_keys: &unreadable_keys,
             logs: &logs,
+            exclusion_times: &exclusion_times,
         };
         self.author_events(topic, |group, local, rng| {
             group.decide(local, decisions, progress, options, rng)

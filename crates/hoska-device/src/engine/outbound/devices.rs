@@ -111,6 +111,7 @@ impl Transaction<'_> {
         self.update_changed_groups()?;
         for topic in self.list_live_groups()? {
             self.require_rotation(topic)?;
+            self.record_exclusion_time(topic, self.get_user_id()?)?;
             self.start_local_review(topic)?;
         }
         Ok(())

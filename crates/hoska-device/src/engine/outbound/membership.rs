@@ -209,6 +209,7 @@ impl Transaction<'_> {
         if is_granted {
             self.rotate_before_membership_event(topic)?;
             self.author_events(topic, |group, local, rng| group.remove_unsynced(local, user, rng))?;
+            self.record_exclusion_time(topic, user)?;
             self.start_local_review(topic)?;
         }
         if self.cancel_queued_grants(topic, user, false)? || is_granted {

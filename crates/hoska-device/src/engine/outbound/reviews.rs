@@ -21,11 +21,14 @@ const KEY_WAIT_INTERVAL: Duration = Duration::from_secs(1);
 const MAX_KEY_WAIT_COUNT: u32 = 8;
 /// Like key requests, this wait lasts until a holder returns or another device decides.
 const SECRET_WAIT_INTERVAL: Duration = Duration::from_secs(5);
+/// A synced device that has waited this long for a confirmed history makes a provisional cutoff.
+const HISTORY_TIMEOUT: Duration = Duration::from_secs(10);
 
 impl Transaction<'_> {
     /// Schedules the review of an exclusion that this device has just made.
     pub(super) fn start_local_review(&mut self, topic: Topic) -> Result<(), Error> {
         self.gate.execute("REPLACE INTO reviews VALUES (?, 1, 1, 0)", [topic.0])?;
+        self.memory.history_deadlines.remove(&topic);
         self.request_fresh_sync(topic);
         Ok(())
     }
@@ -108,7 +111,24 @@ impl Transaction<'_> {
             return self.end_review(topic);
         }
         self.memory.groups_awaiting_history.insert(topic);
+        if self.memory.get_sync_progress(topic) == SyncProgress::Control {
+            self.limit_history_wait(topic)?;
+        }
         Ok(())
+    }
+
+    /// No holder is complete while two relays are down or full, and the target could post meanwhile.
+    fn limit_history_wait(&mut self, topic: Topic) -> Result<(), Error> {
+        let now = self.memory.sync_clock.get_time();
+        let deadline = *self.memory.history_deadlines.entry(topic).or_insert(now + HISTORY_TIMEOUT);
+        if now < deadline {
+            self.limit_work_delay(deadline - now);
+            return Ok(());
+        }
+        match self.cut_off_without_history(topic) {
+            Err(error) if error.is_refused_by_rules() => Ok(()),
+            result => result,
+        }
     }
 
     /// Gives each exclusion of this device a provisional cutoff, which the events that follow in a
@@ -209,13 +229,16 @@ impl Transaction<'_> {
 
     pub fn end_review(&mut self, topic: Topic) -> Result<(), Error> {
         if self.gate.execute("DELETE FROM reviews WHERE topic = ?", [topic.0])? > 0 {
-            for table in ["distrusted_changes", "deferred_ratifications", "late_grants"] {
+            for table in
+                ["distrusted_changes", "deferred_ratifications", "late_grants", "exclusion_times"]
+            {
                 self.gate.execute(&format!("DELETE FROM {table} WHERE topic = ?"), [topic.0])?;
             }
             self.release_imports(topic)?;
             self.gate.execute("DELETE FROM unverified_imports WHERE topic = ?", [topic.0])?;
         }
         self.memory.groups_awaiting_history.remove(&topic);
+        self.memory.history_deadlines.remove(&topic);
         Ok(())
     }
 

@@ -181,3 +181,24 @@ fn saved_grant_stands_after_a_stale_removal_and_a_stale_leave_of_its_author() {
     relay.connect(&mut [&mut alice, &mut carol]);
     assert_eq!(alice.get_member_names(group), ["alice", "carol"]);
 }
+
+#[test]
+fn second_exported_revocation_by_a_removed_user_marks_no_saved_message() {
+    let relay = &mut Relay::default();
+    let [mut alice, mut phone] = ["alice", "bob"].map(Peer::create_user);
+    let group = create_group(relay, &mut alice, &mut [&mut phone]);
+    let mut laptops = ["laptop", "tablet"].map(|name| link_device(relay, &mut phone, name));
+    save_text(relay, group, &mut phone, "saved");
+    alice.remove(group, &mut phone);
+    relay.connect(&mut [&mut alice]);
+    phone.send_text(group, "late");
+    alice.pull(&mut phone);
+    for laptop in &mut laptops {
+        laptop.revoke_device(phone.get_device_id()).unwrap();
+        laptop.export();
+    }
+    for laptop in &mut laptops {
+        relay.connect(&mut [laptop, &mut alice]);
+        assert_eq!(alice.get_late_texts(group), ["late"]);
+    }
+}

@@ -149,3 +149,29 @@ fn phone_that_was_recovered_with_a_fast_clock_is_listed_and_a_second_reset_exclu
     relay.connect(&mut [&mut laptop, &mut bob]);
     check_is_excluded(relay, group, &mut bob, &mut recovered);
 }
+
+#[test]
+fn exported_exclusion_marks_only_what_was_written_after_it() {
+    for is_revocation in [false, true] {
+        let (clock, relay) = (Clock::new(), &mut Relay::default());
+        let [mut alice, mut phone, mut carol] =
+            ["alice", "bob", "carol"].map(|name| clock.restart(Peer::create_user(name), 0));
+        let group = create_group(relay, &mut alice, &mut [&mut phone, &mut carol]);
+        let mut laptop = clock.restart(link_device(relay, &mut phone, "laptop"), 0);
+        save_text(relay, group, &mut phone, "saved");
+        clock.advance(1);
+        let excluder = if is_revocation {
+            laptop.revoke_device(phone.get_device_id()).unwrap();
+            &mut laptop
+        } else {
+            alice.remove(group, &mut phone);
+            &mut alice
+        };
+        clock.advance(1);
+        phone.send_text(group, "late");
+        clock.advance(1);
+        carol.pull(excluder);
+        carol.pull(&mut phone);
+        assert_eq!(carol.get_late_texts(group), ["late"], "is_revocation = {is_revocation}");
+    }
+}

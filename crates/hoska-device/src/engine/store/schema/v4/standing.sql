@@ -46,3 +46,11 @@ CREATE TABLE withdrawn_drops (
     cause  BLOB NOT NULL,
     UNIQUE (topic, device, cause)
 ) STRICT;
+
+-- When this device has excluded the users, or their devices, about which a review will decide.
+CREATE TABLE exclusion_times (
+    topic        BLOB NOT NULL,
+    user         BLOB NOT NULL,
+    unix_seconds BLOB NOT NULL,  -- big-endian
+    PRIMARY KEY (topic, user)
+) STRICT, WITHOUT ROWID;
