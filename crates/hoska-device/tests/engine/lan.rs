@@ -3,9 +3,11 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use hoska_device::model::{AttachmentContent, NewFile};
+use hoska_device::model::{AttachmentContent, NewFile, NewMessage};
+use hoska_device::replica::Replica;
 use hoska_device::sync::lan::{PeerIdentity, Peers};
 use hoska_device::sync::{ConnectionId, Time, Transport};
+use hoska_wire::Class;
 
 use crate::support::{Peer, build_message, build_network};
 
@@ -140,6 +142,33 @@ impl Transport<str> for ChainSockets {
     fn close(&mut self, _: ConnectionId) {}
 }
 
+fn connect_chain<const N: usize>(devices: &mut [Peer; N]) -> [Peers; N] {
+    let identity =
+        PeerIdentity { key: build_network().credential.key.public_key(), binding: [0; 32] };
+    devices.each_mut().map(|device| {
+        let mut peers = Peers::new(0);
+        peers.accept_connection(Time::ZERO).unwrap();
+        peers.add_address("successor".to_owned());
+        peers.step(&mut **device, &mut ChainSockets::default(), Time::ZERO);
+        (0..2).for_each(|id| peers.handle_connected(ConnectionId(id), identity, &**device));
+        peers
+    })
+}
+
+fn step_chain(chain: &mut [Peers], devices: &mut [Peer], now: Time) {
+    for (index, device) in devices.iter_mut().enumerate() {
+        let mut sockets = ChainSockets::default();
+        chain[index].step(&mut **device, &mut sockets, now);
+        device.finish_work();
+        for (id, bytes) in sockets.0 {
+            let neighbor_index = if id == 0 { index.wrapping_sub(1) } else { index + 1 };
+            if let Some(neighbor) = chain.get_mut(neighbor_index) {
+                neighbor.handle_bytes(ConnectionId(1 - id), &bytes, now);
+            }
+        }
+    }
+}
+
 #[test]
 fn file_crosses_members_that_have_not_opened_it() {
     let mut devices = ["alice", "bob", "carol", "dave"].map(Peer::create_user);
@@ -151,32 +180,29 @@ fn file_crosses_members_that_have_not_opened_it() {
     alice.send_file(group, build_message("map"), file).unwrap();
     alice.mark_synced(group);
     alice.finish_work();
-    let identity =
-        PeerIdentity { key: build_network().credential.key.public_key(), binding: [0; 32] };
-    let mut chain = devices.each_mut().map(|device| {
-        let mut peers = Peers::new(0);
-        peers.accept_connection(Time::ZERO).unwrap();
-        peers.add_address("successor".to_owned());
-        peers.step(&mut **device, &mut ChainSockets::default(), Time::ZERO);
-        (0..2).for_each(|id| peers.handle_connected(ConnectionId(id), identity, &**device));
-        peers
-    });
+    let mut chain = connect_chain(&mut devices);
     let mut content = None;
     for step_index in 0..900 {
         let now = Time::ZERO + step_index * STEP_INTERVAL;
-        for (index, device) in devices.iter_mut().enumerate() {
-            let mut sockets = ChainSockets::default();
-            chain[index].step(&mut **device, &mut sockets, now);
-            device.finish_work();
-            for (id, bytes) in sockets.0 {
-                let neighbor_index = if id == 0 { index.wrapping_sub(1) } else { index + 1 };
-                if let Some(neighbor) = chain.get_mut(neighbor_index) {
-                    neighbor.handle_bytes(ConnectionId(1 - id), &bytes, now);
-                }
-            }
-        }
+        step_chain(&mut chain, &mut devices, now);
         let message = devices[3].get_messages(group).pop();
         content = message.map(|it| devices[3].read_attachment(group, it.event_id).unwrap());
     }
     assert_eq!(content, Some(AttachmentContent::Complete(bytes.into())));
+}
+
+#[test]
+fn acknowledgments_cross_four_devices_which_store_none() {
+    let mut devices = ["alice", "bob", "carol", "dave", "erin", "frank"].map(Peer::create_user);
+    let [alice, others @ ..] = &mut devices;
+    let group = alice.create_group_with(&mut others.each_mut());
+    let id = alice.send(group, NewMessage { urgent: true, ..build_message("evacuate") });
+    let mut chain = connect_chain(&mut devices);
+    for step_index in 0..900 {
+        step_chain(&mut chain, &mut devices, Time::ZERO + step_index * STEP_INTERVAL);
+    }
+    assert_eq!(devices[0].get_message(group, id).unwrap().acknowledged_by.len(), 5);
+    let inbox = devices[0].get_inbox();
+    let counts = devices.each_mut().map(|it| it.list_ids(inbox, Class::Control, 0).unwrap().len());
+    assert_eq!(counts[1..], [1; 5]);
 }

@@ -1,5 +1,6 @@
 //! The frames between two devices. Both sides send all of them.
 
+use bytes::Bytes;
 use hoska_wire::frame::RequestId;
 use hoska_wire::query::{Answer, Query};
 use hoska_wire::signature::Signature;
@@ -34,6 +35,32 @@ pub(super) enum PeerFrame {
     Changed,
     Heartbeat,
     Missing(MissingEvents),
+    /// Changes of the inboxes that the sender reaches, each with the number of devices in between, or
+    /// `None` if it no longer does.
+    Routes(Vec<(Topic, Option<u8>)>),
+    Packet(Packet),
+}
+
+/// What a device sends to the owner of another inbox through the devices in between.
+#[derive(Serialize, Deserialize)]
+pub(super) struct Packet {
+    pub source: Topic,
+    pub destination: Topic,
+    /// How many devices have forwarded it.
+    pub hop_count: u8,
+    pub payload: Payload,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(super) enum Payload {
+    Notices {
+        number: u64,
+        envelopes: Vec<Bytes>,
+    },
+    /// The source has committed the notices with this `number`.
+    Receipt {
+        number: u64,
+    },
 }
 
 /// Events that the sender lacks. The receiver fetches them from its other peers, so that the

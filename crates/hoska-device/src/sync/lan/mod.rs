@@ -7,6 +7,7 @@ mod frame;
 mod peer;
 mod requests;
 mod responder;
+mod routes;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -18,6 +19,7 @@ use rand::{RngExt, SeedableRng};
 
 use self::frame::{MissingEvents, PeerFrame};
 use self::peer::Peer;
+use self::routes::Router;
 use super::backoff::Backoff;
 use super::{ConnectionId, Time, Transport};
 use crate::replica::{PeerReplica, Replica, TopicInterest, TopicMode};
@@ -29,7 +31,7 @@ pub const LAN_PROTOCOL: &[u8] = b"hoska-lan/3";
 const MAX_HANDSHAKE_COUNT: usize = 64;
 /// A further peer displaces the oldest connection, whose peer returns in the same way.
 const MAX_PEER_COUNT: usize = 256;
-/// The most devices that fetch events for one request of a peer.
+/// The most devices that fetch events for one request of a peer, or forward one packet.
 const MAX_HOP_COUNT: u8 = 4;
 /// Ends a silent connection, and one that has not shown a credential.
 const TIMEOUT: Duration = Duration::from_secs(10);
@@ -68,6 +70,7 @@ struct Dial {
 pub struct Peers {
     connections: BTreeMap<ConnectionId, Connection>,
     dials: BTreeMap<String, Dial>,
+    router: Router,
     interests: Vec<TopicInterest>,
     /// The revision for which `interests` were listed.
     revision: Option<u64>,
@@ -81,6 +84,7 @@ impl Peers {
         Self {
             connections: BTreeMap::new(),
             dials: BTreeMap::new(),
+            router: Router::default(),
             interests: Vec::new(),
             revision: None,
             next_id: 0,
@@ -154,6 +158,7 @@ impl Peers {
         (self.dials.values().filter_map(|dial| dial.time.filter(|_| can_dial)))
             .chain(self.connections.values().map(|connection| connection.timeout))
             .chain(self.iter_peers().map(Peer::get_deadline))
+            .chain(self.router.get_deadline())
             .min()
     }
 
@@ -167,6 +172,7 @@ impl Peers {
         self.start_dials(transport, now);
         self.follow_revision(replica);
         self.step_peers(replica, transport, now);
+        self.route_notices(replica, now);
         // What this step has committed may concern the other peers, or add a group.
         if self.forward_requests() | self.follow_revision(replica) {
             self.step_peers(replica, transport, now);
@@ -179,6 +185,12 @@ impl Peers {
         }
         let sync_times = sync_times.into_iter().filter_map(|(topic, time)| Some((topic, time?)));
         replica.set_peer_synced_topics(sync_times.collect());
+    }
+
+    fn route_notices(&mut self, replica: &mut impl PeerReplica, now: Time) {
+        let connections = self.connections.iter_mut().filter(|(_, it)| it.is_authorized());
+        let peers = connections.filter_map(|(id, it)| Some((*id, it.peer.as_mut()?)));
+        self.router.advance(replica, peers.collect(), now);
     }
 
     /// Sends each request for missing events on a random walk through the peers of its topic, so

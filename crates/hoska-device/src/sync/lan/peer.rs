@@ -11,10 +11,11 @@ use hoska_wire::{
 };
 use rand::rngs::StdRng;
 
-use super::PeerIdentity;
-use super::frame::{MissingEvents, PeerFrame, TopicTag, compute_tag};
+use super::frame::{MissingEvents, Packet, PeerFrame, TopicTag, compute_tag};
 use super::requests::Requests;
 use super::responder::answer_query;
+use super::routes::MAX_ROUTE_COUNT;
+use super::{MAX_HOP_COUNT, PeerIdentity};
 use crate::Error;
 use crate::replica::{PeerReplica, SyncTime, TopicInterest, TopicMode};
 use crate::sync::arrivals::commit_essential;
@@ -36,6 +37,8 @@ const CHANGE_INTERVAL: Duration = Duration::from_millis(200);
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(3);
 /// Separates the downloads of messages that a full store refuses.
 const STORAGE_FULL_DELAY: Duration = Duration::from_secs(5);
+/// The packets of one peer per [`HEARTBEAT_INTERVAL`]. More could fill a slower peer's connection.
+const MAX_PACKET_BYTES: usize = 4 << 20;
 /// Each peer has a reconciler of its own, with this one connection.
 const CONNECTION: ConnectionId = ConnectionId(0);
 
@@ -85,6 +88,12 @@ pub(super) struct Peer {
     pub own_requests: Vec<MissingEvents>,
     /// What the peer has reported as missing in the last step, and this device lacks too.
     pub peer_requests: Vec<MissingEvents>,
+    /// The inboxes that the peer reaches, each with the number of devices in between.
+    pub routes: BTreeMap<Topic, u8>,
+    pub has_new_routes: bool,
+    /// What the peer has sent to other inboxes or passed on in the last step.
+    pub packets: Vec<Packet>,
+    packet_bytes: usize,
     identity: PeerIdentity,
     is_dialer: bool,
     /// Whether the peer has reported new events since the last pass over the topics began.
@@ -92,7 +101,7 @@ pub(super) struct Peer {
     input: BytesMut,
     output: Output,
     own_tags: Option<Vec<TopicTag>>,
-    their_inbox: Option<Topic>,
+    pub their_inbox: Option<Topic>,
     their_tags: BTreeSet<TopicTag>,
     /// The groups of both sides, and this device's inbox.
     downloaded: Vec<TopicInterest>,
@@ -135,6 +144,10 @@ impl Peer {
             has_new_events: false,
             own_requests: Vec::new(),
             peer_requests: Vec::new(),
+            routes: BTreeMap::new(),
+            has_new_routes: false,
+            packets: Vec::new(),
+            packet_bytes: 0,
             identity,
             is_dialer,
             has_peer_changed: false,
@@ -159,7 +172,8 @@ impl Peer {
 
     pub fn get_deadline(&self) -> Time {
         let change_time = self.has_new_events.then_some(self.next_change_time);
-        let answer_time = (!self.queries.is_empty()).then_some(Time::ZERO);
+        let has_work = !self.queries.is_empty() || !self.output.bytes.is_empty();
+        let answer_time = has_work.then_some(Time::ZERO);
         let times = [
             change_time,
             answer_time,
@@ -180,7 +194,11 @@ impl Peer {
             self.check_revocations(replica.get_network())?;
         }
         while let Some(payload) = codec::split_frame(&mut self.input)? {
-            self.handle_frame(codec::decode(&payload)?, replica.get_network(), now)?;
+            let frame = codec::decode(&payload)?;
+            if let PeerFrame::Packet(_) = frame {
+                self.packet_bytes = self.packet_bytes.saturating_add(payload.len());
+            }
+            self.handle_frame(frame, replica.get_network(), now)?;
         }
         if !self.is_authorized {
             if self.input.len() > MAX_HELLO_LENGTH {
@@ -212,7 +230,7 @@ impl Peer {
             self.send(&PeerFrame::Changed);
         }
         if now >= self.next_heartbeat_time {
-            self.next_heartbeat_time = now + HEARTBEAT_INTERVAL;
+            (self.next_heartbeat_time, self.packet_bytes) = (now + HEARTBEAT_INTERVAL, 0);
             self.send(&PeerFrame::Heartbeat);
         }
         Ok(std::mem::take(&mut self.output.bytes))
@@ -251,6 +269,7 @@ impl Peer {
             }
             _ if !self.is_authorized => return Err(PeerError::Unauthorized),
             PeerFrame::Topics { inbox, tags } => {
+                self.has_new_routes |= self.their_inbox != Some(inbox);
                 (self.their_inbox, self.their_tags) = (Some(inbox), tags.into_iter().collect());
                 self.has_new_topics = true;
             }
@@ -280,7 +299,21 @@ impl Peer {
                 request.ids.truncate(MAX_LISTED_IDS);
                 self.peer_requests.push(request);
             }
-            PeerFrame::Heartbeat | PeerFrame::Missing(_) => {}
+            PeerFrame::Routes(changes) => {
+                self.has_new_routes = true;
+                for (inbox, count) in changes {
+                    self.routes.remove(&inbox);
+                    let count = count.filter(|count| *count < MAX_HOP_COUNT);
+                    if let Some(count) = count.filter(|_| self.routes.len() < MAX_ROUTE_COUNT) {
+                        self.routes.insert(inbox, count);
+                    }
+                }
+            }
+            // The source repeats what gets no receipt.
+            PeerFrame::Packet(packet) if self.packet_bytes <= MAX_PACKET_BYTES => {
+                self.packets.push(packet);
+            }
+            PeerFrame::Heartbeat | PeerFrame::Missing(_) | PeerFrame::Packet(_) => {}
         }
         Ok(())
     }

@@ -69,6 +69,18 @@ impl Page {
     }
 }
 
+/// Loads about `max_bytes` of the events `ids`, and returns them with the number of IDs that it covers.
+pub(super) fn load_page(
+    replica: &mut impl PeerReplica,
+    topic: Topic,
+    ids: &[EventId],
+    max_bytes: u32,
+) -> Result<(Vec<Bytes>, usize), Error> {
+    let mut page = Page::new(topic, max_bytes);
+    let count = page.fill(replica, ids)?.unwrap_or(ids.len());
+    Ok((page.envelopes, count))
+}
+
 /// Returns `None` for a query that exceeds a limit.
 pub(super) fn answer_query(
     replica: &mut impl PeerReplica,
