@@ -19,7 +19,7 @@ pub type AcknowledgmentQueue = BTreeMap<(Topic, DeviceId), (DeviceKeys, Vec<Even
 
 impl Transaction<'_> {
     /// Queues the acknowledgment of another user's applied message, or counts the stored
-    /// acknowledgments of an own one. A revoked `author` gets none.
+    /// acknowledgments of an own one. A revoked `author` gets it too, because a reset can revive it.
     pub(super) fn update_acknowledgments(
         &mut self,
         group: &Group,
@@ -38,10 +38,7 @@ impl Transaction<'_> {
                 self.gate.execute(delete, (id.0, device.0))?;
                 self.record_acknowledgment(topic, id, device)?;
             }
-        } else if author.user != own.user
-            && (group.is_live(author)
-                || group.get_user_log(author.user).is_some_and(|log| log.is_live(author.device)))
-        {
+        } else if author.user != own.user {
             let entry = self.acknowledgments.entry((topic, author.device));
             entry.or_insert((keys, Vec::new())).1.push(id);
         }

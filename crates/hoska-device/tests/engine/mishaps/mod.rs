@@ -7,6 +7,7 @@ mod expired_messages;
 mod incomplete_cutoffs;
 mod lost_phones;
 mod notices;
+mod open_standing;
 mod queued_changes;
 mod random_devices;
 mod random_histories;

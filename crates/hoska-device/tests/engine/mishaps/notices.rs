@@ -418,3 +418,21 @@ fn false_notices_to_a_revoked_device_do_not_keep_its_reset_from_the_group() {
         assert_eq!(texts, [1, 0], "is_removal = {is_removal}, is_from_thief = {is_from_thief}");
     }
 }
+
+#[test]
+fn acknowledgment_is_sent_to_a_revoked_author_that_a_reset_revives() {
+    let relay = &mut Relay::default();
+    let ((mut phone, recovery_key), mut bob) =
+        (Peer::create_recoverable_user("alice"), Peer::create_user("bob"));
+    let group = create_group(relay, &mut phone, &mut [&mut bob]);
+    let mut stolen = link_device(relay, &mut phone, "stolen");
+    let id = send_urgent_text(&mut phone, group);
+    relay.connect(&mut [&mut phone]);
+    stolen.revoke_device(phone.get_device_id()).unwrap();
+    relay.connect(&mut [&mut stolen, &mut phone]);
+    bob.deliver(withhold(relay.envelopes.clone(), id).0);
+    relay.connect(&mut [&mut bob]);
+    phone.reset_devices(&recovery_key, &[]).unwrap();
+    relay.connect(&mut [&mut phone, &mut bob]);
+    assert_eq!(phone.get_message(group, id).unwrap().acknowledged_by, [bob.get_user_id()]);
+}
