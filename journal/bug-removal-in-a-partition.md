@@ -14,6 +14,6 @@ before the other side can save. The admin ratifies at once, and writes the final
 **Tried.** The device withheld the cutoff while its connections reported two unreachable relays, and compared again at the heal. Its test also passed without it, so it was removed.
 Those reports take 2 to 4 s, which would have left a race that the relays' rule does not have.
 
-**Cost.** The final cutoff waits until the relays return or the operator removes them.
+**Cost.** The final cutoff waits until the relays return or the operator removes them. A [provisional one](bug-provisional-cutoff-marks-saved-messages.md) covers that time.
 
 **Tests.** The simulator's `removal_in_a_partition_marks_only_what_its_other_side_has_not_saved`, and `repro/history/removal_in_a_partition_marks_saved_messages`.

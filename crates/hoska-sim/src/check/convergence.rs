@@ -104,8 +104,8 @@ fn check_members(
         .iter()
         .map(|member| (Id(member.user_id.0), member.role == Role::Admin))
         .collect();
-    let is_reported_removed =
-        details.summary.membership == Membership::Removed && record.has_removal_report(topic);
+    let is_reported_removed = details.summary.membership == Membership::Removed
+        && record.has_removal_report(history, topic);
     let members =
         view.members.iter().filter(|user| !is_reported_removed || **user != record.author.user);
     let expected: Vec<_> = members.map(|user| (*user, view.admins.contains(user))).collect();

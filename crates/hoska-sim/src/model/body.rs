@@ -101,7 +101,7 @@ pub enum Notice {
     Dropped { group: Id, cause: Id },
     Extension(NoticeItem),
     Dismissals { _log: Log, _ids: Vec<Id> },
-    Removal { group: Id, head: Id, _change_count: u64, _grants: Vec<Id>, is_void: bool },
+    Removal { group: Id, head: Id, _change_count: u64, _grants: Vec<Id>, _is_void: bool },
     Withdrawal { _group: Id, _cause: Id },
 }
 

@@ -26,6 +26,8 @@ pub struct History {
     events: BTreeMap<Id, Event>,
     control_keys: BTreeMap<Id, Key>,
     content_keys: BTreeMap<Id, Key>,
+    /// For each `Removal` notice, its sender and the group's control events that it had applied.
+    pub report_sources: BTreeMap<Id, (Author, EventSet)>,
     pub(super) view_cache: RefCell<BTreeMap<EventSet, Rc<View>>>,
 }
 

@@ -100,6 +100,7 @@ impl Simulation {
         let entries = read_feed(self.engine(device), last_sequence)?;
         self.record_authored_events(device, &entries)?;
         for entry in entries {
+            self.records[device].record_sent_report(Id(entry.event_id.0), &mut self.history);
             self.observe_entry(device, entry)?;
         }
         if status.unsaved > 0 || previous.unsaved > 0 {

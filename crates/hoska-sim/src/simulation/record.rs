@@ -40,8 +40,8 @@ pub struct Record {
     pub status: Status,
     /// The group and cause of each `Dropped` notice to the device.
     drop_causes: BTreeSet<(Id, Id)>,
-    /// The group and the head of each report that the user is removed.
-    removal_heads: BTreeSet<(Id, Id)>,
+    /// The `Removal` notices that it has received.
+    removal_reports: BTreeSet<Id>,
     /// By group, the last time at which the user was dropped while the device had drafts.
     pub drop_times: BTreeMap<Id, Duration>,
     /// The calls by which the device has added users.
@@ -80,7 +80,7 @@ impl Record {
             received_ids: BTreeSet::new(),
             status: Status::default(),
             drop_causes: BTreeSet::new(),
-            removal_heads: BTreeSet::new(),
+            removal_reports: BTreeSet::new(),
             drop_times: BTreeMap::new(),
             grant_calls: Vec::new(),
         }
@@ -95,17 +95,54 @@ impl Record {
         self.was_linked && !self.own_log.is_live(self.author.device)
     }
 
-    /// Returns whether the device's events, or a notice with an unapplied cause, drop its user.
+    /// Returns whether the device's events, a notice with an unapplied cause or a true report drop its user.
     pub fn is_dropped(&self, history: &History, topic: Id) -> bool {
         self.drop_causes.iter().any(|&(group, cause)| group == topic && !self.is_applied(cause))
+            || !self.list_true_reports(history, topic).is_empty()
             || self.control_events.get(&topic).is_some_and(|events| {
                 history.evaluate_view(events).dropped_users.contains(&self.author.user)
             })
     }
 
-    /// Returns whether a member has reported the user's removal from a view that this device lacks.
-    pub fn has_removal_report(&self, topic: Id) -> bool {
-        self.removal_heads.iter().any(|&(group, head)| group == topic && !self.is_applied(head))
+    /// Returns whether someone who could have removed the user has reported a removal that stands. A
+    /// device that the group has not admitted may believe any member.
+    pub fn has_removal_report(&self, history: &History, topic: Id) -> bool {
+        let (user, events) = (self.author.user, self.control_events.get(&topic));
+        let Some(view) = events.map(|events| history.evaluate_view(events)) else { return false };
+        self.list_true_reports(history, topic).into_iter().any(|(sender, is_dropped)| {
+            !is_dropped
+                && (sender.user == user
+                    || view.admins.contains(&sender.user)
+                    || !view.roster.contains(&self.author))
+        })
+    }
+
+    /// Lists the senders of the reports with an unapplied head whose events, together with this
+    /// device's, leave its user no member. The flag is true if they leave it dropped.
+    fn list_true_reports(&self, history: &History, topic: Id) -> Vec<(Author, bool)> {
+        let evaluate = |id: &Id| {
+            let Body::Notice { notice: Notice::Removal { group, head, .. }, .. } =
+                history.find_event(*id)?.body
+            else {
+                return None;
+            };
+            let is_current = group == topic && !self.is_applied(head);
+            let (sender, events) = history.report_sources.get(id).filter(|_| is_current)?;
+            let view = history.evaluate_view(&(events | self.control_events.get(&topic)?));
+            let is_dropped = view.dropped_users.contains(&self.author.user);
+            (!view.members.contains(&self.author.user)).then_some((*sender, is_dropped))
+        };
+        self.removal_reports.iter().filter_map(evaluate).collect()
+    }
+
+    /// Records what this device has applied, if the event `id` is a report that it has just sealed.
+    pub fn record_sent_report(&self, id: Id, history: &mut History) {
+        if let Some(event) = history.find_event(id).filter(|it| it.device == self.author.device)
+            && let Body::Notice { notice: Notice::Removal { group, .. }, .. } = event.body
+            && let Some(events) = self.control_events.get(&group)
+        {
+            history.report_sources.entry(id).or_insert_with(|| (self.author, events.clone()));
+        }
     }
 
     pub fn is_applied(&self, id: Id) -> bool {
@@ -145,13 +182,9 @@ impl Record {
                     let is_recipient = *recipient == self.author.device;
                     self.drop_causes.extend(is_recipient.then_some((*group, *cause)));
                 }
-                Body::Notice {
-                    recipient,
-                    notice: Notice::Removal { group, head, is_void, .. },
-                } => {
-                    let heads =
-                        if *is_void { &mut self.drop_causes } else { &mut self.removal_heads };
-                    heads.extend((*recipient == self.author.device).then_some((*group, *head)));
+                Body::Notice { recipient, notice: Notice::Removal { .. } } => {
+                    let is_recipient = *recipient == self.author.device;
+                    self.removal_reports.extend(is_recipient.then_some(event.id));
                 }
                 Body::Notice { notice, .. } => {
                     self.has_user |= matches!(notice, Notice::Link { .. })
