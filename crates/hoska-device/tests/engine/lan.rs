@@ -204,5 +204,6 @@ fn acknowledgments_cross_four_devices_which_store_none() {
     assert_eq!(devices[0].get_message(group, id).unwrap().acknowledged_by.len(), 5);
     let inbox = devices[0].get_inbox();
     let counts = devices.each_mut().map(|it| it.list_ids(inbox, Class::Control, 0).unwrap().len());
-    assert_eq!(counts[1..], [1; 5]);
+    // Each has only its own acknowledgment, and the creator's invitation of itself from the export.
+    assert_eq!(counts[1..], [2; 5]);
 }
