@@ -27,6 +27,11 @@ impl SyncClock {
         (self.instant, self.monitor) = (Some(Instant::now()), Some(SuspensionMonitor::new()));
     }
 
+    /// Returns the latest reading.
+    pub fn get_time(&self) -> SyncTime {
+        self.time
+    }
+
     /// Returns the first reading after the latest possible suspension.
     pub fn get_resume_time(&self) -> SyncTime {
         self.resume_time
