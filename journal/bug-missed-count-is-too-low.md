@@ -35,3 +35,7 @@ Tests: `late_message_that_expires_after_its_epoch_is_counted`,
 `own_late_message_does_not_reduce_the_missed_count`, `missed_count_survives_the_replacement_of_every_disk`,
 `removal_by_an_admin_with_a_late_message_marks_no_expired_message`, `empty_disk_copies_several_pages_of_tombstones_and_counts_no_message_twice`, and the
 scripts `operator/*missed_count*`, `operator/expired_late_messages_are_not_counted` and `relay/new_disks_lose_the_missed_count`.
+
+A cutoff then marks the deleted messages that its author lacks. It sees the same relays if nobody wrote in that epoch and the message is backdated. Two ways to cover them were
+weighed and not built. The holders' horizon is lost with the same indexes. Covering every message that claims to be older than the retention period lets a removed device
+post unmarked for good by setting its clock back. The expected failure is `removal_marks_no_message_that_relays_have_deleted_without_a_record`.

@@ -20,6 +20,8 @@ follows from its index in the roster.
 **Cost.** A repeated merge is one comparison later. Until then, a concurrent joiner can seal for a user whose removal it cannot open, unless its key request is answered first.
 
 **What remains.** The same changes make 126 keys when they are sequential, and a message can still miss ten seconds. 250 members were not measured.
+In one simulation of 35 changes among 60 members, with delays of up to 400 ms, the keys ended 6.3 s after the first change. The last wave came from eight members that each rotated with a
+new device's log and then merged, probably in answer to its introduction. Staggering those rotations is the next thing to try.
 
 **Tests.** `burst_of_concurrent_changes_causes_one_repeated_merge` and `further_changes_do_not_shorten_the_merge_delay_of_a_member` in
 `mishaps/concurrent_joiners.rs`, and `repro/scale/concurrent_changes_cause_a_rotation_storm`.

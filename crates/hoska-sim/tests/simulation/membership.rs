@@ -1,8 +1,10 @@
 //! Concurrent and backdated changes. The final check tries every device's keys on every ciphertext.
 
 use hoska_device::model::OperationState;
+use hoska_device::replica::Replica;
 use hoska_sim::scenario::Node::{Device, Relay};
 use hoska_sim::scenario::{CrashKind, Direction, Setup, Step};
+use hoska_wire::Envelope;
 
 use crate::support::Run;
 
@@ -219,4 +221,26 @@ fn removal_marks_later_messages_while_two_relays_are_down() {
     let marks = Vec::from_iter(run.list_messages(2).iter().map(|it| it.after_removal));
     assert_eq!(marks, [false, true]);
     run.finish();
+}
+
+/// An expected failure (K37, K68): a lookup reads the whole inbox, and drafts wait for it.
+#[test]
+#[should_panic(expected = "late for the draft of message 0")]
+fn filled_revocation_inbox_delays_no_addition() {
+    let mut run = Run::start(4, 2);
+    run.apply(Step::LinkDevice(2));
+    run.wait(3000);
+    let inboxes = [2, 4].map(|device| run.engine(device).get_inbox());
+    let mut envelopes = run.export_events(2).unwrap().into_iter();
+    let log = envelopes.find(|envelope| !inboxes.contains(&envelope.topic())).unwrap();
+    let pad =
+        |byte| Envelope::parse([&log.bytes()[..], &[byte; 32 << 10]].concat().into()).unwrap();
+    let notices = Vec::from_iter((0..64).map(pad));
+    run.import(3, &notices);
+    run.wait(5000);
+    run.restart_on_2g(0);
+    run.wait(10_000);
+    run.grant(0, 2);
+    run.send(0);
+    run.wait(15_000);
 }

@@ -232,3 +232,18 @@ fn direct_conversation_that_both_users_start_is_one_group() {
     relay.connect(&mut [&mut alice, &mut bob]);
     assert_eq!(alice.list_groups().unwrap().len(), 1, "K42");
 }
+
+#[test]
+#[should_panic(expected = "N15")]
+fn removal_marks_no_message_that_relays_have_deleted_without_a_record() {
+    let (relay, rebuilt) = (&mut Relay::default(), &mut Relay::default());
+    let [mut alice, mut bob, mut carol] = ["alice", "bob", "carol"].map(Peer::create_user);
+    let group = create_group(relay, &mut alice, &mut [&mut bob, &mut carol]);
+    relay.envelopes.iter().for_each(|envelope| rebuilt.store(envelope.clone()));
+    save_text(relay, group, &mut bob, "expired");
+    relay.connect(&mut [&mut carol]);
+    alice.remove(group, &mut bob);
+    rebuilt.connect(&mut [&mut alice, &mut carol]);
+    assert_eq!(carol.get_texts(group), ["expired"]);
+    assert_eq!(carol.get_late_texts(group), NO_TEXTS, "N15");
+}
