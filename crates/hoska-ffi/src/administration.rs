@@ -19,7 +19,7 @@ impl Device {
         user_id: UserId,
         role: Role,
     ) -> Result<(), HoskaError> {
-        self.exclude(move |engine| engine.set_role(group_id, user_id, role)).await
+        Ok(self.0.set_role(group_id, user_id, role).await?)
     }
 
     /// Cancels a user's queued and failed additions, or only the failed ones. It removes no member.
@@ -58,7 +58,7 @@ impl Device {
         group_id: GroupId,
         user_ids: Vec<UserId>,
     ) -> Result<(), HoskaError> {
-        self.call(move |engine| engine.readmit_users(group_id, &user_ids)).await
+        Ok(self.0.readmit_users(group_id, user_ids).await?)
     }
 
     /// Excludes every device of the user except this one and `kept_device_ids`, whatever a stolen

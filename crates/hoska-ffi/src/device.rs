@@ -128,7 +128,7 @@ impl Device {
 
     /// Removes a user from every group in which this user may, and returns those groups.
     async fn remove_user(&self, user_id: UserId) -> Result<Vec<GroupId>, HoskaError> {
-        self.exclude(move |engine| engine.remove_user(user_id)).await
+        Ok(self.0.remove_user(user_id).await?)
     }
 
     /// Sends a message, with or without a connection.

@@ -45,6 +45,9 @@ impl Engine {
         self.transact_with_record(record, |transaction| {
             transaction.priority = priority;
             transaction.verify_imports(&envelopes)?;
+            if !envelopes.iter().all(is_message) {
+                transaction.record_relay_contact()?;
+            }
             transaction.admit_all(envelopes, Source::Relay).map(drop)
         })
     }

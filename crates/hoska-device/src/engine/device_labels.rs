@@ -20,7 +20,7 @@ impl Engine {
                     transaction.get_label(device.id)?;
                 Ok(LinkedDevice {
                     device_id: device.id,
-                    is_live: !device.is_revoked,
+                    is_live: contact.log.is_live(device.id),
                     name: Some(name).filter(|name| !name.is_empty()),
                     linked_at_ms: linked_at_seconds.map(|seconds| seconds.saturating_mul(1000)),
                 })

@@ -30,7 +30,8 @@ impl Engine {
         let existing = self.transact(|transaction| {
             let Some(topic) = transaction.find_direct_group(peer)? else { return Ok(None) };
             let stored = transaction.get_joined_group(topic)?;
-            Ok(Some((topic, logs.iter().any(|log| stored.lacks_log_entries(log)))))
+            let lacks_entries = logs.iter().any(|log| stored.lacks_log_entries(log));
+            Ok(Some((topic, lacks_entries && transaction.is_live_in(topic)?)))
         })?;
         if let Some((group_id, true)) = existing {
             let mut update = Admission::parse(&group.contacts)?;
@@ -59,8 +60,7 @@ impl Transaction<'_> {
         if peer == self.get_user_id()? {
             return Ok(None);
         }
-        let query =
-            "SELECT topic FROM groups WHERE is_direct AND last_epoch IS NULL ORDER BY topic";
+        let query = "SELECT topic FROM groups WHERE is_direct AND (last_epoch IS NULL OR is_pending) ORDER BY topic";
         for topic in self.gate.query_all(query, [], |row| row.get(0).map(Topic))? {
             if self.get_joined_group(topic)?.get_current_view().find_member(peer).is_some() {
                 return Ok(Some(topic));

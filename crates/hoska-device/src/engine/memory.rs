@@ -51,6 +51,10 @@ pub struct Memory {
     pub history_deadlines: BTreeMap<Topic, SyncTime>,
     /// Groups with a grant of this device for which no lookup has ended.
     pub groups_awaiting_lookups: BTreeSet<Topic>,
+    /// When the last lookup for a grant of this device has ended, by group.
+    pub lookup_times: BTreeMap<Topic, SyncTime>,
+    /// The inboxes of the devices that queued grants admit, by group.
+    pub invitee_inboxes: BTreeMap<Topic, BTreeSet<Topic>>,
     pub synced_topics: BTreeSet<Topic>,
     /// The device has the control events that were saved before these times.
     pub sync_times: BTreeMap<Topic, SyncTime>,
@@ -98,6 +102,8 @@ impl Memory {
             groups_awaiting_history: BTreeSet::new(),
             history_deadlines: BTreeMap::new(),
             groups_awaiting_lookups: BTreeSet::new(),
+            lookup_times: BTreeMap::new(),
+            invitee_inboxes: BTreeMap::new(),
             synced_topics: BTreeSet::new(),
             confirmed_topics: BTreeSet::new(),
             sync_times: BTreeMap::new(),
@@ -153,7 +159,11 @@ impl Memory {
     }
 
     /// Each transaction starts with a reading, so [`Self::is_synced`] does not expire within one.
+    /// No lookup outlasts an outage, during which the inbox is not synced.
     pub fn advance_clock(&mut self) -> SyncTime {
+        if !self.lookup_times.is_empty() && !self.synced_topics.contains(&self.get_inbox()) {
+            self.lookup_times.clear();
+        }
         self.sync_clock.advance((self.environment.clock)())
     }
 

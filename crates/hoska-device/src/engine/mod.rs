@@ -292,6 +292,7 @@ impl Engine {
             transaction.load_upload_number()?;
             transaction.mark_migrated_urgent_messages()?;
             transaction.load_blocked_groups()?;
+            transaction.repeat_all_grant_lookups()?;
             transaction.load_recovery_inbox()?;
             transaction.reevaluate_after_upgrade()?;
             transaction.load_group_work()

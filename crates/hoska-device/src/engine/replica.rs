@@ -243,7 +243,8 @@ impl Replica for Engine {
                     transaction.record_upload(position, report)?;
                 }
             }
-            Ok(())
+            transaction.record_relay_contact()?;
+            transaction.look_up_saved_grants()
         })
     }
 
@@ -319,6 +320,10 @@ impl PeerReplica for Engine {
 
     fn receive_from_peer(&mut self, envelopes: Vec<Envelope>) -> Result<(), Error> {
         self.import(envelopes).map(drop)
+    }
+
+    fn get_invitee_inboxes(&self) -> &BTreeMap<Topic, BTreeSet<Topic>> {
+        &self.memory.invitee_inboxes
     }
 
     fn set_peer_synced_topics(&mut self, topics: BTreeMap<Topic, SyncTime>) {

@@ -60,7 +60,7 @@ pub struct LeaveOptions {
     /// Closes the group first.
     #[serde(default)]
     pub close: bool,
-    /// With it, the creator cannot undo its leave by revoking this device.
+    /// With it, no stale or stolen device can undo a creator's leave.
     pub recovery_key: Option<String>,
 }
 

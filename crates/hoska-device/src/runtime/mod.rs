@@ -21,7 +21,7 @@ pub use self::connector::{ConnectFuture, Connector, Stream, TcpConnector};
 pub use self::lan::LanOptions;
 use self::writer::{Command, Reply, Writer};
 use crate::engine::backup::write_backup;
-use crate::model::{DeviceId, GroupId, NewGroup, Role, Sequence};
+use crate::model::{DeviceId, GroupId, NewGroup, Role, Sequence, UserId};
 use crate::replica::LookupOutcomes;
 use crate::sync::{Connectivity, Precondition};
 use crate::{Admission, Engine, Error};
@@ -182,7 +182,44 @@ impl Device {
         // Verifying the signatures would block the caller's executor.
         let mut admission = self.call(move |_| Admission::parse(&contacts)).await?;
         admission.lookups = self.wait_for_precondition(admission.to_precondition()).await?;
+        self.wait_for_group(group_id).await?;
         self.call(move |engine| engine.admit_members(group_id, &admission, role)).await
+    }
+
+    /// Like [`Engine::readmit_users`], after a lookup of the users' revocations.
+    pub async fn readmit_users(
+        &self,
+        group_id: GroupId,
+        user_ids: Vec<UserId>,
+    ) -> Result<(), Error> {
+        let ids = user_ids.clone();
+        let precondition =
+            self.call(move |engine| engine.prepare_readmission(group_id, &ids)).await?;
+        let lookups = self.wait_for_precondition(precondition).await?;
+        self.wait_for_group(group_id).await?;
+        self.call(move |engine| engine.readmit_checked_users(group_id, &user_ids, &lookups)).await
+    }
+
+    /// Like [`Engine::set_role`]. A promotion follows a catch-up, and a demotion precedes one.
+    pub async fn set_role(
+        &self,
+        group_id: GroupId,
+        user_id: UserId,
+        role: Role,
+    ) -> Result<(), Error> {
+        if role == Role::Admin {
+            self.wait_for_group(group_id).await?;
+        }
+        self.exclude(move |engine| engine.set_role(group_id, user_id, role)).await
+    }
+
+    /// Like [`Engine::remove_user`]. The result includes the groups that the catch-up has revealed.
+    pub async fn remove_user(&self, user_id: UserId) -> Result<Vec<GroupId>, Error> {
+        let mut group_ids = self.exclude(move |engine| engine.remove_user(user_id)).await?;
+        group_ids.extend(self.call(move |engine| engine.list_later_removals(user_id)).await?);
+        group_ids.sort_unstable();
+        group_ids.dedup();
+        Ok(group_ids)
     }
 
     /// Writes the store as it is now into `directory`, encrypted to `passphrase` or else to the
@@ -247,6 +284,14 @@ impl Device {
         self.commands.closed().await;
         let mut feed_sequence = self.watch_feed();
         while feed_sequence.changed().await.is_ok() {}
+    }
+
+    /// Waits for a catch-up unless the group has had one, so that a grant is rarely queued.
+    async fn wait_for_group(&self, group_id: GroupId) -> Result<(), Error> {
+        if !self.call(move |engine| engine.is_caught_up(group_id)).await? {
+            self.wait_for_precondition(Precondition::CatchUp).await?;
+        }
+        Ok(())
     }
 
     async fn wait_for_precondition(

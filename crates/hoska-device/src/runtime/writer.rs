@@ -96,15 +96,16 @@ impl Writer {
     fn new(mut engine: Engine, options: DeviceOptions) -> Result<(Self, Device), StartError> {
         engine.enable_monotonic_clock();
         let DeviceOptions { offline, low_power, connector, lan } = options;
-        let key = &engine.get_network().credential.key;
+        let key = engine.get_network().credential.key.clone();
         let (command_sender, commands) = mpsc::channel(COMMAND_QUEUE_LENGTH);
         let mut client = Client::new(&engine, rand::random());
         client.set_offline(offline);
         client.set_low_power(low_power);
+        engine.set_relays_unreachable(offline);
         let writer = Self {
             client,
             sockets: Sockets::new(connector.clone(), key.clone()),
-            lan: Lan::start(lan, connector, key.clone())?,
+            lan: Lan::start(lan, connector, key)?,
             clock: Clock::new(),
             committer: GroupCommitter::default(),
             delayed_replies: DelayedReplies::default(),

@@ -4,10 +4,12 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use hoska_wire::fragment::MAX_INLINE_LENGTH;
 use hoska_wire::frame::{FrontCoded, Handle, MAX_SHARED_LENGTH, SubscriptionMode};
-use hoska_wire::{Envelope, Topic};
+use hoska_wire::{Envelope, ShortId, Topic};
 
 /// More than a topic has holders, so every current version is remembered.
 const MAX_VERSION_COUNT: usize = 8;
+/// How many deliveries [`Session::record_delivery`] compares a new one with.
+const MAX_RECENT_COUNT: usize = 16;
 
 pub(super) struct Session {
     pub mode: SubscriptionMode,
@@ -18,6 +20,8 @@ pub(super) struct Session {
     previous_deliveries: BTreeMap<Handle, Vec<u8>>,
     /// The latest versions of each topic that checkpoints have named.
     versions: BTreeMap<Topic, Vec<u32>>,
+    /// The latest deliveries, oldest first.
+    recent_ids: Vec<ShortId>,
 }
 
 impl Session {
@@ -27,6 +31,7 @@ impl Session {
             deferred_topics: BTreeSet::new(),
             previous_deliveries: BTreeMap::new(),
             versions: BTreeMap::new(),
+            recent_ids: Vec::new(),
         }
     }
 
@@ -48,6 +53,17 @@ impl Session {
 
     pub fn forget_versions(&mut self, topic: Topic) {
         self.versions.remove(&topic);
+    }
+
+    /// Returns false if the relay replays events, which takes the link from new ones. An edge discards
+    /// duplicates, and repeats an event only after its cache has dropped the ID.
+    pub fn record_delivery(&mut self, id: ShortId) -> bool {
+        let copy_count = self.recent_ids.iter().filter(|recent| **recent == id).count();
+        if self.recent_ids.len() == MAX_RECENT_COUNT {
+            self.recent_ids.remove(0);
+        }
+        self.recent_ids.push(id);
+        copy_count < 2
     }
 
     /// Returns `None` if the delivery is corrupt.

@@ -79,6 +79,7 @@ fn successor_can_remove_a_creator_who_has_stepped_down() {
     let [mut alice, mut bob] = ["alice", "bob"].map(Peer::create_user);
     let group = alice.create_group_with(&mut [&mut bob]);
     let (alice_id, bob_id) = (alice.get_user_id(), bob.get_user_id());
+    alice.mark_synced(group);
     alice.set_role(group, bob_id, Role::Admin).unwrap();
     assert!(is_refused(
         alice.add_members(group, &[bob.get_contact()], Role::Member),

@@ -235,6 +235,7 @@ fn opaque_message_is_applied_once_when_a_restoration_arrives_later() {
     alice.pull(&mut branch.author);
     let between = alice.send_text(group, "between");
     alice.readmit_users(group, &[bob.get_user_id()]).unwrap();
+    alice.export();
     let feed = alice.read_feed(0, MAX_PAGE_LENGTH).unwrap();
     let restoration =
         feed.iter().rfind(|entry| entry.kind == EventKind::Membership).unwrap().event_id;

@@ -38,6 +38,20 @@ async fn invitation_messages_and_a_leave_travel_without_relays() {
 }
 
 #[tokio::test]
+async fn queued_addition_is_sealed_when_its_user_is_the_only_peer() {
+    let fixture = Fixture::new();
+    let ana = fixture.start_device("ana", build_options(true, &[]));
+    let group = create_group(&ana, &[]).await;
+    // A device that has used a relay queues its additions.
+    ana.call(|engine| engine.record_uploads(&[])).await.unwrap();
+    let ben = fixture.start_device("ben", build_options(true, &[&ana]));
+    let contact = ben.call(Engine::get_identity).await.unwrap().contact.unwrap();
+    ana.add_members(group, vec![contact], Role::Member).await.unwrap();
+    send_messages(&ana, group, 1).await;
+    wait_for_messages(&ben, group, 1).await;
+}
+
+#[tokio::test]
 async fn device_with_an_undecided_removal_passes_control_events_between_peers() {
     let fixture = Fixture::new();
     let ana = fixture.start_device("ana", build_options(true, &[]));

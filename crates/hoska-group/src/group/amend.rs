@@ -295,7 +295,7 @@ impl Group {
     pub(crate) fn list_regrants(&self, plan: &RatificationPlan) -> Vec<(Contact, Role)> {
         let add_role = |DroppedUser { contact, .. }| {
             let role = *plan.roles.get(&contact.log.user_id())?;
-            Some((contact, role))
+            Some((self.build_contact(&contact.name, &contact.log), role))
         };
         self.list_dropped_users().into_iter().filter_map(add_role).collect()
     }

@@ -88,9 +88,12 @@ impl Group {
         role: Role,
         rng: &mut (impl CryptoRng + ?Sized),
     ) -> Result<Authored, AuthorError> {
-        let is_restored =
-            |dropped: &DroppedUser| !dropped.has_undecided_removal && self.was_accepted(dropped);
-        self.grant_and_restore(local, contacts, role, is_restored, rng)
+        self.grant_and_restore(local, contacts, role, |user| self.is_restored_by_grant(user), rng)
+    }
+
+    /// Returns true if [`Self::grant`] entitles `dropped` to the keys that it has missed.
+    pub fn is_restored_by_grant(&self, dropped: &DroppedUser) -> bool {
+        !dropped.has_undecided_removal && self.was_accepted(dropped)
     }
 
     /// Like [`Self::grant`], and entitles every dropped user to the keys that it has missed.

@@ -7,7 +7,7 @@
 use std::collections::BTreeMap;
 
 use super::Group;
-use crate::identity::{Author, LinkedDevice, MAX_LOG_SIZE, UserId, UserLog};
+use crate::identity::{Author, Contact, LinkedDevice, MAX_LOG_SIZE, UserId, UserLog};
 use crate::index_set::IndexSet;
 use crate::membership::{Evaluation, RosterEntry};
 
@@ -39,6 +39,14 @@ impl Group {
                 merged
             })
         })
+    }
+
+    /// Returns a contact with `name` and `log`, which is that of a view, or with as much of the user's
+    /// log as can be encoded.
+    pub fn build_contact(&self, name: &str, log: &UserLog) -> Contact {
+        let replacement =
+            log.check_limits().err().and_then(|_| self.build_encodable_log(log.user_id()));
+        Contact { name: name.to_owned(), log: replacement.unwrap_or_else(|| log.clone()) }
     }
 
     /// Lists the devices of `user` that some log in the group has as live, by ID.
@@ -91,21 +99,15 @@ impl Group {
         member.is_some_and(|member| member.log.to_union(log).is_live(author.device))
     }
 
-    /// Returns true if `log`, which a reset may have superseded, excludes `author` from a view that
-    /// has it as live, and no other device has authored a key with a later generation.
-    pub fn awaits_readmission(&self, author: Author, log: &UserLog) -> bool {
+    /// Returns true if `log`, which a reset may have superseded, excludes `author`, and the applied
+    /// events up to its generation do not.
+    pub fn lacks_exclusion(&self, author: Author, log: &UserLog) -> bool {
         let (changes, generation) = (self.collect_changes(), log.generation());
         let logs = self.ledger.iter_logs(author.user, &changes).map(|(_, known)| known.clone());
         let earlier = logs.filter(|known| known.generation() <= generation);
-        let is_excluded = earlier.reduce(|union, known| union.to_union(&known)).is_some_and(|it| {
-            it.is_live(author.device) && !it.to_union(log).is_live(author.device)
-        });
-        is_excluded
-            && !self.dag.iter_nodes().any(|node| {
-                node.is_key()
-                    && *node.author != author
-                    && self.ledger.compute_generation(author.user, &node.changes) > generation
-            })
+        earlier.reduce(|union, known| union.to_union(&known)).is_some_and(|union| {
+            union.is_live(author.device) && !union.to_union(log).is_live(author.device)
+        })
     }
 
     /// Selects the members' and the former members' logs for a key event that follows `past`.

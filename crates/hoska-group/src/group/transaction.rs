@@ -98,8 +98,15 @@ impl<'a, R: CryptoRng + ?Sized> Transaction<'a, R> {
         let required: Vec<_> = options.required.iter().map(find_index).collect::<Result<_, _>>()?;
         let heads = group.select_dependencies(&group.dag.select_maximal(required.into_iter()));
         let distrusted = options.distrusted.iter().filter_map(|&id| group.dag.find_index(id));
-        let avoided =
-            Vec::from_iter(distrusted.filter(|&index| group.is_live(*group.dag[index].author)));
+        // A reset can have kept the author since, and this key then excludes nobody.
+        let is_newly_excluded = |&index: &NodeIndex| {
+            let author = *group.dag[index].author;
+            let mut logs = options.logs.iter().chain([self.local.log]);
+            group.is_live(author)
+                && logs
+                    .any(|log| log.user_id() == author.user && !group.is_live_with_log(author, log))
+        };
+        let avoided = Vec::from_iter(distrusted.filter(is_newly_excluded));
         if avoided.is_empty() || !options.required.is_empty() {
             return Ok(heads);
         }

@@ -399,8 +399,9 @@ impl UserLog {
         other.0.entries.iter().any(|(id, _)| *id == self.0.entries[index].0)
     }
 
-    /// Returns the log with the entries of both logs, which must be of the same user.
-    pub(crate) fn to_union(&self, other: &Self) -> Self {
+    /// Returns the log with the entries of both logs, which must be of the same user. It can exceed
+    /// the limits of an encoded log.
+    pub fn to_union(&self, other: &Self) -> Self {
         let known_ids = self.collect_ids();
         let added: Vec<_> =
             other.0.entries.iter().filter(|(id, _)| !known_ids.contains(id)).collect();

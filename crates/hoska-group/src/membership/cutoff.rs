@@ -52,7 +52,7 @@ impl Evaluation<'_> {
         let mut causes = lenient.list_device_cutoffs(author);
         if !is_member {
             causes.extend(lenient.list_removal_cutoffs(author));
-        } else if causes.is_empty() && lenient.find_live_device(author).is_none() {
+        } else if causes.is_empty() && !lenient.is_linked(author) {
             return vec![Cutoff::default()];
         }
         // Nobody need replace the provisional cutoff of an excluded device, and a final one knows better.
@@ -61,6 +61,13 @@ impl Evaluation<'_> {
             cutoffs.retain(|cutoff| !cutoff.is_provisional || !cutoff.is_void);
         }
         cutoffs
+    }
+
+    /// Returns true if the device has a link and no revocation. One that is beyond the limit of live
+    /// devices has, and no entry is evidence against its messages.
+    fn is_linked(&mut self, author: Author) -> bool {
+        let log = self.merge_logs(author.user);
+        log.is_some_and(|log| log.find_device(author.device).is_some_and(|it| !it.is_revoked))
     }
 
     /// Returns the cutoffs of each entry that excludes the device since its last link.

@@ -251,7 +251,7 @@ impl Ledger {
         self.get_record(user).logs.iter().filter(|(change, _)| past.contains(*change))
     }
 
-    pub(crate) fn compute_generation(&self, user: UserId, past: &IndexSet) -> Generation {
+    pub(super) fn compute_generation(&self, user: UserId, past: &IndexSet) -> Generation {
         self.iter_logs(user, past).map(|(_, log)| log.generation()).max().unwrap_or(0)
     }
 

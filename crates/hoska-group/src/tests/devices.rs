@@ -214,7 +214,8 @@ fn member_cannot_inflate_the_roster_with_concurrent_links() {
     }
     assert_eq!(alice.group().get_current_view().iter_roster().len(), 1 + MAX_LIVE_DEVICES);
     let surplus = alice.group().list_former_authors();
-    assert_eq!(alice.group().find_cutoffs(surplus[0]), [Cutoff::default()]);
+    // No entry excludes it, so its messages are not marked.
+    assert_eq!(alice.group().find_cutoffs(surplus[0]), []);
     alice.remove(&bob).unwrap();
 }
 

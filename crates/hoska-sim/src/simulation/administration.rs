@@ -13,6 +13,12 @@ use crate::check::expectations::{Exclusion, ExclusionKind, GrantCall};
 use crate::model::{Id, View};
 
 impl Simulation {
+    /// Returns whether the events that `device` has applied make `target` a live device of `group`.
+    pub fn is_in_roster(&mut self, device: usize, group: usize, target: usize) -> bool {
+        let author = self.records[target].author;
+        self.find_view(device, group).is_some_and(|view| view.roster.contains(&author))
+    }
+
     pub(super) fn set_role(
         &mut self,
         device: usize,
@@ -32,8 +38,9 @@ impl Simulation {
             let exclusion = Exclusion::new(self, ExclusionKind::Group(topic), device, user);
             self.call_exclusion(exclusion, call)?
         };
+        let is_queued = is_admin && self.list_queued_users(device, topic).contains(&user);
         self.check_effect("role changes", (device, group), outcome, |view| {
-            view.admins.contains(&user) == is_admin
+            is_queued || view.admins.contains(&user) == is_admin
         })
     }
 
@@ -61,8 +68,9 @@ impl Simulation {
         let ids = Vec::from_iter(users.iter().map(|user| UserId(user.0)));
         let outcome =
             self.call_engine(device, |engine| engine.readmit_users(Topic(topic.0), &ids))?;
+        let queued_users = self.list_queued_users(device, topic);
         self.check_effect("readmissions", (device, group), outcome, |view| {
-            users.is_subset(&view.members)
+            users.is_subset(&(&view.members | &queued_users))
         })
     }
 

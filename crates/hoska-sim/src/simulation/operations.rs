@@ -135,6 +135,9 @@ impl Simulation {
             (self.records[target].author.user, Admission::parse(&[contact])?);
         let revoked = list_reachable_revocations(self, device, &[user]);
         admission.lookups = self.wait_for_precondition(device, admission.to_precondition())?;
+        if self.is_running(device) && !self.engine(device).is_caught_up(Topic(topic.0))? {
+            self.wait_for_precondition(device, Precondition::CatchUp)?;
+        }
         let outcome = self
             .call_engine(device, |engine| engine.admit_members(Topic(topic.0), &admission, role))?;
         if !matches!(outcome, Outcome::Refused) {

@@ -72,7 +72,7 @@ async fn set_role(
     Path((group_id, user_id)): Path<(GroupId, UserId)>,
     JsonBody(MemberRole { role }): JsonBody<MemberRole>,
 ) -> Result<NoContent, Error> {
-    device.exclude(move |engine| engine.set_role(group_id, user_id, role)).await?;
+    device.set_role(group_id, user_id, role).await?;
     Ok(NoContent)
 }
 
@@ -104,6 +104,6 @@ async fn readmit_users(
     Path(group_id): Path<GroupId>,
     JsonBody(Readmission { user_ids }): JsonBody<Readmission>,
 ) -> Result<NoContent, Error> {
-    device.call(move |engine| engine.readmit_users(group_id, &user_ids)).await?;
+    device.readmit_users(group_id, user_ids).await?;
     Ok(NoContent)
 }

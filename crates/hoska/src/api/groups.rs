@@ -169,6 +169,6 @@ async fn remove_user(
     State(device): State<Device>,
     Path(user_id): Path<UserId>,
 ) -> Result<Json<AffectedGroups>, Error> {
-    let group_ids = device.exclude(move |engine| engine.remove_user(user_id)).await?;
+    let group_ids = device.remove_user(user_id).await?;
     Ok(Json(AffectedGroups { group_ids }))
 }

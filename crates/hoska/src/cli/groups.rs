@@ -114,8 +114,8 @@ pub enum GroupCommand {
         /// Close the group first
         #[arg(long, conflicts_with = "successor")]
         close: bool,
-        /// Read the recovery key from standard input. The group's creator then cannot undo its
-        /// leave by revoking this device.
+        /// Read the recovery key from standard input. No stale or stolen device can then undo the
+        /// leave of the group's creator.
         #[arg(long)]
         recovery_key: bool,
     },
@@ -308,7 +308,7 @@ fn format_queued_change(change: &QueuedChange) -> String {
         change.role.map_or("leave".to_owned(), |role| format!("add as {}", format_variant(&role)));
     let state = match &change.error {
         Some(error) => format!("FAILED to {action} ({error})"),
-        None => format!("will {action} after the queued messages, at the next sync or export"),
+        None => format!("will {action} at the next sync or export"),
     };
     format!("  {}  {state}: {}", abbreviate_id(change.user_id), change.name)
 }

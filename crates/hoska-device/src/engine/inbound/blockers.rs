@@ -21,12 +21,15 @@ pub enum Blocker {
     Dropped = 0,
     /// The group has an event of a later release, which may exclude someone.
     Unsupported = 1,
+    /// The group has not admitted this device, or not since a reset has revived it. It is not stored.
+    Pending = 2,
 }
 
 impl Blocker {
     pub fn describe(self) -> &'static str {
         match self {
             Self::Dropped => Membership::Dropped.describe(),
+            Self::Pending => Membership::DevicePending.describe(),
             Self::Unsupported => "the group needs a later release of Hoska",
         }
     }
@@ -42,7 +45,10 @@ impl Transaction<'_> {
         {
             return Ok(Some(Blocker::Dropped));
         }
-        Ok(self.list_blockers(topic)?.first().map(|&(blocker, _)| blocker))
+        match self.list_blockers(topic)?.first() {
+            Some(&(blocker, _)) => Ok(Some(blocker)),
+            None => Ok(self.is_pending_in(topic)?.then_some(Blocker::Pending)),
+        }
     }
 
     /// Lists the blockers that count, each with the member whose device is its source.

@@ -36,13 +36,17 @@ impl Transaction<'_> {
 
     /// Returns true if `own` is live in `group` only because it cannot open its exclusion.
     pub(super) fn has_stale_view(&mut self, group: &Group, own: Author) -> Result<bool, Error> {
+        // Nobody could admit this device, and what it seals has no other reader.
+        if group.get_current_view().members.len() == 1 {
+            return Ok(false);
+        }
         let member = group.get_current_view().find_member(own.user);
         let generation = member.map_or(0, |member| member.log.generation());
         let query = "SELECT log FROM excluding_logs";
         for bytes in self.gate.query_all(query, [], |row| row.get::<_, Vec<u8>>(0))? {
             let log: UserLog = decode(&bytes)?;
-            // This device may have carried the reset itself, before it knew of its exclusion.
-            if group.awaits_readmission(own, &log)
+            // This device, or a member whose removal it cannot open, may have carried the reset.
+            if group.lacks_exclusion(own, &log)
                 && (generation <= log.generation()
                     || self.gate.has_roots(group.id(), Facet::CONTROL_KEY..=Facet::CONTROL_KEY)?)
             {

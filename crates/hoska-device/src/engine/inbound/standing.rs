@@ -5,7 +5,7 @@
 use std::time::Duration;
 
 use hoska_gate::Condition;
-use hoska_group::{Contact, Group, UserLog};
+use hoska_group::{Contact, Group, LogError, UserLog};
 use hoska_wire::{EventId, Topic};
 
 use crate::Error;
@@ -81,7 +81,11 @@ impl Transaction<'_> {
         let previous = self.get_signer()?.contact;
         let mut merged = previous.log.clone();
         // Anyone can send another user's log, which is not an error of this device.
-        if merged.merge(log) == Ok(true) {
+        let result = merged.merge(log);
+        if let Err(LogError::TooLong(_) | LogError::TooLarge(_)) = result {
+            self.record_displaced_log(log)?;
+        }
+        if result == Ok(true) {
             let own_device = self.memory.secrets.id();
             if merged.is_live(own_device) != previous.log.is_live(own_device) {
                 self.changed_groups
@@ -144,15 +148,17 @@ impl Transaction<'_> {
                 self.notify_after_exclusion(group)?;
             }
         }
-        match self.find_send_refusal(topic)? {
-            Some(cause) => self.fail_drafts(topic, cause),
-            // The change may have ended a block.
-            None if self.has_outbox_entries(topic)? => {
-                self.memory.groups_with_work.insert(topic);
-                Ok(())
-            }
-            None => Ok(()),
+        // A revived device can have drafts, which wait for its admission.
+        if let Some(cause) = self.find_send_refusal(topic)?
+            && (!self.is_pending_in(topic)? || self.is_closed(topic)?)
+        {
+            self.fail_drafts(topic, cause)?;
         }
+        // The change may have ended a block.
+        if self.has_outbox_entries(topic)? || (is_live && self.has_queued_removals(topic)?) {
+            self.memory.groups_with_work.insert(topic);
+        }
+        Ok(())
     }
 
     /// Returns why this device can never seal a message in the group. A dropped user's drafts wait.

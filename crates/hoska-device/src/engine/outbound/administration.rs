@@ -1,13 +1,16 @@
 //! Changing a group's name and roles, closing it, and readmitting dropped users.
 
-use hoska_group::Contact;
+use hoska_group::DroppedUser;
 
 use super::Admission;
+use super::membership::Timing;
 use crate::Error;
 use crate::engine::store::reserve::Priority;
 use crate::engine::transaction::Transaction;
 use crate::engine::{Engine, parse_recovery_key};
 use crate::model::{GroupId, LeaveOptions, Role, UserId};
+use crate::replica::{LookupOutcome, LookupOutcomes};
+use crate::sync::Precondition;
 
 impl Engine {
     /// Renames a group. It needs an admin.
@@ -56,41 +59,65 @@ impl Engine {
                 (Some(user_id), false) if user_id == transaction.get_user_id()? => {
                     return Err(Error::from_argument("successor", "it is the caller's own user"));
                 }
-                (Some(user_id), false) => transaction.set_role(group_id, user_id, Role::Admin)?,
+                (Some(user_id), false) => {
+                    // A leave with the recovery key cannot wait for the promotion.
+                    let timing =
+                        recovery_key.as_ref().map_or(Timing::AfterSync, |_| Timing::Immediate);
+                    transaction.cancel_queued_leaves(group_id)?;
+                    transaction.set_role(group_id, user_id, Role::Admin, timing)?;
+                }
             }
             transaction.request_leave(group_id, recovery_key.as_ref())
         })
     }
 
-    /// Promotes a member, or demotes a junior admin or this user. The last admin keeps its role.
+    /// Promotes a member, or demotes a junior admin or this user. The last admin keeps its role. A
+    /// promotion is queued until the group is synced, or until an export.
     pub fn set_role(
         &mut self,
         group_id: GroupId,
         user_id: UserId,
         role: Role,
     ) -> Result<(), Error> {
-        self.transact(|transaction| transaction.set_role(group_id, user_id, role))
+        self.transact(|transaction| {
+            transaction.set_role(group_id, user_id, role, Timing::AfterSync)
+        })
     }
 
-    /// Grants dropped users their former roles, and the messages that they have missed.
+    /// Grants dropped users their former roles, and the messages that they have missed. That is queued
+    /// until the group is synced and lookups of the users have ended, or until an export.
     pub fn readmit_users(&mut self, group_id: GroupId, user_ids: &[UserId]) -> Result<(), Error> {
+        self.readmit_checked_users(group_id, user_ids, &LookupOutcomes::new())
+    }
+
+    /// Returns the lookups that should precede a readmission.
+    pub fn prepare_readmission(
+        &mut self,
+        group_id: GroupId,
+        user_ids: &[UserId],
+    ) -> Result<Precondition, Error> {
+        let users =
+            self.transact(|transaction| transaction.get_dropped_users(group_id, user_ids))?;
+        let contacts = users.into_iter().map(|user| user.contact);
+        Ok(Admission::from_contacts(contacts.collect()).to_precondition())
+    }
+
+    /// Like [`Self::readmit_users`], with the outcomes of [`Self::prepare_readmission`].
+    pub fn readmit_checked_users(
+        &mut self,
+        group_id: GroupId,
+        user_ids: &[UserId],
+        lookups: &LookupOutcomes,
+    ) -> Result<(), Error> {
         self.transact(|transaction| {
-            let group = transaction.get_joined_group(group_id)?;
-            let find_user = |&user_id| {
-                group
-                    .find_dropped_user(user_id)
-                    .ok_or_else(|| Error::from_unknown_id("dropped user", user_id))
-            };
-            let users: Vec<_> = user_ids.iter().map(find_user).collect::<Result<_, _>>()?;
-            drop(group);
+            let users = transaction.get_dropped_users(group_id, user_ids)?;
             for role in [hoska_group::Role::Admin, hoska_group::Role::Member] {
                 let users = users.iter().filter(|user| user.role == role);
                 let contacts = Vec::from_iter(users.map(|user| user.contact.clone()));
                 if !contacts.is_empty() {
                     let mut admission = Admission::from_contacts(contacts);
-                    admission.is_readmission = true;
-                    // It need not wait for drafts, because it restores their interval anyway.
-                    transaction.grant(group_id, &admission, role)?;
+                    (admission.is_readmission, admission.lookups) = (true, lookups.clone());
+                    transaction.admit_members(group_id, &admission, role, Timing::AfterSync)?;
                 }
             }
             Ok(())
@@ -99,30 +126,73 @@ impl Engine {
 }
 
 impl Transaction<'_> {
+    fn get_dropped_users(
+        &mut self,
+        topic: GroupId,
+        user_ids: &[UserId],
+    ) -> Result<Vec<DroppedUser>, Error> {
+        let group = self.get_joined_group(topic)?;
+        let find_user = |&user_id| {
+            let user = group.find_dropped_user(user_id);
+            let mut user = user.ok_or_else(|| Error::from_unknown_id("dropped user", user_id))?;
+            user.contact = group.build_contact(&user.contact.name, &user.contact.log);
+            Ok(user)
+        };
+        user_ids.iter().map(find_user).collect()
+    }
+
     fn close_group(&mut self, topic: GroupId) -> Result<(), Error> {
         self.check_not_blocked(topic)?;
         if self.has_unsealed_work(topic)? {
-            let reason = "the group has queued messages; connect, export or cancel them first";
+            let reason =
+                "the group has queued messages or changes; connect, export or cancel them first";
             return Err(Error::NotPermitted(reason.into()));
         }
         self.rotate_before_membership_event(topic)?;
         self.author_events(topic, |group, local, rng| group.close(local, rng))
     }
 
-    fn set_role(&mut self, topic: GroupId, user_id: UserId, role: Role) -> Result<(), Error> {
+    fn set_role(
+        &mut self,
+        topic: GroupId,
+        user_id: UserId,
+        role: Role,
+        timing: Timing,
+    ) -> Result<(), Error> {
         let group = self.get_joined_group(topic)?;
         let member = group.get_current_view().find_member(user_id);
+        if member.is_none() && role == Role::Admin {
+            let mut contacts = self.list_queued_grants(topic)?.into_iter().map(|(it, _)| it);
+            if let Some(contact) = contacts.rfind(|contact| contact.log.user_id() == user_id) {
+                drop(group);
+                let admission = Admission::from_contacts(vec![contact]);
+                return self.admit_members(topic, &admission, role.into(), timing);
+            }
+        }
         let member = member.ok_or_else(|| Error::from_unknown_id("member", user_id))?;
+        // This call replaces a queued promotion.
+        self.cancel_queued_grants(topic, user_id, false)?;
         if member.role == role.into() {
             return Ok(());
         }
         if role == Role::Admin {
-            let contact = Contact { name: member.name.to_string(), log: member.log.clone() };
+            let contact = group.build_contact(&member.name, &member.log);
             drop(group);
-            return self.grant(topic, &Admission::from_contacts(vec![contact]), role.into());
+            // A member's revocations reach the group itself, so no lookup precedes its promotion.
+            let mut admission = Admission::from_contacts(vec![contact]);
+            admission.lookups.insert(user_id, LookupOutcome::Partial);
+            return self.admit_members(topic, &admission, role.into(), timing);
         }
-        group.check_successor(user_id)?;
         drop(group);
+        if user_id == self.get_user_id()?
+            && self.has_unsealed_work(topic)?
+            && !self.list_queued_grants(topic)?.is_empty()
+        {
+            let reason = "this user's queued additions and promotions need its admin role; \
+                          connect, export or cancel them first";
+            return Err(Error::NotPermitted(reason.into()));
+        }
+        self.get_joined_group(topic)?.check_successor(user_id)?;
         self.rotate_before_membership_event(topic)?;
         self.author_events(topic, |group, local, rng| group.demote(local, user_id, rng))?;
         self.start_local_review(topic)

@@ -50,6 +50,10 @@ impl Admission {
         self.contacts.iter().map(|(contact, _)| &contact.log)
     }
 
+    pub(super) fn iter_inboxes(&self) -> impl Iterator<Item = &RevocationInbox> {
+        self.contacts.iter().map(|(_, inbox)| inbox)
+    }
+
     fn add_contact(&mut self, contact: Contact) {
         let inbox = RevocationInbox::new(&contact.log);
         self.contacts.push((contact, inbox));
@@ -104,7 +108,8 @@ impl Transaction<'_> {
         });
         for (contact, inbox) in &admission.contacts {
             self.record_in_recovery_inbox(&group, &contact.log)?;
-            self.track_grant(topic, inbox, admission.lookups.get(&inbox.user_id()).copied())?;
+            let outcome = admission.lookups.get(&inbox.user_id()).copied();
+            self.track_unsaved_grant(topic, inbox, outcome)?;
         }
         let authors = roster.iter().map(|entry| entry.author);
         let unchecked: BTreeMap<_, _> = authors

@@ -67,15 +67,20 @@ impl Transaction<'_> {
             if previous_view.find_index(entry.author).is_none() {
                 let Author { user, device } = entry.author;
                 if user == own.user {
-                    let insert = "INSERT OR IGNORE INTO queued_keyrings VALUES (?, ?)";
-                    self.gate.execute(insert, (topic.0, device.0))?;
-                    self.memory.groups_with_work.insert(topic);
+                    self.queue_keyring(topic, device)?;
                 } else {
                     self.share_keys(&group, entry.author, &group.list_restored_keys(user))?;
                 }
             }
         }
         if self.memory.is_synced(topic) { self.send_keyrings(topic) } else { Ok(()) }
+    }
+
+    pub(super) fn queue_keyring(&mut self, topic: Topic, sibling: DeviceId) -> Result<(), Error> {
+        let insert = "INSERT OR IGNORE INTO queued_keyrings VALUES (?, ?)";
+        self.gate.execute(insert, (topic.0, sibling.0))?;
+        self.memory.groups_with_work.insert(topic);
+        Ok(())
     }
 
     /// Sends the keyring to the new siblings that are still live. It waits for a sync or an export,

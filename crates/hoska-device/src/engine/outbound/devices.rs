@@ -11,6 +11,7 @@ use crate::model::DeviceId;
 
 impl Engine {
     /// Links the device that made `link_request`, admits it to every group and sends it the keyring.
+    /// Each group waits for a sync or an export, so a link that is revoked before then reveals none.
     pub fn link_device(&mut self, link_request: &str) -> Result<DeviceId, Error> {
         let LinkRequest { keys, token } =
             link_request.parse().map_err(|error| Error::from_argument("link_request", error))?;
@@ -26,8 +27,14 @@ impl Engine {
             transaction.publish_revocations(&log)?;
             transaction.publish_log(log)?;
             for topic in transaction.list_live_groups()? {
-                if !transaction.delegate_log_delivery(topic)? {
+                if transaction.delegate_log_delivery(topic)? {
+                    continue;
+                }
+                if transaction.has_current_view(topic)? {
                     transaction.rotate_if_logs_are_missing(topic)?;
+                } else {
+                    transaction.require_rotation(topic)?;
+                    transaction.queue_keyring(topic, device_id)?;
                 }
             }
             let contact = (*transaction.get_signer()?.contact).clone();

@@ -3,8 +3,10 @@
 use std::time::Duration;
 
 use const_format::formatcp;
-use hoska_wire::Topic;
+use hoska_group::SyncProgress;
+use hoska_wire::{Topic, codec};
 
+use super::queued_changes::QueuedChange;
 use super::sealing::Sealer;
 use crate::Error;
 use crate::engine::store::decode;
@@ -23,7 +25,9 @@ const REFETCH_POLL_INTERVAL: Duration = Duration::from_millis(100);
 impl Transaction<'_> {
     /// Seals a bounded batch of drafts and makes a due rotation, in one group that is synced.
     pub fn run_group_work(&mut self) -> Result<(), Error> {
-        match self.memory.select_group_for_work() {
+        let topic = self.memory.select_group_for_work();
+        topic.map_or(Ok(()), |topic| self.repeat_grant_lookups(topic))?;
+        match topic.filter(|&topic| self.memory.is_synced(topic)) {
             Some(topic) if self.gate.is_refetching(topic)? => {
                 self.memory.groups_with_work.remove(&topic);
                 self.limit_work_delay(REFETCH_POLL_INTERVAL);
@@ -40,6 +44,10 @@ impl Transaction<'_> {
             self.memory.groups_with_work.remove(&topic);
             return self.finish_recovery();
         }
+        if topic == self.memory.get_inbox() {
+            self.memory.groups_with_work.remove(&topic);
+            return self.queue_removals_from_new_groups();
+        }
         if self.memory.is_sibling_inbox(topic) {
             self.memory.groups_with_work.remove(&topic);
             return self.run_sibling_inbox_work(topic);
@@ -48,6 +56,7 @@ impl Transaction<'_> {
         if self.memory.is_synced(topic) {
             self.release_admissions(topic)?;
         }
+        self.run_queued_removals(topic)?;
         self.rotate_if_due(topic)?;
         self.run_review(topic)?;
         self.send_keyrings(topic)?;
@@ -79,11 +88,16 @@ impl Transaction<'_> {
              (SELECT 1 FROM operations WHERE topic = groups.topic AND {IS_QUEUED})
              OR topic IN (SELECT topic FROM queued_changes WHERE error IS NULL)
              OR topic IN (SELECT topic FROM queued_invitations UNION SELECT topic FROM restored_outboxes)
+             OR (last_epoch IS NULL AND topic IN (SELECT topic FROM queued_removals WHERE NOT is_done))
              OR topic IN (SELECT topic FROM queued_keyrings UNION SELECT topic FROM unsynced_leaves)"
         );
         self.memory
             .groups_with_work
             .extend(self.gate.query_all(query, [], |row| row.get(0).map(Topic))?);
+        if self.has_queued_removals(self.memory.get_inbox())? {
+            self.memory.groups_with_work.insert(self.memory.get_inbox());
+        }
+        self.load_invitee_inboxes()?;
         self.load_reviews()
     }
 
@@ -96,19 +110,51 @@ impl Transaction<'_> {
         self.fail_restored_drafts(topic, cause)?;
         if self.get_membership(topic)? == Membership::Removed {
             self.cancel_queued_leaves(topic)?;
+            // With an invitation, the events that admit this device are still to come.
+            if !self.has_invitation(topic)? {
+                self.cancel_queued_removals(topic)?;
+            }
         }
-        let update = "UPDATE queued_changes SET error = ? WHERE topic = ? AND error IS NULL";
-        self.gate.execute(update, (cause, topic.0))?;
-        Ok(())
+        // A member can leave a closed group.
+        let update = "UPDATE queued_changes SET error = ?1 WHERE topic = ?2 AND error IS NULL
+                      AND NOT (change = ?3 AND ?4)";
+        let can_leave = self.is_closed(topic)? && self.is_live_in(topic)?;
+        self.gate
+            .execute(update, (cause, topic.0, codec::encode(&QueuedChange::Leave), can_leave))?;
+        self.update_invitee_inboxes(topic)
     }
 
     /// A pending cascade may be about to apply a removal, so it defers sealing too, and so does the
     /// part of it that exceeded the quota of held events.
     pub(super) fn is_ready_to_seal(&mut self, topic: Topic) -> Result<bool, Error> {
+        if self.memory.is_synced(topic) {
+            self.repeat_grant_lookups(topic)?;
+        }
         Ok(self.memory.is_synced(topic)
+            && !self.has_queued_removals(topic)?
             && self.gate.get_counts().pending == 0
             && !self.gate.is_refetching(topic)?
             && self.find_blocker(topic)?.is_none())
+    }
+
+    /// Returns true if the device has caught up with the group, so that a grant or link is judged by
+    /// the closures and exclusions that are saved.
+    pub(super) fn has_current_view(&mut self, topic: Topic) -> Result<bool, Error> {
+        Ok((self.memory.get_sync_progress(topic) > SyncProgress::FilesOnly
+            || self.memory.is_synced(topic))
+            && self.gate.get_counts().pending == 0
+            && !self.gate.is_refetching(topic)?)
+    }
+
+    pub fn record_relay_contact(&mut self) -> Result<(), Error> {
+        Ok(self.gate.execute("INSERT OR IGNORE INTO relay_contacts VALUES (1)", []).map(drop)?)
+    }
+
+    /// Returns false if the device is offline and has only ever used files and LAN peers, so that no
+    /// catch-up with relays is to be expected.
+    pub(super) fn uses_relays(&self) -> Result<bool, Error> {
+        Ok(!self.memory.are_relays_unreachable
+            || self.gate.has_row("SELECT 1 FROM relay_contacts", [])?)
     }
 
     pub fn has_outbox_entries(&self, topic: Topic) -> Result<bool, Error> {
@@ -134,7 +180,8 @@ impl Transaction<'_> {
                 self.gate.query_optional(query, [topic.0], |row| row.try_into())?;
             let next_position = next.as_ref().map_or(i64::MAX, |(position, ..)| *position);
             if change_position.is_some_and(|position| position < next_position) {
-                return self.seal_first_change(topic);
+                self.seal_first_change(topic)?;
+                return self.update_invitee_inboxes(topic);
             }
             let Some((position, id, draft)) = next.filter(|_| byte_count < max_bytes) else {
                 break;

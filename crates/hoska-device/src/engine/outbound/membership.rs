@@ -12,6 +12,15 @@ use crate::engine::transaction::{Facet, Transaction};
 use crate::engine::{Engine, parse_recovery_key};
 use crate::model::{GroupId, NewGroup, Role, UserId};
 
+/// When a grant is sealed.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Timing {
+    /// On what the store has now.
+    Immediate,
+    /// Once relays have shown the group's events and the users' revocations, if the device uses any.
+    AfterSync,
+}
+
 impl Engine {
     /// Creates a group with this user as its admin, and invites the contacts' devices.
     ///
@@ -39,6 +48,9 @@ impl Engine {
                 create_group(signer.as_local(), &signer.contact.name, info, &contacts, rng)?;
             let (group_id, key_id) = (authored.group, authored.secrets[0].0);
             transaction.submit_admission(authored, admission)?;
+            for log in admission.iter_logs() {
+                transaction.cancel_queued_removal(group_id, log.user_id())?;
+            }
             // Only its inbox can tell this device of the group after a restore from an older backup.
             let invitation = Notice::Invitation { group: group_id, key_id };
             transaction.send_notice(&signer.secrets.public_keys(), &invitation)?;
@@ -47,35 +59,54 @@ impl Engine {
     }
 
     /// Adds members in one event. For a current member, this promotes it or updates its devices. A
-    /// dropped user also gets the messages that it has missed.
+    /// dropped user also gets the messages that it has missed, or the call fails and names the reason.
     ///
     /// Any member may update the devices of current members, because their logs are signed. A group's
     /// only admin can therefore return with the recovery key.
     ///
     /// New members wait until the drafts that the group has now are sealed.
     ///
-    /// It knows only the revocations in this store. [`crate::Device::add_members`] asks relays first.
+    /// Like an export, it knows only the events and revocations in this store.
+    /// [`crate::Device::add_members`] waits for relays.
     pub fn add_members(
         &mut self,
         group_id: GroupId,
         contacts: &[String],
         role: Role,
     ) -> Result<(), Error> {
-        self.admit_members(group_id, &Admission::parse(contacts)?, role)
+        self.request_grant(group_id, &Admission::parse(contacts)?, role, Timing::Immediate)
     }
 
-    /// Like [`Self::add_members`], with parsed contacts.
+    /// Like [`Self::add_members`], with parsed contacts. The grant is queued until the group is
+    /// synced and the lookups have ended, or until an export.
     pub fn admit_members(
         &mut self,
         group_id: GroupId,
         admission: &Admission,
         role: Role,
     ) -> Result<(), Error> {
+        self.request_grant(group_id, admission, role, Timing::AfterSync)
+    }
+
+    /// Returns whether the device has caught up with the group, so that a grant need not wait for that.
+    pub fn is_caught_up(&mut self, group_id: GroupId) -> Result<bool, Error> {
+        self.transact(|transaction| transaction.has_current_view(group_id))
+    }
+
+    fn request_grant(
+        &mut self,
+        group_id: GroupId,
+        admission: &Admission,
+        role: Role,
+        timing: Timing,
+    ) -> Result<(), Error> {
         // The contacts' revocations bind this device even if the grant is refused.
         self.transact(|transaction| {
             admission.iter_logs().try_for_each(|log| transaction.record_revocations(log))
         })?;
-        self.transact(|transaction| transaction.admit_members(group_id, admission, role.into()))
+        self.transact(|transaction| {
+            transaction.admit_members(group_id, admission, role.into(), timing)
+        })
     }
 
     /// Removes a member or a dropped user at once, or leaves after the drafts that the group has now.
@@ -99,25 +130,6 @@ impl Engine {
             }
         })
     }
-
-    /// Removes another user from every group in which this user may, and returns those groups.
-    pub fn remove_user(&mut self, user_id: UserId) -> Result<Vec<GroupId>, Error> {
-        self.transact(|transaction| {
-            if user_id == transaction.get_user_id()? {
-                return Err(Error::from_argument("user_id", "it is the caller's own"));
-            }
-            let mut group_ids = Vec::new();
-            for topic in transaction.list_live_groups()? {
-                match transaction.remove_member(topic, user_id) {
-                    Ok(()) => group_ids.push(topic),
-                    // Permission is checked before the removal writes anything.
-                    Err(Error::NotPermitted(_) | Error::NotFound { .. }) => {}
-                    Err(error) => return Err(error),
-                }
-            }
-            Ok(group_ids)
-        })
-    }
 }
 
 impl Transaction<'_> {
@@ -126,6 +138,7 @@ impl Transaction<'_> {
         topic: GroupId,
         admission: &Admission,
         role: hoska_group::Role,
+        timing: Timing,
     ) -> Result<(), Error> {
         // In the order of the calls, the grant would follow the leave.
         if self.has_queued_leave(topic)? {
@@ -147,14 +160,59 @@ impl Transaction<'_> {
             )));
         }
         drop(group);
-        users().try_for_each(|user| self.cancel_queued_grants(topic, user, true).map(drop))?;
-        if !(has_joiner && self.has_unsealed_work(topic)?) {
+        for user in users() {
+            self.cancel_queued_grants(topic, user, true)?;
+            self.cancel_queued_removal(topic, user)?;
+        }
+        let is_checked = users().all(|user| admission.lookups.contains_key(&user));
+        let needs_relays = timing == Timing::AfterSync
+            && (has_joiner || role == hoska_group::Role::Admin)
+            && !(is_checked && self.has_current_view(topic)?)
+            && self.uses_relays()?;
+        // A readmission need not wait for drafts, because it restores their interval anyway.
+        let needs_drafts = has_joiner && !admission.is_readmission;
+        if !(needs_relays || (needs_drafts && self.has_unsealed_work(topic)?)) {
             return self.grant(topic, admission, role);
         }
+        self.check_not_blocked(topic)?;
         // The events are discarded. They show that the grant is permitted now.
         let (signer, group) = (self.get_signer()?, self.get_joined_group(topic)?);
         group.grant(signer.as_local(), &contacts, role, &mut self.memory.environment.rng)?;
-        self.queue_change(topic, &QueuedChange::Grant { contacts, role })
+        self.check_restorable(topic, admission)?;
+        for inbox in admission.iter_inboxes() {
+            self.track_unsaved_grant(
+                topic,
+                inbox,
+                admission.lookups.get(&inbox.user_id()).copied(),
+            )?;
+        }
+        let change = match admission.is_readmission {
+            true => QueuedChange::Readmission { contacts, role },
+            false => QueuedChange::Grant { contacts, role },
+        };
+        self.queue_change(topic, &change)
+    }
+
+    /// Fails if a grant would end the dropped state of a user without the messages that it has missed.
+    /// They could not be restored afterwards, and only an admin can tell that user from an accomplice.
+    /// It passes for a user whose grant a void removal or leave has ended, who cannot be removed again.
+    fn check_restorable(&mut self, topic: GroupId, admission: &Admission) -> Result<(), Error> {
+        let (signer, group) = (self.get_signer()?, self.get_joined_group(topic)?);
+        let rng = &mut self.memory.environment.rng;
+        for user in admission.iter_logs().map(UserLog::user_id) {
+            if !admission.is_readmission
+                && let Some(dropped) = group.find_dropped_user(user)
+                && !group.is_restored_by_grant(&dropped)
+                && group.remove_unsynced(signer.as_local(), user, rng).is_ok()
+            {
+                return Err(Error::NotPermitted(format!(
+                    "{} is a dropped user; readmit it to give it the messages that it has missed, \
+                     or remove it first to add it without them",
+                    dropped.contact.name
+                )));
+            }
+        }
+        Ok(())
     }
 
     pub(super) fn grant(
@@ -187,6 +245,7 @@ impl Transaction<'_> {
             result => result?,
         };
         drop(group);
+        self.check_restorable(topic, admission)?;
         self.submit_admission(authored, admission)?;
         let group = self.get_joined_group(topic)?;
         let lacks_role = |&user: &UserId| {
@@ -201,11 +260,15 @@ impl Transaction<'_> {
         }
     }
 
-    fn remove_member(&mut self, topic: GroupId, user: UserId) -> Result<(), Error> {
+    /// Returns true if `user` is a member or a dropped user.
+    pub(super) fn is_granted_in(&mut self, topic: GroupId, user: UserId) -> Result<bool, Error> {
         let group = self.get_joined_group(topic)?;
-        let is_granted = group.get_current_view().find_member(user).is_some()
-            || group.find_dropped_user(user).is_some();
-        drop(group);
+        Ok(group.get_current_view().find_member(user).is_some()
+            || group.find_dropped_user(user).is_some())
+    }
+
+    pub(super) fn remove_member(&mut self, topic: GroupId, user: UserId) -> Result<(), Error> {
+        let is_granted = self.is_granted_in(topic, user)?;
         if is_granted {
             self.rotate_before_membership_event(topic)?;
             self.author_events(topic, |group, local, rng| group.remove_unsynced(local, user, rng))?;
@@ -241,8 +304,22 @@ impl Transaction<'_> {
                     .into(),
             ));
         }
-        self.get_joined_group(topic)?.check_successor(self.get_user_id()?)?;
+        self.check_queued_successor(topic)?;
         self.queue_change(topic, &QueuedChange::Leave)
+    }
+
+    /// Fails if the group would have members but no admin after the queued grants and this user's leave.
+    fn check_queued_successor(&mut self, topic: GroupId) -> Result<(), Error> {
+        let (group, own_user) = (self.get_joined_group(topic)?, self.get_user_id()?);
+        let mut grants = self.list_queued_grants(topic)?;
+        grants.retain(|(contact, _)| contact.log.user_id() != own_user);
+        if grants.iter().any(|(_, role)| *role == hoska_group::Role::Admin) {
+            return Ok(());
+        }
+        if group.get_current_view().members.len() == 1 && !grants.is_empty() {
+            return Err(AuthorError::LastAdmin.into());
+        }
+        Ok(group.check_successor(own_user)?)
     }
 
     pub(super) fn leave(

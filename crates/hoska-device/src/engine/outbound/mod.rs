@@ -11,12 +11,14 @@ mod group_work;
 mod invitations;
 mod membership;
 mod queued_changes;
+mod queued_removals;
 mod resets;
 mod restored_drafts;
 mod reviews;
 mod rotation;
 mod sealing;
 mod unchecked_grants;
+mod unsaved_grants;
 mod unsynced_leaves;
 mod uploads;
 

@@ -1,8 +1,10 @@
-//! Grants and leaves that wait for the drafts before them.
+//! Grants and leaves that wait for the drafts before them, or for a sync.
 //!
 //! A grant that overtook a draft would let its user read what was written before it joined, and a
-//! leave would make the draft fail. An admin's leave also waits for a sync, which shows whether an
-//! admin remains. A removal never waits.
+//! leave would make the draft fail. A sync shows a grant the saved closures, exclusions and revocations,
+//! and an admin's leave whether an admin remains. A removal never waits.
+
+use std::collections::BTreeSet;
 
 use const_format::formatcp;
 use hoska_group::{Contact, Role, UserId};
@@ -27,6 +29,18 @@ const RESTORED: &str = "the addition was restored from a backup; repeat it if it
 pub enum QueuedChange {
     Grant { contacts: Vec<Contact>, role: Role },
     Leave,
+    Readmission { contacts: Vec<Contact>, role: Role },
+}
+
+impl QueuedChange {
+    fn edit_grant(&mut self) -> Option<(&mut Vec<Contact>, Role)> {
+        match self {
+            Self::Grant { contacts, role } | Self::Readmission { contacts, role } => {
+                Some((contacts, *role))
+            }
+            Self::Leave => None,
+        }
+    }
 }
 
 /// A row of `queued_changes`.
@@ -75,7 +89,8 @@ impl Transaction<'_> {
         change: &QueuedChange,
     ) -> Result<(), Error> {
         self.memory.groups_with_work.insert(topic);
-        self.insert_change(topic, change, None)
+        self.insert_change(topic, change, None)?;
+        self.update_invitee_inboxes(topic)
     }
 
     /// Lists the group's queued and failed changes for each user, oldest first.
@@ -83,7 +98,8 @@ impl Transaction<'_> {
         let mut changes = Vec::new();
         for QueueEntry { change, error, .. } in self.list_queued_changes(topic)? {
             let (contacts, role) = match change {
-                QueuedChange::Grant { contacts, role } => (contacts, Some(role.into())),
+                QueuedChange::Grant { contacts, role }
+                | QueuedChange::Readmission { contacts, role } => (contacts, Some(role.into())),
                 QueuedChange::Leave => (vec![(*self.get_signer()?.contact).clone()], None),
             };
             changes.extend(contacts.into_iter().map(|Contact { name, log }| model::QueuedChange {
@@ -111,7 +127,8 @@ impl Transaction<'_> {
                 continue;
             }
             match entry.change {
-                QueuedChange::Grant { contacts, .. } => users.extend(
+                QueuedChange::Grant { contacts, .. }
+                | QueuedChange::Readmission { contacts, .. } => users.extend(
                     (contacts.iter().map(|contact| contact.log.user_id()))
                         .filter(|&user| group.get_current_view().find_member(user).is_none()),
                 ),
@@ -131,7 +148,7 @@ impl Transaction<'_> {
     ) -> Result<(), Error> {
         let own_user = self.get_user_id()?;
         let has_user = |entry: &QueueEntry| match &entry.change {
-            QueuedChange::Grant { contacts, .. } => {
+            QueuedChange::Grant { contacts, .. } | QueuedChange::Readmission { contacts, .. } => {
                 contacts.iter().any(|contact| users.contains(&contact.log.user_id()))
             }
             QueuedChange::Leave => users.contains(&own_user),
@@ -174,7 +191,7 @@ impl Transaction<'_> {
         let query = "SELECT position, change FROM queued_changes WHERE error IS NULL";
         let rows: Vec<(i64, Vec<u8>)> = self.gate.query_all(query, [], |row| row.try_into())?;
         for (position, change) in rows {
-            if let QueuedChange::Grant { .. } = decode(&change)? {
+            if decode::<QueuedChange>(&change)?.edit_grant().is_some() {
                 let update = "UPDATE queued_changes SET error = ? WHERE position = ?";
                 self.gate.execute(update, (RESTORED, position))?;
             }
@@ -204,10 +221,11 @@ impl Transaction<'_> {
     pub(super) fn seal_first_change(&mut self, topic: Topic) -> Result<(), Error> {
         let mut entries = self.list_queued_changes(topic)?.into_iter();
         let Some(entry) = entries.find(|entry| entry.error.is_none()) else { return Ok(()) };
-        let QueueEntry { position, change, heads, .. } = entry;
+        let QueueEntry { position, mut change, heads, .. } = entry;
         let (group, own_user) = (self.get_joined_group(topic)?, self.get_user_id()?);
-        let result = match change {
-            QueuedChange::Grant { mut contacts, role } => {
+        let is_readmission = matches!(change, QueuedChange::Readmission { .. });
+        let result = match change.edit_grant() {
+            Some((contacts, role)) => {
                 let is_excluded = |contact: &mut Contact| {
                     group.has_exclusion_outside(contact.log.user_id(), role, &heads)
                 };
@@ -220,15 +238,19 @@ impl Transaction<'_> {
                 if contacts.is_empty() {
                     return self.delete_queued_change(position);
                 }
-                let admission = Admission::from_contacts(contacts.clone());
-                self.replace_change(position, &QueuedChange::Grant { contacts, role })?;
+                let mut admission = Admission::from_contacts(contacts.clone());
+                admission.is_readmission = is_readmission;
+                for user in contacts.iter().map(|contact| contact.log.user_id()) {
+                    admission
+                        .lookups
+                        .extend(self.find_lookup_outcome(topic, user)?.map(|it| (user, it)));
+                }
+                self.replace_change(position, &change)?;
                 self.grant(topic, &admission, role)
             }
             // The user has left since the call, and has been granted again.
-            QueuedChange::Leave if group.has_exclusion_outside(own_user, Role::Member, &heads) => {
-                Ok(())
-            }
-            QueuedChange::Leave => {
+            None if group.has_exclusion_outside(own_user, Role::Member, &heads) => Ok(()),
+            None => {
                 drop(group);
                 self.leave(topic, None)
             }
@@ -245,6 +267,39 @@ impl Transaction<'_> {
     pub(super) fn has_queued_leave(&self, topic: Topic) -> Result<bool, Error> {
         let query = "SELECT 1 FROM queued_changes WHERE topic = ? AND change = ? AND error IS NULL";
         Ok(self.gate.has_row(query, (topic.0, codec::encode(&QueuedChange::Leave)))?)
+    }
+
+    /// Lists each contact of the group's queued grants with its role, oldest first.
+    pub(super) fn list_queued_grants(&self, topic: Topic) -> Result<Vec<(Contact, Role)>, Error> {
+        let mut grants = Vec::new();
+        for mut entry in self.list_queued_changes(topic)? {
+            if let Some((contacts, role)) =
+                entry.change.edit_grant().filter(|_| entry.error.is_none())
+            {
+                grants.extend(contacts.drain(..).map(|contact| (contact, role)));
+            }
+        }
+        Ok(grants)
+    }
+
+    /// Like [`Self::update_invitee_inboxes`], for every group.
+    pub(super) fn load_invitee_inboxes(&mut self) -> Result<(), Error> {
+        self.memory.invitee_inboxes.clear();
+        let query = "SELECT DISTINCT topic FROM queued_changes WHERE error IS NULL";
+        let topics = self.gate.query_all(query, [], |row| row.get(0).map(Topic))?;
+        topics.into_iter().try_for_each(|topic| self.update_invitee_inboxes(topic))
+    }
+
+    /// Call it after each change of the group's queued grants.
+    pub(super) fn update_invitee_inboxes(&mut self, topic: Topic) -> Result<(), Error> {
+        let grants = self.list_queued_grants(topic)?;
+        let devices = grants.iter().flat_map(|(contact, _)| contact.log.iter_live_devices());
+        let inboxes = BTreeSet::from_iter(devices.map(|device| device.id.derive_inbox_topic()));
+        match inboxes.is_empty() {
+            true => self.memory.invitee_inboxes.remove(&topic),
+            false => self.memory.invitee_inboxes.insert(topic, inboxes),
+        };
+        Ok(())
     }
 
     /// Deletes the group's queued and failed leaves.
@@ -264,7 +319,7 @@ impl Transaction<'_> {
     ) -> Result<bool, Error> {
         let mut has_cancelled = false;
         for mut entry in self.list_queued_changes(topic)? {
-            let QueuedChange::Grant { contacts, .. } = &mut entry.change else { continue };
+            let Some((contacts, _)) = entry.change.edit_grant() else { continue };
             let is_target = |contact: &mut Contact| contact.log.user_id() == user;
             if only_failed && entry.error.is_none()
                 || contacts.extract_if(.., is_target).count() == 0
@@ -277,6 +332,9 @@ impl Transaction<'_> {
             } else {
                 self.replace_change(entry.position, &entry.change)?;
             }
+        }
+        if has_cancelled {
+            self.update_invitee_inboxes(topic)?;
         }
         Ok(has_cancelled)
     }

@@ -3,7 +3,9 @@
 
 use std::time::Duration;
 
-use hoska_group::{Author, ControlEvent, Group, SyncProgress, UserId};
+use hoska_group::{
+    Author, ControlEvent, DroppedUser, Group, RevocationInbox, SyncProgress, UserId,
+};
 use hoska_wire::{EventId, Topic};
 use rand::RngExt;
 
@@ -88,6 +90,9 @@ impl Transaction<'_> {
             && self.gate.has_roots(topic, Facet::CONTROL_KEY..=Facet::SECRET)?
         {
             return self.postpone_review(topic);
+        }
+        if progress > SyncProgress::FilesOnly && self.look_up_dropped_users(topic)? {
+            return Ok(());
         }
         // A held reply is no last seen message until its parent is fetched, so a cutoff would mark it.
         let has_held_events = progress == SyncProgress::Messages
@@ -208,6 +213,22 @@ impl Transaction<'_> {
         Ok(self.gate.query_all(query, (topic.0, only_imported), |row| row.get(0).map(EventId))?)
     }
 
+    /// Returns true if a ratification waits for lookups. It gives the users whom it restores their
+    /// missed keys, and the group can lack their revocations.
+    fn look_up_dropped_users(&mut self, topic: Topic) -> Result<bool, Error> {
+        let (group, mut is_waiting) = (self.get_joined_group(topic)?, false);
+        if group.list_decisions(self.get_user_id()?, SyncProgress::Control, &[]).is_empty() {
+            return Ok(false);
+        }
+        for DroppedUser { contact, .. } in group.list_dropped_users() {
+            if self.find_lookup_outcome(topic, contact.log.user_id())?.is_none() {
+                self.track_unsaved_grant(topic, &RevocationInbox::new(&contact.log), None)?;
+                is_waiting = true;
+            }
+        }
+        Ok(is_waiting)
+    }
+
     fn is_excluded(&mut self, topic: Topic, author: Author) -> Result<bool, Error> {
         let group = self.get_joined_group(topic)?;
         Ok(match self.find_known_log(author.user)? {
@@ -223,7 +244,7 @@ impl Transaction<'_> {
         Ok(())
     }
 
-    fn has_review(&self, topic: Topic) -> Result<bool, Error> {
+    pub(super) fn has_review(&self, topic: Topic) -> Result<bool, Error> {
         Ok(self.gate.has_row("SELECT 1 FROM reviews WHERE topic = ?", [topic.0])?)
     }
 

@@ -1,5 +1,7 @@
 //! Replaces a key whose message count is high, or whose group lacks a link or a revocation.
 
+use std::collections::BTreeSet;
+
 use hoska_group::{
     Group, KeyOptions, LocalDevice, Notice, RevocationInbox, RosterEntry, UserId, UserLog,
 };
@@ -81,7 +83,9 @@ impl Transaction<'_> {
         let query = "SELECT count(*) FROM revoking_users WHERE user != ?";
         let user_count =
             self.gate.query_optional(query, [self.get_user_id()?.0], |row| row.get::<_, u32>(0))?;
-        let has_revoking_stranger = user_count.is_some_and(|count| count as usize > logs.len());
+        let mut users = BTreeSet::from_iter(logs.iter().map(UserLog::user_id));
+        users.remove(&self.get_user_id()?);
+        let has_revoking_stranger = user_count.is_some_and(|count| count as usize > users.len());
         let is_key_current =
             self.memory.is_synced(group.id()) && self.memory.revocation_order.precedes_keys(group);
         Ok((has_revoking_stranger && !is_key_current)
@@ -252,13 +256,21 @@ impl Transaction<'_> {
         failure.map_or(Ok(result), Err)
     }
 
-    /// Lists the logs of `users` that revoke a device, except the own user's.
+    /// Lists the stored logs of `users`. Of the own user, it lists only those that its log has no room for.
     pub(super) fn list_revoking_logs(
         &self,
         users: impl Iterator<Item = UserId>,
     ) -> Result<Vec<UserLog>, Error> {
-        let own_user = self.get_user_id()?;
-        let others = users.filter(|&user| user != own_user);
-        others.filter_map(|user| self.find_revoking_log(user).transpose()).collect()
+        let (own_user, mut logs) = (self.get_user_id()?, Vec::new());
+        let has_displaced_logs = self.gate.has_row("SELECT 1 FROM displaced_logs", [])?;
+        for user in users {
+            if user != own_user {
+                logs.extend(self.find_revoking_log(user)?);
+            }
+            if has_displaced_logs {
+                logs.extend(self.list_displaced_logs(user)?);
+            }
+        }
+        Ok(logs)
     }
 }

@@ -35,6 +35,7 @@ impl Transaction<'_> {
             let query = "SELECT topic FROM unchecked_grants WHERE user = ?";
             for topic in self.gate.query_all(query, [user.0], |row| row.get(0).map(Topic))? {
                 self.finish_grant(topic, user)?;
+                self.finish_grant_lookup(topic, user)?;
             }
             let statement = match outcome {
                 LookupOutcome::Complete => "DELETE FROM unchecked_grants WHERE user = ?",
@@ -94,9 +95,10 @@ impl Transaction<'_> {
         let group = self.get_joined_group(topic)?;
         self.release_sibling_entry(&group, user)?;
         let mut log = group.get_user_log(user);
-        if let (Some(log), Some(known)) = (&mut log, self.find_revoking_log(user)?)
-            && log.merge(&known) != Ok(false)
+        if let (Some(log), Some(known)) = (&mut log, self.find_known_log(user)?)
+            && log.lacks_entries_of(&known)
         {
+            *log = log.to_union(&known);
             self.require_rotation(topic)?;
             self.memory.groups_with_work.insert(topic);
         }

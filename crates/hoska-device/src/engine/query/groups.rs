@@ -71,8 +71,7 @@ impl Engine {
                 user_id: member.user,
                 name: member.name.to_string(),
                 role: member.role.into(),
-                contact: Contact { name: member.name.to_string(), log: member.log.clone() }
-                    .to_string(),
+                contact: group.build_contact(&member.name, &member.log).to_string(),
             });
             let blockers = transaction.list_blockers(group_id)?.into_iter();
             let blocked_by = BTreeSet::from_iter(blockers.map(|(_, user_id)| user_id));

@@ -3,9 +3,12 @@
 use hoska_group::{DeviceId, RevocationTarget, UserId, UserLog};
 use hoska_wire::codec;
 
-use super::query_decoded;
+use super::{decode, query_decoded};
 use crate::Error;
 use crate::engine::transaction::Transaction;
+
+/// More than a stolen device can fill after its revocation, with one fork per live sibling.
+const MAX_DISPLACED_LOGS_PER_USER: usize = 32;
 
 impl Transaction<'_> {
     /// Returns the user's log as merged from all sources, if [`Self::record_log`] has any.
@@ -14,12 +17,38 @@ impl Transaction<'_> {
         query_decoded(&self.gate, query, [user.0])
     }
 
-    /// Like [`Self::find_revoking_log`], and for the own user its whole log.
+    /// Like [`Self::find_revoking_log`], and for the own user its whole log. The result includes the
+    /// displaced logs, so it may be too long to encode.
     pub fn find_known_log(&self, user: UserId) -> Result<Option<UserLog>, Error> {
-        match &self.memory.contact {
-            Some(own) if own.log.user_id() == user => Ok(Some(own.log.clone())),
-            _ => self.find_revoking_log(user),
+        let log = match &self.memory.contact {
+            Some(own) if own.log.user_id() == user => Some(own.log.clone()),
+            _ => self.find_revoking_log(user)?,
+        };
+        let logs = log.into_iter().chain(self.list_displaced_logs(user)?);
+        Ok(logs.reduce(|union, log| union.to_union(&log)))
+    }
+
+    /// Lists the logs of `user` that were too long to merge. A key event can carry them separately.
+    pub fn list_displaced_logs(&self, user: UserId) -> Result<Vec<UserLog>, Error> {
+        let query = "SELECT log FROM displaced_logs WHERE user = ?";
+        let rows: Vec<Vec<u8>> = self.gate.query_all(query, [user.0], |row| row.get(0))?;
+        rows.iter().map(|bytes| decode(bytes)).collect()
+    }
+
+    /// Stores a verified `log` that is too long to merge, unless it changes no device.
+    pub fn record_displaced_log(&mut self, log: &UserLog) -> Result<(), Error> {
+        let user = log.user_id();
+        if self.find_known_log(user)?.is_some_and(|known| known.lacks_entries_of(log)) {
+            let row = (user.0, codec::encode(log));
+            self.gate.execute("INSERT INTO displaced_logs VALUES (?, ?)", row)?;
+            self.gate.execute(
+                "DELETE FROM displaced_logs WHERE rowid IN (SELECT rowid FROM displaced_logs
+                 WHERE user = ? ORDER BY rowid DESC LIMIT -1 OFFSET ?)",
+                (user.0, MAX_DISPLACED_LOGS_PER_USER),
+            )?;
+            self.memory.groups_with_current_logs.clear();
         }
+        Ok(())
     }
 
     /// Returns whether any log revokes `device` of `log`, even one that was too large to merge.
@@ -87,6 +116,9 @@ impl Transaction<'_> {
             let insert = "INSERT OR IGNORE INTO revoked_devices VALUES (?, ?, ?, ?)";
             self.gate
                 .execute(insert, (user.0, device.0, has_recovery_link, has_changed.is_err()))?;
+        }
+        if has_changed.is_err() {
+            self.record_displaced_log(log)?;
         }
         if has_changed != Ok(false) {
             self.memory.revocation_order.record_log_change(user);

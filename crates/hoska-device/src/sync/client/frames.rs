@@ -77,6 +77,9 @@ impl Client {
                     .expand_delivery(handle, &envelope)
                     .filter(|event| event.topic() == topic)
                 {
+                    Some(envelope) if !session.record_delivery(envelope.id().to_short()) => {
+                        self.links.fail_link(connection, "the relay replays events", now);
+                    }
                     Some(envelope) if envelope.header().class == Class::Bulk => {}
                     Some(envelope) => {
                         self.reconciler.record_event_lengths(std::slice::from_ref(&envelope));

@@ -76,7 +76,10 @@ impl Client {
             topics.insert(replica.get_inbox());
         }
         self.freshness.advance(replica, &mut self.reconciler, &self.links, &topics, now);
-        let is_publishing = |topic| self.publisher.has_active_batch(topic);
+        // A batch can be loaded after one step, and be saved before the next.
+        let saved_topics = std::mem::take(&mut self.publisher.saved_topics);
+        let is_publishing =
+            |topic| saved_topics.contains(&topic) || self.publisher.has_active_batch(topic);
         self.freshness.renew_topics(replica, &mut self.reconciler, is_publishing);
     }
 

@@ -183,6 +183,14 @@ impl Peers {
             let earliest = sync_times.entry(topic).or_insert(time);
             *earliest = time.min(*earliest);
         }
+        // A peer that a queued grant admits has none of the group's events to compare.
+        let inbox_time = sync_times.get(&replica.get_inbox()).copied().flatten();
+        for (&topic, inboxes) in replica.get_invitee_inboxes() {
+            if self.iter_peers().filter_map(|peer| peer.their_inbox).any(|it| inboxes.contains(&it))
+            {
+                sync_times.entry(topic).or_insert(inbox_time);
+            }
+        }
         let sync_times = sync_times.into_iter().filter_map(|(topic, time)| Some((topic, time?)));
         replica.set_peer_synced_topics(sync_times.collect());
     }

@@ -62,6 +62,8 @@ pub(super) struct Publisher {
     throttled_topic: Option<Topic>,
     /// The topics whose refused orphans relays would now accept.
     unblocked_topics: BTreeSet<Topic>,
+    /// The topics of the batches that were saved since the client has last taken this.
+    pub saved_topics: BTreeSet<Topic>,
     /// When to continue, if this dispatch has loaded or skipped its share.
     resume_time: Option<Time>,
     reports: Vec<UploadReport>,
@@ -95,6 +97,7 @@ impl Publisher {
             skipped_count: 0,
             throttled_topic: None,
             unblocked_topics: BTreeSet::new(),
+            saved_topics: BTreeSet::new(),
             resume_time: None,
             reports: Vec::new(),
             first_report_time: None,

@@ -53,6 +53,7 @@ impl Publisher {
             self.reports.extend(batch.take_report(None));
         }
         if is_saved {
+            self.saved_topics.insert(topic);
             if self.held_imports.record_saved(topic, &batch.envelopes) {
                 self.unblocked_topics.insert(topic);
             }

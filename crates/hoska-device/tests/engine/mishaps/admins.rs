@@ -93,7 +93,7 @@ fn new_member_reads_nothing_earlier_because_of_a_backdated_grant() {
     save_text(relay, group, &mut alice, "secret");
     admin.add_members(group, &[mallory.get_contact()], Role::Member).unwrap();
     relay.connect(&mut [&mut admin, &mut alice]);
-    add_member(relay, group, &mut alice, &mut mallory, Role::Member);
+    add_dropped_user(relay, group, &mut alice, &mut mallory);
     assert!(!has_text(&mut mallory, group, "secret"));
 }
 

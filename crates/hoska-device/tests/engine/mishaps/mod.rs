@@ -5,10 +5,13 @@ mod concurrent_joiners;
 mod decisions;
 mod expired_messages;
 mod incomplete_cutoffs;
+mod late_uploads;
+mod log_limits;
 mod lost_phones;
 mod notices;
 mod open_standing;
 mod queued_changes;
+mod queued_grants;
 mod random_devices;
 mod random_histories;
 mod recoveries;
@@ -50,6 +53,13 @@ fn link_device(relay: &mut Relay, peer: &mut Peer, name: &str) -> Peer {
 fn add_member(relay: &mut Relay, group: GroupId, admin: &mut Peer, user: &mut Peer, role: Role) {
     admin.add_members(group, &[user.get_contact()], role).unwrap();
     relay.connect(&mut [admin, user]);
+}
+
+/// An addition of a dropped user that would not restore its absence is refused until it is removed.
+fn add_dropped_user(relay: &mut Relay, group: GroupId, admin: &mut Peer, user: &mut Peer) {
+    assert!(admin.add_members(group, &[user.get_contact()], Role::Member).is_err());
+    admin.remove(group, user);
+    add_member(relay, group, admin, user, Role::Member);
 }
 
 fn save_text(relay: &mut Relay, group: GroupId, sender: &mut Peer, text: &str) {

@@ -271,3 +271,19 @@ fn revocation_by_a_tablet_that_has_missed_a_reset_excludes_the_phone() {
     relay.connect(&mut [&mut tablet, &mut bob]);
     check_cannot_read(relay, group, &mut bob, &mut phone);
 }
+
+#[test]
+fn pending_device_reuses_the_direct_conversation_that_it_lists() {
+    let relay = &mut Relay::default();
+    let ((mut phone, recovery_key), mut bob) =
+        (Peer::create_recoverable_user("alice"), Peer::create_user("bob"));
+    let direct =
+        NewGroup { contacts: vec![bob.get_contact()], direct: true, ..NewGroup::default() };
+    let group = phone.create_group(&direct).unwrap();
+    relay.connect(&mut [&mut phone]);
+    let mut laptop = Peer::recover("alice", &recovery_key);
+    relay.connect(&mut [&mut laptop]);
+    assert_eq!(get_membership(&mut laptop, group), Membership::DevicePending);
+    let admission = laptop.prepare_group(&direct).unwrap();
+    assert_eq!(laptop.reuse_direct_group(&direct, &admission).unwrap(), Some(group));
+}

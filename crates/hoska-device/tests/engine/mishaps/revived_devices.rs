@@ -67,3 +67,76 @@ fn reset_on_a_revoked_device_keeps_what_the_lost_phone_has_saved() {
     assert_eq!(bob.get_late_texts(group), NO_TEXTS);
     assert_eq!(laptop.get_texts(group), ["phone", "joiner"]);
 }
+
+/// Returns a group of the phone and `members`, and a laptop that the phone has revoked.
+fn revoke_laptop(
+    relay: &mut Relay,
+    phone: &mut Peer,
+    members: &mut [&mut Peer],
+) -> (GroupId, Peer) {
+    let group = create_group(relay, phone, members);
+    let mut laptop = link_device(relay, phone, "laptop");
+    relay.connect(members);
+    phone.revoke_device(laptop.get_device_id()).unwrap();
+    relay.connect(&mut [phone]);
+    (group, laptop)
+}
+
+#[test]
+fn draft_of_a_revived_device_waits_for_its_readmission() {
+    let relay = &mut Relay::default();
+    let ((mut phone, recovery_key), mut bob) =
+        (Peer::create_recoverable_user("alice"), Peer::create_user("bob"));
+    let (group, mut laptop) = revoke_laptop(relay, &mut phone, &mut [&mut bob]);
+    laptop.reset_devices(&recovery_key, &[]).unwrap();
+    save_text(relay, group, &mut laptop, "queued");
+    relay.connect(&mut [&mut bob, &mut laptop]);
+    assert_eq!(bob.get_texts(group), ["queued"]);
+}
+
+#[test]
+fn revived_device_of_the_only_member_does_not_wait() {
+    let relay = &mut Relay::default();
+    let (mut phone, recovery_key) = Peer::create_recoverable_user("alice");
+    let (group, mut laptop) = revoke_laptop(relay, &mut phone, &mut []);
+    laptop.reset_devices(&recovery_key, &[]).unwrap();
+    relay.connect(&mut [&mut laptop]);
+    assert_eq!(get_membership(&mut laptop, group), Membership::Member);
+}
+
+#[test]
+fn key_of_a_removed_member_does_not_readmit_a_revived_device() {
+    let relay = &mut Relay::default();
+    let ((mut phone, recovery_key), mut mallory) =
+        (Peer::create_recoverable_user("alice"), Peer::create_user("mallory"));
+    let (group, mut laptop) = revoke_laptop(relay, &mut phone, &mut [&mut mallory]);
+    phone.remove(group, &mut mallory);
+    relay.connect(&mut [&mut phone, &mut laptop]);
+    laptop.reset_devices(&recovery_key, &[]).unwrap();
+    relay.connect(&mut [&mut laptop]);
+    mallory.add_members(group, &[laptop.get_contact()], Role::Member).unwrap();
+    mallory.export().into_iter().for_each(|envelope| relay.store(envelope));
+    relay.connect(&mut [&mut laptop]);
+    assert_eq!(get_membership(&mut laptop, group), Membership::DevicePending);
+}
+
+#[test]
+fn member_rotates_after_a_reset_has_kept_the_author_of_a_distrusted_change() {
+    let relay = &mut Relay::default();
+    let (mut laptop, recovery_key) = Peer::create_recoverable_user("alice");
+    let [mut bob, mut carol] = ["bob", "carol"].map(Peer::create_user);
+    let group = create_group(relay, &mut laptop, &mut [&mut bob]);
+    let mut phone = link_device(relay, &mut laptop, "phone");
+    phone.rename_group(group, "renamed").unwrap();
+    laptop.revoke_device(phone.get_device_id()).unwrap();
+    relay.connect(&mut [&mut laptop, &mut bob]);
+    relay.connect(&mut [&mut phone, &mut bob, &mut laptop]);
+    laptop.reset_devices(&recovery_key, &[phone.get_device_id()]).unwrap();
+    relay.connect(&mut [&mut laptop, &mut phone]);
+    add_member(relay, group, &mut laptop, &mut carol, Role::Member);
+    relay.connect(&mut [&mut bob]);
+    link_device(relay, &mut bob, "tablet");
+    save_text(relay, group, &mut bob, "sent");
+    relay.connect(&mut [&mut carol]);
+    assert_eq!(carol.get_texts(group), ["sent"]);
+}

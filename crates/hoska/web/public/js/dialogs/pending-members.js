@@ -106,7 +106,7 @@ export class PendingMembers {
   /** @param {QueuedRow} row */
   #renderQueued({ user_id, name, role, error }) {
     const [pending, failed] = role
-      ? ["Will be added after your queued messages from before the addition", "Was not added"]
+      ? [`Will be added as ${role} after the next sync or export`, "Was not added"]
       : ["Will leave after the next sync or export", "Has not left"];
     const detail = error ? `${failed}. ${formatError(error)}` : pending;
     const cancel = async () => {

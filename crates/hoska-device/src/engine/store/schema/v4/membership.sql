@@ -19,3 +19,32 @@ CREATE TABLE excluding_logs (
     generation BLOB PRIMARY KEY,  -- big-endian
     log        BLOB NOT NULL
 ) STRICT, WITHOUT ROWID;
+
+-- The grants, queued ones included, that need a lookup which starts after they are saved.
+CREATE TABLE unsaved_grants (
+    topic    BLOB NOT NULL,
+    user     BLOB NOT NULL,
+    inbox    BLOB NOT NULL,
+    is_saved INTEGER NOT NULL,  -- that lookup has been requested
+    PRIMARY KEY (topic, user)
+) STRICT, WITHOUT ROWID;
+
+-- The groups in which a removal from all groups is repeated after a sync. The row of the device's
+-- inbox stands for the groups that it does not know yet.
+CREATE TABLE queued_removals (
+    topic       BLOB NOT NULL,
+    user        BLOB NOT NULL,
+    is_done     INTEGER NOT NULL,
+    has_removed INTEGER NOT NULL,  -- the repetition has removed the user
+    PRIMARY KEY (topic, user)
+) STRICT, WITHOUT ROWID;
+
+-- Logs whose union with the one in revoking_users, or with the own one, exceeds the limits.
+CREATE TABLE displaced_logs (
+    user BLOB NOT NULL,
+    log  BLOB NOT NULL
+) STRICT;
+CREATE INDEX displaced_logs_by_user ON displaced_logs (user);
+
+-- One row once a relay has sent an event or answered an upload.
+CREATE TABLE relay_contacts (id INTEGER PRIMARY KEY) STRICT;

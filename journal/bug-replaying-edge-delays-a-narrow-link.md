@@ -1,0 +1,18 @@
+# An edge that replays events makes a narrow link late
+
+Rank 2. Status: fixed.
+
+**Found by** the simulator: `seed-809443` was 0.7 to 1.2 s late with 1 or 2 of 30 seeds, before and after unrelated changes.
+
+**Cause.** With those seeds the replaying relay was the edge of the device on 250 kbit/s. It sent up to four copies per event, and kept its role because every event did arrive.
+
+**Fix.** The device closes a connection that delivers an event for the third time within 16 deliveries. An honest edge discards duplicates, and repeats one only after its cache has dropped the ID.
+
+**Other options.** Demoting the edge leaves its queued copies on the link. Closing at the second copy would reconnect many devices of an overloaded honest relay.
+
+**Cost.** 16 short IDs per connection. A relay that sends each event exactly twice is not noticed.
+
+**Also fixed.** A group in use was not compared before its sync expired if both receipts of a publish arrived in one step, because the check ran before the batch was loaded. The next send then waited
+one round trip. `power_loss_at_every_write_of_a_group_commit_…` showed that with its seed 87.
+
+**Tests.** The regression `seed-809443`, and that test.
