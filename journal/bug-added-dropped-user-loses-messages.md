@@ -1,6 +1,6 @@
 # Adding a dropped user forfeits its missed messages
 
-Row N115, rank 1. Status: partly fixed.
+Row N115, rank 1. Status: fixed, except after a removal or leave that is undecided.
 
 **Found by** an independent tester (a model) of the leads. `group add` succeeded without the five missed messages, and `readmit` was then refused.
 
@@ -10,6 +10,9 @@ Row N115, rank 1. Status: partly fixed.
 
 **Other options and wrong guesses.** Always restoring would give the accomplice of a removed admin the history since that removal, whenever someone later adds it in good faith.
 
-**Cost.** One more command for the admin. Open: a user whose grant a void removal or leave has ended cannot be removed again, so its addition is not refused and can omit the missed messages.
+**Cost.** One more command for the admin.
 
-**Tests.** `addition_that_would_forfeit_…`; the script `followup/added_dropped_user_loses_missed_messages`. One test that added such a user now expects the refusal, removes it and adds it, and keeps its assertion.
+**What remains.** If an admin has rejected the removal that dropped a user, the addition restores the absence. If that removal or leave is still undecided, it may be genuine, and the user cannot be removed again. I refused that addition too, which failed
+`addition_restores_no_absence_after_…`: the only way back in was then a readmission, which gives a really removed user everything since. So it is added without the absence, and an admin who wants that restored readmits.
+
+**Tests.** `addition_that_would_forfeit_…` and `addition_of_a_user_whom_…`; the script `followup/added_dropped_user_loses_missed_messages`. One test that added such a user now expects the refusal, removes it and adds it, and keeps its assertion.

@@ -1,6 +1,6 @@
 # A device that recovers with a slow clock starts as revoked
 
-Row N62, rank 2. Status: not reached; the analysis below found no safe change of the rules.
+Rows N62 and K9, rank 2. Status: fixed where `init` reaches a relay; otherwise the user is told.
 
 **Found by** an independent tester (a model) of membership.
 
@@ -13,7 +13,16 @@ Row N62, rank 2. Status: not reached; the analysis below found no safe change of
 1. The owner resets at noon, and recovers at one with a clock that reads eleven. The clock is corrected before the device connects.
 2. The owner recovers at eleven, loses the device before it connects, and resets at noon to exclude it.
 
-Repeating the recovery after a lookup would readmit the lost device in the second. The device therefore stays revoked and says so, and the owner recovers again
-with the right time. A lookup during `init`, while the owner is present, would separate the two where relays are reachable. It was not tried.
+Repeating the recovery after a lookup would readmit the lost device in the second.
 
-**Script.** `repro/membership/recovery_with_slow_clock_is_revoked`.
+**Fix.** `hoska init --recover` looks up the user's resets with a temporary store, while the owner is present, and dates the recovery after them. That separates the two histories.
+
+Without a relay, and in the bindings, the device still starts as revoked. `warning` in its identity then names the clocks, and `me`, `status`, `devices list` and the web client show it.
+
+**An offline reset (K9)** has the same two histories: it followed another reset or recovery whose clock was fast, or it preceded one that answered this device's loss. Repeating it would let a lost device exclude its owner's
+new one (`device_that_is_recovered_after_an_offline_reset_stays_a_member`). So it still loses, but no longer silently: `warning` lists the devices that it has not excluded, until they are revoked or the user resets again.
+
+**Cost.** `init --recover` connects, and takes 5 s if no relay answers. A rightful later recovery causes the warning too. Still silent: a reset that keeps a device, and has a later time than a sibling's revocation of that device.
+It looks like the return of a found phone.
+
+**Tests.** `mishaps/wrong_clocks.rs`; the script `membership/recovery_with_slow_clock_is_revoked`.

@@ -18,4 +18,8 @@ other device's key with the new generation, which a removed member can author on
 revocation, anyone with the topic can keep it pending with a forged key. Still open: a removed member who has kept an old copy of its store can admit a device from `init --recover` into a
 stale branch, or give a revived one only the key of its revocation, while no honest member is connected. Refusing to seal beside any unopenable key would let anyone stop a group.
 
-**Tests.** `mishaps/revived_devices.rs`; the scripts `membership/reset_on_revoked_device_*`.
+**Why the rest stays open.** The revived device has the same events whether the other members are slow, or were removed by keys that it cannot open. Sealing a removal on its view would hand a key to members who may be gone, so it is refused
+with an error, and `remove-everywhere` is queued until the admission. A last admin whose members are all gone therefore stays pending, and must start a new group. An admitting key also looks the same from an honest member and from a removed one with
+an old store, because the removal is behind keys that the device lacks.
+
+**Tests.** `mishaps/revived_devices.rs`; `revived_device_returns_…` in `mishaps/open_grant_bugs.rs`, which is expected to fail; the scripts `membership/reset_on_revoked_device_*`.

@@ -11,6 +11,7 @@ Row N118, rank 2. Status: partly fixed.
 **Fix.** It refuses a device that any of the caller's groups has under another user. That loads each stored group once per link.
 
 **What remains.** If the two users share no group, or the first link has not arrived, the caller has the same state as for an unused request, and the link
-succeeds. It lists the device and can revoke it. Closing that needs an answer from the device before it gets any key, which a link by file does not have.
+succeeds. It lists the device and can revoke it. Closing that needs an answer from the device before it gets any key, which a link by file does not have. Refusing a device whose inbox at relays is not empty would
+also refuse a link that a sibling or a restored store repeats, and anyone who has seen the request could block it. The device's holder has asked for these keys by showing the request to the second user.
 
-**Test.** `link_request_that_another_user_has_used_is_refused` in `engine/devices.rs`.
+**Test.** `link_request_that_another_user_has_used_is_refused` in `engine/devices.rs`. Expected to fail: `link_request_that_a_stranger_has_used_is_refused`.

@@ -45,6 +45,7 @@ struct Identity {
     contact: Option<String>,
     link_request: Option<String>,
     is_revoked: bool,
+    warning: Option<String>,
 }
 
 #[uniffi::remote(Record)]

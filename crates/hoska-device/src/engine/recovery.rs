@@ -3,12 +3,33 @@
 //! Whoever grants a user leaves the group's ID and a control key in that user's recovery inbox. The
 //! secret that opens it is as strong as the recovery key, so a device erases it after one sync.
 
-use hoska_group::{Group, Notice, RecoveryInbox, RecoveryKey, SharedKey, UserLog};
+use std::time::Duration;
+
+use hoska_group::{Group, Notice, RecoveryInbox, RecoveryKey, RevocationInbox, SharedKey, UserLog};
 use hoska_wire::{Envelope, Topic};
 use zeroize::Zeroizing;
 
 use super::transaction::Transaction;
+use super::{Engine, parse_recovery_key};
 use crate::Error;
+use crate::replica::LookupOutcome;
+use crate::sync::Precondition;
+
+impl Engine {
+    /// Returns the lookup of the resets that a recovery with `recovery_key` must follow.
+    pub fn prepare_recovery(&self, recovery_key: &str) -> Result<Precondition, Error> {
+        let keys = self.memory.secrets.public_keys();
+        let log = UserLog::create(&parse_recovery_key(recovery_key)?, keys);
+        Ok(Precondition::Lookups(vec![RevocationInbox::new(&log)]))
+    }
+
+    /// Returns the earliest time at which a recovery outranks the known resets of its user.
+    pub fn get_min_recovery_time(&mut self, recovery_key: &str) -> Result<Duration, Error> {
+        let user = parse_recovery_key(recovery_key)?.user_id();
+        let log = self.transact(|transaction| transaction.find_revoking_log(user))?;
+        Ok(Duration::from_secs(log.map_or(0, |log| log.generation().saturating_add(1))))
+    }
+}
 
 impl Transaction<'_> {
     /// Lets a later recovery of the user of `log` open `group` up to its newest key.
@@ -36,6 +57,10 @@ impl Transaction<'_> {
                 let view = group.get_current_view();
                 for member in view.members.iter().filter(|member| member.user != user) {
                     self.record_in_recovery_inbox(&group, &member.log)?;
+                    // Its grant has left no entry in the sibling inbox, and has had no second lookup.
+                    self.withhold_sibling_entry(topic, &group.build_contact("", &member.log).log)?;
+                    let inbox = RevocationInbox::new(&member.log);
+                    self.track_grant(topic, &inbox, Some(LookupOutcome::Partial))?;
                 }
             }
         }

@@ -127,6 +127,18 @@ impl Device {
         self.exclude(move |engine| engine.reset_devices(&recovery_key, &kept)).await
     }
 
+    /// Calls [`Engine::get_min_recovery_time`] after a lookup. Use it on a temporary device, and give
+    /// [`Engine::recover_user`] a clock that is not behind the result, a time since 1970.
+    pub async fn look_up_recovery_time(
+        &self,
+        recovery_key: String,
+    ) -> Result<std::time::Duration, Error> {
+        let key = recovery_key.clone();
+        let precondition = self.call(move |engine| engine.prepare_recovery(&key)).await?;
+        self.wait_for_precondition(precondition).await?;
+        self.call(move |engine| engine.get_min_recovery_time(&recovery_key)).await
+    }
+
     /// Calls [`Engine::rename_group`] once the group is synced, so that no member whose removal is
     /// saved can read `name`. It fails if relays are reachable and do not confirm the group in time.
     pub async fn rename_group(&self, group_id: GroupId, name: String) -> Result<(), Error> {

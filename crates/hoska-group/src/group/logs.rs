@@ -19,6 +19,26 @@ impl Group {
         self.ledger.merge_known_logs(user, &self.collect_changes())
     }
 
+    /// Like [`Self::get_user_log`], in as many parts as the limits of an encoded log require.
+    pub fn list_encodable_logs(&self, user: UserId) -> Vec<UserLog> {
+        let union = self.get_user_log(user);
+        if union.as_ref().is_none_or(|log| log.check_limits().is_ok()) {
+            return Vec::from_iter(union);
+        }
+        let mut logs =
+            Vec::from_iter(self.ledger.iter_known_logs(user).map(|(_, log)| log.clone()));
+        logs.sort_by_cached_key(|log| std::cmp::Reverse(log.compute_size()));
+        let mut union = logs[0].clone();
+        let mut parts = vec![union.clone()];
+        for log in logs {
+            if union.lacks_entries_of(&log) {
+                union = union.to_union(&log);
+                parts.push(log);
+            }
+        }
+        parts
+    }
+
     /// Lists the logs of current and former members that revoke a device. Unlike the result of
     /// [`Self::get_user_log`], each is within the limits of an encoded log.
     pub fn list_revoking_logs(&self) -> Vec<UserLog> {

@@ -5,7 +5,7 @@ use hoska::Error;
 use hoska::api::devices::{DeviceList, LinkRequest, LinkResponse};
 use hoska::arguments::parse_name;
 use hoska::client::Client;
-use hoska_device::model::{DeviceId, LinkedDevice};
+use hoska_device::model::{DeviceId, Identity, LinkedDevice};
 use jiff::tz::TimeZone;
 
 use super::connection::DataDirectory;
@@ -54,7 +54,7 @@ pub enum DevicesCommand {
     Reset {
         #[command(flatten)]
         data_directory: DataDirectory,
-        /// Keep this device too: its name, its ID or a prefix of its ID
+        /// Keep this device too: the ID that `hoska me` shows on it, or a prefix of that ID
         #[arg(long, value_name = "DEVICE")]
         keep: Vec<String>,
     },
@@ -87,7 +87,7 @@ impl DevicesCommand {
             Self::Reset { data_directory, keep } => {
                 let recovery_key = read_recovery_key(output)?;
                 let connection = data_directory.connect()?;
-                let kept = keep.iter().map(|query| find_device(&connection, query));
+                let kept = keep.iter().map(|query| find_kept_device(&connection, query));
                 connection.reset_devices(recovery_key, kept.collect::<Result<_, _>>()?)?;
                 connection.note_pending_upload(output);
                 print_devices(&connection, output)
@@ -97,7 +97,8 @@ impl DevicesCommand {
 }
 
 fn print_devices(client: &Client, output: Output) -> Result<(), Error> {
-    let own_id = client.get_identity()?.device_id;
+    let Identity { device_id: own_id, warning, .. } = client.get_identity()?;
+    warning.into_iter().for_each(|warning| output.print_note(format!("WARNING: {warning}")));
     let list = DeviceList { devices: client.list_devices()? };
     output.print(&list, list.devices.iter().map(|device| format_device(device, own_id)))
 }
@@ -108,6 +109,17 @@ fn find_device(client: &Client, query: &str) -> Result<DeviceId, Error> {
         Ok(devices.map(|device| {
             (device.device_id, device.name.unwrap_or_else(|| device.device_id.to_string()))
         }))
+    })
+}
+
+/// Takes no name, because a stolen device can rename itself and its siblings.
+fn find_kept_device(client: &Client, query: &str) -> Result<DeviceId, Error> {
+    let list_ids = || {
+        let devices = client.list_devices()?.into_iter();
+        Ok(devices.map(|device| (device.device_id, device.device_id.to_string())))
+    };
+    find_unique("device", query, list_ids).map_err(|error| {
+        error.add_context("--keep takes the ID that `hoska me` shows on that device, not a name")
     })
 }
 

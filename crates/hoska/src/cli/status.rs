@@ -69,7 +69,9 @@ impl StatusCommand {
         }
         let last_error = connectivity.as_ref().and_then(|it| it.last_error.as_ref());
         lines.extend(last_error.map(|error| format!("Last error: {error}")));
-        if connection.get_identity()?.is_revoked {
+        let identity = connection.get_identity()?;
+        lines.extend(identity.warning.map(|warning| format!("WARNING:    {warning}")));
+        if identity.is_revoked {
             lines.push("Device:     revoked; it can only read, export and import".into());
         }
         output.print(&StatusReport { status, connectivity }, lines)?;

@@ -134,7 +134,8 @@ fn second_direct_conversation_with_a_contact_is_the_first() {
 #[test]
 fn devices_are_listed_by_name_and_a_revoked_one_says_so() {
     let fixture = Fixture::start(2);
-    create_store(&fixture, "laptop", &["--name", "Alice", "--device-name", "Work laptop"]);
+    let (_, laptop_identity) =
+        create_store(&fixture, "laptop", &["--name", "Alice", "--device-name", "Work laptop"]);
     let (_, identity) = create_store(&fixture, "phone", &["--link"]);
     let [laptop, phone] = ["laptop", "phone"].map(|name| fixture.start_device(name, OFFLINE));
     let group_id = laptop.create_group_with("Water", &[]);
@@ -152,6 +153,13 @@ fn devices_are_listed_by_name_and_a_revoked_one_says_so() {
         );
     }
 
+    let reset = ["devices", "reset", "--keep", "red phone"];
+    let outcome = run_with_input(
+        &laptop.data_directory,
+        &reset,
+        laptop_identity["recovery_key"].as_str().unwrap(),
+    );
+    outcome.expect_failure(3, "not a name");
     run_text(&laptop, &["devices", "revoke", "red phone"]);
     phone.import_from(&laptop);
     for arguments in [&["me"][..], &["status"], &["group", "list"]] {

@@ -107,7 +107,7 @@ impl Transaction<'_> {
     fn update_standing(&mut self, group: &Group) -> Result<(), Error> {
         let (topic, Some(author)) = (group.id(), self.get_author()) else { return Ok(()) };
         let Some(first_epoch) = group.find_first_epoch(author.user) else { return Ok(()) };
-        if let Some(log) = group.get_user_log(author.user) {
+        for log in group.list_encodable_logs(author.user) {
             self.merge_own_log(&log)?;
         }
         let stored = self.find_standing(topic)?;

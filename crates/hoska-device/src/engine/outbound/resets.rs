@@ -12,6 +12,8 @@ use crate::replica::LookupOutcome;
 
 const RESTORED_STORE: &str = "this store was restored from a backup, so a reset would keep every \
     other copy of it; start a new device with `hoska init --recover` and reset there";
+const EXCLUDED_BY_RESET: &str = "a reset has excluded this device. If it was recovered or reset \
+    after that, one of the clocks was wrong; while connected, recover again or reset here";
 
 impl Engine {
     /// Excludes every device of the user but this one and `kept`, whatever a stolen device has done
@@ -39,6 +41,7 @@ impl Engine {
             for device in log.iter_live_devices().filter(|device| !keys.contains(&device.keys)) {
                 transaction.track_revocation(device.id)?;
             }
+            transaction.gate.execute("DELETE FROM unexcluded_devices", [])?;
             transaction.publish_reset(&recovery_key, keys)?;
             transaction.track_reset(&recovery_key)?;
             // Some groups may have only the excluded devices.
@@ -138,8 +141,32 @@ impl Transaction<'_> {
             let recovery_key = parse_recovery_key(&Zeroizing::new(text.unwrap_or_default()))?;
             let keys = reset_log.iter_live_devices().map(|device| device.keys).collect();
             self.publish_reset(&recovery_key, keys)?;
+        } else if is_superseded {
+            let devices = logs.iter().flat_map(UserLog::iter_live_devices);
+            for device in devices.filter(|device| !reset_log.is_live(device.id)) {
+                let insert = "INSERT OR IGNORE INTO unexcluded_devices VALUES (?)";
+                self.gate.execute(insert, [device.id.0])?;
+            }
         }
         if outcome == LookupOutcome::Complete { self.forget_reset() } else { Ok(()) }
+    }
+
+    /// Describes a result that a wrong clock may have caused. Only the user knows the true order.
+    pub fn describe_reset_conflict(&self) -> Result<Option<String>, Error> {
+        let Some(log) = self.memory.contact.as_ref().map(|own| &own.log) else { return Ok(None) };
+        if log.generation() > 0 && log.find_device(self.memory.secrets.id()).is_none() {
+            return Ok(Some(EXCLUDED_BY_RESET.to_owned()));
+        }
+        let query = "SELECT device FROM unexcluded_devices";
+        let ids = self.gate.query_all(query, [], |row| row.get(0).map(DeviceId))?.into_iter();
+        let ids = Vec::from_iter(ids.filter(|&id| log.is_live(id)).map(|id| id.to_string()));
+        Ok((!ids.is_empty()).then(|| {
+            format!(
+                "the reset on this device has NOT excluded {}, because another reset or a recovery \
+                 has a later time, possibly from a wrong clock; check the devices and reset again",
+                ids.join(", ")
+            )
+        }))
     }
 
     /// Keeps the devices of a repeated reset in step with this device's links and revocations.

@@ -60,7 +60,7 @@ impl Transaction<'_> {
     }
 
     /// Records a grant, unless `outcome` shows that a complete lookup has preceded it.
-    pub(super) fn track_grant(
+    pub fn track_grant(
         &mut self,
         topic: Topic,
         inbox: &RevocationInbox,

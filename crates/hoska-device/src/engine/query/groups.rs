@@ -19,6 +19,7 @@ use crate::model::{
 impl Engine {
     /// Returns who this device is.
     pub fn get_identity(&mut self) -> Result<Identity, Error> {
+        let warning = self.transact(|transaction| transaction.describe_reset_conflict())?;
         let (secrets, contact) = (&self.memory.secrets, self.memory.contact.as_deref());
         Ok(Identity {
             user_id: contact.map(|contact| contact.log.user_id()),
@@ -30,6 +31,7 @@ impl Engine {
             }),
             link_request: contact.is_none().then(|| secrets.to_link_request().to_string()),
             is_revoked: self.memory.is_revoked(),
+            warning,
         })
     }
 

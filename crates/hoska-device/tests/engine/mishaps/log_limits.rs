@@ -57,3 +57,25 @@ fn device_beyond_the_limit_of_live_devices_keeps_its_messages() {
     assert_eq!(alice.get_texts(group), ["saved"]);
     assert_eq!(alice.get_late_texts(group), NO_TEXTS);
 }
+
+#[test]
+fn user_whose_log_is_full_recovers() {
+    let relay = &mut Relay::default();
+    let (mut alice, (mut phone, recovery_key)) =
+        (Peer::create_user("alice"), Peer::create_recoverable_user("bob"));
+    let (group, rng) = (alice.create_group_with(&mut [&mut phone]), &mut StdRng::seed_from_u64(0));
+    for index in 1..=MAX_LOG_ENTRIES / 2 {
+        let request = DeviceSecrets::generate(rng).to_link_request().to_string();
+        let device_id = phone.link_device(&request).unwrap();
+        if index < MAX_LOG_ENTRIES / 2 {
+            phone.revoke_device(device_id).unwrap();
+        }
+    }
+    alice.add_members(group, &[phone.get_contact()], Role::Member).unwrap();
+    relay.connect(&mut [&mut alice]);
+    let mut laptop = Peer::recover("bob", &recovery_key);
+    relay.connect(&mut [&mut laptop, &mut alice]);
+    save_text(relay, group, &mut laptop, "recovered");
+    relay.connect(&mut [&mut alice]);
+    assert_eq!(alice.get_texts(group), ["recovered"]);
+}

@@ -9,6 +9,7 @@ mod late_uploads;
 mod log_limits;
 mod lost_phones;
 mod notices;
+mod open_grant_bugs;
 mod open_standing;
 mod queued_changes;
 mod queued_grants;

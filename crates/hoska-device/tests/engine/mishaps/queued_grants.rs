@@ -196,3 +196,51 @@ fn offline_link_leaves_nothing_unsaved_in_a_group_that_has_removed_its_user() {
     report_receipts(&mut phone, Class::Control, usize::MAX, &[1, 2]);
     assert_eq!(phone.get_status().unwrap().unsaved, 0);
 }
+
+#[test]
+fn addition_by_a_stale_sibling_of_a_former_admin_gives_no_earlier_message() {
+    let relay = &mut Relay::default();
+    let [mut alice, mut phone, mut bob] = ["alice", "admin", "bob"].map(Peer::create_user);
+    let (group, admin_id) = (create_group(relay, &mut alice, &mut []), phone.get_user_id());
+    add_member(relay, group, &mut alice, &mut phone, Role::Admin);
+    let mut laptop = link_device(relay, &mut phone, "laptop");
+    phone.set_role(group, admin_id, Role::Member).unwrap();
+    save_text(relay, group, &mut phone, "secret");
+    request_addition(&mut laptop, group, bob.get_contact()).unwrap();
+    relay.connect(&mut [&mut laptop, &mut bob]);
+    relay.connect(&mut [&mut alice, &mut phone, &mut bob]);
+    assert!(bob.list_groups().unwrap().is_empty());
+    assert!(laptop.get_group(group).unwrap().queued_changes[0].error.is_some());
+}
+
+#[test]
+fn offline_promotion_follows_the_saved_removals() {
+    let relay = &mut Relay::default();
+    let [mut alice, mut admin, mut bob, mut mallory] =
+        ["alice", "admin", "bob", "mallory"].map(Peer::create_user);
+    let group = create_group(relay, &mut alice, &mut [&mut bob, &mut mallory]);
+    add_member(relay, group, &mut alice, &mut admin, Role::Admin);
+    alice.remove(group, &mut mallory);
+    relay.connect(&mut [&mut alice]);
+    admin.set_role(group, bob.get_user_id(), Role::Admin).unwrap();
+    assert_eq!(list_admin_names(&mut admin, group), ["admin", "alice"]);
+    relay.connect(&mut [&mut admin, &mut bob]);
+    assert_eq!(list_admin_names(&mut bob, group), ["admin", "alice", "bob"]);
+    check_is_excluded(relay, group, &mut bob, &mut mallory);
+}
+
+#[test]
+fn addition_of_a_user_whom_a_rejected_removal_has_dropped_restores_its_absence() {
+    let relay = &mut Relay::default();
+    let [mut alice, mut admin, mut bob] = ["alice", "admin", "bob"].map(Peer::create_user);
+    let group = create_group(relay, &mut alice, &mut [&mut bob]);
+    add_member(relay, group, &mut alice, &mut admin, Role::Admin);
+    alice.remove(group, &mut admin);
+    relay.connect(&mut [&mut alice]);
+    admin.remove(group, &mut bob);
+    relay.connect(&mut [&mut admin, &mut alice]);
+    save_text(relay, group, &mut alice, "missed");
+    request_addition(&mut alice, group, bob.get_contact()).unwrap();
+    relay.connect(&mut [&mut alice, &mut bob]);
+    assert_eq!(bob.get_texts(group), ["missed"]);
+}

@@ -132,3 +132,23 @@ fn ordinary_link_writes_to_no_group_inbox_and_leaves_no_subscription() {
     assert_eq!(count_notices(relay, group), 0);
     assert_eq!(laptop.list_topics().unwrap().len(), 2);
 }
+
+#[test]
+fn upgraded_admin_finds_a_revocation_that_has_missed_its_group() {
+    let relay = &mut Relay::default();
+    let [mut phone, mut bob] = ["alice", "bob"].map(Peer::create_user);
+    let mut contact: Contact = phone.get_contact().parse().unwrap();
+    contact.log = contact.log.without_sibling_keys();
+    let group = create_group_with_contact(relay, &mut bob, contact.to_string());
+    let mut laptop = link_by_file(&mut phone, "laptop");
+    laptop.revoke_device(phone.get_device_id()).unwrap();
+    relay.connect(&mut [&mut laptop]);
+    let directory = bob.close();
+    let connection = rusqlite::Connection::open(directory.path().join("device.db")).unwrap();
+    let migration = "UPDATE groups SET needs_recovery_entry = 1; DELETE FROM unsaved_grants";
+    connection.execute_batch(migration).unwrap();
+    drop(connection);
+    let mut bob = Peer::open(directory, "migrated");
+    relay.connect(&mut [&mut bob]);
+    check_is_excluded(relay, group, &mut bob, &mut phone);
+}

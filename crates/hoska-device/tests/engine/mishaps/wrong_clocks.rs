@@ -145,8 +145,10 @@ fn phone_that_was_recovered_with_a_fast_clock_is_listed_and_a_second_reset_exclu
     let recovered_id = recovered.get_device_id();
     let devices = laptop.list_devices().unwrap();
     assert!(devices.iter().any(|device| device.device_id == recovered_id && device.is_live));
+    assert!(laptop.get_identity().unwrap().warning.unwrap().contains(&recovered_id.to_string()));
     laptop.reset_devices(&recovery_key, &[]).unwrap();
     relay.connect(&mut [&mut laptop, &mut bob]);
+    assert_eq!(laptop.get_identity().unwrap().warning, None);
     check_is_excluded(relay, group, &mut bob, &mut recovered);
 }
 
@@ -174,4 +176,15 @@ fn exported_exclusion_marks_only_what_was_written_after_it() {
         carol.pull(&mut phone);
         assert_eq!(carol.get_late_texts(group), ["late"], "is_revocation = {is_revocation}");
     }
+}
+
+#[test]
+fn device_that_is_recovered_offline_with_a_slow_clock_is_told_why_it_is_excluded() {
+    let (relay, clock) = (&mut Relay::default(), Clock::new());
+    let (_, recovery_key, [mut phone, _, mut bob]) = create_devices(relay, &clock, HOUR);
+    phone.reset_devices(&recovery_key, &[]).unwrap();
+    relay.connect(&mut [&mut phone, &mut bob]);
+    let mut recovered = clock.recover(&recovery_key);
+    relay.connect(&mut [&mut recovered, &mut bob]);
+    assert!(recovered.get_identity().unwrap().warning.unwrap().contains("clocks"));
 }

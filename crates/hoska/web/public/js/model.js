@@ -8,6 +8,7 @@
  * @property {string | null} contact
  * @property {string | null} link_request
  * @property {boolean} is_revoked
+ * @property {string} [warning]
  */
 
 /**

@@ -8,7 +8,7 @@ import { formatCount, formatError } from "../format.js";
 
 /**
  * @typedef {object} Notice
- * @property {"connection" | "expired" | "missed" | "imports" | "transfer" | "storage" | Missing["reason"]} key
+ * @property {"connection" | "expired" | "missed" | "identity" | "imports" | "transfer" | "storage" | Missing["reason"]} key
  * @property {"good" | "busy" | "warning" | "danger"} tone
  * @property {string} title
  * @property {string} detail
@@ -205,4 +205,13 @@ export function describeImportReport({ accepted, duplicate, invalid, is_verified
     return { key, tone: "good", title: "The whole file was imported", detail: counts };
   const detail = `${counts} The file has no checksums, so a missing end cannot be detected.`;
   return { key, tone: "warning", title: "The file was imported", detail };
+}
+
+/**
+ * @param {Store["identity"]} identity
+ * @returns {Notice[]}
+ */
+export function describeIdentity(identity) {
+  const detail = identity?.warning;
+  return detail ? [{ key: "identity", tone: "danger", title: "Check your devices", detail }] : [];
 }

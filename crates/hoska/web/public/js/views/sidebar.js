@@ -10,6 +10,7 @@ import {
   describeConnection,
   describeExpired,
   describeHeld,
+  describeIdentity,
   describeImports,
   describeStorage,
   findSendRefusal,
@@ -98,6 +99,7 @@ export class Sidebar {
     this.#newButton.hidden = isRevoked;
     this.#account.update([{ key: identity?.user_id ?? "", name: identity?.name ?? "" }]);
     this.#notices.update([
+      ...describeIdentity(identity),
       ...describeStorage(health),
       ...describeImports(health).filter(({ tone }) => tone !== "good"),
       ...describeExpired(health),

@@ -48,3 +48,6 @@ CREATE INDEX displaced_logs_by_user ON displaced_logs (user);
 
 -- One row once a relay has sent an event or answered an upload.
 CREATE TABLE relay_contacts (id INTEGER PRIMARY KEY) STRICT;
+
+-- The devices that this device's last reset did not keep, and a reset or recovery of a later time has.
+CREATE TABLE unexcluded_devices (device BLOB PRIMARY KEY) STRICT, WITHOUT ROWID;
