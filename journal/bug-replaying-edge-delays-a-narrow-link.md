@@ -15,4 +15,7 @@ Rank 2. Status: fixed.
 **Also fixed.** A group in use was not compared before its sync expired if both receipts of a publish arrived in one step, because the check ran before the batch was loaded. The next send then waited
 one round trip. `power_loss_at_every_write_of_a_group_commit_…` showed that with its seed 87.
 
-**Tests.** The regression `seed-809443`, and that test.
+`seed-2001004911` was 30 to 150 ms late with 3 of 30 seeds. No holder was complete after a change of the directory, and a draft waited for paths through a saturated relay to holders that had already answered on
+their own connections. Such a path adds nothing, so the draft no longer waits for it.
+
+**Tests.** The regressions `seed-809443` and `seed-2001004911`, and that test.

@@ -141,7 +141,7 @@ impl Freshness {
             let Some(fallback) = self.fallbacks.get(&topic) else { continue };
             exhaustive_topics.extend((now >= fallback.start_time).then_some(topic));
             if now >= fallback.end_time
-                && !is_downloading
+                && !reconciler.is_downloading_controls(topic)
                 && let Some(time) = self.find_fallback_time(reconciler, links, topic, now)
             {
                 self.record_sync_time(replica, topic, time);

@@ -205,6 +205,13 @@ impl Plan {
         self.outcomes.insert(path, Outcome::Failed { count, start_time, retry_time });
     }
 
+    /// Returns whether `path` leads through another relay to a holder that has finished a direct round.
+    pub fn is_redundant(&self, path: Path) -> bool {
+        let mut finished_paths = self.iter_start_times().map(|(other, _)| other);
+        path.relay != path.holder
+            && finished_paths.any(|other| other.relay == path.holder && other.holder == path.holder)
+    }
+
     pub fn has_outcome(&self, path: Path) -> bool {
         self.outcomes.contains_key(&path)
     }

@@ -66,7 +66,19 @@ impl Reconciler {
         let plan = self.topics.get(&topic).map(|state| &state[Class::Control].plan);
         let paths = self.topology.list_paths(topic);
         let paths = paths.iter().map(|(path, _)| *path);
-        paths.filter(|path| !plan.is_some_and(|plan| plan.has_outcome(*path))).collect()
+        paths
+            .filter(|path| {
+                !plan.is_some_and(|plan| plan.has_outcome(*path) || plan.is_redundant(*path))
+            })
+            .collect()
+    }
+
+    /// Returns whether a round downloads control events from a holder that has not answered directly.
+    pub fn is_downloading_controls(&self, topic: Topic) -> bool {
+        let plan = self.topics.get(&topic).map(|state| &state[Class::Control].plan);
+        self.iter_pending(topic, Class::Control).any(|round| {
+            round.has_differences() && !plan.is_some_and(|plan| plan.is_redundant(round.path))
+        })
     }
 
     /// Lists the start of the latest successful round of control events through each connection.
