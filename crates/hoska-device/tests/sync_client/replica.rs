@@ -311,7 +311,11 @@ impl Replica for MemoryReplica {
                 length += envelope.bytes().len();
                 has_room
             })
-            .map(|(&position, envelope)| Upload { position, envelope: envelope.clone() });
+            .map(|(&position, envelope)| Upload {
+                position,
+                envelope: envelope.clone(),
+                invited_topic: None,
+            });
         Ok(uploads.take(max_count).collect())
     }
 

@@ -207,6 +207,7 @@ fn removal_in_a_partition_marks_only_what_its_other_side_has_not_saved() {
 }
 
 #[test]
+<<<<<<< ours
 fn removal_marks_later_messages_while_two_relays_are_down() {
     let mut run = Run::start_with(&Setup { relay_count: 6, ..Setup::default() }, 3, 3);
     run.set_offline(&[1], true);
@@ -221,6 +222,23 @@ fn removal_marks_later_messages_while_two_relays_are_down() {
     let marks = Vec::from_iter(run.list_messages(2).iter().map(|it| it.after_removal));
     assert_eq!(marks, [false, true]);
     run.finish();
+=======
+fn listed_joiner_joins_although_its_admin_is_destroyed_at_once() {
+    let mut run = Run::start(3, 2);
+    // The grant and the invitation leave one after the other.
+    let uplink_bytes_per_second = 1000.try_into().unwrap();
+    let link = hoska_sim::scenario::LinkProfile {
+        uplink_bytes_per_second,
+        ..hoska_sim::scenario::LinkProfile::MOBILE_2G
+    };
+    run.apply(Step::SetLink(hoska_sim::scenario::Node::Device(0), Some(link)));
+    run.apply(Step::Grant { device: 0, group: 0, target: 2, is_admin: false });
+    run.wait_until(|run| run.is_in_roster(1, 0, 2));
+    run.apply(Step::Destroy(0));
+    let message = run.send(1);
+    run.finish();
+    assert_eq!(run.list_shown(2), [message]);
+>>>>>>> theirs
 }
 
 /// An expected failure (K37, K68): a lookup reads the whole inbox, and drafts wait for it.

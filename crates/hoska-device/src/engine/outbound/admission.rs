@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use hoska_group::{Authored, Contact, MAX_MEMBERS, RevocationInbox, UserLog};
+use hoska_wire::Envelope;
 
 use crate::Error;
 use crate::engine::transaction::Transaction;
@@ -100,6 +101,7 @@ impl Transaction<'_> {
     ) -> Result<(), Error> {
         let needs_sync = self.needs_sync_to_invite(&authored)?;
         let (topic, invitations) = (authored.group, std::mem::take(&mut authored.invitations));
+        let event_ids = Vec::from_iter(authored.events.iter().map(Envelope::id));
         self.submit_events(authored, needs_sync)?;
         let group = self.get_joined_group(topic)?;
         let mut roster = Vec::from_iter(group.get_current_view().iter_roster());
@@ -122,6 +124,8 @@ impl Transaction<'_> {
             }
             self.submit_invitation(topic, invitation, needs_sync)?;
         }
+        // The events move behind the invitations, so that no relay lists a user whom none can invite.
+        event_ids.into_iter().try_for_each(|id| self.resume_uploads(id))?;
         // These follow the invitations in the upload queue, because no join waits for them.
         for (contact, inbox) in &admission.contacts {
             match admission.lookups.contains_key(&inbox.user_id()) {

@@ -7,10 +7,11 @@
 use std::collections::BTreeSet;
 
 use hoska_group::Authored;
-use hoska_wire::{Envelope, EventId, Topic};
+use hoska_wire::{Envelope, EventId, Seal, Topic};
 
 use crate::Error;
 use crate::engine::transaction::Transaction;
+use crate::replica::UploadPosition;
 
 impl Transaction<'_> {
     /// Returns true if `authored`, which is not submitted yet, waits for a sync: the group exists
@@ -84,6 +85,20 @@ impl Transaction<'_> {
             }
         }
         Ok(())
+    }
+
+    /// Returns the group to which `envelope`, the upload at `position`, is an invitation.
+    pub(super) fn find_invited_topic(
+        &self,
+        position: UploadPosition,
+        envelope: &Envelope,
+    ) -> Result<Option<Topic>, Error> {
+        if !matches!(envelope.header().seal, Seal::Inbox { .. }) {
+            return Ok(None);
+        }
+        let query =
+            "SELECT required_by FROM uploads WHERE position = ? AND length(required_by) > 0";
+        Ok(self.gate.query_optional(query, [position], |row| row.get(0).map(Topic))?)
     }
 
     pub(super) fn upload_invitation_if_ready(

@@ -48,7 +48,10 @@ impl Publisher {
                 continue;
             }
             let is_new = |key| self.table.get(key).is_some_and(|batch| batch.receipts.is_empty());
-            if next.filter(|key| is_new(*key)).is_some_and(|key| self.defer_batch(key)) {
+            if next
+                .filter(|key| is_new(*key))
+                .is_some_and(|key| self.defer_behind_invitations(key) || self.defer_batch(key))
+            {
                 continue;
             }
             let mut keys = Vec::from_iter(self.table.iter_uploading(lane));

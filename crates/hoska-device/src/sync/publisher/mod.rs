@@ -4,6 +4,7 @@ mod batch;
 mod dependencies;
 mod dispatch;
 mod held_imports;
+mod invitations;
 mod late_receipts;
 mod repair;
 mod responses;
@@ -52,6 +53,8 @@ pub(super) struct Publisher {
     repairs: BTreeMap<Bucket, Repair>,
     held_imports: HeldImports,
     late_receipts: LateReceipts,
+    /// The invitations that may be unanswered, by group.
+    invitation_ids: BTreeMap<Topic, Vec<EventId>>,
     /// Refusals for missing dependencies, which need the replica.
     missing_dependencies: Vec<(BatchKey, Vec<EventId>)>,
     /// The bytes of key events that this dispatch has loaded for repairs and dependencies.
@@ -92,6 +95,7 @@ impl Publisher {
             repairs: BTreeMap::new(),
             held_imports: HeldImports::default(),
             late_receipts: LateReceipts::default(),
+            invitation_ids: BTreeMap::new(),
             missing_dependencies: Vec::new(),
             loaded_key_length: 0,
             skipped_count: 0,
@@ -182,6 +186,7 @@ impl Publisher {
         self.held_imports.advance(now);
         let result = self.use_store(now, |publisher| {
             publisher.expire_batches(links, now);
+            publisher.release_invited_topics();
             let paths = publisher.list_paths(routes);
             publisher.send_probes(links, now);
             publisher.send_hedge(links, &paths, now);
@@ -259,6 +264,9 @@ impl Publisher {
         cursor.after = uploads.last().map_or(cursor.after, |upload| upload.position);
         let mut topics = BTreeMap::<Topic, (Vec<_>, Vec<_>)>::new();
         for upload in uploads {
+            if let Some(topic) = upload.invited_topic {
+                self.invitation_ids.entry(topic).or_default().push(upload.envelope.id());
+            }
             let (envelopes, positions) = topics.entry(upload.envelope.topic()).or_default();
             positions.push(upload.position);
             envelopes.push(upload.envelope);
