@@ -18,4 +18,7 @@ one round trip. `power_loss_at_every_write_of_a_group_commit_…` showed that wi
 `seed-2001004911` was 30 to 150 ms late with 3 of 30 seeds. No holder was complete after a change of the directory, and a draft waited for paths through a saturated relay to holders that had already answered on
 their own connections. Such a path adds nothing, so the draft no longer waits for it.
 
+`late-behind-a-corrupting-relay-on-2g` was late with 3 of 20 seeds. A download from two relays that failed its hash was repeated at the last one, which was often the corrupting one. It now goes to the relay that has
+supplied the fewest bytes.
+
 **Tests.** The regressions `seed-809443` and `seed-2001004911`, and that test.

@@ -3,7 +3,7 @@
 //! A download belongs to the device and not to a connection. Any connection that offers the envelope
 //! continues it, so neither a reconnection nor a hedge repeats its bytes.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -37,8 +37,8 @@ pub(super) struct Downloads {
 struct Download {
     manifest: Manifest,
     prefix: Vec<u8>,
-    /// The connections that have supplied `prefix`.
-    suppliers: BTreeSet<ConnectionId>,
+    /// The connections that have supplied `prefix`, each with its number of bytes.
+    suppliers: BTreeMap<ConnectionId, usize>,
     /// Whether it has been corrupt. It then has one supplier at a time, so that a recurrence shows which.
     has_failed: bool,
     /// Frames without the envelope. The connection of the last one is preferred.
@@ -164,7 +164,10 @@ impl Downloads {
         }
         let previous_length = download.prefix.len();
         fragment.extend_prefix(&mut download.prefix);
-        download.suppliers.extend((download.prefix.len() > previous_length).then_some(connection));
+        if download.prefix.len() > previous_length {
+            *download.suppliers.entry(connection).or_default() +=
+                download.prefix.len() - previous_length;
+        }
         if download.prefix.len() == manifest.length as usize {
             if Manifest::compute(&download.prefix) == manifest {
                 let Download { prefix, offers, .. } = self.downloads.remove(index);
@@ -175,11 +178,14 @@ impl Downloads {
             }
             let has_one_supplier = download.suppliers.len() == 1;
             download.has_failed = !has_one_supplier;
+            // The supplier of the fewest bytes is the least likely to have corrupted any.
+            let suppliers = &download.suppliers;
+            download.offers.sort_by_key(|(id, _)| std::cmp::Reverse(suppliers.get(id).copied()));
             download.restart();
             if has_one_supplier {
                 let downloads = self.downloads.iter_mut();
                 downloads
-                    .filter(|it| it.suppliers.contains(&connection))
+                    .filter(|it| it.suppliers.contains_key(&connection))
                     .for_each(Download::restart);
                 links.reject_relay(connection, "fragments do not match their manifest", now);
             }
@@ -226,7 +232,7 @@ impl Download {
             return;
         };
         let cursor = self.cursor.filter(|(connection, _)| *connection == path.connection);
-        if self.has_failed && self.suppliers.iter().any(|other| *other != path.connection) {
+        if self.has_failed && self.suppliers.keys().any(|other| *other != path.connection) {
             self.restart();
         }
         let offset = cursor.map_or(0, |(_, offset)| offset).max(self.prefix.len() as u32);
