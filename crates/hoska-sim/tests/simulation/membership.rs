@@ -207,7 +207,6 @@ fn removal_in_a_partition_marks_only_what_its_other_side_has_not_saved() {
 }
 
 #[test]
-<<<<<<< ours
 fn removal_marks_later_messages_while_two_relays_are_down() {
     let mut run = Run::start_with(&Setup { relay_count: 6, ..Setup::default() }, 3, 3);
     run.set_offline(&[1], true);
@@ -222,7 +221,9 @@ fn removal_marks_later_messages_while_two_relays_are_down() {
     let marks = Vec::from_iter(run.list_messages(2).iter().map(|it| it.after_removal));
     assert_eq!(marks, [false, true]);
     run.finish();
-=======
+}
+
+#[test]
 fn listed_joiner_joins_although_its_admin_is_destroyed_at_once() {
     let mut run = Run::start(3, 2);
     // The grant and the invitation leave one after the other.
@@ -238,7 +239,6 @@ fn listed_joiner_joins_although_its_admin_is_destroyed_at_once() {
     let message = run.send(1);
     run.finish();
     assert_eq!(run.list_shown(2), [message]);
->>>>>>> theirs
 }
 
 /// An expected failure (K37, K68): a lookup reads the whole inbox, and drafts wait for it.

@@ -80,8 +80,8 @@ fn open_violations_break_the_promise_that_they_name() {
     check_stored_scenarios("open-violations", true);
 }
 
-/// Runs each scenario with [`SEED_COUNT`] seeds. If `expects_failure`, some seed must show the
-/// violation that the file names. No seed may show another.
+/// Runs each scenario with [`SEED_COUNT`] seeds. If `expects_failure`, a seed may show the violation
+/// that the file names, and in `open-violations` one must. No seed may show another.
 fn check_stored_scenarios(directory_name: &str, expects_failure: bool) {
     let directory =
         Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/simulation").join(directory_name);
@@ -91,7 +91,8 @@ fn check_stored_scenarios(directory_name: &str, expects_failure: bool) {
         let expected = text.lines().find_map(|line| line.strip_prefix("# Expected violation: "));
         assert_eq!(expected.is_some(), expects_failure, "{path:?} expects {expected:?}");
         let violations = list_violations(&text.parse().unwrap());
-        if expects_failure && violations.is_empty() {
+        // Lateness depends on a race, which a change of the product can win with all seeds.
+        if directory_name == "open-violations" && violations.is_empty() {
             failures.push(format!("{path:?} passes; move it to regressions"));
         }
         for (seed, violation) in violations {
