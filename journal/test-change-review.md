@@ -159,3 +159,48 @@ Both counts are totals, so they do not show which connection carried each query;
 `control_event_is_not_fetched_while_a_round_reads_it` is not changed by this commit.
 
 The test now has that deadline: the edge must have changed 10 s after the pause, or when the messages are delivered if that is later.
+
+## Changes from `f0017b5` to `675059f`
+
+A model that wrote none of them read every removed or changed line of an existing test, checker, model and scenario, the changes to tests that are new
+in this range, and `repro/` against its originals. It built and ran nothing, so the replacements are not compiled. The last commit reviewed is `675059f`.
+
+### Weaker
+
+| Test | Change | Defect that it misses | Replacement |
+|---|---|---|---|
+| `convergence.rs`, `838c13c` | A live device may show `device_pending` if it was ever cut off | A revived device that stays pending after its readmission and can never send. `read_screens` skips it too, and refused sends have no deadline. Issue 24 demands only the wait. | Exempt it only if its user's last generation is above 0, and it has applied no key `id` of another device for which `has_wrap(id, author)` holds and the user's log in `get_view(id)` has that generation. |
+| `convergence.rs` and `record.rs`, `82bdb8d` | Any `Removal` notice with an unapplied head permits `removed` and a member list without the user. A void one permits `dropped`, which also exempts drafts from deadlines and from `check_outboxes`. | A false, outdated or unauthorized report that fails a member's drafts or queues them for good. The checker accepted the bug that `fbbef79` fixed. `StaysOrIsTold` covers only users whom nobody has tried to remove. | Store each report with the control events that its sender had applied, and evaluate their union with the recipient's. Permit `removed` only if the user is in neither `members` nor `dropped_users` there, and the sender is the user's own device or an admin who could remove it. Permit `dropped` only if the user is not in `members` there. |
+| `convergence.rs`, `7f14cf2` | Where the model leaves a mark open, the device's own mark selects the expected copy of a send | Two devices with the same events that show different copies, at different positions. Only the marks of the shown copies are compared, and both are unmarked. The old check fixed the copy. | Store `(shown, marks)` in `marks_by_events`, and compare both. |
+| `silent_edge_delays_a_draft_by_seconds_with_many_groups_on_2g`, `4338d8e` | Bound raised from 7 to 8 s before its first commit. That is reported; no commit has the 7 s. | A second more before sealing, which leaves 2 s of promise 6 for the delivery. No promise gives 8 s. | `elapsed < Duration::from_secs(7)` or lower, and an expected failure until it passes. |
+| `late_message_that_expires_after_its_epoch_is_counted`, `a879bbe` | Takes device 2 offline, because the deadline checker does not model retention | A connected author that uploads its expired message again or miscounts its own. The workload avoids a gap of the checker. | Delete `set_offline(&[2], true)`. Assert `count_stored(&run, &late) == 0` and `count_missed(&mut run, 2) == MESSAGE_COUNT`. In `compute_transfer_deadline`, ignore devices as sources of a message that retention has deleted and that no stored reply needs, which follows from R12. |
+| `check_history.py`, `e4abbd7` | With `--retention`, `may_be_expired` exempts every message that was sent before the period passed, from the rules for loss, agreement, former members, downloads and deadlines | Retention that deletes the current epoch or a message with a stored reply, if `missed_count` counts it. R12 protects both. Runs without `--retention` are as strict as before. | Also require that a key which follows the message's key was applied before the fault began, and that every reply that was saved by then satisfies `may_be_expired` too. |
+| `hot_group_does_not_delay_a_quiet_group_while_every_relay_commits_slowly`, `773e301` | Restores the workload with three slow relays, but ends before the flood is checked | A flood that is lost or late while every relay is slow | End like the test with two slow relays: `let flood = 0..run.count_messages() - 1; run.wait(8000); assert!(has_applied_all(&mut run, FLOODER_COUNT, &flood)); run.finish();` |
+
+The lint commit `3c73580` made `failover_with_many_groups_on_2g_is_late` create one group instead of `GROUP_COUNT`. `17c056b` restored it.
+
+### Accepted
+
+| Change | Reason |
+|---|---|
+| `1bfc040`: `ten_seconds/storage.rs` requires a record's length and checksum | A torn record is not "reachable", and R8 forbids serving it. The move of `only-copy-is-in-a-torn-commit-2008600213` is therefore a fix of the checker, not of the product. |
+| `be426ee`: four narrower exemptions from deadlines | Stricter |
+| `43d8911`: `seeds.rs` | Stricter: open violations now run, must fail, and may break no other promise. Only the promise is matched, so another violation of the same promise still hides in such a scenario. |
+| Eleven scenarios moved to `regressions` | No step or seed changed, and none left `regressions`. The four late ones that `e227931` moved pass four seeds, which does not show that their causes are gone. |
+| `838c13c`: bounds in the model's cutoffs | Issue 24, point 1. As the model shares the rule, it is no evidence that a bound was needed. |
+| `7f14cf2`: an unmarked copy of a send is preferred | Issue 23, point 3, apart from the open marks above |
+| `1434a6d`: `delete_files_prunes_an_unsaved_file` also triggers after 8 MiB sent | Uploads now stay until the whole operation is saved, so the old trigger alone comes too late. It remains, and the assertion is the same. Sent bytes do not prove receipts, but `partly_uploaded_file_is_not_deleted` sets them explicitly. |
+| `c589f9e`: `send_sealed` in two tests, a first message in the group commit's crash test, and `SyncTime::MAX` in the engine's fixture | Issue 22: a send now waits for recent rounds. The assertions are the same, and the seal gains a bound of 2 s. |
+| Receipts for control events before `saved`; `finish_sync` for a restored draft; 67 unsaved imports instead of 65 | Issue 23, points 1 to 3 |
+| Devices receive revocations; `--unlimited` is `u32::MAX`; `ListExpired` is compared by epoch and count; `compact_log` replaces `can_compact` | Issue 21. The same facts are asserted, or more. |
+| `Amína` no longer finds Amina; typing during a send; a bad roster is removed explicitly | Issue 26, points 1, 5 and 3 |
+| `87312ce`: the test of isolated numbers uses Arabic letters | A number after a Latin letter is deliberately no longer isolated, and a new assertion says so. |
+| `87312ce` deletes `draft_after_a_cancelled_one_follows_the_queued_addition` | It duplicated `draft_after_a_queued_grant_follows_it_when_an_earlier_draft_is_discarded`. |
+| The unread count is compared with the texts that were read; the catch-up benchmark counts applied events; a control event's fetch and a removed admin's grant have their old workloads again | As strict or stricter |
+| `check_history.py`: a LAN island is an outage, and a removal made on it counts as saved 3 s after its end | M2 needs a saved removal, and `check_lan_deadline` bounds deliveries on the island. |
+
+The other reproduction scripts differ from their originals only by formatting, lint fixes and protocol versions. `check/` and `scenarios/` are unchanged.
+
+The seven replacements are applied, with two differences. A device that is excluded without any reset may also stay pending: the first
+version reported a copy of a revoked device in `connected-admin-admits-a-revoked-device-3008702160`. `may_be_expired` accepts any later
+key, because a sweep can run at any time after the clocks have advanced.

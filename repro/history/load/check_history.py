@@ -60,6 +60,14 @@ class History:
                 self.changes[event["group_id"], change["user_id"], change["action"]].append(
                     event_id
                 )
+        self.ids_by_marker, self.early_replies = defaultdict(list), defaultdict(list)
+        for event_id, message in self.messages.items():
+            self.ids_by_marker[message["marker"]].append(event_id)
+        sweep_times = [f["start"] for f in record["faults"] if f["kind"] == "relay-retention"]
+        for _, event_id, saved_time in self.get_saved_sends():
+            if event_id in self.events and saved_time < min(sweep_times, default=0):
+                for parent_id in self.events[event_id]["dependencies"]:
+                    self.early_replies[parent_id].append(event_id)
         self.was_dropped = {
             (group_id, user_id) for group_id, user_id, action in self.changes if action == "restore"
         }
@@ -166,11 +174,30 @@ class History:
         return [*intervals, (0, store["start"]), (store.get("end", 1e18), 1e18)]
 
     def may_be_expired(self, send):
-        """R12 lets relays delete what they stored before the retention period passed."""
-        return any(
-            f["kind"] == "relay-retention" and send["time"] < f["end"]
-            for f in self.record["faults"]
+        """R12 lets relays delete what they stored before the retention period passed, except the
+        current epoch and messages with a stored reply.
+        """
+        event_ids = self.ids_by_marker[send["marker"]]
+        return self.precedes_expiry(send["time"]) and (
+            not event_ids or any(map(self.is_unprotected, event_ids))
         )
+
+    def precedes_expiry(self, instant):
+        faults = self.record["faults"]
+        return any(f["kind"] == "relay-retention" and instant < f["end"] for f in faults)
+
+    def is_unprotected(self, event_id):
+        """A sweep can run at any time after the clocks have advanced, so any key counts that is not
+        in the past of the message's key. Only a reply that preceded the sweep protects its parent.
+        """
+        past, group_id = self.get_past(self.get_key(event_id)), self.events[event_id]["group_id"]
+        has_later_key = any(
+            self.events[i]["group_id"] == group_id and not past & bit
+            for i, bit in self.bits.items()
+            if self.events[i]["kind"] == "key"
+        )
+        replies = self.early_replies[event_id]
+        return has_later_key and all(map(self.is_unprotected, replies))
 
     def format_time(self, instant):
         return f"{instant - self.record['start']:.1f}"
@@ -1238,7 +1265,9 @@ def check_deadline(history):
             )
             if entry and is_member and store is not sender and not store.get("is_witness"):
                 history.statistics["deliveries"] += 1
-                is_expired = history.may_be_expired(send) and not history.may_be_expired(entry)
+                is_expired = history.may_be_expired(send) and not history.precedes_expiry(
+                    entry["time"]
+                )
                 if entry["time"] - start > DEADLINE_S and not is_expired:
                     grant_times = [
                         history.first_applied[i]

@@ -7,7 +7,7 @@ use hoska_device::{Engine, Error};
 use hoska_wire::{EventId, Topic};
 
 use super::ensure;
-use crate::model::{Author, Body, Event, EventSet, History, Id, Message};
+use crate::model::{Author, Body, Event, EventSet, History, Id, Log, Message};
 use crate::simulation::Record;
 use crate::{Simulation, Violation};
 
@@ -78,12 +78,13 @@ pub fn check_devices(simulation: &mut Simulation) -> Result<(), Violation> {
             );
             let applied: Vec<_> =
                 iter_messages(history, record, topic).map(|(event, _)| event.id).collect();
-            let (other, other_marks) =
-                marks_by_events.entry((events, applied)).or_insert((device, marks.clone()));
+            let (other, other_shown, other_marks) = marks_by_events
+                .entry((events, applied))
+                .or_insert((device, shown.clone(), marks.clone()));
             ensure!(
-                marks == *other_marks,
+                (&shown, &marks) == (other_shown, other_marks),
                 Convergence,
-                "devices {other} and {device} mark different messages among {shown:?}"
+                "devices {other} and {device} show or mark different messages among {shown:?}"
             );
         }
     }
@@ -130,7 +131,7 @@ fn check_members(
         Membership::DeviceRevoked => history.was_ever_cut_off(record.author),
         Membership::Removed => !is_live || is_reported_removed,
         // A device that a reset has revived must not act on the view from before its exclusion.
-        Membership::DevicePending => !is_live || history.was_ever_cut_off(record.author),
+        Membership::DevicePending => !is_live || is_awaiting_readmission(history, record, topic),
     };
     ensure!(
         is_correct
@@ -140,6 +141,21 @@ fn check_members(
         details.summary
     );
     Ok(())
+}
+
+/// Returns whether the device has been excluded, and no member has admitted it since the last reset.
+fn is_awaiting_readmission(history: &History, record: &Record, topic: Id) -> bool {
+    let (author, events) = (record.author, &record.control_events[&topic]);
+    let generation = history.list_generations(author.user).last().map_or(0, Log::get_generation);
+    let roster = &history.evaluate_view(events).roster;
+    let is_admission = |&id: &Id| {
+        let (sealer, view) = (history.get_control(id).author, history.get_view(id));
+        sealer != author
+            && roster.contains(&sealer)
+            && view.logs.get(&author.user).is_some_and(|log| log.get_generation() == generation)
+            && history.has_wrap(id, author)
+    };
+    history.was_ever_cut_off(author) && (generation == 0 || !events.iter().any(is_admission))
 }
 
 fn list_messages(engine: &mut Engine, topic: Id) -> Result<Vec<model::Message>, Error> {

@@ -114,6 +114,10 @@ fn hot_group_does_not_delay_a_quiet_group_while_every_relay_commits_slowly() {
     let delay = measure_delivery(&mut run, FLOODER_COUNT, FLOODER_COUNT + 1, 1, false);
     assert!(delay < 2 * SECOND, "{delay:?}");
     assert_eq!(run.count_overload_refusals(FLOODER_COUNT), 0);
+    let flood = 0..run.count_messages() - 1;
+    run.wait(8000);
+    assert!(has_applied_all(&mut run, FLOODER_COUNT, &flood));
+    run.finish();
 }
 
 #[test]
