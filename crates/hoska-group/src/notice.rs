@@ -13,6 +13,7 @@ use crate::group::GroupInbox;
 use crate::identity::{
     AgreementKey, Contact, DeviceId, DeviceKeys, DeviceSecrets, LinkToken, UserLog,
 };
+use crate::message::OperationId;
 use crate::sibling_inbox::SiblingSecret;
 
 /// The most keys that [`crate::Group::share_keys`] puts in one notice.
@@ -124,6 +125,13 @@ pub enum NoticeItem {
         group: GroupInbox,
         /// The user's devices that got an invitation.
         invited: Vec<DeviceId>,
+    },
+    /// From a device to itself: it has cancelled a draft that an earlier state of its store has.
+    CancelledDraft {
+        /// The operation.
+        id: OperationId,
+        /// The hash of the stored draft.
+        hash: [u8; 32],
     },
 }
 

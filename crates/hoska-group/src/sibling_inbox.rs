@@ -78,7 +78,7 @@ impl SiblingInbox {
         let Notice::Extension(extension) = received.ok()?.notice else { return None };
         match NoticeItem::decode(&extension)? {
             NoticeItem::Grant { group, invited } => Some((group, invited)),
-            NoticeItem::SiblingSecrets { .. } => None,
+            _ => None,
         }
     }
 }

@@ -135,7 +135,7 @@ impl Engine {
                 fields.text.push('\n');
             }
             fields.text.push_str(&draft.text);
-            transaction.delete_operation(operation_id)?;
+            transaction.cancel_draft(operation_id, &draft)?;
             transaction.store_composition_fields(topic, &fields)?;
             if is_same_conversation {
                 transaction.store_known_users(topic)?;

@@ -57,6 +57,9 @@ impl Transaction<'_> {
                     return Ok(self.gate.hold(ready, link)?);
                 }
                 Some(NoticeItem::Grant { .. }) => {}
+                Some(NoticeItem::CancelledDraft { id, hash }) => {
+                    self.receive_draft_cancellation(sender, id, hash)?;
+                }
                 None => return self.hold_for_upgrade(ready.into()),
             },
             Notice::KeyShare { keys, .. } => {

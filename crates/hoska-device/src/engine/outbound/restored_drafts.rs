@@ -1,50 +1,59 @@
 //! The drafts in a restored or copied store, which the original may have sent or cancelled since.
 //! See `journal/bug-restore-sends-a-cancelled-draft.md`.
 //!
-//! They stand outside the outbox, so that later sends never wait for them. Each is completed by its
-//! message if that arrives. The others return to the outbox only if nothing shows that the original
-//! has run since, and nobody has joined. Otherwise they fail, and keep their content for the user.
-
-use std::collections::BTreeSet;
+//! None of them is ever sealed, and later sends never wait for them. Each is completed by its
+//! message if that arrives. The others fail once relays have confirmed the history of their group,
+//! and keep their content for the user.
+//!
+//! A store that is rolled back in place looks like a restarted one. A cancellation therefore leaves
+//! a notice in the device's own inbox, which is synced before a draft is sealed.
 
 use const_format::formatcp;
-use hoska_group::{Content, Message, SyncProgress, UserId};
-use hoska_wire::{Envelope, Epoch, Topic, codec};
+use hoska_group::{Content, DeviceKeys, Message, NoticeItem, seal_notice};
+use hoska_wire::{Envelope, Topic, codec};
 
 use super::Draft;
 use crate::Error;
 use crate::engine::store::decode;
 use crate::engine::store::draft_identity::DraftIdentity;
 use crate::engine::store::operations::{FAILED, IS_QUEUED, IS_RESTORED, QUEUED, RESTORED};
+use crate::engine::store::reserve::Priority;
 use crate::engine::transaction::Transaction;
 use crate::model::OperationId;
 
 const MAY_BE_SENT: &str =
     "it is from a backup or a copy, and may have been sent or cancelled since";
+const IS_NOT_SENT_AGAIN: &str = "send it again if the group should still get it";
+const WAS_CANCELLED: &str = "another copy of this device's store has cancelled it";
+const HAS_RESTORED_DRAFTS: &str = "the group has queued messages from a backup or a copy, which \
+    cannot be sent after a leave; send them again or cancel them, and then leave";
 
 impl Transaction<'_> {
-    /// Takes the queued drafts out of their outboxes. Call it on a store that was just restored.
+    /// Takes the queued drafts out of their outboxes, and fails the changes that wait for them.
+    /// Call it on a store that was just restored.
     pub fn record_restored_drafts(&mut self) -> Result<(), Error> {
-        let query = formatcp!("SELECT DISTINCT topic FROM operations WHERE {IS_QUEUED}");
-        for topic in self.gate.query_all(query, [], |row| row.get(0).map(Topic))? {
-            let group = self.get_joined_group(topic)?;
-            let epoch = group.list_heads().into_iter().filter_map(|id| group.get_epoch(id)).min();
-            let members = codec::encode(&self.list_member_ids(topic)?);
-            self.gate.execute(
-                "INSERT OR IGNORE INTO restored_outboxes VALUES (?, ?, ?, ?, 0)",
-                (topic.0, group.count_changes(), members, epoch.unwrap_or(0)),
-            )?;
-        }
+        let insert = formatcp!(
+            "INSERT OR IGNORE INTO restored_outboxes SELECT topic FROM operations WHERE {IS_QUEUED}"
+        );
+        self.gate.execute(insert, [])?;
+        let update = "UPDATE queued_changes SET error = ?
+                      WHERE error IS NULL AND topic IN restored_outboxes";
+        self.gate.execute(update, [HAS_RESTORED_DRAFTS])?;
         let update = formatcp!("UPDATE operations SET state = {RESTORED} WHERE {IS_QUEUED}");
         Ok(self.gate.execute(update, []).map(drop)?)
     }
 
+    /// Fails if a leave would overtake a restored draft that is still shown as queued.
+    pub(super) fn check_no_restored_drafts(&self, topic: Topic) -> Result<(), Error> {
+        let query = formatcp!("SELECT 1 FROM operations WHERE topic = ? AND {IS_RESTORED}");
+        match self.gate.has_row(query, [topic.0])? {
+            true => Err(Error::NotPermitted(HAS_RESTORED_DRAFTS.into())),
+            false => Ok(()),
+        }
+    }
+
     /// Handles an authentic `message` of this device that another copy of its store has sealed.
     pub fn receive_own_message(&mut self, topic: Topic, message: &Message) -> Result<(), Error> {
-        // A cancellation leaves no event, so any use of the original may have included one.
-        let update =
-            "UPDATE restored_outboxes SET has_later_messages = 1 WHERE NOT has_later_messages";
-        self.gate.execute(update, [])?;
         let Some(id) = message.operation_id else { return Ok(()) };
         let query = "SELECT position, draft FROM operations
                      WHERE (id = ?1 OR message_id = ?1) AND topic = ?2 AND draft IS NOT NULL";
@@ -54,26 +63,68 @@ impl Transaction<'_> {
         self.adopt_sent_draft(topic, position, id, &decode(&draft)?).map(drop)
     }
 
-    /// Decides about the restored drafts once relays have confirmed the history of every group. An
-    /// export or a LAN peer cannot provide that, so they decide about those of `topic` at once.
-    pub(super) fn review_restored_drafts(&mut self, topic: Topic) -> Result<(), Error> {
-        let mut topics = self.list_restored_groups()?;
-        if self.memory.get_sync_progress(topic) == SyncProgress::FilesOnly {
-            topics.retain(|&other| other == topic);
-        } else if !topics.is_empty()
-            && let mut groups = self.list_live_groups()?.into_iter()
-            && let Some(group) = groups.find(|it| !self.memory.confirmed_topics.contains(it))
-        {
-            self.memory.groups_awaiting_history.insert(group);
+    /// Deletes the unsealed operation `id`, whose content is `draft`, and tells earlier states of
+    /// this store if they would seal it.
+    pub fn cancel_draft(&mut self, id: OperationId, draft: &Draft) -> Result<(), Error> {
+        // Cancelling is how the user of a full device frees the space of drafts.
+        self.priority = Priority::Deletion;
+        let delete = "DELETE FROM operations WHERE id = ? RETURNING state";
+        if self.gate.query_all(delete, [id.0], |row| row.get::<_, i8>(0))? != [QUEUED] {
             return Ok(());
         }
-        for topic in topics {
-            match self.find_restore_hazard(topic)? {
-                Some(cause) => self.fail_restored_drafts(topic, cause)?,
-                None => self.release_restored_drafts(topic)?,
-            }
+        self.publish_cancellation(&NoticeItem::CancelledDraft { id, hash: hash_draft(draft) })
+    }
+
+    /// Queues `item` for this device's own inbox. It does not count as an unsaved event.
+    pub(super) fn publish_cancellation(&mut self, item: &NoticeItem) -> Result<(), Error> {
+        let (secrets, rng) = (&self.memory.secrets, &mut self.memory.environment.rng);
+        let envelope = seal_notice(secrets, &secrets.public_keys(), &item.to_notice(), rng)?;
+        self.queue_lost_upload(&envelope)?;
+        self.store_own_notice(&envelope)
+    }
+
+    /// Fails the draft that another copy of this store has cancelled. `hash` tells it from a later
+    /// draft with the same idempotency key.
+    pub fn receive_draft_cancellation(
+        &mut self,
+        sender: DeviceKeys,
+        id: OperationId,
+        hash: [u8; 32],
+    ) -> Result<(), Error> {
+        let query = formatcp!("SELECT draft FROM operations WHERE id = ? AND state <= {QUEUED}");
+        if sender.derive_id() == self.memory.secrets.id()
+            && let Some(draft) =
+                self.gate.query_optional(query, [id.0], |row| row.get::<_, Vec<u8>>(0))?
+            && hash_draft(&decode(&draft)?) == hash
+        {
+            let update =
+                formatcp!("UPDATE operations SET state = {FAILED}, error = ? WHERE id = ?");
+            self.gate.execute(update, (WAS_CANCELLED, id.0))?;
         }
         Ok(())
+    }
+
+    /// Fails the group's restored drafts once relays have confirmed its history, so that no draft
+    /// is reported as failed just before its message arrives.
+    pub(super) fn review_restored_drafts(&mut self, topic: Topic) -> Result<(), Error> {
+        if !self.gate.has_row("SELECT 1 FROM restored_outboxes WHERE topic = ?", [topic.0])? {
+            return Ok(());
+        }
+        if !self.memory.confirmed_topics.contains(&topic) {
+            self.memory.groups_awaiting_history.insert(topic);
+            return Ok(());
+        }
+        // Store versions 2 and 3 applied a message without completing its draft.
+        let query = formatcp!(
+            "SELECT position, ifnull(message_id, id), id FROM operations
+             WHERE topic = ? AND {IS_RESTORED}"
+        );
+        let rows: Vec<(i64, _, _)> = self.gate.query_all(query, [topic.0], |row| row.try_into())?;
+        for (position, message_id, id) in rows {
+            let (_, draft) = self.get_draft(OperationId(id))?;
+            self.adopt_sent_draft(topic, position, OperationId(message_id), &draft)?;
+        }
+        self.fail_restored_drafts(topic, IS_NOT_SENT_AGAIN)
     }
 
     /// A draft that fails is still completed if its message arrives later.
@@ -82,56 +133,8 @@ impl Transaction<'_> {
             "UPDATE operations SET state = {FAILED}, error = ? WHERE topic = ? AND {IS_RESTORED}"
         );
         self.gate.execute(update, (format!("{MAY_BE_SENT}: {cause}"), topic.0))?;
-        self.forget_restored_drafts(topic)?;
-        // The others may wait for the history of this group, which the user may have left.
-        let topics = self.list_restored_groups()?;
-        self.memory.groups_with_work.extend(topics);
-        Ok(())
-    }
-
-    fn list_restored_groups(&self) -> Result<Vec<Topic>, Error> {
-        let query = "SELECT topic FROM restored_outboxes";
-        Ok(self.gate.query_all(query, [], |row| row.get(0).map(Topic))?)
-    }
-
-    fn release_restored_drafts(&mut self, topic: Topic) -> Result<(), Error> {
-        let update =
-            formatcp!("UPDATE operations SET state = {QUEUED} WHERE topic = ? AND {IS_RESTORED}");
-        self.gate.execute(update, [topic.0])?;
-        self.memory.groups_with_work.insert(topic);
-        self.forget_restored_drafts(topic)
-    }
-
-    fn forget_restored_drafts(&mut self, topic: Topic) -> Result<(), Error> {
         self.gate.execute("DELETE FROM restored_outboxes WHERE topic = ?", [topic.0])?;
         Ok(())
-    }
-
-    /// Returns why the user must decide about the group's restored drafts.
-    fn find_restore_hazard(&mut self, topic: Topic) -> Result<Option<&'static str>, Error> {
-        let query = "SELECT change_count, members, epoch, has_later_messages
-                     FROM restored_outboxes WHERE topic = ?";
-        let row: Option<(usize, Option<Vec<u8>>, Epoch, bool)> =
-            self.gate.query_optional(query, [topic.0], |row| row.try_into())?;
-        let Some((change_count, members, epoch, has_later_messages)) = row else { return Ok(None) };
-        let has_later_member = match members {
-            Some(members) => !self.list_member_ids(topic)?.is_subset(&decode(&members)?),
-            None => self.get_joined_group(topic)?.count_changes() > change_count,
-        };
-        let is_incomplete = self.find_last_missed_epoch(topic)? >= Some(epoch)
-            || self.gate.list_held_counts()?.contains_key(&topic);
-        Ok(if has_later_member {
-            Some("the group has new members")
-        } else if has_later_messages {
-            Some("the original device has sent other messages")
-        } else {
-            is_incomplete.then_some("this device lacks some messages of the group")
-        })
-    }
-
-    fn list_member_ids(&mut self, topic: Topic) -> Result<BTreeSet<UserId>, Error> {
-        let group = self.get_joined_group(topic)?;
-        Ok(group.get_current_view().members.iter().map(|member| member.user).collect())
     }
 
     /// Completes the operation at `position` with this device's applied message of its `draft`, in
@@ -169,4 +172,8 @@ impl Transaction<'_> {
         }
         Ok(false)
     }
+}
+
+fn hash_draft(draft: &Draft) -> [u8; 32] {
+    blake3::hash(&codec::encode(draft)).into()
 }

@@ -1,7 +1,6 @@
 //! The progress of sends, and the drafts of those that are not sealed.
 
 use const_format::formatcp;
-use hoska_group::SyncProgress;
 use hoska_wire::placement::SAVED_RECEIPT_COUNT;
 use hoska_wire::{EventId, Topic};
 use rusqlite::Params;
@@ -15,8 +14,8 @@ use crate::engine::store::operations::{IS_UNSAVED, RESTORED, decode_state};
 use crate::engine::transaction::Transaction;
 use crate::model::{GroupId, NewFile, Operation, OperationId, OperationState};
 
-const AWAITS_HISTORY: &str =
-    "it is from a backup or a copy, and waits until two relays show whether it was sent already";
+const AWAITS_USER: &str = "it is from a backup or a copy, and may have been sent or cancelled \
+    since; it is not sent unless you send it again";
 const AWAITS_UPLOADS: &str =
     "the group's membership changes or invitations from this device are not on two relays yet";
 
@@ -55,8 +54,8 @@ impl Engine {
     /// Deletes a queued or failed send with its content. A sealed one may have left the device.
     pub fn discard_operation(&mut self, operation_id: OperationId) -> Result<(), Error> {
         self.transact(|transaction| {
-            transaction.get_draft(operation_id)?;
-            transaction.delete_operation(operation_id)
+            let (_, draft) = transaction.get_draft(operation_id)?;
+            transaction.cancel_draft(operation_id, &draft)
         })
     }
 }
@@ -74,11 +73,6 @@ impl Transaction<'_> {
         }
     }
 
-    pub fn delete_operation(&self, id: OperationId) -> Result<(), Error> {
-        self.gate.execute("DELETE FROM operations WHERE id = ?", [id.0])?;
-        Ok(())
-    }
-
     /// The rows must be of one group.
     fn read_operations(
         &mut self,
@@ -87,10 +81,8 @@ impl Transaction<'_> {
     ) -> Result<Vec<Operation>, Error> {
         let operations = self.gate.query_all(query, parameters, |row| {
             let group_id = Topic(row.get("topic")?);
-            let is_synced = self.memory.get_sync_progress(group_id) != SyncProgress::FilesOnly;
             let error = match row.get("state")? {
-                // Until then it waits for a connection, like any draft.
-                RESTORED if is_synced => Some(AWAITS_HISTORY.to_owned()),
+                RESTORED => Some(AWAITS_USER.to_owned()),
                 _ => row.get::<_, Option<String>>("error")?.map(crate::text::describe_error),
             };
             let operation = Operation {
@@ -135,7 +127,10 @@ impl Transaction<'_> {
             }
         }
         // A block can begin or end after a draft is queued.
-        let is_queued = |operation: &&mut Operation| operation.state == OperationState::Queued;
+        let is_queued = |operation: &&mut Operation| {
+            operation.state == OperationState::Queued
+                && operation.error.as_deref() != Some(AWAITS_USER)
+        };
         let mut queued = operations.iter_mut().filter(is_queued).peekable();
         if let Some(first) = queued.peek()
             && let Some(blocker) = self.find_blocker(first.group_id)?

@@ -29,11 +29,9 @@ CREATE INDEX uploads_by_group ON uploads (required_by) WHERE required_by IS NOT 
 -- The groups with an operation that has its receipts and waits for such an upload.
 CREATE TABLE groups_awaiting_uploads (topic BLOB PRIMARY KEY) STRICT, WITHOUT ROWID;
 
--- A draft of a restored store has the state -1 until it is adopted, released or failed, and its group
+-- A draft of a restored store has the state -1 until it is adopted or failed, and its group
 -- has a row in restored_outboxes meanwhile; see outbound/restored_drafts.rs.
-ALTER TABLE restored_outboxes ADD COLUMN members BLOB;  -- at the restore; unknown before version 4
-ALTER TABLE restored_outboxes ADD COLUMN epoch INTEGER NOT NULL DEFAULT 0;  -- likewise
-ALTER TABLE restored_outboxes ADD COLUMN has_later_messages INTEGER NOT NULL DEFAULT 0;
+ALTER TABLE restored_outboxes DROP COLUMN change_count;
 UPDATE operations SET state = -1
 WHERE state < 3 AND state = 0 AND topic IN (SELECT topic FROM restored_outboxes);
 
